@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use freshet_protocol::{Name, Rank, VNODES, Vnode};
 
 use crate::quota::Quotas;
-pub use crate::skew::{Cost, Relief, relieve};
+pub use crate::skew::{Cost, EXTRA_VNODES_MAX, Relief, relieve};
 use crate::straw::Drawer;
 
 /// A worker that can be given vnodes.

@@ -2,8 +2,8 @@
 //!
 //! A worker's *score* is its compute time or its state size for each thread, divided by the mean, whichever is higher.
 //! The worker with the highest score gives one vnode at a time to the worker with the most room. It chooses the vnode
-//! that minimizes the higher of their two scores afterwards. So a vnode that is too hot for any worker stays where it
-//! is, and that worker's other vnodes move away.
+//! that minimizes the higher of their two scores afterwards. A vnode that outweighs all its worker's others stays where
+//! it is, and those others move away.
 
 use freshet_protocol::{Rank, VNODES};
 
@@ -20,6 +20,9 @@ const STATE_SLACK: f64 = 1.15;
 const GAIN_MIN: f64 = 0.08;
 /// One move takes at most 5% of the vnodes, so that the next can be based on measurements of its effect.
 const MOVED_VNODES_MAX: usize = VNODES / 20;
+/// No worker is given more vnodes than this beyond its even share, since all of them move when it leaves, and a leave
+/// may move only 5% more than an even share. The rest of the 5% is for rounding.
+pub const EXTRA_VNODES_MAX: f64 = 196.0;
 
 /// The compute time and the state size of a vnode on its present owner. Each may be in any unit. A resource that is
 /// zero for all vnodes is ignored.
@@ -43,6 +46,8 @@ struct Worker {
     total: Cost,
     /// The worker's share of each resource, if the load were even.
     fair: Cost,
+    /// Its share of the vnodes, by its threads.
+    fair_vnodes: f64,
 }
 
 impl Worker {
@@ -60,6 +65,15 @@ impl Worker {
 
     fn score(&self) -> f64 {
         self.score_with(Cost::default(), 0.0)
+    }
+
+    /// Its score if it had no vnode but one of this cost.
+    fn score_of(&self, cost: Cost) -> f64 {
+        Worker { vnodes: Vec::new(), total: cost, ..*self }.score()
+    }
+
+    fn has_room(&self) -> bool {
+        (self.vnodes.len() + 1) as f64 <= self.fair_vnodes + EXTRA_VNODES_MAX
     }
 
     fn ratio(&self, resource: usize) -> f64 {
@@ -81,7 +95,8 @@ pub fn relieve(owners: &[Rank], costs: &[Cost], threads: &[u16]) -> Option<Relie
     let (time, state): (f64, f64) = (costs.iter().map(|it| it.time).sum(), costs.iter().map(|it| it.state).sum());
     let worker = |&threads: &u16| {
         let share = f64::from(threads) / all_threads;
-        Worker { vnodes: Vec::new(), total: Cost::default(), fair: Cost { time: time * share, state: state * share } }
+        let fair = Cost { time: time * share, state: state * share };
+        Worker { vnodes: Vec::new(), total: Cost::default(), fair, fair_vnodes: VNODES as f64 * share }
     };
     let mut workers: Vec<Worker> = threads.iter().map(worker).collect();
     for (vnode, owner) in owners.iter().enumerate() {
@@ -94,7 +109,7 @@ pub fn relieve(owners: &[Rank], costs: &[Cost], threads: &[u16]) -> Option<Relie
     let shortfall: fn(&Worker) -> f64 = |worker| 1.0 - worker.ratio(0);
     let (mut uneven, mut even) = (Vec::new(), EVEN);
     for (rank, worker) in workers.iter().enumerate() {
-        let fair_vnodes = VNODES as f64 * f64::from(threads[rank]) / all_threads;
+        let fair_vnodes = worker.fair_vnodes;
         if worker.score() > SKEWED + fair_vnodes.recip() {
             uneven.push((rank, excess(worker), excess));
         } else if time > 0.0 && worker.ratio(0).max((worker.vnodes.len() + 1) as f64 / fair_vnodes) < UNDERUSED {
@@ -128,8 +143,13 @@ pub fn relieve(owners: &[Rank], costs: &[Cost], threads: &[u16]) -> Option<Relie
 fn give_one(workers: &mut [Worker], giver: usize, costs: &[Cost]) -> Option<(usize, usize)> {
     let from = &workers[giver];
     let resource = usize::from(from.ratio(1) > from.ratio(0));
-    let (taker, to) = workers.iter().enumerate().min_by(|a, b| a.1.ratio(resource).total_cmp(&b.1.ratio(resource)))?;
-    let worse_after = |&vnode: &usize| from.score_with(costs[vnode], -1.0).max(to.score_with(costs[vnode], 1.0));
+    let takers = workers.iter().enumerate().filter(|(rank, worker)| *rank != giver && worker.has_room());
+    let (taker, to) = takers.min_by(|a, b| a.1.ratio(resource).total_cmp(&b.1.ratio(resource)))?;
+    let worse_after = |&vnode: &usize| {
+        let left = from.score_with(costs[vnode], -1.0);
+        // Moving such a vnode would only make the taker the next to be overloaded.
+        if to.score_of(costs[vnode]) > left { f64::INFINITY } else { left.max(to.score_with(costs[vnode], 1.0)) }
+    };
     let (position, after) = from.vnodes.iter().map(worse_after).enumerate().min_by(|a, b| a.1.total_cmp(&b.1))?;
     // A vnode is worth moving only if it lowers the score by a tenth of what an average vnode would.
     let gain_min = 0.1 * workers.len() as f64 / VNODES as f64;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_placement::{Candidate, Relief, place};
+use freshet_placement::{Candidate, EXTRA_VNODES_MAX, Relief, place};
 use freshet_protocol::control::Identity;
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::{Cause, Rebalance};
@@ -12,6 +12,9 @@ use tokio::time::Instant;
 use super::traffic::Traffic;
 use super::{Known, Roster};
 use crate::log::{Checkpoint, Members};
+
+/// A share that passes its limit by no more than this is left as it is.
+const ROUNDING_VNODES: f64 = 3.0;
 
 pub struct Target {
     workers: Vec<Identity>,
@@ -25,12 +28,51 @@ fn initial_weight(worker: &Identity) -> u32 {
     Members::THREAD_WEIGHT.saturating_mul(worker.threads.max(1).into())
 }
 
-/// A worker that stays keeps its weight, so that vnodes move only to those that come and from those that go.
+/// Lowers the weights of those who would own too many vnodes. Each worker is its weight and its even share of the vnodes.
+fn limit_shares(workers: &mut [(f64, f64)]) {
+    let vnodes: f64 = workers.iter().map(|(_, even)| even).sum();
+    let mut is_limited = vec![false; workers.len()];
+    loop {
+        let (mut free_weight, mut free_vnodes) = (0.0, vnodes);
+        for (&(weight, even), &is_limited) in workers.iter().zip(&is_limited) {
+            match is_limited {
+                true => free_vnodes -= even + EXTRA_VNODES_MAX,
+                false => free_weight += weight,
+            }
+        }
+        let vnode_weight = free_weight / free_vnodes;
+        let is_over = |&index: &usize| {
+            let (weight, even) = workers[index];
+            !is_limited[index] && weight / vnode_weight > even + EXTRA_VNODES_MAX + ROUNDING_VNODES
+        };
+        let Some(over) = (0..workers.len()).find(is_over) else {
+            for ((weight, even), _) in workers.iter_mut().zip(is_limited).filter(|(_, is_limited)| *is_limited) {
+                *weight = (*even + EXTRA_VNODES_MAX) * vnode_weight;
+            }
+            return;
+        };
+        is_limited[over] = true;
+    }
+}
+
+/// The workers that stay keep the ratios of their weights, so that vnodes move only to those that come and from those
+/// that go. Whatever moves for skew have made of those weights, a newcomer gets an even share, and no heir gets much more.
 fn candidates(before: &Members, workers: &[Identity]) -> Vec<Candidate> {
     let weights: BTreeMap<_, _> = before.workers.iter().map(|it| (&it.name, it.threads)).zip(&before.weights).collect();
+    let old_weight = |it: &Identity| weights.get(&(&it.name, it.threads)).map(|weight| f64::from(**weight));
+    let initial = |it: &Identity| f64::from(initial_weight(it));
+    let vnode_weight = workers.iter().map(initial).sum::<f64>() / VNODES as f64;
+    let mut staying: Vec<_> =
+        workers.iter().filter_map(|it| Some((old_weight(it)?, initial(it) / vnode_weight))).collect();
+    limit_shares(&mut staying);
+    let initial_total: f64 = workers.iter().filter(|it| old_weight(it).is_some()).map(initial).sum();
+    let mean = if staying.is_empty() { 1.0 } else { staying.iter().map(|it| it.0).sum::<f64>() / initial_total };
+    // Small weights are too coarse. Only a whole factor keeps their ratios exactly.
+    let factor = mean.recip().floor().max(1.0);
+    let mut staying = staying.into_iter().map(|(weight, _)| weight);
     let candidate = |it: &Identity| {
-        let weight = weights.get(&(&it.name, it.threads)).map_or(initial_weight(it), |weight| **weight);
-        Candidate { name: it.name.clone(), weight }
+        let weight = old_weight(it).and_then(|_| staying.next()).unwrap_or(initial(it) * mean);
+        Candidate { name: it.name.clone(), weight: (weight * factor).round() as u32 }
     };
     let mut candidates: Vec<Candidate> = workers.iter().map(candidate).collect();
     // One that was left with a single hot vnode has next to no weight. It would lose that vnode to a joiner and stay idle.
@@ -187,5 +229,70 @@ impl Target {
             late_rows: start.late_rows,
         };
         (members, rebalances)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use freshet_placement::{Cost, relieve};
+    use freshet_protocol::DEFAULT_POOL;
+
+    use super::*;
+
+    fn worker(incarnation: u64) -> Identity {
+        let (name, address) = (format!("w{incarnation}").into(), "host:1".into());
+        Identity { name, address, pool: DEFAULT_POOL.into(), incarnation, threads: 1, memory_budget: 0 }
+    }
+
+    fn members(Target { workers, weights, owners, .. }: Target) -> Members {
+        Members { workers, weights, owners, ..Members::default() }
+    }
+
+    fn target(before: &Members, wanted: Vec<Identity>) -> Target {
+        Target::new(before, wanted, Vec::new(), |_| Cause::Leave, &Roster::new(Duration::ZERO, Instant::now()))
+    }
+
+    /// So many workers, of which the first has given up all the vnodes that it can.
+    fn skewed(count: u64) -> Members {
+        let mut now = members(target(&Members::default(), (0..count).map(worker).collect()));
+        let threads = vec![1; now.workers.len()];
+        loop {
+            let cost =
+                |owner: &freshet_protocol::Rank| Cost { time: if owner.0 == 0 { 50.0 } else { 1.0 }, state: 0.0 };
+            let costs: Vec<_> = now.owners.iter().map(cost).collect();
+            let Some(relief) = relieve(&now.owners, &costs, &threads) else { return now };
+            now = members(Target::relieving(&now, relief));
+        }
+    }
+
+    /// The worker joins, or leaves if it is a member, and moves no more than is promised.
+    fn toggle(before: &Members, changed: Identity) -> Members {
+        let mut wanted: Vec<_> = before.workers.iter().filter(|it| **it != changed).cloned().collect();
+        wanted.extend((!before.workers.contains(&changed)).then(|| changed.clone()));
+        let allowed = VNODES as f64 * (1.0 / wanted.len().max(before.workers.len()) as f64 + 0.05);
+        let next = target(before, wanted);
+        assert!(next.moves(before).all(|(_, from, to)| from == Some(&changed) || *to == changed));
+        let moved = next.moves(before).count();
+        assert!(moved as f64 <= allowed, "{} moves {moved} vnodes, where {allowed} may", changed.name);
+        let after = members(next);
+        assert_eq!(target(&after, after.workers.clone()).moves(&after).count(), 0, "a restart moves vnodes");
+        after
+    }
+
+    #[test]
+    fn leave_after_skew_moves_too_much() {
+        for count in [2, 3, 4, 8, 24] {
+            (1..count).fold(skewed(count), |now, leaver| toggle(&now, worker(leaver)));
+        }
+    }
+
+    #[test]
+    fn join_after_skew_moves_too_much() {
+        for (count, leavers) in [(4, 3), (4, 0), (8, 5), (24, 23)] {
+            let shrunk = (1..=leavers).fold(skewed(count), |now, leaver| toggle(&now, worker(leaver)));
+            (100..104).fold(shrunk, |now, joiner| toggle(&now, worker(joiner)));
+        }
     }
 }

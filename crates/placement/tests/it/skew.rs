@@ -77,3 +77,26 @@ fn with_weights_by_their_counts_a_join_moves_vnodes_only_to_the_newcomer() {
     let after = place(&names[..30], &owners, &(0..31).map(candidate).collect::<Vec<_>>());
     assert!(after.iter().zip(&owners).all(|(new, old)| new == old || *new == Rank(30)));
 }
+
+/// Some of the hot vnode's work, such as receiving its rows, is measured as its neighbours'.
+#[test]
+fn hot_vnode_flaps() {
+    let mut owners = even(3);
+    for _ in 0..10 {
+        let cost = |vnode: usize| match vnode {
+            0 => 10_000.0,
+            _ if owners[vnode] == owners[0] => 1.0,
+            _ => 0.1,
+        };
+        let costs: Vec<_> = (0..VNODES).map(|vnode| Cost { time: cost(vnode), state: 0.0 }).collect();
+        owners = relieve(&owners, &costs, &[1; 3]).map_or(owners, |relief| relief.owners);
+        assert_eq!(owners[0], Rank(0));
+    }
+}
+
+#[test]
+fn two_hot_vnodes_of_one_worker_are_parted() {
+    let mut owners = even(3);
+    settle(&mut owners, |vnode, _| time(if vnode == 0 || vnode == 3 { 10_000.0 } else { 1.0 }));
+    assert_ne!(owners[0], owners[3]);
+}
