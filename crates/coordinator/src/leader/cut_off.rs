@@ -9,12 +9,15 @@ use freshet_protocol::DEFAULT_POOL;
 use tokio::time::Instant;
 
 use super::Leader;
+use super::workers::Pool;
 use crate::log::Reach;
 
 /// Long enough for a standby to take over.
 const YIELD_FOR: Duration = Duration::from_millis(2200);
 /// If none did, or it was no better, the leader carries on for this long before it asks again.
 const YIELD_INTERVAL: Duration = Duration::from_secs(8);
+/// A leader that serves other pools holds them up by yielding, so it asks again only this often in one outage.
+const SERVING_YIELD_INTERVAL: Duration = Duration::from_secs(300);
 
 #[derive(Debug, PartialEq)]
 pub enum Response {
@@ -28,23 +31,29 @@ pub struct CutOff {
     /// What the predecessor could reach, if it yielded.
     predecessor: Option<Reach>,
     yielded: Option<Instant>,
+    /// When another coordinator last had its chance in the present outage.
+    offered: Option<Instant>,
 }
 
 impl CutOff {
     pub fn new(now: Instant, predecessor: Option<Reach>) -> CutOff {
-        CutOff { leading_since: now, predecessor, yielded: None }
+        CutOff { leading_since: now, predecessor, yielded: None, offered: None }
     }
 
-    fn respond(&mut self, now: Instant, reach: Reach) -> Response {
+    fn respond(&mut self, now: Instant, reach: Reach, serves_others: bool) -> Response {
         match self.yielded.map(|since| now - since) {
             Some(silent) if silent < YIELD_FOR => Response::KeepSilent,
             Some(silent) if silent < YIELD_INTERVAL => Response::CarryOn,
             _ if now - self.leading_since < YIELD_INTERVAL && self.predecessor.is_some_and(|it| it <= reach) => {
+                self.offered = Some(now);
+                Response::CarryOn
+            }
+            _ if serves_others && self.offered.is_some_and(|offered| now - offered < SERVING_YIELD_INTERVAL) => {
                 Response::CarryOn
             }
             _ => {
                 tracing::warn!(?reach, "most of the cluster is out of reach; letting a standby try, if there is one");
-                self.yielded = Some(now);
+                (self.yielded, self.offered) = (Some(now), Some(now));
                 Response::Yield(reach)
             }
         }
@@ -56,10 +65,17 @@ impl Leader {
         let any_gateway = self.ledger.ingested_rows == 0 || now - self.gateway_heard <= YIELD_FOR;
         let steering = &self.default_pool().steering;
         if any_gateway && !steering.is_cut_off(now, &self.ledger.pool(DEFAULT_POOL)) {
+            self.cut_off.offered = None;
             return Response::CarryOn;
         }
         let workers = steering.roster.in_touch(now);
-        self.cut_off.respond(now, Reach { any_gateway, workers })
+        let is_served = |pool: &Pool| {
+            *pool.name != *DEFAULT_POOL
+                && self.ledger.has_views(&pool.name)
+                && !pool.steering.is_recovering(now, &self.ledger.pool(&pool.name))
+        };
+        let serves_others = any_gateway && self.pools.values().any(is_served);
+        self.cut_off.respond(now, Reach { any_gateway, workers }, serves_others)
     }
 }
 
@@ -74,13 +90,25 @@ mod tests {
     #[test]
     fn two_coordinators_do_not_hand_a_shrunken_cluster_back_and_forth() {
         let now = Instant::now();
-        assert_eq!(CutOff::new(now, None).respond(now, reach(1)), Response::Yield(reach(1)));
-        assert_eq!(CutOff::new(now, Some(reach(1))).respond(now, reach(1)), Response::CarryOn);
+        assert_eq!(CutOff::new(now, None).respond(now, reach(1), false), Response::Yield(reach(1)));
+        assert_eq!(CutOff::new(now, Some(reach(1))).respond(now, reach(1), false), Response::CarryOn);
     }
 
     #[test]
     fn a_successor_that_reaches_less_hands_it_back() {
         let now = Instant::now();
-        assert_eq!(CutOff::new(now, Some(reach(1))).respond(now, reach(0)), Response::Yield(reach(0)));
+        assert_eq!(CutOff::new(now, Some(reach(1))).respond(now, reach(0), false), Response::Yield(reach(0)));
+    }
+
+    #[test]
+    fn silent_worker_stalls_other_pools() {
+        let yields = |predecessor, serves_others| {
+            let began = Instant::now();
+            let mut cut_off = CutOff::new(began, predecessor);
+            let responses =
+                (0..60).map(|second| cut_off.respond(began + Duration::from_secs(second), reach(0), serves_others));
+            responses.filter(|response| matches!(response, Response::Yield(_))).count()
+        };
+        assert_eq!((yields(None, true), yields(Some(reach(0)), true), yields(None, false)), (1, 0, 8));
     }
 }
