@@ -86,6 +86,7 @@ impl Leader {
         let replicates = |pool: &&Pool| self.ledger.rules_of(&pool.name).is_some_and(|rules| rules.replicates);
         let replicas = self.pools.values().filter(replicates);
         self.sealer.replica_computed = replicas.map(|pool| pool.admission.computed()).max().unwrap_or_default();
+        self.sealer.default_computed = self.default_pool().admission.computed();
     }
 
     /// The pool that holds producers back the most, among those that may.

@@ -123,6 +123,7 @@ impl Leader {
             ClusterState::Recovering
         } else if waited.max(pool.admission.standstill(now)) > OVERLOADED_AFTER
             || pool.admission.short_of_memory.is_some()
+            || self.sealer.is_paused
         {
             ClusterState::Overloaded
         } else {

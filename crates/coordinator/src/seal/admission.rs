@@ -2,8 +2,9 @@
 //!
 //! The bound is what the workers can do in about a second, as measured: rows differ a thousandfold in what they cost.
 //! It is larger if epochs are long, or if they spend much of their time on the way, where they keep nobody busy.
+//! One table's rows say nothing about what another's cost, so each table may fill only the part that it has earned.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use freshet_protocol::gateway::Batch;
@@ -47,6 +48,8 @@ const EPOCH_SECONDS_MAX: f64 = 2.5;
 const CHECKPOINT_SHARE: f64 = 0.35;
 /// The rows that wait for the workers may take the bytes of this many full epochs.
 const BACKLOG_EPOCHS_BY_BYTES: u64 = 2;
+/// A table's share of the backlog may be this many times its share of the rows that were lately computed.
+const TABLE_HEADROOM: f64 = 2.0;
 
 /// Why batches are held back.
 #[derive(Clone, Debug, PartialEq)]
@@ -61,7 +64,9 @@ pub enum Restraint {
 struct Admitted {
     epoch: Epoch,
     rows: u64,
-    /// Of those rows, before compression.
+    /// Those of them that are new, by table.
+    tables: BTreeMap<TableId, u64>,
+    /// Of all its rows, before compression.
     bytes: u64,
     /// Those that a backfill took from keyed tables and views. They are no input, but their changes take memory too.
     scanned_rows: u64,
@@ -79,8 +84,13 @@ struct Effort {
 }
 
 impl Effort {
+    /// The weight that earlier measurements keep after this one.
+    fn kept(self) -> f64 {
+        MEMORY.powf((self.elapsed / LULL.as_secs_f64()).min(1.0))
+    }
+
     fn after(self, earlier: Effort) -> Effort {
-        let kept = MEMORY.powf((self.elapsed / LULL.as_secs_f64()).min(1.0));
+        let kept = self.kept();
         Effort {
             rows: self.rows + earlier.rows * kept,
             seconds: self.seconds + earlier.seconds * kept,
@@ -112,6 +122,10 @@ pub struct Admission {
     /// Since the last measurement, and before it.
     recent: Effort,
     earlier: Effort,
+    /// The new rows among `earlier`, by table.
+    table_rows: BTreeMap<TableId, f64>,
+    /// The part of the window that any table may fill.
+    table_share_min: f64,
     /// A worker that is near its memory budget.
     pub short_of_memory: Option<Name>,
     /// While there is one, the tables that feed hardly any of such workers' state.
@@ -140,6 +154,8 @@ impl Admission {
             measured: now,
             recent: Effort::default(),
             earlier: Effort { rows: window as f64 * seconds, seconds, elapsed: seconds },
+            table_rows: BTreeMap::new(),
+            table_share_min: 1.0,
             short_of_memory: None,
             light_tables: BTreeSet::new(),
             furthest: computed,
@@ -182,7 +198,9 @@ impl Admission {
         let bytes = work.all_inputs().map(|input| u64::from(input.slice.bytes)).sum();
         let scanned_rows = work.build.as_ref().map_or(0, |step| step.scanned_rows);
         if rows > 0 || work.build.is_some() {
-            self.unsaved.push_back(Admitted { epoch: work.epoch, rows, bytes, scanned_rows, sealed: now });
+            let mut tables = BTreeMap::new();
+            work.inputs.iter().for_each(|input| *tables.entry(input.table).or_default() += u64::from(input.slice.rows));
+            self.unsaved.push_back(Admitted { epoch: work.epoch, rows, tables, bytes, scanned_rows, sealed: now });
         }
     }
 
@@ -237,6 +255,9 @@ impl Admission {
         if busy.is_some() && self.rows_upto(computed) > 0 {
             self.latency = (self.latency * 3 + self.backlog_age(now)) / 4;
         }
+        if self.recent.rows > 0.0 {
+            self.credit_tables(computed);
+        }
         self.computed = computed;
         if self.recent.rows > 0.0 {
             (self.earlier, self.measured) = (std::mem::take(&mut self.recent).after(self.earlier), now);
@@ -247,6 +268,18 @@ impl Admission {
         let members = members.clamp(2, COUNTED_MEMBERS_MAX) as f64;
         let proven = self.row_cost.as_ref().map_or(f64::INFINITY, RowCost::rows_per_second);
         self.window = rate.max(proven.clamp(MEMBER_ROWS_MIN * members, self.floor * members));
+        self.table_share_min = MEMBER_ROWS_MIN * members / self.window;
+    }
+
+    /// Adds the epochs up to `computed` to [`Admission::table_rows`].
+    fn credit_tables(&mut self, computed: Epoch) {
+        let (mut table_rows, kept) = (std::mem::take(&mut self.table_rows), self.recent.kept());
+        table_rows.values_mut().for_each(|rows| *rows *= kept);
+        table_rows.retain(|_, rows| *rows >= 1.0);
+        for (table, rows) in self.backlog().take_while(|it| it.epoch <= computed).flat_map(|it| &it.tables) {
+            *table_rows.entry(*table).or_default() += *rows as f64;
+        }
+        self.table_rows = table_rows;
     }
 
     /// Notes whether the pool is getting anywhere. A replay of what had been computed before does not count.
@@ -326,6 +359,14 @@ impl Admission {
         }
     }
 
+    /// As [`Admission::room`], for the rows of one table. A table that has most of the rows has no limit of its own.
+    pub fn table_room(&self, table: TableId) -> u64 {
+        let shown = self.table_rows.get(&table).map_or(0.0, |rows| rows / self.table_rows.values().sum::<f64>());
+        let share = (shown * TABLE_HEADROOM).max(self.table_share_min);
+        let backlog = self.backlog().filter_map(|admitted| admitted.tables.get(&table)).sum();
+        if share >= 1.0 { u64::MAX } else { ((self.backlog_rows_max() * share) as u64).saturating_sub(backlog) }
+    }
+
     /// The next epoch takes batches until it has this many rows. So a batch of any size gets in when its turn comes.
     pub fn room(&self, now: Instant) -> u64 {
         match self.restraint_on_all(now) {
@@ -362,6 +403,7 @@ mod tests {
                 rows: 100,
                 bytes: 10_000_000,
                 scanned_rows: 0,
+                tables: BTreeMap::new(),
                 sealed: now,
             });
             admission.room(now) > 0
@@ -384,6 +426,7 @@ mod tests {
             rows,
             bytes: 0,
             scanned_rows: 0,
+            tables: BTreeMap::new(),
             sealed: at(sealed),
         };
         admission.unsaved.extend((1..).zip(epochs).map(admitted));
@@ -409,6 +452,7 @@ mod tests {
             rows: 15_000,
             bytes: 0,
             scanned_rows: 0,
+            tables: BTreeMap::new(),
             sealed: now,
         });
         admission.observe(now + Duration::from_millis(10), Epoch(11), 3, Some(1.0));
@@ -437,6 +481,7 @@ mod tests {
                     rows: 10,
                     bytes: 0,
                     scanned_rows: 0,
+                    tables: BTreeMap::new(),
                     sealed: now,
                 });
                 admission.observe_costliest_view(now, Epoch(epoch), share);

@@ -37,7 +37,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(400);
 const GATHER_MAX: Duration = Duration::from_millis(800);
 /// More open epochs than this mean that the workers are behind.
 const OPEN_EPOCHS_BUSY: u64 = 3;
-/// With this many open, no empty epoch is added, or a long outage would leave a long replay of nothing.
+/// With this many open in the default pool, no empty epoch is added, or a long outage would leave a long replay of nothing.
 const OPEN_EPOCHS_MAX: u64 = 32;
 /// Once a batch has waited this long, half of the room goes by age.
 const LONG_WAIT: Duration = Duration::from_secs(1);
@@ -79,6 +79,10 @@ pub struct Sealer {
     /// The newest epoch that any pool with a replicated view has computed. Epochs keep the pace of that pool, or one
     /// frozen worker would make the results of all pools stale.
     pub replica_computed: Epoch,
+    /// The newest epoch that the default pool has computed. Its time must go on while another pool holds producers back.
+    pub default_computed: Epoch,
+    /// No epochs are being sealed, so the results of every pool stand still.
+    pub is_paused: bool,
     /// Decided, and to be sent once the next entry is durable.
     pub verdicts: Vec<(Asker, Verdict)>,
 }
@@ -91,6 +95,33 @@ struct Intake {
     bytes: u64,
     sequences: BTreeMap<Arc<str>, Sequence>,
     newest: BTreeMap<TableId, Timestamp>,
+}
+
+/// How many more rows of each table an epoch takes.
+struct TableRooms<'a> {
+    admission: &'a Admission,
+    rooms: BTreeMap<TableId, u64>,
+}
+
+impl TableRooms<'_> {
+    fn new(admission: &Admission) -> TableRooms<'_> {
+        TableRooms { admission, rooms: BTreeMap::new() }
+    }
+
+    fn of(&mut self, table: TableId) -> &mut u64 {
+        self.rooms.entry(table).or_insert_with(|| self.admission.table_room(table))
+    }
+
+    fn admit(&mut self, batch: &Batch) -> bool {
+        batch.writes.iter().all(|write| *self.of(write.table) > 0)
+    }
+
+    fn fill(&mut self, batch: &Batch) {
+        for write in &batch.writes {
+            let room = self.of(write.table);
+            *room = room.saturating_sub(write.slices.iter().map(|slice| u64::from(slice.rows)).sum());
+        }
+    }
 }
 
 impl Sealer {
@@ -109,6 +140,8 @@ impl Sealer {
             orphan_epochs: config.orphan_epochs,
             builder: Builder::default(),
             replica_computed: Epoch(0),
+            default_computed: Epoch(0),
+            is_paused: false,
             verdicts: Vec::new(),
         }
     }
@@ -161,14 +194,17 @@ impl Sealer {
         let room = admission.room(now);
         let has_memory = admission.short_of_memory.is_none();
         let resuming = if room > 0 && has_memory { ledger.tables_to_feed() } else { Vec::new() };
-        let has_input = !resuming.is_empty() || self.offers.iter().any(|offer| admission.has_memory_for(&offer.batch));
+        let mut table_rooms = TableRooms::new(admission);
+        let may_enter = |offer: &Offer| admission.has_memory_for(&offer.batch) && table_rooms.admit(&offer.batch);
+        let has_input = !resuming.is_empty() || self.offers.iter().any(may_enter);
         let wanted = room > 0 && has_input || ledger.build.is_some() && open == 0;
-        let is_full = room > 0 && has_memory && self.offered_rows() >= room;
+        let is_full = room > 0 && has_input && has_memory && self.offered_rows() >= room;
+        self.is_paused = !wanted && open.min(before.epoch.0 - self.default_computed.0) >= OPEN_EPOCHS_MAX;
         let interval = match (wanted, open) {
+            _ if self.is_paused => Duration::MAX,
             _ if is_full => self.epoch_interval,
             (true, ..OPEN_EPOCHS_BUSY) => admission.interval.max(self.epoch_interval),
             (false, ..OPEN_EPOCHS_BUSY) => IDLE_INTERVAL.max(self.epoch_interval),
-            (false, OPEN_EPOCHS_MAX..) => Duration::MAX,
             _ => GATHER_MAX.max(self.epoch_interval),
         };
         if change.is_none() && now - self.last < interval {
@@ -257,8 +293,9 @@ impl Sealer {
         let overdue = |offer: &Offer| now - offer.since > EARLY_WAIT_MAX;
         let given_up: Vec<Offer> = self.early.extract_if(.., |offer| overdue(offer)).collect();
         given_up.into_iter().for_each(|offer| self.offers.push_front(offer));
-        // A producer's batches keep their order, so one that waits for memory or a lock keeps the later ones waiting too.
+        // A producer's batches keep their order, so one that waits for room or a lock keeps the later ones waiting too.
         let (mut waiting, mut waiting_producers) = (Vec::new(), BTreeSet::new());
+        let mut table_rooms = TableRooms::new(admission);
         while intake.rows < room
             && intake.bytes < admission.bytes_that_fit()
             && let Some(offer) = self.next_offer(now)
@@ -268,7 +305,8 @@ impl Sealer {
             let is_behind = producer.as_ref().is_some_and(|producer| waiting_producers.contains(producer));
             // A statement does not wait behind a lock, since what it has read would be out of date by then.
             let is_locked_out = offer.batch.read.is_none() && self.locks.block(&offer.batch);
-            if is_behind || is_locked_out || stopped.is_none() && !admission.has_memory_for(&offer.batch) {
+            let has_room = admission.has_memory_for(&offer.batch) && table_rooms.admit(&offer.batch);
+            if is_behind || is_locked_out || stopped.is_none() && !has_room {
                 waiting_producers.extend(producer);
                 waiting.push(offer);
                 continue;
@@ -313,6 +351,7 @@ impl Sealer {
                         self.offers.push_front(self.early.swap_remove(next));
                     }
                     self.writes.record(&batch, epoch);
+                    table_rooms.fill(&batch);
                     intake.push(batch, ledger);
                     self.verdicts.push((asker, Verdict::Applied(epoch)));
                     continue;

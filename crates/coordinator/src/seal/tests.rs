@@ -23,6 +23,11 @@ impl Bench {
         self.now += Duration::from_secs(1);
         let admission = Admission::new(self.now, self.ledger.sealed().epoch, 0);
         let seal = self.sealer.seal(self.now, time, &self.ledger, &admission).expect("one is due");
+        self.apply(seal);
+        self.ledger.sealed().time
+    }
+
+    fn apply(&mut self, seal: Seal) {
         self.ledger.apply(&Entry {
             term: Term(1),
             leader: "c".into(),
@@ -30,7 +35,6 @@ impl Bench {
             follows: None,
             records: vec![Record::Seal(seal)],
         });
-        self.ledger.sealed().time
     }
 
     fn alter(&mut self, build: BuildChange) -> Verdict {
@@ -170,4 +174,55 @@ fn producer_names_fill_coordinator() {
     assert!(matches!(send(&mut bench, name("weak", 0), 1), Verdict::Duplicate(_)));
     assert!(matches!(send(&mut bench, name("weak", 0), 2), Verdict::Applied(_)));
     assert!(matches!(send(&mut bench, name("weaker", 0), 1), Verdict::Applied(_)));
+}
+
+#[test]
+fn healthy_while_epochs_stand() {
+    for default_keeps_up in [true, false] {
+        let mut bench = Bench::new();
+        let stuck = Admission::new(bench.now, Epoch(0), 0);
+        for _ in 0..100 {
+            bench.now += Duration::from_secs(1);
+            if default_keeps_up {
+                bench.sealer.default_computed = bench.ledger.sealed().epoch;
+            }
+            let seal = bench.sealer.seal(bench.now, Timestamp(0), &bench.ledger, &stuck);
+            assert_eq!(bench.sealer.is_paused, seal.is_none());
+            seal.into_iter().for_each(|seal| bench.apply(seal));
+        }
+        assert_eq!(bench.ledger.sealed().epoch, Epoch(if default_keeps_up { 100 } else { OPEN_EPOCHS_MAX }));
+    }
+}
+
+#[test]
+fn cheap_rows_let_in_costly_ones() {
+    let (mut bench, cheap, costly) = (Bench::new(), TableId(1), TableId(2));
+    let (altered, resumed) = Default::default();
+    let rules = |id| TableRules { id, retention: None, altered, watermark_delay: None, resumed };
+    bench.define(vec![rules(cheap), rules(costly)], BuildChange::Keep);
+    let mut admission = Admission::new(bench.now, Epoch(1), 0);
+    // Offers twenty batches of 5,000 rows, and gives the number that get in. Their epoch is computed if `is_quick`.
+    let mut flood = |table, is_quick: bool| {
+        let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
+        bench.sealer.offers.clear();
+        for ticket in 0..20 {
+            let slices = vec![Slice { extent, rows: 5000, bytes: 0 }];
+            let writes = vec![Write { table, altered, operation: Operation::Insert, slices, newest: None }];
+            bench.sealer.offer(bench.now, (GATEWAY, ticket), Batch { writes, ..Batch::default() });
+        }
+        bench.now += Duration::from_millis(100);
+        let Some(seal) = bench.sealer.seal(bench.now, Timestamp(0), &bench.ledger, &admission) else { return 0 };
+        let work = Arc::clone(&seal.work);
+        admission.sealed(bench.now, &work);
+        bench.apply(seal);
+        if is_quick {
+            admission.observe(bench.now, work.epoch, 1, Some(0.1));
+            admission.saved(work.epoch, 0.0);
+        }
+        work.inputs.len()
+    };
+    assert_eq!((0..30).map(|_| flood(cheap, true)).max(), Some(20));
+    assert_eq!((0..10).map(|_| flood(costly, false)).sum::<usize>(), 1);
+    // A table whose rows turn out to be cheap soon has the whole window.
+    assert_eq!((0..30).map(|_| flood(costly, true)).max(), Some(20));
 }
