@@ -13,6 +13,8 @@ use crate::process::stop_requested;
 
 /// A coordinator needs less than this, but its allocator would keep what a long listing has freed.
 const FRUGAL_AT_BYTES: u64 = 48 << 20;
+/// Workers send a heartbeat every 200 ms, and one that is late must not get its worker given up.
+const FAILURE_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -27,12 +29,21 @@ pub struct Flags {
     /// A crash costs the replay of about this much; beyond 333 workers, up to twice that [default: 1s]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     checkpoint_interval: Option<Duration>,
-    /// A worker that is silent for this long is declared dead [default: 1s]
-    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    /// A worker that is silent for this long is declared dead. At least 500ms [default: 1s]
+    #[arg(long, value_parser = parse_failure_timeout, value_name = "TIME")]
     failure_timeout: Option<Duration>,
     /// How workers reach each other: direct, grid2, grid3, hubs or hub-grid [default: chosen to suit the cluster]
     #[arg(long)]
     route: Option<freshet_coordinator::Routing>,
+}
+
+fn parse_failure_timeout(text: &str) -> Result<Duration> {
+    let timeout = parse_duration(text)?;
+    anyhow::ensure!(
+        timeout >= FAILURE_TIMEOUT_MIN,
+        "it must be at least {FAILURE_TIMEOUT_MIN:?}, or healthy workers would be given up between their heartbeats"
+    );
+    Ok(timeout)
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
@@ -58,4 +69,14 @@ pub async fn run(flags: Flags) -> Result<()> {
     };
     freshet_coordinator::run(config, store, network, Clock::System, process_usage, stop).await;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_timeout_that_healthy_workers_would_miss_is_refused() {
+        assert!(parse_failure_timeout("200ms").is_err() && parse_failure_timeout("500ms").is_ok());
+    }
 }

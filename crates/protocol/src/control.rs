@@ -235,6 +235,8 @@ pub struct Assignment {
     pub topology: Topology,
     /// The members that this one talks to.
     pub peers: Vec<(Rank, Contact)>,
+    /// How long the leader lets a worker be silent.
+    pub failure_timeout: Duration,
     pub owners: Owners,
     pub stopped_since: crate::stop::StoppedSince,
     pub stopped: Vec<Failure>,

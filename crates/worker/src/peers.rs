@@ -14,8 +14,11 @@ use tokio::time::Instant;
 
 /// A peer that we wait for is pinged when it has been quiet for this long, and again as often.
 const PING_AFTER: Duration = Duration::from_millis(300);
-/// Longer than the coordinator waits for a heartbeat, so that a dead peer is found by that, and blamed alone.
-const UNREACHABLE_AFTER: Duration = Duration::from_millis(1200);
+/// A peer gets this much longer than the coordinator waits for a heartbeat, so that a dead one is found by that, and
+/// blamed alone.
+const UNREACHABLE_MARGIN: Duration = Duration::from_millis(200);
+/// However short the failure timeout is, there is time for several pings.
+const UNREACHABLE_AFTER_MIN: Duration = Duration::from_millis(1200);
 /// A large cluster makes all its connections at once, which takes a while.
 const FIRST_CONTACT_GRACE_PER_MEMBER: Duration = Duration::from_millis(20);
 const FIRST_CONTACT_GRACE_MAX: Duration = Duration::from_millis(1500);
@@ -36,10 +39,15 @@ pub struct Peers {
     generation: Generation,
     me: Rank,
     links: BTreeMap<Rank, Link>,
+    unreachable_after: Duration,
     first_contact_grace: Duration,
     pub outbox: Vec<(Peer, Message)>,
     /// The last [`Peers::send_some`] may have left frames.
     pub has_more_to_send: bool,
+}
+
+fn unreachable_after(failure_timeout: Duration) -> Duration {
+    (failure_timeout + UNREACHABLE_MARGIN).max(UNREACHABLE_AFTER_MIN)
 }
 
 impl Peers {
@@ -55,6 +63,7 @@ impl Peers {
             generation: assignment.generation,
             me: assignment.me,
             links: links.collect(),
+            unreachable_after: unreachable_after(assignment.failure_timeout),
             first_contact_grace: grace.min(FIRST_CONTACT_GRACE_MAX),
             outbox: Vec::new(),
             has_more_to_send: false,
@@ -126,7 +135,7 @@ impl Peers {
             }
             let since = *link.quiet_since.get_or_insert(now);
             let grace = if link.ever_heard { Duration::ZERO } else { self.first_contact_grace };
-            if link.pinged.is_some() && now - since > UNREACHABLE_AFTER + grace {
+            if link.pinged.is_some() && now - since > self.unreachable_after + grace {
                 unreachable.push(rank);
             } else if now - link.pinged.unwrap_or(since) > PING_AFTER {
                 link.pinged = Some(now);
@@ -158,6 +167,7 @@ mod tests {
             generation: Generation(1),
             me,
             links: [(peer, link)].into(),
+            unreachable_after: unreachable_after(Duration::from_secs(10)),
             first_contact_grace: Duration::ZERO,
             outbox: Vec::new(),
             has_more_to_send: false,
@@ -189,5 +199,12 @@ mod tests {
             members[1].1.take(Epoch(1), Level(1))
         });
         assert!(arrivals.expect("it arrives").into_payloads() == [result]);
+    }
+
+    #[test]
+    fn failure_timeout_is_not_kept() {
+        let (began, (mut peers, _)) = (Instant::now(), member(Rank(0), Rank(1)));
+        let given_up = (0..20).find(|&second| peers.watch(began + Duration::from_secs(second), &[Rank(1)]).is_some());
+        assert_eq!(given_up, Some(11));
     }
 }

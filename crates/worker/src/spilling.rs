@@ -206,6 +206,7 @@ mod tests {
             me: Rank(0),
             topology: Topology { hub_of: vec![Rank(0)], hops: 1 },
             peers: Vec::new(),
+            failure_timeout: Default::default(),
             owners: vec![Rank(0); VNODES].into(),
             stopped_since: Default::default(),
             stopped: Vec::new(),

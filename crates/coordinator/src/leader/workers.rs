@@ -128,7 +128,7 @@ impl Pool {
         roster.order(&worker.name, Order::Enroll(ledger.state.opened));
         let rank = ledger.members.workers.iter().position(|member| member == worker);
         if let Some(rank) = rank {
-            let start = assignment(ledger.members, ledger.checkpoint, Rank(rank as u16));
+            let start = assignment(ledger.members, ledger.checkpoint, Rank(rank as u16), roster.failure_timeout);
             roster.order_member(worker, Order::Start(Box::new(start)));
             let done = roster.progress(ledger.members).nth(rank).flatten().and_then(|progress| progress.done);
             let shares = Shares::new(ledger.members);
@@ -145,7 +145,7 @@ impl Pool {
     fn start_generation(&mut self, now: Instant, ledger: &PoolLedger) {
         let roster = &mut self.steering.roster;
         for (worker, rank) in ledger.members.workers.iter().zip(0..) {
-            let start = assignment(ledger.members, ledger.checkpoint, Rank(rank));
+            let start = assignment(ledger.members, ledger.checkpoint, Rank(rank), roster.failure_timeout);
             roster.order_member(worker, Order::Start(Box::new(start)));
         }
         for name in roster.outsiders(ledger.members) {

@@ -1,6 +1,7 @@
-//! What each member is told. It is a pure function of the log, so any leader tells it the same.
+//! What each member is told. It is a pure function of the log and the configuration, so any leader tells it the same.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use freshet_exchange::Route;
 use freshet_protocol::control::{Assignment, Contact, Sources};
@@ -23,7 +24,7 @@ impl Checkpoint {
     }
 }
 
-pub fn assignment(members: &Members, checkpoint: &Checkpoint, me: Rank) -> Assignment {
+pub fn assignment(members: &Members, checkpoint: &Checkpoint, me: Rank, failure_timeout: Duration) -> Assignment {
     let contact = |rank: Rank| {
         let worker = &members.workers[rank.index()];
         (rank, Contact { address: worker.address.clone(), incarnation: worker.incarnation })
@@ -35,6 +36,7 @@ pub fn assignment(members: &Members, checkpoint: &Checkpoint, me: Rank) -> Assig
         me,
         topology: members.topology.clone(),
         peers: Route::new(&members.topology).peers(me).into_iter().map(contact).collect(),
+        failure_timeout,
         owners: members.owners.clone(),
         stopped_since: members.stopped_since.clone(),
         stopped: members.stopped.clone(),

@@ -15,7 +15,7 @@ use super::warden::{Stops, Warden};
 use super::{Known, Roster};
 use crate::log::{Checkpoint, Members, PoolLedger};
 
-/// A new leader gives the members this long to find it.
+/// A new leader gives the members this long to find it, or the failure timeout if that is longer.
 const RECONNECT_GRACE: Duration = Duration::from_millis(1500);
 /// When most members are gone, the first workers to come back are not given everything until no more have come for
 /// this long, or the wait has lasted the longer time.
@@ -170,7 +170,7 @@ impl Doctor {
         }
         let since = *self.case.ailing_since.get_or_insert(now);
         let awaited = |rank: &Rank| roster.get(&members.workers[rank.index()].name).is_none();
-        if lost.iter().any(awaited) && now - self.leading_since < RECONNECT_GRACE {
+        if lost.iter().any(awaited) && now - self.leading_since < RECONNECT_GRACE.max(roster.failure_timeout) {
             return Diagnosis::Unclear;
         }
         self.case.losses.take_if(|(before, _)| *before < lost.len());
@@ -411,10 +411,10 @@ mod tests {
         ledger.default_pool.members = Arc::new(members);
         let checkpoint = Checkpoint { essential_bytes: 500 << 20, ..Checkpoint::default() };
         let (mut doctor, mut roster) = (Doctor::new(began, &checkpoint), Roster::new(Duration::from_secs(60), began));
-        let now = began + RECONNECT_GRACE;
+        let now = began + roster.failure_timeout;
         for worker in alive {
             let progress = Progress { fault: fault.clone().filter(|_| worker.incarnation == 1), ..Progress::default() };
-            roster.hello(began, Peer::Accepted(worker.incarnation), worker.clone(), progress);
+            roster.hello(now - GATHER, Peer::Accepted(worker.incarnation), worker.clone(), progress);
             roster.note_reached(began, worker.incarnation);
         }
         // It is unwanted, as a slow worker is.

@@ -21,6 +21,8 @@ const FORGET_AFTER: Duration = Duration::from_secs(300);
 const BUSY_SMOOTHING: f32 = 0.2;
 /// A worker that has not answered at its address is dialed again this often.
 const KNOCK_INTERVAL: Duration = Duration::from_secs(2);
+/// A healthy worker may be silent for this long between two heartbeats.
+const HEARTBEAT_GAP_MAX: Duration = Duration::from_millis(300);
 /// A tick's echo waits for the worker's next heartbeat.
 const ECHO_DELAY: Duration = Duration::from_millis(250);
 
@@ -163,7 +165,7 @@ impl Roster {
 
     /// Whether it has been silent for this share of the time after which it is given up.
     pub fn is_fading(&self, now: Instant, known: &Known, share: f32) -> bool {
-        known.peer.is_some() && known.silence(now) > self.failure_timeout.mul_f32(share)
+        known.peer.is_some() && known.silence(now) > self.failure_timeout.mul_f32(share).max(HEARTBEAT_GAP_MAX)
     }
 
     /// How many workers both speak and hear.
