@@ -21,6 +21,11 @@ pub trait Compute: Send {
     /// Since the last call.
     fn pace(&mut self) -> Pace;
 
+    /// The share of the time for which the engine's thread was lately found stopped, as by a limiter of CPU time.
+    fn stopped_share(&self) -> f32 {
+        0.0
+    }
+
     /// As [`freshet_protocol::engine::Watchdog::interrupt`].
     fn interrupt(&mut self);
 

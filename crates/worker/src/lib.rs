@@ -24,6 +24,7 @@ mod pipeline;
 mod questions;
 mod spilling;
 mod thread;
+mod throttling;
 mod timeline;
 mod vitals;
 

@@ -379,7 +379,7 @@ impl Worker {
         let waiting = stuck.map_or(self.store_served, |stuck| stuck.min(self.store_served));
         Vitals {
             pace,
-            frozen,
+            frozen: frozen.max(self.compute.stopped_share()),
             echo: self.leader_tick.map(|(stamp, came)| Echo { stamp, age_ms: (now - came).as_millis() as u64 }),
             store_wait_ms: (now - waiting).as_millis() as u32,
             usage: self.compute.usage(&self.store),

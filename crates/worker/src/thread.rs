@@ -14,6 +14,7 @@ use freshet_store::Store;
 use tokio::sync::oneshot;
 
 use crate::lookup_thread::LookupThread;
+use crate::throttling::{Throttling, Times, queue_time, spin};
 use crate::{Compute, DiskCache, Job};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -31,6 +32,8 @@ struct Tally {
     busy: Duration,
     /// The CPU time that the last probe took.
     probe: Duration,
+    /// As [`Compute::stopped_share`].
+    stopped_share: f32,
 }
 
 pub struct ComputeThread {
@@ -65,8 +68,13 @@ impl ComputeThread {
         std::thread::Builder::new().name("engine".into()).stack_size(STACK_BYTES).spawn(move || {
             let tally = || shared.lock().expect("tallying can't panic");
             let mut next_probe = Instant::now();
+            let (mut throttling, mut jobs, mut queued) = (Throttling::default(), Times::default(), Duration::ZERO);
             loop {
                 if Instant::now() >= next_probe {
+                    let earlier = std::mem::replace(&mut queued, queue_time().unwrap_or_default());
+                    jobs.queued = queued.saturating_sub(earlier);
+                    let stopped_share = throttling.measure(std::mem::take(&mut jobs), spin);
+                    tally().stopped_share = stopped_share;
                     let took = probe();
                     tally().probe = took;
                     next_probe = Instant::now() + PROBE_INTERVAL;
@@ -82,9 +90,10 @@ impl ComputeThread {
                 let mut tally = tally();
                 let untallied = tally.running.take().map(|since| since.elapsed());
                 tally.busy += untallied.unwrap_or_default();
-                tally.wall += wall.elapsed();
                 // A hot key may keep another of the engine's threads busy while this one waits.
-                tally.cpu += thread_cpu_time() - cpu + engine.take_awaited_cpu_time();
+                let (wall, cpu) = (wall.elapsed(), thread_cpu_time() - cpu + engine.take_awaited_cpu_time());
+                (tally.wall, tally.cpu) = (tally.wall + wall, tally.cpu + cpu);
+                (jobs.wall, jobs.cpu) = (jobs.wall + wall, jobs.cpu + cpu);
             }
         })?;
         Ok(ComputeThread {
@@ -127,6 +136,10 @@ impl Compute for ComputeThread {
         }
         let window = now - std::mem::replace(&mut self.since, now);
         Pace { busy: busy.div_duration_f32(window).min(1.0), effort: self.stretch * tally.probe.as_secs_f32() * 1e6 }
+    }
+
+    fn stopped_share(&self) -> f32 {
+        self.tally.lock().expect("tallying can't panic").stopped_share
     }
 
     fn interrupt(&mut self) {

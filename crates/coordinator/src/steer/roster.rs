@@ -19,7 +19,7 @@ const FORGIVE_AFTER: Duration = Duration::from_secs(120);
 const FORGET_AFTER: Duration = Duration::from_secs(300);
 /// The weight of one heartbeat. Among many workers one is always fully busy for a moment, which says nothing.
 const BUSY_SMOOTHING: f32 = 0.2;
-/// A worker that has not answered at its address is dialed again this often.
+/// A worker that has not answered at its address is dialed again this often, and so is one whose answers are timed.
 const KNOCK_INTERVAL: Duration = Duration::from_secs(2);
 /// A healthy worker may be silent for this long between two heartbeats.
 const HEARTBEAT_GAP_MAX: Duration = Duration::from_millis(300);
@@ -49,6 +49,8 @@ pub struct Known {
     /// The share of the last second or two that it spent computing.
     pub busy: f32,
     reachability: Reachability,
+    /// When it was last dialed to time its answer, and whether that is still awaited.
+    timed_knock: Option<(Instant, bool)>,
     /// How often it has been given up lately, and when last.
     failures: Option<(u32, Instant)>,
     /// The part of `progress.loaded_bytes` that a rebalance has been charged with.
@@ -59,6 +61,18 @@ impl Known {
     fn is_banned(&self, now: Instant) -> bool {
         self.failures
             .is_some_and(|(count, last)| count > 1 && now - last < (BAN_MIN * (1 << (count - 2).min(8))).min(BAN_MAX))
+    }
+
+    /// Whether it is time to dial it and time its answer. One that has not come by the next counts as coming then.
+    fn begin_timed_knock(&mut self, now: Instant) -> bool {
+        if let Some((sent, true)) = self.timed_knock.take_if(|(sent, _)| now - *sent >= KNOCK_INTERVAL) {
+            self.speed.note_knock(now - sent);
+        }
+        let is_due = self.speed.wants_knocks && self.timed_knock.is_none();
+        if is_due {
+            self.timed_knock = Some((now, true));
+        }
+        is_due
     }
 
     pub fn is_reachable(&self) -> bool {
@@ -203,6 +217,7 @@ impl Roster {
                 }
                 _ => Reachability::Untried,
             },
+            timed_knock: None,
             failures: before.as_ref().and_then(|known| known.failures),
             speed: before.filter(|_| same).map(|known| known.speed).unwrap_or_default(),
             charged_bytes: progress.loaded_bytes,
@@ -221,7 +236,8 @@ impl Roster {
             let first = match known.reachability {
                 Reachability::Untried => now,
                 Reachability::Unanswered(first, last) if now - last >= KNOCK_INTERVAL => first,
-                Reachability::Unanswered(..) | Reachability::Reached => return None,
+                Reachability::Unanswered(..) => return None,
+                Reachability::Reached => return known.begin_timed_knock(now).then(|| known.identity.clone()),
             };
             known.reachability = Reachability::Unanswered(first, now);
             Some(known.identity.clone())
@@ -231,8 +247,12 @@ impl Roster {
 
     /// The worker of this incarnation has answered at its address, or was a member before this leader knew it.
     pub fn note_reached(&mut self, now: Instant, incarnation: u64) {
-        let is_it = |known: &&mut Known| known.identity.incarnation == incarnation && !known.is_reachable();
-        if let Some(known) = self.workers.values_mut().find(is_it) {
+        let Some(known) = self.workers.values_mut().find(|it| it.identity.incarnation == incarnation) else { return };
+        if let Some((sent, is_awaited @ true)) = &mut known.timed_knock {
+            *is_awaited = false;
+            known.speed.note_knock(now - *sent);
+        }
+        if !known.is_reachable() {
             (known.reachability, self.changed) = (Reachability::Reached, now);
         }
     }

@@ -35,6 +35,14 @@ const BUSY: f32 = 0.4;
 const ROUND_TRIP_SLACK: Duration = Duration::from_millis(40);
 /// A longer one counts as this, so that one hiccup has faded well before [`SLOW_FOR`].
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(300);
+/// A worker whose process loses no more time than this shows that the machines are not simply crowded.
+const PUNCTUAL: f32 = 1.2;
+/// A worker's peers may reach it by a slower way than its own connection to the leader takes. So once an epoch has waited
+/// for this long while no worker is busy, the leader times knocks at the workers' addresses.
+const KNOCK_AFTER: Duration = Duration::from_secs(1);
+/// A knock is long if it takes this long, and far longer than the others. So many in a row make a worker slow.
+const LONG_KNOCK: Duration = Duration::from_millis(300);
+const LONG_KNOCKS_MAX: u32 = 3;
 /// A disk that has not answered a read for this long has hung.
 const DISK_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Reads of the disk count as this much longer than they are, so that a cold page cache over a good disk does not stand out.
@@ -54,6 +62,12 @@ pub struct Speed {
     /// The time for which that was too long, less the time for which it was not, and when this was last added up. An
     /// erratic link is good now and then, which must not make it start afresh.
     distant: Option<(Duration, Instant)>,
+    /// Whether knocks at its address are to be timed.
+    pub wants_knocks: bool,
+    /// What the last one took, and whether that is yet to be judged.
+    knock: Option<(Duration, bool)>,
+    /// How many in a row were long.
+    long_knocks: u32,
 }
 
 impl Speed {
@@ -64,6 +78,20 @@ impl Speed {
     pub fn note_round_trip(&mut self, latest: Duration) {
         let (latest, inertia) = (latest.min(ROUND_TRIP_MAX), if latest > self.round_trip { 1 } else { 7 });
         self.round_trip = (self.round_trip * inertia + latest) / (inertia + 1);
+    }
+
+    pub fn note_knock(&mut self, took: Duration) {
+        self.knock = Some((took, true));
+    }
+
+    /// Whether it is hard to reach at its address. `usual` is in seconds.
+    fn judge_knocks(&mut self, usual: f32, is_waiting: bool) -> bool {
+        if let Some((took, is_new @ true)) = &mut self.knock {
+            let is_long = *took > LONG_KNOCK && took.as_secs_f32() > SLOW * usual;
+            (self.long_knocks, *is_new) = (if is_long { self.long_knocks.saturating_add(1) } else { 0 }, false);
+        }
+        self.wants_knocks = is_waiting || self.long_knocks > 0;
+        self.long_knocks >= LONG_KNOCKS_MAX && (is_waiting || self.slow)
     }
 
     fn note_distance(&mut self, now: Instant, is_distant: bool) -> Duration {
@@ -109,9 +137,14 @@ fn distance(known: &Known) -> f32 {
 }
 
 /// The better of the two middle values, so that of two workers one can be slow.
-fn median(mut values: Vec<f32>) -> Option<f32> {
-    let middle = values.len().checked_sub(1)? / 2;
-    Some(*values.select_nth_unstable_by(middle, f32::total_cmp).1)
+fn median(values: Vec<f32>) -> Option<f32> {
+    quantile(values, 2)
+}
+
+/// The highest value among the lowest of so many equal parts.
+fn quantile(mut values: Vec<f32>, parts: usize) -> Option<f32> {
+    let index = values.len().checked_sub(1)? / parts;
+    Some(*values.select_nth_unstable_by(index, f32::total_cmp).1)
 }
 
 pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
@@ -120,7 +153,12 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
     let usual_stretch = median(reporting().map(stretch).collect()).unwrap_or(1.0);
     let usual_distance = median(reporting().map(distance).collect()).unwrap_or(1.0);
     let usual_latency = median(reporting().filter_map(disk_latency).collect());
-    let is_stalled = backlog_age > STALLED && reporting().all(|known| known.vitals.pace.busy <= BUSY);
+    let knocks = reporting().filter_map(|known| Some(known.speed.knock?.0.as_secs_f32()));
+    let usual_knock = median(knocks.collect()).unwrap_or(0.0);
+    // Most workers may be slow. If a quarter are punctual, those alone still do better than all together.
+    let has_punctual = quantile(reporting().map(stretch).collect(), 4).is_some_and(|stretch| stretch < PUNCTUAL);
+    let is_idle = reporting().all(|known| known.vitals.pace.busy <= BUSY);
+    let is_stalled = backlog_age > STALLED && is_idle;
     let timeout = roster.failure_timeout;
     for known in roster.iter_mut().filter(|known| now - known.heard < timeout) {
         let pace = known.vitals.pace;
@@ -131,14 +169,18 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
         let stutter = stretch(known) / usual_stretch;
         let slowness = effort.max(stutter).max(remoteness).max(disk);
         let has_bad_disk = known.disk_problem().is_some();
+        let is_outrun = has_punctual && stretch(known) > CRAWLING;
         let speed = &mut known.speed;
+        let is_unfit = speed.judge_knocks(usual_knock, backlog_age > KNOCK_AFTER && is_idle) || has_bad_disk;
         let distant_for = speed.note_distance(now, remoteness > SLOW);
         let is_distant = remoteness > SLOW && distant_for >= if is_stalled { DISTANT_FOR } else { SLOW_FOR };
         let (contradicts, patience) = match speed.slow {
-            true => (slowness < WELL && !has_bad_disk, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
-            false if is_distant || has_bad_disk => (true, Duration::ZERO),
+            true => {
+                (slowness < WELL && !is_unfit && !is_outrun, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX)))
+            }
+            false if is_distant || is_unfit => (true, Duration::ZERO),
             false if backlog_age > HELD_UP && (stutter > CRAWLING || effort > STUCK) => (true, CRAWLING_FOR),
-            false => (effort.max(stutter).max(disk) > SLOW, SLOW_FOR),
+            false => (effort.max(stutter).max(disk) > SLOW || is_outrun, SLOW_FOR),
         };
         if !contradicts {
             speed.contradicted = None;
@@ -146,6 +188,79 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
             let spells = speed.spells + u32::from(!speed.slow);
             *speed = Speed { slow: !speed.slow, contradicted: None, spells, ..*speed };
             tracing::info!(worker = %known.identity.name, slow = speed.slow, slowness, "a worker's speed has changed");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::control::{Identity, Pace, Progress, Vitals};
+    use freshet_protocol::{DEFAULT_POOL, Peer};
+
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(100);
+
+    struct Bench {
+        now: Instant,
+        roster: Roster,
+    }
+
+    impl Bench {
+        fn new() -> Bench {
+            let now = Instant::now();
+            let mut roster = Roster::new(Duration::from_secs(1), now);
+            for incarnation in 0..3 {
+                let (name, address, pool) = (format!("w{incarnation}").into(), "host:1".into(), DEFAULT_POOL.into());
+                let identity = Identity { name, address, pool, incarnation, threads: 1, memory_budget: 0 };
+                roster.hello(now, Peer::Accepted(incarnation), identity, Progress::default());
+                roster.note_reached(now, incarnation);
+            }
+            Bench { now, roster }
+        }
+
+        /// Who is slow after half a minute in which the workers are `frozen` for these shares of the time, and knocks take
+        /// so many milliseconds. Epochs wait for as long as no worker is slow.
+        fn run(&mut self, frozen: [f32; 3], knocks_ms: [u64; 3]) -> Vec<bool> {
+            let mut knocked = [None; 3];
+            for _ in 0..300 {
+                self.now += TICK;
+                let Bench { now, roster } = self;
+                roster.due_for_knock(*now).iter().for_each(|worker| knocked[worker.incarnation as usize] = Some(*now));
+                for worker in 0..3 {
+                    let vitals =
+                        Vitals { pace: Pace { busy: 0.1, effort: 1.0 }, frozen: frozen[worker], ..Vitals::default() };
+                    roster.heartbeat(*now, &Peer::Accepted(worker as u64), vitals);
+                    if knocked[worker].take_if(|at| *now - *at >= Duration::from_millis(knocks_ms[worker])).is_some() {
+                        roster.note_reached(*now, worker as u64);
+                    }
+                }
+                let is_held_up = roster.iter().all(|known| !known.speed.is_slow());
+                review(*now, roster, if is_held_up { STALLED } else { Duration::ZERO });
+            }
+            self.roster.iter().map(|known| known.speed.is_slow()).collect()
+        }
+    }
+
+    #[test]
+    fn second_slow_worker_cures_first() {
+        let mut bench = Bench::new();
+        assert_eq!(bench.run([0.8, 0.0, 0.0], [0; 3]), [true, false, false]);
+        assert_eq!(bench.run([0.8, 0.8, 0.0], [0; 3]), [true, true, false]);
+        assert_eq!(bench.run([0.0; 3], [0; 3]), [false; 3]);
+    }
+
+    #[test]
+    fn the_workers_of_a_crowded_machine_are_not_slow() {
+        assert_eq!(Bench::new().run([0.8, 0.8, 0.3], [900, 500, 400]), [false; 3]);
+    }
+
+    #[test]
+    fn slow_link_is_never_found() {
+        for knock_ms in [800, 5000] {
+            let mut bench = Bench::new();
+            assert_eq!(bench.run([0.0; 3], [0, knock_ms, 0]), [false, true, false]);
+            assert_eq!(bench.run([0.0; 3], [0; 3]), [false; 3]);
         }
     }
 }

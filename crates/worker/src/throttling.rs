@@ -1,0 +1,90 @@
+//! Finds out whether the process is being stopped and continued too often for [`crate::vitals::Pulse`] to notice.
+//!
+//! The engine's thread spins for a moment. The time in which it neither ran nor waited for a processor is time in which
+//! it was stopped. So a crowded machine does not count, and an idle worker can be measured as well as a busy one.
+
+use std::time::{Duration, Instant};
+
+use freshet_net::thread_cpu_time;
+
+/// Longer than the turns of a process that is stopped at every tick of the pulse.
+const SPIN: Duration = Duration::from_millis(5);
+/// Spinning costs time, so it is done only after jobs or a spin have lost this share of theirs.
+const SUSPICIOUS: f32 = 0.4;
+/// It then goes on until so many in a row have been undisturbed, since a limiter may miss a turn.
+const CLEAN_SPINS: u32 = 10;
+
+/// For how long this thread has waited for a processor, if the kernel tells.
+pub fn queue_time() -> Option<Duration> {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    statistics.split(' ').nth(1)?.parse().ok().filter(|nanos| *nanos > 0).map(Duration::from_nanos)
+}
+
+/// Where the time of some work went.
+#[derive(Clone, Copy, Default)]
+pub struct Times {
+    pub wall: Duration,
+    pub cpu: Duration,
+    pub queued: Duration,
+}
+
+impl Times {
+    fn stopped_share(self) -> f32 {
+        self.wall.saturating_sub(self.cpu + self.queued).div_duration_f32(self.wall.max(SPIN))
+    }
+}
+
+pub fn spin() -> Option<Times> {
+    let (queued, wall, cpu) = (queue_time()?, Instant::now(), thread_cpu_time());
+    while thread_cpu_time() - cpu < SPIN {}
+    let (wall, cpu) = (wall.elapsed(), thread_cpu_time() - cpu);
+    Some(Times { wall, cpu, queued: queue_time()?.saturating_sub(queued) })
+}
+
+#[derive(Default)]
+pub struct Throttling {
+    /// The share of the last spin for which the thread was stopped.
+    last: f32,
+    spins_left: u32,
+}
+
+impl Throttling {
+    /// The share of the time for which the process is stopped. `jobs` are those since the last call. It takes two spins in
+    /// a row to tell, since one may meet a single pause.
+    pub fn measure(&mut self, jobs: Times, spin: impl FnOnce() -> Option<Times>) -> f32 {
+        let is_suspicious = jobs.stopped_share() > SUSPICIOUS || self.spins_left > 0;
+        let latest = is_suspicious.then(spin).flatten().map_or(0.0, Times::stopped_share);
+        self.spins_left = if latest > SUSPICIOUS { CLEAN_SPINS } else { self.spins_left.saturating_sub(1) };
+        std::mem::replace(&mut self.last, latest).min(latest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn times(wall: u64, cpu: u64, queued: u64) -> Times {
+        let [wall, cpu, queued] = [wall, cpu, queued].map(Duration::from_millis);
+        Times { wall, cpu, queued }
+    }
+
+    #[test]
+    fn slow_worker_keeps_its_share() {
+        let (mut throttling, throttled, idle) = (Throttling::default(), || Some(times(25, 5, 0)), Times::default());
+        assert_eq!(throttling.measure(times(500, 100, 0), throttled), 0.0);
+        // It has given up its vnodes, and is as slow as before.
+        assert!((0..100).all(|_| throttling.measure(idle, throttled) > 0.75));
+        let undisturbed = || Some(times(5, 5, 0));
+        assert_eq!((throttling.measure(idle, undisturbed), throttling.measure(idle, throttled)), (0.0, 0.0));
+        assert!(throttling.measure(idle, throttled) > 0.75);
+        assert!((0..CLEAN_SPINS).all(|_| throttling.measure(idle, undisturbed) == 0.0));
+        assert_eq!(throttling.measure(idle, || panic!("a worker that is well has no need to spin")), 0.0);
+    }
+
+    #[test]
+    fn neither_a_crowded_machine_nor_a_slow_disk_counts_as_being_stopped() {
+        let mut throttling = Throttling::default();
+        assert_eq!(throttling.measure(times(500, 50, 450), || panic!("the time is accounted for")), 0.0);
+        assert!((0..10).all(|_| throttling.measure(times(500, 50, 0), || Some(times(50, 5, 45))) == 0.0));
+    }
+}
