@@ -11,3 +11,6 @@ wanted, it is dialed every 2 s, and `problems` names it. A pool with no other wo
 **Test.** `firewalled_joiner_takes_all`, in `coordinator/src/steer/roster.rs`.
 
 **Cost.** One new message, and one connection for each join. The coordinators must be able to dial the workers.
+
+An answer counts only on the connection that the leader dialed. Otherwise a worker that advertised the leader's own address counted as reached
+(`a_worker_that_advertises_the_leaders_address_is_not_reached`, in `coordinator/src/leader/mod.rs`).

@@ -126,8 +126,8 @@ impl Leader {
                 self.outbox.push((peer.clone(), Message::Vigil(self.term)));
                 true
             }
-            // The connection was made only for this answer.
-            Message::Knock(incarnation) => {
+            // The connection was made only for this answer. On any other, it is our own knock at our own address.
+            Message::Knock(incarnation) if matches!(peer, Peer::Dialed(_)) => {
                 self.pools.values_mut().for_each(|pool| pool.steering.roster.note_reached(now, incarnation));
                 false
             }
@@ -258,5 +258,25 @@ impl Leader {
             pool.dispatch(&self.ledger.pool(&pool.name));
         }
         self.send_verdicts();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::control::{Identity, Report};
+
+    use super::*;
+
+    #[test]
+    fn a_worker_that_advertises_the_leaders_address_is_not_reached() {
+        let (now, name, address) = (Instant::now(), Name::from("w1"), "host:1".into());
+        let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), now, Ledger::default(), 0);
+        let pool = DEFAULT_POOL.into();
+        let worker = Identity { name: name.clone(), address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
+        leader.receive(now, &Peer::Accepted(1), Message::Report(Report::Hello(worker.into(), Default::default())));
+        for (peer, is_reached) in [(Peer::Accepted(2), false), (Peer::Dialed("host:1".into()), true)] {
+            leader.receive(now, &peer, Message::Knock(7));
+            assert_eq!(leader.default_pool().steering.roster.get(&name).unwrap().is_reachable(), is_reached);
+        }
     }
 }
