@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_plan::{Relation, Type};
+use freshet_plan::{Dropped, Relation, Type};
 use freshet_protocol::results::{Failure, Source};
-use freshet_protocol::{Epoch, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, ViewId};
 use futures::future::try_join_all;
 use tokio::time::timeout;
 
@@ -130,8 +130,8 @@ impl Shared {
     }
 
     pub async fn resolve(self: &Arc<Self>, interest: Interest, version: &Arc<Version>) -> Result<Resolved, Refusal> {
-        let dropped = |names: &[&str]| interest.after.and_then(|after| dropped_since(version, names, after));
-        if let Some(last) = dropped(&interest.views.iter().map(String::as_str).collect::<Vec<_>>()) {
+        let dropped = |is_hers: &dyn Fn(&Dropped) -> bool| dropped_since(version, is_hers, interest.after?);
+        if let Some(last) = dropped(&|dropped| interest.views.contains(&dropped.name)) {
             return Ok(Resolved::Dropped(last));
         }
         let named = |name: &String| Ok((name.clone(), find(version, name, interest.after.is_some())?));
@@ -141,7 +141,7 @@ impl Shared {
             None => Ok(Vec::new()),
         };
         if let Err(Refusal::NoSuchRelation { name, .. }) = &plans
-            && let Some(last) = dropped(&[name])
+            && let Some(last) = dropped(&|dropped| dropped.name == *name)
         {
             return Ok(Resolved::Dropped(last));
         }
@@ -150,7 +150,11 @@ impl Shared {
         let with_name = |relation: &Relation| (version.catalog.describe(*relation).0.to_owned(), *relation);
         let mut relations: Vec<_> = queries.clone().filter_map(|plan| plan.relations.first()).map(with_name).collect();
         let underlying = queries.flat_map(|plan| plan.relations.iter().skip(1)).map(with_name).collect();
-        if let Some(last) = dropped(&relations.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>()) {
+        // If what a query reads had the name before the drop, it was only a former name of the dropped view.
+        let was_read = |dropped: &Dropped| {
+            relations.iter().any(|(name, it)| *name == dropped.name && named_in(version, *it) >= dropped.dropped)
+        };
+        if let Some(last) = dropped(&was_read) {
             return Ok(Resolved::Dropped(last));
         }
         relations.extend(views.iter().map(|(name, id)| (name.clone(), Relation::View(*id))));
@@ -162,10 +166,11 @@ impl Shared {
         }
         sources
             .extend(plans.into_iter().map(|plan| (plan.definition.name.clone(), plan.definition.source, Some(plan))));
+        let reader = interest.planner.as_ref().map(|planner| planner.reader()).unwrap_or_default();
         let mut followed = Vec::with_capacity(sources.len());
         for (name, source, plan) in sources {
             let channel = self.watch(version, source);
-            let live = plan.map(|plan| LiveQuery::find_or_create(self, version, plan, &channel));
+            let live = plan.map(|plan| LiveQuery::find_or_create(self, version, plan, &channel, &reader));
             let one =
                 followed.push_mut(Followed { name: name.as_str().into(), channel, live, filter: Filter::default() });
             one.filter = filter(&one.output().shape, &interest.filters)?;
@@ -189,10 +194,18 @@ fn find(version: &Version, name: &str, resumes: bool) -> Result<ViewId, Refusal>
     }
 }
 
-/// The last epoch of a view that had one of these names at `after` and is gone. An `end` names that epoch and not the
+/// A version since which a relation has had its name.
+fn named_in(version: &Version, relation: Relation) -> CatalogVersion {
+    match relation {
+        Relation::View(id) => version.catalog.views[&id].definition.named,
+        Relation::Table(_) => version.catalog.defined_in(relation).unwrap_or_default(),
+    }
+}
+
+/// The last epoch of a view that she followed at `after` and is gone. An `end` names that epoch and not the
 /// one of the drop, so that a client that resumes after the `end` is never taken for one of the name's next bearer.
-fn dropped_since(version: &Version, names: &[&str], after: Epoch) -> Option<Epoch> {
-    let dropped = version.catalog.dropped.iter().filter(|dropped| names.contains(&dropped.name.as_str()));
+fn dropped_since(version: &Version, is_hers: &dyn Fn(&Dropped) -> bool, after: Epoch) -> Option<Epoch> {
+    let dropped = version.catalog.dropped.iter().filter(|dropped| is_hers(dropped));
     let first = dropped.map(|dropped| version.epoch_of(dropped.dropped)).filter(|epoch| *epoch > after).min()?;
     Some(Epoch(first.0 - 1))
 }

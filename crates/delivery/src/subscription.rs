@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::channel::{Channel, Found, Shortage, State};
 use crate::delta::Filter;
-use crate::live::{LiveQuery, Need};
+use crate::live::{Following, Need};
 use crate::origin::{Origin, Renewal};
 use crate::pacer::{TURN_GAP_MAX, Ticket};
 use crate::recall::SPARING;
@@ -34,13 +34,15 @@ const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(100);
 /// A subscriber whose next delta has not fitted for this long gets a snapshot. She may otherwise wait for ever, for memory
 /// that the deltas of her own other views hold.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(10);
+/// A subscriber whose snapshot is too large for this gateway tries again after this long.
+pub(crate) const TOO_LARGE_PAUSE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Followed {
     /// As the subscriber asked for it.
     pub name: Name,
     /// Of the view, or of what the live query reads. It sets the pace.
     pub channel: Arc<Channel>,
-    pub live: Option<Arc<LiveQuery>>,
+    pub live: Option<Following>,
     pub filter: Filter,
 }
 
@@ -82,6 +84,8 @@ pub struct Subscription {
     recalling_until: Instant,
     /// Since when there has been no room for its next delta.
     cramped_since: Option<Instant>,
+    /// When its snapshot was last found to be too large for this gateway.
+    too_large_at: Option<Instant>,
     ticket: Ticket,
 }
 
@@ -134,6 +138,7 @@ impl Subscription {
             looked: Instant::now(),
             recalling_until: Instant::now(),
             cramped_since: None,
+            too_large_at: None,
             ticket,
         }
     }
@@ -337,7 +342,7 @@ impl Subscription {
         Some(match self.position {
             Position::Resumed(epoch) | Position::Holding(epoch) => self.advance(epoch, shown.epoch).await,
             Position::Empty => Box::pin(self.snapshot(Epoch(1), shown)).await,
-            Position::Stranded(least) => Box::pin(self.snapshot(least, shown)).await,
+            Position::Stranded(least) => Box::pin(self.rescue(least, shown)).await,
             Position::Resuming(epoch) if epoch > shown.epoch => Step::Idle,
             Position::Resuming(epoch) => {
                 // A view's first rows come in no delta, so it can't be followed from before it was built.
@@ -419,6 +424,22 @@ impl Subscription {
             upto,
             if deltas.is_empty() && errors.is_empty() { Body::Progress } else { Body::Delta { after, deltas, errors } },
         )
+    }
+
+    /// A snapshot for one who holds an epoch. If her views have outgrown the gateway, she is told of progress at that epoch
+    /// until they fit again. An `end` would be final, though they are running.
+    async fn rescue(&mut self, held: Epoch, shown: Sealed) -> Step {
+        if self.too_large_at.is_some_and(|at| at.elapsed() < TOO_LARGE_PAUSE) {
+            return self.followed.iter().find_map(Followed::end).map_or(Step::Idle, |end| ending(end.failure, held));
+        }
+        match self.snapshot(held, shown).await {
+            Step::Say(_, Body::End(Reason::ViewFailed(failure))) if failure.is_snapshot_too_large() => {
+                self.too_large_at = Some(Instant::now());
+                self.shared.channels.note_too_large(&failure);
+                Step::Idle
+            }
+            step => step,
+        }
     }
 
     /// A snapshot of the newest epoch shown, or else of an older one that is later than `least`.

@@ -87,6 +87,10 @@ impl Planner for Subscriber {
         self.grant.reader().is_some()
     }
 
+    fn reader(&self) -> String {
+        self.grant.qualify("")
+    }
+
     fn plan(
         &self,
         version: Arc<Version>,

@@ -97,7 +97,7 @@ impl Gateway {
         let stopped = Stopped::of(&cluster, &version.catalog);
         cluster.problems.extend(stopped.problems(&version.catalog));
         let stops = stopped.list(&version.catalog);
-        cluster.problems.extend(self.delivery.disagreements());
+        cluster.problems.extend(self.delivery.problems());
         for pool in &mut cluster.pools {
             if let Some(visible) = self.delivery.visible_in(&pool.name) {
                 pool.visible_epoch = visible.epoch;

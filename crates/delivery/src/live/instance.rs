@@ -4,8 +4,11 @@
 //! looking its rows up at the newest one, and taking back the changes in between. That works across an error of the view
 //! too, since its rows and its changes both go on without the rows that fail.
 
+use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +24,7 @@ use tokio::time::Instant;
 
 use super::arrangements::SharedArrangement;
 use super::memory::{BLAMELESS_BYTES_MAX, QueryMemory, RETRY_PAUSE, ROOM_WAIT_MAX};
+use super::threads::acquire;
 use super::{LiveQuery, PLAN_BYTES_FREE};
 use crate::compute;
 use crate::ring::{Coverage, Run};
@@ -47,6 +51,8 @@ const WINDOW_GROWTH: u64 = 4;
 pub(super) enum Halt {
     /// The source's changes do not reach back that far, or the instance was given up for a passing lack of memory.
     Lost,
+    /// All its subscribers have left.
+    Abandoned,
     /// The query can't go on at all.
     Ended(Failure),
 }
@@ -249,11 +255,17 @@ impl Instance {
             Memory,
             /// Others have taken the memory that it needs.
             Crowded,
+            Abandoned,
         }
-        let thread = live.shared.live.heavy_threads.clone().acquire_owned().await;
+        let turns = live.shared.live.threads.begin(live.share()).await;
+        let followers = live.followers.clone();
+        if followers.load(SeqCst) == 0 {
+            return Err(Halt::Abandoned);
+        }
         let (shared, mut memory) = (live.shared.clone(), QueryMemory::new(&live.shared));
         let supervised = tokio::task::spawn_blocking(move || {
-            let (began, _thread) = (std::time::Instant::now(), thread);
+            let turns = Rc::new(RefCell::new(turns));
+            let own_turns = turns.clone();
             let check = move |held: usize| {
                 let overdraws = held > BLAMELESS_BYTES_MAX.max(memory.bytes())
                     && !shared.memory.can_overdraw_by(held - memory.bytes());
@@ -264,9 +276,14 @@ impl Instance {
                 if overdraws {
                     return Err(Excess::Crowded);
                 }
-                if began.elapsed() > STEP_TIME_MAX { Err(Excess::Time) } else { Ok(()) }
+                if followers.load(SeqCst) == 0 {
+                    return Err(Excess::Abandoned);
+                }
+                let mut turns = own_turns.borrow_mut();
+                turns.give_way();
+                if turns.spent() > STEP_TIME_MAX { Err(Excess::Time) } else { Ok(()) }
             };
-            (supervise(check, work), began.elapsed())
+            (supervise(check, work), turns.borrow().spent())
         });
         let (outcome, spent) = supervised.await.map_err(|_| live.met_a_bug())?;
         let now = Instant::now();
@@ -275,6 +292,7 @@ impl Instance {
             Ok(result) if self.solvent_at <= now + 2 * TIME_DEBT_MAX => Ok(result),
             Ok(_) | Err(Excess::Time) => Err(live.too_costly("it takes more time than a gateway has for one query")),
             Err(Excess::Memory) => Err(live.out_of_memory()),
+            Err(Excess::Abandoned) => Err(Halt::Abandoned),
             Err(Excess::Crowded) => {
                 tokio::time::sleep(RETRY_PAUSE + 2 * spent).await;
                 Err(Halt::Lost)
@@ -362,7 +380,11 @@ impl LiveQuery {
 
     /// Runs the row filter on so many bytes of rows. It has no supervisor, whose limits would count the hidden ones.
     async fn filtering<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
-        if self.query.is_light && bytes <= INLINE_BYTES_MAX { work() } else { compute(usize::MAX, work).await }
+        if self.query.is_light && bytes <= INLINE_BYTES_MAX {
+            return work();
+        }
+        let _share = acquire(self.share()).await;
+        compute(usize::MAX, work).await
     }
 
     /// Takes what the workers found for a lookup, and gives what they would have found among the visible rows.
@@ -406,7 +428,7 @@ impl LiveQuery {
                 });
                 selection
             };
-            let _thread = Box::pin(self.shared.live.heavy_threads.acquire()).await;
+            let _turns = Box::pin(self.shared.live.threads.begin(self.share())).await;
             return Box::pin(compute(bytes, look_through)).await;
         }
         let arrangement = arranged.map(|(shared, key)| {

@@ -7,14 +7,17 @@
 //!   each epoch (`arrangements`), and the questions to the workers (`lookups`).
 //! - A query can be started at any epoch that the source's changes reach back to (`instance`). That one operation serves
 //!   a new subscriber, one who resumes, and a window that has run short.
-//! - Only small amounts of light work run on the thread that asks. All else runs under a supervisor on other threads.
+//! - Only small amounts of light work run on the thread that asks. All else runs under a supervisor on other threads,
+//!   which the readers share fairly (`threads`).
 
 mod arrangements;
 mod instance;
 mod lookups;
 mod memory;
+mod threads;
 
 use std::fmt::Debug;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Waker};
 use std::time::Duration;
@@ -27,11 +30,12 @@ use freshet_plan::{Column, Expr, Plan, Relation};
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::{CatalogVersion, Epoch, ViewId};
 use futures::future::BoxFuture;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub(crate) use arrangements::Arrangements;
 use instance::{Halt, Instance};
+use threads::{Share, Threads};
 
 use crate::channel::{Channel, Shape, State};
 use crate::ring::{Coverage, Ring, Run};
@@ -44,8 +48,6 @@ const RING_BYTES_MAX: usize = 1 << 20;
 const BASE_AGE_MAX: Duration = Duration::from_secs(1);
 /// A poller's queries are kept this long for its next call.
 const LINGER: Duration = Duration::from_secs(10);
-/// For work that is not light. It leaves the other cores to those who write to subscribers.
-const HEAVY_THREADS: usize = 4;
 
 /// A live query claims the memory of its plan with that of its rows, up to this size.
 pub const PLAN_BYTES_FREE: usize = 16 * 1024;
@@ -54,6 +56,9 @@ pub const PLAN_BYTES_FREE: usize = 16 * 1024;
 pub trait Planner: Debug + Send + Sync {
     /// Whether policies apply to her. They do not to an administrator.
     fn obeys_policies(&self) -> bool;
+
+    /// Who she is. The subscribers for whom it is the same have one share of the threads between them.
+    fn reader(&self) -> String;
 
     /// Gives her own queries, and one for each of `views` of which she may see only some rows, under that view's name.
     /// It is called again when a relation that she reads has been redefined.
@@ -95,18 +100,17 @@ type Identity = Arc<(Definition, Option<CatalogVersion>)>;
 pub(crate) struct LiveQueries {
     by_identity: Mutex<HashMap<Identity, Weak<LiveQuery>>>,
     /// By their addresses, with when they were last polled. There is one for each query at most.
-    lingering: Mutex<HashMap<usize, (Arc<LiveQuery>, Instant)>>,
+    lingering: Mutex<HashMap<usize, (Following, Instant)>>,
     lookups: lookups::Lookups,
-    heavy_threads: Arc<Semaphore>,
+    threads: Threads,
     /// Only counts what they hold or are waiting for.
     wanted_memory: Budget,
 }
 
 impl Default for LiveQueries {
     fn default() -> LiveQueries {
-        let (by_identity, lingering, lookups) = Default::default();
-        let (heavy_threads, wanted_memory) = (Semaphore::new(HEAVY_THREADS).into(), Budget::new(usize::MAX));
-        LiveQueries { by_identity, lingering, lookups, heavy_threads, wanted_memory }
+        let (by_identity, lingering, lookups, threads) = Default::default();
+        LiveQueries { by_identity, lingering, lookups, threads, wanted_memory: Budget::new(usize::MAX) }
     }
 }
 
@@ -116,7 +120,7 @@ impl LiveQueries {
     }
 
     pub fn keep_for_poller(&self, query: &Arc<LiveQuery>) {
-        lock(&self.lingering).insert(Arc::as_ptr(query) as usize, (query.clone(), Instant::now()));
+        lock(&self.lingering).insert(Arc::as_ptr(query) as usize, (Following::new(query.clone()), Instant::now()));
     }
 
     /// Lets go of the queries whose pollers have not come back, and of all such queries when memory is short.
@@ -126,6 +130,7 @@ impl LiveQueries {
             let is_due = |_: &usize, (_, polled): &mut (_, Instant)| is_short || polled.elapsed() > LINGER;
             let expired: Vec<_> = lock(&self.lingering).extract_if(is_due).collect();
             drop(expired);
+            self.threads.forget_absent_readers();
         }
     }
 }
@@ -140,6 +145,34 @@ pub(crate) struct LiveQuery {
     pub output: Arc<Channel>,
     /// Locked only by one who holds the output's state.
     slot: Mutex<Slot>,
+    /// Whose share of the threads it runs on.
+    share: Mutex<Share>,
+    /// How many [`Following`]s it has.
+    followers: Arc<AtomicUsize>,
+}
+
+/// A subscriber's hold on a live query. Work on a query is given up when nobody has one.
+pub(crate) struct Following(Arc<LiveQuery>);
+
+impl Following {
+    fn new(query: Arc<LiveQuery>) -> Following {
+        query.followers.fetch_add(1, SeqCst);
+        Following(query)
+    }
+}
+
+impl std::ops::Deref for Following {
+    type Target = Arc<LiveQuery>;
+
+    fn deref(&self) -> &Arc<LiveQuery> {
+        &self.0
+    }
+}
+
+impl Drop for Following {
+    fn drop(&mut self) {
+        self.0.followers.fetch_sub(1, SeqCst);
+    }
 }
 
 enum Slot {
@@ -174,13 +207,18 @@ impl LiveQuery {
         version: &Version,
         plan: LivePlan,
         source: &Arc<Channel>,
-    ) -> Arc<LiveQuery> {
+        reader: &str,
+    ) -> Following {
+        let share = shared.live.threads.share_of(reader);
         let defined_in = version.catalog.defined_in(plan.definition.source.into());
         let identity = Identity::new((plan.definition, defined_in));
         let running = lock(&shared.live.by_identity).get(&identity).and_then(Weak::upgrade);
         let is_sound = |it: &Arc<LiveQuery>| Arc::ptr_eq(&it.source, source) && it.output.state().ring.end().is_none();
         if let Some(running) = running.filter(is_sound) {
-            return running;
+            if !Arc::ptr_eq(&running.share(), &share) {
+                *lock(&running.share) = shared.live.threads.common.clone();
+            }
+            return Following::new(running);
         }
         let Definition { name, columns, key, .. } = &identity.0;
         let (shape, route) = (Shape::new(name, columns, key.clone()), source.state().route.clone());
@@ -194,9 +232,15 @@ impl LiveQuery {
             source,
             output,
             slot,
+            share: share.into(),
+            followers: Arc::default(),
         });
         lock(&shared.live.by_identity).insert(identity, Arc::downgrade(&created));
-        created
+        Following::new(created)
+    }
+
+    fn share(&self) -> Share {
+        lock(&self.share).clone()
     }
 
     /// Sees to it that the output has what is needed, has lost it for good, or has ended. If that can't be done at once,
@@ -227,7 +271,7 @@ impl LiveQuery {
                 Slot::Unstarted => None,
             };
             drop(state);
-            // Mostly there is nothing to wait for. If there is, the work goes on whether or not this subscriber stays.
+            // Mostly there is nothing to wait for. If there is, the work goes on for as long as any subscriber stays.
             let mut work = Box::pin(self.clone().catch_up(instance, need));
             if work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
                 tokio::spawn(work);
@@ -240,14 +284,19 @@ impl LiveQuery {
         let outcome = self.bring_forward(instance, need).await;
         let mut state = self.output.state();
         match outcome {
-            Ok(instance) => *lock(&self.slot) = Slot::Idle(instance),
+            Ok(instance) => *lock(&self.slot) = instance.map_or(Slot::Unstarted, Slot::Idle),
             Err(failure) => state.ring.fail(failure),
         }
         drop(state);
         self.output.recalled.send_replace(());
     }
 
-    async fn bring_forward(&self, mut instance: Option<Box<Instance>>, need: Need) -> Result<Box<Instance>, Failure> {
+    /// `None` if it was given up because all its subscribers had left.
+    async fn bring_forward(
+        &self,
+        mut instance: Option<Box<Instance>>,
+        need: Need,
+    ) -> Result<Option<Box<Instance>>, Failure> {
         let (after, upto) = need.span();
         let mut start_at = after;
         loop {
@@ -264,7 +313,8 @@ impl LiveQuery {
                 Ok(instance)
             };
             match attempt.await {
-                Ok(instance) => return Ok(instance),
+                Ok(instance) => return Ok(Some(instance)),
+                Err(Halt::Abandoned) => return Ok(None),
                 Err(Halt::Ended(failure)) => return Err(failure),
                 Err(Halt::Lost) => start_at = self.source.state().ring.head().max(upto),
             }
@@ -330,6 +380,7 @@ impl LiveQuery {
                 state.claim_ring();
                 state.spared_until = Instant::now() + crate::recall::SPARING;
             }
+            Err(Halt::Abandoned) => {}
             Err(_) => state.ring.lose(after),
         }
         state.changes_wanted = None;

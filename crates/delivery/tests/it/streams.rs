@@ -23,6 +23,10 @@ impl Planner for WholeViews {
         false
     }
 
+    fn reader(&self) -> String {
+        String::new()
+    }
+
     fn plan(
         &self,
         version: Arc<Version>,

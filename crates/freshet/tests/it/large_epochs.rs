@@ -98,8 +98,12 @@ async fn a_gateway_keeps_to_its_memory_whatever_one_epoch_changes() {
 
     // 260 MB do not fit, and neither does the view's snapshot then. The live query's does.
     let too_large = set_width(&client, 12_000).await;
-    let Err(Message::End { reason, error: Some(error), .. }) = wide.reach(too_large).await else { panic!("no end") };
-    assert_eq!((&*reason, &*error.code), ("view_failed", "out_of_memory"));
+    // Its subscriber keeps her epoch meanwhile, and the status says why. The case is `grown_view_ends_its_stream`.
+    while !client.status().await.unwrap().problems.iter().any(|problem| problem.contains("subscribers are waiting")) {
+        let message = wide.subscription.next().await.unwrap();
+        assert!(matches!(message, Message::Progress { epoch, .. } if epoch < too_large), "{message:?}");
+        wide.replica.apply(&message).unwrap();
+    }
     assert_eq!(wide.rows_of_width(1000), ROWS);
     live.reach(too_large).await.unwrap();
     assert_eq!(live.rows("q"), json!([[7, 12_000]]));
@@ -111,9 +115,11 @@ async fn a_gateway_keeps_to_its_memory_whatever_one_epoch_changes() {
     live.reach(shrunk).await.unwrap();
     assert_eq!(live.rows("q"), json!([[7, 2]]));
     let mut again = Reader::new(Subscription::new(client.clone(), &["wide"]).after(wide.replica.epoch()));
-    again.replica = wide.replica;
-    again.reach(shrunk).await.unwrap();
-    assert_eq!(again.rows_of_width(2), ROWS);
+    again.replica = wide.replica.clone();
+    for reader in [&mut wide, &mut again] {
+        reader.reach(shrunk).await.unwrap();
+        assert_eq!(reader.rows_of_width(2), ROWS);
+    }
 
     assert_kept_to_memory(&mut cluster, "g1");
     assert_kept_to_memory(&mut cluster, "g2");
@@ -152,7 +158,7 @@ async fn readers_who_each_want_all_of_a_large_epoch_share_the_gateways_memory() 
                 Ok(()) if reader.replica.views().contains_key("q") => assert_eq!(reader.rows("q"), json!([[1400]])),
                 Ok(()) => assert_eq!(reader.rows_of_width(1400), ROWS),
                 Err(Message::End { error: Some(error), .. }) => {
-                    assert!(["query_too_costly", "out_of_memory"].contains(&&*error.code), "{error:?}");
+                    assert_eq!(error.code, "query_too_costly", "{error:?}");
                 }
                 Err(end) => panic!("{end:?}"),
             }

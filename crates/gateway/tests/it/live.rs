@@ -259,6 +259,41 @@ async fn repointed_plain_view_ends_stream() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_query_on_a_table_with_a_views_former_name_outlives_that_view() {
+    let ddl = "CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW old AS SELECT * FROM t";
+    let cluster = Cluster::start(ddl).await;
+    cluster.sql("ALTER MATERIALIZED VIEW old RENAME TO new").await;
+    let held = cluster.sql("CREATE TABLE old (id INT PRIMARY KEY)").await;
+    cluster.sql("DROP MATERIALIZED VIEW new").await;
+    cluster.sql("INSERT INTO old VALUES (1)").await;
+    let first = async |what| {
+        let (_, reply) = cluster.get(0, &format!("/v1/fetch?{what}&after={held}&wait_ms=60000")).await;
+        reply["messages"][0]["type"].as_str().unwrap().to_owned()
+    };
+    assert_ne!(first("query.q=SELECT+id+FROM+old").await, "end");
+    assert_eq!(first("views=old").await, "end");
+}
+
+/// Part of live_queries_starve_others. The queries would otherwise compute for 160 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn work_on_live_queries_ends_when_their_subscriber_leaves() {
+    let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let slow = "SELECT translate(repeat('a', 900000 + id), repeat('b', 900000 + id), 'c') FROM t";
+    let all = Subscription::new(cluster.client(0), &[""; 0]);
+    let mut subscription = (0..64).fold(all, |all, number| all.query(&format!("q{number}"), slow));
+    let until_there_are = async |queries: u64| {
+        while cluster.get(0, "/v1/status").await.1["live_queries"] != queries {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        message = subscription.next() => panic!("{message:?}"),
+        () = until_there_are(64) => drop(subscription),
+    }
+    tokio::time::timeout(std::time::Duration::from_secs(60), until_there_are(0)).await.expect("they are given up");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn running_view_is_called_failed() {
     let ddl = "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 30000)";
     let mut cluster = Cluster::start(ddl).await;
