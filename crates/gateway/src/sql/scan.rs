@@ -12,12 +12,13 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{ArrayRef, AsArray};
 use freshet_delivery::Route;
 use freshet_limits::Claim;
-use freshet_live::RowFilter;
+use freshet_live::{EncodedRowFilter, RowFilter};
 use freshet_plan::{Counting, Expr, Op, TopN};
 use freshet_protocol::Epoch;
-use freshet_rows::Batch;
+use freshet_rows::{Batch, Changes};
 use freshet_scalar::Program;
 use freshet_sql::Select;
+use tokio::task::spawn_blocking;
 
 use super::Running;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
@@ -32,6 +33,8 @@ pub(super) struct Scan {
     reader: Reader,
     pages: Vec<Page>,
     pages_memory: Claim,
+    /// For the workers' pages, before they count towards any limit. The size of the hidden rows would show otherwise.
+    page_filter: Option<Arc<EncodedRowFilter>>,
     pipeline: Arc<Pipeline>,
 }
 
@@ -78,8 +81,10 @@ impl Scan {
         if source(plan).is_none() {
             return Ok(None);
         }
-        let (select, row_filter) = (select.clone(), input.row_filter.clone());
+        let (select, mut row_filter) = (select.clone(), input.row_filter.clone());
+        let of_pages = row_filter.take_if(|_| input.keeper == Keeper::Workers);
         Ok(Some(Scan {
+            page_filter: of_pages.map(|predicate| EncodedRowFilter::new(&input.types, &predicate).into()),
             running: running.clone(),
             pages_memory: running.gateway().memory.statements.claim(),
             reader: Reader::open(running.gateway(), input, route, epoch).await?,
@@ -103,7 +108,10 @@ impl Scan {
         }
         while self.pages.is_empty() {
             let Some(pages) = self.reader.next().await? else { return Ok(None) };
-            self.pages = pages;
+            self.pages = match self.page_filter.clone() {
+                Some(filter) => spawn_blocking(move || visible(&filter, &pages)).await.map_err(Error::internal)?,
+                None => pages,
+            };
             let bytes = size_of_pages(&self.pages).saturating_sub(RUN_BYTES);
             self.pages_memory.resize_patiently(bytes).await.map_err(Error::from)?;
         }
@@ -114,6 +122,19 @@ impl Scan {
         }
         Ok(Some(self.running.compute(move || pipeline.run(&pages)).await?))
     }
+}
+
+/// The pages without their hidden rows. Those that have no others are left out.
+fn visible(filter: &EncodedRowFilter, pages: &[Page]) -> Vec<Page> {
+    let of_page = |page: &Page| {
+        let mut kept = Changes::default();
+        filter.pass(
+            |offer| Changes::read(&page.bytes).for_each(|(row, count)| offer(row, count)),
+            |row, count| kept.push(row, count),
+        );
+        (!kept.is_empty()).then(|| kept.into_bytes().into())
+    };
+    pages.iter().filter_map(of_page).collect()
 }
 
 impl Pipeline {

@@ -58,6 +58,15 @@ async fn hidden_value_by_memory() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_scan_is_not_charged_for_hidden_rows() {
+    let (cluster, small, secret) = start().await;
+    let wide = "SELECT 1, 'Boss', 2, string_agg(repeat('x', 1000000), '') FROM generate_series(1, 10)";
+    let epoch = cluster.sql(&format!("INSERT INTO t {wide}")).await;
+    let eve = Client::new(&[cluster.gateways[small].to_string()], Some(secret)).unwrap();
+    assert_eq!(json!(eve.select("SELECT id FROM t", epoch).await.unwrap().rows), json!([[0]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn hidden_rows_end_live_query() {
     let (cluster, small, secret) = start().await;
     let epoch = add_hidden_rows(&cluster).await;
