@@ -43,6 +43,19 @@ fn keep_text(json: &RawValue, depth: usize) -> serde_json::Result<Value> {
             let number = text.parse::<serde_json::Number>().ok().filter(|number| number.to_string() == text);
             Ok(number.map_or_else(|| text.into(), Value::Number))
         }
+        // A `json` string may have half of a surrogate pair, which a Rust string can't hold.
+        Some(b'"') => serde_json::from_str(text).or_else(|_| Ok(text.into())),
         _ => serde_json::from_str(text),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn half_of_a_surrogate_pair_is_shown_as_it_was_written() {
+        let text = r#""\ud800""#;
+        assert_eq!(keep_text(&RawValue::from_string(text.into()).unwrap(), 0).unwrap(), text);
     }
 }

@@ -79,7 +79,7 @@ impl Template {
         let fraction = &fraction[..fraction.trim_end_matches('0').len().max(least_places)];
         let least_digits = slots.find('0').map_or(usize::from(fraction.is_empty()), |first| slots.len() - first);
         let (whole, fraction) = match fits {
-            true => (format!("{:0>least_digits$}", whole.trim_start_matches('0')), fraction.to_owned()),
+            true => (pad(whole.trim_start_matches('0'), "0", least_digits), fraction.to_owned()),
             false => ("#".repeat(slots.len()), "#".repeat(places.len())),
         };
 
@@ -93,6 +93,11 @@ impl Template {
         let whole: String = reversed.into_iter().rev().collect();
         let (width, point) =
             (if self.padded { self.whole.len() + 1 } else { 0 }, self.fraction.as_ref().map_or("", |_| "."));
-        format!("{}{whole:>width$}{point}{fraction}{}", self.prefix, self.suffix)
+        format!("{}{}{point}{fraction}{}", self.prefix, pad(&whole, " ", width), self.suffix)
     }
+}
+
+/// Pads ASCII text on the left. `format!` would panic for a width of over 65,535.
+fn pad(text: &str, fill: &str, width: usize) -> String {
+    fill.repeat(width.saturating_sub(text.len())) + text
 }
