@@ -87,8 +87,8 @@ pub(crate) fn catch<T>(work: impl FnOnce() -> T) -> Result<T, String> {
             None => print(info),
         }));
     });
-    CAUGHT.set(Some(String::new()));
+    let outer = CAUGHT.replace(Some(String::new()));
     let result = panic::catch_unwind(AssertUnwindSafe(work));
-    let message = CAUGHT.take();
+    let message = CAUGHT.replace(outer);
     result.map_err(|_| message.unwrap_or_default())
 }

@@ -41,6 +41,7 @@ pub use ingest::{Acknowledgement, Admission, Destination};
 pub use limits::MEMORY_BYTES_MIN;
 use listener::Listener;
 pub use live::LiveSql;
+pub use source::avro_to_json;
 pub use sql::{Outcome, Rows, Session};
 pub use status::Status;
 pub use tls::load_tls;

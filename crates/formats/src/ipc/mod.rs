@@ -22,6 +22,10 @@ use crate::target::Target;
 
 /// The estimated overhead of one array, apart from its values. Charging it limits a stream of many tiny record batches.
 const ARRAY_BYTES: usize = 256;
+/// A message's header may be this much larger than its bytes, when each part is counted as often as it is referred to.
+const SHARED_BYTES_MAX: usize = 1 << 20;
+/// A schema, or a Parquet file's footer, takes at most about this many times its size once it is read.
+pub(crate) const SCHEMA_FACTOR: usize = 32;
 
 fn malformed(reason: impl std::fmt::Display) -> RowError {
     RowError::batch(format!("not a valid Arrow stream: {reason}"))
@@ -59,9 +63,19 @@ fn next_message<'a>(rest: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u8]
     if length == 0 {
         return Ok(None);
     }
-    let message =
-        ipc::root_as_message(take(length as usize)?).map_err(|_| malformed("a message's header is corrupt"))?;
+    let message = read_header(take(length as usize)?).ok_or_else(|| malformed("a message's header is corrupt"))?;
     Ok(Some((message, take(message.bodyLength() as usize)?)))
+}
+
+/// Checks a message's header. Any number of a schema's fields can share one name, of which Arrow makes a copy for each.
+pub(crate) fn read_header(bytes: &[u8]) -> Option<Message<'_>> {
+    let max_apparent_size = 4 * bytes.len() + SHARED_BYTES_MAX;
+    let limits = flatbuffers::VerifierOptions { max_apparent_size, ..Default::default() };
+    let message = ipc::root_as_message_with_opts(&limits, bytes).ok()?;
+    if message.header_as_schema().is_some() {
+        freshet_limits::before_allocating(SCHEMA_FACTOR * bytes.len());
+    }
+    Some(message)
 }
 
 /// Which of a schema's fields go to which of a table's columns.
@@ -144,18 +158,20 @@ impl Stream {
 
 /// Checks that a batch's buffers lie in its body, and accounts for what they decompress to.
 fn reserve(batch: ipc::RecordBatch, body: &[u8], target: &mut Target) -> Result<(), RowError> {
+    // They are decompressed together, so they are announced together.
+    let mut total = 0_usize;
     for node in batch.nodes().into_iter().flatten() {
         if !(0..=node.length()).contains(&node.null_count()) {
             return Err(malformed("a column has more NULLs than rows"));
         }
-        target.reserve(node.length() as usize / 8)?;
+        total = total.saturating_add(node.length() as usize / 8);
     }
     for buffer in batch.buffers().into_iter().flatten() {
         let bytes = body.get(buffer.offset() as usize..).and_then(|bytes| bytes.get(..buffer.length() as usize));
         let bytes = bytes.ok_or_else(|| malformed("a buffer lies outside its message"))?;
         let declared =
             bytes.first_chunk().filter(|_| batch.compression().is_some()).map(|size| i64::from_le_bytes(*size));
-        target.reserve(declared.and_then(|size| size.try_into().ok()).unwrap_or(bytes.len()))?;
+        total = total.saturating_add(declared.and_then(|size| size.try_into().ok()).unwrap_or(bytes.len()));
     }
-    Ok(())
+    target.reserve(total)
 }

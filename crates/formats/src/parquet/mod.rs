@@ -2,39 +2,35 @@
 //! an Arrow stream.
 //!
 //! That crate trusts the sizes that a file declares, and has no limits of its own. So we check each declaration that it
-//! allocates by: the fields of the schema and their widths here, a page's size in `stored`, and its values in `values`.
+//! allocates by: the schema in `footer`, the widths of its fields here, a page's size in `stored`, and its values in `values`.
 
+mod footer;
 mod stored;
 mod types;
 mod values;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use ::parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader};
+use ::parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use ::parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use ::parquet::errors::ParquetError;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
-use freshet_rows::varint;
 
-use self::stored::{PAGE_BYTES_MAX, take_i32};
+use self::stored::PAGE_BYTES_MAX;
 pub use self::types::ParquetTypes;
 use self::values::{CheckedFile, value_bytes};
 use crate::RowError;
 use crate::ipc::Fields;
 use crate::target::Target;
 
-/// The most fields in a schema. This also limits how deeply a schema nests, and so how deeply the library recurses on
-/// its stack of [`STACK_BYTES`].
-const SCHEMA_FIELDS_MAX: u64 = 4096;
+/// Enough for the library to recurse through the deepest schema that is accepted.
 const STACK_BYTES: usize = 64 * 1024 * 1024;
 /// How many rows are decoded at a time. It is small because rows are charged against the limit only after they are
 /// decoded.
 const STEP_ROWS: usize = 4096;
 /// A step has fewer rows if its values of a fixed width would take more than this.
 const STEP_BYTES_MAX: usize = 4 << 20;
-/// In Thrift's compact protocol, this starts the next field if it is a list.
-const NEXT_LIST: u8 = 0x19;
 
 fn malformed(reason: impl std::fmt::Display) -> RowError {
     RowError::batch(format!("can't read the Parquet file: {reason}"))
@@ -45,11 +41,6 @@ fn too_large() -> ParquetError {
 }
 
 pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
-    match schema_fields(body) {
-        None => return Err(malformed("it does not end in Parquet's footer")),
-        Some(fields) if fields > SCHEMA_FIELDS_MAX => return Err(malformed("its schema has too many fields")),
-        Some(_) => {}
-    }
     // The library checks some of its input with assertions, so a malformed file can cause a panic. The caller discards
     // `target` after any error.
     let read = || stacker::grow(STACK_BYTES, || read_rows(Bytes::copy_from_slice(body), target));
@@ -57,8 +48,7 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
 }
 
 fn read_rows(file: Bytes, target: &mut Target) -> Result<(), RowError> {
-    // Keep the Arrow schema that many files have in their footer, because nothing else gives a duration's unit.
-    let loaded = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new()).map_err(malformed)?;
+    let loaded = footer::read(&file)?;
     let types = ParquetTypes::new(&loaded, as_view).map_err(malformed)?;
     let fields = Fields::new(types.metadata.schema(), target)?;
     let schema = types.metadata.parquet_schema();
@@ -90,14 +80,4 @@ fn as_view(ty: &DataType) -> &DataType {
         DataType::Binary | DataType::LargeBinary => &DataType::BinaryView,
         other => other,
     }
-}
-
-/// The number of fields in the file's schema. It is read from the footer, which begins with a version and then the list
-/// of those fields.
-fn schema_fields(file: &[u8]) -> Option<u64> {
-    let (rest, length) = file.strip_suffix(b"PAR1")?.split_last_chunk()?;
-    let mut footer = rest.get(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..)?;
-    take_i32(&mut footer)?;
-    let (head, mut rest) = footer.strip_prefix(&[NEXT_LIST])?.split_first()?;
-    if head >> 4 == 0xf { varint::take(&mut rest) } else { Some((head >> 4).into()) }
 }

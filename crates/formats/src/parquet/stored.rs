@@ -24,11 +24,13 @@ pub(super) fn take_i32(bytes: &mut &[u8]) -> Option<i64> {
     varint::take_signed(bytes)
 }
 
-/// The type that the library reads a field of a page's header as, whatever type the file declares for it.
+/// The type that the library reads a field as, whatever type the file declares for it.
 #[derive(Clone, Copy, PartialEq)]
-enum Thrift {
+pub(super) enum Thrift {
+    I8,
     I32,
     Bool,
+    Binary,
     /// Its fields, by their numbers from 1.
     Struct(&'static [Thrift]),
 }
@@ -73,11 +75,17 @@ fn page_sizes(page: &[u8]) -> Option<PageSizes> {
 }
 
 /// Skips a Thrift struct. Returns `None` unless its fields are in ascending order and have the types in `fields`. Any
-/// fields beyond those may be scalars of any type. `note` is given each `i32`, with its struct's fields and its number.
-fn skip_struct(bytes: &mut &[u8], fields: &[Thrift], note: &mut dyn FnMut(&[Thrift], usize, i32)) -> Option<()> {
+/// fields beyond those may be scalars of any type. `note` is given each `i32`, and the length of each string among
+/// `fields`, with its struct's fields and its number.
+pub(super) fn skip_struct(
+    bytes: &mut &[u8],
+    fields: &[Thrift],
+    note: &mut dyn FnMut(&[Thrift], usize, i32),
+) -> Option<()> {
     // The types' codes in Thrift's compact protocol. A boolean has one for each of its values.
     const TRUE: u8 = 1;
     const FALSE: u8 = 2;
+    const I8: u8 = 3;
     const I32: u8 = 5;
     const I64: u8 = 6;
     const BINARY: u8 = 8;
@@ -95,9 +103,13 @@ fn skip_struct(bytes: &mut &[u8], fields: &[Thrift], note: &mut dyn FnMut(&[Thri
             (Some(Thrift::I32), I32) => note(fields, number, varint::take_signed(bytes)?.try_into().ok()?),
             (None, I32 | I64) => _ = varint::take(bytes)?,
             (Some(Thrift::Struct(inner)), STRUCT) => skip_struct(bytes, inner, note)?,
-            (None, BINARY) => {
-                let length = usize::try_from(varint::take(bytes)?).ok()?;
-                *bytes = bytes.get(length..)?;
+            (Some(Thrift::I8), I8) => _ = bytes.split_off_first()?,
+            (field @ (Some(Thrift::Binary) | None), BINARY) => {
+                let length = i32::try_from(varint::take(bytes)?).ok()?;
+                *bytes = bytes.get(length as usize..)?;
+                if field.is_some() {
+                    note(fields, number, length);
+                }
             }
             _ => return None,
         }

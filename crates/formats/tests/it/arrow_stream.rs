@@ -114,3 +114,36 @@ fn batch_fills_memory() {
     let shared = DictionaryArray::new(Int8Array::from(vec![0; 30_000]), Arc::new(list));
     assert!(read_as(Type::Int4.array().unwrap(), shared).contains("once decoded"));
 }
+
+/// A message with a schema of so many fields, which are all the same bytes and so share one long name.
+pub fn schema_with_a_shared_name(fields: usize) -> Vec<u8> {
+    use arrow::ipc;
+    let mut builder = flatbuffers::FlatBufferBuilder::new();
+    let name = Some(builder.create_string(&"x".repeat(50_000)));
+    let type_ = Some(ipc::Null::create(&mut builder, &ipc::NullArgs {}).as_union_value());
+    let field = ipc::FieldArgs { name, type_type: ipc::Type::Null, type_, ..Default::default() };
+    let field = ipc::Field::create(&mut builder, &field);
+    let fields = Some(builder.create_vector(&vec![field; fields]));
+    let header =
+        Some(ipc::Schema::create(&mut builder, &ipc::SchemaArgs { fields, ..Default::default() }).as_union_value());
+    let message = ipc::MessageArgs { header_type: ipc::MessageHeader::Schema, header, ..Default::default() };
+    let message = ipc::Message::create(&mut builder, &message);
+    builder.finish(message, None);
+    let bytes = builder.finished_data();
+    [&[0xff; 4], &(bytes.len() as u32).to_le_bytes(), bytes].concat()
+}
+
+#[test]
+fn a_schema_can_not_multiply_a_name() {
+    assert!(!read(Arrow, Type::Text, schema_with_a_shared_name(1)).contains("corrupt"));
+    assert!(read(Arrow, Type::Text, schema_with_a_shared_name(1000)).contains("corrupt"));
+}
+
+#[test]
+fn the_buffers_of_a_batch_are_announced_together() {
+    let zeros: ArrayRef = Arc::new(Int64Array::from(vec![0; 100_000]));
+    let names: Vec<_> = (0..30).map(|field| field.to_string()).collect();
+    let wide = StructArray::try_from(names.iter().map(|name| (&**name, zeros.clone())).collect::<Vec<_>>()).unwrap();
+    // The column's type is wrong, which is found only after they have been decompressed.
+    assert!(crate::is_refused_early(Arrow, Type::Int4, &stream(wide, 1, Some(CompressionType::ZSTD))));
+}

@@ -1,11 +1,13 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Int64Array, ListBuilder, MapBuilder, RecordBatch, StringArray, StringBuilder};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_formats::Format::Parquet;
 use freshet_plan::Type;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, Encoding};
 use parquet::data_type::{DataType, FixedLenByteArray, FixedLenByteArrayType, Int64Type, Int96, Int96Type};
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder, WriterVersion};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
@@ -131,4 +133,24 @@ fn batch_fills_memory() {
     let schema = Arc::new(parse_message_type(&format!("message m {{ {widest} }}")).unwrap());
     let empty = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap().into_inner().unwrap();
     assert!(read(Parquet, Type::Bytea, empty).contains("too large"));
+}
+
+#[test]
+fn a_footer_can_not_multiply_a_name() {
+    let empty = |fields: &str, arrow_schema: Option<Vec<u8>>| {
+        let schema = Arc::new(parse_message_type(&format!("message m {{ required int64 id; {fields} }}")).unwrap());
+        let mut writer = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap();
+        if let Some(bytes) = arrow_schema {
+            writer.append_key_value_metadata(KeyValue::new("ARROW:schema".into(), BASE64_STANDARD.encode(bytes)));
+        }
+        writer.into_inner().unwrap()
+    };
+    let kinds = ["(INTEGER(8,true))", "(DECIMAL(5,2))", "(TIME(MILLIS,true))", "(DATE)"];
+    let leaves: String = (0..1000).map(|leaf| format!("required int32 c{leaf} {};", kinds[leaf % 4])).collect();
+    let group = |name: &str| empty(&format!("required group {name} {{ {leaves} }}"), None);
+    assert!(!is_refused_early(Parquet, Type::Text, &group("short")));
+    assert!(is_refused_early(Parquet, Type::Text, &group(&"x".repeat(50_000))));
+
+    let hinted = empty("", Some(crate::arrow_stream::schema_with_a_shared_name(1000)));
+    assert!(read(Parquet, Type::Text, hinted).contains("its Arrow schema is corrupt"));
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::*;
+use arrow::buffer::OffsetBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use arrow::ipc::CompressionType;
@@ -11,9 +12,17 @@ use freshet_formats::{Format, JsonRows, write_value};
 use freshet_plan::{Column, Table, Type, Value};
 use freshet_protocol::work::Operation;
 use freshet_rows::{array_of, decode_slice, encode_slice};
+use parquet::basic::{Compression, Encoding};
+use parquet::file::properties::{WriterProperties, WriterVersion};
 use rand::prelude::*;
 
 use super::damage::damaged;
+use super::memory::peak_bytes;
+
+/// A batch is decoded under a supervisor, as in a gateway, which refuses it beyond this much memory.
+const ROOM_BYTES: usize = 32 << 20;
+/// What it may take in all, with what the supervisor sees too late.
+const PEAK_BYTES_MAX: usize = 3 * ROOM_BYTES;
 
 const SAMPLES: &[(Type, &[&str])] = &[
     (Type::Bool, &["t", "false"]),
@@ -91,16 +100,18 @@ impl Sample {
             self.table.columns[0].ty = SAMPLES.choose(rng).unwrap().0;
         }
         let operation = if rng.random_bool(0.1) { Operation::Delete } else { Operation::Insert };
-        let Ok(pieces) = freshet_formats::decode(format, &damaged(body, rng), &self.table, operation) else {
-            return false;
-        };
+        let (body, check) = (damaged(body, rng), |held| if held > ROOM_BYTES { Err(()) } else { Ok(()) });
+        let decode = || freshet_formats::decode(format, &body, &self.table, operation);
+        let (outcome, peak) = peak_bytes(|| freshet_limits::supervise(check, decode));
+        assert!(peak <= PEAK_BYTES_MAX, "{} bytes took {peak}, and the supervisor did not stop them", body.len());
+        let Ok(Ok(pieces)) = outcome else { return false };
         for piece in pieces {
             assert_eq!(decode_slice(encode_slice(&piece).into(), &self.types()).as_ref(), Ok(&piece));
             let rows = JsonRows::new(&piece, &self.types());
             for row in 0..piece[0].len() {
                 let mut json = Vec::new();
                 rows.write_row(row, &mut json);
-                serde_json::from_slice::<serde_json::Value>(&json).expect("a row is JSON");
+                serde_json::from_slice::<serde::de::IgnoredAny>(&json).expect("a row is JSON");
             }
         }
         true
@@ -131,8 +142,39 @@ pub(super) fn csv(rng: &mut SmallRng) -> bool {
     sample.decodes_damaged(Format::Csv, body, rng)
 }
 
-pub(super) fn arrow(rng: &mut SmallRng) -> bool {
-    let sample = Sample::new(rng);
+/// The array inside a list, a struct, a map or a dictionary, with as many rows.
+fn nest(array: ArrayRef, rng: &mut SmallRng) -> ArrayRef {
+    let (rows, field) = (array.len(), Arc::new(Field::new("item", array.data_type().clone(), true)));
+    let mut ends: Vec<i32> = (0..=rows).map(|_| rng.random_range(0..=rows as i32)).collect();
+    ends.sort_unstable();
+    let (offsets, nulls) = (OffsetBuffer::new(ends.into()), Some((0..rows).map(|_| rng.random_bool(0.8)).collect()));
+    match rng.random_range(0..5) {
+        0 => Arc::new(ListArray::new(field, offsets, array, nulls)),
+        1 => Arc::new(FixedSizeListArray::new(field, 1, array, nulls)),
+        2 => Arc::new(StructArray::new([field].into(), vec![array], nulls)),
+        3 => {
+            let keys = Arc::new(StringArray::from_iter_values((0..rows).map(|row| row.to_string())));
+            let entries =
+                StructArray::from(vec![(Field::new("key", DataType::Utf8, false).into(), keys as _), (field, array)]);
+            Arc::new(MapArray::new(
+                Field::new("entries", entries.data_type().clone(), false).into(),
+                offsets,
+                entries,
+                nulls,
+                false,
+            ))
+        }
+        _ if array.as_any_dictionary_opt().is_some() => array,
+        _ => Arc::new(Int32DictionaryArray::new(
+            (0..rows).map(|_| rng.random_range(0..rows as i32)).collect::<Int32Array>(),
+            array,
+        )),
+    }
+}
+
+/// A sample, and its columns in other types of Arrow's. The first may be nested, and then goes to a column of JSON.
+fn record_batch(rng: &mut SmallRng) -> (Sample, RecordBatch) {
+    let mut sample = Sample::new(rng);
     let mut recast = |array: ArrayRef| {
         let others = [
             DataType::Utf8View,
@@ -155,12 +197,15 @@ pub(super) fn arrow(rng: &mut SmallRng) -> bool {
     let mut columns: Vec<_> =
         sample.arrays().into_iter().enumerate().map(|(at, array)| (format!("c{at}"), recast(array))).collect();
     columns.insert(0, ("other".to_owned(), recast(sample.arrays().remove(0))));
-    let batch = RecordBatch::try_from_iter(columns).expect("they have one length");
-    if rng.random_bool(0.3)
-        && let Ok(file) = to_parquet(&batch)
-    {
-        return sample.decodes_damaged(Format::Parquet, file, rng);
+    if rng.random_bool(0.4) {
+        columns[1].1 = (0..rng.random_range(1..4)).fold(columns[1].1.clone(), |array, _| nest(array, rng));
+        (sample.table.columns[0].ty, sample.table.key) = (Type::Jsonb, Some(vec![sample.values.len() - 1]));
     }
+    (sample, RecordBatch::try_from_iter(columns).expect("they have one length"))
+}
+
+pub(super) fn arrow(rng: &mut SmallRng) -> bool {
+    let (sample, batch) = record_batch(rng);
     let compression = *[None, None, Some(CompressionType::LZ4_FRAME), Some(CompressionType::ZSTD)].choose(rng).unwrap();
     let write = || {
         let options = IpcWriteOptions::default().try_with_compression(compression)?;
@@ -172,9 +217,36 @@ pub(super) fn arrow(rng: &mut SmallRng) -> bool {
     sample.decodes_damaged(Format::Arrow, write().expect("the batch is valid"), rng)
 }
 
-/// It fails for the few types that Parquet lacks.
-fn to_parquet(batch: &RecordBatch) -> parquet::errors::Result<Vec<u8>> {
-    let mut writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None)?;
-    writer.write(batch)?;
-    writer.into_inner()
+pub(super) fn parquet(rng: &mut SmallRng) -> bool {
+    let (sample, batch) = record_batch(rng);
+    let compressions = [
+        Compression::SNAPPY,
+        Compression::GZIP(Default::default()),
+        Compression::BROTLI(Default::default()),
+        Compression::LZ4,
+        Compression::LZ4_RAW,
+        Compression::ZSTD(Default::default()),
+    ];
+    let encodings = [
+        Encoding::PLAIN,
+        Encoding::DELTA_BINARY_PACKED,
+        Encoding::DELTA_LENGTH_BYTE_ARRAY,
+        Encoding::DELTA_BYTE_ARRAY,
+        Encoding::BYTE_STREAM_SPLIT,
+    ];
+    // Damage gets at a page's values only if it is not compressed.
+    let compression = compressions.choose(rng).filter(|_| rng.random_bool(0.3)).unwrap_or(&Compression::UNCOMPRESSED);
+    let usual = WriterProperties::builder()
+        .set_writer_version(*[WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0].choose(rng).unwrap())
+        .set_compression(*compression)
+        .set_dictionary_enabled(rng.random_bool(0.3));
+    let write = |properties| {
+        let mut writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties))?;
+        writer.write(&batch)?;
+        writer.into_inner()
+    };
+    // The writer fails or panics for the types that Parquet lacks, and for an encoding that does not suit a column.
+    let attempts = [usual.clone().set_encoding(*encodings.choose(rng).unwrap()).build(), usual.build()];
+    let file = attempts.into_iter().find_map(|properties| crate::campaign::catch(|| write(properties)).ok()?.ok());
+    file.is_some_and(|file| sample.decodes_damaged(Format::Parquet, file, rng))
 }

@@ -1,36 +1,47 @@
-//! An allocator that notes each thread's largest request. An untouched huge block would otherwise go unnoticed here,
+//! An allocator that notes the most that each thread has held. An untouched huge block would otherwise go unnoticed here,
 //! and abort a process that has less address space.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
+use freshet_limits::{CountingAllocator, held_bytes};
+
 thread_local! {
-    static LARGEST: Cell<usize> = const { Cell::new(0) };
+    static PEAK: Cell<isize> = const { Cell::new(0) };
 }
 
-pub(super) fn largest_allocation<T>(work: impl FnOnce() -> T) -> (T, usize) {
-    LARGEST.set(0);
-    (work(), LARGEST.get())
+/// The most bytes that the work has held at once.
+pub(super) fn peak_bytes<T>(work: impl FnOnce() -> T) -> (T, usize) {
+    let (before, outer) = (held_bytes(), PEAK.replace(held_bytes()));
+    let result = work();
+    (result, (PEAK.replace(PEAK.get().max(outer)) - before) as usize)
 }
 
-struct Watched;
+struct Watched(CountingAllocator<System>);
 
 #[global_allocator]
-static ALLOCATOR: Watched = Watched;
+static ALLOCATOR: Watched = Watched(CountingAllocator(System));
+
+fn note(block: *mut u8) -> *mut u8 {
+    PEAK.set(PEAK.get().max(held_bytes()));
+    block
+}
 
 // SAFETY: every call goes to the system's allocator as it came.
 unsafe impl GlobalAlloc for Watched {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        LARGEST.set(LARGEST.get().max(layout.size()));
-        unsafe { System.alloc(layout) }
+        note(unsafe { self.0.alloc(layout) })
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        note(unsafe { self.0.alloc_zeroed(layout) })
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        LARGEST.set(LARGEST.get().max(size));
-        unsafe { System.realloc(block, layout, size) }
+        note(unsafe { self.0.realloc(block, layout, size) })
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { System.dealloc(block, layout) }
+        unsafe { self.0.dealloc(block, layout) }
     }
 }

@@ -1,6 +1,7 @@
 //! Damages valid bytes and hands them to the code that decodes them, which may accept them or refuse them, but must
-//! not panic, hang or ask for a huge block of memory. Checksums are forged, so that the damage gets past them.
+//! not panic, hang or take much memory. Checksums are forged, so that the damage gets past them.
 
+mod avro;
 mod damage;
 mod ingest;
 mod memory;
@@ -22,6 +23,8 @@ const DECODERS: &[(&str, Attempt)] = &[
     ("ndjson", ingest::ndjson),
     ("csv", ingest::csv),
     ("arrow", ingest::arrow),
+    ("parquet", ingest::parquet),
+    ("avro", avro::datum),
     ("sql", sql::statement),
     ("message", peers::message),
     ("frame", peers::frame),
@@ -34,7 +37,7 @@ const DECODERS: &[(&str, Attempt)] = &[
 
 /// Generous, since the machine may be busy: the inputs are at most a few hundred kilobytes.
 const TIME_MAX: Duration = Duration::from_secs(20);
-const ALLOCATION_BYTES_MAX: usize = freshet_formats::DECODED_BYTES_MAX;
+const HELD_BYTES_MAX: usize = freshet_formats::DECODED_BYTES_MAX;
 
 /// Each decoder gets a thread, and the whole campaign.
 pub fn run(campaign: &Campaign, only: Option<&str>) -> anyhow::Result<Report> {
@@ -59,10 +62,10 @@ pub fn run(campaign: &Campaign, only: Option<&str>) -> anyhow::Result<Report> {
 
 fn judge(name: &str, attempt: Attempt, seed: u64, tally: &mut Tally) -> Option<String> {
     let start = Instant::now();
-    let (outcome, largest) = memory::largest_allocation(|| catch(|| attempt(&mut SmallRng::seed_from_u64(seed))));
+    let (outcome, peak) = memory::peak_bytes(|| catch(|| attempt(&mut SmallRng::seed_from_u64(seed))));
     let fault = match outcome {
         Err(panic) => panic,
-        Ok(_) if largest > ALLOCATION_BYTES_MAX => format!("it allocated {largest} bytes at once"),
+        Ok(_) if peak > HELD_BYTES_MAX => format!("it held {peak} bytes at once"),
         Ok(_) if start.elapsed() > TIME_MAX => format!("it took {:?}", start.elapsed()),
         Ok(is_accepted) => {
             tally.add(format!("{name}: {}", if is_accepted { "accepted" } else { "refused" }), 1);

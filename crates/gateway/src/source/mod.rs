@@ -22,6 +22,7 @@ use freshet_uplink::{UnstoredWrite, Upload};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::kafka::avro_to_json;
 use crate::ingest::{FUTURE_MAX, pack};
 use crate::{Error, Gateway, Result};
 

@@ -47,6 +47,11 @@ impl WriterSchema {
     }
 }
 
+/// One datum as JSON, as a Kafka table reads it. It is public for the fuzzer.
+pub fn avro_to_json(schema: &str, datum: &[u8]) -> Result<Vec<u8>, String> {
+    Reader::new(&WriterSchema::parse(schema, &[])?)?.to_json(datum)
+}
+
 /// Reads the datums of one schema.
 pub(super) struct Reader<'a> {
     root: &'a Schema,

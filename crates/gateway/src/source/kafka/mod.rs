@@ -28,6 +28,7 @@ use std::sync::Arc;
 use freshet_plan::{Catalog, KafkaSource, Table, TableSource};
 use freshet_protocol::TableId;
 
+pub use self::avro::avro_to_json;
 use self::feed::{Feed, SURVEY_INTERVAL};
 use super::{Context, Source};
 
