@@ -14,4 +14,4 @@ An `INSERT` that was answered with `query_canceled` was stored (`cancelled_write
 
 **Tests.** Those named after the cases, in the gateway's `writes.rs` and `postgres.rs`.
 
-**Cost.** A client that rolled back its writes, and never noticed that they stayed, now gets an error. A script such as `ALTER ..; UPDATE ..; ALTER ..` must be sent over HTTP as two requests.
+**Cost.** A client that rolled back its writes, and never noticed that they stayed, now gets an error. Page 0760 says which scripts must be split.

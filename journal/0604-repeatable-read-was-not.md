@@ -10,4 +10,4 @@ anybody else has written its tables in between. If so it fails with 40001. So a 
 
 **Test.** `repeatable_read_is_not`, in the gateway's `postgres.rs`.
 
-**Cost.** The workers hold the changes since a snapshot in memory, until 20 s after its transaction. They let go after two minutes, in a new generation, or when their memory is full. A later read of a keyed table or view that has changed then fails, where it used to get rows of another moment. Point queries in such a transaction are planned in full.
+**Cost.** The workers hold the changes since a snapshot in memory, until 20 s after its transaction. They let go in a new generation, or when their memory is full. A later read of a keyed table or view that has changed then fails, where it used to get rows of another moment. Point queries in such a transaction are planned in full.

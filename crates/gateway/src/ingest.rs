@@ -15,7 +15,7 @@ use freshet_delivery::Version;
 use freshet_formats::Format;
 use freshet_limits::supervise;
 use freshet_plan::{Relation, Table};
-use freshet_protocol::gateway::{Batch, Keys, Read, Sequence, Verdict, Write};
+use freshet_protocol::gateway::{Batch, Keys, Read, Sequence, Verdict, Write, WriterId};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp};
 use freshet_rows::{Codec, key_hash};
@@ -68,11 +68,15 @@ pub struct Admission {
     turn: Option<Turn>,
     /// What the rows depend on, if a statement computed them from those that they replace.
     pub(crate) read: Option<Read>,
+    pub(crate) writer: Option<WriterId>,
+    /// As [`Batch::arrived`].
+    arrived: Option<Epoch>,
 }
 
 impl Gateway {
     /// Waits for room for a batch of about this size. `client` is whose share it takes, if it has no producer.
     pub async fn admit(&self, destination: Destination, client: &str, bytes: usize) -> Result<Admission> {
+        let arrived = self.uplink.cluster().sealed_epoch();
         let turn = destination.sequence.as_ref().map(|sequence| self.turns.take(sequence));
         let mut version = self.delivery.catalogs().newest().await?;
         if destination.find(&version).is_err() {
@@ -91,6 +95,8 @@ impl Gateway {
             room,
             turn,
             read: None,
+            writer: None,
+            arrived,
         })
     }
 
@@ -144,12 +150,13 @@ impl Admission {
     /// Decodes a batch and ingests it. If its table changes meanwhile, it is decoded again for the table as it is then.
     pub async fn ingest(mut self, format: Format, body: Bytes) -> Result<Acknowledgement> {
         let (gateway, destination, client) = (self.gateway.clone(), self.destination.clone(), self.client.clone());
+        let arrived = self.arrived;
         for _ in 0..REREADS_MAX {
             match self.ingest_once(format, body.clone()).await {
                 Err(error) if error.code == TABLE_CHANGED => {}
                 outcome => return outcome,
             }
-            self = gateway.admit(destination.clone(), &client, body.len()).await?;
+            self = Admission { arrived, ..gateway.admit(destination.clone(), &client, body.len()).await? };
         }
         self.ingest_once(format, body).await
     }
@@ -175,7 +182,8 @@ impl Admission {
     ) -> Result<Acknowledgement> {
         let (version, destination, id) = (self.version.clone(), self.destination.clone(), self.table);
         let horizon = self.gateway.uplink.now() + FUTURE_MAX;
-        let (tried, read) = ((id, self.table().1.alterations.version), self.read);
+        let tried = (id, self.table().1.alterations.version);
+        let (read, writer, arrived) = (self.read, self.writer, self.arrived);
         let prepare = move || {
             let table = &version.catalog.tables[&id];
             let mut write = pack(id, table, destination.operation, Vec::new(), horizon);
@@ -186,7 +194,7 @@ impl Admission {
                 write.newest = write.newest.max(more.newest);
                 write.slices.extend(more.slices);
             })?;
-            let batch = Batch { sequence: destination.sequence, keys, read, ..Batch::default() };
+            let batch = Batch { sequence: destination.sequence, keys, read, writer, arrived, ..Batch::default() };
             Ok(Upload { batch, writes: vec![write] })
         };
         let (upload, room) = match self.gateway.cores.run(move || within_room(self.room, prepare)).await {

@@ -29,10 +29,8 @@ pub enum Request {
     Lock(Ticket, Lock),
     /// Gives up a lock, or the wait for it. It has no answer.
     Unlock(LockId),
-    /// The verdict is `Applied` with an epoch after which nothing has been written to these tables.
-    LastWrite(Ticket, Vec<TableId>),
-    /// The verdict is `Applied` if exactly this many rows have ever been written to the table, and otherwise `Conflict`.
-    CheckRows(Ticket, TableId, u64),
+    /// The verdict is `Applied` with an epoch after which nobody but this writer has written to these tables.
+    LastWrite(Ticket, Vec<TableId>, WriterId),
     /// All problems that this gateway's sources have now. The coordinator passes them on, as a [`Notice::Problems`].
     Problems(Name, Vec<String>),
 }
@@ -53,7 +51,15 @@ pub struct Batch {
     pub keys: Keys,
     /// Present if its rows were computed from those that they replace.
     pub read: Option<Read>,
+    /// The SQL session that it comes from.
+    pub writer: Option<WriterId>,
+    /// The newest epoch that its gateway knew when the request arrived. If its producer may since have been refused
+    /// another attempt, and may have given the number to other rows, the verdict is `Overloaded`.
+    pub arrived: Option<Epoch>,
 }
+
+/// Drawn at random by a gateway.
+pub type WriterId = u64;
 
 /// Some keys of a table, or more than those.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -36,6 +36,8 @@ pub struct Write {
     pub plan: Plan,
     /// Whether the caller must refuse two rows with one key, as `ON CONFLICT DO UPDATE` does.
     pub needs_distinct_keys: bool,
+    /// The columns before this position keep their values in all rows. It is 0 for all but an `UPDATE`.
+    pub first_changed: usize,
 }
 
 /// What an `EXPLAIN` shows.

@@ -76,6 +76,12 @@ impl Statement {
         ["CREATE", "ALTER", "DROP", "TRUNCATE"].iter().any(|verb| self.tag.starts_with(verb))
     }
 
+    /// Whether the statement is a `RESUME`, whose effect [`define`] does not show.
+    pub fn resumes(&self) -> bool {
+        self.tag.starts_with("ALTER")
+            && on_large_stack(|| matches!(syntax::parse_statement(&self.sql), Ok(syntax::Syntax::Resume(..))))
+    }
+
     /// Whether the statement is DDL that leaves all existing tables and views as they are.
     pub fn only_creates(&self) -> bool {
         self.tag.starts_with("CREATE") && !self.replaces

@@ -1,6 +1,6 @@
 //! A session's settings. Each is obeyed, or changes nothing that Freshet does, or is refused.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use freshet_protocol::{Epoch, TableId};
@@ -148,9 +148,8 @@ struct Transaction {
 pub struct Snapshot {
     /// The epoch that its first query read.
     pub epoch: Epoch,
-    /// The tables that it has written since, each with the epoch of its last write, or `None` if others had written the
-    /// table before that.
-    pub written: BTreeMap<TableId, Option<Epoch>>,
+    /// The tables that it has written since, or may have.
+    pub written: BTreeSet<TableId>,
 }
 
 /// The values of one session's settings, by their names in lower case, and the transaction that they belong to.
@@ -217,6 +216,11 @@ impl Settings {
         Ok(())
     }
 
+    /// Takes over the values of a copy, in which a query has called `set_config`.
+    pub fn take_values(&mut self, copy: Settings) {
+        (self.session, self.local) = (copy.session, copy.local);
+    }
+
     fn end_transaction(&mut self) -> Transaction {
         self.local.clear();
         std::mem::take(&mut self.transaction)
@@ -235,14 +239,14 @@ impl Settings {
     /// Records that a query has read this epoch. Under `REPEATABLE READ`, the first one fixes the snapshot.
     pub fn note_query(&mut self, epoch: Epoch) {
         if self.is_repeatable_read() {
-            self.transaction.snapshot.get_or_insert(Snapshot { epoch, written: BTreeMap::new() });
+            self.transaction.snapshot.get_or_insert(Snapshot { epoch, written: BTreeSet::new() });
         }
     }
 
     /// Records a write in [`Snapshot::written`], if there is a snapshot.
-    pub fn note_write(&mut self, table: TableId, epoch: Option<Epoch>) {
+    pub fn note_write(&mut self, table: TableId) {
         if let Some(snapshot) = &mut self.transaction.snapshot {
-            snapshot.written.insert(table, epoch);
+            snapshot.written.insert(table);
         }
     }
 

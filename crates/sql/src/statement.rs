@@ -5,7 +5,7 @@ use freshet_protocol::work::Operation;
 use freshet_scalar::text::{quote_identifier, quote_literal};
 use sqlparser::ast;
 
-use crate::bind::{Binder, Query, updates_on_conflict};
+use crate::bind::{Binder, Query, first_assigned, updates_on_conflict};
 use crate::error::refuse;
 use crate::explain::explain;
 use crate::optimize::optimize;
@@ -52,7 +52,11 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
     let write = |(table, rel, row), operation| {
         let plan = optimize(context, rel, row)?.plan;
         let needs_distinct_keys = matches!(syntax, Syntax::Insert(insert) if updates_on_conflict(insert));
-        Ok(Command::Write(Write { table, operation, plan, needs_distinct_keys }))
+        let first_changed = match syntax {
+            Syntax::Update(update) => first_assigned(&catalog.tables[&table], update)?,
+            _ => 0,
+        };
+        Ok(Command::Write(Write { table, operation, plan, needs_distinct_keys, first_changed }))
     };
     let explained = |query: Query| {
         Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{
-    BuildChange, CatalogChange, Lock, LockId, PoolRules, Request, TableRules, Ticket, Verdict, Write,
+    BuildChange, CatalogChange, Lock, LockId, PoolRules, Request, TableRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
 use freshet_protocol::{
@@ -204,18 +204,12 @@ impl Uplink {
         self.command(Command::Tell(Request::Unlock(id)));
     }
 
-    /// An epoch after which nothing has been written to these tables.
-    pub async fn last_write(&self, tables: Vec<TableId>) -> Result<Epoch, Unanswered> {
-        match self.request(move |ticket| Request::LastWrite(ticket, tables)).await? {
+    /// An epoch after which nobody but this writer has written to these tables.
+    pub async fn last_write_of_others(&self, tables: Vec<TableId>, writer: WriterId) -> Result<Epoch, Unanswered> {
+        match self.request(move |ticket| Request::LastWrite(ticket, tables, writer)).await? {
             Verdict::Applied(epoch) => Ok(epoch),
             _ => Err(Unanswered::Unknown),
         }
-    }
-
-    /// Whether exactly this many rows have ever been written to the table.
-    pub async fn has_had_rows(&self, table: TableId, rows: u64) -> Result<bool, Unanswered> {
-        let verdict = self.request(move |ticket| Request::CheckRows(ticket, table, rows)).await?;
-        Ok(matches!(verdict, Verdict::Applied(_)))
     }
 
     /// A handle whose questions go to these pools, in place of the default pool. Each of them must be able to answer.

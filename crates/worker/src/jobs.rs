@@ -158,7 +158,7 @@ impl Worker {
         if let Question::Keep { epoch } = query.question
             && self.member.as_ref().is_some_and(|member| epoch >= member.readable)
         {
-            self.questions.pin(Instant::now(), epoch);
+            self.questions.pin_snapshot(Instant::now(), epoch);
         }
         let is_due = self.done_in(query.generation).is_some_and(|done| query.question.epoch() <= done);
         if is_due

@@ -19,10 +19,13 @@ const PIN_IDLE: Duration = Duration::from_secs(20);
 const PIN_IDLE_WHEN_FULL: Duration = Duration::from_secs(2);
 /// A pinned epoch keeps every later undo record in memory, so no reader holds one for longer.
 const PIN_MAX: Duration = Duration::from_secs(120);
+/// A transaction may hold one this long, as for a dump of many tables, unless the worker's memory is full.
+const SNAPSHOT_MAX: Duration = Duration::from_secs(6 * 3600);
 
 struct Pin {
     first: Instant,
     last: Instant,
+    is_snapshot: bool,
 }
 
 #[derive(Default)]
@@ -75,7 +78,13 @@ impl Questions {
     }
 
     pub fn pin(&mut self, now: Instant, epoch: Epoch) {
-        self.pins.entry(epoch).or_insert(Pin { first: now, last: now }).last = now;
+        self.pins.entry(epoch).or_insert(Pin { first: now, last: now, is_snapshot: false }).last = now;
+    }
+
+    /// Pins the epoch that a transaction reads.
+    pub fn pin_snapshot(&mut self, now: Instant, epoch: Epoch) {
+        self.pin(now, epoch);
+        self.pins.entry(epoch).and_modify(|pin| pin.is_snapshot = true);
     }
 
     /// Whether a paged read keeps an epoch before this one readable.
@@ -86,7 +95,8 @@ impl Questions {
     /// The oldest epoch that somebody is still reading, or waiting to.
     pub fn oldest_needed(&mut self, now: Instant, is_memory_full: bool) -> Option<Epoch> {
         let idle_max = if is_memory_full { PIN_IDLE_WHEN_FULL } else { PIN_IDLE };
-        self.pins.retain(|_, pin| now - pin.last < idle_max && now - pin.first < PIN_MAX);
+        let age_max = |pin: &Pin| if pin.is_snapshot && !is_memory_full { SNAPSHOT_MAX } else { PIN_MAX };
+        self.pins.retain(|_, pin| now - pin.last < idle_max && now - pin.first < age_max(pin));
         let reads = self.waiting.iter().filter(|(_, query)| !query.question.is_about_changes());
         reads.map(|(_, query)| query.question.epoch()).chain(self.pins.keys().next().copied()).min()
     }
@@ -97,6 +107,16 @@ mod tests {
     use freshet_protocol::results::Question;
 
     use super::*;
+
+    #[test]
+    fn a_long_dump_keeps_its_snapshot_until_memory_is_full() {
+        let (mut questions, start) = (Questions::default(), Instant::now());
+        questions.pin_snapshot(start, Epoch(5));
+        let later = start + 10 * PIN_MAX;
+        questions.pin_snapshot(later, Epoch(5));
+        assert_eq!(questions.oldest_needed(later, false), Some(Epoch(5)));
+        assert_eq!(questions.oldest_needed(later, true), None);
+    }
 
     /// Two addresses may also differ as text and lead to one worker.
     #[test]

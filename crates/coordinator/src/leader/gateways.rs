@@ -29,14 +29,9 @@ impl Leader {
             Request::Sync(ticket) => self.sealer.verdicts.push(((peer.clone(), ticket), Verdict::Applied(sealed))),
             Request::Lock(ticket, lock) => self.sealer.locks.ask(now, (peer.clone(), ticket), lock),
             Request::Unlock(id) => self.sealer.locks.release(id),
-            Request::LastWrite(ticket, tables) => {
-                let last = self.sealer.last_write(&tables, &self.ledger);
+            Request::LastWrite(ticket, tables, writer) => {
+                let last = self.sealer.last_write_of_others(&tables, writer, &self.ledger);
                 self.sealer.verdicts.push(((peer.clone(), ticket), Verdict::Applied(last)));
-            }
-            Request::CheckRows(ticket, table, rows) => {
-                let agrees = self.ledger.tables.get(&table).is_some_and(|table| table.rows == rows);
-                let verdict = if agrees { Verdict::Applied(sealed) } else { Verdict::Conflict };
-                self.sealer.verdicts.push(((peer.clone(), ticket), verdict));
             }
             // The ledger is durable, so even a deposed leader's answer is right for the epochs that it covers.
             Request::Retained(ticket, table) => {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use freshet_protocol::gateway::{Batch, Keys, Lock, LockId, Verdict};
+use freshet_protocol::gateway::{Batch, Keys, Lock, LockId, Verdict, WriterId};
 use freshet_protocol::{Epoch, Peer, TableId};
 use tokio::time::Instant;
 
@@ -36,6 +36,9 @@ struct TableWrites {
     last: Epoch,
     /// The last write whose keys are not in [`Writes::keys`].
     last_unlisted: Epoch,
+    /// Who wrote last, and the last write of anybody else.
+    writer: Option<WriterId>,
+    last_of_others: Epoch,
 }
 
 impl Writes {
@@ -44,7 +47,14 @@ impl Writes {
         self.inherited.get_or_insert(sealed);
     }
 
-    pub fn last(&self, table: TableId, keys: &Keys) -> Epoch {
+    /// The last write to any of the table's keys that was not this writer's.
+    pub fn last_of_others(&self, table: TableId, writer: WriterId) -> Epoch {
+        let known = self.tables.get(&table).copied().unwrap_or_default();
+        let last = if known.writer == Some(writer) { known.last_of_others } else { known.last };
+        last.max(self.inherited.expect("it has begun"))
+    }
+
+    fn last(&self, table: TableId, keys: &Keys) -> Epoch {
         let known = self.tables.get(&table).copied().unwrap_or_default();
         let of_key = |hash: &u32| self.keys.get(&(table, *hash)).copied().unwrap_or_default();
         let last = match keys {
@@ -66,6 +76,9 @@ impl Writes {
         }
         for write in batch.writes.iter().filter(|write| !write.slices.is_empty()) {
             let known = self.tables.entry(write.table).or_default();
+            if known.writer != batch.writer {
+                (known.writer, known.last_of_others) = (batch.writer, known.last);
+            }
             known.last = epoch;
             match &batch.keys {
                 Keys::Any => known.last_unlisted = epoch,

@@ -8,6 +8,7 @@ mod conflicts;
 mod fairness;
 mod names;
 mod pacing;
+mod refusals;
 mod row_cost;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::{
-    Batch, BuildChange, CatalogChange, Keys, Sequence, TableRules, Ticket, Verdict, Write,
+    Batch, BuildChange, CatalogChange, Sequence, TableRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::work::{Input, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, ObjectKey, Peer, TableId, Timestamp};
@@ -27,6 +28,7 @@ use conflicts::{Locks, Writes};
 use fairness::{Turn, Turns};
 use names::Names;
 pub use pacing::{Activity, Pacing};
+use refusals::Refusals;
 
 use crate::Config;
 use crate::log::{Ledger, Seal};
@@ -71,6 +73,7 @@ pub struct Sealer {
     changes: VecDeque<(Asker, CatalogChange)>,
     writes: Writes,
     names: Names,
+    refusals: Refusals,
     pub locks: Locks,
     last: Instant,
     epoch_interval: Duration,
@@ -134,6 +137,7 @@ impl Sealer {
             changes: VecDeque::new(),
             writes: Writes::default(),
             names: Names::default(),
+            refusals: Refusals::default(),
             locks: Locks::default(),
             last: now,
             epoch_interval: config.epoch_interval,
@@ -157,10 +161,10 @@ impl Sealer {
         self.changes.push_back((asker, change));
     }
 
-    /// An epoch after which nothing has been written to these tables.
-    pub fn last_write(&mut self, tables: &[TableId], ledger: &Ledger) -> Epoch {
+    /// An epoch after which nobody but this writer has written to these tables.
+    pub fn last_write_of_others(&mut self, tables: &[TableId], writer: WriterId, ledger: &Ledger) -> Epoch {
         self.writes.begin_after(ledger.sealed().epoch);
-        tables.iter().map(|table| self.writes.last(*table, &Keys::Any)).max().unwrap_or_default()
+        tables.iter().map(|table| self.writes.last_of_others(*table, writer)).max().unwrap_or_default()
     }
 
     /// How long the oldest batch has waited.
@@ -287,6 +291,8 @@ impl Sealer {
         admission: &Admission,
     ) -> Intake {
         let (mut intake, epoch) = (Intake::default(), ledger.sealed().epoch.next());
+        let catalog_changed = if new_tables.is_some() { epoch } else { ledger.sealed().catalog.since };
+        self.refusals.begin(epoch);
         if let Some(tables) = new_tables {
             self.writes.retain(|table| tables.iter().any(|rules| rules.id == table));
         }
@@ -331,11 +337,16 @@ impl Sealer {
                 };
                 rules.is_some_and(|rules| rules.altered == write.altered)
             });
+            // Before a gateway refuses a numbered batch, it offers one that starts at 0.
+            if let Some(producer) = producer.clone().filter(|_| first == 0) {
+                self.refusals.record(producer, epoch);
+            }
             let verdict = match misplaced {
                 Some(verdict) => verdict,
                 None if !exists => Verdict::Unknown,
                 None if let Some(table) = stopped => Verdict::Stopped(table),
                 None if batch.slices().any(|slice| self.is_too_old(slice.extent.object, ledger)) => Verdict::Overloaded,
+                None if self.refusals.supersede(&batch, catalog_changed) => Verdict::Overloaded,
                 None if self.writes.conflict_with(&batch) || self.locks.block(&batch) => Verdict::Conflict,
                 None if first == 1 && producer.as_ref().is_some_and(|new| !self.names.admit(new, ledger)) => {
                     Verdict::TooManyProducers

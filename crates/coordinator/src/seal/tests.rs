@@ -1,4 +1,4 @@
-use freshet_protocol::gateway::{Lock, LockId, Read};
+use freshet_protocol::gateway::{Keys, Lock, LockId, Read};
 use freshet_protocol::work::{Operation, Slice};
 use freshet_protocol::{Extent, Kind, Term};
 
@@ -225,4 +225,21 @@ fn cheap_rows_let_in_costly_ones() {
     assert_eq!((0..10).map(|_| flood(costly, false)).sum::<usize>(), 1);
     // A table whose rows turn out to be cheap soon has the whole window.
     assert_eq!((0..30).map(|_| flood(costly, true)).max(), Some(20));
+}
+
+#[test]
+fn a_write_in_the_same_epoch_as_a_session_s_own_does_not_pass_for_its_own() {
+    let mut bench = Bench::with_table();
+    let mut last_of_others = |writers: &[Option<WriterId>]| {
+        for writer in writers {
+            bench.write(0, key(1), None);
+            bench.sealer.offers.back_mut().expect("it was offered").batch.writer = *writer;
+        }
+        bench.judge();
+        bench.sealer.last_write_of_others(&[TABLE], 7, &bench.ledger).0
+    };
+    assert_eq!(last_of_others(&[Some(7), Some(7)]), 0);
+    assert_eq!(last_of_others(&[None, Some(7)]), 3);
+    assert_eq!(last_of_others(&[Some(7)]), 3);
+    assert_eq!(last_of_others(&[Some(7), Some(8)]), 5);
 }

@@ -136,6 +136,13 @@ async fn stopped_view_select_waits_no_more() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_waits_only_for_the_pools_that_it_reads() {
+    let mut scene = Scene::new(TOTAL).await;
+    scene.cluster.kill("w1").unwrap();
+    assert_eq!(scene.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE total; TABLE total").await, json!([[100]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn dead_pool_holds_swap_only_until_its_max_lag() {
     let mut scene = Scene::new(&format!("{TOTAL}; {IMPATIENT}")).await;
     let request = scene.begin_in_frozen_pool("TRUNCATE t").await;

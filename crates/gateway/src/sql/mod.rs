@@ -11,10 +11,12 @@ mod replan;
 mod rights;
 mod rows;
 mod scan;
+mod script;
 mod select;
 mod snapshot;
 mod swap;
 mod threads;
+mod undo;
 mod visible;
 mod write;
 
@@ -25,17 +27,19 @@ use std::time::Duration;
 use freshet_dataflow::OneShot;
 use freshet_delivery::Version;
 use freshet_plan::{Plan, Type, Value};
+use freshet_protocol::gateway::WriterId;
 use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::Batch;
-use freshet_sql::{Command, Condition, Description, Environment, Explain, Parameter, Settings, Statement};
+use freshet_sql::{Command, Description, Environment, Explain, Parameter, Settings, Statement};
 use tokio::sync::{Mutex, Semaphore};
-use tokio_util::sync::DropGuard;
 
 pub(crate) use define::Planner;
-use failure::{Created, Effect, Written, can_be_undone};
+use failure::Effect;
 use rights::{permit, refuse_blind_insert};
 pub use rows::Rows;
+use snapshot::KeptSnapshot;
 pub(crate) use threads::{Running, StatementThreads};
+use undo::Written;
 
 use crate::limits::{Cores, Memory};
 use crate::{Error, Gateway, Grant, Kind, Result};
@@ -82,19 +86,9 @@ pub struct Session {
     written: BTreeMap<TableId, Written>,
     /// Whether a change has been handed over, and its outcome is not known yet.
     is_in_doubt: bool,
-    /// While it is held, the workers are asked to keep the transaction's snapshot.
-    snapshot_keeper: Option<DropGuard>,
-}
-
-/// How far a script has come.
-#[derive(Default)]
-struct Progress {
-    /// The position of the statement that is running.
-    running: usize,
-    /// The DDL among this many statements has been applied.
-    defined: usize,
-    /// What that DDL has made, if more DDL is to follow.
-    created: Vec<Created>,
+    /// Tells its writes from those of others.
+    writer: WriterId,
+    kept: Option<KeptSnapshot>,
 }
 
 pub enum Outcome {
@@ -117,7 +111,8 @@ impl Gateway {
             changes: 0,
             written: BTreeMap::new(),
             is_in_doubt: false,
-            snapshot_keeper: None,
+            writer: rand::random(),
+            kept: None,
         }
     }
 }
@@ -131,64 +126,6 @@ impl Session {
     /// Begins a statement, whose work can then be given to the statements' threads.
     pub(crate) fn start(&self) -> Result<Running> {
         self.gateway.start_statement(&self.grant)
-    }
-
-    /// Runs a request's statements, and gives the last one's outcome.
-    ///
-    /// Its DDL is one change of the catalog, made where the first such statement stands. A statement that drops or changes
-    /// something can't be moved ahead of a query or a write, so one that follows them starts a second change, and
-    /// the first must then be one that can be undone. Either way nothing runs unless
-    /// every statement is valid.
-    pub async fn run_script(&mut self, statements: Vec<Statement>) -> Result<Outcome> {
-        if statements.iter().any(Statement::is_ddl) {
-            self.grant.may_administer()?;
-        }
-        if statements.len() > 1 && !statements.iter().all(Statement::is_ddl) {
-            self.rehearse(statements.clone()).await?;
-            check_ddl_is_atomic(&statements)?;
-        }
-        let mut progress = Progress::default();
-        let error = match self.run_in_order(&statements, &mut progress).await {
-            Err(error) if self.changes > 0 => error,
-            outcome => return outcome,
-        };
-        // A request's DDL is to apply whole or not at all.
-        let Progress { running, defined, created } = progress;
-        let mut note = String::new();
-        if !created.is_empty() && error.kind != Kind::Unavailable && self.undo(&created).await.unwrap_or(false) {
-            note = ", and the request's DDL was undone".into();
-        } else if statements[running..defined.max(running)].iter().any(Statement::is_ddl) {
-            note = format!(" after the DDL up to statement {defined} was applied");
-        }
-        if self.changes == 0 {
-            return Err(error);
-        }
-        Err(Error { message: format!("statement {} failed{note}: {error}", running + 1), ..error })
-    }
-
-    async fn run_in_order(&mut self, statements: &[Statement], progress: &mut Progress) -> Result<Outcome> {
-        let mut outcome = Outcome::Done { epoch: self.gateway.delivery.visible().epoch, rows: 0 };
-        for (index, statement) in statements.iter().enumerate() {
-            if let Outcome::Rows(rows) = &mut outcome {
-                while rows.next().await?.is_some() {}
-            }
-            drop(outcome);
-            progress.running = index;
-            outcome = if !statement.is_ddl() {
-                self.run(statement, &[]).await?
-            } else if index < progress.defined {
-                Outcome::Done { epoch: self.min_epoch, rows: 0 }
-            } else {
-                let end = index + one_change(&statements[index..]);
-                let change: Arc<[_]> = statements[index..end].iter().filter(|other| other.is_ddl()).cloned().collect();
-                let is_last = !statements[end..].iter().any(Statement::is_ddl);
-                let created = if is_last { Vec::new() } else { self.creations(change.clone()).await? };
-                let outcome = self.define(change).await?;
-                (progress.defined, progress.created) = (end, created);
-                outcome
-            };
-        }
-        Ok(outcome)
     }
 
     /// Runs one statement, as far as its first rows.
@@ -278,6 +215,11 @@ impl Session {
             _ => Effect::Nothing,
         });
         let epoch = defined?;
+        if let Some(kept) = &mut self.kept
+            && let Ok(version) = gateway.delivery.catalogs().newest().await
+        {
+            kept.version = version;
+        }
         self.min_epoch = self.min_epoch.max(epoch);
         Ok(Outcome::Done { epoch, rows: 0 })
     }
@@ -289,9 +231,6 @@ impl Session {
         statement: &Statement,
         parameters: &[Parameter],
     ) -> Result<Outcome> {
-        if statement.tag() == "SELECT" {
-            self.take_snapshot(version).await?;
-        }
         let (gateway, epoch) = (self.gateway.clone(), self.gateway.delivery.visible().epoch);
         let (catalog, statement, parameters) = (version.clone(), statement.clone(), parameters.to_vec());
         let (grant, settings, tag) = (self.grant.clone(), self.settings.clone(), statement.tag());
@@ -301,12 +240,12 @@ impl Session {
         refuse_blind_insert(&self.grant, &version.catalog, &command, tag)?;
         let rows = match command {
             Command::Select(select) => {
-                let rows = self.select(running, version, select, self.min_epoch).await?;
+                let rows = match tag {
+                    "SELECT" => self.query(running, version, select).await?,
+                    _ => self.select(running, version, select, self.min_epoch).await?,
+                };
                 // A query that fails does not change a setting with `set_config`.
-                self.settings = settings;
-                if tag == "SELECT" {
-                    self.settings.note_query(rows.epoch);
-                }
+                self.settings.take_values(settings);
                 rows
             }
             Command::Write(write) => {
@@ -329,58 +268,6 @@ impl Session {
         self.min_epoch = self.min_epoch.max(rows.epoch);
         Ok(Outcome::Rows(rows.into()))
     }
-
-    /// Goes through the statements on a copy of the catalog.
-    async fn rehearse(&self, statements: Vec<Statement>) -> Result<()> {
-        let version = self.gateway.delivery.catalogs().certain().await?;
-        let (grant, mut settings) = (self.grant.clone(), self.settings.clone());
-        let rehearsal = move || {
-            let mut catalog = version.catalog.clone();
-            catalog.version = catalog.version.next();
-            for run in statements.chunk_by(|a, b| a.is_ddl() && b.is_ddl()) {
-                if run[0].is_ddl() {
-                    settings.check_writable(run[0].tag())?;
-                    if freshet_sql::define(&mut catalog, run)? {
-                        settings.note_change();
-                    }
-                } else if let Some(control) = run[0].control() {
-                    settings.apply(control).map_err(|error| match error.condition {
-                        Condition::CANNOT_ROLL_BACK => Error::from(error).hint("No statement of the request was run."),
-                        _ => error.into(),
-                    })?;
-                } else {
-                    let command;
-                    (command, settings) = in_session(&grant, settings, |it| Ok(it.bind(&catalog, &run[0], &[])?))?;
-                    permit(&grant, &catalog, &command)?;
-                    if let Command::Write(_) = command {
-                        settings.note_change();
-                    }
-                }
-            }
-            Ok(())
-        };
-        self.start()?.compute(rehearsal).await
-    }
-}
-
-/// How many of these statements, of which the first is DDL, have their DDL applied together.
-fn one_change(statements: &[Statement]) -> usize {
-    let leading = statements.iter().take_while(|statement| statement.is_ddl() || statement.control().is_some()).count();
-    leading
-        + statements[leading..].iter().take_while(|statement| !statement.is_ddl() || statement.only_creates()).count()
-}
-
-/// Refuses a script whose DDL would be left half applied if a query or a write in the middle of it failed.
-fn check_ddl_is_atomic(statements: &[Statement]) -> Result<()> {
-    let Some(start) = statements.iter().position(Statement::is_ddl) else { return Ok(()) };
-    let (first, rest) = statements[start..].split_at(one_change(&statements[start..]));
-    let is_undoable = first.iter().filter(|statement| statement.is_ddl()).all(can_be_undone);
-    if rest.is_empty() || is_undoable && one_change(rest) == rest.len() {
-        return Ok(());
-    }
-    let message = "the request's DDL can't apply as a whole, since a query or a write stands between two changes";
-    Err(Error { sqlstate: "0A000", ..Error::new(Kind::Invalid, "feature_not_supported", message) }
-        .hint("No statement was run. Split the request before the DDL that follows the query or the write."))
 }
 
 /// Plans as a session with this token and these settings. Also gives the settings as the planning left them.

@@ -1,23 +1,24 @@
 //! `REPEATABLE READ`: all queries of a transaction see the epoch of its first one, and its own writes.
 //!
-//! A query reads that very epoch while the workers keep it, which the session asks them to. Afterwards, or to see the transaction's writes, it reads a
-//! newer one. That is as good only if nobody else has written its tables in between, and otherwise it fails with 40001.
+//! A query reads that very epoch while the workers keep it, which the session asks them to. Afterwards, or to see the
+//! transaction's writes, it reads a newer one. That is as good only if nobody else has written its tables in between,
+//! and otherwise it fails with 40001.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_delivery::Version;
 use freshet_plan::Relation;
+use freshet_protocol::Epoch;
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::results::{Question, Reply};
-use freshet_protocol::{Epoch, TableId};
+use freshet_protocol::results::Question;
 use freshet_sql::{Select, Snapshot};
 use freshet_uplink::Uplink;
 use futures::future::{join, join_all};
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::select::{patiently, sources};
+use super::select::sources;
 use super::write::tables_behind;
 use super::{Rows, Running, Session};
 use crate::{Error, Result};
@@ -35,29 +36,41 @@ async fn keep(uplink: Uplink, epoch: Epoch) {
     }
 }
 
+/// While it is held, the workers are asked to keep the transaction's snapshot.
+pub(super) struct KeptSnapshot {
+    /// The snapshot's epoch, which the uplink forgets after a few minutes.
+    sealed: Option<Sealed>,
+    /// What the names stood for then, or after the transaction's own DDL.
+    pub version: Arc<Version>,
+    _keeper: DropGuard,
+}
+
 impl Session {
-    /// Takes the transaction's snapshot, if it is to have one and has none yet.
-    pub(super) async fn take_snapshot(&mut self, version: &Version) -> Result<()> {
+    /// Starts a client's `SELECT`. The first of a transaction takes its snapshot, if it is to have one.
+    pub(super) async fn query(&mut self, running: &Running, version: &Arc<Version>, select: Select) -> Result<Rows> {
         let settings = &self.settings;
-        if !settings.is_in_transaction() || !settings.is_repeatable_read() || settings.snapshot().is_some() {
-            return Ok(());
+        if !settings.is_repeatable_read() || settings.snapshot().is_some() {
+            return self.select(running, version, select, self.min_epoch).await;
         }
-        let (gateway, mut least) = (&self.gateway, self.min_epoch.max(version.since));
-        let kept = async {
-            loop {
-                let epoch = gateway.delivery.until_readable(&[], least).await.epoch;
-                let answers = gateway.uplink.ask(Question::Keep { epoch }).await.answers;
-                if answers.iter().all(|answer| answer.reply == Reply::Kept) {
-                    return epoch;
-                }
-                least = epoch.next();
-            }
-        };
-        let (epoch, ended) = (patiently("a snapshot", kept).await?, CancellationToken::new());
-        tokio::spawn(ended.clone().run_until_cancelled_owned(keep(gateway.uplink.clone(), epoch)));
-        self.snapshot_keeper = Some(ended.drop_guard());
+        // The query may take longer than the workers keep its epoch unasked.
+        self.keep_snapshot(version, self.gateway.delivery.visible().epoch);
+        let reads_nothing = sources(&select.plan).is_empty();
+        let rows = self.select(running, version, select, self.min_epoch).await?;
+        // A query that reads nothing has the epoch of the default pool, which may be far behind the other pools.
+        let newest = self.gateway.uplink.cluster().sealed_epoch().filter(|_| reads_nothing);
+        let epoch = rows.epoch.max(newest.unwrap_or_default());
+        self.keep_snapshot(version, epoch);
         self.settings.note_query(epoch);
-        Ok(())
+        Ok(rows)
+    }
+
+    fn keep_snapshot(&mut self, version: &Arc<Version>, epoch: Epoch) {
+        let (uplink, ended) = (&self.gateway.uplink, CancellationToken::new());
+        if self.settings.is_in_transaction() {
+            tokio::spawn(ended.clone().run_until_cancelled_owned(keep(uplink.clone(), epoch)));
+        }
+        let sealed = uplink.cluster().at_or_after(epoch).filter(|at| at.epoch == epoch);
+        self.kept = Some(KeptSnapshot { sealed, version: version.clone(), _keeper: ended.drop_guard() });
     }
 
     /// Starts a query at an epoch that the transaction's isolation level allows, and that is at least `min_epoch` unless
@@ -69,37 +82,35 @@ impl Session {
         select: Select,
         min_epoch: Epoch,
     ) -> Result<Rows> {
-        let Some(Snapshot { epoch, written }) = self.settings.snapshot() else {
+        let (Some(Snapshot { epoch, written }), Some(kept)) = (self.settings.snapshot(), &self.kept) else {
             return running.select(version, select, min_epoch, None).await;
         };
         let relations: Vec<Relation> = sources(&select.plan).into_iter().map(|(source, _)| source.into()).collect();
+        // `TRUNCATE` and `CREATE OR REPLACE` give the name to a new relation, and the old rows are gone.
+        let is_successor =
+            |it: &Relation| kept.version.find(version.catalog.describe(*it).0).is_some_and(|old| old != *it);
+        if relations.iter().any(is_successor) {
+            return Err(out_of_date("replaced or truncated something that it reads"));
+        }
         let tables = tables_behind(&version.catalog, relations.iter().copied());
-        let (own, others): (Vec<TableId>, Vec<TableId>) = tables.iter().partition(|table| written.contains_key(table));
         let existed = |at: &Sealed, relation: &Relation| match relation {
             Relation::Table(_) => version.catalog.defined_in(*relation).is_some_and(|it| it <= at.catalog.version),
             Relation::View(_) => version.catalog.version <= at.ready,
         };
-        let pinned = self.gateway.uplink.cluster().at_or_after(*epoch);
-        let pinned =
-            pinned.filter(|at| at.epoch == *epoch && own.is_empty() && relations.iter().all(|it| existed(at, it)));
-        let rows = running.select(version, select, min_epoch.max(*epoch), pinned).await?;
-        if rows.epoch == *epoch || tables.is_empty() {
-            return Ok(rows);
-        }
-        let own = own.into_iter().map(|table| (vec![table], written[&table]));
-        for (tables, known) in own.chain([(others, Some(*epoch))]) {
-            if Some(self.gateway.uplink.last_write(tables).await?) > known {
-                return Err(Error::conflict("could not serialize access: others have written since the snapshot")
-                    .hint("Begin a new transaction, or use READ COMMITTED. What this one has written remains."));
-            }
+        let pinned = kept.sealed.filter(|at| tables.is_disjoint(written) && relations.iter().all(|it| existed(at, it)));
+        let least = if tables.is_empty() { min_epoch } else { min_epoch.max(*epoch) };
+        let rows = running.select(version, select, least, pinned).await?;
+        if rows.epoch != *epoch
+            && !tables.is_empty()
+            && self.gateway.uplink.last_write_of_others(Vec::from_iter(tables), self.writer).await? > *epoch
+        {
+            return Err(out_of_date("written"));
         }
         Ok(rows)
     }
+}
 
-    /// Whether the transaction has a snapshot, and has seen all that was written to this table.
-    pub(super) async fn has_seen_all_of(&self, table: TableId) -> Result<bool> {
-        let Some(Snapshot { epoch, written }) = self.settings.snapshot() else { return Ok(false) };
-        let known = written.get(&table).copied().unwrap_or(Some(*epoch));
-        Ok(Some(self.gateway.uplink.last_write(vec![table]).await?) <= known)
-    }
+fn out_of_date(what: &str) -> Error {
+    Error::conflict(format!("could not serialize access: since the snapshot, others have {what}"))
+        .hint("Begin a new transaction, or use READ COMMITTED. What this one has written remains.")
 }

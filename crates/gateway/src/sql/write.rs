@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use super::failure::Effect;
 use super::select::sources;
+use super::undo::Written;
 use super::{Running, Session};
 use crate::error::OUTCOME_UNKNOWN;
 use crate::ingest::{encode_keys, summarize_keys, table_changed};
@@ -101,6 +102,10 @@ impl Session {
             admission.read = is_checked.then_some(read);
             let conflict = match self.submit(admission, |admission| admission.ingest_with(|_| Ok(slices))).await {
                 Err(error) if error.kind == Kind::Conflict => error,
+                Ok(written) if written.rows > 0 => {
+                    self.written.entry(write.table).or_insert(Written::NOTHING).add(write.first_changed, reads);
+                    return Ok(written);
+                }
                 outcome => return outcome,
             };
             // Under `REPEATABLE READ` it would only read the same rows again.
@@ -118,11 +123,11 @@ impl Session {
     /// Has `ingest` send an admitted batch, and keeps track of whether that changed anything.
     pub(crate) async fn submit<F: Future<Output = Result<Acknowledgement>>>(
         &mut self,
-        admission: Admission,
+        mut admission: Admission,
         ingest: impl FnOnce(Admission) -> F,
     ) -> Result<Acknowledgement> {
         let table = admission.table().0;
-        let has_seen_all = self.has_seen_all_of(table).await?;
+        admission.writer = Some(self.writer);
         self.is_in_doubt = true;
         let written = ingest(admission).await;
         let effect = match &written {
@@ -132,7 +137,7 @@ impl Session {
         };
         self.settle(effect);
         if effect != Effect::Nothing {
-            self.settings.note_write(table, written.as_ref().ok().map(|it| it.epoch).filter(|_| has_seen_all));
+            self.settings.note_write(table);
         }
         let written = written.map_err(|error| match error.kind {
             _ if error.sqlstate == OUTCOME_UNKNOWN => {
@@ -141,11 +146,6 @@ impl Session {
             Kind::Unavailable => error.hint("Nothing was applied. Try again, on any gateway."),
             _ => error,
         })?;
-        if effect == Effect::Changed {
-            let total = self.written.entry(table).or_default();
-            total.statements += 1;
-            total.rows += written.rows;
-        }
         self.min_epoch = self.min_epoch.max(written.epoch);
         Ok(written)
     }
@@ -209,7 +209,7 @@ fn reads_its_target(catalog: &Catalog, write: &Write) -> bool {
     tables_behind(catalog, sources(&write.plan).into_iter().map(|(source, _)| source.into())).contains(&write.table)
 }
 
-fn check_required(table: &Table, operation: Operation, batch: &Batch) -> Result<()> {
+pub(super) fn check_required(table: &Table, operation: Operation, batch: &Batch) -> Result<()> {
     let required =
         if operation == Operation::Delete { table.key.as_deref().unwrap_or_default() } else { &table.required };
     let Some(column) = required.iter().find(|column| batch.columns[**column].null_count() > 0) else { return Ok(()) };

@@ -106,6 +106,11 @@ async fn repeatable_read_is_not() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn snapshot_misses_truncate() {
+    psycopg_passes("snapshot_misses_truncate").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn parameter_takes_wrong_type() {
     psycopg_passes("parameter_takes_wrong_type").await;
 }

@@ -121,6 +121,21 @@ def repeatable_read_is_not():
     assert db.execute("TABLE total").fetchall() == [(10,)]
 
 
+def snapshot_misses_truncate():
+    """Rows that others have truncated or replaced do not just vanish from a snapshot."""
+    db, other = connect(), connect()
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE own (n INT); INSERT INTO t VALUES (1)")
+    db.execute("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
+    for change, query in [("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 7", "TABLE v"), ("TRUNCATE t", "TABLE t")]:
+        db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE own")
+        assert db.execute(query).fetchall() == [(1,)]
+        db.execute("TRUNCATE own; INSERT INTO own VALUES (1); INSERT INTO own VALUES (2)")
+        assert db.execute("SELECT sum(n) FROM own").fetchall() == [(3,)]
+        other.execute(change)
+        refused(errors.SerializationFailure, db.execute, query)
+        db.execute("COMMIT")
+
+
 def parameter_takes_wrong_type():
     """A parameter keeps the type that it was declared with or first used as, unless that does not fit."""
     db, unknown, text, varchar = connect(), 0, 25, 1043

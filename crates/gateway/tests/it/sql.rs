@@ -139,6 +139,17 @@ async fn number_parameter_is_text() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_parameter_is_stored_whole_and_finds_the_real_that_it_was_read_from() {
+    let cluster = Cluster::start("CREATE TABLE t (day DATE PRIMARY KEY, at TIMESTAMP, r REAL)").await;
+    let run = async |sql: &'static str, params: &str, epoch: &serde_json::Value| {
+        cluster.post(0, &format!("/v1/sql?min_epoch={epoch}&params={params}"), "text/plain", sql).await.1
+    };
+    let written = run("INSERT INTO t VALUES ($1, $1, $2)", r#"["2027-01-01T10:00",0.1]"#, &json!(0)).await;
+    let read = run("SELECT at FROM t WHERE r = $1 AND r BETWEEN $1 AND $1", "[0.1]", &written["epoch"]).await;
+    assert_eq!(read["rows"], json!([["2027-01-01T10:00:00"]]), "{read}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn setting_not_obeyed() {
     let cluster = Cluster::start("SELECT 1").await;
     for (script, expected) in [

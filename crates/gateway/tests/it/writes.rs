@@ -1,9 +1,12 @@
 //! Writes beside each other, and what a refusal says about them.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::future::{join, join_all};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::cluster::Cluster;
 
@@ -105,6 +108,34 @@ async fn resent_batch_frees_its_seq() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn stuck_attempt_takes_freed_seq() {
+    let cluster = start("CREATE TABLE t (id INT)").await;
+    let (path, row) = ("/v1/tables/t/rows?producer=p&seq=1", r#"{"id": 1}"#);
+    let mut stuck = TcpStream::connect(cluster.gateways[0]).await.unwrap();
+    let head = format!(
+        "POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/x-ndjson\r\nContent-Length: {}\r\n\
+         Expect: 100-continue\r\nConnection: close\r\n\r\n",
+        row.len()
+    );
+    stuck.write_all(head.as_bytes()).await.unwrap();
+    // The gateway asks for the body once it has admitted the batch.
+    let mut leave = [0; 25];
+    stuck.read_exact(&mut leave).await.unwrap();
+    assert_eq!(&leave, b"HTTP/1.1 100 Continue\r\n\r\n");
+
+    cluster.sql("ALTER TABLE t RENAME TO u").await;
+    assert_eq!(cluster.post(1, path, "application/x-ndjson", row).await.0, 404);
+    cluster.sql("ALTER TABLE u RENAME TO t").await;
+    stuck.write_all(row.as_bytes()).await.unwrap();
+    let mut reply = String::new();
+    stuck.read_to_string(&mut reply).await.unwrap();
+    assert!(reply.starts_with("HTTP/1.1 429"), "{reply}");
+
+    assert_eq!(cluster.post(1, path, "application/x-ndjson", r#"{"id": 2}"#).await.1["duplicate"], false);
+    assert_eq!(newest(&cluster, "TABLE t").await, json!([[2]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rollback_keeps_writes_over_http() {
     let cluster = start("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
     for script in
@@ -143,6 +174,82 @@ async fn failed_request_half_applied() {
     }
     cluster.sql(&format!("TRUNCATE t; BEGIN; DROP TABLE marks; {make}; INSERT INTO t VALUES (1); COMMIT")).await;
     cluster.sql("CREATE TABLE copy (n INT); INSERT INTO copy SELECT n FROM old; DROP TABLE old").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migration_applies_whole_or_is_undone() {
+    let cluster = start(
+        "CREATE TABLE t (id INT PRIMARY KEY, a INT); CREATE INDEX i ON t (a); INSERT INTO t VALUES (1, 0), (2, 4);
+         CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t",
+    )
+    .await;
+    let alone = run(&cluster, 0, "UPDATE t SET a = 1 / a").await;
+    let add = "ALTER TABLE t ADD COLUMN b INT; UPDATE t SET b = 7; ALTER TABLE t ADD COLUMN c INT;
+               UPDATE t SET b = {}; ALTER TABLE t DROP COLUMN a; ALTER TABLE t DROP COLUMN c";
+    let copy = "DROP TABLE IF EXISTS old; ALTER TABLE t RENAME TO old; CREATE TABLE t (id INT PRIMARY KEY, a INT);
+                INSERT INTO t SELECT id, {} FROM old; DROP TABLE old CASCADE";
+    for script in [add, copy] {
+        assert_eq!(run(&cluster, 0, &script.replace("{}", "1 / a")).await, alone, "{script}");
+        assert_eq!(newest(&cluster, "SELECT * FROM t, v ORDER BY id").await, json!([[1, 0, 2], [2, 4, 2]]));
+    }
+    for script in [copy, add] {
+        cluster.sql(&script.replace("{}", "a + 1")).await;
+    }
+    assert_eq!(newest(&cluster, "SELECT * FROM t ORDER BY id").await, json!([[1, 2], [2, 6]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migration_outlasts_its_client() {
+    let cluster = start("CREATE TABLE old (n INT)").await;
+    let until_named = async |name: &str| {
+        while run(&cluster, 1, &format!("TABLE {name}")).await.0 != 200 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let script = format!(
+        "CREATE TABLE first (n INT); {} ALTER TABLE old RENAME TO last",
+        "INSERT INTO old VALUES (1);".repeat(20)
+    );
+    let mut client = TcpStream::connect(cluster.gateways[0]).await.unwrap();
+    let request =
+        format!("POST /v1/sql HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{script}", script.len());
+    client.write_all(request.as_bytes()).await.unwrap();
+    until_named("first").await;
+    drop(client);
+    tokio::time::timeout(Duration::from_secs(120), until_named("last")).await.expect("the script went on");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undo_drops_moved_rows() {
+    let cluster = start("CREATE TABLE t (id INT PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 0), (2, 0)").await;
+    for (moves, query) in [
+        (
+            "CREATE TABLE new (id INT); INSERT INTO new SELECT 2 FROM t WHERE id = 2; DELETE FROM t WHERE id = 2",
+            "TABLE new",
+        ),
+        ("ALTER TABLE t ADD COLUMN b INT; UPDATE t SET b = a + 2, a = NULL", "SELECT b FROM t"),
+    ] {
+        let script = format!("{moves}; SELECT 1 / (id - 1) FROM t; DROP TABLE marks");
+        assert_eq!(run(&cluster, 0, &script).await.0, 409);
+        assert_eq!(newest(&cluster, query).await, json!([[2]]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_script_may_empty_and_fill_one_table_after_another() {
+    let cluster = start("CREATE TABLE a (n INT NOT NULL); CREATE TABLE b (n INT)").await;
+    let fill = |value| format!("TRUNCATE a; INSERT INTO a VALUES ({value}); TRUNCATE b; INSERT INTO b VALUES (2)");
+    cluster.sql(&fill("0")).await;
+    cluster.sql(&fill("1")).await;
+    for (script, code) in [
+        (fill("NULL"), "not_null_violation"),
+        (fill("(SELECT max(n) FROM b)"), "feature_not_supported"),
+        ("TRUNCATE b; INSERT INTO a VALUES (3); TRUNCATE a".into(), "feature_not_supported"),
+    ] {
+        let (status, reply) = run(&cluster, 0, &script).await;
+        assert_eq!((status, &reply["error"]["code"]), (400, &json!(code)), "{script}");
+    }
+    assert_eq!(newest(&cluster, "SELECT * FROM a, b").await, json!([[1, 2]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -46,7 +46,7 @@ pub use policy::{any_policy, policy_condition};
 use query::Cte;
 use scope::Scope;
 use window::WindowUse;
-pub use write::updates_on_conflict;
+pub use write::{first_assigned, updates_on_conflict};
 
 use crate::limits::check_depth;
 use crate::rel::{Context, Rel, Var};

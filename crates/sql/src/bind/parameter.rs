@@ -25,7 +25,8 @@ impl Binder<'_> {
     pub(super) fn expr_near(&mut self, written: &ast::Expr, ty: Type) -> Result<Expr> {
         let expr = self.expr(written)?;
         self.infer(written, ty);
-        let fits = || ty != Type::Text && scalar::assign(Expr::column(0, expr.ty), ty).is_ok();
+        // A number that a client has read from a `real` equals it again only as a `real`.
+        let fits = || !matches!(ty, Type::Text | Type::Float4) && scalar::assign(Expr::column(0, expr.ty), ty).is_ok();
         Ok(self.quoted(written).filter(|_| !fits()).unwrap_or(expr))
     }
 
@@ -69,7 +70,7 @@ impl Binder<'_> {
     }
 
     /// The expression as a quoted literal, if it is a parameter that may be read as one.
-    fn quoted(&self, written: &ast::Expr) -> Option<Expr> {
+    pub(super) fn quoted(&self, written: &ast::Expr) -> Option<Expr> {
         let Parameters::Given(given) = &self.parameters else { return None };
         match given.get(parameter_index(written)?)? {
             Parameter::Literal(value) | Parameter::Unknown(Some(value)) => Some(text(value)),

@@ -24,6 +24,15 @@ pub fn updates_on_conflict(insert: &ast::Insert) -> bool {
     matches!(&insert.on, Some(OnInsert::OnConflict(ast::OnConflict { action: OnConflictAction::DoUpdate(_), .. })))
 }
 
+/// The position of the first of the table's columns that the statement assigns.
+pub fn first_assigned(table: &Table, update: &ast::Update) -> Result<usize> {
+    let names = update.assignments.iter().flat_map(|assignment| match &assignment.target {
+        AssignmentTarget::ColumnName(name) => std::slice::from_ref(name),
+        AssignmentTarget::Tuple(names) => names,
+    });
+    Ok(positions(table, names)?.into_iter().min().unwrap_or(0))
+}
+
 impl<'a> Binder<'a> {
     pub fn insert(&mut self, insert: &ast::Insert) -> Result<Batch> {
         refuse(insert.returning.is_some() || insert.output.is_some(), "RETURNING")?;
@@ -210,7 +219,12 @@ impl<'a> Binder<'a> {
             ast::Expr::Identifier(word) if word.quote_style.is_none() && identifier(word) == "default" => {
                 Ok(null(table.columns[at].ty))
             }
-            _ => assign(self.expr_near(value, table.columns[at].ty)?, table, at),
+            _ => {
+                let typed = self.expr_near(value, table.columns[at].ty)?;
+                // The type that a parameter has elsewhere in the statement may hold less of it than this column.
+                let exact = self.quoted(value).and_then(|quoted| assign(quoted, table, at).ok());
+                exact.map_or_else(|| assign(typed, table, at), Ok)
+            }
         }
     }
 }

@@ -1,0 +1,176 @@
+//! Takes back the DDL of a request whose later DDL will not be applied, since a query or a write before it has failed.
+//!
+//! New tables, views, indexes, columns and names can be taken back. That must cost no acknowledged value, so it is not
+//! done once they hold something that exists nowhere else.
+
+use std::collections::BTreeMap;
+
+use freshet_plan::{Catalog, Relation, Table, View};
+use freshet_protocol::gateway::Keys;
+use freshet_protocol::{Epoch, TableId};
+use freshet_scalar::text::quote_identifier;
+use freshet_sql::Statement;
+
+use super::{Outcome, Session};
+use crate::Result;
+
+/// What a request has written to one table.
+#[derive(Clone, Copy)]
+pub(super) struct Written {
+    statements: u64,
+    /// The least [`freshet_sql::Write::first_changed`].
+    first_changed: usize,
+    /// Whether some of it was computed from stored rows.
+    has_copies: bool,
+}
+
+impl Written {
+    pub const NOTHING: Written = Written { statements: 0, first_changed: usize::MAX, has_copies: false };
+
+    pub fn add(&mut self, first_changed: usize, is_copy: bool) {
+        self.statements += 1;
+        self.first_changed = self.first_changed.min(first_changed);
+        self.has_copies |= is_copy;
+    }
+}
+
+/// The way from a changed catalog back to the earlier one.
+pub(super) struct Undo {
+    statements: Vec<Statement>,
+    /// The tables that lose values by it, by their present names, each with how many columns it had before. A new table
+    /// had none.
+    widths: BTreeMap<String, usize>,
+}
+
+impl Undo {
+    /// `None` if there is no way back.
+    pub fn between(old: &Catalog, new: &Catalog) -> Option<Undo> {
+        let (mut sql, mut widths, mut renamed) = (String::new(), BTreeMap::new(), Vec::new());
+        for (id, view) in new.views.iter().rev() {
+            let name = quote_identifier(&view.name);
+            match old.views.get(id) {
+                Some(before) if before.name != view.name => renamed.push((kind_of(view), name, &before.name)),
+                Some(_) => {}
+                // `ADD COLUMN` makes the table's indexes anew.
+                None if view.index.is_some() && old.views.values().any(|before| is_same_index(before, view)) => {}
+                None => sql += &format!("DROP {} IF EXISTS {name};", kind_of(view)),
+            }
+        }
+        for (id, table) in &new.tables {
+            let name = quote_identifier(&table.name);
+            let Some(before) = old.tables.get(id) else {
+                sql += &format!("DROP TABLE IF EXISTS {name};");
+                widths.insert(table.name.clone(), 0);
+                continue;
+            };
+            for column in added_columns(table, before.columns.len()) {
+                sql += &format!("ALTER TABLE {name} DROP COLUMN {column};");
+                widths.insert(table.name.clone(), before.columns.len());
+            }
+            if before.name != table.name {
+                renamed.push(("TABLE", name, &before.name));
+            }
+        }
+        // A name must be free before it is given back.
+        renamed.sort_by_cached_key(|(_, _, before)| new.find(before).is_some());
+        for (kind, name, before) in renamed {
+            sql += &format!("ALTER {kind} {name} RENAME TO {};", quote_identifier(before));
+        }
+        let (statements, mut undone) = (freshet_sql::parse(&sql).ok()?, new.clone());
+        freshet_sql::define(&mut undone, &statements).ok()?;
+        means_the_same(old, &undone).then_some(Undo { statements, widths })
+    }
+}
+
+fn kind_of(view: &View) -> &'static str {
+    match (&view.index, &view.materialized) {
+        (Some(_), _) => "INDEX",
+        (None, Some(_)) => "MATERIALIZED VIEW",
+        (None, None) => "VIEW",
+    }
+}
+
+fn is_same_index(one: &View, other: &View) -> bool {
+    (&one.name, &one.index, &one.reads) == (&other.name, &other.index, &other.reads)
+}
+
+/// The quoted names of the columns from this position on.
+fn added_columns(table: &Table, width: usize) -> impl Iterator<Item = String> {
+    let added = table.live_columns().filter(move |(at, _)| *at >= width);
+    added.map(|(_, column)| quote_identifier(&column.name).to_string())
+}
+
+/// Whether the two have the same tables and views, with the same names, columns and settings.
+fn means_the_same(old: &Catalog, undone: &Catalog) -> bool {
+    let has_table = |(id, table): (&TableId, &Table)| {
+        undone.tables.get(id).is_some_and(|it| {
+            (&it.name, it.retention) == (&table.name, table.retention) && it.live_columns().eq(table.live_columns())
+        })
+    };
+    let has_view = |(id, view): (_, &View)| match undone.views.get(id) {
+        Some(it) => (&it.name, it.created, &it.materialized) == (&view.name, view.created, &view.materialized),
+        None => view.index.is_some() && undone.views.values().any(|it| is_same_index(it, view)),
+    };
+    old.tables.iter().all(has_table)
+        && old.views.iter().all(has_view)
+        && (&old.policies, &old.pools) == (&undone.policies, &undone.pools)
+}
+
+impl Session {
+    /// Takes back the DDL that this request has applied after the epoch `since`, and tells whether it did.
+    pub(super) async fn undo(&mut self, Undo { statements, widths }: Undo, since: Epoch) -> Result<bool> {
+        let version = self.gateway.delivery.catalogs().certain().await?;
+        let (mut has_copied, mut has_overwritten, mut undone) = (false, false, 0);
+        for (id, written) in &self.written {
+            let Some(table) = version.catalog.tables.get(id) else { continue };
+            let width = widths.get(&table.name);
+            has_copied |= width.is_some() && written.has_copies;
+            if width.is_some_and(|width| written.first_changed >= *width) {
+                undone += written.statements;
+            } else {
+                has_overwritten |= table.key.is_some();
+            }
+        }
+        // The request may have moved values, and not only copied them.
+        if has_copied && has_overwritten {
+            return Ok(false);
+        }
+
+        let mut session = self.gateway.session(self.client.clone(), self.min_epoch, self.grant.clone());
+        let mut locks = Vec::new();
+        for (name, width) in &widths {
+            let Some(Relation::Table(id)) = version.find(name) else { continue };
+            let Some((lock, epoch)) = self.gateway.lock(id, Keys::Any).await else { return Ok(false) };
+            locks.push(lock);
+            session.follow(epoch);
+            if self.gateway.uplink.last_write_of_others(vec![id], self.writer).await? > since
+                && session.may_have_values(&version.catalog.tables[&id], *width).await?
+            {
+                return Ok(false);
+            }
+        }
+        if !statements.is_empty() {
+            session.define(statements.into()).await?;
+        }
+        self.changes = self.changes.saturating_sub(undone);
+        Ok(true)
+    }
+
+    /// Whether a row may have a value in one of the columns from this position on.
+    async fn may_have_values(&mut self, table: &Table, width: usize) -> Result<bool> {
+        // A view or the table of late rows may have rows that the table itself does not show.
+        if width == 0 || table.watermark.is_some() || table.retention.is_some() {
+            return Ok(true);
+        }
+        let filled: Vec<_> = added_columns(table, width).map(|column| format!("{column} IS NOT NULL")).collect();
+        let query = format!("SELECT 1 FROM {} WHERE {} LIMIT 1", quote_identifier(&table.name), filled.join(" OR "));
+        let query = self.parse(query).await?.remove(0);
+        let Outcome::Rows(mut rows) = self.run(&query, &[]).await? else { unreachable!("a query gives rows") };
+        while let Some(batch) = rows.next().await? {
+            if !batch.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
