@@ -11,6 +11,7 @@ use freshet_rows::Codec;
 use freshet_scalar::type_name;
 
 use super::convert::{self, expansion};
+use super::leaves::Leaves;
 use super::malformed;
 use crate::RowError;
 use crate::builder::Builder;
@@ -87,7 +88,7 @@ fn json_expansion(array: &dyn Array) -> usize {
 fn to_json(array: &ArrayRef, column: usize, ty: Type, target: &mut Target) -> Result<ArrayRef, RowError> {
     target.reserve(json_expansion(array))?;
     let field = Arc::new(Field::new("value", array.data_type().clone(), true));
-    let options = EncoderOptions::default().with_explicit_nulls(true);
+    let options = EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Leaves));
     let mut encoder = make_encoder(&field, array, &options).map_err(malformed)?;
     let (mut builder, mut json) = (Builder::new(ty), Vec::new());
     for row in 0..array.len() {

@@ -102,6 +102,18 @@ fn lists_and_structs_become_arrays_and_json() {
 }
 
 #[test]
+fn values_inside_json_are_kept_or_refused() {
+    let inside = |values: ArrayRef| read_as(Type::Jsonb, StructArray::try_from(vec![("a", values)]).unwrap());
+    let floats = Float32Array::from(vec![Some(f32::NAN), Some(f32::NEG_INFINITY), Some(0.1), None]);
+    assert_eq!(inside(Arc::new(floats)), r#"[1,{"a": "NaN"}][2,{"a": "-Infinity"}][3,{"a": 0.1}][4,{"a": null}]"#);
+    let zoned = |zone: &str| inside(Arc::new(TimestampSecondArray::from(vec![1]).with_timezone(zone)));
+    assert_eq!(zoned("Europe/Paris"), r#"[1,{"a": "1970-01-01T00:00:01Z"}]"#);
+    assert_eq!(zoned("+02:00"), r#"[1,{"a": "1970-01-01T02:00:01+02:00"}]"#);
+    let refusal = inside(Arc::new(Date32Array::from(vec![i32::MAX])));
+    assert!(refusal.contains("Failed to convert") && !refusal.starts_with('['), "{refusal}");
+}
+
+#[test]
 fn arrow_bytes_poison_oid() {
     let refusal = read_as(Type::Oid, BinaryArray::from(vec![&[1, 2, 3][..]]));
     assert!(refusal.contains("these bytes are not valid as oid"), "{refusal}");
