@@ -129,6 +129,11 @@ impl Producer {
         outcome
     }
 
+    /// Whether the last batch has failed in such a way that it may have been stored all the same.
+    pub fn is_in_doubt(&self) -> bool {
+        self.in_doubt.is_some()
+    }
+
     /// How many batches the cluster has stored under this producer's name. It asks by sending `table` an empty batch
     /// that skips ahead.
     pub async fn stored_batches(&self, table: &str) -> Result<u64, Error> {

@@ -15,6 +15,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
+use self::naming::Named;
 use crate::{gateways, process::print};
 
 /// The size of a batch. It is well under a gateway's limit, and large enough that waiting for each acknowledgement
@@ -60,23 +61,31 @@ pub async fn run(flags: Flags) -> Result<()> {
     let client = flags.gateways.client()?;
     // A producer waits out any outage, but a wrong address should fail at once.
     client.status().await?;
-    let (producer, stored_batches) = match &flags.producer {
-        Some(name) => naming::producer(&client, name, &flags, &mut files).await?,
-        None => (Producer::new(client, format!("ingest-{:016x}", rand::random::<u64>())), 0),
+    let (named, producer, stored_batches) = match &flags.producer {
+        Some(name) => {
+            let (named, producer, stored_batches) = Named::begin(client, name, &flags, &mut files).await?;
+            (Some(named), producer, stored_batches)
+        }
+        None => (None, Producer::new(client, format!("ingest-{:016x}", rand::random::<u64>())), 0),
     };
     let progress = match files.iter().map(|file| file.bytes).sum() {
         0 => ProgressBar::hidden(),
         bytes => ProgressBar::new(bytes)
             .with_style(ProgressStyle::with_template("{wide_bar} {bytes}/{total_bytes}, {msg} rows, {eta} left")?),
     };
-    let mut load = Load { flags: &flags, producer, stored_batches, progress, rows: 0, earlier_rows: 0, epoch: 0 };
+    let mut load =
+        Load { flags: &flags, named, producer, stored_batches, progress, rows: 0, earlier_rows: 0, epoch: 0 };
     if files.is_empty() {
         let format = flags.format.unwrap_or(Format::Ndjson);
         ensure!(format != Format::Parquet, "Parquet can't be read from a pipe; give a file");
         load.text(Cutter::new(tokio::io::stdin(), format, true).await?).await?;
     }
     for file in &files {
-        load.file(file).await.with_context(|| format!("can't load {}", file.name))?;
+        let outcome = load.file(file).await.with_context(|| format!("can't load {}", file.name));
+        if outcome.is_err() {
+            load.fail().await;
+        }
+        outcome?;
     }
     let Load { progress, rows, earlier_rows, epoch, .. } = load;
     progress.finish_and_clear();
@@ -91,6 +100,7 @@ pub async fn run(flags: Flags) -> Result<()> {
 /// One run of the command. All its files are sent by one producer.
 struct Load<'a> {
     flags: &'a Flags,
+    named: Option<Named<'a>>,
     producer: Producer,
     /// How many of the coming batches an earlier run has stored.
     stored_batches: u64,
@@ -118,6 +128,17 @@ impl Load<'_> {
         Ok(())
     }
 
+    /// Lets a later run go on from here with corrected files, unless more than the batches so far may be stored.
+    async fn fail(&self) {
+        if let Some(named) = &self.named
+            && named.batches_to_skip + self.stored_batches == 0
+            && !self.producer.is_in_doubt()
+            && let Err(error) = named.fail().await
+        {
+            tracing::warn!(%error, "this load can be resumed only with the same files");
+        }
+    }
+
     async fn text(&mut self, mut cutter: Cutter<impl AsyncRead + Unpin>) -> Result<()> {
         while let Some(body) = cutter.next_batch().await? {
             let bytes = body.len() as u64;
@@ -128,11 +149,17 @@ impl Load<'_> {
     }
 
     async fn send(&mut self, format: Format, body: Vec<u8>) -> Result<()> {
+        if let Some(named) = self.named.as_mut().filter(|named| named.batches_to_skip > 0) {
+            named.batches_to_skip -= 1;
+            named.pass(&body);
+            return Ok(());
+        }
         let batch = Batch { delete: self.flags.delete, ..Batch::new(&self.flags.table, format, body) };
         let ack = self.producer.send(&batch).await.map_err(|error| match self.rows {
             0 => anyhow!(error),
             rows => anyhow!(error).context(format!("{rows} rows are stored, but the next batch was refused")),
         })?;
+        self.named.iter_mut().for_each(|named| named.pass(&batch.body));
         self.rows += ack.rows;
         if let Some(left) = self.stored_batches.checked_sub(1) {
             self.stored_batches = left;

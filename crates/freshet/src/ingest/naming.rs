@@ -1,39 +1,135 @@
 //! Ties the name of a load to its table and its files.
 //!
 //! A load's batches are numbered by their place in it, so resuming it with anything else would skip some rows and double
-//! others. The cluster remembers nothing of a load but its producers' positions. So a load has two producers, each of
-//! which begins with an empty batch. One is named after the load alone, and shows that the name is taken. The other is
-//! named after a digest of all that the load sends, and has the rows.
+//! others. The cluster remembers nothing of a load but its producers' positions. So the rows' producer is named after a
+//! digest of all that the load sends, and other facts are the positions of producers that send only empty batches:
+//!
+//! - One is named after the load alone. It shows whether the name is [`TAKEN`], and whether a run [`HAS_FAILED`].
+//! - A run that fails leaves a *checkpoint*, so that the files can be corrected. It is named after a digest of the batches
+//!   that are stored. While its position is odd, any files that begin with those batches may go on from there. The first
+//!   run that does so makes it even, and from then on it belongs to that run's files.
 
 use anyhow::{Context, Result, ensure};
 use freshet_client::{Batch, Client, Format, Producer};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::files::File;
-use super::{Flags, parquet};
+use super::{Cutter, Flags, parquet};
 
-/// The producer of a named load, and the number of its batches of rows that earlier runs have stored.
-pub async fn producer(client: &Client, name: &str, flags: &Flags, files: &mut [File]) -> Result<(Producer, u64)> {
-    // The table is known by its OID, so that a new table with the same name is not taken for it.
-    let find_table = format!("SELECT oid FROM pg_class WHERE relname = '{}'", flags.table.replace('\'', "''"));
-    let mut description = format!("{name:?} {:?} {}", client.sql(&find_table).await?.rows, flags.delete);
-    for file in files {
-        let digest = file.digest().with_context(|| format!("can't read {}", file.name))?;
-        let format = flags.format_of(file);
-        let partitions: Vec<_> = parquet::partitions(&file.name).filter(|_| format == Format::Parquet).collect();
-        description += &format!(" {digest} {format:?} {partitions:?}");
+const TAKEN: u64 = 1;
+const HAS_FAILED: u64 = 2;
+
+/// A load that has a name.
+pub struct Named<'a> {
+    client: Client,
+    flags: &'a Flags,
+    name: String,
+    /// The name, the table and the operation.
+    target: String,
+    /// Of the batches so far, which are stored.
+    digest: Xxh3,
+    /// How many of the coming batches were stored before the checkpoint from which this run goes on.
+    pub batches_to_skip: u64,
+}
+
+impl<'a> Named<'a> {
+    /// Also returns the producer of the rows, and the number of its batches that earlier runs have stored.
+    pub async fn begin(
+        client: Client,
+        name: &str,
+        flags: &'a Flags,
+        files: &mut [File],
+    ) -> Result<(Named<'a>, Producer, u64)> {
+        // The table is known by its OID, so that a new table with the same name is not taken for it.
+        let find_table = format!("SELECT oid FROM pg_class WHERE relname = '{}'", flags.table.replace('\'', "''"));
+        let target = format!("{name:?} {:?} {}", client.sql(&find_table).await?.rows, flags.delete);
+        let mut load =
+            Named { client, flags, name: format!("{name:?}"), target, digest: Xxh3::new(), batches_to_skip: 0 };
+        let mut description = format!("rows {}", load.target);
+        for file in files.iter_mut() {
+            let digest = file.digest().with_context(|| format!("can't read {}", file.name))?;
+            let format = flags.format_of(file);
+            let partitions: Vec<_> = parquet::partitions(&file.name).filter(|_| format == Format::Parquet).collect();
+            description += &format!(" {digest} {format:?} {partitions:?}");
+        }
+
+        let (mut start, mut position, mut taken_at) = (load.name.clone(), load.position(&load.name).await?, TAKEN);
+        if position == HAS_FAILED {
+            for (checkpoint, batches) in load.checkpoints(files).await?.into_iter().zip(0..) {
+                if let found @ 1.. = load.position(&checkpoint).await? {
+                    (start, position, taken_at) = (checkpoint, found, found.next_multiple_of(2));
+                    load.batches_to_skip = batches;
+                }
+            }
+        }
+        description += &format!(" {start} {taken_at}");
+        let stored = load.position(&description).await?;
+        ensure!(
+            stored > 0 || position < taken_at,
+            "the load \"{name}\" was begun with another table or other files, so nothing was sent\n\
+             hint: Resume it with exactly the files that it had, and load any others under a new --producer."
+        );
+        let of_rows = load.advance(&description, 1).await?;
+        load.advance(&start, taken_at).await?;
+        Ok((load, of_rows, stored.saturating_sub(1)))
     }
-    let named_after = |text: &str| Producer::new(client.clone(), format!("load-{:032x}", xxh3_128(text.as_bytes())));
-    let (mut of_name, mut of_rows) = (named_after(name), named_after(&description));
 
-    let (taken, stored) = tokio::try_join!(of_name.stored_batches(&flags.table), of_rows.stored_batches(&flags.table))?;
-    ensure!(
-        stored > 0 || taken == 0,
-        "the load \"{name}\" was begun with another table or other files, so nothing was sent\n\
-         hint: Resume it with exactly the files that it had, and load any others under a new --producer."
-    );
-    let empty = Batch::new(&flags.table, Format::Ndjson, "");
-    of_rows.send(&empty).await?;
-    of_name.send(&empty).await?;
-    Ok((of_rows, stored.saturating_sub(1)))
+    /// Notes that the next batch is stored.
+    pub fn pass(&mut self, body: &[u8]) {
+        self.digest.update(&xxh3_128(body).to_le_bytes());
+    }
+
+    /// Leaves a checkpoint. It must be certain that no batch is stored beyond those that have passed.
+    pub async fn fail(&self) -> Result<()> {
+        let checkpoint = self.checkpoint();
+        self.advance(&self.name, HAS_FAILED).await?;
+        self.advance(&checkpoint, self.position(&checkpoint).await? | 1).await?;
+        Ok(())
+    }
+
+    fn checkpoint(&self) -> String {
+        format!("checkpoint {} {:x}", self.target, self.digest.digest128())
+    }
+
+    /// The names that a checkpoint would have before the files' first batch, and after each one.
+    async fn checkpoints(&mut self, files: &[File]) -> Result<Vec<String>> {
+        let (flags, mut names) = (self.flags, vec![self.checkpoint()]);
+        let mut note = |body: Vec<u8>| {
+            self.pass(&body);
+            names.push(self.checkpoint());
+        };
+        for file in files {
+            let cut = async {
+                let (format, contents) = (flags.format_of(file), file.open().await?);
+                if format == Format::Parquet {
+                    let mut cutter = parquet::Cutter::new(contents, &file.name).await?;
+                    while cutter.next_batch().await?.map(&mut note).is_some() {}
+                } else {
+                    let mut cutter = Cutter::new(contents, format, false).await?;
+                    while cutter.next_batch().await?.map(&mut note).is_some() {}
+                }
+                anyhow::Ok(())
+            };
+            cut.await.with_context(|| format!("can't load {}", file.name))?;
+        }
+        self.digest.reset();
+        Ok(names)
+    }
+
+    fn producer(&self, named_after: &str) -> Producer {
+        Producer::new(self.client.clone(), format!("load-{:032x}", xxh3_128(named_after.as_bytes())))
+    }
+
+    async fn position(&self, named_after: &str) -> Result<u64> {
+        Ok(self.producer(named_after).stored_batches(&self.flags.table).await?)
+    }
+
+    /// Sends a producer's first batches, all empty. Those that it has sent before are duplicates.
+    async fn advance(&self, named_after: &str, position: u64) -> Result<Producer> {
+        let mut producer = self.producer(named_after);
+        for _ in 0..position {
+            producer.send(&Batch::new(&self.flags.table, Format::Ndjson, "")).await?;
+        }
+        Ok(producer)
+    }
 }

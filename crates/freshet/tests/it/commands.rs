@@ -103,6 +103,37 @@ fn ingest_resumes_other_files() {
     assert!(is_refused("ingest t files/oslo.csv --producer load"));
 }
 
+#[test]
+fn a_named_load_goes_on_once_its_bad_rows_are_corrected() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_up, address) = up(directory.path());
+    let here = |arguments: &str| {
+        let mut command = freshet(arguments);
+        command.current_dir(&directory).env("FRESHET_GATEWAY", address.to_string());
+        command
+    };
+    let load = |values: [&str; 3]| {
+        for (name, value) in ["a.csv", "b.csv", "c.csv"].into_iter().zip(values) {
+            fs::write(directory.path().join(name), format!("n\n{value}\n")).unwrap();
+        }
+        here("ingest t a.csv b.csv c.csv --producer load")
+    };
+    let is_refused = |values| fails(&mut load(values)).contains("another table or other files");
+    succeeds(here("sql").arg("CREATE TABLE t (n INT)"));
+    assert!(fails(&mut load(["x", "x", "x"])).contains("a.csv"));
+    assert!(fails(&mut load(["1", "x", "x"])).contains("b.csv"));
+    assert!(is_refused(["2", "20", "300"]), "a row that is stored can't be corrected");
+    assert!(fails(&mut load(["1", "y", "x"])).contains("b.csv"));
+    assert!(fails(&mut load(["1", "20", "x"])).contains("c.csv"));
+    assert!(is_refused(["1", "30", "300"]));
+    succeeds(&mut load(["1", "20", "300"]));
+    succeeds(&mut load(["1", "20", "300"]));
+    assert!(is_refused(["1", "20", "400"]));
+    eventually("each row counts once", || {
+        succeeds(here("sql --json").arg("SELECT sum(n)::int FROM t")).contains("[[321]]").then_some(())
+    });
+}
+
 /// It also covers `demo_fills_other_cluster`.
 #[test]
 fn up_takes_other_cluster_for_own() {
