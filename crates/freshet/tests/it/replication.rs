@@ -423,12 +423,15 @@ const PARTITIONED: &str = "CREATE TABLE t (id INT PRIMARY KEY, v TEXT) PARTITION
     CREATE TABLE high PARTITION OF t FOR VALUES FROM (100) TO (200);
     INSERT INTO t VALUES (1, 'old'), (2, 'old'), (101, 'old');";
 
-/// A server that has run these statements, and a cluster that follows its table `t`.
+/// A server that has run these statements, and a cluster that follows its table `t` and has its rows.
 async fn following(statements: &str, columns: &str) -> (Postgres, TempDir, Cluster) {
     let postgres = Postgres::start();
     postgres.sql(statements);
     let (directory, cluster) = cluster(|layout| layout).await;
     cluster.client().sql(&postgres.follow("t", columns)).await.unwrap();
+    // The statement returns before the copy if that meets a passing problem, such as a long wait.
+    let count = "SELECT count(*) FROM t";
+    until_rows(&cluster, count, json!([[postgres.sql(count).parse::<u64>().unwrap()]])).await;
     (postgres, directory, cluster)
 }
 
@@ -599,6 +602,18 @@ async fn keys_that_round_to_one_value_are_a_problem() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn text_keys_that_differ_only_in_form_are_a_problem() {
+    let table = "CREATE DOMAIN code AS VARCHAR(9); CREATE TABLE t (id code PRIMARY KEY, v TEXT);
+        INSERT INTO t VALUES ('1.00', 'first')";
+    let (postgres, _directory, cluster) = following(table, "id NUMERIC(9, 2) PRIMARY KEY, v TEXT").await;
+    postgres.sql("INSERT INTO t VALUES ('1.0', 'second')");
+    until_problem(&cluster, &["\"t\"", "\"1.0\" would become 1.00"]).await;
+    until_rows(&cluster, "SELECT v FROM t", json!([["first"]])).await;
+    postgres.sql("UPDATE t SET id = '2.00' WHERE id = '1.0'");
+    until_rows(&cluster, "SELECT v FROM t ORDER BY id", json!([["first"], ["second"]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_publication_that_was_altered_or_dropped_loses_no_change() {
     let (postgres, _directory, mut cluster) = following(PARTITIONED, ID_AND_V).await;
     let name = postgres.sql("SELECT pubname FROM pg_publication");
@@ -631,6 +646,7 @@ async fn pg_restored_tables_disagree() {
     );
     let (postgres, directory, mut original) = following(&tables, COLUMNS).await;
     original.client().sql(&postgres.follow("u", COLUMNS)).await.unwrap();
+    postgres.until_equal(&original, "u", "id").await;
     let [backup, store] = ["backup", "restored"].map(|name| directory.path().join(name).display().to_string());
     succeeds(&mut freshet(&format!("backup --store {} --to {backup}", original.layout().store)));
     succeeds(&mut freshet(&format!("restore --from {backup} --store {store}")));
@@ -680,7 +696,10 @@ async fn pg_failing_copy_fills_the_store() {
         "CREATE TABLE t ({COLUMNS}); INSERT INTO t SELECT n, md5(n::text) || md5((-n)::text) FROM generate_series(1, 200000) n;
          INSERT INTO t VALUES (0, '', 'NaN')"
     );
-    let (_postgres, _directory, cluster) = following(&table, COLUMNS).await;
+    let postgres = Postgres::start();
+    postgres.sql(&table);
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql(&postgres.follow("t", COLUMNS)).await.unwrap();
     until_problem(&cluster, &["\"t\"", "NaN"]).await;
     let store = Path::new(&cluster.layout().store);
     eventually("what the copy had read is deleted", || (1..4 << 20).contains(&bytes_under(store)).then_some(()));

@@ -30,6 +30,7 @@ pub(super) struct Layout {
     /// Whether the rows are those of a partition, which has only a part of the table.
     pub is_partition: bool,
     padded: BTreeSet<usize>,
+    textual: BTreeSet<usize>,
     /// Each column's position in the stream's rows, or why those rows can't be used. A dropped column has no position.
     positions: Result<Vec<Option<usize>>, String>,
 }
@@ -57,6 +58,7 @@ impl Layout {
             positions: positions.collect(),
             is_partition: upstream.is_partitioned,
             padded: upstream.padded.clone(),
+            textual: upstream.textual.clone(),
             followed,
         }
     }
@@ -73,7 +75,7 @@ impl Layout {
         let here = &self.followed.table.columns[column];
         let text = if self.padded.contains(&column) { without_padding(text, here.ty) } else { text.to_owned() };
         if self.followed.key().contains(&column) {
-            check_key(&text, here)?;
+            check_key(&text, here, self.textual.contains(&column))?;
         }
         Ok(Some(Some(text)))
     }

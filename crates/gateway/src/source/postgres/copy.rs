@@ -1,5 +1,6 @@
 //! Reads whole tables as they were at one known position of PostgreSQL's log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_formats::decode_values;
@@ -95,7 +96,8 @@ impl Snapshot {
                 rows.push(row);
             }
             // One part is decoded and stored while the next is read.
-            let next = AbortOnDropHandle::new(tokio::spawn(stage(context.clone(), followed.clone(), rows)));
+            let next = stage(context.clone(), followed.clone(), upstream.textual.clone(), rows);
+            let next = AbortOnDropHandle::new(tokio::spawn(next));
             let is_last = bytes < HELD_BYTES_MAX;
             if let Some(previous) = staging.take() {
                 writes.extend(previous.await.map_err(crate::Error::internal)??);
@@ -121,7 +123,12 @@ fn leaves(upstream: &Upstream) -> String {
     format!("'{{{}}}'::oid[]", oids.join(","))
 }
 
-async fn stage(context: Context, followed: Arc<Followed>, rows: Vec<Row>) -> Result<Vec<Staged>, Stop> {
+async fn stage(
+    context: Context,
+    followed: Arc<Followed>,
+    textual: BTreeSet<usize>,
+    rows: Vec<Row>,
+) -> Result<Vec<Staged>, Stop> {
     let shared = context.clone();
     let pack = move || {
         let Followed { id, table, .. } = &*followed;
@@ -129,7 +136,7 @@ async fn stage(context: Context, followed: Arc<Followed>, rows: Vec<Row>) -> Res
             return Ok(Err(Stop::CopyFailed(*id, "the server sent a malformed row".to_owned())));
         }
         let check = |row: &Row, column: usize| match row.values().nth(column).flatten() {
-            Some(text) => check_key(text, &table.columns[column]),
+            Some(text) => check_key(text, &table.columns[column], textual.contains(&column)),
             None => Ok(()),
         };
         if let Err(why) = rows.iter().try_for_each(|row| followed.key().iter().try_for_each(|at| check(row, *at))) {

@@ -22,6 +22,8 @@ pub(super) struct Upstream {
     pub leaves: BTreeSet<u32>,
     /// The columns of the Freshet table whose values PostgreSQL pads with spaces.
     pub padded: BTreeSet<usize>,
+    /// The columns of the Freshet table whose values, or their items, PostgreSQL compares as text.
+    pub textual: BTreeSet<usize>,
     /// A hash of the table's definition, which is never 0. It changes whenever rows may have changed without the stream
     /// saying so:
     /// - the table, its key or a followed column was dropped and created again;
@@ -72,6 +74,7 @@ struct Attribute {
     is_generated: bool,
     is_padded: bool,
     has_padded_items: bool,
+    is_textual: bool,
     history: String,
 }
 
@@ -129,6 +132,9 @@ pub(super) async fn inspect(
                      'has_padded_items', EXISTS (
                          SELECT FROM pg_type item WHERE item.typoutput = 'bpcharout'::regproc
                          AND item.oid IN (t.typelem, (SELECT typelem FROM pg_type WHERE oid = t.typbasetype))),
+                     'is_textual', EXISTS (
+                         SELECT FROM pg_type item WHERE item.typcategory IN ('S', 'E')
+                         AND item.oid IN (t.oid, t.typelem, (SELECT typelem FROM pg_type WHERE oid = t.typbasetype))),
                      'history', concat_ws(':', a.attnum, a.atttypid, a.atttypmod, a.xmin,
                          (SELECT array_agg(e.enumlabel ORDER BY e.oid) FROM pg_enum e
                           WHERE e.enumtypid IN (t.oid, t.typelem, t.typbasetype))))
@@ -164,7 +170,7 @@ fn judge(followed: &Followed, tree: &[Relation]) -> Result<Upstream, String> {
     if !root.is_owned {
         return Err("the user must be its owner or a member of that role, to publish it".to_owned());
     }
-    let (mut digest, mut padded) = (Sha256::new(), BTreeSet::new());
+    let (mut digest, mut padded, mut textual) = (Sha256::new(), BTreeSet::new(), BTreeSet::new());
     tree.iter().for_each(|relation| digest.update(format!("{} ", relation.history)));
     for (index, column) in followed.table.live_columns() {
         let there = root.columns.iter().find(|there| there.name == column.name);
@@ -175,6 +181,7 @@ fn judge(followed: &Followed, tree: &[Relation]) -> Result<Upstream, String> {
         digest.update(format!(" {} {}", column.name, there.history));
         let is_padded = if matches!(column.ty, Type::Array(_)) { there.has_padded_items } else { there.is_padded };
         padded.extend(is_padded.then_some(index));
+        textual.extend(there.is_textual.then_some(index));
     }
     // These checks also keep a table without a replica identity out of the publication. PostgreSQL would then refuse all
     // updates of it.
@@ -201,6 +208,7 @@ fn judge(followed: &Followed, tree: &[Relation]) -> Result<Upstream, String> {
         is_published: root.is_published,
         leaves: tree.iter().filter(|relation| !relation.is_partitioned).map(|leaf| leaf.oid).collect(),
         padded,
+        textual,
         fingerprint: digest >> 1 & !COLUMNS_MASK | followed.table.live_columns().count() as u64,
     })
 }

@@ -21,9 +21,13 @@ pub(super) fn without_padding(text: &str, ty: Type) -> String {
 }
 
 /// Fails if the type of a key's column would round or cut this value. Two rows could then become one.
-pub(super) fn check_key(text: &str, column: &Column) -> Result<(), String> {
+///
+/// If the key `is_textual` in PostgreSQL, `1.0` and `1.00` are two keys there. So only the form that is printed here passes.
+pub(super) fn check_key(text: &str, column: &Column, is_textual: bool) -> Result<(), String> {
     let is_same: fn(&str, &str) -> bool = match column.ty {
-        Type::Int2 | Type::Int4 | Type::Int8 => |there, here| there == here,
+        Type::Text => return Ok(()),
+        _ if is_textual => |there, here| there == here,
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Time => |there, here| there == here,
         Type::Numeric { .. } | Type::Float4 | Type::Float8 => |there, here| significand(there) == significand(here),
         Type::Date => |there, _| there.split([' ', 'T']).nth(1).is_none_or(is_midnight),
         _ => return Ok(()),
@@ -70,9 +74,26 @@ mod tests {
             (Type::Float4, "0.1", "0.100000001"),
             (Type::Int4, "-70", "007"),
             (Type::Date, "2024-02-03 00:00:00+00", "2024-02-03 04:00:00"),
+            (Type::Time, "04:00:00.5", "04:00:00.5+02"),
         ] {
-            let check = |text| check_key(text, &Column { name: "id".to_owned(), ty });
+            let check = |text| check_key(text, &Column { name: "id".to_owned(), ty }, false);
             assert!(check(exact).is_ok() && check(inexact).is_err(), "{exact} and {inexact} as {ty:?}");
+        }
+    }
+
+    #[test]
+    fn a_key_that_is_text_there_may_have_only_one_form() {
+        for (ty, printed, other) in [
+            (Type::Numeric { precision: 9, scale: 2 }, "1.00", "1.0"),
+            (Type::Float8, "10", "1e1"),
+            (Type::Uuid, "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11"),
+            (Type::Bool, "t", "yes"),
+            (Type::Timestamp, "2024-02-03 04:00:00", "2024-02-03 04:00"),
+            (Type::Bytea, r"\x41", "A"),
+            (Type::Int4.array().unwrap(), "{7}", "{07}"),
+        ] {
+            let check = |text| check_key(text, &Column { name: "id".to_owned(), ty }, true);
+            assert!(check(printed).is_ok() && check(other).is_err(), "{printed} and {other} as {ty:?}");
         }
     }
 }
