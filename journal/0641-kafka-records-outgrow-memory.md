@@ -4,7 +4,7 @@
 
 **Cause.** Reads were sized by their bytes in the topic. The client decompressed fetches of 32 MiB at once, and all Avro records of a read became JSON before any was decoded.
 
-**Fix.** The topics share a buffer that follows `--memory`, and a fetch has a 64th of a topic's part, at most 256 KiB. Records become JSON 4 MiB at a time, on as many threads as the memory allows. A batch whose rows grow to twice the buffer is given up and cut in half. The brokers are asked for offsets by one thread each, where there was one for each partition. An Avro record of more than 64 MiB of JSON goes to the table of errors.
+**Fix.** The topics share a buffer that follows `--memory`, and a fetch has at most 256 KiB ([0843](0843-what-the-kafka-client-decompresses.md) has the rule). Records become JSON 4 MiB at a time, on as many threads as the memory allows. A batch whose rows grow to twice the buffer is given up and cut in half. The brokers are asked for offsets by one thread each, where there was one for each partition. An Avro record of more than 64 MiB of JSON goes to the table of errors.
 
 **Test.** `kafka::kafka_backlog_outgrows_memory`, and `avro_record_outgrows_memory` in `records.rs`.
 

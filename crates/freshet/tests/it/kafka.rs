@@ -272,6 +272,24 @@ async fn kafka_backlog_goes_late() {
     until_rows(&cluster, counts, json!([[records + 1, 1]])).await;
 }
 
+/// Such a record does not move the watermark, so it must not hold back the rest of its partition.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_from_the_far_future_makes_no_backlog_late() {
+    const SECONDS: i64 = 70_000;
+    let broker = Mock::start(2);
+    let producer = Producer::new(broker.address(), &[]);
+    let record = |partition, second: i64| (partition, String::new(), Some(json!({ "at": second * 1000 }).to_string()));
+    producer.send([record(0, 100_000_000_000)]).await;
+    for partition in [0, 1] {
+        producer.send((0..SECONDS).map(|second| record(partition, second))).await;
+    }
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let columns = "at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1' SECOND";
+    cluster.client().sql(&format!("CREATE TABLE t ({columns}) WITH ({})", source(broker.address()))).await.unwrap();
+    let counts = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM t_late)";
+    until_rows(&cluster, counts, json!([[2 * SECONDS + 1, 0]])).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn kafka_first_records_skipped() {
     let broker = Mock::start(2);

@@ -15,9 +15,9 @@ use std::time::Duration;
 
 use arrow::array::ArrayRef;
 use freshet_plan::{Catalog, Table};
-use freshet_protocol::TableId;
 use freshet_protocol::gateway::{Batch, Sequence, Verdict};
 use freshet_protocol::work::Operation;
+use freshet_protocol::{TableId, Timestamp};
 use freshet_uplink::{UnstoredWrite, Upload};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -143,7 +143,12 @@ impl Context {
 
     /// Encodes slices for the store. This is CPU-heavy, so call it on the gateway's `cores`.
     fn pack(&self, id: TableId, table: &Table, operation: Operation, slices: Vec<Vec<ArrayRef>>) -> UnstoredWrite {
-        pack(id, table, operation, slices, self.gateway.uplink.now() + FUTURE_MAX)
+        pack(id, table, operation, slices, self.horizon())
+    }
+
+    /// Event times beyond this one do not move a watermark.
+    fn horizon(&self) -> Timestamp {
+        self.gateway.uplink.now() + FUTURE_MAX
     }
 
     /// A producer's sealed position: the `last` of its newest batch, or the mark that a batch has set for it, or else

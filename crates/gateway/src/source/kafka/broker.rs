@@ -18,9 +18,6 @@ use super::records::Record;
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
 /// About what the client allocates for each record that it holds, beside the record's bytes.
 const RECORD_OVERHEAD_BYTES: usize = 256;
-/// How much larger a fetch may become when the client decompresses it. The client does that at once, whatever it holds
-/// already, so fetches must be small. A broker sends a larger batch of records all the same.
-const FETCH_EXPANSION: usize = 64;
 
 const SETTINGS: &[(&str, &str)] = &[
     // The client insists on a group, although it only ever assigns itself partitions.
@@ -81,7 +78,12 @@ pub(super) enum Event {
 
 impl Broker {
     /// The client fetches about `ahead_bytes` and then pauses, which is how backpressure reaches the topic.
-    pub fn new(topic: &str, settings: Vec<(String, String)>, ahead_bytes: usize) -> Result<Self, String> {
+    pub fn new(
+        topic: &str,
+        settings: Vec<(String, String)>,
+        ahead_bytes: usize,
+        fetch_bytes: usize,
+    ) -> Result<Self, String> {
         let mut config: ClientConfig = settings.into_iter().collect();
         for &(setting, value) in SETTINGS {
             config.set(setting, value);
@@ -90,7 +92,7 @@ impl Broker {
         config.set("queued.min.messages", (ahead_bytes / RECORD_OVERHEAD_BYTES).to_string());
         // The second setting limits only requests, but may not exceed the first.
         for setting in ["fetch.max.bytes", "message.max.bytes"] {
-            config.set(setting, (ahead_bytes / FETCH_EXPANSION).to_string());
+            config.set(setting, fetch_bytes.to_string());
         }
         if config.get("ssl.ca.pem").is_none() {
             // OpenSSL is built in, so it does not know where this machine keeps its certificates.

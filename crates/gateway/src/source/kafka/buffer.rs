@@ -25,7 +25,8 @@ pub(super) struct Buffer {
 /// One partition's part of the buffer.
 pub(super) struct Queue {
     pub records: Vec<Record>,
-    /// The event times of the first records, as far as they have been needed. A bad record has none.
+    /// The event times of the first records, as far as they have been needed. One that can't move the
+    /// watermark has none.
     pub times: Vec<Option<Timestamp>>,
     pub sealed: Position,
     /// The position after all that has been fetched.

@@ -15,11 +15,11 @@ use rdkafka::Offset;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
-use super::Topic;
 use super::broker::Broker;
 use super::position::{Position, Progress};
 use super::reader::Reader;
 use super::registry::Registry;
+use super::{Topic, fetch_bytes};
 use crate::Result;
 use crate::source::{Context, PRODUCER_PREFIX};
 
@@ -88,7 +88,8 @@ impl Feed {
             Some(registry) => Some(Registry::new(&context, registry).await?),
             None => None,
         };
-        let broker = Broker::new(&topic.source.topic, settings, topic.buffer_bytes(&context))?;
+        let fetch_bytes = fetch_bytes(&context.gateway.memory, topic.sharers);
+        let broker = Broker::new(&topic.source.topic, settings, topic.buffer_bytes(&context), fetch_bytes)?;
         Ok(Feed { context, topic, broker, registry, topic_id: OnceCell::new(), first_partitions: OnceCell::new() })
     }
 

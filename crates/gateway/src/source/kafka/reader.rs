@@ -214,8 +214,8 @@ impl Reader {
     async fn read_times(&mut self) -> Result<(), String> {
         let untimed = self.buffer.queues.iter().map(|(id, queue)| (*id, queue.times.len()..queue.records.len()));
         let untimed = untimed.filter(|(_, range)| !range.is_empty()).collect();
-        let read = |Feed { topic, .. }: &Feed, schemas: &Schemas, _, records: &[Record]| {
-            event_times((&topic.table, &topic.source), schemas, records)
+        let read = |Feed { topic, context, .. }: &Feed, schemas: &Schemas, _, records: &[Record]| {
+            event_times((&topic.table, &topic.source), schemas, records, context.horizon())
         };
         for (partition, times) in self.decode(untimed, read).await? {
             self.buffer.queues.entry(partition).and_modify(|queue| queue.times.extend(times));

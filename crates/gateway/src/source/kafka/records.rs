@@ -79,11 +79,13 @@ pub(super) fn chunks<'a>(
     })
 }
 
-/// Each record's value in the table's watermark column. It is `None` if that is NULL, or if the record is bad.
+/// Each record's value in the table's watermark column. It is `None` if the record can't move the watermark: if it is
+/// bad, or if that value is NULL or beyond the `horizon`.
 pub(super) fn event_times(
     (table, source): (&Table, &KafkaSource),
     schemas: &Schemas,
     records: &[Record],
+    horizon: Timestamp,
 ) -> Vec<Option<Timestamp>> {
     let column = table.watermark.expect("only a table with a watermark has event times").column;
     let mut times = Vec::with_capacity(records.len());
@@ -93,7 +95,8 @@ pub(super) fn event_times(
         let bad: BTreeSet<_> = errors.iter().map(|row| &row[1]).collect();
         for record in records {
             let is_bad = bad.contains(&Value::Int(record.offset as i64));
-            times.push(if is_bad { None } else { rows.next().expect("a good record is a row").map(Timestamp) });
+            let time = if is_bad { None } else { rows.next().expect("a good record is a row").map(Timestamp) };
+            times.push(time.filter(|time| *time <= horizon));
         }
     }
     times
