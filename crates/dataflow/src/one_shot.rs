@@ -216,7 +216,7 @@ fn table_of(types: &[Type]) -> Table {
         columns,
         key: None,
         required: Vec::new(),
-        padded: Vec::new(),
+        declared: Default::default(),
         watermark: None,
         retention: None,
         alterations: Default::default(),

@@ -24,7 +24,7 @@ fn main() {
         columns,
         key: None,
         required: vec![],
-        padded: Vec::new(),
+        declared: Default::default(),
         watermark: None,
         retention: None,
         alterations: Default::default(),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::compute::concat;
 use foldhash::HashMap;
-use freshet_plan::{Table, Type};
+use freshet_plan::{Declared, Table, Type};
 use freshet_protocol::work::Operation;
 use freshet_rows::data_type;
 
@@ -230,7 +230,11 @@ impl<'a> Target<'a> {
             let parts: Vec<_> = runs.iter().map(|run| run[column].as_ref()).collect();
             let values =
                 if parts.is_empty() { slot.builder.finish() } else { concat(&parts).expect("a batch fits an array") };
-            if self.table.padded.contains(&column) { without_padding(&values) } else { values }
+            if self.table.declared.get(&column).is_some_and(Declared::is_padded) {
+                without_padding(&values, self.table.columns[column].ty)
+            } else {
+                values
+            }
         });
         (self.take)(piece.collect());
         self.open_text_bytes = 0;
@@ -245,7 +249,11 @@ impl<'a> Target<'a> {
     }
 }
 
-fn without_padding(texts: &ArrayRef) -> ArrayRef {
+fn without_padding(texts: &ArrayRef, ty: Type) -> ArrayRef {
+    if ty != Type::Text {
+        let arrays = (0..texts.len()).map(|row| freshet_scalar::unpadded(freshet_rows::value_at(texts, row), ty));
+        return freshet_rows::array_of(ty, &arrays.collect::<Vec<_>>());
+    }
     let trimmed = texts.as_string::<i32>().iter().map(|text| Some(text?.trim_end_matches(' ')));
     Arc::new(trimmed.collect::<StringArray>())
 }

@@ -75,8 +75,8 @@ pub struct Table {
     pub key: Option<Vec<usize>>,
     /// The positions of the `NOT NULL` columns, which include the key's.
     pub required: Vec<usize>,
-    /// The positions of the `char(n)` columns. They are texts, whose trailing spaces are removed when they are written.
-    pub padded: Vec<usize>,
+    /// The text columns that were declared as something else than `text`, by their positions.
+    pub declared: BTreeMap<usize, Declared>,
     pub watermark: Option<Watermark>,
     pub retention: Option<Duration>,
     pub alterations: Alterations,
@@ -141,8 +141,8 @@ pub struct Definition {
     /// The unqualified names in its subqueries that mean a column of an outer query, each with how many levels out that
     /// is. They must keep their meaning when a view that it reads is replaced.
     pub outer_names: Vec<(String, usize)>,
-    /// The positions of its columns that are copies of `char(n)` columns.
-    pub padded: Vec<usize>,
+    /// As [`Table::declared`].
+    pub declared: BTreeMap<usize, Declared>,
     /// The version in which the view got its current name.
     pub named: CatalogVersion,
 }
@@ -212,7 +212,30 @@ pub struct Build {
     pub graph: Graph,
 }
 
+/// How a text, or each item of an array of texts, was declared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Declared {
+    /// `char(n)`, with its length if it has one. Its trailing spaces are removed when it is written.
+    Char(Option<u32>),
+    /// `varchar`. Its trailing spaces count, except in a comparison with a `char(n)`.
+    Varchar,
+}
+
+impl Declared {
+    pub fn is_padded(&self) -> bool {
+        matches!(self, Self::Char(_))
+    }
+}
+
 impl Catalog {
+    /// The [`Table::declared`] of a table or a view.
+    pub fn declared(&self, relation: Relation) -> &BTreeMap<usize, Declared> {
+        match relation {
+            Relation::Table(id) => &self.tables[&id].declared,
+            Relation::View(id) => &self.views[&id].definition.declared,
+        }
+    }
+
     /// Records that the views are planned again with these statistics, in a backfill that has this catalog's version.
     pub fn begin_replan(&mut self, statistics: Statistics) {
         let earlier_statistics = std::mem::replace(&mut self.statistics, statistics);

@@ -148,6 +148,13 @@ pub enum AggregateFunction {
     },
 }
 
+impl AggregateFunction {
+    /// The function that picks how a group of equal values of this type is spelled. It prefers `0` to `-0`.
+    pub fn spelling(ty: Type) -> Self {
+        if ty.is_float() { Self::Max } else { Self::Min }
+    }
+}
+
 /// One key of an `ORDER BY`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SortKey {

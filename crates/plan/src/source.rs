@@ -72,7 +72,7 @@ impl KafkaSource {
             columns: columns.map(|(name, ty)| Column { name: name.to_owned(), ty }).into(),
             key: Some(vec![0, 1]),
             required: vec![0, 1],
-            padded: Vec::new(),
+            declared: Default::default(),
             watermark: None,
             retention: None,
             alterations: Default::default(),

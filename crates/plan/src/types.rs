@@ -109,9 +109,8 @@ impl Type {
         }
     }
 
-    /// Whether a value loses more than the sign of a zero by becoming a key, as `1 year` does in becoming `360 days`.
-    pub fn changes_as_key(self) -> bool {
-        !self.has_one_form() && !matches!(self, Self::Float4 | Self::Float8)
+    pub fn is_float(self) -> bool {
+        matches!(self, Self::Float4 | Self::Float8)
     }
 }
 

@@ -17,7 +17,7 @@ pub mod text;
 mod typing;
 
 pub use self::stages::Stages;
-pub use builtins::{Zone, function_names};
+pub use builtins::{Zone, function_names, unpadded};
 pub use decimal::{Decimal, QUOTIENT};
 pub use error::{Code, Error, Result};
 pub use eval::{Program, RowFailure, can_fail, check_constants, constant, fold, is_tame, whole_digits};

@@ -151,13 +151,7 @@ impl Sums<'_> {
         }
         tallies.retain(|_, tally| !tally.is_empty());
         let total: i128 = tallies.values().map(|tally| tally.count).sum();
-        let cause = tallies.iter().find(|(_, tally)| total > 0 && tally.count > 0).map(|(kind, tally)| {
-            // Examples may have been retracted under another spelling of their expression, as after a column's renaming.
-            let mut examples = tally.examples.clone();
-            let respelled = tallies.iter().filter(|(other, tally)| other.code == kind.code && tally.count <= 0);
-            respelled.for_each(|(_, tally)| examples.merge(&tally.examples));
-            Cause { kind: kind.clone(), example: examples.sample().map(|example| decode(&example)) }
-        });
+        let cause = cause_of(&tallies).filter(|_| total > 0);
         if total == 0 {
             self.0.remove(key);
         } else {
@@ -197,6 +191,18 @@ impl Sums<'_> {
     }
 }
 
+/// The least kind that has errors, with an example that still fails.
+fn cause_of(tallies: &Tallies) -> Option<Cause> {
+    let (kind, _) = tallies.iter().find(|(_, tally)| tally.count > 0)?;
+    // An example may have been retracted under another spelling of its expression. So it must also be in the sum of all
+    // kinds with its code.
+    let (mut alike, mut all) = (tallies.iter().filter(|(other, _)| other.code == kind.code), Sampler::default());
+    alike.clone().for_each(|(_, tally)| all.merge(&tally.examples));
+    let found = alike.find_map(|(kind, tally)| Some((kind, tally.examples.sample_among(&all)?)));
+    let (kind, example) = found.map_or((kind, None), |(kind, example)| (kind, Some(decode(&example))));
+    Some(Cause { kind: kind.clone(), example })
+}
+
 /// The origins under which these errors are kept: their own, or those of a fused node's readers, once for each input.
 fn owners(circuit: &Circuit, (node, output): Origin) -> Vec<Origin> {
     if !is_fused(circuit.graph(), node) {
@@ -214,4 +220,21 @@ fn is_fused(graph: &Graph, node: NodeId) -> bool {
 /// The text, or its beginning and an ellipsis.
 fn cut(text: &str, bytes_max: usize) -> String {
     if text.len() <= bytes_max { text.into() } else { format!("{}...", &text[..text.floor_char_boundary(bytes_max)]) }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_scalar::Code;
+
+    use super::*;
+
+    #[test]
+    fn error_shows_stale_value_under_no_two_spellings() {
+        let mut tallies = Tallies::new();
+        for (expression, value, count) in [("a", "x", 1), ("b", "x", -1), ("b", "y", 1), ("b", "z", 1)] {
+            let kind = Kind { code: "invalid".into(), expression: Some(expression.into()) };
+            tallies.entry(kind).or_default().add(&Code::NotSupported.error(value), count);
+        }
+        assert_ne!(cause_of(&tallies).unwrap().example.unwrap().message, "x");
+    }
 }

@@ -49,11 +49,15 @@ impl Sampler {
         }
     }
 
-    /// One of the items whose count is not zero. `None` if there is none, or in the rare case that no item has a cell to itself.
+    /// One of the items whose count is zero neither here nor in `all`. `None` if there is none, or if none has a cell to
+    /// itself in both.
     ///
     /// The sparsest levels are tried first, so the choice seldom changes while items come and go.
-    pub fn sample(&self) -> Option<Vec<u8>> {
-        self.0.values().rev().find_map(|sums| only_item(sums))
+    pub fn sample_among(&self, all: &Sampler) -> Option<Vec<u8>> {
+        let in_both = |(cell, sums): (_, &Vec<u64>)| {
+            only_item(sums).filter(|item| all.0.get(cell).and_then(|sums| only_item(sums)).as_ref() == Some(item))
+        };
+        self.0.iter().rev().find_map(in_both)
     }
 
     /// Whether every item has been removed as often as it was added.
@@ -126,7 +130,7 @@ mod tests {
         assert!(bytes < 32 << 10, "{bytes} bytes");
         for number in 0..items {
             if number % 10_000 == 0 || items - number < 100 {
-                let sample = String::from_utf8(sampler.sample().unwrap()).unwrap();
+                let sample = String::from_utf8(sampler.sample_among(&sampler).unwrap()).unwrap();
                 let sampled: u32 = sample.rsplit(' ').next().unwrap().trim_end_matches('"').parse().unwrap();
                 assert!(sampled >= number, "{sample} has been removed");
             }
@@ -141,7 +145,7 @@ mod tests {
         for first in (0..200_000).step_by(10) {
             let mut sampler = Sampler::default();
             (first..first + 2).for_each(|number| sampler.add(&item(number), 1));
-            misses += u32::from(sampler.sample().is_none());
+            misses += u32::from(sampler.sample_among(&sampler).is_none());
         }
         assert_eq!(misses, 0);
     }

@@ -14,7 +14,7 @@ fn table(ty: Type) -> Table {
         columns,
         key: Some(vec![0]),
         required: vec![0],
-        padded: Vec::new(),
+        declared: Default::default(),
         watermark: None,
         retention: None,
         alterations: Default::default(),

@@ -145,7 +145,10 @@ fn batch_fills_memory() {
 
 #[test]
 fn column_type_not_kept() {
-    let table = freshet_plan::Table { padded: vec![1], ..crate::table(Type::Text) };
+    let table = freshet_plan::Table {
+        declared: [(1, freshet_plan::Declared::Char(Some(4)))].into(),
+        ..crate::table(Type::Text)
+    };
     let insert = freshet_protocol::work::Operation::Insert;
     let pieces = freshet_formats::decode(Csv, b"id,v\n1, ab  \n", &table, insert).unwrap();
     assert_eq!(freshet_rows::value_at(&pieces[0][1], 0), freshet_plan::Value::Text(" ab".into()));

@@ -71,7 +71,7 @@ impl Sample {
                 columns,
                 key: Some(vec![0]),
                 required,
-                padded: Vec::new(),
+                declared: Default::default(),
                 watermark: None,
                 retention: None,
                 alterations: Default::default(),

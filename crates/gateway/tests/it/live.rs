@@ -223,6 +223,21 @@ async fn a_live_query_over_an_index_follows_rows_from_before_a_column_was_added(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn column_type_not_kept_by_filters_and_the_catalog() {
+    let ddl = "CREATE TABLE t (k CHAR(4), s TEXT); INSERT INTO t VALUES ('ab  ', 'ab');
+        CREATE MATERIALIZED VIEW v AS SELECT * FROM t";
+    let cluster = Cluster::start(ddl).await;
+    for (filter, rows) in [("k=ab%20%20", 1), ("k=ab", 1), ("s=ab%20%20", 0)] {
+        let (_, reply) = cluster.get(0, &format!("/v1/fetch?views=v&filter.{filter}")).await;
+        assert_eq!(reply["messages"][0]["views"]["v"]["rows"].as_array().unwrap().len(), rows, "{filter}");
+    }
+    let dumped =
+        "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::regclass ORDER BY attnum";
+    let epoch = cluster.sql("INSERT INTO t VALUES ('c', 'c')").await;
+    assert_eq!(cluster.select(dumped, epoch).await, json!([["character(4)"], ["text"]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn filter_matches_other_values() {
     let ddl = "CREATE TABLE t (amount NUMERIC(10, 2), amounts NUMERIC(10, 2)[]); INSERT INTO t VALUES (1.01, '{1,1.01}'), (0, NULL);
         CREATE MATERIALIZED VIEW v AS SELECT * FROM t";

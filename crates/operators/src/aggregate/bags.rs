@@ -134,7 +134,7 @@ fn result_of(call: &TotalsCall, fields: &[Field], values: Rows) -> Value {
             joined(rows.collect::<Vec<_>>().iter().copied(), fields, separator)
         }
         AggregateFunction::ArrayAgg { .. } => listed(rows, fields),
-        AggregateFunction::Mode { descending } if call.ty.changes_as_key() => {
+        AggregateFunction::Mode { descending } if !call.ty.has_one_form() => {
             // Values that are equal are counted together, and shown as the first of them is spelled.
             let (key, mut counts) = (Codec::new([Field::sort(call.ty, *descending, false)]), BTreeMap::new());
             for (mut bytes, count) in rows {

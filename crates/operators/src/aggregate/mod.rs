@@ -71,7 +71,7 @@ impl Accumulation {
             Min | Max if append_only => Self::Least(field(call.function == Max)),
             Min | Max => Self::Bag(vec![field(call.function == Max)]),
             Percentile { descending, .. } => Self::Bag(vec![field(*descending)]),
-            Mode { descending } if ty.changes_as_key() => Self::Bag(vec![field(*descending)]),
+            Mode { descending } if !ty.has_one_form() => Self::Bag(vec![field(*descending)]),
             // Values that are equal must be counted together.
             Mode { descending } => Self::Bag(vec![Field::sort(ty, *descending, false)]),
             StringAgg { order, .. } | ArrayAgg { order } | Nth { order, .. } => {

@@ -31,6 +31,9 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 
     total "key bytes"(value: Any) -> Bytea = Codec::keys(&[value.1]).encode_values(&[value.0]);
 
+    total "unpadded"(s: Text) -> Text = s.trim_end_matches(' ');
+    total "unpadded"(list: TextArray) -> TextArray = unpadded_items(list);
+
     total "string_to_array"(s: Text, separator: TextArray) -> TextArray = texts(split(s, separator).into_iter().map(Some));
     partial "regexp_split_to_array"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray =
         texts(split_at_matches(s, pattern.with(flags)?).into_iter().map(Some));
@@ -74,6 +77,21 @@ pub(super) fn texts(texts: impl IntoIterator<Item = Option<impl Into<String>>>) 
 /// The items of an array of text, of which `None` is NULL.
 pub(super) fn texts_in(list: List) -> impl Iterator<Item = Option<String>> {
     list.values().map(|value| if let Value::Text(text) = value { Some(text) } else { None })
+}
+
+/// A `char(n)`, or an array of them, without the trailing spaces. A value of any other type stays as it is.
+pub fn unpadded(value: Value, ty: Type) -> Value {
+    match (&value, ty) {
+        (Value::Text(text), Type::Text) => Value::Text(text.trim_end_matches(' ').to_owned()),
+        (Value::Bytes(bytes), Type::Array(element @ Element::Text)) => {
+            Value::Bytes(unpadded_items(List { bytes, element }))
+        }
+        _ => value,
+    }
+}
+
+fn unpadded_items(list: List) -> Vec<u8> {
+    array::of_values(Element::Text, list.values().map(|item| unpadded(item, Type::Text)))
 }
 
 fn integers(integers: impl IntoIterator<Item = i32>) -> Vec<u8> {

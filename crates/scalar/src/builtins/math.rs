@@ -100,10 +100,12 @@ fn power(x: f64, y: f64) -> Result<f64> {
 fn decimal_power(x: Decimal, y: Decimal) -> Result<Decimal> {
     /// So many that the rounding errors of all multiplications stay far below the result's last place.
     const PLACES: u32 = 100;
-    // This fails for a result that is far too large, and so bounds the numbers below.
-    let estimate = decimal(power(x.to_f64(), y.to_f64())?)?;
-    let (whole, fraction) = y.divide_whole(Decimal::integer(1))?;
-    let (Ok(exponent), 0) = (i64::try_from(whole.units), fraction.units) else { return Ok(estimate) };
+    let (float_x, float_y) = (x.to_f64(), y.to_f64());
+    // Unlike a float, a result that is too small is rounded to zero.
+    let estimate = decimal(if float_x.powf(float_y) == 0.0 { 0.0 } else { power(float_x, float_y)? })?;
+    let (Decimal { units: exponent, .. }, Decimal { units: 0, .. }) = y.divide_whole(Decimal::integer(1))? else {
+        return Ok(estimate);
+    };
     let ten_to_the = |places: u32| BigInt::from(10).pow(places);
     let one = ten_to_the(PLACES);
     let mut base = x.units * ten_to_the(PLACES - u32::from(x.scale));
@@ -111,7 +113,12 @@ fn decimal_power(x: Decimal, y: Decimal) -> Result<Decimal> {
         base = &one * &one / base;
     }
     let (mut result, exponent) = (one.clone(), exponent.unsigned_abs());
-    for bit in (0..u64::BITS - exponent.leading_zeros()).rev() {
+    let too_large = &one * &one;
+    for bit in (0..u128::BITS - exponent.leading_zeros()).rev() {
+        // The estimate takes a base that is very near to 1 for 1, and so does not bound the result.
+        if result.bits() > too_large.bits() {
+            return Err(overflow());
+        }
         result = &result * &result / &one;
         if exponent >> bit & 1 == 1 {
             result = result * &base / &one;

@@ -54,6 +54,7 @@ use foldhash::HashMap;
 use freshet_plan::{Expr, Function, Type};
 
 pub(crate) use self::arithmetic::{Integer, narrow_float};
+pub use self::arrays::unpadded;
 pub(crate) use self::field::Field;
 pub(crate) use self::json::wrong_kind;
 pub use self::zone::Zone;

@@ -209,7 +209,9 @@ impl Cursor<'_> {
         self.0 = rest;
         let hours = self.number(1, 2)?;
         let minutes = if self.eat(b':') || !self.0.is_empty() { self.number(2, 2)? } else { 0 };
-        (self.0.is_empty() && hours < 16 && minutes < 60).then_some(sign * (hours * HOUR + minutes * MINUTE))
+        let seconds = if self.eat(b':') { self.number(2, 2)? } else { 0 };
+        let is_valid = self.0.is_empty() && hours < 16 && minutes < 60 && seconds < 60;
+        is_valid.then_some(sign * (hours * HOUR + minutes * MINUTE + seconds * SECOND))
     }
 }
 

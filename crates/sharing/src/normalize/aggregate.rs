@@ -45,16 +45,16 @@ impl Normalizer<'_> {
 
     /// As [`Self::totals`], but the grouping columns at these positions have values that occur in their groups.
     ///
-    /// A key stands for all values that are equal, and may be spelled as none of them is. So a group shows its least.
+    /// A key stands for all values that are equal, and may be spelled as none of them is. So a group shows one of its own.
     fn totals_showing(
         &mut self,
         rows: &Rows,
         mut aggregate: Aggregate,
         shown: impl IntoIterator<Item = usize>,
     ) -> Query {
-        let shown: Vec<usize> = shown.into_iter().filter(|at| aggregate.group[*at].ty.changes_as_key()).collect();
+        let shown: Vec<usize> = shown.into_iter().filter(|at| !aggregate.group[*at].ty.has_one_form()).collect();
         for arg in shown.iter().map(|at| aggregate.group[*at].clone()) {
-            let function = AggregateFunction::Min;
+            let function = AggregateFunction::spelling(arg.ty);
             aggregate.calls.push(AggregateCall { function, ty: arg.ty, arg: Some(arg), distinct: false, filter: None });
         }
         let mut totals = self.totals(rows, aggregate);
@@ -72,7 +72,7 @@ impl Normalizer<'_> {
         }
         // A distinct value is replaced when an equal one comes that is spelled otherwise.
         let is_respelled = |call: &AggregateCall| {
-            call.distinct && call.function != Count && call.arg.as_ref().is_some_and(|arg| arg.ty.changes_as_key())
+            call.distinct && call.function != Count && call.arg.as_ref().is_some_and(|arg| !arg.ty.has_one_form())
         };
         let append_only =
             self.sources.is_append_only(rows, aggregate.exprs()) && !aggregate.calls.iter().any(is_respelled);

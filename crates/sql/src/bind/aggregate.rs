@@ -157,7 +157,7 @@ impl Binder<'_> {
             .unless(!is_nested, "aggregate function calls cannot contain aggregate or window functions")?;
         let aggregates = &mut self.levels[level].aggregates;
         self.context.budget.spend(aggregates.len())?;
-        formula.value(|call| register(aggregates, self.context.var(call.ty), call))
+        formula.value(|call| register(aggregates, self.context.var_of_aggregate(&call), call))
     }
 
     pub(super) fn formula(&mut self, call: &Call) -> Result<Formula> {
@@ -257,7 +257,8 @@ pub fn keep_in_step<'a>(context: &Context, calls: impl Iterator<Item = &'a mut A
             }
         }
     }
-    for (ties, orders) in alike.into_values().filter(|(ties, _)| ties.len() > 1) {
+    for (mut ties, orders) in alike.into_values().filter(|(ties, _)| ties.len() > 1) {
+        ties.extend(Vec::from_iter(ties.iter().filter_map(|key| exprs::by_spelling(&key.expr))));
         context.budget.spend(orders.len() * ties.iter().map(|key| exprs::size(&key.expr)).sum::<usize>())?;
         orders.into_iter().for_each(|order| order.extend_from_slice(&ties));
     }

@@ -102,7 +102,7 @@ impl Binder<'_> {
     /// Adds an array to those that the current level unnests, and gives the variable for its item.
     pub(super) fn unnest(&mut self, array: &Expr) -> Expr {
         let Type::Array(element) = array.ty else { unreachable!("a row source has an array") };
-        let (item, position) = (self.context.var(element.ty()), self.context.var(Type::Int8));
+        let (item, position) = (self.context.var_from(element.ty(), [array]), self.context.var(Type::Int8));
         let unnesting = self.level().unnesting.get_or_insert(Unnesting { arrays: Vec::new(), position });
         super::aggregate::register(&mut unnesting.arrays, item, array.clone())
     }
@@ -218,6 +218,9 @@ impl Binder<'_> {
             }
             return Ok(nested::quantified(value, &op, list, all)?);
         };
+        // An array of nothing but bare constants is one of `text`.
+        let is_of_text = matches!(array, ast::Expr::Array(_)) && items.iter().all(|item| as_literal(item).is_some());
+        let value = if is_of_text { self.context.redeclared(value, None) } else { value };
         if !matches!((op.as_str(), all), ("=", false) | ("<>", true)) {
             self.context.budget.spend(items.len() * exprs::size(&value))?;
         }

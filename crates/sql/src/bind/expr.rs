@@ -19,7 +19,7 @@ use crate::{Condition, Error, Result};
 impl Binder<'_> {
     pub(super) fn expr(&mut self, written: &ast::Expr) -> Result<Expr> {
         let mut expr = self.nested(|binder| binder.expr_unchecked(written))?;
-        self.context.trim_compared_constants(&mut expr);
+        self.context.trim_operands(&mut expr);
         self.charge(expr)
     }
 
@@ -174,7 +174,7 @@ impl Binder<'_> {
             // The error must wait until the cast is evaluated, where `TRY` can catch it.
             return Ok(Expr::call(Function::Cast, vec![operand], ty));
         }
-        cast(operand, written)
+        Ok(self.context.redeclared(cast(operand, written)?, super::declared(written)))
     }
 
     /// `TRY(..)` and `TRY_CAST(..)`. An argument that is not supported is still refused.

@@ -91,7 +91,6 @@ impl Binder<'_> {
         query.rename(&alias.map(alias_columns).unwrap_or_default())?;
         let name = alias.map(|alias| identifier(&alias.name)).or(name);
         let vars = self.context.name(&mut query.rel, query.outputs);
-        self.context.note_padded_copies(&query.rel);
         Ok((query.rel, Scope { order: query.order, ..Scope::new(name.as_deref(), query.names, &vars) }))
     }
 
@@ -142,12 +141,13 @@ impl Binder<'_> {
         self.context.budget.spend(8 * columns.len())?;
         let vars: Vec<Var> = columns.iter().map(|column| self.context.var(column.ty)).collect();
         let scope = Scope::new(None, columns.iter().map(|column| column.name.clone()), &vars);
-        let padded = match op {
-            Op::Table(id) | Op::Late(id) => &self.context.catalog.tables[&id].padded[..],
-            Op::View(id) => &self.context.catalog.views[&id].definition.padded,
-            _ => &[],
+        let relation = match op {
+            Op::Table(id) | Op::Late(id) => Some(Relation::Table(id)),
+            Op::View(id) => Some(Relation::View(id)),
+            _ => None,
         };
-        self.context.padded.borrow_mut().extend(padded.iter().map(|at| vars[*at].id));
+        let declared = relation.into_iter().flat_map(|relation| self.context.catalog.declared(relation));
+        self.context.declared.borrow_mut().extend(declared.map(|(at, declared)| (vars[*at].id, *declared)));
         Ok(scope.into_query(Rel::source(op, vars)))
     }
 
@@ -194,7 +194,7 @@ impl Binder<'_> {
         for name in &shared {
             let [first, second] = scopes.each_mut().map(|scope| merge(scope, name));
             let pair = vec![first?, second?];
-            on.push(scalar::binary("=", pair[0].clone(), pair[1].clone())?);
+            self.context.trim_operands(on.push_mut(scalar::binary("=", pair[0].clone(), pair[1].clone())?));
             let mut pair = scalar::unify(pair)?;
             merged.push(match kind {
                 JoinKind::Full => coalesce(pair.remove(0), pair.remove(0)),

@@ -6,6 +6,7 @@ use sqlparser::ast::{self, FunctionArguments, GroupByExpr};
 use super::Binder;
 use super::expr::row_fields;
 use super::function::positional;
+use super::guards::readers_of_call;
 use super::select::output_position;
 use crate::limits::{GROUPING_SETS_MAX, too_complex};
 use crate::rel::exprs::{integer, intern, null, reads_any, replace};
@@ -38,8 +39,12 @@ impl Binder<'_> {
             let expr = &original[at];
             let is_copy = original[..at].contains(expr) && positions.iter().any(|other| *other != Some(at));
             if (expr.columns().is_empty() || is_copy) && !self.reads_result(expr, self.levels.len() - 1) {
-                let var = self.context.var(expr.ty);
+                let var = self.context.var_from(expr.ty, [expr]);
+                // Clauses that are not bound yet may read the same subqueries, so those get no guard.
+                let level = self.level();
+                level.later_readers = level.attachments.iter().flat_map(Rel::columns).map(Var::expr).collect();
                 self.attach(rel, [expr])?;
+                self.level().later_readers.clear();
                 rel.update(|rel| rel.map(vec![(var, expr.clone())]));
                 outputs[at] = var.expr();
             }
@@ -200,7 +205,8 @@ impl Binder<'_> {
         let in_group = |arg: &Expr| group.columns[..written].iter().any(|(_, expr)| expr == arg);
         let message = "arguments to GROUPING must be grouping expressions of the associated query level";
         Condition::GROUPING.unless(groupings.iter().flat_map(|(_, args)| args).all(in_group), message)?;
-        self.attach_last(&mut rel, sets.iter().flatten().chain(calls.iter().flat_map(|(_, call)| call.exprs())))?;
+        let arguments: Vec<Expr> = calls.iter().flat_map(|(_, call)| readers_of_call(call)).collect();
+        self.attach(&mut rel, sets.iter().flatten().chain(&arguments))?;
         self.level().attachments = later;
 
         let mask = |args: &[Expr], set: &[Expr]| {
@@ -278,7 +284,7 @@ impl Group<'_> {
     }
 
     fn var_of(&mut self, expr: &Expr) -> Var {
-        let var = self.find(expr).unwrap_or_else(|| self.context.var(expr.ty));
+        let var = self.find(expr).unwrap_or_else(|| self.context.var_from(expr.ty, [expr]));
         intern(&mut self.columns, (var, expr.clone()));
         var
     }

@@ -106,7 +106,7 @@ pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
         }
         _ => expr,
     };
-    if super::is_padded(written) { super::padding::trimmed(cast) } else { Ok(cast) }
+    Ok(if super::declared(written).is_some_and(|it| it.is_padded()) { super::padding::trimmed(cast) } else { cast })
 }
 
 /// Rounds the seconds of a time, a timestamp or an interval to this many decimal places.

@@ -40,7 +40,7 @@ use sqlparser::tokenizer::Span;
 
 use array::Unnesting;
 pub use literal::{data_type, literal, named_type};
-pub use padding::is_padded;
+pub use padding::declared;
 pub use parameter::with_either_typing;
 pub use policy::{any_policy, policy_condition};
 use query::Cte;
@@ -151,6 +151,8 @@ struct Level {
     attachments: Vec<Rel>,
     /// Each subquery's syntax with its bound value, so that a `GROUP BY` which repeats the subquery is recognized.
     subqueries: Vec<(ast::Expr, Expr)>,
+    /// Expressions that have been bound, and will read attachments that are joined for an earlier clause.
+    later_readers: Vec<Expr>,
     /// The name of each scalar subquery's column.
     subquery_names: Vec<(ast::Query, String)>,
     now: Option<Var>,

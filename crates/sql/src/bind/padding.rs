@@ -1,62 +1,160 @@
 //! `char(n)`, whose trailing spaces mean nothing.
 //!
 //! Its values are texts from which those spaces have been removed: when they enter such a column, when they are cast to
-//! the type, and when they are constants that such a column is compared with.
+//! the type, and when a constant or a `varchar` takes the type from its context. The same goes for the items of an array.
 
-use freshet_plan::{Expr, ExprKind, Function, Op, Value};
-use sqlparser::ast::DataType;
+use freshet_plan::{
+    AggregateCall, AggregateFunction, Declared, Element, Expr, ExprKind, Function, Type, Value, WindowCall,
+};
+use sqlparser::ast::{CharacterLength, DataType};
 
-use crate::Result;
-use crate::rel::{Context, Rel};
+use crate::rel::exprs::{args, as_literal};
+use crate::rel::{Context, Var};
 use crate::syntax::builtin_name;
 
-pub fn is_padded(written: &DataType) -> bool {
-    match written {
-        DataType::Custom(name, _) => builtin_name(name) == "bpchar",
-        other => matches!(other, DataType::Char(_) | DataType::Character(_)),
+/// The function that removes the spaces. Its result counts as a `char(n)`.
+const UNPADDED: &str = "unpadded";
+
+/// The functions whose result is one of their arguments, or is made of their items.
+const PICKING: &[&str] = &["array", "array item", "array slice", "array_cat", "greatest", "least", "nullif"];
+/// The functions that compare their arguments, or the items of those.
+const COMPARING: &[&str] = &["array any", "array contains", "array overlaps", "array_positions"];
+
+pub fn declared(written: &DataType) -> Option<Declared> {
+    match super::literal::item_type(written).unwrap_or(written) {
+        DataType::Custom(name, _) if builtin_name(name) == "bpchar" => Some(Declared::Char(None)),
+        DataType::Char(length) | DataType::Character(length) => Some(Declared::Char(match length {
+            Some(CharacterLength::IntegerLength { length, .. }) => u32::try_from(*length).ok(),
+            _ => Some(1),
+        })),
+        DataType::Varchar(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_) => Some(Declared::Varchar),
+        _ => None,
     }
 }
 
-pub(super) fn trimmed(text: Expr) -> Result<Expr> {
-    Ok(freshet_scalar::resolve("rtrim", vec![text])?)
+pub(super) fn trimmed(value: Expr) -> Expr {
+    let ty = value.ty;
+    Expr::call(Function::Named(UNPADDED.to_owned()), vec![value], ty)
+}
+
+/// The arguments from which the expression takes its value.
+fn picked(expr: &Expr) -> Vec<&Expr> {
+    let mut picked: Vec<&Expr> = match &expr.kind {
+        ExprKind::Call(Function::Case, branches) => branches.chunks(2).filter_map(<[Expr]>::last).collect(),
+        ExprKind::Call(Function::Coalesce | Function::OrNull, args) => args.iter().collect(),
+        ExprKind::Call(Function::Named(name), args) if PICKING.contains(&name.as_str()) => args.iter().collect(),
+        _ => Vec::new(),
+    };
+    picked.retain(|arg| is_textual(arg.ty));
+    picked
+}
+
+fn is_textual(ty: Type) -> bool {
+    matches!(ty, Type::Text | Type::Array(Element::Text))
+}
+
+/// Whether the expression is a cast to the type that its argument has.
+fn is_retyped(expr: &Expr) -> bool {
+    matches!(&expr.kind, ExprKind::Call(Function::Cast, args) if args[0].ty == expr.ty)
 }
 
 impl Context<'_> {
-    /// Whether the expression is a column of the type `char(n)`.
-    pub fn is_padded(&self, expr: &Expr) -> bool {
-        expr.as_column().is_some_and(|id| self.padded.borrow().contains(&id))
-    }
-
-    /// Notes the columns of a query that are copies of such columns.
-    pub fn note_padded_copies(&self, rel: &Rel) {
-        if self.padded.borrow().is_empty() {
-            return;
-        }
-        rel.inputs.iter().for_each(|input| self.note_padded_copies(input));
-        let exprs = match &rel.op {
-            Op::Project(exprs) => exprs,
-            Op::Aggregate(aggregate) => &aggregate.group,
-            _ => return,
-        };
-        for (var, _) in rel.defines.iter().zip(exprs).filter(|(_, expr)| self.is_padded(expr)) {
-            self.padded.borrow_mut().insert(var.id);
+    pub fn declared(&self, expr: &Expr) -> Option<Declared> {
+        match &expr.kind {
+            _ if !is_textual(expr.ty) => None,
+            ExprKind::Column(id) => self.declared.borrow().get(id).copied(),
+            ExprKind::Call(Function::Named(name), _) if name == UNPADDED => Some(Declared::Char(None)),
+            ExprKind::Call(Function::Cast, args) if is_retyped(&args[0]) => Some(Declared::Varchar),
+            _ => self.common(picked(expr)),
         }
     }
 
-    /// Trims the constants that a condition compares such a column with.
-    pub(super) fn trim_compared_constants(&self, condition: &mut Expr) {
-        use Function::{And, Case, Compare, In, IsNotDistinctFrom, Not, Or};
-        match &mut condition.kind {
-            _ if self.padded.borrow().is_empty() => {}
-            ExprKind::Call(And | Or | Not | Case, args) => {
-                args.iter_mut().for_each(|arg| self.trim_compared_constants(arg))
+    /// The common type of these values, which is the first one's unless any is a `text`. Bare constants have no say.
+    fn common<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Option<Declared> {
+        let typed = values.into_iter().filter(|value| is_textual(value.ty) && as_literal(value).is_none());
+        typed.map(|value| self.declared(value)).reduce(|first, later| later.and(first))?
+    }
+
+    /// Gives a text the type `text` or `varchar`. One cast to its own type stands for the first, and two for the second.
+    /// Constant folding removes them once all types are settled.
+    pub(super) fn redeclared(&self, value: Expr, wanted: Option<Declared>) -> Expr {
+        let retyped = |value: Expr| Expr::call(Function::Cast, vec![value.clone()], value.ty);
+        match (self.declared(&value), wanted) {
+            // The casts would hide that `a` and `a::text` are one grouping key, and only matter beside a `char(n)`.
+            (None | Some(Declared::Varchar), _) if !self.declared.borrow().values().any(Declared::is_padded) => value,
+            (None | Some(Declared::Char(_)), Some(Declared::Varchar)) => retyped(retyped(value)),
+            (Some(_), None) if is_retyped(&value) => self.redeclared(args(&value)[0].clone(), None),
+            (Some(_), None) => retyped(value),
+            _ => value,
+        }
+    }
+
+    /// A variable for values of this type that are taken from `sources`, or are arrays or items of those.
+    pub fn var_from<'e>(&self, ty: Type, sources: impl IntoIterator<Item = &'e Expr>) -> Var {
+        let var = self.var(ty);
+        let declared = self.common(sources).filter(|_| is_textual(ty));
+        self.declared.borrow_mut().extend(declared.map(|declared| (var.id, declared)));
+        var
+    }
+
+    pub(super) fn var_of_aggregate(&self, call: &AggregateCall) -> Var {
+        self.var_from(call.ty, self.picked_by(call))
+    }
+
+    /// The argument of an aggregate that yields one of its values, or an array of them. The least `varchar` is a `text`.
+    fn picked_by<'e>(&self, call: &'e AggregateCall) -> Option<&'e Expr> {
+        call.arg.as_ref().filter(|arg| match call.function {
+            AggregateFunction::Min | AggregateFunction::Max => self.declared(arg) != Some(Declared::Varchar),
+            AggregateFunction::StringAgg { .. } => false,
+            _ => true,
+        })
+    }
+
+    pub(super) fn var_of_window(&self, call: &WindowCall, ty: Type) -> Var {
+        match call {
+            WindowCall::Aggregate(call, _) => self.var_from(ty, self.picked_by(call)),
+            WindowCall::Shift { arg, default, .. } => self.var_from(ty, [arg, default]),
+            WindowCall::FirstValue(arg, _) | WindowCall::LastValue(arg, _) | WindowCall::NthValue(arg, ..) => {
+                self.var_from(ty, [arg])
             }
-            ExprKind::Call(Compare(_) | In | IsNotDistinctFrom, args) if args.iter().any(|arg| self.is_padded(arg)) => {
-                for arg in args {
-                    if let ExprKind::Literal(Value::Text(text)) = &mut arg.kind {
-                        text.truncate(text.trim_end_matches(' ').len());
-                    }
-                }
+            _ => self.var(ty),
+        }
+    }
+
+    /// Converts values to their common type, if that is `char(n)`.
+    pub(super) fn trim_alike(&self, values: &mut [Expr]) {
+        if self.common(&*values).is_some_and(|common| common.is_padded()) {
+            values.iter_mut().for_each(|value| self.trim(value));
+        }
+    }
+
+    /// Converts values to `char(n)`, if one of them is of that type and none is a `text`.
+    fn trim_compared(&self, values: &mut [Expr]) {
+        let is_padded = |value| self.declared(value).is_some_and(|declared| declared.is_padded());
+        if values.iter().any(is_padded) && self.common(&*values).is_some() {
+            values.iter_mut().for_each(|value| self.trim(value));
+        }
+    }
+
+    fn trim(&self, expr: &mut Expr) {
+        if let ExprKind::Literal(value) = &mut expr.kind {
+            *value = freshet_scalar::unpadded(std::mem::replace(value, Value::Null), expr.ty);
+        } else if self.declared(expr) == Some(Declared::Varchar) {
+            *expr = trimmed(expr.clone());
+        }
+    }
+
+    /// Trims what the expression compares a `char(n)` with, or yields in its place.
+    pub(super) fn trim_operands(&self, expr: &mut Expr) {
+        use Function::{And, Case, Coalesce, Compare, In, IsNotDistinctFrom, Named, Not, Or};
+        let ExprKind::Call(function, args) = &mut expr.kind else { return };
+        match function {
+            Compare(_) | In | IsNotDistinctFrom => self.trim_compared(args),
+            Named(name) if COMPARING.contains(&name.as_str()) => self.trim_compared(args),
+            Named(name) if PICKING.contains(&name.as_str()) => self.trim_alike(args),
+            And | Or | Not | Case | Coalesce => {
+                args.iter_mut().filter(|arg| arg.ty == Type::Bool).for_each(|arg| self.trim_operands(arg));
+                self.trim_alike(args);
             }
             _ => {}
         }

@@ -129,6 +129,9 @@ impl Binder<'_> {
         self.context.budget.spend(ids.len())?;
         let shift = self.context.reserve(ids.len()) - ids.start;
         let new_id = |id: usize| if ids.contains(&id) { id + shift } else { id };
+        let declared =
+            Vec::from_iter(self.context.declared.borrow().range(ids.clone()).map(|(id, it)| (new_id(*id), *it)));
+        self.context.declared.borrow_mut().extend(declared);
         let mut rel = self.context.copy(&query.rel)?;
         rel.rename(&new_id);
         self.context.budget.spend(query.outputs.iter().map(crate::rel::exprs::size).sum())?;

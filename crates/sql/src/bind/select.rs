@@ -5,6 +5,7 @@ use freshet_plan::{Expr, Op, SortKey, TopN};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::expr::row_fields;
+use super::guards::readers_of;
 use super::names::column_name;
 use super::query::sort_key;
 use super::subquery::Conjunct;
@@ -69,6 +70,14 @@ impl Binder<'_> {
                 order.splice(..0, distinct_on.iter().cloned().map(ascending));
             }
         }
+        let level = self.level();
+        if !level.attachments.is_empty() {
+            let last = outputs.iter().chain(&distinct_on).chain(order.iter().map(|key| &key.expr));
+            let arrays = level.unnesting.iter().flat_map(|it| &it.arrays).map(|(_, array)| array);
+            let ops = level.windows.iter().map(|window| &window.op).chain(level.series.iter().map(|(_, op)| op));
+            let having = having.iter_mut().flat_map(Conjunct::exprs_mut).map(|expr| expr.clone());
+            level.later_readers = last.chain(arrays).cloned().chain(ops.flat_map(readers_of)).chain(having).collect();
+        }
         rel = self.apply_conjuncts(rel, having)?;
         rel = self.apply_windows(rel)?;
         let (series, unnesting) = (self.level().series.take(), self.level().unnesting.take());
@@ -93,7 +102,7 @@ impl Binder<'_> {
         let is_settled =
             yielded.is_empty() || distinct_on.is_empty() || distinct_on.iter().any(|key| reads_any(key, &yielded));
         refuse(!is_settled, "DISTINCT ON with a function that yields rows in the select list")?;
-        self.attach_last(&mut rel, outputs.iter().chain(&distinct_on).chain(order.iter().map(|key| &key.expr)))?;
+        self.attach(&mut rel, outputs.iter().chain(&distinct_on).chain(order.iter().map(|key| &key.expr)))?;
 
         let query = Query { rel, names, outputs, order };
         match select.distinct {

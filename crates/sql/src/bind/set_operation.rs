@@ -1,12 +1,12 @@
 //! `UNION`, `INTERSECT` and `EXCEPT`. Each is planned as a `UNION ALL` with at most one aggregate above it.
 
-use freshet_plan::{Comparison, Expr, Op, Type};
+use freshet_plan::{AggregateCall, AggregateFunction, Comparison, Expr, Op, Type};
 use freshet_scalar as scalar;
 use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
 
 use super::{Binder, Query};
 use crate::error::refuse;
-use crate::rel::exprs::{bigint, boolean, compare, count_rows, not};
+use crate::rel::exprs::{aggregate, bigint, boolean, compare, count_rows, not};
 use crate::rel::{Rel, Var};
 use crate::{Condition, Result};
 
@@ -56,8 +56,17 @@ impl Binder<'_> {
             row.push(boolean(tag));
         }
         let [left, right, copy] = [(); 3].map(|()| self.context.var(Type::Int8));
-        let counts = vec![(left, count_rows(Some(is_left.expr()))), (right, count_rows(Some(not(is_left.expr()))))];
-        let counted = Rel::union(vars, sides).aggregate(self.group_by_all(outputs), counts);
+        let mut calls = vec![(left, count_rows(Some(is_left.expr()))), (right, count_rows(Some(not(is_left.expr()))))];
+        let group = self.group_by_all(outputs);
+        // The result has rows of the left side, whose values the right side may spell otherwise.
+        for (output, (_, column)) in outputs.iter_mut().zip(&group).filter(|(output, _)| !output.ty.has_one_form()) {
+            let call = AggregateCall {
+                filter: Some(is_left.expr()),
+                ..aggregate(AggregateFunction::spelling(column.ty), column.clone())
+            };
+            *output = calls.push_mut((self.context.var(column.ty), call)).0.expr();
+        }
+        let counted = Rel::union(vars, sides).aggregate(group, calls);
         if !all {
             let of_right = if intersect { Comparison::Gt } else { Comparison::Eq };
             let conditions =
@@ -74,7 +83,7 @@ impl Binder<'_> {
     /// Makes a grouping column of each expression, and replaces the expression with that column.
     pub(super) fn group_by_all(&self, exprs: &mut [Expr]) -> Vec<(Var, Expr)> {
         let group = |expr: &mut Expr| {
-            let var = self.context.var(expr.ty);
+            let var = self.context.var_from(expr.ty, [&*expr]);
             (var, std::mem::replace(expr, var.expr()))
         };
         exprs.iter_mut().map(group).collect()
@@ -86,8 +95,9 @@ impl Binder<'_> {
         let same_width = branches.iter().all(|branch| branch.outputs.len() == width);
         Condition::SYNTAX.unless(same_width, format_args!("each {what} must have the same number of columns"))?;
         let align = |at: usize| {
-            let column = scalar::unify(branches.iter().map(|branch| branch.outputs[at].clone()).collect())?;
-            let var = self.context.var(column[0].ty);
+            let mut column = scalar::unify(branches.iter().map(|branch| branch.outputs[at].clone()).collect())?;
+            self.context.trim_alike(&mut column);
+            let var = self.context.var_from(column[0].ty, &column);
             for (branch, expr) in branches.iter_mut().zip(column) {
                 branch.outputs[at] = expr;
             }

@@ -8,7 +8,7 @@ use freshet_scalar as scalar;
 use sqlparser::ast::{self, BinaryOperator, FunctionArguments, UnaryOperator};
 
 use super::expr::{chain, compare_rows, comparison, row_fields};
-use super::{Binder, Query};
+use super::{Binder, Query, guards};
 use crate::limits::check_depth;
 use crate::optimize::opposite;
 use crate::rel::exprs::replace;
@@ -149,15 +149,20 @@ impl Binder<'_> {
             _ => None,
         });
         let guards: Vec<_> = guards.filter(|guard| !scalar::can_fail(guard)).collect();
+        // The conjuncts that `NOT IN` has become share the subqueries of its operand.
+        let earlier_readers = self.level().later_readers.len();
+        for conjunct in &others {
+            if let Conjunct::Join { on, .. } = conjunct {
+                self.level().later_readers.extend(on.iter().cloned());
+            }
+        }
         for conjunct in others {
             rel = match conjunct {
                 Conjunct::Predicate(mut predicate) => {
                     if !guards.is_empty() && scalar::can_fail(&predicate) {
                         predicate = if_else(and(guards.clone()), predicate, boolean(false));
                     }
-                    // `HAVING` may share its subqueries with the select list.
-                    let is_last = self.level().subqueries.is_empty();
-                    self.join_attachments(&mut rel, &[&predicate], is_last)?;
+                    self.attach(&mut rel, [&predicate])?;
                     rel.filter(vec![predicate])
                 }
                 Conjunct::Join { kind, rel: right, on } => {
@@ -167,37 +172,32 @@ impl Binder<'_> {
             };
             check_depth(rel.depth())?;
         }
+        self.level().later_readers.truncate(earlier_readers);
         Ok(rel)
     }
 
-    /// Joins the attachments that these expressions read and `rel` lacks.
+    /// Joins the attachments that these expressions read and `rel` lacks. They are guarded for these expressions and for
+    /// the level's `later_readers`, so nothing else may read them from `rel`.
     pub(super) fn attach<'e>(&mut self, rel: &mut Rel, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
-        self.join_attachments(rel, &Vec::from_iter(exprs), false)
-    }
-
-    /// As [`Self::attach`], for the last expressions that can read these attachments. Their guards then apply to them.
-    pub(super) fn attach_last<'e>(&mut self, rel: &mut Rel, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
-        self.join_attachments(rel, &Vec::from_iter(exprs), true)
-    }
-
-    fn join_attachments(&mut self, rel: &mut Rel, exprs: &[&Expr], is_last: bool) -> Result<()> {
         let context = self.context;
-        let attachments = &self.level().attachments;
-        if attachments.is_empty() {
+        let level = self.level();
+        if level.attachments.is_empty() {
             return Ok(());
         }
-        let present = rel.ids();
+        let (present, exprs) = (rel.ids(), Vec::from_iter(exprs));
         let mut missing = &exprs.iter().flat_map(|expr| expr.columns()).collect() - &present;
-        let (mut wanted, mut read_by_others) = (Vec::new(), Ids::new());
-        for attachment in attachments.iter().rev() {
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let mut absent: Vec<Rel> =
+            level.attachments.iter().filter(|it| it.ids().is_disjoint(&present)).cloned().collect();
+        let readers = exprs.into_iter().chain(&level.later_readers).cloned().collect();
+        guards::guard(context, &mut absent, readers, &present)?;
+        let mut wanted = Vec::new();
+        for attachment in absent.iter().rev() {
             if !attachment.ids().is_disjoint(&missing) {
                 missing.extend(&attachment.free() - &present);
-                let mut attachment = context.copy(attachment)?;
-                if is_last && attachment.ids().is_disjoint(&read_by_others) {
-                    super::guards::guard(context, &mut attachment, exprs, &present)?;
-                }
-                read_by_others.extend(attachment.free());
-                wanted.push(attachment);
+                wanted.push(context.copy(attachment)?);
             }
         }
         check_depth(rel.depth() + wanted.len())?;
@@ -221,7 +221,8 @@ impl Binder<'_> {
             return Ok(Some(known.clone()));
         }
         let negate = |negated: bool, expr: Expr| if negated { not(expr) } else { expr };
-        let value = match (written, Any::of(written)) {
+        let earlier = self.level().attachments.len();
+        let mut value = match (written, Any::of(written)) {
             (ast::Expr::Subquery(query), _) => {
                 let mut row = self.only_row(query)?;
                 Condition::SYNTAX.unless(row.len() == 1, "subquery must return only one column")?;
@@ -239,6 +240,18 @@ impl Binder<'_> {
             (_, Some(any)) => negate(any.negated, self.any(&any)?),
             _ => return Ok(None),
         };
+        if self.is_trying {
+            let added = self.level().attachments[earlier..].iter_mut();
+            let checks: Vec<Expr> = added
+                .flat_map(|it| {
+                    let outer = it.free();
+                    guards::lift_failures(it, &outer)
+                })
+                .collect();
+            if !checks.is_empty() {
+                value = if_else(or(checks), null(value.ty), value);
+            }
+        }
         // Only the select list's subqueries are remembered for reuse. Each conjunct needs attachments of its own, and
         // an aggregate in the operand is not allowed in every clause.
         if self.level().clause == super::Clause::Output {
@@ -284,7 +297,7 @@ impl Binder<'_> {
 
     /// Adds an attachment that aggregates all rows of `rel`, and returns the calls' results.
     pub(super) fn summarize(&mut self, rel: Rel, calls: Vec<freshet_plan::AggregateCall>) -> Result<Vec<Expr>> {
-        let calls: Vec<_> = calls.into_iter().map(|call| (self.context.var(call.ty), call)).collect();
+        let calls: Vec<_> = calls.into_iter().map(|call| (self.context.var_from(call.ty, &call.arg), call)).collect();
         let results = calls.iter().map(|(var, _)| var.expr()).collect();
         self.add_attachment(rel.aggregate(Vec::new(), calls))?;
         Ok(results)
@@ -302,7 +315,8 @@ impl Binder<'_> {
         let fields = row_fields(any.left);
         Condition::SYNTAX.unless(fields.len() == right.len(), "subquery has the wrong number of columns")?;
         let left = fields.into_iter().zip(&right).map(|(field, other)| self.expr_near(field, other.ty));
-        let comparison = compare_rows(left.collect::<Result<_>>()?, any.comparison, right)?;
+        let mut comparison = compare_rows(left.collect::<Result<_>>()?, any.comparison, right)?;
+        self.context.trim_operands(&mut comparison);
         Ok((rel, self.charge(comparison)?))
     }
 

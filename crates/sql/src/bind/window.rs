@@ -8,6 +8,7 @@ use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, 
 use super::aggregate::{is_aggregate, keep_in_step};
 use super::expr::row_fields;
 use super::function::Call;
+use super::guards::readers_of;
 use super::query::sort_key;
 use super::{Binder, Clause};
 use crate::error::refuse;
@@ -142,8 +143,13 @@ impl Binder<'_> {
             return Err(Condition::WINDOWING.error("RANGE with an offset requires exactly one ORDER BY column"));
         };
         let offset = match key.expr.ty {
-            Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {
-                Expr::literal(self.constant(offset, Type::Interval, "a frame's offset")?, Type::Interval)
+            ty @ (Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval) => {
+                let mut span = self.constant(offset, Type::Interval, "a frame's offset")?;
+                // As in adding an interval to a time of day, its months and days do not count.
+                if let (Type::Time, Value::Interval { months, days, .. }) = (ty, &mut span) {
+                    (*months, *days) = (0, 0);
+                }
+                Expr::literal(span, Type::Interval)
             }
             ty => scalar::fold(self.expr_near(offset, ty)?),
         };
@@ -239,8 +245,9 @@ impl Binder<'_> {
 
     fn shift(&mut self, over: &Over, arg: &ast::Expr, rest: &[&ast::Expr], direction: i64) -> Result<Expr> {
         let default = rest.get(1).map_or(Ok(null(Type::Text)), |default| self.expr(default))?;
-        let [arg, default]: [Expr; 2] =
-            scalar::unify(vec![self.expr(arg)?, default])?.try_into().expect("two in, two out");
+        let mut values: [Expr; 2] = scalar::unify(vec![self.expr(arg)?, default])?.try_into().expect("two in, two out");
+        self.context.trim_alike(&mut values);
+        let [arg, default] = values;
         let ty = arg.ty;
         Ok(match rest.first().map_or(Ok(Value::Int(1)), |offset| self.constant(offset, Type::Int4, "an offset"))? {
             Value::Int(offset) => {
@@ -254,18 +261,18 @@ impl Binder<'_> {
         // An aggregate over the whole partition does not depend on the order, so drop it and save the sorting.
         let is_unordered = matches!(&call, WindowCall::Aggregate(_, frame) if *frame == WHOLE_PARTITION);
         let order = if is_unordered { Vec::new() } else { over.order.clone() };
+        let var = self.context.var_of_window(&call, ty);
         let op = Op::Window(Window { partition: over.partition.clone(), order, ties: Vec::new(), calls: vec![call] });
         if let Some(known) = self.level().windows.iter().find(|known| known.op == op) {
             return known.var.expr();
         }
-        let var = self.context.var(ty);
         self.level().windows.push(WindowUse { var, op });
         var.expr()
     }
 
     pub(super) fn apply_windows(&mut self, mut rel: Rel) -> Result<Rel> {
         let mut waiting = std::mem::take(&mut self.level().windows);
-        self.attach(&mut rel, waiting.iter().flat_map(|window| op_exprs(&window.op)))?;
+        self.attach(&mut rel, &Vec::from_iter(waiting.iter().flat_map(|window| readers_of(&window.op))))?;
         // Windows without an order go on top, where the optimizer can turn them into joins. An ntile goes first.
         let results: Ids = waiting.iter().map(|window| window.var.id).collect();
         waiting.sort_by_key(|WindowUse { op, .. }| {

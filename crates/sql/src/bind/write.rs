@@ -233,7 +233,12 @@ fn assign(value: Expr, table: &Table, at: usize) -> Result<Expr> {
     let column = &table.columns[at];
     let assigned = scalar::assign(value, column.ty).map_err(Error::from);
     let named = |error: Error| Error { message: format!("column \"{}\": {}", column.name, error.message), ..error };
-    if table.padded.contains(&at) { super::padding::trimmed(assigned.map_err(named)?) } else { assigned.map_err(named) }
+    let assigned = assigned.map_err(named)?;
+    Ok(if table.declared.get(&at).is_some_and(freshet_plan::Declared::is_padded) {
+        super::padding::trimmed(assigned)
+    } else {
+        assigned
+    })
 }
 
 fn positions<'a>(table: &Table, names: impl Iterator<Item = &'a ast::ObjectName>) -> Result<Vec<usize>> {

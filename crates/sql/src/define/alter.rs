@@ -8,7 +8,7 @@ use sqlparser::keywords::ALL_KEYWORDS;
 
 use super::table::{position, retention, unsupported_constraint};
 use super::{Bound, Definer};
-use crate::bind::{LATE_SUFFIX, Mention, data_type, is_padded};
+use crate::bind::{LATE_SUFFIX, Mention, data_type, declared};
 use crate::limits::{COLUMNS_MAX, too_complex};
 use crate::syntax::{Action, Alter, DropRelations, Offsets, RelationKind, identifier, parse_query};
 use crate::{Condition, Error, Result};
@@ -93,7 +93,7 @@ impl Definer<'_> {
         let ty = data_type(&column.data_type)?.unwrap_or(QUOTIENT);
         let added = self.next_id();
         let table = self.altered(id);
-        table.padded.extend(is_padded(&column.data_type).then_some(table.columns.len()));
+        table.declared.extend(declared(&column.data_type).map(|declared| (table.columns.len(), declared)));
         table.columns.push(Column { name, ty });
         table.alterations.added.push(added);
         // An index holds whole rows, so it must be rebuilt with the new column.

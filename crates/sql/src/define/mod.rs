@@ -60,7 +60,7 @@ struct Bound {
     reads: Vec<Relation>,
     mentions: Vec<Mention>,
     outer_names: Vec<(String, usize)>,
-    padded: Vec<usize>,
+    declared: std::collections::BTreeMap<usize, freshet_plan::Declared>,
     optimized: Option<Optimized>,
 }
 
@@ -194,12 +194,12 @@ impl<'a> Definer<'a> {
         let pools = pools::of_new_view(create, predecessor)?;
         let (column_names, next_id) = (create.column_names.clone(), self.catalog.next_id);
         let definition = Definition { column_names, next_id, named: self.catalog.version, ..Definition::default() };
-        let Bound { columns, reads, optimized, outer_names, padded, .. } =
+        let Bound { columns, reads, optimized, outer_names, declared, .. } =
             self.bind(&create.query, &definition, create.materialized)?;
         let view = View {
             name: create.name.clone(),
             sql: create.query_text(statement).to_owned(),
-            definition: Definition { outer_names, padded, ..definition },
+            definition: Definition { outer_names, declared, ..definition },
             columns,
             reads,
             created: self.catalog.version,
@@ -226,10 +226,9 @@ impl<'a> Definer<'a> {
         let mentions = std::mem::take(&mut binder.mentions);
         let outer_names = binder.outer_names.take();
         let reads = binder.into_reads();
-        context.note_padded_copies(&query.rel);
-        let padded = (0..columns.len()).filter(|at| context.is_padded(&query.outputs[*at])).collect();
+        let declared = (0..).zip(&query.outputs).filter_map(|(at, it)| Some((at, context.declared(it)?))).collect();
         let optimized = plans.then(|| optimize(&context, query.rel, query.outputs)).transpose()?;
-        Ok(Bound { columns, reads, mentions, outer_names, padded, optimized })
+        Ok(Bound { columns, reads, mentions, outer_names, declared, optimized })
     }
 
     fn add_view(&mut self, view: View) -> ViewId {

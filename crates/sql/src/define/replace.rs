@@ -98,7 +98,7 @@ impl Definer<'_> {
             materialized.plan = optimized.plan;
             materialized.key = optimized.key;
         }
-        let definition = Definition { named: self.catalog.version, padded: bound.padded, ..old.definition.clone() };
+        let definition = Definition { named: self.catalog.version, declared: bound.declared, ..old.definition.clone() };
         let (columns, reads, created) = (bound.columns, bound.reads, self.catalog.version);
         self.succeed(id, View { definition, columns, reads, created, materialized, ..old });
         Ok(())

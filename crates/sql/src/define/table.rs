@@ -8,7 +8,7 @@ use sqlparser::ast::{self, BinaryOperator, ColumnOption, SqlOption, TableConstra
 
 use super::check_columns;
 use super::source::is_source_option;
-use crate::bind::{data_type, is_padded, literal};
+use crate::bind::{data_type, declared, literal};
 use crate::limits::{COLUMNS_MAX, too_complex};
 use crate::syntax::{CreateTable, identifier};
 use crate::{Condition, Error, Result};
@@ -69,7 +69,7 @@ pub fn table(create: &CreateTable) -> Result<Table> {
         columns,
         key,
         required,
-        padded: (0..create.columns.len()).filter(|at| is_padded(&create.columns[*at].data_type)).collect(),
+        declared: (0..).zip(&create.columns).filter_map(|(at, it)| Some((at, declared(&it.data_type)?))).collect(),
         watermark,
         retention,
         alterations: Default::default(),

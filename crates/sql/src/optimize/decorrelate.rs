@@ -4,12 +4,13 @@
 //! the join's condition. What is left is for [`super::unnest`], which always succeeds.
 
 use freshet_plan::{Expr, ExprKind, Function, JoinKind, Op, Type};
+use freshet_scalar::can_fail;
 
 use super::as_of::{extreme_as_of, rewrite_as_of};
 use super::push_down::inline;
 use super::unnest::{Unnester, group_by_outer};
 use crate::Result;
-use crate::rel::exprs::{args, equalities, is_over, reads_any, replace};
+use crate::rel::exprs::{args, equalities, if_else, is_over, null, reads_any, replace};
 use crate::rel::{Context, Ids, Rel};
 
 /// Works from the innermost subquery outwards. A nested join treats the variables of the queries further out as
@@ -159,8 +160,15 @@ fn name_keys(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
             let sides = conjuncts.iter().flat_map(equalities).map(|equality| (equality.left, equality.right));
             let keys: Vec<&Expr> =
                 sides.filter(is_key).filter(|(inner, _)| !inner.columns().is_empty()).map(|it| it.1).collect();
+            // The key is computed for every left row, so it takes along the conjuncts that may guard it.
+            let guards = conjuncts.iter().filter(|it| is_over(it, outer) && !can_fail(it));
+            let guards = Expr::all(guards.cloned().collect());
+            let guarded = |key: &Expr| match &guards {
+                Some(guards) if can_fail(key) => if_else(guards.clone(), key.clone(), null(key.ty)),
+                _ => key.clone(),
+            };
             for expr in rel.exprs_mut() {
-                *expr = replace(expr, &mut |part| keys.contains(&part).then(|| name(part)));
+                *expr = replace(expr, &mut |part| keys.contains(&part).then(|| name(&guarded(part))));
             }
         }
         for input in &mut rel.inputs {
@@ -192,7 +200,7 @@ fn keep_forms(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
         for expr in right.all_exprs_mut() {
             *expr = replace(expr, &mut |part| match *part == var.expr() {
                 true => Some(restored.clone()),
-                false => (!var.ty.changes_as_key() && is_compared(part)).then(|| part.clone()),
+                false => (var.ty.is_float() && is_compared(part)).then(|| part.clone()),
             });
         }
         if right.free().contains(&text.id) {

@@ -25,7 +25,6 @@ mod unnest;
 
 use freshet_plan::{Expr, Plan};
 
-pub use moving::can_overflow;
 pub use predicates::opposite;
 use push_down::push_down;
 use trim::JoinOrder;

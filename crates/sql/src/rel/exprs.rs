@@ -88,6 +88,12 @@ pub fn ascending(expr: Expr) -> SortKey {
     SortKey { expr, descending: false, nulls_first: false }
 }
 
+/// A sort key that tells apart the values that are equal but spelled differently, as `1 mon` and `30 days` are. `None` if
+/// the type has no such values.
+pub fn by_spelling(expr: &Expr) -> Option<SortKey> {
+    (!expr.ty.has_one_form()).then(|| ascending(Expr::call(Function::Cast, vec![expr.clone()], Type::Text)))
+}
+
 pub fn aggregate(function: AggregateFunction, arg: Expr) -> AggregateCall {
     AggregateCall { function, ty: arg.ty, arg: Some(arg), distinct: false, filter: None }
 }

@@ -87,7 +87,8 @@ fn recoverable_column(expr: &Expr) -> Option<usize> {
         _ if !expr.ty.has_one_form() => None,
         ExprKind::Column(id) => Some(*id),
         ExprKind::Call(Function::Cast, args) => match (args[0].ty, expr.ty) {
-            (Type::Int2 | Type::Int4 | Type::Int8, Type::Int4 | Type::Int8 | Type::Numeric { .. } | Type::Text) => {
+            (Type::Text, Type::Text)
+            | (Type::Int2 | Type::Int4 | Type::Int8, Type::Int4 | Type::Int8 | Type::Numeric { .. } | Type::Text) => {
                 recoverable_column(&args[0])
             }
             _ => None,

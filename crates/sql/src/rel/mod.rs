@@ -15,7 +15,7 @@ mod ties;
 mod visit;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{Aggregate, AggregateCall, Counting, Expr, Join, JoinKind, Op, SortKey, Type, Window, WindowCall};
 
@@ -51,8 +51,8 @@ pub struct Context<'a> {
     /// The reader's identity, or `None` while a view is being defined, since a view is the same for everybody.
     pub reader: Option<freshet_plan::Reader<'a>>,
     pub budget: Budget,
-    /// The variables whose type was declared as `char(n)`.
-    pub padded: RefCell<Ids>,
+    /// The variables whose type is `char(n)` or `varchar`.
+    pub declared: RefCell<BTreeMap<usize, freshet_plan::Declared>>,
     next_id: Cell<usize>,
 }
 
@@ -63,7 +63,7 @@ impl<'a> Context<'a> {
             environment: None,
             reader: None,
             budget: Budget::new(),
-            padded: RefCell::default(),
+            declared: RefCell::default(),
             next_id: Cell::new(0),
         }
     }
@@ -96,7 +96,7 @@ impl<'a> Context<'a> {
         let name = |expr: Expr| match expr.as_column().filter(|id| unnamed.remove(id)) {
             Some(id) => Var { id, ty: expr.ty },
             None => {
-                let var = self.var(expr.ty);
+                let var = self.var_from(expr.ty, [&expr]);
                 added.push((var, expr));
                 var
             }

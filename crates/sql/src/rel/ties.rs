@@ -8,8 +8,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use freshet_plan::{Counting, Expr, Op, WindowCall};
 
-use super::exprs::ascending;
-use super::{Context, Ids, Rel, Var, op_exprs_mut};
+use super::exprs::{ascending, by_spelling, intern};
+use super::{Context, Ids, Rel, Var, ids, op_exprs_mut};
 
 impl Rel {
     /// Settles the ties of every operator that occurs more than once, whatever its variables are called.
@@ -53,9 +53,15 @@ impl Rel {
         };
         let sorted = order.iter().chain(&*keys).map(|key| &key.expr);
         let known: Ids = partition.iter().chain(sorted).filter_map(Expr::as_column).collect();
-        if !self.inputs[0].dependencies(context).is_key(known.clone()) {
-            let columns = self.inputs[0].identifying_columns(context).into_iter();
-            keys.extend(columns.filter(|var| !known.contains(&var.id)).map(|var| ascending(var.expr())));
+        let dependencies = self.inputs[0].dependencies(context);
+        if !dependencies.is_key(known.clone()) {
+            let columns = self.inputs[0].identifying_columns(context);
+            keys.extend(columns.iter().filter(|var| !known.contains(&var.id)).map(|var| ascending(var.expr())));
+            if !dependencies.is_key(ids(&columns)) {
+                for key in columns.iter().filter_map(|var| by_spelling(&var.expr())) {
+                    intern(keys, key);
+                }
+            }
         }
     }
 

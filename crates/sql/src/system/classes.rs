@@ -38,6 +38,8 @@ pub struct Attribute<'a> {
     /// The column's number, from 1. For an index, it is the column's number in the indexed relation.
     pub number: usize,
     pub is_required: bool,
+    /// Its length, if it is a table's `char(n)`.
+    pub padded_to: Option<u32>,
 }
 
 /// The number of a table or a view. It stays the same for as long as that exists.
@@ -56,8 +58,11 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
     };
     let mut classes = Vec::new();
     for (id, table) in catalog.tables.iter().filter(|(id, table)| is_visible(Relation::Table(**id), &table.name)) {
-        let attribute =
-            |((at, column), number)| Attribute { column, number, is_required: table.required.contains(&at) };
+        let attribute = |((at, column), number)| {
+            let padded_to =
+                if let Some(freshet_plan::Declared::Char(length)) = table.declared.get(&at) { *length } else { None };
+            Attribute { column, number, is_required: table.required.contains(&at), padded_to }
+        };
         let (oid, columns) = (oid_of(Relation::Table(*id)), table.live_columns().zip(1..).map(attribute).collect());
         let class = Class { oid, name: table.name.clone(), kind: Kind::Table, columns };
         let key = table.key.as_ref().map(|key| Class {
@@ -80,7 +85,7 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
             let kind = Kind::Index { on: (on.oid, on_name), is_primary: false };
             classes.push(Class { oid, name, kind, columns: on.columns_named(key.iter()) });
         } else if is_visible(Relation::View(*id), &view.name) {
-            let attribute = |(column, number)| Attribute { column, number, is_required: false };
+            let attribute = |(column, number)| Attribute { column, number, is_required: false, padded_to: None };
             let columns = view.columns.iter().zip(1..).map(attribute).collect();
             classes.push(Class { oid, name, kind: Kind::View(view), columns });
         }

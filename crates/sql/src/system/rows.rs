@@ -71,16 +71,24 @@ fn class(class: &Class, has_index: bool) -> Row {
     ]
 }
 
+/// The types `char(n)` and `char(n)[]`.
+const BPCHAR: u32 = 1042;
+const BPCHAR_ARRAY: u32 = 1014;
+
 fn attributes<'a>(class: &'a Class) -> impl Iterator<Item = Row> + 'a {
     class.columns.iter().zip(1..).map(|(attribute, number)| {
         let (ty, is_array) = (attribute.column.ty, matches!(attribute.column.ty, Type::Array(_)));
         let size = if is_array { -1 } else { known_type(ty).size };
+        let (oid, modifier) = match attribute.padded_to {
+            Some(length) => (if is_array { BPCHAR_ARRAY } else { BPCHAR }, length.saturating_add(4).cast_signed()),
+            None => (oid_of(ty), modifier_of(ty)),
+        };
         row![
             attrelid: class.oid,
             attname: attribute.column.name,
             attnum: number,
-            atttypid: oid_of(ty),
-            atttypmod: modifier_of(ty),
+            atttypid: oid,
+            atttypmod: modifier,
             attlen: size,
             attndims: u8::from(is_array),
             attstorage: storage(size),

@@ -41,7 +41,8 @@ columns: SELECT current_database() AS table_catalog, 'public' AS table_schema, r
         attnum AS ordinal_position,
         CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
         CASE WHEN typelem <> 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END AS data_type,
-        CASE typname WHEN 'text' THEN 1073741824 END AS character_octet_length,
+        CASE typname WHEN 'bpchar' THEN atttypmod - 4 END AS character_maximum_length,
+        CASE typname WHEN 'text' THEN 1073741824 WHEN 'bpchar' THEN 4 * (atttypmod - 4) END AS character_octet_length,
         CASE typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
             WHEN 'numeric' THEN (nullif(atttypmod, -1) - 4) / 65536 END AS numeric_precision,
         CASE WHEN typname = 'numeric' THEN 10 WHEN typname ~ '^(int|float)\d' THEN 2 END AS numeric_precision_radix,

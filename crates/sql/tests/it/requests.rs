@@ -193,3 +193,14 @@ fn a_replacement_does_not_change_which_query_a_name_in_a_reader_refers_to() {
         assert_eq!(refusal.is_some_and(|why| why.contains("\"x\" in its subquery")), is_refused, "{before}, {after}");
     }
 }
+
+#[test]
+fn column_type_not_kept_by_a_policy() {
+    let filter = |constant: &str| {
+        let sql = format!("CREATE TABLE t (k CHAR(4) PRIMARY KEY); CREATE POLICY p ON t USING (k <> '{constant}')");
+        let catalog = Scene::new(&sql).catalog;
+        let reader = freshet_plan::Reader { role: "reader", claims: None };
+        freshet_sql::row_filter(&catalog, catalog.find("t").unwrap(), reader).unwrap()
+    };
+    assert_eq!(filter("ab  "), filter("ab"));
+}
