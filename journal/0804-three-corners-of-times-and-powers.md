@@ -7,6 +7,6 @@
 
 **Fix.** The seconds are read, the days and months are dropped, a power that is too small is zero, and every whole exponent is applied exactly.
 
-**Tests.** The last records of `sql/tests/slt/corners.slt` and `consistency.slt`.
+**Tests.** The records on offsets and powers in `sql/tests/slt/corners.slt`, and the one on a time of day in `consistency.slt`.
 
 **Cost.** None.

@@ -133,7 +133,7 @@ impl Binder<'_> {
     }
 
     /// The order in which the set-returning functions on top of a relation yield its rows: one input row after another.
-    fn yielding_order(&self, rel: &Rel) -> Result<Vec<SortKey>> {
+    pub(super) fn yielding_order(&self, rel: &Rel) -> Result<Vec<SortKey>> {
         let own = match &rel.op {
             Op::Project(_) | Op::Filter(_) => return self.yielding_order(&rel.inputs[0]),
             Op::Unnest(_) => vec![ascending(rel.defines[1].expr())],

@@ -91,7 +91,8 @@ impl Binder<'_> {
         query.rename(&alias.map(alias_columns).unwrap_or_default())?;
         let name = alias.map(|alias| identifier(&alias.name)).or(name);
         let vars = self.context.name(&mut query.rel, query.outputs);
-        Ok((query.rel, Scope { order: query.order, ..Scope::new(name.as_deref(), query.names, &vars) }))
+        let positions = self.yielding_order(&query.rel)?;
+        Ok((query.rel, Scope { order: query.order, positions, ..Scope::new(name.as_deref(), query.names, &vars) }))
     }
 
     /// Binds the name of a CTE, a table or a view. A plain view is expanded. For `is_own_alias`, see [`Mention`].

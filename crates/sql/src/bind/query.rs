@@ -237,7 +237,7 @@ impl Binder<'_> {
     /// Makes the rows of a `VALUES` list come out in the order in which they are written. SQL does not promise that,
     /// but tools rely on it.
     pub(super) fn in_listed_order(&self, mut query: Query) -> Query {
-        if let (Op::Values(rows), Some(_)) = (&mut query.rel.op, self.context.environment)
+        if let Op::Values(rows) = &mut query.rel.op
             && rows.len() > 1
             && query.order.is_empty()
         {

@@ -307,6 +307,15 @@ impl Binder<'_> {
                 tiled.iter().filter(|it| (&it.0, &it.1) == (&partition, &order)).map(|it| ascending(it.2.expr()));
             let ties = given_order.iter().filter(|_| order.is_empty()).cloned().chain(earlier).collect();
             tiled.extend(first_tiles.map(|_| (partition.clone(), order.clone(), calls[0].0)));
+            for (_, call) in &mut calls {
+                if let WindowCall::Aggregate(call, _) = call
+                    && let AggregateFunction::StringAgg { order, .. } | AggregateFunction::ArrayAgg { order } =
+                        &mut call.function
+                    && order.is_empty()
+                {
+                    order.clone_from(&given_order);
+                }
+            }
             keep_in_step(
                 self.context,
                 calls
