@@ -272,6 +272,11 @@ pub(crate) fn encode_keys(table: &Table, columns: &[ArrayRef]) -> freshet_rows::
     Codec::keys(&types).encode(&key, columns[0].len())
 }
 
+/// An encoded key, as [`Keys::Hashes`] lists it.
+pub(crate) fn hash_key(key: &[u8]) -> u32 {
+    key_hash(key) as u32
+}
+
 /// The keys of these slices, as the coordinator is told them.
 pub(crate) fn summarize_keys(table: &Table, slices: &[Vec<ArrayRef>]) -> Keys {
     let mut keys = Keys::Hashes(Vec::new());
@@ -282,7 +287,7 @@ pub(crate) fn summarize_keys(table: &Table, slices: &[Vec<ArrayRef>]) -> Keys {
 fn add_keys(keys: &mut Keys, table: &Table, columns: &[ArrayRef]) {
     match keys {
         Keys::Hashes(hashes) if table.key.is_some() && hashes.len() + columns[0].len() <= LISTED_KEYS_MAX => {
-            hashes.extend(encode_keys(table, columns).iter().map(|key| key_hash(key) as u32));
+            hashes.extend(encode_keys(table, columns).iter().map(hash_key));
             hashes.sort_unstable();
         }
         _ => *keys = Keys::Any,

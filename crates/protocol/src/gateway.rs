@@ -29,8 +29,8 @@ pub enum Request {
     Lock(Ticket, Lock),
     /// Gives up a lock, or the wait for it. It has no answer.
     Unlock(LockId),
-    /// The verdict is `Applied` with an epoch after which nobody but this writer has written to these tables.
-    LastWrite(Ticket, Vec<TableId>, WriterId),
+    /// The verdict is `Applied` with an epoch after which nobody but this writer has written these keys.
+    LastWrite(Ticket, Vec<(TableId, Keys)>, WriterId),
     /// All problems that this gateway's sources have now. The coordinator passes them on, as a [`Notice::Problems`].
     Problems(Name, Vec<String>),
 }

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{
-    BuildChange, CatalogChange, Lock, LockId, PoolRules, Request, TableRules, Ticket, Verdict, Write, WriterId,
+    BuildChange, CatalogChange, Keys, Lock, LockId, PoolRules, Request, TableRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
 use freshet_protocol::{
@@ -204,8 +204,12 @@ impl Uplink {
         self.command(Command::Tell(Request::Unlock(id)));
     }
 
-    /// An epoch after which nobody but this writer has written to these tables.
-    pub async fn last_write_of_others(&self, tables: Vec<TableId>, writer: WriterId) -> Result<Epoch, Unanswered> {
+    /// An epoch after which nobody but this writer has written these keys of these tables.
+    pub async fn last_write_of_others(
+        &self,
+        tables: Vec<(TableId, Keys)>,
+        writer: WriterId,
+    ) -> Result<Epoch, Unanswered> {
         match self.request(move |ticket| Request::LastWrite(ticket, tables, writer)).await? {
             Verdict::Applied(epoch) => Ok(epoch),
             _ => Err(Unanswered::Unknown),

@@ -28,17 +28,35 @@ pub struct Writes {
     /// The newest epoch of an earlier leader. What was written up to it is unknown.
     inherited: Option<Epoch>,
     tables: BTreeMap<TableId, TableWrites>,
-    keys: BTreeMap<(TableId, u32), Epoch>,
+    keys: BTreeMap<(TableId, u32), LastWrite>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct TableWrites {
-    last: Epoch,
-    /// The last write whose keys are not in [`Writes::keys`].
-    last_unlisted: Epoch,
-    /// Who wrote last, and the last write of anybody else.
+    all: LastWrite,
+    /// Of the writes whose keys are not in [`Writes::keys`].
+    unlisted: LastWrite,
+}
+
+#[derive(Clone, Copy, Default)]
+struct LastWrite {
+    epoch: Epoch,
     writer: Option<WriterId>,
-    last_of_others: Epoch,
+    /// The last write of anybody else.
+    of_others: Epoch,
+}
+
+impl LastWrite {
+    fn record(&mut self, writer: Option<WriterId>, epoch: Epoch) {
+        if self.writer != writer {
+            (self.writer, self.of_others) = (writer, self.epoch);
+        }
+        self.epoch = epoch;
+    }
+
+    fn except(self, writer: Option<WriterId>) -> Epoch {
+        if writer.is_some() && writer == self.writer { self.of_others } else { self.epoch }
+    }
 }
 
 impl Writes {
@@ -47,42 +65,38 @@ impl Writes {
         self.inherited.get_or_insert(sealed);
     }
 
-    /// The last write to any of the table's keys that was not this writer's.
-    pub fn last_of_others(&self, table: TableId, writer: WriterId) -> Epoch {
+    /// The last write to one of these keys, leaving out those of the writer `except`.
+    pub fn last(&self, table: TableId, keys: &Keys, except: Option<WriterId>) -> Epoch {
         let known = self.tables.get(&table).copied().unwrap_or_default();
-        let last = if known.writer == Some(writer) { known.last_of_others } else { known.last };
-        last.max(self.inherited.expect("it has begun"))
-    }
-
-    fn last(&self, table: TableId, keys: &Keys) -> Epoch {
-        let known = self.tables.get(&table).copied().unwrap_or_default();
-        let of_key = |hash: &u32| self.keys.get(&(table, *hash)).copied().unwrap_or_default();
+        let of_key = |hash: &u32| self.keys.get(&(table, *hash)).copied().unwrap_or_default().except(except);
         let last = match keys {
-            Keys::Any => Some(known.last),
-            Keys::Hashes(hashes) => hashes.iter().map(|hash| of_key(hash).max(known.last_unlisted)).max(),
+            Keys::Any => Some(known.all.except(except)),
+            Keys::Hashes(hashes) => hashes.iter().map(|hash| of_key(hash).max(known.unlisted.except(except))).max(),
         };
         last.map_or(Epoch(0), |last| last.max(self.inherited.expect("it has begun")))
     }
 
     /// Whether the batch would overwrite something that its statement has not seen.
     pub fn conflict_with(&self, batch: &Batch) -> bool {
-        batch.read.is_some_and(|read| batch.writes.iter().any(|write| self.last(write.table, &batch.keys) > read.epoch))
+        let Some(read) = batch.read else { return false };
+        batch.writes.iter().any(|write| self.last(write.table, &batch.keys, None) > read.epoch)
     }
 
     pub fn record(&mut self, batch: &Batch, epoch: Epoch) {
         if self.keys.len() > KEYS_MAX {
             self.keys.clear();
-            self.tables.values_mut().for_each(|known| known.last_unlisted = known.last);
+            self.tables.values_mut().for_each(|known| known.unlisted = known.all);
         }
         for write in batch.writes.iter().filter(|write| !write.slices.is_empty()) {
             let known = self.tables.entry(write.table).or_default();
-            if known.writer != batch.writer {
-                (known.writer, known.last_of_others) = (batch.writer, known.last);
-            }
-            known.last = epoch;
+            known.all.record(batch.writer, epoch);
             match &batch.keys {
-                Keys::Any => known.last_unlisted = epoch,
-                Keys::Hashes(hashes) => self.keys.extend(hashes.iter().map(|hash| ((write.table, *hash), epoch))),
+                Keys::Any => known.unlisted.record(batch.writer, epoch),
+                Keys::Hashes(hashes) => {
+                    for hash in hashes {
+                        self.keys.entry((write.table, *hash)).or_default().record(batch.writer, epoch);
+                    }
+                }
             }
         }
     }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::{
-    Batch, BuildChange, CatalogChange, Sequence, TableRules, Ticket, Verdict, Write, WriterId,
+    Batch, BuildChange, CatalogChange, Keys, Sequence, TableRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::work::{Input, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, ObjectKey, Peer, TableId, Timestamp};
@@ -161,10 +161,10 @@ impl Sealer {
         self.changes.push_back((asker, change));
     }
 
-    /// An epoch after which nobody but this writer has written to these tables.
-    pub fn last_write_of_others(&mut self, tables: &[TableId], writer: WriterId, ledger: &Ledger) -> Epoch {
+    /// An epoch after which nobody but this writer has written these keys of these tables.
+    pub fn last_write_of_others(&mut self, tables: &[(TableId, Keys)], writer: WriterId, ledger: &Ledger) -> Epoch {
         self.writes.begin_after(ledger.sealed().epoch);
-        tables.iter().map(|table| self.writes.last_of_others(*table, writer)).max().unwrap_or_default()
+        tables.iter().map(|(table, keys)| self.writes.last(*table, keys, Some(writer))).max().unwrap_or_default()
     }
 
     /// How long the oldest batch has waited.

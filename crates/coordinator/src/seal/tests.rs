@@ -1,4 +1,4 @@
-use freshet_protocol::gateway::{Keys, Lock, LockId, Read};
+use freshet_protocol::gateway::{Lock, LockId, Read};
 use freshet_protocol::work::{Operation, Slice};
 use freshet_protocol::{Extent, Kind, Term};
 
@@ -236,10 +236,10 @@ fn a_write_in_the_same_epoch_as_a_session_s_own_does_not_pass_for_its_own() {
             bench.sealer.offers.back_mut().expect("it was offered").batch.writer = *writer;
         }
         bench.judge();
-        bench.sealer.last_write_of_others(&[TABLE], 7, &bench.ledger).0
+        [Keys::Any, key(1), key(2)].map(|keys| bench.sealer.last_write_of_others(&[(TABLE, keys)], 7, &bench.ledger).0)
     };
-    assert_eq!(last_of_others(&[Some(7), Some(7)]), 0);
-    assert_eq!(last_of_others(&[None, Some(7)]), 3);
-    assert_eq!(last_of_others(&[Some(7)]), 3);
-    assert_eq!(last_of_others(&[Some(7), Some(8)]), 5);
+    assert_eq!(last_of_others(&[Some(7), Some(7)]), [0, 0, 0]);
+    assert_eq!(last_of_others(&[None, Some(7)]), [3, 3, 0]);
+    assert_eq!(last_of_others(&[Some(7)]), [3, 3, 0]);
+    assert_eq!(last_of_others(&[Some(7), Some(8)]), [5, 5, 0]);
 }

@@ -1,17 +1,19 @@
 //! `REPEATABLE READ`: all queries of a transaction see the epoch of its first one, and its own writes.
 //!
 //! A query reads that very epoch while the workers keep it, which the session asks them to. Afterwards, or to see the
-//! transaction's writes, it reads a newer one. That is as good only if nobody else has written its tables in between,
+//! transaction's writes, it reads a newer one. That is as good only if nobody else has written what it reads in between,
 //! and otherwise it fails with 40001.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_delivery::Version;
-use freshet_plan::Relation;
+use freshet_live::common_lookup;
+use freshet_plan::{Catalog, Plan, Relation};
 use freshet_protocol::Epoch;
-use freshet_protocol::gateway::Sealed;
-use freshet_protocol::results::Question;
+use freshet_protocol::gateway::{Keys, Sealed};
+use freshet_protocol::results::{Question, Source};
+use freshet_rows::lookup::IndexLayout;
 use freshet_sql::{Select, Snapshot};
 use freshet_uplink::Uplink;
 use futures::future::{join, join_all};
@@ -21,6 +23,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::select::sources;
 use super::write::tables_behind;
 use super::{Rows, Running, Session};
+use crate::ingest::hash_key;
 use crate::{Error, Result};
 
 /// How often the workers are asked to keep a snapshot. One whose memory is full lets go of it sooner than this.
@@ -99,15 +102,28 @@ impl Session {
         };
         let pinned = kept.sealed.filter(|at| tables.is_disjoint(written) && relations.iter().all(|it| existed(at, it)));
         let least = if tables.is_empty() { min_epoch } else { min_epoch.max(*epoch) };
+        let keys = match relations[..] {
+            [Relation::Table(table)] => keys_read(&version.catalog, &select.plan, Source::Table(table)),
+            _ => None,
+        };
+        let read: Vec<_> = tables.into_iter().map(|table| (table, keys.clone().unwrap_or(Keys::Any))).collect();
         let rows = running.select(version, select, least, pinned).await?;
         if rows.epoch != *epoch
-            && !tables.is_empty()
-            && self.gateway.uplink.last_write_of_others(Vec::from_iter(tables), self.writer).await? > *epoch
+            && !read.is_empty()
+            && self.gateway.uplink.last_write_of_others(read, self.writer).await? > *epoch
         {
             return Err(out_of_date("written"));
         }
         Ok(rows)
     }
+}
+
+/// The keys of the only rows of a table that matter to the plan, if its conditions list them.
+fn keys_read(catalog: &Catalog, plan: &Plan, table: Source) -> Option<Keys> {
+    let keys = IndexLayout::of(catalog, table)?.keys(&common_lookup(plan, table, None))?;
+    let mut hashes: Vec<_> = keys.iter().map(|key| hash_key(key)).collect();
+    hashes.sort_unstable();
+    Some(Keys::Hashes(hashes))
 }
 
 fn out_of_date(what: &str) -> Error {

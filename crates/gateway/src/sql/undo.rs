@@ -143,7 +143,7 @@ impl Session {
             let Some((lock, epoch)) = self.gateway.lock(id, Keys::Any).await else { return Ok(false) };
             locks.push(lock);
             session.follow(epoch);
-            if self.gateway.uplink.last_write_of_others(vec![id], self.writer).await? > since
+            if self.gateway.uplink.last_write_of_others(vec![(id, Keys::Any)], self.writer).await? > since
                 && session.may_have_values(&version.catalog.tables[&id], *width).await?
             {
                 return Ok(false);

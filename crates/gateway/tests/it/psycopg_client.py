@@ -121,6 +121,23 @@ def repeatable_read_is_not():
     assert db.execute("TABLE total").fetchall() == [(10,)]
 
 
+def snapshot_goes_by_key():
+    """A transaction can change several rows by their keys, beside a writer of other rows."""
+    db, other = connect(), connect()
+    for ty, value in [("int", "%d"), ("text", "'%d'"), ("numeric(5, 2)", "%d.5"), ("float8", "%d"), ("date", "'2027-01-0%d'")]:
+        db.execute(f"DROP TABLE IF EXISTS t; CREATE TABLE t (n INT, a {ty}, b TEXT, PRIMARY KEY (b, a))")
+        db.execute("INSERT INTO t VALUES " + ", ".join(f"(0, {value % id}, 'x')" for id in (1, 2, 3)))
+        row = lambda id: f"WHERE a = {value % id} AND b = 'x'"
+        db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t")
+        other.execute(f"UPDATE t SET n = 9 {row(3)}")
+        for id in (1, 2, 1):
+            db.execute(f"UPDATE t SET n = n + 1 {row(id)}")
+        assert db.execute(f"SELECT n FROM t {row(1)}").fetchall() == [(2,)]
+        for sql in [f"SELECT n FROM t {row(3)}", f"DELETE FROM t {row(3)}", f"SELECT (SELECT max(n) FROM t) FROM t {row(1)}"]:
+            refused(errors.SerializationFailure, db.execute, sql)
+        db.execute("COMMIT")
+
+
 def snapshot_misses_truncate():
     """Rows that others have truncated or replaced do not just vanish from a snapshot."""
     db, other = connect(), connect()
