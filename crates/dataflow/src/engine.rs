@@ -291,10 +291,9 @@ impl Engine for Dataflow {
         outcomes.into_iter().collect()
     }
 
-    fn spill_most(&mut self) {
+    fn spill_most(&mut self, is_wanted: bool) {
         for lane in &mut self.lanes {
-            lane.state.spill_most();
-            lane.stirred = true;
+            lane.stirred |= lane.state.spill_most(is_wanted);
         }
     }
 

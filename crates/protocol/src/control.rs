@@ -204,7 +204,7 @@ pub enum Order {
     Trace(Epoch, Duration),
     /// Behave as on SIGTERM.
     Drain,
-    /// The others lack the memory for your state, so flush most of it before you leave.
+    /// The others lack the memory for your state, so flush most of it: until you leave, or else for a few seconds.
     Spill,
     /// You hold nothing that anybody needs.
     Exit,

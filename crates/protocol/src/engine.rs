@@ -68,8 +68,8 @@ pub trait Engine: Send {
     /// No restart, save or question will refer to an epoch before this one, but for [`Question::Changes`].
     fn forget(&mut self, before: Epoch);
 
-    /// From now on checkpoints flush nearly all state, so that other workers need little memory to take it over.
-    fn spill_most(&mut self) {}
+    /// Whether checkpoints are to flush nearly all state, so that other workers need little memory to take it over.
+    fn spill_most(&mut self, _is_wanted: bool) {}
 
     /// Answers for the owned vnodes. The epoch asked about has finished.
     fn answer(&mut self, question: &Question) -> Reply;

@@ -87,19 +87,23 @@ impl State {
         self.vnodes.disk = Disk::new(reader, self.share(CACHE_PERCENT_MIN) as usize);
     }
 
-    /// Cuts the budget for good, so that the next checkpoints flush nearly everything.
-    pub fn spill_most(&mut self) {
-        self.budget = self.budget.map(|budget| budget / LEAVING_BUDGET_PARTS);
+    /// Cuts the budget, so that the next checkpoints flush nearly everything, or restores it. Says whether that is a change.
+    pub fn spill_most(&mut self, is_wanted: bool) -> bool {
+        std::mem::replace(&mut self.spills_most, is_wanted) != is_wanted
+    }
+
+    fn budget_bytes(&self) -> u64 {
+        self.budget.map_or(u64::MAX, |budget| if self.spills_most { budget / LEAVING_BUDGET_PARTS } else { budget })
     }
 
     fn share(&self, percent: u64) -> u64 {
-        self.budget.unwrap_or(u64::MAX) / 100 * percent
+        self.budget_bytes() / 100 * percent
     }
 
     /// As [`State::share`], for what something may keep in any case. It shrinks faster than the fixed memory grows, or
     /// these allowances together would come to fill the budget, and producers would be held back for good.
     fn allowance(&self, percent: u64, fixed_bytes: u64) -> u64 {
-        self.budget.unwrap_or(u64::MAX).saturating_sub(fixed_bytes + fixed_bytes / 3) / 100 * percent
+        self.budget_bytes().saturating_sub(fixed_bytes + fixed_bytes / 3) / 100 * percent
     }
 
     fn survey(&self, other_bytes: u64) -> Survey {

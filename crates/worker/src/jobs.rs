@@ -39,12 +39,8 @@ pub(crate) enum Chore {
     Background,
 }
 
-/// How far an [`freshet_protocol::control::Order::Spill`] has come. It may be repeated, and the engine gets it once.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum SpillOrder {
-    Pending,
-    Obeyed,
-}
+/// A worker that stays obeys a [`freshet_protocol::control::Order::Spill`] for this long, unless it is repeated.
+const SPILL_FOR: Duration = Duration::from_secs(3);
 
 pub(crate) enum Outcome {
     Done(Result<(), Halt>),
@@ -111,12 +107,10 @@ impl Worker {
             }),
             Some(Chore::Meter) => {
                 let forget = self.forgettable();
-                let spills = self.spill_order == Some(SpillOrder::Pending);
-                self.spill_order = self.spill_order.and(Some(SpillOrder::Obeyed));
+                self.spill_ordered.take_if(|when| !self.progress.draining && when.elapsed() > SPILL_FOR);
+                let spills = self.spill_ordered.is_some();
                 task(move |engine| {
-                    if spills {
-                        engine.spill_most();
-                    }
+                    engine.spill_most(spills);
                     forget.into_iter().for_each(|before| engine.forget(before));
                     Outcome::Metered(engine.meter())
                 })

@@ -24,7 +24,7 @@ use crate::checkpoint::{Arrangement, Waste};
 use crate::courier::Courier;
 use crate::holdings::Holdings;
 use crate::housekeeping::{self, Housekeeping};
-use crate::jobs::{Chore, Finished, SpillOrder};
+use crate::jobs::{Chore, Finished};
 use crate::loader::Loader;
 use crate::member::{DAMAGE_RETRY, Io, Member};
 use crate::questions::Questions;
@@ -81,7 +81,8 @@ pub(crate) struct Worker {
     /// When the store last gave us something, or we last needed nothing of it.
     pub store_served: Instant,
     pub exit: bool,
-    pub spill_order: Option<SpillOrder>,
+    /// When it was last told to flush most of its state.
+    pub spill_ordered: Option<Instant>,
     /// Since when the engine has been lost.
     pub lost_since: Option<Instant>,
 }
@@ -239,7 +240,7 @@ impl Worker {
             metered: now,
             store_served: now,
             exit: false,
-            spill_order: None,
+            spill_ordered: None,
             lost_since: None,
         }
     }

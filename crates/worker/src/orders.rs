@@ -6,7 +6,7 @@ use freshet_protocol::trace::Activity;
 use freshet_protocol::{CatalogVersion, Epoch, Extent, Peer, Rank, VNODES};
 use tokio::time::Instant;
 
-use crate::jobs::{Chore, SpillOrder};
+use crate::jobs::Chore;
 use crate::loader::Loader;
 use crate::member::{Member, Phase};
 use crate::node::Worker;
@@ -38,7 +38,7 @@ impl Worker {
             (Order::Arrange(groups), _) => self.arrangement.regroup(&groups),
             (Order::Drain, _) => self.progress.draining = true,
             (Order::Restart, _) => _ = self.lost_since.get_or_insert_with(Instant::now),
-            (Order::Spill, _) => self.spill_order = self.spill_order.or(Some(SpillOrder::Pending)),
+            (Order::Spill, _) => self.spill_ordered = Some(Instant::now()),
             (Order::Exit, _) => self.exit = true,
             (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),
             (Order::Rest | Order::Run(_) | Order::Save(_), _) => {}

@@ -32,6 +32,9 @@ const OVERCOMMIT_MAX: f64 = 1.25;
 /// this long it is taken that the state shrinks no further.
 const LEAVE_SHARE_MAX: f64 = 0.75;
 const LEAVE_PATIENCE: Duration = Duration::from_secs(15);
+/// The same for a join. Meanwhile the members are told this often to flush their state.
+const JOIN_PATIENCE: Duration = Duration::from_secs(60);
+const SPILL_ORDER_INTERVAL: Duration = Duration::from_secs(1);
 /// For this long after they have loaded their vnodes, members may still report the size of those that they had before.
 const METERING_LAG: Duration = Duration::from_secs(3);
 /// Complaints about peers are collected for this long, so that the one whom most of them name can be told.
@@ -90,6 +93,8 @@ pub struct Doctor {
     /// Each time that a worker lately could not reach a peer, or be reached by one.
     quarrels: Vec<(Name, Instant)>,
     warden: Warden,
+    /// Since when joiners have waited for the members to flush their state, and when those were last told to.
+    delayed_join: Option<(Instant, Option<Instant>)>,
     /// When a member last found damage that another has taken over reading.
     second_opinion: Option<Instant>,
     /// The memory that the pool's state takes at the least, as last reported by a generation that had loaded all of it.
@@ -108,6 +113,7 @@ impl Doctor {
             suspects: BTreeMap::new(),
             quarrels: Vec::new(),
             warden: Warden::default(),
+            delayed_join: None,
             second_opinion: None,
             essential_bytes: checkpoint.essential_bytes,
             shortage: None,
@@ -290,6 +296,31 @@ impl Doctor {
             leavers.iter().for_each(|worker| roster.order_member(worker, Order::Spill));
         }
         wanted.extend(leavers);
+    }
+
+    /// Takes the joiners out of the `wanted` workers that have less memory than the members, and too little for their
+    /// shares. The members move their state to disk meanwhile, since a joiner must load all that they have in memory.
+    pub fn delay_joiners(&mut self, now: Instant, wanted: &mut Vec<Identity>, roster: &mut Roster, members: &Members) {
+        let threads = |workers: &[Identity]| workers.iter().map(|it| f64::from(it.threads.max(1))).sum::<f64>();
+        let usual = budget(&members.workers) as f64 / threads(&members.workers);
+        let needed = self.essential_bytes as f64 / threads(wanted) / LEAVE_SHARE_MAX;
+        let is_too_small = |worker: &Identity| {
+            let own = worker.memory_budget as f64 / f64::from(worker.threads.max(1));
+            own < needed && own < usual && !members.workers.contains(worker)
+        };
+        // A joiner that has to replace a member can't wait.
+        if !wanted.iter().any(is_too_small) || !members.workers.iter().all(|member| wanted.contains(member)) {
+            self.delayed_join = None;
+            return;
+        }
+        let (since, ordered) = self.delayed_join.get_or_insert((now, None));
+        if now - *since < JOIN_PATIENCE {
+            wanted.retain(|worker| !is_too_small(worker));
+            if ordered.is_none_or(|ordered| now - ordered >= SPILL_ORDER_INTERVAL) {
+                *ordered = Some(now);
+                members.workers.iter().for_each(|worker| roster.order_member(worker, Order::Spill));
+            }
+        }
     }
 
     /// The members whose disks have hung, if the others can do without them. They can't take part in a planned move.

@@ -282,6 +282,7 @@ impl Steering {
     fn consider_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool) {
         let mut wanted = self.doctor.wanted(now, &self.roster, ledger.members);
         self.roster.dismiss(ledger.members, wanted.is_empty());
+        self.doctor.delay_joiners(now, &mut wanted, &mut self.roster, ledger.members);
         self.doctor.retain_leavers(now, &mut wanted, &mut self.roster, ledger.members);
         let is_well_routed = ledger.members.routing == self.traffic.routing(&target::machines(&wanted));
         if wanted.is_empty() || (is_well_routed || !may_pause) && Target::is_met(ledger.members, &wanted) {

@@ -129,3 +129,21 @@ fn leaves_overfill_survivor_never_since_they_wait_until_the_state_fits() {
     }
     assert_eq!(bench.roster.outbox.iter().filter(|(_, order)| *order == Order::Spill).count(), 5);
 }
+
+#[test]
+fn small_joiner_passes_memory() {
+    let mut bench = Bench::new(2);
+    let joiner = bench.ledger.default_pool.members.workers[1].clone();
+    bench.drop_last_member();
+    for (state, joiner_memory, joins) in
+        [(MEMORY * 2, MEMORY, true), (MEMORY, MEMORY / 4, false), (MEMORY / 4, MEMORY / 4, true)]
+    {
+        bench.vitals[0].essential_bytes = state;
+        bench.run(5);
+        let members = &bench.ledger.default_pool.members;
+        let mut wanted = vec![members.workers[0].clone(), Identity { memory_budget: joiner_memory, ..joiner.clone() }];
+        bench.doctor.delay_joiners(bench.now, &mut wanted, &mut bench.roster, members);
+        let is_flushing = bench.roster.outbox.drain(..).any(|(_, order)| order == Order::Spill);
+        assert_eq!((wanted.len() == 2, is_flushing), (joins, !joins));
+    }
+}
