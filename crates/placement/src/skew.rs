@@ -23,9 +23,6 @@ const MOVED_VNODES_MAX: usize = VNODES / 20;
 /// No worker is given more vnodes than this beyond its even share, since all of them move when it leaves, and a leave
 /// may move only 5% more than an even share. The rest of the 5% is for rounding.
 pub const EXTRA_VNODES_MAX: f64 = 196.0;
-/// The first vnode has all the work that has no key, so it is often hot. But its time is measured as that of its worker
-/// as a whole, since a worker also sends the records that it keeps for itself to its lowest vnode.
-const UNMEASURED_VNODE: usize = 0;
 
 /// The compute time and the state size of a vnode on its present owner. Each may be in any unit. A resource that is
 /// zero for all vnodes is ignored.
@@ -151,11 +148,7 @@ fn give_one(workers: &mut [Worker], giver: usize, costs: &[Cost]) -> Option<(usi
     let worse_after = |&vnode: &usize| {
         let left = from.score_with(costs[vnode], -1.0);
         // Moving such a vnode could only make the taker the next to be overloaded.
-        if vnode == UNMEASURED_VNODE || to.score_of(costs[vnode]) > left {
-            f64::INFINITY
-        } else {
-            left.max(to.score_with(costs[vnode], 1.0))
-        }
+        if to.score_of(costs[vnode]) > left { f64::INFINITY } else { left.max(to.score_with(costs[vnode], 1.0)) }
     };
     let (position, after) = from.vnodes.iter().map(worse_after).enumerate().min_by(|a, b| a.1.total_cmp(&b.1))?;
     // A vnode is worth moving only if it lowers the score by a tenth of what an average vnode would.

@@ -44,7 +44,9 @@ impl Window {
         Window { began: now, sampled: now, samples: 0, busy: Vec::new(), vnodes: vec![Default::default(); VNODES] }
     }
 
-    /// In threads and bytes. What a worker does for no vnode, such as reading input, is dealt out like its vnodes.
+    /// In threads and bytes. What a worker does for no vnode, such as reading input, is dealt out evenly
+    /// among its vnodes, up to what every worker does for each. The rest follows their own times, since it is the later
+    /// processing of what they have put out.
     fn costs(&self, members: &Members) -> Vec<Cost> {
         let own_time = |vnode: usize| {
             let (time, reports, _) = self.vnodes[vnode];
@@ -59,13 +61,13 @@ impl Window {
         let busy = |rank: usize| self.busy[rank] / f64::from(self.samples);
         let time_matters = (0..sums.len()).any(|rank| busy(rank) > BUSY_MIN);
         let state_matters = sums.iter().any(|&(_, _, state)| state > STATE_BYTES_MIN);
+        let total = |rank: usize| busy(rank) * f64::from(members.workers[rank].threads);
+        let overhead = |rank: usize| (total(rank) - sums[rank].1).max(0.0) / sums[rank].0;
+        let common = (0..sums.len()).filter(|&rank| sums[rank].0 > 0.0).map(overhead).fold(f64::INFINITY, f64::min);
         let cost = |(vnode, owner): (usize, &Rank)| {
             let (count, of_vnodes, _) = sums[owner.index()];
-            let total = busy(owner.index()) * f64::from(members.workers[owner.index()].threads);
-            let time = match total > of_vnodes {
-                true => own_time(vnode) + (total - of_vnodes) / count,
-                false => own_time(vnode) * total / of_vnodes.max(f64::MIN_POSITIVE),
-            };
+            let share = if of_vnodes > 0.0 { own_time(vnode) / of_vnodes } else { 1.0 / count };
+            let time = common + share * (total(owner.index()) - common * count).max(0.0);
             Cost {
                 time: if time_matters { time } else { 0.0 },
                 state: if state_matters { self.vnodes[vnode].2 as f64 } else { 0.0 },
@@ -159,5 +161,28 @@ impl Skew {
         self.moves = Some((moves + 1, now));
         self.streaks.clear();
         relief
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::DEFAULT_POOL;
+    use freshet_protocol::control::Identity;
+
+    use super::*;
+
+    /// Most of the hot vnode's work is done after its operator has returned, and is not measured as its own.
+    #[test]
+    fn hot_vnode_flaps() {
+        let worker = |incarnation| {
+            let (name, address, pool) = (format!("w{incarnation}").into(), "host:1".into(), DEFAULT_POOL.into());
+            Identity { name, address, pool, incarnation, threads: 1, memory_budget: 0 }
+        };
+        let owners: Vec<Rank> = (0..VNODES as u16).map(|vnode| Rank(vnode % 3)).collect();
+        let members = Members { workers: (0..3).map(worker).collect(), owners: owners.into(), ..Members::default() };
+        let mut window = Window { samples: 1, busy: vec![0.9, 0.02, 0.02], ..Window::new(Instant::now()) };
+        window.vnodes[30] = (LOADS_INTERVAL / 100, 1, 0);
+        let relief = relieve(&members.owners, &window.costs(&members), &[1; 3]);
+        assert!(relief.is_none(), "no move helps");
     }
 }

@@ -78,21 +78,19 @@ fn with_weights_by_their_counts_a_join_moves_vnodes_only_to_the_newcomer() {
     assert!(after.iter().zip(&owners).all(|(new, old)| new == old || *new == Rank(30)));
 }
 
-/// Some of a hot vnode's work is measured as its neighbours', and all of the first vnode's.
+/// Some of the hot vnode's work, such as receiving its rows, is measured as its neighbours'.
 #[test]
 fn hot_vnode_flaps() {
-    for (hot, measured) in [(0, 1.0), (3, 10_000.0)] {
-        let mut owners = even(3);
-        for _ in 0..10 {
-            let cost = |vnode: usize| match vnode {
-                _ if vnode == hot => measured,
-                _ if owners[vnode] == owners[hot] => 1.0,
-                _ => 0.1,
-            };
-            let costs: Vec<_> = (0..VNODES).map(|vnode| Cost { time: cost(vnode), state: 0.0 }).collect();
-            owners = relieve(&owners, &costs, &[1; 3]).map_or(owners, |relief| relief.owners);
-            assert_eq!(owners[hot], Rank(0));
-        }
+    let mut owners = even(3);
+    for _ in 0..10 {
+        let cost = |vnode: usize| match vnode {
+            0 => 10_000.0,
+            _ if owners[vnode] == owners[0] => 1.0,
+            _ => 0.1,
+        };
+        let costs: Vec<_> = (0..VNODES).map(|vnode| Cost { time: cost(vnode), state: 0.0 }).collect();
+        owners = relieve(&owners, &costs, &[1; 3]).map_or(owners, |relief| relief.owners);
+        assert_eq!(owners[0], Rank(0));
     }
 }
 
