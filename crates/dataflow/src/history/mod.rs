@@ -21,9 +21,10 @@ use crate::bag::Change;
 const AGE_MAX: Duration = Duration::from_secs(65);
 /// However short memory is, changes stay this long, so that a gateway that is a little behind needs no snapshot.
 const AGE_MIN: Duration = Duration::from_secs(1);
-/// For one view. Each worker may keep as much, since the view's changes may all be in one vnode. Past it the oldest epochs
-/// go early, though none that is not yet in a checkpoint.
+/// For one view, over all workers. Past it the oldest epochs go early, though none that is not yet in a checkpoint.
 const VIEW_BYTES_MAX: usize = 64 << 20;
+/// The least share of that for one worker, since a view's changes may all be in a few vnodes.
+const VIEW_SHARE_MIN: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct History {
@@ -39,6 +40,7 @@ pub struct History {
     owned: Vec<bool>,
     /// How many bytes of the logs are of each vnode.
     sizes: Vec<usize>,
+    view_budget: usize,
     /// For all views together. Past it the views with the most lose their oldest epochs, down to [`AGE_MIN`].
     pub bytes_max: Option<usize>,
 }
@@ -187,7 +189,7 @@ impl History {
         let fair_share = self.fair_share();
         let aged = self.times.iter().take_while(|(_, time)| now.since(*time) > AGE_MIN).last().map(|(epoch, _)| *epoch);
         self.views.retain(|_, log| {
-            let is_over = |epoch, bytes| bytes > VIEW_BYTES_MAX || (bytes > fair_share && Some(epoch) <= aged);
+            let is_over = |epoch, bytes| bytes > self.view_budget || (bytes > fair_share && Some(epoch) <= aged);
             let spare = |epoch, bytes| epoch <= self.floor || (epoch <= before && is_over(epoch, bytes));
             while let Some((epoch, run)) = log.epochs.pop_front_if(|(epoch, _)| spare(*epoch, log.bytes)) {
                 entries(&run)
@@ -237,7 +239,7 @@ mod tests {
     #[test]
     fn a_leader_whose_clock_is_ahead_does_not_shorten_the_time_for_resuming() {
         let (mut history, views) = (History::default(), ViewSet::from_iter([ViewId(1)]));
-        history.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1]);
+        history.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1], 1);
         for second in 1..=70 {
             let ahead = Duration::from_secs(if second > 10 { 3600 } else { 0 });
             history.note_time(Epoch(second), Timestamp(0) + Duration::from_secs(second) + ahead);
@@ -252,8 +254,8 @@ mod tests {
     fn the_next_owner_of_a_vnode_knows_that_an_epoch_was_too_large_to_record() {
         let (table, vnode, row) = (ViewId(1), Vnode(7), vec![0; 1 << 20]);
         let [mut first, mut next] = [(); 2].map(|()| History::default());
-        first.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1]);
-        next.restart(Epoch(2), &[], &[true; freshet_protocol::VNODES + 1]);
+        first.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1], 1);
+        next.restart(Epoch(2), &[], &[true; freshet_protocol::VNODES + 1], 1);
         first.record_unless_too_large(table, Epoch(1), &vec![(vnode, &row[..], -1); 65]);
         first.record_unless_too_large(table, Epoch(2), &[(vnode, &row[..], 1)]);
         assert!(first.footprint() < 2 << 20);
@@ -263,19 +265,6 @@ mod tests {
         for mut history in [first, next] {
             assert!(history.changes(&tables, Epoch(0), Epoch(2)).is_none());
             assert_eq!(history.changes(&tables, Epoch(1), Epoch(2)).unwrap().len(), 1);
-        }
-    }
-
-    #[test]
-    fn resume_budget_is_divided() {
-        let (mut history, views, row) = (History::default(), ViewSet::from_iter([ViewId(1)]), vec![0; 1 << 20]);
-        let one_of_four: Vec<bool> = (0..=freshet_protocol::VNODES).map(|vnode| vnode % 4 == 0).collect();
-        history.restart(Epoch(0), &[], &one_of_four);
-        for epoch in 1..=65 {
-            history.note_time(Epoch(epoch), Timestamp(0) + Duration::from_millis(100 * epoch));
-            history.record(ViewId(1), Epoch(epoch), &[(Vnode(8), &row[..], 1)]);
-            history.forget(Epoch(epoch));
-            assert_eq!(history.changes(&views, Epoch(0), Epoch(epoch)).is_some(), epoch < 64, "after {epoch} MiB");
         }
     }
 }

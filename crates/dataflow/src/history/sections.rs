@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freshet_protocol::{Epoch, VNODES, ViewId, Vnode};
 use freshet_rows::{Changes, Malformed, varint};
 
-use super::{History, entries, put_entry};
+use super::{History, VIEW_BYTES_MAX, VIEW_SHARE_MIN, entries, put_entry};
 
 /// A section is a run of these, each as a view, an epoch and some bytes.
 enum Item<'a> {
@@ -36,7 +36,7 @@ impl<'a> Item<'a> {
 }
 
 impl History {
-    pub fn restart(&mut self, checkpoint: Epoch, keep: &[Vnode], owned: &[bool]) {
+    pub fn restart(&mut self, checkpoint: Epoch, keep: &[Vnode], owned: &[bool], members: usize) {
         let kept = flags(keep);
         self.loaded.retain(|vnode, _| kept[vnode.index()]);
         self.times.retain(|(epoch, _)| *epoch <= checkpoint);
@@ -49,6 +49,7 @@ impl History {
         self.sizes.resize(VNODES + 1, 0);
         self.retain(checkpoint, |vnode| kept[vnode.index()] && owned[vnode.index()]);
         (self.owned, self.unmerged) = (owned.to_vec(), true);
+        self.view_budget = (VIEW_BYTES_MAX / members.max(1)).max(VIEW_SHARE_MIN);
     }
 
     fn retain(&mut self, upto: Epoch, keep: impl Fn(Vnode) -> bool) {
