@@ -8,4 +8,4 @@
 
 **Test.** `small_joiner_passes_memory`, in `coordinator/src/steer/tests_of_room.rs`.
 
-**Cost.** Such a join takes some seconds more, and the members then read the flushed state from disk. They flush only down to a sixteenth of their budgets, so a joiner that is far smaller still is let in after a minute, and passes its memory. So does one that replaces a member.
+**Cost.** The joiner of the case still peaks at 290 MiB, which is 26 MiB more than is promised. Such a join takes some seconds more, and the members then read the flushed state from disk. They flush only down to a sixteenth of their budgets, so a joiner that is far smaller still is let in after a minute, and passes its memory. So does one that replaces a member.
