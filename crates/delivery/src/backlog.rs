@@ -1,7 +1,7 @@
 //! Brings a ring up to its pool's feed after the workers have left its view out of a round.
 //!
 //! The view's subscribers wait meanwhile, at the last whole epoch, and all other views go on. An epoch whose changes the
-//! gateway can't hold is skipped. Those who needed it get a snapshot, or an `end` if that does not fit either.
+//! gateway can't hold is skipped. Those who needed it get a snapshot.
 
 use std::sync::Arc;
 

@@ -73,6 +73,13 @@ pub(crate) enum Shortage {
     Full,
 }
 
+/// Why the gateway has no base of a view.
+#[derive(Clone)]
+pub(crate) enum Unheld {
+    TooLarge,
+    Failed(Failure),
+}
+
 /// From one epoch to a later one.
 type Span = (Epoch, Epoch);
 
@@ -111,10 +118,8 @@ pub(crate) struct State {
     /// A reader who holds an earlier epoch than this is behind.
     pub recent: Epoch,
     /// The view's contents at a recent epoch, or why there are none, and when that was learned.
-    pub base: Option<(Result<Arc<Base>, Failure>, Instant)>,
+    pub base: Option<(Result<Arc<Base>, Unheld>, Instant)>,
     pub base_wanted: bool,
-    /// Counts the times that pages of a base have come.
-    pub base_reads: u64,
     /// The size of the last base that was read in pages, until a snapshot has been made of it.
     pub unserved_base_bytes: usize,
     /// The oldest epoch that a waiting subscriber is at.
@@ -182,7 +187,6 @@ impl Channel {
             recent: Epoch(0),
             base: None,
             base_wanted: false,
-            base_reads: 0,
             unserved_base_bytes: 0,
             changes_wanted: None,
             spared_until: Instant::now(),

@@ -17,7 +17,7 @@ use crate::snapshot::CHUNK_BYTES_MAX;
 use crate::{Shape, compute, lock};
 
 /// Passes the rows that have these values in these columns. Without columns it passes all.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Filter {
     /// Ascending, so that equal filters share an index.
     pub columns: Arc<[usize]>,

@@ -24,7 +24,6 @@ use tokio::time::Instant;
 use crate::backlog::Backlog;
 use crate::channel::{Channel, Shape, State};
 use crate::ring::Run;
-use crate::subscription::TOO_LARGE_PAUSE;
 use crate::{Route, Shared, Version, changes, lock};
 
 /// Bounds the size of a round's answers when the gateway is behind.
@@ -59,8 +58,6 @@ struct Watched {
     routed_by: Arc<Version>,
     /// The first that was found for each view. They are kept for as long as the view exists.
     disagreements: BTreeMap<ViewId, String>,
-    /// The views whose subscribers wait for a snapshot that does not fit: what the status says, and since when.
-    too_large: BTreeMap<ViewId, (String, Instant)>,
 }
 
 impl Channels {
@@ -84,16 +81,8 @@ impl Channels {
         }
     }
 
-    /// Notes for the status that subscribers wait for a snapshot which does not fit.
-    pub fn note_too_large(&self, failure: &Failure) {
-        let problem = format!("subscribers are waiting, because {}. {}", failure.message, failure.hint());
-        lock(&self.0).too_large.insert(failure.view, (problem, Instant::now()));
-    }
-
-    pub fn problems(&self) -> Vec<String> {
-        let Watched { disagreements, too_large, .. } = &mut *lock(&self.0);
-        too_large.retain(|_, (_, noted)| noted.elapsed() < 3 * TOO_LARGE_PAUSE);
-        disagreements.values().chain(too_large.values().map(|(problem, _)| problem)).cloned().collect()
+    pub fn disagreements(&self) -> Vec<String> {
+        lock(&self.0).disagreements.values().cloned().collect()
     }
 }
 

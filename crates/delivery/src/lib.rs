@@ -27,6 +27,7 @@ mod origin;
 mod pacer;
 mod pools;
 mod recall;
+mod relay;
 mod ring;
 mod snapshot;
 mod subscribe;
@@ -42,7 +43,7 @@ use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Timestamp};
 use freshet_uplink::Uplink;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 pub use catalogs::{CATALOG_LEASE, Catalogs, NoCatalog, Version};
 pub use channel::Shape;
@@ -50,6 +51,7 @@ pub use delta::{Delta, DeltaRows};
 pub use live::{Definition, LivePlan, PLAN_BYTES_FREE, Planner};
 pub use message::{Body, InError, Json, Message, Reason};
 pub use pools::Route;
+pub use relay::CutShort;
 pub use snapshot::Snapshot;
 pub use subscribe::{Interest, Refusal};
 pub use subscription::Subscription;
@@ -62,6 +64,7 @@ struct Shared {
     catalogs: Catalogs,
     channels: feed::Channels,
     recall: recall::Recall,
+    relayed_reads: Semaphore,
     live: live::LiveQueries,
     visible: watch::Sender<pools::Visible>,
     /// Stands for a pool's newest published epoch before its first: epoch 0, as of when this gateway started.
@@ -85,6 +88,7 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
         uplink,
         channels: feed::Channels::default(),
         recall,
+        relayed_reads: Semaphore::new(relay::READS_MAX),
         live: live::LiveQueries::default(),
         visible: watch::Sender::new(visible),
         nothing,

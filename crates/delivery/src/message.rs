@@ -10,7 +10,7 @@ use freshet_protocol::{Epoch, Name};
 use serde_json::json;
 
 use crate::encoded::{DeltaJson, Piecewise};
-use crate::{Delta, Shape, Snapshot};
+use crate::{CutShort, Delta, Shape, Snapshot};
 
 /// [`Json::fill`] stops at this size, so a large message is never held whole for one client.
 const PIECE_BYTES_MAX: usize = 32 * 1024;
@@ -82,7 +82,7 @@ impl From<Message> for Json {
 
 impl Json {
     /// Appends the next piece, and tells whether it was the last. Most messages are one piece.
-    pub async fn fill(&mut self, out: &mut Vec<u8>) -> bool {
+    pub async fn fill(&mut self, out: &mut Vec<u8>) -> Result<bool, CutShort> {
         let limit = out.len() + PIECE_BYTES_MAX;
         if !std::mem::replace(&mut self.begun, true) {
             self.message.write_head(out);
@@ -103,18 +103,18 @@ impl Json {
                 }
             } else if let Some(piece) = self.pieces.as_mut().and_then(Iterator::next) {
                 self.rest = piece;
-            } else if !self.advance(out, limit).await {
-                return true;
+            } else if !self.advance(out, limit).await? {
+                return Ok(true);
             }
         }
-        false
+        Ok(false)
     }
 
     /// Writes the next bit of the body, or leaves it to be copied. False once the message is closed.
-    async fn advance(&mut self, out: &mut Vec<u8>, limit: usize) -> bool {
+    async fn advance(&mut self, out: &mut Vec<u8>, limit: usize) -> Result<bool, CutShort> {
         let comma: &[u8] = if self.views > 0 || !self.message.body.errors().is_empty() { b"," } else { b"" };
         match (&mut self.message.body, &mut self.rows) {
-            (Body::Progress | Body::End(_), _) => return false,
+            (Body::Progress | Body::End(_), _) => return Ok(false),
             (Body::Delta { deltas, .. }, _) if self.views < deltas.len() => {
                 out.extend_from_slice(comma);
                 let (name, delta) = &deltas[self.views];
@@ -128,7 +128,7 @@ impl Json {
                 }
                 self.views += 1;
             }
-            (Body::Snapshot { snapshots, .. }, Some(any)) => match snapshots[self.views - 1].1.next_json().await {
+            (Body::Snapshot { snapshots, .. }, Some(any)) => match snapshots[self.views - 1].1.next_json().await? {
                 Some(rows) => self.rest = if std::mem::replace(any, true) { rows } else { rows.slice(1..) },
                 None => {
                     out.extend_from_slice(b"]}");
@@ -144,10 +144,10 @@ impl Json {
             }
             _ => {
                 out.extend_from_slice(b"}}");
-                return false;
+                return Ok(false);
             }
         }
-        true
+        Ok(true)
     }
 }
 
@@ -224,7 +224,7 @@ mod tests {
     fn only_a_stopped_view_is_told_to_resume() {
         let json = |failure: Failure| Reason::ViewFailed(failure.into()).json();
         assert!(json(Failure::out_of_memory(ViewId(1))).contains("RESUME"));
-        let too_large = json(Failure::snapshot_too_large(ViewId(1), "v"));
-        assert!(!too_large.contains("RESUME") && too_large.contains("--memory"), "{too_large}");
+        let too_costly = json(Failure::stopped(ViewId(1), "query_too_costly", ""));
+        assert!(!too_costly.contains("RESUME"), "{too_costly}");
     }
 }

@@ -118,9 +118,9 @@ impl Delivery {
         self.0.until_readable(routes, least).await
     }
 
-    /// In words for an operator: each view of which two pools have given different changes, or whose snapshot does not fit.
-    pub fn problems(&self) -> Vec<String> {
-        self.0.channels.problems()
+    /// Each view of which two pools have given different changes, in words for an operator.
+    pub fn disagreements(&self) -> Vec<String> {
+        self.0.channels.disagreements()
     }
 }
 

@@ -3,6 +3,7 @@
 //! The gateway reads a view's contents once, as a *base*, and keeps them for a few seconds in their compact encoding.
 //! A snapshot at that or any later epoch is a cursor over the base and over the net change since. So views that were
 //! read at different epochs can be shown at one, and a crowd of newcomers costs the workers one question for each view.
+//! Only rows that do not fit are read for each client by herself (`relay`).
 
 use std::sync::{Arc, Mutex, Weak};
 
@@ -16,6 +17,7 @@ use freshet_rows::{Batch, Changes, varint};
 use tokio::sync::OnceCell;
 
 use crate::delta::Filter;
+use crate::relay::{CutShort, Relay};
 use crate::wide_rows::Turn;
 use crate::{Delta, Shape, compute, lock};
 
@@ -116,11 +118,14 @@ pub struct Snapshot {
     pub shape: Arc<Shape>,
     epoch: Epoch,
     base: Arc<Base>,
-    filtered: bool,
+    /// Whether its pages are all those of the base, so that their JSON can be shared.
+    is_whole_base: bool,
     /// The index that its pages are from, as long as they are large enough to need its claim on memory.
     _index: Option<Arc<Index>>,
     pages: Arc<[Bytes]>,
     since: Option<Arc<Delta>>,
+    /// Gives further pages, if the rows are not in the base.
+    relay: Option<Box<Relay>>,
     /// Where the next row is. The page after the last is `since`.
     page: usize,
     offset: usize,
@@ -151,23 +156,60 @@ impl Snapshot {
             shape: shape.clone(),
             epoch,
             base,
-            filtered,
+            is_whole_base: !filtered,
             _index,
             pages,
             since,
+            relay: None,
             page: 0,
             offset: 0,
             given: 0,
         })
     }
 
-    /// The next rows, in no particular order and with positive counts, or `None` after the last.
-    pub fn next_batch(&mut self) -> Option<Batch> {
-        let (shape, rows) = (self.shape.clone(), self.next_rows());
-        (!rows.is_empty()).then(|| shape.codec.batch(rows))
+    /// One whose rows come from the workers as the client takes them. `memory` is an empty claim.
+    pub(crate) fn relayed(shape: &Arc<Shape>, epoch: Epoch, relay: Relay, memory: Claim) -> Snapshot {
+        Snapshot {
+            shape: shape.clone(),
+            epoch,
+            base: Base::new(epoch, Vec::new(), memory).into(),
+            is_whole_base: false,
+            _index: None,
+            pages: Arc::default(),
+            since: None,
+            relay: Some(relay.into()),
+            page: 0,
+            offset: 0,
+            given: 0,
+        }
     }
 
-    /// As [`Snapshot::next_batch`], but as the rows are stored. There are none after the last.
+    /// The next rows, in no particular order and with positive counts, or `None` after the last. It is safe to cancel.
+    pub async fn next_batch(&mut self) -> Result<Option<Batch>, CutShort> {
+        let shape = self.shape.clone();
+        loop {
+            let rows = self.next_rows();
+            if !rows.is_empty() {
+                return Ok(Some(shape.codec.batch(rows)));
+            }
+            if !self.refill().await? {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Puts the relay's next pages in place of those that have been given, and returns whether there may be more rows.
+    async fn refill(&mut self) -> Result<bool, CutShort> {
+        let Some(relay) = &mut self.relay else { return Ok(false) };
+        (self.pages, self.page, self.offset) = (Arc::default(), 0, 0);
+        match Box::pin(relay.next(&self.shape)).await? {
+            Some(pages) => self.pages = pages.into(),
+            None => self.relay = None,
+        }
+        Ok(true)
+    }
+
+    /// The next rows of the pages at hand, as they are stored. There are none after the last.
     fn next_rows(&mut self) -> Vec<(&[u8], i64)> {
         let (mut rows, mut room, mut taken_bytes) = (Vec::new(), CHUNK_ROWS_MAX, 0);
         while room > 0 && taken_bytes < CHUNK_BYTES_MAX && !self.is_finished() {
@@ -198,8 +240,17 @@ impl Snapshot {
     }
 
     /// The next rows as JSON, each with a comma before it.
-    pub(crate) async fn next_json(&mut self) -> Option<Bytes> {
-        let shareable = !self.filtered && (self.page, self.offset, self.given) == (0, 0, 0);
+    pub(crate) async fn next_json(&mut self) -> Result<Option<Bytes>, CutShort> {
+        loop {
+            let json = self.json_at_hand().await;
+            if json.is_some() || !self.refill().await? {
+                return Ok(json);
+            }
+        }
+    }
+
+    async fn json_at_hand(&mut self) -> Option<Bytes> {
+        let shareable = self.is_whole_base && (self.page, self.offset, self.given) == (0, 0, 0);
         if shareable && let Some((_, json)) = lock(&self.base.json).as_ref().filter(|(epoch, _)| *epoch == self.epoch) {
             self.page = usize::MAX;
             return Some(json.clone());

@@ -4,20 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_plan::{Dropped, Relation, Type};
-use freshet_protocol::results::{Failure, Source};
+use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Epoch, ViewId};
-use futures::future::try_join_all;
-use tokio::time::timeout;
 
-use crate::channel::{Channel, State};
 use crate::delta::Filter;
 use crate::live::LiveQuery;
 use crate::origin::{Origin, meaning};
 use crate::subscription::Followed;
 use crate::{Delivery, NoCatalog, Planner, Shape, Shared, Subscription, Version};
-
-/// A new subscriber is accepted when no more of her view's rows have come for this long, whatever its size may be.
-const PAGE_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// What a subscriber asks for.
 #[derive(Clone, Debug, Default)]
@@ -43,8 +37,6 @@ pub enum Refusal {
     NoSuchColumn(String),
     #[error("the filter on \"{column}\" is wrong: {error}")]
     BadValue { column: String, error: freshet_scalar::Error },
-    #[error("{}", .0.message)]
-    TooLarge(Box<Failure>),
     #[error(transparent)]
     NoCatalog(#[from] NoCatalog),
     /// A [`Planner`]'s own error, with its code. `may_pass` if the same request may succeed a little later.
@@ -88,9 +80,6 @@ impl Delivery {
         }
         Ok(match resolved? {
             Resolved::Following(followed, origin) => {
-                if interest.after.is_none() {
-                    Box::pin(self.0.check_sizes(&followed)).await?;
-                }
                 Subscription::new(self.0.clone(), followed, Some(origin.into()), interest.after, interest.every)
             }
             Resolved::Dropped(last) => Subscription::dropped(self.0.clone(), last),
@@ -99,36 +88,6 @@ impl Delivery {
 }
 
 impl Shared {
-    /// Starts to read the views' rows, and refuses a view that turns out to be larger than this gateway can hold.
-    async fn check_sizes(&self, followed: &[Followed]) -> Result<(), Refusal> {
-        let views = followed.iter().filter(|followed| followed.live.is_none()).map(|followed| &followed.channel);
-        let check = async |channel: &Arc<Channel>| {
-            let mut recalled = channel.recalled.subscribe();
-            {
-                let mut state = channel.state();
-                if state.base.is_none() && state.shown.ready >= channel.created {
-                    self.recall.want_base(channel, &mut state);
-                }
-            }
-            let mut seen = None;
-            loop {
-                let reads = match &*channel.state() {
-                    State { base: Some((Err(failure), _)), .. } if failure.is_snapshot_too_large() => {
-                        return Err(Refusal::TooLarge(failure.clone().into()));
-                    }
-                    State { base: None, base_wanted: true, base_reads, .. } => *base_reads,
-                    _ => return Ok(()),
-                };
-                if seen == Some(reads) {
-                    return Ok(());
-                }
-                let is_quiet = timeout(PAGE_WAIT_MAX, recalled.changed()).await.is_err();
-                seen = is_quiet.then_some(reads);
-            }
-        };
-        try_join_all(views.map(check)).await.map(drop)
-    }
-
     pub async fn resolve(self: &Arc<Self>, interest: Interest, version: &Arc<Version>) -> Result<Resolved, Refusal> {
         let dropped = |is_hers: &dyn Fn(&Dropped) -> bool| dropped_since(version, is_hers, interest.after?);
         if let Some(last) = dropped(&|dropped| interest.views.contains(&dropped.name)) {

@@ -14,12 +14,13 @@ use freshet_protocol::{CatalogVersion, Epoch, Name};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::channel::{Channel, Found, Shortage, State};
+use crate::channel::{Channel, Found, Shortage, State, Unheld};
 use crate::delta::Filter;
 use crate::live::{Following, Need};
 use crate::origin::{Origin, Renewal};
 use crate::pacer::{TURN_GAP_MAX, Ticket};
 use crate::recall::SPARING;
+use crate::relay::Relay;
 use crate::ring::{Coverage, End};
 use crate::{Body, InError, Message, Reason, Shared, Snapshot};
 
@@ -34,8 +35,6 @@ const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(100);
 /// A subscriber whose next delta has not fitted for this long gets a snapshot. She may otherwise wait for ever, for memory
 /// that the deltas of her own other views hold.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(10);
-/// A subscriber whose snapshot is too large for this gateway tries again after this long.
-pub(crate) const TOO_LARGE_PAUSE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Followed {
     /// As the subscriber asked for it.
@@ -84,8 +83,8 @@ pub struct Subscription {
     recalling_until: Instant,
     /// Since when there has been no room for its next delta.
     cramped_since: Option<Instant>,
-    /// When its snapshot was last found to be too large for this gateway.
-    too_large_at: Option<Instant>,
+    /// Its views' rows do not fit into the gateway, so its next snapshot is relayed from the workers.
+    needs_relay: bool,
     ticket: Ticket,
 }
 
@@ -138,7 +137,7 @@ impl Subscription {
             looked: Instant::now(),
             recalling_until: Instant::now(),
             cramped_since: None,
-            too_large_at: None,
+            needs_relay: false,
             ticket,
         }
     }
@@ -342,7 +341,7 @@ impl Subscription {
         Some(match self.position {
             Position::Resumed(epoch) | Position::Holding(epoch) => self.advance(epoch, shown.epoch).await,
             Position::Empty => Box::pin(self.snapshot(Epoch(1), shown)).await,
-            Position::Stranded(least) => Box::pin(self.rescue(least, shown)).await,
+            Position::Stranded(least) => Box::pin(self.snapshot(least, shown)).await,
             Position::Resuming(epoch) if epoch > shown.epoch => Step::Idle,
             Position::Resuming(epoch) => {
                 // A view's first rows come in no delta, so it can't be followed from before it was built.
@@ -426,32 +425,24 @@ impl Subscription {
         )
     }
 
-    /// A snapshot for one who holds an epoch. If her views have outgrown the gateway, she is told of progress at that epoch
-    /// until they fit again. An `end` would be final, though they are running.
-    async fn rescue(&mut self, held: Epoch, shown: Sealed) -> Step {
-        if self.too_large_at.is_some_and(|at| at.elapsed() < TOO_LARGE_PAUSE) {
-            return self.followed.iter().find_map(Followed::end).map_or(Step::Idle, |end| ending(end.failure, held));
-        }
-        match self.snapshot(held, shown).await {
-            Step::Say(_, Body::End(Reason::ViewFailed(failure))) if failure.is_snapshot_too_large() => {
-                self.too_large_at = Some(Instant::now());
-                self.shared.channels.note_too_large(&failure);
-                Step::Idle
-            }
-            step => step,
-        }
-    }
-
     /// A snapshot of the newest epoch shown, or else of an older one that is later than `least`.
-    async fn snapshot(&self, least: Epoch, shown: Sealed) -> Step {
+    async fn snapshot(&mut self, least: Epoch, shown: Sealed) -> Step {
         // A view whose changes never fit would otherwise have no snapshot at all, since each base is overtaken while it is read.
         let overtaken = self.overtaken_base().and_then(|epoch| self.shared.uplink.cluster().at_or_before(epoch));
         if let Some(older) = overtaken.filter(|older| least < older.epoch && older.epoch < shown.epoch)
-            && let snapshot @ Step::Say(..) = self.snapshot_at(least, older).await
+            && !self.needs_relay
+            && let Ok(snapshot @ Step::Say(..)) = self.snapshot_at(least, older).await
         {
             return snapshot;
         }
-        self.snapshot_at(least, shown).await
+        match self.snapshot_at(least, shown).await {
+            Ok(step) => {
+                self.needs_relay &= !matches!(step, Step::Say(..));
+                step
+            }
+            Err(TooLarge) if std::mem::replace(&mut self.needs_relay, true) => Step::Idle,
+            Err(TooLarge) => Step::Again,
+        }
     }
 
     /// The epoch of a base that can't be brought forward, because the changes since then are lost.
@@ -463,35 +454,38 @@ impl Subscription {
         })
     }
 
-    async fn snapshot_at(&self, least: Epoch, visible: Sealed) -> Step {
+    async fn snapshot_at(&self, least: Epoch, visible: Sealed) -> Result<Step, TooLarge> {
         if let Some(end) = self.followed.iter().find_map(Followed::end) {
-            return ending(end.failure, least);
+            return Ok(ending(end.failure, least));
         }
         if visible.epoch < least || !self.exists_at(&visible) {
-            return Step::Idle;
+            return Ok(Step::Idle);
         }
-        let (mut parts, mut errors, mut lacking, mut reread) = (Vec::new(), Vec::new(), None, None);
+        let (mut parts, mut errors, mut lacking, mut rereads) = (Vec::new(), Vec::new(), None, false);
         for followed in &self.followed {
             if let Some(provided) = followed.provide(Need::Snapshot(visible.epoch)) {
                 lacking = Some(provided);
                 continue;
             }
             let mut state = followed.output().state();
+            if self.needs_relay && followed.live.is_none() && state.ring.error_at(visible.epoch).is_none() {
+                parts.push((followed, None));
+                continue;
+            }
             let base = match state.base.as_ref().map(|(base, _)| base.clone()) {
                 // It is newer than the epoch just looked at, or another view's pool is behind. It is kept until then.
                 Some(Ok(base)) if base.epoch > visible.epoch => {
                     state.base = Some((Ok(base.clone()), Instant::now()));
                     drop(state);
-                    return if self.shown().epoch >= base.epoch { Step::Again } else { Step::Idle };
+                    return Ok(if self.shown().epoch >= base.epoch { Step::Again } else { Step::Idle });
                 }
                 Some(Ok(base)) => base,
-                Some(Err(failure)) => return ending(failure, least),
+                Some(Err(Unheld::TooLarge)) => return Err(TooLarge),
+                Some(Err(Unheld::Failed(failure))) => return Ok(ending(failure, least)),
                 // Another subscriber has taken the query on since, or it has ended.
-                None if followed.live.is_some() => return Step::Again,
+                None if followed.live.is_some() => return Ok(Step::Again),
                 None => {
-                    if state.unserved_base_bytes > 0 {
-                        reread = Some(&followed.channel);
-                    }
+                    rereads |= state.unserved_base_bytes > 0;
                     self.shared.recall.want_base(&followed.channel, &mut state);
                     lacking = Some(followed.channel.recalled.subscribe());
                     continue;
@@ -503,7 +497,7 @@ impl Subscription {
             {
                 // A newer base has fewer changes to be merged into it.
                 state.base = None;
-                return Step::Idle;
+                return Ok(Step::Idle);
             }
             match self.take(followed, &mut state, base.epoch, visible.epoch) {
                 Taken::Changes(since) => {
@@ -514,45 +508,51 @@ impl Subscription {
                     };
                     match error {
                         Some(error) => errors.push(self.in_error(followed, error)),
-                        None if base.error.is_none() => parts.push((followed, base, since)),
+                        None if base.error.is_none() => parts.push((followed, Some((base, since)))),
                         // The view has healed, and its rows must be read after all.
                         None => {
                             state.base = None;
-                            return Step::Again;
+                            return Ok(Step::Again);
                         }
                     }
                 }
                 Taken::Lacking(recalled) => lacking = Some(recalled),
-                Taken::Ended(end) => return ending(end.failure, least),
+                Taken::Ended(end) => return Ok(ending(end.failure, least)),
                 Taken::Lost => {
                     state.base = None;
-                    return Step::Again;
+                    return Ok(Step::Again);
                 }
             }
         }
         // Views that do not fit together would push each other's rows out for ever.
         let unserved = || self.followed.iter().map(|it| it.output().state().unserved_base_bytes).sum::<usize>();
-        let too_large = reread.filter(|_| unserved() > self.memory().capacity());
-        if let Some(recalled) = lacking.filter(|_| too_large.is_none()) {
-            return Step::Lacking(recalled);
+        let too_large = rereads && unserved() > self.memory().capacity();
+        if let Some(recalled) = lacking.filter(|_| !too_large) {
+            return Ok(Step::Lacking(recalled));
         }
         self.followed.iter().for_each(|followed| followed.output().state().unserved_base_bytes = 0);
-        if let Some(channel) = too_large {
-            return ending(Failure::snapshot_too_large(channel.id, &channel.shape.name), least);
+        if too_large {
+            return Err(TooLarge);
         }
         let mut snapshots = Vec::new();
-        for (followed, base, since) in parts {
+        for (followed, held) in parts {
             let (channel, filter) = (followed.output(), &followed.filter);
+            let Some((base, since)) = held else {
+                let relay = Relay::open(&self.shared, channel, visible.epoch, filter);
+                let snapshot = Snapshot::relayed(&channel.shape, visible.epoch, relay, self.memory().claim());
+                snapshots.push((followed.name.clone(), snapshot));
+                continue;
+            };
             let since = match since {
                 Some(changes) => changes.net(channel, filter).await,
                 None => None,
             };
             let Some(snapshot) = Snapshot::new(&channel.shape, visible.epoch, base, since, filter).await else {
-                return Step::Idle;
+                return Ok(Step::Idle);
             };
             snapshots.push((followed.name.clone(), snapshot));
         }
-        Step::Say(visible.epoch, Body::Snapshot { snapshots, errors })
+        Ok(Step::Say(visible.epoch, Body::Snapshot { snapshots, errors }))
     }
 
     /// The error of one of its views, as the subscriber may see it.
@@ -597,6 +597,9 @@ impl Subscription {
         }
     }
 }
+
+/// The rows of a subscriber's views do not fit into the gateway's memory.
+struct TooLarge;
 
 /// What one view's ring has for a range of epochs.
 enum Taken {

@@ -153,9 +153,6 @@ impl From<Refusal> for Error {
             ),
             Refusal::NoSuchColumn(_) => Error::new(Kind::Invalid, "undefined_column", refusal),
             Refusal::BadValue { .. } => Error::new(Kind::Invalid, "invalid_parameter", refusal),
-            Refusal::TooLarge(failure) => {
-                Error::new(Kind::Invalid, "out_of_memory", &failure.message).hint(failure.hint())
-            }
             Refusal::NoCatalog(why) => why.into(),
             Refusal::Query { error, .. } | Refusal::NoSuchRelation { error, .. } => {
                 error.downcast().map_or_else(Error::internal, |error| *error)

@@ -97,7 +97,7 @@ impl Gateway {
         let stopped = Stopped::of(&cluster, &version.catalog);
         cluster.problems.extend(stopped.problems(&version.catalog));
         let stops = stopped.list(&version.catalog);
-        cluster.problems.extend(self.delivery.problems());
+        cluster.problems.extend(self.delivery.disagreements());
         for pool in &mut cluster.pools {
             if let Some(visible) = self.delivery.visible_in(&pool.name) {
                 pool.visible_epoch = visible.epoch;

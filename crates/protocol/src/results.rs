@@ -264,8 +264,6 @@ pub struct Failure {
 
 impl Failure {
     const ELSEWHERE: &str = "view_in_other_pool";
-    const NO_ROOM: &str = "this gateway has no room for a snapshot of";
-
     /// A pool's answer for a view that exists, and that it does not compute. No client sees it.
     pub fn elsewhere(view: ViewId) -> Failure {
         Failure::stopped(view, Failure::ELSEWHERE, "the view is in another pool")
@@ -288,22 +286,9 @@ impl Failure {
         Failure::stopped(view, "out_of_memory", "the view, or one that it reads, was stopped for lack of memory")
     }
 
-    /// The view is running, but the gateway has no memory for a snapshot of it.
-    pub fn snapshot_too_large(view: ViewId, name: &str) -> Failure {
-        let message = format!("{} \"{name}\"; the view itself is running", Failure::NO_ROOM);
-        Failure { view, code: "out_of_memory".into(), message }
-    }
-
-    /// Whether it is a [`Failure::snapshot_too_large`].
-    pub fn is_snapshot_too_large(&self) -> bool {
-        self.message.starts_with(Failure::NO_ROOM)
-    }
-
     /// What the user can do about it.
     pub fn hint(&self) -> &'static str {
-        if self.is_snapshot_too_large() {
-            "Subscribe to a part of the view, with a live query, or give the gateway more --memory."
-        } else if self.code == "query_too_costly" {
+        if self.code == "query_too_costly" {
             "Narrow the live query, or make a materialized view of it. The view that it reads is running."
         } else {
             "Remove the rows that cause it or add workers, and then send ALTER MATERIALIZED VIEW name RESUME."

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_protocol::results::{Failure, Question, Reply, Source};
+use freshet_protocol::results::{Question, Reply, Source};
 use freshet_protocol::{Epoch, ViewId};
 use freshet_uplink::Unread;
 use futures::{FutureExt, StreamExt, stream};
@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::{Queue, Recaller, rounds};
 use crate::Shared;
-use crate::channel::Channel;
+use crate::channel::{Channel, Unheld};
 use crate::pools::Visible;
 use crate::snapshot::Base;
 
@@ -88,9 +88,9 @@ impl Reader<'_> {
         loop {
             epoch = self.visible_after(epoch).await;
             match self.read_pages(&channel, epoch).await {
-                Ok(Some(base)) => return deliver(&channel, Ok(base)),
+                Ok(Some(base)) => return deliver(&channel, base),
                 Ok(None) => return give_up(&channel),
-                Err(Unread::Failed(failure)) => return deliver(&channel, Err(failure)),
+                Err(Unread::Failed(failure)) => return deliver(&channel, Err(Unheld::Failed(failure))),
                 Err(Unread::InError(error)) => {
                     return deliver(&channel, Ok(Base::in_error(epoch, error, self.shared.memory.main.claim())));
                 }
@@ -100,13 +100,13 @@ impl Reader<'_> {
     }
 
     /// `None` if there is no room for them at the moment.
-    async fn read_pages(&self, channel: &Channel, epoch: Epoch) -> Result<Option<Base>, Unread> {
+    async fn read_pages(&self, channel: &Channel, epoch: Epoch) -> Result<Option<Result<Base, Unheld>>, Unread> {
         let mut contents = self.recaller.uplink.contents(Source::View(channel.id), epoch);
         let (mut pages, mut memory) = (Vec::new(), self.shared.memory.main.claim());
         while let Some(more) = contents.next().await? {
             let (bytes, main) = (more.iter().map(Bytes::len).sum::<usize>(), &self.shared.memory.main);
             if memory.bytes() + bytes > main.capacity() {
-                return Err(Unread::Failed(Failure::snapshot_too_large(channel.id, &channel.shape.name)));
+                return Ok(Some(Err(Unheld::TooLarge)));
             }
             if main.claimed() + bytes > main.capacity() {
                 self.shared.channels.forget_idle_bases();
@@ -116,10 +116,9 @@ impl Reader<'_> {
                 return Ok(None);
             }
             pages.extend(more);
-            channel.state().base_reads += 1;
         }
         channel.state().unserved_base_bytes = memory.bytes();
-        Ok(Some(Base::new(epoch, pages, memory)))
+        Ok(Some(Ok(Base::new(epoch, pages, memory))))
     }
 
     async fn visible_after(&self, tried: Epoch) -> Epoch {
@@ -148,7 +147,7 @@ fn give_up(channel: &Channel) {
     channel.recalled.send_replace(());
 }
 
-fn deliver(channel: &Channel, base: Result<Base, Failure>) {
+fn deliver(channel: &Channel, base: Result<Base, Unheld>) {
     let mut state = channel.state();
     (state.base, state.base_wanted) = (Some((base.map(Arc::new), Instant::now())), false);
     drop(state);

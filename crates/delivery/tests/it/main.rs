@@ -49,7 +49,7 @@ impl Reader {
 
     async fn take(&mut self, message: freshet_delivery::Message) -> Message {
         let (mut json, mut bytes) = (Json::from(message), Vec::new());
-        while !json.fill(&mut bytes).await {}
+        while !json.fill(&mut bytes).await.expect("the views are too small to be relayed") {}
         let message: Message = serde_json::from_slice(&bytes).unwrap();
         self.replica.apply(&message).unwrap();
         for (name, view) in self.replica.views() {

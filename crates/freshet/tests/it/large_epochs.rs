@@ -96,15 +96,10 @@ async fn a_gateway_keeps_to_its_memory_whatever_one_epoch_changes() {
     assert_eq!((wide.rows_of_width(1000), absent.rows_of_width(1000)), (ROWS, ROWS));
     assert_eq!(live.rows("q"), json!([[7, 1000]]));
 
-    // 260 MB do not fit, and neither does the view's snapshot then. The live query's does.
+    // 260 MB do not fit, and neither does the view's snapshot then, so it is relayed. The case is `grown_view_ends_its_stream`.
     let too_large = set_width(&client, 12_000).await;
-    // Its subscriber keeps her epoch meanwhile, and the status says why. The case is `grown_view_ends_its_stream`.
-    while !client.status().await.unwrap().problems.iter().any(|problem| problem.contains("subscribers are waiting")) {
-        let message = wide.subscription.next().await.unwrap();
-        assert!(matches!(message, Message::Progress { epoch, .. } if epoch < too_large), "{message:?}");
-        wide.replica.apply(&message).unwrap();
-    }
-    assert_eq!(wide.rows_of_width(1000), ROWS);
+    wide.reach(too_large).await.unwrap();
+    assert_eq!((wide.rows_of_width(12_000), wide.snapshots), (ROWS, 2));
     live.reach(too_large).await.unwrap();
     assert_eq!(live.rows("q"), json!([[7, 12_000]]));
     widest.reach(too_large).await.unwrap();

@@ -110,7 +110,7 @@ impl Framing {
         }
         let (mut json, mut first) = (Json::from(message), true);
         loop {
-            let last = json.fill(&mut out).await;
+            let last = json.fill(&mut out).await.map_err(io::Error::other)?;
             let start = self.frame(&mut out, first, last);
             if last {
                 // So a reader that stalls on this piece holds nothing else.

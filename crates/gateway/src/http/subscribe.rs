@@ -15,7 +15,7 @@ use futures::stream;
 use super::reply::in_pieces;
 use super::stream::{Framing, Takeover};
 use super::{Parameters, invalid, number};
-use crate::{Gateway, Grant, LiveSql, Result};
+use crate::{Error, Gateway, Grant, LiveSql, Result};
 
 const EVERY_MAX: Duration = Duration::from_secs(3600);
 const WAIT_DEFAULT: Duration = Duration::from_secs(5);
@@ -78,13 +78,14 @@ pub(super) async fn fetch(
     };
     let epoch = subscription.epoch().unwrap_or_default();
     let mut first = format!(r#"{{"epoch":{epoch},"messages":["#).into_bytes();
-    let body = match piece(message.map(Json::from), &mut first).await {
+    let body = match piece(message.map(Json::from), &mut first).await? {
         None => Body::from(first),
         rest => {
-            let rest = stream::unfold(rest, |rest| async move {
+            let rest = stream::try_unfold(rest, |rest| async move {
+                let Some(rest) = rest else { return Ok(None) };
                 let mut out = Vec::new();
-                let rest = piece(Some(rest?), &mut out).await;
-                Some((Ok(out), rest))
+                let rest = piece(Some(rest), &mut out).await?;
+                Ok(Some((out, rest)))
             });
             in_pieces(first, rest, gateway.memory.delivery.clone())
         }
@@ -93,14 +94,14 @@ pub(super) async fn fetch(
 }
 
 /// Writes the next piece of a poller's reply, and gives what is left of its message.
-async fn piece(message: Option<Json>, out: &mut Vec<u8>) -> Option<Json> {
+async fn piece(message: Option<Json>, out: &mut Vec<u8>) -> Result<Option<Json>> {
     if let Some(mut json) = message
-        && !json.fill(out).await
+        && !json.fill(out).await.map_err(|why| Error::unavailable(why.to_string()))?
     {
-        return Some(json);
+        return Ok(Some(json));
     }
     out.extend(b"]}");
-    None
+    Ok(None)
 }
 
 fn queries(parameters: &Parameters) -> Result<Vec<LiveSql>> {

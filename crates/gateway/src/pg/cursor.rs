@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use freshet_delivery::{Body, DeltaRows, InError, Message, Reason, Snapshot, Subscription};
+use freshet_delivery::{Body, CutShort, DeltaRows, InError, Message, Reason, Snapshot, Subscription};
 use freshet_limits::{Budget, Claim};
 use freshet_plan::{Column, Type, Value};
 use freshet_protocol::Epoch;
@@ -50,10 +50,10 @@ enum MessageRows {
 }
 
 impl MessageRows {
-    fn next_batch(&mut self) -> Option<Batch> {
+    async fn next_batch(&mut self) -> Result<Option<Batch>, CutShort> {
         match self {
-            MessageRows::Snapshot(snapshot) => snapshot.next_batch(),
-            MessageRows::Delta(delta) => delta.next_batch(),
+            MessageRows::Snapshot(snapshot) => snapshot.next_batch().await,
+            MessageRows::Delta(delta) => Ok(delta.next_batch()),
         }
     }
 }
@@ -130,12 +130,16 @@ impl Cursor {
                 None => self.source = Source::Exhausted,
             },
             Source::Feed(feed) => match &mut feed.message {
-                Some((epoch, rows)) => match (*epoch, rows.next_batch()) {
-                    (epoch, Some(batch)) => {
+                Some((epoch, rows)) => match (*epoch, rows.next_batch().await) {
+                    (_, Err(why)) => {
+                        self.source = Source::Exhausted;
+                        return Err(Error::unavailable(why.to_string()));
+                    }
+                    (epoch, Ok(Some(batch))) => {
                         self.claim(&batch, budget)?;
                         self.changes(epoch, batch.to_values());
                     }
-                    (epoch, None) => {
+                    (epoch, Ok(None)) => {
                         feed.message = None;
                         self.mark(epoch, "progress", None);
                     }

@@ -315,10 +315,15 @@ async fn running_view_is_called_failed() {
     let made = cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', 1000) FROM t").await;
     let gateway = cluster.add_gateway(|options| options.memory_bytes = 64 << 20).await;
     cluster.client(gateway).select("SELECT id FROM v WHERE id = 1", made).await.unwrap();
-    // If the workers are slow to send the rows, she is accepted before their size is known. Her next attempt is refused.
-    let mut reply = cluster.get(gateway, "/v1/fetch?views=v&wait_ms=60000").await;
-    if reply.0 == 200 {
-        reply = cluster.get(gateway, "/v1/fetch?views=v").await;
-    }
-    assert_eq!((reply.0, &reply.1["error"]["code"]), (400, &json!("out_of_memory")));
+    let all = || Subscription::new(cluster.client(gateway), &["v"]);
+    let ids = async |mut subscription: Subscription| {
+        let mut replica = Replica::default();
+        replica.apply(&subscription.next().await.unwrap()).unwrap();
+        let mut ids: Vec<_> = replica.views()["v"].rows().map(|row| row[0].as_u64().unwrap()).collect();
+        ids.sort_unstable();
+        ids
+    };
+    // The view is larger than the gateway's memory for delivery.
+    assert!(ids(all()).await.into_iter().eq(1..=30000));
+    assert_eq!(ids(all().filter("id", "7")).await, [7]);
 }

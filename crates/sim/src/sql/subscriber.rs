@@ -52,7 +52,7 @@ async fn visit(delivery: &Delivery, replica: &mut Replica, showings: &mut Vec<Sh
     let Ok(mut subscription) = delivery.subscribe(interest).await else { return };
     while let Some(message) = subscription.next().await {
         let (mut json, mut bytes) = (Json::from(message), Vec::new());
-        while !json.fill(&mut bytes).await {}
+        while !json.fill(&mut bytes).await.expect("the views are too small to be relayed") {}
         let message: Message = serde_json::from_slice(&bytes).expect("a message is JSON");
         tracing::info!(heading = ?message.heading(), "MESSAGE");
         assert!(!matches!(message, Message::End { .. }), "a subscription has ended: {message:?}");
