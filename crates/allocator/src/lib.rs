@@ -5,8 +5,11 @@
 //! the processor's caches. Reusing the block that was freed last saves about 8% of a worker's time on varied queries.
 //!
 //! A small block always has the full size of its class. So any thread may cache it, whichever thread allocated it.
+//!
+//! A huge block comes from the system's allocator, which maps it by itself. So it grows without being copied, and its memory
+//! is returned when it is freed. With mimalloc, a buffer that doubles takes up to three times its contents for a while.
 
-use std::alloc::{GlobalAlloc, Layout};
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::ptr;
 
@@ -19,6 +22,8 @@ const ALIGNMENT: usize = 16;
 /// A thread keeps at most this many blocks of each class, which is 1.7 MB over all classes.
 const CACHED_BLOCKS_MAX: usize = 16;
 const CLASSES: usize = Class::of_size(CACHED_BYTES_MAX).index + 1;
+/// From this size on, the C library always maps a block by itself.
+const HUGE_BYTES_MIN: usize = 32 << 20;
 
 /// Use it as the `#[global_allocator]`.
 pub struct Allocator;
@@ -50,6 +55,11 @@ impl Class {
     fn layout(self) -> Layout {
         Layout::from_size_align(self.bytes, ALIGNMENT).expect("a class is small")
     }
+}
+
+#[inline]
+fn is_huge(layout: Layout) -> bool {
+    layout.size() >= HUGE_BYTES_MIN
 }
 
 /// One thread's free blocks of one class, the most recently freed one last.
@@ -110,12 +120,14 @@ thread_local! {
     };
 }
 
-// SAFETY: every block comes from mimalloc and is at least as large and as aligned as was asked for. A block is in at most one
+// SAFETY: every block is at least as large and as aligned as was asked for, and its size tells where it came from. It is in at most one
 // cache, and only while it is free. The standard library's thread-local storage never calls the global allocator.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let Some(class) = Class::of(layout) else { return unsafe { MiMalloc.alloc(layout) } };
+        let Some(class) = Class::of(layout) else {
+            return unsafe { if is_huge(layout) { System.alloc(layout) } else { MiMalloc.alloc(layout) } };
+        };
         match CACHE.try_with(|cache| cache.0[class.index].pop()) {
             Ok(Some(block)) => block,
             _ => unsafe { MiMalloc.alloc(class.layout()) },
@@ -125,7 +137,9 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         if Class::of(layout).is_none() {
-            return unsafe { MiMalloc.alloc_zeroed(layout) };
+            return unsafe {
+                if is_huge(layout) { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) }
+            };
         }
         let block = unsafe { self.alloc(layout) };
         if !block.is_null() {
@@ -136,7 +150,11 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        let Some(class) = Class::of(layout) else { return unsafe { MiMalloc.dealloc(block, layout) } };
+        let Some(class) = Class::of(layout) else {
+            return unsafe {
+                if is_huge(layout) { System.dealloc(block, layout) } else { MiMalloc.dealloc(block, layout) }
+            };
+        };
         if CACHE.try_with(|cache| cache.0[class.index].push(block, class)).is_err() {
             unsafe { MiMalloc.dealloc(block, class.layout()) };
         }
@@ -147,8 +165,13 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller promises that the new size is valid for this alignment.
         let resized = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
         match (Class::of(layout), Class::of(resized)) {
-            (None, None) => unsafe { MiMalloc.realloc(block, layout, size) },
-            (old, new) if old == new => block,
+            _ if is_huge(layout) && is_huge(resized) => unsafe {
+                // The blocks that it has outgrown are free, but mimalloc returns their memory only when it is called again.
+                libmimalloc_sys::mi_collect(true);
+                System.realloc(block, layout, size)
+            },
+            (None, None) if !is_huge(layout) && !is_huge(resized) => unsafe { MiMalloc.realloc(block, layout, size) },
+            (Some(old), Some(new)) if old == new => block,
             _ => unsafe {
                 let moved = self.alloc(resized);
                 if !moved.is_null() {
@@ -188,6 +211,23 @@ mod tests {
         let second = std::hint::black_box(vec![0u8; 99]);
         assert_eq!(second.as_ptr(), address);
         assert!(second.iter().all(|byte| *byte == 0));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_huge_buffer_takes_little_more_than_its_contents_while_it_grows() {
+        let mut buffer = Vec::new();
+        for part in 0..=256 {
+            buffer.resize(buffer.len() + (1 << 20), part as u8);
+        }
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+        assert!(peak.unwrap().parse::<usize>().unwrap() >> 10 < 400, "{status}");
+        for mebibytes in [257, 40, 1] {
+            buffer.truncate(mebibytes << 20);
+            buffer.shrink_to_fit();
+            assert!(buffer.chunks(1 << 20).enumerate().all(|(part, bytes)| bytes.last() == Some(&(part as u8))));
+        }
     }
 
     #[test]
