@@ -12,6 +12,8 @@ import pyarrow.parquet
 from rig import Cluster, bug, main, spawn, until
 
 COURIER = Path(__file__).resolve().parents[2] / "workloads" / "courier"
+EDITS = [f"UPDATE {table} SET {column} = md5({column})"
+         for table, column in [("cities", "city_name"), ("zones", "zone_name"), ("merchants", "brand"), ("couriers", "fleet")]]
 PROVOKING_MAX_S = 150
 STILL_MAX_S = 20  # Far longer than any of these epochs needs, so that only a wedge counts.
 
@@ -48,8 +50,8 @@ def watch(cluster, within):
 
 
 def edit_dimensions(cluster):
-    for table, column in [("cities", "city_name"), ("zones", "zone_name"), ("merchants", "brand"), ("couriers", "fleet")]:
-        cluster.run(f"UPDATE {table} SET {column} = md5({column})", timeout=70)
+    for edit in EDITS:
+        cluster.run(edit, timeout=70)
 
 
 def provoke_replan(cluster):
@@ -65,33 +67,40 @@ def provoke_replan(cluster):
     raise AssertionError("no replan began")
 
 
-def replanned(workers, during_backfill):
+def edit_during_backfill(cluster, rounds, edits):
+    """Adds to `edits` those that were acknowledged while the backfill still ran."""
+    for edit in EDITS * rounds:
+        cluster.run(edit, timeout=70)
+        if cluster.status().get("build"):
+            edits.append(edit)
+
+
+def replanned(workers, rounds):
     with Cluster(workers=workers, flags={"worker": ["--memory", "2GiB"]}) as cluster:
         cluster.run((COURIER / "schema.sql").read_text() + courier("views.py"), timeout=120)
         load(cluster, 240_000)
         cluster.run("SELECT count(*) FROM cities", timeout=70)
         provoke_replan(cluster)
         progress = lambda: (cluster.status().get("build") or {}).get("progress", 0)
-        spawn(lambda: until(lambda: progress() > 0.1, 90) and during_backfill(cluster))
+        edits = []
+        spawn(lambda: until(lambda: progress() > 0.1, 90) and edit_during_backfill(cluster, rounds, edits))
         still, saw_backfill, stopped = watch(cluster, 90)
         assert saw_backfill, "the replan was over before it could be watched"
-        evidence = f"replanned: {saw_backfill}; {len(stopped)} views stopped; results stood still for {still} s"
-        return still > STILL_MAX_S or bool(stopped), evidence
+        stands = still > STILL_MAX_S or bool(stopped)
+        assert stands or not rounds or edits, "no edit fell inside the backfill"
+        return stands, f"replanned, with {len(edits)} edits meanwhile; {len(stopped)} views stopped; results stood still for {still} s"
 
 
 @bug
 def replan_wedges():
     """With default settings, no fault and no further input, an automatic replan stops all results of a one-worker cluster."""
-    return replanned(1, lambda cluster: None)
+    return replanned(1, rounds=0)
 
 
 @bug
 def edit_during_replan_wedges():
     """Edits of the cities during an automatic replan stop all results of a two-worker cluster."""
-    def edit(cluster):
-        for _ in range(5):
-            edit_dimensions(cluster)
-    return replanned(2, edit)
+    return replanned(2, rounds=5)
 
 
 if __name__ == "__main__":
