@@ -12,7 +12,7 @@ Other views get a trial only for memory, with small steps but the usual limits. 
 A table that is being resumed gets one too, so `delete_stops_table` no longer stops a table again and again.
 
 Three things still add up over a trial's steps: memory beyond the bound of [0520](0520-the-swap-file-is-gone.md), the pairs of a join beyond 256 for each record, and an operator's own work on one epoch's records.
-Otherwise the trial of a true runaway would never end.
+Otherwise the trial of a true runaway would never end. [0861](0861-holes-in-the-trial.md) changes these bounds.
 
 We did not make a stop keep the view's state. Its operators are shared, and would have to be forked together with all later input.
 

@@ -47,6 +47,11 @@ pub trait Emit: Errors {
     /// `pairs` has the columns of both sides, and the join's condition has not been applied to it.
     fn paired(&mut self, _pairing: Pairing, _pairs: &Batch) {}
 
+    /// A join is to tell [`Emit::paired`] of at most so many [`Pairing::first_rows`] at a time.
+    fn first_pairs_max(&self) -> usize {
+        usize::MAX
+    }
+
     /// So many of the rows that a star join is about to emit are old facts, which it joins again for an edit.
     fn replaying(&mut self, _rows: usize) {}
 }
@@ -60,6 +65,8 @@ pub struct Pairing {
     pub first_bytes: u64,
     /// Those that it may have read for other changes already.
     pub repeated_rows: u64,
+    /// Those of the repeated ones that a change has found after thousands of others.
+    pub excess_rows: u64,
 }
 
 /// A node without state.

@@ -45,6 +45,11 @@ const COSTLY_FACTOR_MAX: f64 = 500.0;
 /// may always take the limit so many times.
 const COSTLY_LIMITS_MIN: u64 = 4;
 
+/// All steps of an epoch's trial together may take so many times what its rows have earned, which is 0.5 ms a row, and as
+/// many times the limit. A lower limit than this one does not make that proof any weaker.
+const TRIAL_FACTOR: u32 = 5;
+const TRIAL_LIMIT_MIN: Duration = Duration::from_secs(2);
+
 /// Views that have taken long in an epoch and have finished it. If they take longer still only because they get more rows,
 /// that is overload.
 pub struct CostlyViews {
@@ -131,6 +136,12 @@ impl Credit {
         let by_replay = self.earned_by_replay.load(Relaxed);
         let excess = by_replay.saturating_sub(REPLAY_NANOS_MIN.max(self.earned_by_cheap_replay.load(Relaxed)));
         self.cpu_allowance_for(self.earned.load(Relaxed).saturating_sub(excess), limit)
+    }
+
+    /// The CPU time that a view may take in all steps of the epoch's trial.
+    pub fn cpu_allowance_on_trial(&self, limit: Duration) -> Duration {
+        let nanos = self.earned.load(Relaxed) + self.granted.load(Relaxed) + self.advanced.load(Relaxed);
+        limit.max(TRIAL_LIMIT_MIN).saturating_add(Duration::from_nanos(nanos)).saturating_mul(TRIAL_FACTOR)
     }
 
     fn cpu_allowance_for(&self, earned_nanos: u64, limit: Duration) -> Duration {

@@ -53,6 +53,13 @@ impl Mark {
     }
 }
 
+/// The limits that a step of a [`Trial`] has to itself.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fresh {
+    Time,
+    TimeAndMemory,
+}
+
 /// What all lanes of a worker have in common with its watchdog.
 #[derive(Default)]
 pub struct Limits {
@@ -91,6 +98,8 @@ pub struct Probe {
     exploding: AtomicUsize,
     /// A step of a [`Trial`] has begun, and the supervisor has yet to notice.
     has_new_step: AtomicBool,
+    /// That step has the memory to itself too.
+    has_fresh_memory: AtomicBool,
     /// Of the running epoch.
     pub credit: Credit,
     /// In nanoseconds: all CPU time that the watchdog has seen, or that was charged in advance.
@@ -232,9 +241,10 @@ impl Probe {
         self.uncharged.fetch_add(nanos, Relaxed);
     }
 
-    /// A step begins that has the limits to itself.
-    pub fn begin_step(&self) {
+    /// A step begins that has these limits to itself.
+    pub fn begin_step(&self, limits: Fresh) {
         freshet_limits::interruption_point();
+        self.has_fresh_memory.store(limits == Fresh::TimeAndMemory, Relaxed);
         self.has_new_step.store(true, Relaxed);
     }
 

@@ -64,6 +64,10 @@ pub struct Account {
     charges: Charges,
     total: Duration,
     reviewed: Duration,
+    /// In a trial those are of the running step, and these of the earlier ones.
+    earlier_charges: Charges,
+    earlier_total: Duration,
+    earlier_reviewed: Duration,
     /// The nanoseconds that reviews have taken, and that the watchdog has yet to hand to the lane.
     rebate: Cell<u64>,
     /// As [`Probe::credit`] and the probe's samples, between two levels.
@@ -233,15 +237,20 @@ impl Supervisor {
         }
     }
 
-    /// Forgets what earlier steps have used.
+    /// Sets aside what earlier steps have used.
     #[cold]
     fn begin_step(&mut self) {
         self.probe.has_new_step.store(false, Relaxed);
-        self.cpu.charges.clear();
+        for (cause, amount) in std::mem::take(&mut self.cpu.charges) {
+            *self.cpu.earlier_charges.entry(cause).or_default() += amount;
+        }
+        self.cpu.earlier_total += self.cpu.total;
         (self.cpu.total, self.cpu.reviewed) = Default::default();
-        self.step_memory.clear();
-        self.allocated_before_step = self.allocated;
-        self.limits.unearned.fetch_sub(std::mem::take(&mut self.unearned_bytes), Relaxed);
+        if self.probe.has_fresh_memory.load(Relaxed) {
+            self.step_memory.clear();
+            self.allocated_before_step = self.allocated;
+            self.limits.unearned.fetch_sub(std::mem::take(&mut self.unearned_bytes), Relaxed);
+        }
     }
 
     #[cold]
@@ -281,6 +290,10 @@ impl Supervisor {
             if is_table_too_large || total > (memory_room * rooms(&leader)).saturating_add(self.limits.overdraft) {
                 return Err(self.out_of_memory(leader, &self.memory));
             }
+            // No step of a trial need be large for the kernel to kill the worker, which would then go on for ever.
+            if self.limits.limits_each_step.load(Relaxed) && 2 * leader.amount >= self.allocated as u64 {
+                self.suspect(self.without_bystanders(leader, &self.memory), Evidence::Growing);
+            }
         }
         let Some(leader) = self.leader(&self.step_memory, |_| true) else { return Ok(()) };
         // Many views that each keep near the credit may be far beyond it together. That is overload.
@@ -298,6 +311,11 @@ impl Supervisor {
     #[cold]
     fn charge_cpu(&mut self) -> Result<(), Halt> {
         self.take_cpu_time();
+        if self.cpu.earlier_total >= self.cpu.earlier_reviewed + REVIEW_CPU {
+            let (verdict, took) = self.review(Self::review_earlier_steps);
+            self.cpu.earlier_reviewed = self.cpu.earlier_total + took * WORK_PER_REVIEW_TIME;
+            verdict?;
+        }
         let allowance = self.probe.allowance(&self.limits);
         if self.cpu.total < (self.cpu.reviewed + REVIEW_CPU).max(watchdog::SUSPECT_AFTER.min(allowance)) {
             return Ok(());
@@ -308,13 +326,11 @@ impl Supervisor {
     }
 
     fn review_cpu(&mut self) -> Result<(), Halt> {
-        let charges = self.cpu_charges();
+        let charges = self.by_cause(&self.cpu.charges);
         // A table's work is in proportion to its input, so however long it takes is overload.
         let Some(leader) = self.leader(&charges, |culprit| matches!(culprit, Culprit::Views(_))) else { return Ok(()) };
         let took = Duration::from_nanos(leader.amount);
-        if took > self.cpu_allowance(&leader)
-            && let Some(views) = self.too_slow(&leader, &charges)
-        {
+        if let Some(views) = self.too_slow(&leader, &charges, |leader| self.cpu_allowance(leader)) {
             return Err(broken(views, TOO_SLOW));
         }
         if took >= watchdog::SUSPECT_AFTER {
@@ -324,11 +340,27 @@ impl Supervisor {
         Ok(())
     }
 
-    /// The epoch's charges. A join that reads its rows over and over is the cause of all its own time, also of what it took
-    /// before it was seen to explode.
-    fn cpu_charges(&self) -> Charges {
+    /// A view that spins on every row may pass each step of a trial, and yet hold up its pool for hours.
+    fn review_earlier_steps(&mut self) -> Result<(), Halt> {
+        let charges = self.by_cause(&self.cpu.earlier_charges);
+        let Some(leader) = self.leader(&charges, |culprit| matches!(culprit, Culprit::Views(_))) else { return Ok(()) };
+        let allowance = self.probe.credit.cpu_allowance_on_trial(self.limits.cpu);
+        if let Some(views) = self.too_slow(&leader, &charges, |_| allowance) {
+            return Err(broken(views, TOO_SLOW));
+        }
+        // If it gets through, the epochs that follow allow for its cost.
+        let took = Duration::from_nanos(leader.amount);
+        if took >= watchdog::SUSPECT_AFTER && leader.join.is_none() {
+            self.slowest = Some((leader.culprit, took));
+        }
+        Ok(())
+    }
+
+    /// A join that reads its rows over and over is the cause of all its own time, also of what it took before it was seen
+    /// to explode.
+    fn by_cause(&self, cpu_charges: &Charges) -> Charges {
         let (samples, mut charges) = (&lock(&self.probe.details).samples, Charges::new());
-        for ((join, site), amount) in &self.cpu.charges {
+        for ((join, site), amount) in cpu_charges {
             let join = join.or(samples.contains_key(&site.vertex).then_some(site.vertex));
             *charges.entry((join, site.clone())).or_default() += amount;
         }
@@ -347,8 +379,16 @@ impl Supervisor {
         allowance.max(self.allowance_as_costly(leader))
     }
 
-    /// What to stop for a leader that is past its allowance, if any view is itself the cause.
-    fn too_slow(&self, leader: &Leader, charges: &Charges) -> Option<Vec<ViewId>> {
+    /// What to stop, if the leader is past its allowance and any view is itself the cause.
+    fn too_slow(
+        &self,
+        leader: &Leader,
+        charges: &Charges,
+        allowance: impl Fn(&Leader) -> Duration,
+    ) -> Option<Vec<ViewId>> {
+        if Duration::from_nanos(leader.amount) <= allowance(leader) {
+            return None;
+        }
         let (views, amount) = match (leader.join, &leader.culprit) {
             (Some(join), _) if let Some(narrowing) = self.narrowing(join) => return Some(narrowing),
             (Some(join), _) => {
@@ -357,7 +397,7 @@ impl Supervisor {
                 // The time that all views have spent on their pairs is only a presumption against each.
                 let presumed = (leader.amount as f64 * wanted.max(WANTED_SHARE_MIN)) as u64;
                 let amount = if self.wiring.can_rebuild(&views) { alone.max(presumed) } else { alone };
-                let allowance = self.cpu_allowance(&Leader { culprit: Culprit::Views(views.clone()), ..*leader });
+                let allowance = allowance(&Leader { culprit: Culprit::Views(views.clone()), ..*leader });
                 (Duration::from_nanos(amount) > allowance).then_some((views, amount))?
             }
             (None, Culprit::Views(views)) => (views.clone(), leader.amount),

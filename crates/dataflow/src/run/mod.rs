@@ -21,6 +21,7 @@ use freshet_state::State;
 pub use self::flight::Flight;
 use self::grouping::GROUP_BYTES;
 pub use self::limits::Room;
+use self::steps::PairsLeft;
 use crate::blame::Probe;
 use crate::circuit::{Circuit, Kind, Port, Role};
 use crate::history::History;
@@ -55,8 +56,7 @@ pub struct Run<'a> {
     is_table_receiving: bool,
     /// What storing the records that were sent will cost, as far as that has not been charged.
     storing_nanos: u64,
-    /// In a trial, how many more pairs the receiving operator may make in steps of their own, if it is an exploding join.
-    pairs_left: usize,
+    pairs_left: PairsLeft,
 }
 
 impl<'a> Run<'a> {
@@ -80,7 +80,7 @@ impl<'a> Run<'a> {
             settled_nanos: probe.cpu_nanos(),
             is_table_receiving: false,
             storing_nanos: 0,
-            pairs_left: 0,
+            pairs_left: PairsLeft::default(),
         }
     }
 
@@ -174,7 +174,7 @@ impl<'a> Run<'a> {
         known: &mut watermarks::Known,
     ) -> Result<(), OverBudget> {
         self.begin_receiving(records.len(), records.iter().map(|record| record.bytes.len()).sum());
-        self.pairs_left = records.len() * steps::PAIRS_PER_RECORD;
+        self.pairs_left = PairsLeft::new(records.len());
         self.begin_step();
         let began = Instant::now();
         self.apply(vertex, records, state, history, known)?;
@@ -392,9 +392,6 @@ impl Emit for Emitter<'_, '_> {
         let this = &self.run.circuit.vertices[self.vertex];
         let port = Port { vertex: self.vertex, index: output as usize };
         interruption_point();
-        if self.is_exploding() {
-            self.run.begin_pairs(batch.len());
-        }
         if !self.is_receiving || self.is_exploding() {
             return self.run.emit(port, &batch);
         }
@@ -424,7 +421,9 @@ impl Emit for Emitter<'_, '_> {
         if self.is_exploding() {
             self.run.probe.explode(self.vertex);
             self.run.end_receiving();
+            self.run.begin_pairs(pairing);
         } else {
+            self.run.begin_step();
             if pairing.first_bytes > 0 {
                 self.run.probe.credit.replay(pairing.first_rows as usize, pairing.first_bytes as usize);
             }
@@ -432,6 +431,10 @@ impl Emit for Emitter<'_, '_> {
             self.run.earning(pairing.first_rows as usize, pairing.first_bytes as usize, |_| {});
             self.credited_rows = pairing.first_rows as usize;
         }
+    }
+
+    fn first_pairs_max(&self) -> usize {
+        self.run.step_rows()
     }
 
     fn replaying(&mut self, rows: usize) {

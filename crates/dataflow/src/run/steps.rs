@@ -1,19 +1,37 @@
 //! Runs an epoch that is on [`Trial`] in small steps, to tell what a view does from what the size of the epoch does.
 //!
 //! The rows that an operator emits from its records and its state begin new steps, as the input's do. Rows that are made
-//! out of those stay in their step. So do the pairs of an exploding join, once they are out of all proportion to its records.
+//! out of those stay in their step. A join's pairs begin steps too, whether or not its condition lets them pass, until they
+//! are out of all proportion to its records.
 
-use freshet_operators::OverBudget;
+use freshet_operators::{OverBudget, Pairing};
 use freshet_protocol::stop::Trial;
 use freshet_rows::Batch;
 
 use super::Run;
+use crate::blame::Fresh;
 use crate::circuit::Role;
 
 /// With the default limit on CPU time, a view must take 30 ms for each row to fail in a step.
 const STEP_ROWS: usize = 64;
 /// An exploding join may make this many pairs for each of its records in steps of their own.
-pub const PAIRS_PER_RECORD: usize = 256;
+const PAIRS_PER_RECORD: u64 = 256;
+
+/// How many more pairs the receiving operator may make in steps of their own, if it is an exploding join.
+#[derive(Default)]
+pub struct PairsLeft {
+    /// Once these are used up, the memory adds up over the steps.
+    all: u64,
+    /// Of [`Pairing::excess_rows`]. Once these are used up, so does the CPU time.
+    excess: u64,
+}
+
+impl PairsLeft {
+    pub fn new(records: usize) -> Self {
+        let pairs = records as u64 * PAIRS_PER_RECORD;
+        Self { all: pairs, excess: pairs }
+    }
+}
 
 impl Run<'_> {
     fn trial(&self) -> Option<&Trial> {
@@ -22,16 +40,29 @@ impl Run<'_> {
 
     /// What follows has the limits to itself, if the trial says so.
     pub(super) fn begin_step(&self) {
+        self.renew(Fresh::TimeAndMemory);
+    }
+
+    fn renew(&self, limits: Fresh) {
         if self.trial().is_some_and(Trial::limits_each_step) {
-            self.probe.begin_step();
+            self.probe.begin_step(limits);
         }
     }
 
-    /// An exploding join is about to emit so many pairs.
-    pub(super) fn begin_pairs(&mut self, pairs: usize) {
-        self.pairs_left = self.pairs_left.saturating_sub(pairs);
-        if self.pairs_left > 0 {
+    /// How many rows an operator is to work on at once.
+    pub(super) fn step_rows(&self) -> usize {
+        if self.trial().is_some() { STEP_ROWS } else { usize::MAX }
+    }
+
+    /// An exploding join is about to test and emit these pairs.
+    pub(super) fn begin_pairs(&mut self, pairing: Pairing) {
+        let left = &mut self.pairs_left;
+        left.all = left.all.saturating_sub(pairing.first_rows + pairing.repeated_rows);
+        left.excess = left.excess.saturating_sub(pairing.excess_rows);
+        if left.all > 0 {
             self.begin_step();
+        } else if left.excess > 0 {
+            self.renew(Fresh::Time);
         }
     }
 

@@ -138,6 +138,30 @@ impl Scene {
         self.run("INSERT INTO ports VALUES (1, repeat('x', 400000))").await;
     }
 
+    /// Stands in for the kernel's out-of-memory killer.
+    async fn kill_large_workers_until_a_stop(&mut self) {
+        let client = self.client.clone();
+        let kernel = async {
+            loop {
+                for name in self.cluster.running(Role::Worker) {
+                    if resident_mib(self.cluster.process_id(&name).unwrap()) > 400 {
+                        self.cluster.restart(&name).unwrap();
+                    }
+                }
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let found = async {
+            while client.status().await.unwrap().stops.is_empty() {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::select! {
+            () = kernel => {}
+            found = timeout(WAIT_MAX, found) => found.expect("the view is stopped"),
+        }
+    }
+
     /// Sends batches of wide rows until the cluster says that memory holds them back.
     async fn fill(&mut self, table: &str) {
         for batch in 0..1000u64 {
@@ -444,26 +468,7 @@ async fn a_runaway_that_is_spread_over_many_threads_is_stopped() {
 async fn a_view_that_gets_its_workers_killed_is_found() {
     let mut scene = Scene::new(2, "64GiB", "1h").await;
     scene.widen_the_dimension().await;
-    let client = scene.client.clone();
-    let kernel = async {
-        loop {
-            for name in scene.cluster.running(Role::Worker) {
-                if resident_mib(scene.cluster.process_id(&name).unwrap()) > 400 {
-                    scene.cluster.restart(&name).unwrap();
-                }
-            }
-            sleep(Duration::from_millis(5)).await;
-        }
-    };
-    let found = async {
-        while client.status().await.unwrap().stops.is_empty() {
-            sleep(Duration::from_millis(20)).await;
-        }
-    };
-    tokio::select! {
-        () = kernel => {}
-        found = timeout(WAIT_MAX, found) => found.expect("the view is stopped"),
-    }
+    scene.kill_large_workers_until_a_stop().await;
     assert_eq!(scene.stops().await, ["named worker_died"]);
     assert_eq!(scene.run("SELECT * FROM counted").await, json!([[10_000]]));
 }

@@ -14,6 +14,8 @@ use crate::{Emit, OverBudget, Pairing, counts};
 
 /// A change that finds no more stored rows than this is ordinary work, however many other changes find the same.
 const FEW_ROWS: usize = 32;
+/// Up to this many rows for each change, a join's work is still in proportion to its changes.
+const FAN_OUT_MAX: usize = 4096;
 /// An edit is two changes, and each reads all rows of its key.
 const VISITS_PER_EDIT: u32 = 2;
 
@@ -47,6 +49,10 @@ pub struct Matcher<'a, 'b> {
     visits: &'a mut Visits,
     /// How many of the `pairs` have a stored row that earlier changes have found too.
     repeated: usize,
+    /// How many of those are beyond [`FAN_OUT_MAX`].
+    excess: usize,
+    /// As [`Emit::first_pairs_max`].
+    first_pairs_max: usize,
     /// The size of the other pairs' stored rows, but for the first [`FEW_ROWS`] of each change.
     replayed_bytes: usize,
     out: &'a mut dyn Emit,
@@ -73,6 +79,8 @@ impl<'a, 'b> Matcher<'a, 'b> {
             flipped: Pending::default(),
             visits,
             repeated: 0,
+            excess: 0,
+            first_pairs_max: out.first_pairs_max(),
             replayed_bytes: 0,
             out,
         }
@@ -100,12 +108,14 @@ impl<'a, 'b> Matcher<'a, 'b> {
             }
             if is_repeated {
                 self.repeated += 1;
+                self.excess += usize::from(found >= FAN_OUT_MAX);
             } else if found >= FEW_ROWS {
                 self.replayed_bytes += row.len();
             }
             self.pairs.push(Pair { change, key, row, count });
             self.pair_bytes += change_bytes + row.len();
-            if self.pairs.len() == BATCH_ROWS_MAX || self.pair_bytes >= BATCH_BYTES_MAX {
+            let is_full = self.pairs.len() == BATCH_ROWS_MAX || self.pair_bytes >= BATCH_BYTES_MAX;
+            if is_full || self.pairs.len() - self.repeated == self.first_pairs_max {
                 self.flush()?;
             }
         }
@@ -129,6 +139,7 @@ impl<'a, 'b> Matcher<'a, 'b> {
             first_rows: (self.pairs.len() - repeated) as u64,
             first_bytes: std::mem::take(&mut self.replayed_bytes) as u64,
             repeated_rows: repeated as u64,
+            excess_rows: std::mem::take(&mut self.excess) as u64,
         };
         self.pair_bytes = 0;
         let (shape, other) = (self.shape, 1 - self.side);

@@ -24,6 +24,48 @@ async fn a_batch_of_rows_that_grow_wide_stops_no_view_over_a_retention() {
     assert_eq!(scene.stops().await, [""; 0]);
 }
 
+/// The join itself tests the pairs, and emits none of them.
+#[tokio::test]
+async fn a_costly_join_condition_stops_no_view_over_a_retention() {
+    let mut scene = Scene::new(1, "1GiB", "500ms").await;
+    scene
+        .run(&format!(
+            "{BRIEF}; CREATE TABLE rules (id INT, salt TEXT); CREATE MATERIALIZED VIEW v AS SELECT count(*), count(salt) AS met
+             FROM t LEFT JOIN rules ON t.id = rules.id AND md5(repeat(salt || t.n, 20000)) = ''"
+        ))
+        .await;
+    scene.run("INSERT INTO rules SELECT n, md5(n::text) FROM generate_series(1, 2000) n").await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 2000), 1").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+    assert_eq!(scene.run("SELECT * FROM v").await, json!([[2000, 0]]));
+}
+
+/// In smaller batches, the same rows would be well within the limit.
+#[tokio::test]
+async fn a_batch_whose_rows_each_join_thousands_stops_no_view_over_a_retention() {
+    let mut scene = Scene::new(1, "1GiB", "500ms").await;
+    scene
+        .run(&format!(
+            "{BRIEF}; CREATE TABLE rules (n INT, x INT);
+             CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t JOIN rules USING (n) WHERE (id + x) % 10 = 0"
+        ))
+        .await;
+    scene.run("INSERT INTO rules SELECT 1, generate_series(1, 2000)").await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 15000), 1").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+    assert_eq!(scene.run("SELECT * FROM v").await, json!([[15_000 * 200]]));
+}
+
+#[tokio::test]
+async fn the_trial_of_an_exploding_join_ends_although_its_condition_rejects_every_pair() {
+    let mut scene = Scene::new(1, "1GiB", "500ms").await;
+    let view =
+        "CREATE MATERIALIZED VIEW v AS SELECT count(b.id) FROM t a LEFT JOIN t b ON a.n = b.n AND a.id + b.id < 0";
+    scene.run(&format!("{BRIEF}; {view}")).await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 50000), 1").await;
+    assert_eq!(scene.stops().await, ["v cpu_limit_exceeded"]);
+}
+
 #[tokio::test]
 async fn a_view_over_a_retention_is_stopped_if_one_row_is_too_much_for_it() {
     let mut scene = Scene::with_disk(2, "64MiB", "4GiB", "500ms").await;
@@ -38,6 +80,16 @@ async fn a_view_over_a_retention_is_stopped_if_one_row_is_too_much_for_it() {
     assert_eq!(scene.run("SELECT * FROM counted").await, json!([[9999]]));
 }
 
+/// Each step of the trial is within the limit, and all of them would take many minutes.
+#[tokio::test]
+async fn spinner_over_retention_holds_up_all_only_until_its_steps_add_up() {
+    let mut scene = Scene::new(1, "1GiB", "2s").await;
+    let hashes = ["a", "b", "c", "d"].map(|salt| format!("md5(repeat(md5('{salt}' || id), n))")).join(" || ");
+    scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT max({hashes}) FROM t")).await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 100000), 20000").await;
+    assert_eq!(scene.stops().await, ["v cpu_limit_exceeded"]);
+}
+
 #[tokio::test]
 async fn so_it_is_if_one_row_takes_too_much_memory() {
     let mut scene = Scene::with_disk(1, "64MiB", "4GiB", "1h").await;
@@ -45,6 +97,16 @@ async fn so_it_is_if_one_row_takes_too_much_memory() {
     scene.run(&format!("{BRIEF}; {view}")).await;
     scene.run("INSERT INTO t VALUES (200000, 10000)").await;
     assert_eq!(scene.stops().await, ["v out_of_memory"]);
+}
+
+/// Each step of the trial is small, and only all of them together are too much for the machine.
+#[tokio::test]
+async fn so_it_is_if_its_trial_keeps_killing_the_workers() {
+    let mut scene = Scene::with_disk(1, "32MiB", "8GiB", "1h").await;
+    scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', n) FROM t")).await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 20000), 100000").await;
+    scene.kill_large_workers_until_a_stop().await;
+    assert_eq!(scene.stops().await, ["v worker_died"]);
 }
 
 /// The text of one batch does not fit in the worker, although the view keeps none of it.
