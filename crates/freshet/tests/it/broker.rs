@@ -66,6 +66,11 @@ impl Mock {
         self.cluster().apiversion(RDKafkaApiKey::Fetch, Some(0), Some(11)).unwrap();
     }
 
+    /// Closes its clients' connections.
+    pub fn restart(&self) {
+        self.cluster().broker_down(1).and_then(|()| self.cluster().broker_up(1)).unwrap();
+    }
+
     /// Of partition 0.
     pub fn drop_records_before(&self, offset: i64) {
         // SAFETY: as above.

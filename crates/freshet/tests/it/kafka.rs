@@ -335,3 +335,23 @@ async fn kafka_truncated_log_skipped() {
     until_problem(&cluster, &["partition 0", "truncated"]).await;
     until_rows(&cluster, "SELECT id FROM t ORDER BY 1", json!([[1], [2], [6]])).await;
 }
+
+/// The partition is longer than before by the time that the gateway's client connects again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_broker_that_comes_back_with_other_records_is_noticed() {
+    let broker = Mock::start(1);
+    broker.hide_topic_ids();
+    let (_directory, mut cluster) = cluster(|layout| layout).await;
+    let create = format!("CREATE TABLE t (id INT PRIMARY KEY) WITH ({})", source(broker.address()));
+    cluster.client().sql(&create).await.unwrap();
+    Producer::new(broker.address(), &[]).send([event(0, 1)]).await;
+    until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
+
+    cluster.pause("g1").unwrap();
+    broker.restart();
+    broker.make_topic_anew(1);
+    Producer::new(broker.address(), &[]).send([event(0, 2), event(0, 3)]).await;
+    cluster.resume("g1").unwrap();
+    until_problem(&cluster, &["partition 0", "truncated"]).await;
+    until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
+}

@@ -74,6 +74,8 @@ pub(super) enum Event {
     /// The partition has no more records for now, and the client has passed the offsets before this one. That lies
     /// beyond the last record if a transaction marker follows it.
     End(i32, u64),
+    /// A connection has failed. The client goes on by itself, at the same offsets.
+    Disconnected,
 }
 
 impl Broker {
@@ -201,18 +203,16 @@ impl Broker {
     }
 
     async fn next_event(&self) -> Result<Event, String> {
-        loop {
-            match self.consumer().recv().await {
-                Ok(message) => {
-                    let value = message.payload().map(<[u8]>::to_vec);
-                    let key = message.key().filter(|_| value.is_none()).map(<[u8]>::to_vec);
-                    let (offset, timestamp) = (message.offset() as u64, message.timestamp().to_millis().unwrap_or(0));
-                    return Ok(Event::Record(message.partition(), Record { offset, timestamp, key, value }));
-                }
-                Err(KafkaError::PartitionEOF(partition)) => return Ok(Event::End(partition, self.passed(partition)?)),
-                Err(error) if is_passing(&error) => {}
-                Err(error) => return Err(error.to_string()),
+        match self.consumer().recv().await {
+            Ok(message) => {
+                let value = message.payload().map(<[u8]>::to_vec);
+                let key = message.key().filter(|_| value.is_none()).map(<[u8]>::to_vec);
+                let (offset, timestamp) = (message.offset() as u64, message.timestamp().to_millis().unwrap_or(0));
+                Ok(Event::Record(message.partition(), Record { offset, timestamp, key, value }))
             }
+            Err(KafkaError::PartitionEOF(partition)) => Ok(Event::End(partition, self.passed(partition)?)),
+            Err(error) if is_passing(&error) => Ok(Event::Disconnected),
+            Err(error) => Err(error.to_string()),
         }
     }
 

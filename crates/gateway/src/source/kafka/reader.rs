@@ -81,8 +81,17 @@ impl Reader {
         if let End::Failed(why) = end {
             return Err(why);
         }
-        let mut fetched = self.buffer.queues.iter().filter(|(_, queue)| queue.is_fetching);
-        fetched.try_for_each(|(partition, _)| self.feed.broker.stop(*partition))
+        self.stop_fetching()
+    }
+
+    fn stop_fetching(&mut self) -> Result<(), String> {
+        for (partition, queue) in &mut self.buffer.queues {
+            if std::mem::take(&mut queue.is_fetching) {
+                queue.is_at_end = false;
+                self.feed.broker.stop(*partition)?;
+            }
+        }
+        Ok(())
     }
 
     async fn read(&mut self) -> Result<std::convert::Infallible, End> {
@@ -176,6 +185,9 @@ impl Reader {
             }
             match event {
                 None => break,
+                // A broker may come back with other records at the same offsets. The next step starts each partition
+                // again, which checks its last record.
+                Some(Event::Disconnected) => return Ok(self.stop_fetching()?),
                 Some(Event::End(partition, offset)) => self.buffer.reach_end(partition, offset),
                 Some(Event::Record(partition, record)) => match self.buffer.push(partition, record) {
                     Ok(false) => {}
