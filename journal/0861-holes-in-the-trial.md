@@ -16,3 +16,5 @@ A review of [0521](0521-a-stop-needs-proof.md) found two ways to lose a harmless
 
 **What still stands.** `fan_out_stops_view`: a large batch whose rows each join more than 4,096 others stops its view, although small batches would pass. Any bound on a trial has such a case, and without a bound one view can hold up its pool for hours.
 Only a stop that keeps the view's state and its later input would end that.
+
+`trial_keeps_killing_workers`: if the kernel kills a worker that is still within its `--memory`, the trial names no suspect. To name one sooner would let a few chance deaths in a large epoch stop a harmless view.
