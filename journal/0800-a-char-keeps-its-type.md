@@ -5,8 +5,8 @@ A `char(n)` did not equal a `varchar` with trailing spaces, the items of a `char
 
 **Cause.** Only bare copies of a column were known to be of the type, and only in a query.
 
-**Fix.** The catalog records which columns are `char(n)` or `varchar`. The binder derives that for every expression and every new column by PostgreSQL's rules, and trims what is converted to `char(n)`. `pg_attribute` shows a table's `char(n)`.
+**Fix.** The catalog records which columns are `char(n)` or `varchar`. The binder derives that for every expression and every new column by PostgreSQL's rules, and trims what is converted to `char(n)`. A pattern sees the value padded to its length, as in PostgreSQL (`like_sees_no_padding`). `pg_attribute` shows a table's `char(n)`.
 
 **Tests.** The records marked `column_type_not_kept` in `sql/tests/slt/corners.slt`, and the tests whose names begin so in `sql` and `gateway`.
 
-**Cost.** The catalog's format has changed. A join of a `char(n)` with a `varchar` key is no longer a lookup by that key. `LIKE` still sees the value without its padding.
+**Cost.** The catalog's format has changed. A join of a `char(n)` with a `varchar` key is no longer a lookup by that key.

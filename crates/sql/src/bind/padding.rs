@@ -8,7 +8,7 @@ use freshet_plan::{
 };
 use sqlparser::ast::{CharacterLength, DataType};
 
-use crate::rel::exprs::{args, as_literal};
+use crate::rel::exprs::{self, args, as_literal, integer};
 use crate::rel::{Context, Var};
 use crate::syntax::builtin_name;
 
@@ -19,6 +19,8 @@ const UNPADDED: &str = "unpadded";
 const PICKING: &[&str] = &["array", "array item", "array slice", "array_cat", "greatest", "least", "nullif"];
 /// The functions that compare their arguments, or the items of those.
 const COMPARING: &[&str] = &["array any", "array contains", "array overlaps", "array_positions"];
+/// The functions that match a pattern. They alone see a `char(n)` with its padding.
+const MATCHING: &[&str] = &["like", "ilike", "~", "~*"];
 
 pub fn declared(written: &DataType) -> Option<Declared> {
     match super::literal::item_type(written).unwrap_or(written) {
@@ -53,6 +55,21 @@ fn is_textual(ty: Type) -> bool {
     matches!(ty, Type::Text | Type::Array(Element::Text))
 }
 
+/// The length that a cast has cut a text to.
+fn cut_to(text: &Expr) -> Option<u32> {
+    let ExprKind::Call(Function::Named(name), args) = &text.kind else { return None };
+    match args.last().and_then(as_literal) {
+        Some(Value::Int(length)) if name == "left" => u32::try_from(*length).ok(),
+        _ => None,
+    }
+}
+
+/// A `LIKE` such as `'ab%'` matches alike with and without the padding, and is cheaper without.
+fn can_see_padding(function: &str, args: &[Expr]) -> bool {
+    let Some(Value::Text(pattern)) = as_literal(&args[1]) else { return true };
+    !function.ends_with("like") || !pattern.ends_with('%') || pattern.contains([' ', '_', '\\'])
+}
+
 /// Whether the expression is a cast to the type that its argument has.
 fn is_retyped(expr: &Expr) -> bool {
     matches!(&expr.kind, ExprKind::Call(Function::Cast, args) if args[0].ty == expr.ty)
@@ -63,7 +80,7 @@ impl Context<'_> {
         match &expr.kind {
             _ if !is_textual(expr.ty) => None,
             ExprKind::Column(id) => self.declared.borrow().get(id).copied(),
-            ExprKind::Call(Function::Named(name), _) if name == UNPADDED => Some(Declared::Char(None)),
+            ExprKind::Call(Function::Named(name), args) if name == UNPADDED => Some(Declared::Char(cut_to(&args[0]))),
             ExprKind::Call(Function::Cast, args) if is_retyped(&args[0]) => Some(Declared::Varchar),
             _ => self.common(picked(expr)),
         }
@@ -136,6 +153,15 @@ impl Context<'_> {
         }
     }
 
+    fn pad(&self, text: &mut Expr) {
+        let Some(Declared::Char(Some(length))) = self.declared(text) else { return };
+        let call = |name: &str, args, ty| Expr::call(Function::Named(name.to_owned()), args, ty);
+        // The length is not enforced, and a longer text must not be cut.
+        let lengths =
+            vec![call("length", vec![text.clone()], Type::Int4), integer(length.try_into().unwrap_or(i32::MAX))];
+        *text = call("rpad", vec![text.clone(), call("greatest", lengths, Type::Int4), exprs::text(" ")], Type::Text);
+    }
+
     fn trim(&self, expr: &mut Expr) {
         if let ExprKind::Literal(value) = &mut expr.kind {
             *value = freshet_scalar::unpadded(std::mem::replace(value, Value::Null), expr.ty);
@@ -150,6 +176,9 @@ impl Context<'_> {
         let ExprKind::Call(function, args) = &mut expr.kind else { return };
         match function {
             Compare(_) | In | IsNotDistinctFrom => self.trim_compared(args),
+            Named(name) if MATCHING.contains(&name.as_str()) && args.len() == 2 && can_see_padding(name, args) => {
+                self.pad(&mut args[0])
+            }
             Named(name) if COMPARING.contains(&name.as_str()) => self.trim_compared(args),
             Named(name) if PICKING.contains(&name.as_str()) => self.trim_alike(args),
             And | Or | Not | Case | Coalesce => {
