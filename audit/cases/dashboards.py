@@ -71,8 +71,9 @@ def edit_during_backfill(cluster, rounds, edits):
     """Adds to `edits` those that were acknowledged while the backfill still ran."""
     for edit in EDITS * rounds:
         cluster.run(edit, timeout=70)
-        if cluster.status().get("build"):
-            edits.append(edit)
+        if not cluster.status().get("build"):
+            return
+        edits.append(edit)
 
 
 def replanned(workers, rounds):
