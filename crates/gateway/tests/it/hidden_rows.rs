@@ -60,10 +60,14 @@ async fn hidden_value_by_memory() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_scan_is_not_charged_for_hidden_rows() {
     let (cluster, small, secret) = start().await;
-    let wide = "SELECT 1, 'Boss', 2, string_agg(repeat('x', 1000000), '') FROM generate_series(1, 10)";
+    // With this key it comes in the same round of pages as her row.
+    let wide = "SELECT 2, 'Boss', 2, string_agg(repeat('x', 1000000), '') FROM generate_series(1, 20)";
     let epoch = cluster.sql(&format!("INSERT INTO t {wide}")).await;
     let eve = Client::new(&[cluster.gateways[small].to_string()], Some(secret)).unwrap();
-    assert_eq!(json!(eve.select("SELECT id FROM t", epoch).await.unwrap().rows), json!([[0]]));
+    // Her query takes 50 MB of the 64 MiB for statements, which leaves no room for the hidden row.
+    let texts: Vec<_> = (500_000..500_100).map(|size| format!("repeat('x', {size} + id)")).collect();
+    let query = format!("SELECT length(coalesce({})) FROM t", texts.join(", "));
+    assert_eq!(json!(eve.select(&query, epoch).await.unwrap().rows), json!([[500_000]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
