@@ -281,12 +281,23 @@ impl Uplink {
     ///
     /// `None` if the coordinator has no such table, or does not know of that epoch.
     pub async fn retained(&self, table: TableId, epoch: Epoch) -> Result<Option<RetainedSlices>, Unanswered> {
+        self.retained_after(table, None, epoch).await
+    }
+
+    /// As [`Uplink::retained`], but without the slices of the epochs up to `after`.
+    pub async fn retained_after(
+        &self,
+        table: TableId,
+        after: Option<Epoch>,
+        epoch: Epoch,
+    ) -> Result<Option<RetainedSlices>, Unanswered> {
         let ((reply, verdict), (answer, mut retained)) = (oneshot::channel(), oneshot::channel());
         self.command(Command::Request(Unsent::Retained(table, answer), requests::Waiter { reply, _room: None }));
         await_verdict(verdict).await?;
         let retained = retained.try_recv().ok().filter(|retained| retained.upto >= epoch);
-        Ok(retained
-            .map(|retained| RetainedSlices::new(self.store.clone(), table, epoch, Arc::unwrap_or_clone(retained))))
+        Ok(retained.map(|retained| {
+            RetainedSlices::new(self.store.clone(), table, epoch, after, Arc::unwrap_or_clone(retained))
+        }))
     }
 
     async fn request(&self, request: impl FnOnce(Ticket) -> Request + Send + 'static) -> Result<Verdict, Unanswered> {

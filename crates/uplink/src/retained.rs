@@ -13,9 +13,11 @@ use freshet_store::{Store, StoreError};
 const READ_BYTES_MAX: u64 = 4 << 20;
 
 /// A cursor over one table's slices.
+#[derive(Clone)]
 pub struct RetainedSlices {
     store: Store,
     table: TableId,
+    after: Option<Epoch>,
     upto: Epoch,
     expired: Option<Timestamp>,
     /// The pages that have not been read, and the slices that have been listed but not read. The newest is last in each.
@@ -26,15 +28,27 @@ pub struct RetainedSlices {
 }
 
 impl RetainedSlices {
-    pub(crate) fn new(store: Store, table: TableId, upto: Epoch, retained: Retained) -> RetainedSlices {
+    pub(crate) fn new(
+        store: Store,
+        table: TableId,
+        upto: Epoch,
+        after: Option<Epoch>,
+        retained: Retained,
+    ) -> RetainedSlices {
         let Retained { expired, pages, recent, .. } = retained;
-        let mut slices = RetainedSlices { store, table, upto, expired, pages, inputs: Vec::new(), slices_max: 1 };
+        let mut slices =
+            RetainedSlices { store, table, after, upto, expired, pages, inputs: Vec::new(), slices_max: 1 };
         slices.list(recent);
         slices
     }
 
+    /// The newest epoch that it covers.
+    pub fn upto(&self) -> Epoch {
+        self.upto
+    }
+
     fn list(&mut self, mut page: Page) {
-        page.retain(|past| past.epoch <= self.upto && Some(past.time) > self.expired);
+        page.retain(|past| Some(past.epoch) > self.after && past.epoch <= self.upto && Some(past.time) > self.expired);
         self.inputs = page.into_iter().flat_map(|past| past.inputs).filter(|input| input.table == self.table).collect();
     }
 

@@ -12,6 +12,7 @@ use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, decode_slice};
 use freshet_uplink::{Contents, RetainedSlices};
 
 use super::select::{Input, Stop, patiently};
+use super::snapshot::{Listings, out_of_date};
 use crate::{Error, Gateway, Result};
 
 /// Where a relation's rows are kept.
@@ -25,8 +26,15 @@ pub(super) enum Keeper {
 }
 
 pub(super) enum Reader {
-    Workers { contents: Contents, hides_error_values: bool },
-    Store(RetainedSlices),
+    Workers {
+        contents: Contents,
+        hides_error_values: bool,
+    },
+    /// The cursors are read from last to first. `is_snapshot` says that one is from a transaction's [`Listings`].
+    Store {
+        cursors: Vec<RetainedSlices>,
+        is_snapshot: bool,
+    },
 }
 
 pub(super) struct Page {
@@ -51,8 +59,18 @@ impl Reader {
             let contents = gateway.uplink.among(route.pools()).contents(input.source, epoch);
             return Ok(Reader::Workers { contents, hides_error_values: input.hides_error_values });
         };
-        let slices = gateway.uplink.retained(table, epoch).await.map_err(Error::from)?;
-        slices.map(Reader::Store).ok_or(Stop::TooOld)
+        let listings: Option<&Listings> = input.listings.as_deref();
+        let mut cursors = Vec::from_iter(listings.and_then(|listings| listings.get(table)));
+        let listed = cursors.first().map(RetainedSlices::upto);
+        if listed < Some(epoch) {
+            let newer = gateway.uplink.retained_after(table, listed, epoch).await.map_err(Error::from)?;
+            let newer = newer.ok_or(Stop::TooOld)?;
+            if let Some(listings) = listings {
+                listings.offer(table, &newer);
+            }
+            cursors.push(newer);
+        }
+        Ok(Reader::Store { cursors, is_snapshot: listed.is_some() })
     }
 
     pub async fn next(&mut self) -> Result<Option<Vec<Page>>, Stop> {
@@ -63,15 +81,21 @@ impl Reader {
                     .map_err(|unread| Stop::of(unread, *hides_error_values))?;
                 pages.map(|pages| pages.into_iter().map(Page::from).collect())
             }
-            Reader::Store(slices) => {
+            Reader::Store { cursors, is_snapshot } => loop {
+                let Some(cursor) = cursors.last_mut() else { break None };
                 let unreadable = |error| {
+                    if *is_snapshot {
+                        return out_of_date(&format!("deleted rows that passed their retention, or else {error}"));
+                    }
                     Error::unavailable(format!(
                         "rows passed their table's retention while they were read, or else {error}"
                     ))
                 };
-                let slices = patiently("the store", slices.next()).await?.map_err(unreadable)?;
-                slices.map(|slices| slices.into_iter().map(|(bytes, watermark)| Page { bytes, watermark }).collect())
-            }
+                if let Some(slices) = patiently("the store", cursor.next()).await?.map_err(unreadable)? {
+                    break Some(slices.into_iter().map(|(bytes, watermark)| Page { bytes, watermark }).collect());
+                }
+                cursors.pop();
+            },
         })
     }
 }

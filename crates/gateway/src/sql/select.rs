@@ -27,6 +27,7 @@ use tokio::time::timeout;
 use super::order::sort;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
 use super::scan::Scan;
+use super::snapshot::Listings;
 use super::visible::Room;
 use super::{Rows, Running};
 use crate::{Error, Gateway, Kind, Result};
@@ -45,6 +46,8 @@ pub(super) struct Input {
     pub source: Source,
     pub types: Vec<Type>,
     pub keeper: Keeper,
+    /// Those of the transaction, under `REPEATABLE READ`.
+    pub listings: Option<Arc<Listings>>,
     /// The rows that the reader may see.
     pub row_filter: Option<Expr>,
     /// As [`crate::Grant::hides_error_values`].
@@ -91,11 +94,12 @@ impl Running {
         select: Select,
         min_epoch: Epoch,
         pinned: Option<Sealed>,
+        listings: Option<&Arc<Listings>>,
     ) -> Result<Rows> {
         let read: Vec<Source> = sources(&select.plan).into_iter().map(|(source, _)| source).collect();
         tokio::select! {
             biased;
-            rows = self.first_rows(version, select, min_epoch, pinned) => rows,
+            rows = self.first_rows(version, select, min_epoch, pinned, listings) => rows,
             error = self.gateway().until_stopped(&version.catalog, &read) => Err(error),
         }
     }
@@ -106,10 +110,11 @@ impl Running {
         select: Select,
         min_epoch: Epoch,
         mut pinned: Option<Sealed>,
+        listings: Option<&Arc<Listings>>,
     ) -> Result<Rows> {
         let gateway = self.gateway();
         let (sources, select) = (sources(&select.plan), Arc::new(select));
-        let inputs = self.inputs(version, &select.plan, &sources);
+        let inputs = self.inputs(version, &select.plan, &sources, listings);
         let query = self.prepare_lookup(version, &select, &inputs).await?;
         let routes_in =
             |version: &Version| sources.iter().map(|(source, _)| Route::of(&version.catalog, *source)).collect();
@@ -152,7 +157,13 @@ impl Running {
         }
     }
 
-    fn inputs(&self, version: &Version, plan: &Plan, sources: &BTreeSet<(Source, Vec<Type>)>) -> Vec<Input> {
+    fn inputs(
+        &self,
+        version: &Version,
+        plan: &Plan,
+        sources: &BTreeSet<(Source, Vec<Type>)>,
+        listings: Option<&Arc<Listings>>,
+    ) -> Vec<Input> {
         let input = |(source, types): &(Source, Vec<Type>)| {
             let row_filter = self.grant().row_filter(&version.catalog, *source);
             let lookup =
@@ -167,7 +178,15 @@ impl Running {
                 _ => Keeper::Workers,
             };
             let hides_error_values = self.grant().hides_error_values(&version.catalog, *source);
-            Input { source: *source, types: types.clone(), keeper, row_filter, hides_error_values, lookup }
+            Input {
+                source: *source,
+                types: types.clone(),
+                keeper,
+                listings: listings.cloned(),
+                row_filter,
+                hides_error_values,
+                lookup,
+            }
         };
         sources.iter().map(input).collect()
     }

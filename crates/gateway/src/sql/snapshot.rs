@@ -4,20 +4,21 @@
 //! transaction's writes, it reads a newer one. That is as good only if nobody else has written what it reads in between,
 //! and otherwise it fails with 40001.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use freshet_delivery::Version;
 use freshet_live::common_lookup;
 use freshet_plan::{Catalog, Plan, Relation};
-use freshet_protocol::Epoch;
 use freshet_protocol::gateway::{Keys, Sealed};
 use freshet_protocol::results::{Question, Source};
+use freshet_protocol::{Epoch, TableId};
 use freshet_rows::lookup::IndexLayout;
 use freshet_sql::{Select, Snapshot};
-use freshet_uplink::Uplink;
-use futures::future::{join, join_all};
-use tokio::time::{sleep, timeout};
+use freshet_uplink::{RetainedSlices, Uplink};
+use futures::future::{join, join_all, try_join_all};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::select::sources;
@@ -39,12 +40,57 @@ async fn keep(uplink: Uplink, epoch: Epoch) {
     }
 }
 
+/// Where the rows of the tables with a retention were at the snapshot. The leader lists only those that have not expired
+/// by the time that it is asked, so a transaction asks once. A row that has since left the store fails the query.
+#[derive(Default)]
+pub(super) struct Listings {
+    tables: Mutex<BTreeMap<TableId, RetainedSlices>>,
+    /// Unset during the first query, which may try several epochs.
+    fixed_at: OnceLock<Instant>,
+}
+
+impl Listings {
+    fn tables(&self) -> MutexGuard<'_, BTreeMap<TableId, RetainedSlices>> {
+        self.tables.lock().expect("bookkeeping can't panic")
+    }
+
+    pub fn get(&self, table: TableId) -> Option<RetainedSlices> {
+        self.fixed_at.get().and_then(|_| self.tables().get(&table).cloned())
+    }
+
+    /// Keeps what the first query reads.
+    pub fn offer(&self, table: TableId, slices: &RetainedSlices) {
+        if self.fixed_at.get().is_none() {
+            self.tables().insert(table, slices.clone());
+        }
+    }
+
+    /// Lists the tables that the first query has not read.
+    async fn complete(&self, uplink: &Uplink, catalog: &Catalog, epoch: Epoch) -> Result<()> {
+        let expiring = catalog.tables.iter().filter(|(_, table)| table.key.is_none() && table.retention.is_some());
+        let unread: Vec<_> = expiring.map(|(id, _)| *id).filter(|id| !self.tables().contains_key(id)).collect();
+        let listed = try_join_all(unread.iter().map(|id| uplink.retained(*id, epoch))).await?;
+        self.tables().extend(unread.into_iter().zip(listed).filter_map(|(id, slices)| Some((id, slices?))));
+        Ok(())
+    }
+
+    /// Whether rows that are not listed may have expired: those that the transaction has written, or any of a table that
+    /// had no retention at the snapshot.
+    fn may_miss_rows(&self, id: TableId, then: &Catalog, now: &Catalog, is_written: bool) -> bool {
+        let Some(retention) = now.tables.get(&id).and_then(|table| table.retention) else { return false };
+        let had_none = then.tables.get(&id).is_some_and(|table| table.retention.is_none());
+        (had_none && !self.tables().contains_key(&id))
+            || (is_written && self.fixed_at.get().is_some_and(|at| at.elapsed() >= retention))
+    }
+}
+
 /// While it is held, the workers are asked to keep the transaction's snapshot.
 pub(super) struct KeptSnapshot {
     /// The snapshot's epoch, which the uplink forgets after a few minutes.
     sealed: Option<Sealed>,
     /// What the names stood for then, or after the transaction's own DDL.
     pub version: Arc<Version>,
+    listings: Arc<Listings>,
     _keeper: DropGuard,
 }
 
@@ -56,24 +102,34 @@ impl Session {
             return self.select(running, version, select, self.min_epoch).await;
         }
         // The query may take longer than the workers keep its epoch unasked.
-        self.keep_snapshot(version, self.gateway.delivery.visible().epoch);
+        let listings = Arc::new(Listings::default());
+        self.keep_snapshot(version, &listings, self.gateway.delivery.visible().epoch);
         let reads_nothing = sources(&select.plan).is_empty();
-        let rows = self.select(running, version, select, self.min_epoch).await?;
+        let rows = running.select(version, select, self.min_epoch, None, Some(&listings)).await?;
         // A query that reads nothing has the epoch of the default pool, which may be far behind the other pools.
         let newest = self.gateway.uplink.cluster().sealed_epoch().filter(|_| reads_nothing);
         let epoch = rows.epoch.max(newest.unwrap_or_default());
-        self.keep_snapshot(version, epoch);
+        self.keep_snapshot(version, &listings, epoch);
+        listings.fixed_at.get_or_init(Instant::now);
+        if self.settings.is_in_transaction() {
+            listings.complete(&self.gateway.uplink, &version.catalog, epoch).await?;
+        }
         self.settings.note_query(epoch);
         Ok(rows)
     }
 
-    fn keep_snapshot(&mut self, version: &Arc<Version>, epoch: Epoch) {
+    fn keep_snapshot(&mut self, version: &Arc<Version>, listings: &Arc<Listings>, epoch: Epoch) {
         let (uplink, ended) = (&self.gateway.uplink, CancellationToken::new());
         if self.settings.is_in_transaction() {
             tokio::spawn(ended.clone().run_until_cancelled_owned(keep(uplink.clone(), epoch)));
         }
         let sealed = uplink.cluster().at_or_after(epoch).filter(|at| at.epoch == epoch);
-        self.kept = Some(KeptSnapshot { sealed, version: version.clone(), _keeper: ended.drop_guard() });
+        self.kept = Some(KeptSnapshot {
+            sealed,
+            version: version.clone(),
+            listings: listings.clone(),
+            _keeper: ended.drop_guard(),
+        });
     }
 
     /// Starts a query at an epoch that the transaction's isolation level allows, and that is at least `min_epoch` unless
@@ -86,7 +142,7 @@ impl Session {
         min_epoch: Epoch,
     ) -> Result<Rows> {
         let (Some(Snapshot { epoch, written }), Some(kept)) = (self.settings.snapshot(), &self.kept) else {
-            return running.select(version, select, min_epoch, None).await;
+            return running.select(version, select, min_epoch, None, None).await;
         };
         let relations: Vec<Relation> = sources(&select.plan).into_iter().map(|(source, _)| source.into()).collect();
         // `TRUNCATE` and `CREATE OR REPLACE` give the name to a new relation, and the old rows are gone.
@@ -107,7 +163,17 @@ impl Session {
             _ => None,
         };
         let read: Vec<_> = tables.into_iter().map(|table| (table, keys.clone().unwrap_or(Keys::Any))).collect();
-        let rows = running.select(version, select, least, pinned).await?;
+        let rows = running.select(version, select, least, pinned, Some(&kept.listings)).await?;
+        let may_miss_rows = |relation: &Relation| {
+            matches!(relation, Relation::Table(id)
+                if kept.listings.may_miss_rows(*id, &kept.version.catalog, &version.catalog, written.contains(id)))
+        };
+        if relations.iter().any(may_miss_rows) {
+            return Err(Error::conflict(
+                "could not serialize access: rows may have passed their retention since the snapshot",
+            )
+            .hint("Begin a new transaction, or use READ COMMITTED. What this one has written remains."));
+        }
         if rows.epoch != *epoch
             && !read.is_empty()
             && self.gateway.uplink.last_write_of_others(read, self.writer).await? > *epoch
@@ -126,7 +192,7 @@ fn keys_read(catalog: &Catalog, plan: &Plan, table: Source) -> Option<Keys> {
     Some(Keys::Hashes(hashes))
 }
 
-fn out_of_date(what: &str) -> Error {
+pub(super) fn out_of_date(what: &str) -> Error {
     Error::conflict(format!("could not serialize access: since the snapshot, others have {what}"))
         .hint("Begin a new transaction, or use READ COMMITTED. What this one has written remains.")
 }

@@ -106,6 +106,11 @@ async fn repeatable_read_is_not() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn snapshot_loses_expired_rows() {
+    psycopg_passes("snapshot_loses_expired_rows").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn snapshot_goes_by_key() {
     psycopg_passes("snapshot_goes_by_key").await;
 }

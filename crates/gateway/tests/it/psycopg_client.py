@@ -138,6 +138,28 @@ def snapshot_goes_by_key():
         db.execute("COMMIT")
 
 
+def snapshot_loses_expired_rows():
+    """Rows that expire during a transaction stay in its snapshot, or it fails. Its own writes are added to them."""
+    other = connect()
+    for table, first in [("a", "TABLE a"), ("b", "SELECT 1")]:
+        db = connect()
+        db.execute(f"CREATE TABLE {table} (n INT) WITH (retention = '1 day'); INSERT INTO {table} VALUES (1)")
+        db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert db.execute(first).fetchall() == [(1,)]
+        db.execute(f"INSERT INTO {table} VALUES (2)")
+        assert db.execute(f"SELECT sum(n) FROM {table}").fetchall() == [(3,)]
+        db.execute("COMMIT")
+        db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        db.execute(first)
+        other.execute(f"ALTER TABLE {table} SET (retention = '1 second')")
+        while other.execute(f"TABLE {table}").fetchall():
+            time.sleep(0.05)
+        try:
+            assert sorted(db.execute(f"TABLE {table}").fetchall()) == [(1,), (2,)]
+        except errors.SerializationFailure as error:
+            assert "deleted rows" in str(error), error
+
+
 def snapshot_misses_truncate():
     """Rows that others have truncated or replaced do not just vanish from a snapshot."""
     db, other = connect(), connect()
