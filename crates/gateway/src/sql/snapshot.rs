@@ -4,13 +4,13 @@
 //! transaction's writes, it reads a newer one. That is as good only if nobody else has written what it reads in between,
 //! and otherwise it fails with 40001.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use freshet_delivery::Version;
 use freshet_live::common_lookup;
-use freshet_plan::{Catalog, Plan, Relation};
+use freshet_plan::{Catalog, Op, Plan, Relation};
 use freshet_protocol::gateway::{Keys, Sealed};
 use freshet_protocol::results::{Question, Source};
 use freshet_protocol::{Epoch, TableId};
@@ -169,10 +169,10 @@ impl Session {
                 if kept.listings.may_miss_rows(*id, &kept.version.catalog, &version.catalog, written.contains(id)))
         };
         if relations.iter().any(may_miss_rows) {
-            return Err(Error::conflict(
-                "could not serialize access: rows may have passed their retention since the snapshot",
-            )
-            .hint("Begin a new transaction, or use READ COMMITTED. What this one has written remains."));
+            return Err(conflict("rows may have passed their retention since the snapshot"));
+        }
+        if rows.epoch != *epoch && follows_clock(&version.catalog, &relations) {
+            return Err(conflict("since the snapshot, a view that depends on now() has moved on"));
         }
         if rows.epoch != *epoch
             && !read.is_empty()
@@ -184,6 +184,21 @@ impl Session {
     }
 }
 
+/// Whether any of these is a view that can change without a write, since it or a view behind it uses `now()`.
+fn follows_clock(catalog: &Catalog, relations: &[Relation]) -> bool {
+    let plan_of = |id| Some(&catalog.views.get(id)?.materialized.as_ref()?.plan);
+    let views = catalog.views.keys().filter(|id| relations.contains(&Relation::View(**id)));
+    let (mut unvisited, mut seen): (Vec<&Plan>, _) = (views.filter_map(plan_of).collect(), BTreeSet::new());
+    while let Some(plan) = unvisited.pop() {
+        match &plan.op {
+            Op::Now => return true,
+            Op::View(id) if seen.insert(*id) => unvisited.extend(plan_of(id)),
+            _ => unvisited.extend(&plan.inputs),
+        }
+    }
+    false
+}
+
 /// The keys of the only rows of a table that matter to the plan, if its conditions list them.
 fn keys_read(catalog: &Catalog, plan: &Plan, table: Source) -> Option<Keys> {
     let keys = IndexLayout::of(catalog, table)?.keys(&common_lookup(plan, table, None))?;
@@ -193,6 +208,10 @@ fn keys_read(catalog: &Catalog, plan: &Plan, table: Source) -> Option<Keys> {
 }
 
 pub(super) fn out_of_date(what: &str) -> Error {
-    Error::conflict(format!("could not serialize access: since the snapshot, others have {what}"))
+    conflict(&format!("since the snapshot, others have {what}"))
+}
+
+fn conflict(why: &str) -> Error {
+    Error::conflict(format!("could not serialize access: {why}"))
         .hint("Begin a new transaction, or use READ COMMITTED. What this one has written remains.")
 }

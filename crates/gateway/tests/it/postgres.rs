@@ -111,6 +111,11 @@ async fn snapshot_loses_expired_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn snapshot_moves_with_own_write() {
+    psycopg_passes("snapshot_moves_with_own_write").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn snapshot_goes_by_key() {
     psycopg_passes("snapshot_goes_by_key").await;
 }

@@ -160,6 +160,21 @@ def snapshot_loses_expired_rows():
             assert "deleted rows" in str(error), error
 
 
+def snapshot_moves_with_own_write():
+    """A view that depends on now(), even through another, is not read at a newer epoch than the snapshot's."""
+    db = connect()
+    db.execute("CREATE TABLE own (n INT PRIMARY KEY); CREATE TABLE pings (at TIMESTAMPTZ)")
+    db.execute("CREATE MATERIALIZED VIEW recent AS SELECT at FROM pings WHERE at > now() - INTERVAL '1 day'")
+    db.execute("CREATE MATERIALIZED VIEW behind AS SELECT count(*) FROM recent")
+    db.execute("CREATE MATERIALIZED VIEW steady AS SELECT count(*) FROM pings")
+    for key, view in enumerate(["recent", "behind"]):
+        db.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE {view}")
+        db.execute(f"INSERT INTO own VALUES ({key})")
+        assert len(db.execute("SELECT now() FROM steady, own").fetchall()) == key + 1
+        refused(errors.SerializationFailure, db.execute, f"SELECT * FROM {view}, own")
+        db.execute("COMMIT")
+
+
 def snapshot_misses_truncate():
     """Rows that others have truncated or replaced do not just vanish from a snapshot."""
     db, other = connect(), connect()
