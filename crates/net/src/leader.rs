@@ -49,6 +49,8 @@ pub struct LeaderLink {
     witnessed: (Term, Epoch),
     /// When the leader was last heard from.
     heard: Instant,
+    /// When the first lookup after that began.
+    looking_since: Option<Instant>,
     /// Whether the leader has said that it can't write to the store. Another coordinator may then have taken over.
     doubtful: bool,
     silence: Pin<Box<Sleep>>,
@@ -60,7 +62,17 @@ impl LeaderLink {
     pub fn new(store: Store) -> LeaderLink {
         let silence = Box::pin(sleep(Duration::ZERO));
         let (term, witnessed, heard) = (Term(0), (Term(0), Epoch(0)), Instant::now());
-        LeaderLink { store, peer: None, term, witnessed, heard, doubtful: false, silence, lookup: None }
+        LeaderLink {
+            store,
+            peer: None,
+            term,
+            witnessed,
+            heard,
+            looking_since: None,
+            doubtful: false,
+            silence,
+            lookup: None,
+        }
     }
 
     /// Sends a message to the leader. If there is no connection, the message is dropped, so the caller must send its
@@ -99,6 +111,7 @@ impl LeaderLink {
         if self.peer.is_some() && !self.doubtful && self.heard.elapsed() < SILENCE {
             self.silence = Box::pin(sleep_until(self.heard + SILENCE));
         } else {
+            self.looking_since.get_or_insert_with(Instant::now);
             let store = self.store.clone();
             self.lookup = Some(async move { store.leader().await }.boxed());
         }
@@ -107,7 +120,9 @@ impl LeaderLink {
     /// Connects to the leader that the hint names, if that is a newer one, or if the connection to the present one is
     /// missing or silent.
     fn follow(&mut self, hint: LeaderHint, network: &mut Network) -> Option<LinkEvent> {
-        let stuck = self.peer.is_none() || self.heard.elapsed() > REDIAL_AFTER;
+        // A process that was paused has yet to read what came meanwhile. If it hung up, the leader would take it for dead.
+        let has_listened = self.looking_since.is_some_and(|since| since.elapsed() > SILENCE);
+        let stuck = self.peer.is_none() || has_listened && self.heard.elapsed() > REDIAL_AFTER;
         // A term that was never heard from may be that of an older copy of the store, which has been taken away again.
         let (term, epoch) = self.witnessed;
         if hint.term < if stuck { term } else { self.term.next() } {
@@ -117,7 +132,7 @@ impl LeaderLink {
             network.close(&old);
         }
         self.term = hint.term;
-        self.heard = Instant::now();
+        (self.heard, self.looking_since) = (Instant::now(), None);
         if epoch > Epoch(0) {
             self.send(network, Message::Witness(term, epoch));
         }
@@ -132,7 +147,7 @@ impl LeaderLink {
                     return None;
                 }
                 (self.term, self.witnessed.0) = (term, term);
-                self.heard = Instant::now();
+                (self.heard, self.looking_since) = (Instant::now(), None);
                 match &message {
                     Message::Order(_, Order::Run(work)) => self.witnessed.1 = self.witnessed.1.max(work.epoch),
                     Message::Notice(_, Notice::Sealed(epochs)) if let Some(newest) = epochs.last() => {
@@ -153,5 +168,30 @@ impl LeaderLink {
             }
             other => Some(LinkEvent::Other(other)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn failure_timeout_is_not_kept_by_a_paused_node_that_hangs_up() {
+        let mut network = Network::tcp(None, [0; 32]);
+        let mut link = LeaderLink::new(Store::over(Arc::new(InMemory::new()), 0));
+        let mut redials = |link: &mut LeaderLink| {
+            link.look_if_silent();
+            let hint = LeaderHint { term: Term(1), name: "c1".into(), address: "127.0.0.1:1".into() };
+            link.follow(hint, &mut network).is_some()
+        };
+        assert!(redials(&mut link));
+        tokio::time::advance(2 * REDIAL_AFTER).await;
+        assert!(!redials(&mut link), "it has only just woken");
+        tokio::time::advance(2 * SILENCE).await;
+        assert!(redials(&mut link), "the connection is silent indeed");
     }
 }

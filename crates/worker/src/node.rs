@@ -38,6 +38,8 @@ const HEARTBEAT: Duration = Duration::from_millis(200);
 const LEADERLESS_EXIT: Duration = Duration::from_secs(5);
 /// A worker whose engine is lost stays for this long, so that its report gets out. If that is lost, the replay repeats it.
 const LAST_WORDS: Duration = Duration::from_millis(30);
+/// After the process has stood still for this long, its waits for the store and the disk are counted afresh.
+const LONG_PAUSE: Duration = Duration::from_secs(1);
 /// Messages of a generation that we have not heard of yet. Peers send only their first credit's worth, and pings.
 const EARLY_MESSAGES_MAX: usize = 16 * 1024;
 
@@ -80,6 +82,8 @@ pub(crate) struct Worker {
     pub metered: Instant,
     /// When the store last gave us something, or we last needed nothing of it.
     pub store_served: Instant,
+    /// When the process began, or last woke from a long pause.
+    pub awoke: Instant,
     pub exit: bool,
     /// When it was last told to flush most of its state.
     pub spill_ordered: Option<Instant>,
@@ -239,6 +243,7 @@ impl Worker {
             leader_tick: None,
             metered: now,
             store_served: now,
+            awoke: now,
             exit: false,
             spill_ordered: None,
             lost_since: None,
@@ -327,8 +332,11 @@ impl Worker {
         self.vitals.problem = Some(problem);
     }
 
-    fn tick(&mut self, now: Instant, frozen: Duration) {
+    pub(crate) fn tick(&mut self, now: Instant, frozen: Duration) {
         self.store_served += frozen;
+        if frozen > LONG_PAUSE {
+            self.awoke = now;
+        }
         if frozen > TICK {
             self.timeline.note(Activity::Paused, now - frozen);
         }
@@ -370,7 +378,7 @@ impl Worker {
         *rate = (*rate * 7 + (bytes as f64 / window.as_secs_f64()) as u64) / 8;
     }
 
-    fn take_vitals(&mut self, now: Instant, frozen: f32) -> Vitals {
+    pub(crate) fn take_vitals(&mut self, now: Instant, frozen: f32) -> Vitals {
         let pace = self.compute.pace();
         let is_at_ease = housekeeping::is_at_ease(&self.config, pace.busy, self.vitals.resident_bytes);
         let is_idle = self.member.as_ref().is_none_or(|member| member.pipeline.is_idle());
@@ -382,7 +390,7 @@ impl Worker {
             pace,
             frozen: frozen.max(self.compute.stopped_share()),
             echo: self.leader_tick.map(|(stamp, came)| Echo { stamp, age_ms: (now - came).as_millis() as u64 }),
-            store_wait_ms: (now - waiting).as_millis() as u32,
+            store_wait_ms: (now - waiting.max(self.awoke)).as_millis() as u32,
             usage: self.compute.usage(&self.store),
             ..self.vitals.clone()
         }

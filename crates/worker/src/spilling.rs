@@ -156,7 +156,7 @@ impl Worker {
         self.vitals.is_cache_full = cache.is_full();
         self.vitals.disk_error = cache.error();
         let waits = cache.disk_waits.report(std::time::Instant::now());
-        self.vitals.disk_wait_ms = waits.longest.as_millis() as u32;
+        self.vitals.disk_wait_ms = waits.longest.min(self.awoke.elapsed()).as_millis() as u32;
         self.vitals.disk_wait_share = waits.share;
         self.vitals.disk_read_micros = waits.per_block.map(|wait| wait.as_micros() as u32);
         self.vitals.is_cache_half_full = cache.is_half_full();
@@ -218,6 +218,15 @@ mod tests {
             built: CatalogVersion(0),
         })));
         worker
+    }
+
+    #[tokio::test]
+    async fn failure_timeout_is_not_kept_for_a_read_that_spans_a_pause() {
+        let (mut worker, pause) = (only_member(), std::time::Duration::from_secs(5));
+        let woken = tokio::time::Instant::now() + pause;
+        worker.tick(woken, pause);
+        let mut store_wait_ms = |now| worker.take_vitals(now, 0.0).store_wait_ms;
+        assert_eq!((store_wait_ms(woken), store_wait_ms(woken + pause)), (0, 5000));
     }
 
     #[tokio::test]
