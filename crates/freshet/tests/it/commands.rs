@@ -1,6 +1,10 @@
 //! The commands that people type.
 
-use std::{fs, net::TcpListener, path::Path};
+use std::{
+    fs,
+    net::{SocketAddr, TcpListener},
+    path::Path,
+};
 
 use freshet_launch::{Signal, free_address};
 
@@ -14,15 +18,18 @@ fn nodes_in(directory: &Path) -> usize {
     arguments.filter(|arguments| String::from_utf8_lossy(arguments).contains(&store)).count()
 }
 
+/// A command that runs in this directory, against this gateway.
+fn client_in(directory: &Path, gateway: SocketAddr, arguments: &str) -> std::process::Command {
+    let mut command = freshet(arguments);
+    command.current_dir(directory).env("FRESHET_GATEWAY", gateway.to_string());
+    command
+}
+
 #[test]
 fn a_first_session() {
     let directory = tempfile::tempdir().unwrap();
     let (_up, address) = up(directory.path());
-    let here = |arguments: &str| {
-        let mut command = freshet(arguments);
-        command.current_dir(&directory).env("FRESHET_GATEWAY", address.to_string());
-        command
-    };
+    let here = |arguments: &str| client_in(directory.path(), address, arguments);
     succeeds(here("sql").arg(
         "CREATE TABLE sales (shop TEXT, amount INT);
          CREATE MATERIALIZED VIEW takings AS SELECT shop, sum(amount) AS total FROM sales GROUP BY shop",
@@ -79,11 +86,7 @@ fn there_are_completions() {
 fn ingest_resumes_other_files() {
     let directory = tempfile::tempdir().unwrap();
     let (_up, address) = up(directory.path());
-    let here = |arguments: &str| {
-        let mut command = freshet(arguments);
-        command.current_dir(&directory).env("FRESHET_GATEWAY", address.to_string());
-        command
-    };
+    let here = |arguments: &str| client_in(directory.path(), address, arguments);
     let write = |name: &str, port: &str| fs::write(directory.path().join(name), format!("port\n{port}\n")).unwrap();
     let is_refused = |arguments| fails(&mut here(arguments)).contains("another table or other files");
     succeeds(here("sql").arg("CREATE TABLE t (port TEXT); CREATE TABLE u (port TEXT)"));
@@ -107,11 +110,7 @@ fn ingest_resumes_other_files() {
 fn a_named_load_goes_on_once_its_bad_rows_are_corrected() {
     let directory = tempfile::tempdir().unwrap();
     let (_up, address) = up(directory.path());
-    let here = |arguments: &str| {
-        let mut command = freshet(arguments);
-        command.current_dir(&directory).env("FRESHET_GATEWAY", address.to_string());
-        command
-    };
+    let here = |arguments: &str| client_in(directory.path(), address, arguments);
     let load = |values: [&str; 3]| {
         for (name, value) in ["a.csv", "b.csv", "c.csv"].into_iter().zip(values) {
             fs::write(directory.path().join(name), format!("n\n{value}\n")).unwrap();

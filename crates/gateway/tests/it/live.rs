@@ -174,6 +174,7 @@ async fn a_reader_resumes_across_an_error_during_which_the_query_was_started() {
 }
 
 /// The second gateway has never seen the query, and the workers can show it only rows that are newer than the error.
+/// The case is `live_query_resume_snapshot`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_resumes_from_before_an_error_that_still_lasts_and_gets_a_delta() {
     let cluster = Cluster::start(DDL).await;
