@@ -50,5 +50,5 @@ pub(super) fn datum(rng: &mut SmallRng) -> bool {
         if rng.random_bool(0.1) { String::from_utf8_lossy(&damaged(schema, rng)).into_owned() } else { schema };
     let (json, peak) = peak_bytes(|| freshet_gateway::avro_to_json(&schema, &damaged(datum, rng)));
     assert!(peak <= PEAK_BYTES_MAX, "it took {peak} bytes");
-    json.map(|json| serde_json::from_slice::<serde::de::IgnoredAny>(&json).expect("a datum is JSON")).is_ok()
+    json.map(|json| assert!(super::is_json(&json), "a datum is not JSON")).is_ok()
 }

@@ -111,7 +111,7 @@ impl Sample {
             for row in 0..piece[0].len() {
                 let mut json = Vec::new();
                 rows.write_row(row, &mut json);
-                serde_json::from_slice::<serde::de::IgnoredAny>(&json).expect("a row is JSON");
+                assert!(super::is_json(&json), "a row is not JSON: {}", json.escape_ascii());
             }
         }
         true

@@ -74,3 +74,24 @@ fn judge(name: &str, attempt: Attempt, seed: u64, tally: &mut Tally) -> Option<S
     };
     Some(format!("-- {name}: {fault}"))
 }
+
+/// It goes by the grammar, since a `serde_json::Value` can't hold every valid value. A string that is skipped is not
+/// checked for UTF-8, so that is done first.
+fn is_json(bytes: &[u8]) -> bool {
+    str::from_utf8(bytes).is_ok_and(|text| serde_json::from_str::<serde::de::IgnoredAny>(text).is_ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_valid_json_passes() {
+        assert!(is_json(br#"[1e999, "\ud800"]"#));
+        let bad_strings: [&[u8]; 5] = [b"\"\xff\"", b"\"\xed\xa0\x80\"", b"\"\n\"", br#""\x""#, br#""\u12zz""#];
+        let others: [&[u8]; 7] = [b"", b"01", b"1.", b"NaN", b"[1,]", b"{1:2}", b"[] []"];
+        for bytes in bad_strings.into_iter().chain(others) {
+            assert!(!is_json(bytes), "{}", bytes.escape_ascii());
+        }
+    }
+}
