@@ -17,8 +17,9 @@ use crate::channel::Channel;
 use crate::delta::Filter;
 use crate::{Shape, Shared};
 
-/// How many subscribers' pages may be on their way at once. Their size is known only when they have come.
-pub(crate) const READS_MAX: usize = 8;
+/// How many subscribers' pages may be on their way at once. Their size is known only when they have come, and with
+/// wide rows one subscriber's take all that the budget may be overdrawn by.
+pub(crate) const READS_MAX: usize = 1;
 const PAGE_WAIT_MAX: Duration = Duration::from_secs(30);
 /// How often the workers are asked to keep the epoch readable.
 const KEEP_INTERVAL: Duration = Duration::from_secs(1);
