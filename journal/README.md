@@ -222,7 +222,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [0680](0680-dropped-only-if-the-catalog-says-so.md) A replaced view is not called dropped
 - [0681](0681-drops-are-judged-by-the-requests-names.md) Drops are judged by the names in the request
 - [0682](0682-a-live-query-waits-for-memory.md) A live query waits for memory that others hold
-- [0683](0683-a-snapshot-waits-or-is-refused.md) A snapshot waits for room, or is refused for its own size
+- [0683](0683-a-snapshot-waits-or-is-refused.md) A snapshot waits for room
 - [0684](0684-a-joiner-is-dialed-first.md) A joiner is dialed before it is admitted
 - [0685](0685-a-store-that-serves-some-members.md) A store that serves some members is not at fault
 - [0686](0686-a-lagging-pool-takes-workers.md) A lagging pool takes new workers
@@ -256,3 +256,48 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [0722](0722-the-spaces-of-a-char.md) The trailing spaces of a `char(n)` mean nothing
 - [0723](0723-changes-that-outgrew-a-gateway.md) Changes that outgrew a gateway
 - [0724](0724-unfinished-heads.md) Unfinished heads of requests are counted
+- [0725](0725-a-snapshot-across-an-error.md) A live query got a snapshot across an error
+- [0740](0740-another-clusters-objects-are-left-alone.md) Another cluster's objects are left alone
+- [0741](0741-running-nodes-vouch-for-the-log.md) Running nodes vouch for the log
+- [0742](0742-leftovers-of-a-restore.md) What an interrupted restore left does not block the next
+- [0760](0760-an-undo-lost-moved-rows.md) Undoing a script lost the rows that it had moved
+- [0761](0761-a-stuck-attempt-took-a-freed-seq.md) A stuck attempt took a seq that had been freed
+- [0762](0762-gaps-in-repeatable-read.md) Five gaps in REPEATABLE READ
+- [0763](0763-typed-parameters-lost-digits.md) Typed parameters missed rows and lost digits
+- [0780](0780-epochs-go-on-beside-a-stuck-pool.md) Epochs go on beside a stuck pool
+- [0781](0781-peers-keep-the-failure-timeout.md) Peers keep the failure timeout
+- [0782](0782-moves-for-skew-keep-joins-and-leaves-small.md) Moves for skew keep joins and leaves small
+- [0783](0783-a-hot-vnode-stays-where-it-is.md) A hot vnode stays where it is
+- [0784](0784-each-table-earns-its-part-of-the-backlog.md) Each table earns its part of the backlog
+- [0785](0785-a-leader-that-serves-other-pools-yields-once.md) A leader that serves other pools yields once
+- [0786](0786-a-worker-that-is-stopped-in-short-turns.md) A worker that is stopped in short turns is found, and stays out
+- [0787](0787-most-workers-may-be-slow.md) Most workers may be slow
+- [0788](0788-the-way-to-a-worker-is-timed.md) The way to a worker is timed
+- [0789](0789-resuming-from-changes-to-few-keys.md) Resuming from changes to few keys: an attempt that was undone
+- [0790](0790-members-flush-before-a-small-worker-joins.md) Members flush before a small worker joins
+- [0800](0800-a-char-keeps-its-type.md) A `char(n)` keeps its type through a query
+- [0801](0801-guards-in-every-clause.md) Guards hold in every clause
+- [0802](0802-spellings-of-equal-values.md) More places that respelled equal values
+- [0803](0803-a-value-retracted-under-another-name.md) A value that was retracted under another name
+- [0804](0804-three-corners-of-times-and-powers.md) Offsets with seconds, days in a frame of times, and tiny powers
+- [0805](0805-more-rows-in-their-order.md) More rows keep the order in which they are yielded
+- [0820](0820-live-queries-share-their-threads.md) Readers share the threads for live queries
+- [0821](0821-a-view-that-outgrows-its-gateway.md) A view that is larger than the gateway is relayed
+- [0822](0822-a-former-name-that-a-table-has-taken.md) A live query is not ended for the former bearer of its table's name
+- [0823](0823-a-scan-and-hidden-rows.md) A scan is not charged for hidden rows
+- [0824](0824-schemas-that-expand.md) A batch's schema can't fill a gateway
+- [0825](0825-a-wide-template-for-a-number.md) A very wide template for a number
+- [0826](0826-half-of-a-surrogate-pair.md) Half of a surrogate pair stopped the command line
+- [0840](0840-a-record-from-the-far-future.md) A record from the far future made a Kafka backlog late
+- [0841](0841-text-keys-that-differ-in-form.md) Text keys that differ only in form became one row
+- [0842](0842-values-inside-json.md) Values inside Arrow's structs changed on their way to JSON
+- [0843](0843-what-the-kafka-client-decompresses.md) What the Kafka client decompresses
+- [0844](0844-a-corrected-load.md) A named load could not go on once its bad row was corrected
+- [0845](0845-a-broker-that-comes-back.md) A broker came back with other records
+- [0860](0860-a-growing-buffer-took-three-times-its-size.md) A growing buffer took up to three times its size
+- [0861](0861-holes-in-the-trial.md) Holes in the trial
+- [0880](0880-a-snapshot-lost-expired-rows.md) A snapshot lost the rows that expired
+- [0881](0881-a-snapshot-followed-the-clock.md) A view over now() moved on within a snapshot
+- [0890](0890-a-paused-worker-is-not-given-up-as-it-wakes.md) A paused worker is not given up as it wakes
+- [0900](0900-the-fuzzer-checks-utf-8.md) The fuzzer would have passed JSON that is not UTF-8
+- [0901](0901-relays-read-one-at-a-time.md) Relayed snapshots of wide rows outgrew the gateway
