@@ -22,7 +22,7 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMode,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
-use rustix::fs::{AtFlags, Mode, OFlags, fstatvfs, linkat, mkdirat, openat, renameat, unlinkat};
+use rustix::fs::{AtFlags, Mode, OFlags, fstatvfs, linkat, mkdirat, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 
 use crate::identity::IDENTITY;
@@ -36,6 +36,10 @@ const LISTED_AT_ONCE: usize = 1024;
 /// Batches leave this much of the file system free, or a quarter of it if that is less. Space is freed only after
 /// log entries and checkpoints have been written, so a store that batches had filled completely would stay full.
 const RESERVE_BYTES_MAX: u64 = 64 * 1024 * 1024;
+
+/// An option of a write: the paths of the files that must be in the very directory that it goes to.
+#[derive(Clone, Default)]
+pub(crate) struct Required(pub Vec<String>);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Directory(Arc<Shared>);
@@ -124,8 +128,7 @@ impl Shared {
     }
 
     /// Returns whether it has written the file. It has not if the file exists, and `replaces` is false.
-    fn write(&self, path: &str, payload: &PutPayload, replaces: bool) -> io::Result<bool> {
-        let root = self.root()?;
+    fn write(&self, root: File, path: &str, payload: &PutPayload, replaces: bool) -> io::Result<bool> {
         if path.starts_with(Kind::Segment.folder()) {
             let space = fstatvfs(&root)?;
             let [free, total] = [space.f_bavail, space.f_blocks].map(|blocks| blocks.saturating_mul(space.f_frsize));
@@ -193,9 +196,20 @@ fn unused<T>() -> Result<T> {
 
 #[async_trait]
 impl ObjectStore for Directory {
-    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, mut options: PutOptions) -> Result<PutResult> {
         let (name, replaces) = (path.to_string(), options.mode == PutMode::Overwrite);
-        if self.blocking(move |shared| shared.write(&name, &payload, replaces)).await? {
+        let Required(required) = options.extensions.remove().unwrap_or_default();
+        let write = move |shared: &Shared| {
+            let root = shared.root()?;
+            for path in required {
+                match statat(&root, &path, AtFlags::empty()) {
+                    Err(Errno::NOENT) => return Ok(Err(Error::Precondition { path, source: "it is missing".into() })),
+                    found => found?,
+                };
+            }
+            shared.write(root, &name, &payload, replaces).map(Ok)
+        };
+        if self.blocking(write).await?? {
             Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
         } else {
             Err(Error::AlreadyExists { path: path.to_string(), source: "the file exists".into() })

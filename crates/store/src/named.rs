@@ -1,16 +1,18 @@
 //! Small objects with well-known names, each of which holds one serialized value. They include the log's entries and
 //! snapshots, and the leader's address.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use freshet_protocol::{Address, Name, Term, version};
+use freshet_protocol::{Address, Name, ObjectKey, Term, version};
 use futures::{StreamExt, stream};
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutMode, PutPayload};
+use object_store::{ObjectStoreExt, PutMode, PutOptions, PutPayload};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::directory::Required;
 use crate::{Block, Store, StoreError};
 
 const LEADER: &str = "leader";
@@ -64,20 +66,36 @@ impl Store {
     /// An attempt can take effect although it seemed to fail, so the object is read back and compared with the value.
     /// Writers that compete for one path must therefore write different values, or both would think that they had won.
     pub async fn create(&self, path: &str, value: &impl Serialize) -> bool {
-        let bytes = encode(path, value);
-        self.create_bytes(path, &bytes).await || self.get_bytes(path).await.is_some_and(|found| found == bytes)
+        self.create_beside(path, value, &BTreeSet::new()).await == Ok(true)
+    }
+
+    /// As [`Store::create`], but a directory refuses with [`StoreError::Replaced`] unless it has all of `objects`, even if
+    /// directories are swapped during the call. A bucket has no such request, so call [`Store::check_objects`] first.
+    pub async fn create_beside(
+        &self,
+        path: &str,
+        value: &impl Serialize,
+        objects: &BTreeSet<ObjectKey>,
+    ) -> Result<bool, StoreError> {
+        let (bytes, required) = (encode(path, value), objects.iter().map(|key| self.stored_name(key)).collect());
+        let is_created = self.create_bytes(path, &bytes, Required(required)).await?;
+        Ok(is_created || self.get_bytes(path).await.is_some_and(|found| found == bytes))
     }
 
     /// Creates the object unless it exists. Returns `true` only if the store confirmed that this request created it.
-    pub(crate) async fn create_bytes(&self, path: &str, bytes: &Bytes) -> bool {
-        let path = Path::from(self.stored_name(path));
+    pub(crate) async fn create_bytes(&self, path: &str, bytes: &Bytes, required: Required) -> Result<bool, StoreError> {
+        let (path, mut options) = (Path::from(self.stored_name(path)), PutOptions::from(PutMode::Create));
+        options.extensions.insert(required);
         self.0.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
         let request = || async {
-            match self.0.backend.put_opts(&path, PutPayload::from(bytes.clone()), PutMode::Create.into()).await {
-                Ok(_) => Ok(true),
+            match self.0.backend.put_opts(&path, PutPayload::from(bytes.clone()), options.clone()).await {
+                Ok(_) => Ok(Ok(true)),
+                Err(object_store::Error::Precondition { path, .. }) if self.is_directory() => {
+                    Ok(Err(StoreError::Replaced(path)))
+                }
                 // S3 also gives this answer while another write to the key is in progress, and that write may yet fail.
                 // So check that the object really exists.
-                Err(object_store::Error::AlreadyExists { .. }) => self.0.backend.head(&path).await.map(|_| false),
+                Err(object_store::Error::AlreadyExists { .. }) => self.0.backend.head(&path).await.map(|_| Ok(false)),
                 Err(error) => Err(error),
             }
         };

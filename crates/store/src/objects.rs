@@ -26,6 +26,8 @@ const REQUEST_BYTES_MAX: u64 = 4 * 1024 * 1024;
 const IN_FLIGHT_BYTES: u64 = 16 * 1024 * 1024;
 const REQUESTS_MIN: u64 = 16;
 const REQUESTS_MAX: u64 = 64;
+/// The most objects whose existence is checked at once. A checkpoint has one for each worker.
+const CHECKS_MAX: usize = 256;
 /// An object is gathered in chunks, each of which is one write. So a checkpoint's thousands of blocks are not a system
 /// call each, and are never held twice.
 const CHUNK_BYTES: usize = 512 * 1024;
@@ -232,17 +234,31 @@ impl Store {
         Ok(self.read_verified(key).await?.len() as u64)
     }
 
-    /// All of an object, with its trailer.
-    async fn read_verified(&self, key: ObjectKey) -> Result<Bytes, StoreError> {
-        let (name, path) = (key.to_string(), Path::from(self.stored_name(key)));
-        let size = || async {
-            match self.0.backend.head(&path).await {
+    /// Fails with [`StoreError::Replaced`] unless the store has all of these objects, which were written a moment ago.
+    pub async fn check_objects(&self, keys: &BTreeSet<ObjectKey>) -> Result<(), StoreError> {
+        let check = |name: String| async move {
+            self.size_of(&Path::from(&*name)).await.map(drop).ok_or(StoreError::Replaced(name))
+        };
+        let names: Vec<_> = keys.iter().map(|key| self.stored_name(key)).collect();
+        stream::iter(names).map(check).buffer_unordered(CHECKS_MAX).try_collect().await
+    }
+
+    /// `None` if there is no such object.
+    async fn size_of(&self, path: &Path) -> Option<u64> {
+        let request = || async {
+            match self.0.backend.head(path).await {
                 Ok(meta) => Ok(Some(meta.size)),
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 Err(error) => Err(error),
             }
         };
-        let size = self.0.reads.persist(0, size).await.ok_or_else(|| StoreError::Missing(path.to_string()))?;
+        self.0.reads.persist(0, request).await
+    }
+
+    /// All of an object, with its trailer.
+    async fn read_verified(&self, key: ObjectKey) -> Result<Bytes, StoreError> {
+        let (name, path) = (key.to_string(), Path::from(self.stored_name(key)));
+        let size = self.size_of(&path).await.ok_or_else(|| StoreError::Missing(path.to_string()))?;
         let bytes = self.read_range(&name, 0..size).await?;
         match bytes.split_last_chunk() {
             Some((contents, stored)) if *stored == trailer(key, [&bytes.slice_ref(contents)]) => Ok(bytes),

@@ -13,7 +13,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use tokio::time::timeout;
 
-use crate::directory::Directory;
+use crate::directory::{Directory, Required};
 use crate::identity::{IDENTITY, split_stored_name};
 use crate::listing::Pages;
 use crate::{Identity, Place, Store, StoreError};
@@ -292,7 +292,8 @@ impl Store {
     /// coordinator calls this before it writes the log.
     pub async fn probe(&self, location: &str) -> Result<(), OpenError> {
         let bytes = Bytes::from_static(b"freshet");
-        if self.create_bytes(PROBE, &bytes).await && self.create_bytes(PROBE, &bytes).await {
+        let create = || self.create_bytes(PROBE, &bytes, Required::default());
+        if create().await? && create().await? {
             return Err(OpenError::Unconditional(location.to_owned()));
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! What a log entry says.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_exchange::Routing;
@@ -10,7 +11,7 @@ use freshet_protocol::status::Rebalance;
 use freshet_protocol::stop::{StoppedTable, Trial};
 use freshet_protocol::work::Work;
 use freshet_protocol::{
-    CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, Owners, TableId, Term, Timestamp, ViewId,
+    CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, ObjectKey, Owners, TableId, Term, Timestamp, ViewId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,27 @@ pub struct Entry {
     pub follows: Option<u64>,
     /// None, if the entry only shows that its leader is alive.
     pub records: Vec<Record>,
+}
+
+impl Entry {
+    /// The objects that the log names from this entry on.
+    pub fn new_objects(&self) -> BTreeSet<ObjectKey> {
+        let mut extents = Vec::new();
+        for record in &self.records {
+            match record {
+                Record::Seal(Seal { work, .. }) => {
+                    extents.extend(work.inputs.iter().map(|input| input.slice.extent));
+                    extents.extend(work.catalog.extent.filter(|_| work.catalog.since == work.epoch));
+                }
+                Record::Pool(_, PoolRecord::Checkpoint(checkpoint)) => {
+                    extents.extend(checkpoint.parts.iter().map(|(_, index)| index));
+                }
+                Record::Paged(page) => extents.push(page.extent),
+                Record::Pool(..) | Record::Yielding(_) | Record::Interrupted => {}
+            }
+        }
+        extents.iter().map(|extent| extent.object).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,9 @@
 //!
 //! Nor does anybody trust an entry unless the store has its cluster's identity, and the entry before it. So a log never
 //! goes on in a store that has been emptied, or replaced by an older copy.
+//!
+//! Other nodes may have written to such a copy while no coordinator looked. So an entry is written only to a store that
+//! has the objects which it names.
 
 mod backup;
 mod collect;
@@ -19,7 +22,7 @@ mod tests;
 
 use freshet_protocol::Kind;
 use freshet_store::{Store, StoreError};
-use futures::{StreamExt, join, stream};
+use futures::{StreamExt, join, stream, try_join};
 
 pub use backup::{BackupError, Copied, back_up, extend_backup, restore};
 pub use collect::Collector;
@@ -89,14 +92,24 @@ impl Log {
 
     /// Whether this is now the entry that follows `position`. If not, somebody else leads.
     pub async fn append(&self, position: Position, entry: &Entry) -> Result<bool, StoreError> {
-        // Only the check after the write is needed for safety. This one keeps the entry out of an older copy, where it
-        // would follow a hole. In a bucket it would add a round trip to every acknowledgement.
-        if self.store.is_directory() {
-            self.check(position).await?;
+        let (name, objects) = (path(ENTRIES, position.next_entry), entry.new_objects());
+        let create = async {
+            // The check of the position keeps the entry out of an older copy, where it would follow a hole. In a bucket
+            // that is not worth a round trip of its own, since the check after the write is enough for safety.
+            if self.store.is_directory() {
+                self.check(position).await?;
+            } else if !objects.is_empty() {
+                try_join!(self.check(position), self.store.check_objects(&objects))?;
+            }
+            self.store.create_beside(&name, entry, &objects).await
+        };
+        let created = create.await;
+        // A successor may have collected the objects.
+        if created.is_err() && self.store.get::<Entry>(&name).await != Ok(None) {
+            return self.check(position).await.map(|()| false);
         }
-        let is_created = self.store.create(&path(ENTRIES, position.next_entry), entry).await;
         let (is_retired, checked) = join!(self.is_retired(position.next_entry), self.check(position));
-        checked.map(|()| is_created && !is_retired)
+        checked.and(if is_retired { Ok(false) } else { created })
     }
 
     /// Applies an entry that was read from the store.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::TableRules;
 use freshet_protocol::work::{Input, Operation, Slice, Work};
-use freshet_protocol::{CatalogVersion, Epoch, Extent, Kind, ObjectKey, TableId, Term, Timestamp};
+use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Kind, ObjectKey, TableId, Term, Timestamp};
 use freshet_store::{Block, Found, Identity, LeaderHint};
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
@@ -38,9 +38,12 @@ impl Writer {
         Writer::over(Store::open(text(path)).await.unwrap()).await
     }
 
+    fn entry(&self, records: Vec<Record>) -> Entry {
+        Entry { term: Term(1), leader: "c".into(), nonce: self.nonce, follows: self.ledger.last_nonce, records }
+    }
+
     async fn append(&mut self, records: Vec<Record>) -> Result<(), StoreError> {
-        let entry =
-            Entry { term: Term(1), leader: "c".into(), nonce: self.nonce, follows: self.ledger.last_nonce, records };
+        let entry = self.entry(records);
         assert!(self.log.append(self.ledger.position(), &entry).await?);
         self.ledger.apply(&entry);
         Ok(())
@@ -53,23 +56,27 @@ impl Writer {
         extent
     }
 
+    /// The next epoch, with the row at this extent.
+    fn next_seal(&self, extent: Extent) -> Seal {
+        let (epoch, catalog) = (self.ledger.sealed().epoch.next(), self.ledger.sealed().catalog);
+        let (slice, built) = (Slice { extent, rows: 1, bytes: 0 }, CatalogVersion(0));
+        let inputs = vec![Input { table: TABLE, operation: Operation::Insert, slice, position: 0, watermark: None }];
+        let time = Timestamp(0) + Duration::from_secs(epoch.0);
+        let work = Work { epoch, time, catalog, watermarks: Vec::new(), inputs, quiet: false, build: None, built };
+        let retention = self.retention;
+        let rules = TableRules { id: TABLE, retention, altered: built, watermark_delay: None, resumed: built };
+        let (sequences, newest, resuming) = Default::default();
+        let (work, tables) = (Arc::new(work), Some(vec![rules]));
+        Seal { work, sequences, newest, tables, pools: None, build: None, resuming, window: 0 }
+    }
+
     /// Seals so many epochs of one segment each, and logs a checkpoint of the last.
     async fn seal(&mut self, epochs: u64) -> BTreeSet<ObjectKey> {
-        let (mut keys, built) = (BTreeSet::new(), CatalogVersion(0));
+        let mut keys = BTreeSet::new();
         for _ in 0..epochs {
-            let (epoch, catalog) = (self.ledger.sealed().epoch.next(), self.ledger.sealed().catalog);
-            let slice = Slice { extent: self.segment(self.ledger.sealed().epoch).await, rows: 1, bytes: 0 };
-            keys.insert(slice.extent.object);
-            let inputs =
-                vec![Input { table: TABLE, operation: Operation::Insert, slice, position: 0, watermark: None }];
-            let time = Timestamp(0) + Duration::from_secs(epoch.0);
-            let work = Work { epoch, time, catalog, watermarks: Vec::new(), inputs, quiet: false, build: None, built };
-            let retention = self.retention;
-            let rules = TableRules { id: TABLE, retention, altered: built, watermark_delay: None, resumed: built };
-            let (sequences, newest, resuming) = Default::default();
-            let (work, tables) = (Arc::new(work), Some(vec![rules]));
-            let seal = Seal { work, sequences, newest, tables, pools: None, build: None, resuming, window: 0 };
-            self.append(vec![Record::Seal(seal)]).await.unwrap();
+            let extent = self.segment(self.ledger.sealed().epoch).await;
+            keys.insert(extent.object);
+            self.append(vec![Record::Seal(self.next_seal(extent))]).await.unwrap();
         }
         let checkpoint = Checkpoint { epoch: self.ledger.sealed().epoch, ..Checkpoint::default() };
         let record = Record::Pool(freshet_protocol::DEFAULT_POOL.into(), PoolRecord::Checkpoint(checkpoint.into()));
@@ -385,4 +392,40 @@ async fn a_segment_that_was_staged_before_an_interruption_is_refused() {
     let sealer = crate::seal::Sealer::new(&config(), Instant::now());
     let staged = |at| ObjectKey { kind: Kind::Segment, born: Epoch(at + ObjectKey::STAGED_EPOCHS), nonce: 0 };
     assert!(sealer.is_too_old(staged(3), &writer.ledger) && !sealer.is_too_old(staged(4), &writer.ledger));
+}
+
+#[tokio::test]
+async fn unseen_copy_takes_batch() {
+    let folder = tempfile::tempdir().unwrap();
+    for mut writer in [Writer::over(in_memory()).await, Writer::at(folder.path()).await] {
+        writer.seal(1).await;
+        let elsewhere = |kind| {
+            let mut object = writer.log.store.object(kind, Epoch(1));
+            object.push(Block::pack(b"written to a copy"))
+        };
+        let (mut catalog, epoch) = (writer.next_seal(writer.segment(Epoch(1)).await), Epoch(2));
+        Arc::make_mut(&mut catalog.work).catalog =
+            CatalogRef { version: CatalogVersion(1), extent: Some(elsewhere(Kind::Catalog)), since: epoch };
+        let checkpoint = Checkpoint { parts: vec![("w".into(), elsewhere(Kind::State))], ..Checkpoint::default() };
+        for record in [
+            Record::Seal(writer.next_seal(elsewhere(Kind::Segment))),
+            Record::Seal(catalog),
+            Record::Pool(freshet_protocol::DEFAULT_POOL.into(), PoolRecord::Checkpoint(checkpoint.into())),
+            Record::Paged(PageRef { extent: elsewhere(Kind::History), ..writer.write_page().await }),
+        ] {
+            assert!(matches!(writer.append(vec![record]).await, Err(StoreError::Replaced(_))));
+            assert_eq!(writer.log.load().await.unwrap(), writer.ledger);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_deposed_leader_does_not_blame_the_store_for_what_its_successor_collected() {
+    let mut old = Writer::over(in_memory()).await;
+    old.seal(1).await;
+    let segment = old.segment(Epoch(1)).await;
+    Writer::over(old.log.store.clone()).await.seal(1).await;
+    old.log.store.delete(vec![segment.object.to_string()]).await;
+    let entry = old.entry(vec![Record::Seal(old.next_seal(segment))]);
+    assert_eq!(old.log.append(old.ledger.position(), &entry).await, Ok(false));
 }

@@ -168,6 +168,9 @@ impl Captured {
         let index = object.push(Block::of(&index));
         tracing::debug!(epoch = %upto, changed_bytes, rewritten_bytes, flush_bytes = self.flush_bytes, includes_merges, object_bytes = object.size(), "saving");
         store.put(object).await;
+        // The leader checks that the index is in the real store. A copy may have stood in its place for a run's upload.
+        let runs = changes.iter().flat_map(|change| &change.added).map(|run| run.object).collect();
+        store.check_objects(&runs).await.map_err(|error| RunError(error.to_string()))?;
         let adoption = Adoption { checkpoint: upto, changes, includes_merges, may_compact: chain_links_max.is_some() };
         Ok(Part {
             saved: Saved { epoch: upto, index, late_rows, journal_bytes: self.journal_bytes },
@@ -228,6 +231,15 @@ mod tests {
             links.iter().for_each(|link| link::unpack(link, Epoch(have.into()), &mut sections).unwrap());
             assert_eq!(sections.concat(), Vec::from_iter(have + 1..=100));
         }
+    }
+
+    #[tokio::test]
+    async fn unseen_copy_takes_run() {
+        let store = Store::over(Arc::new(InMemory::new()), 0);
+        let run = store.object(Kind::State, Epoch(1)).push_plain(b"written to a copy");
+        let merged = vec![RunChange { vnode: VNODE, section: Bytes::new(), added: vec![run], removed: Vec::new() }];
+        let captured = Captured { save: Save { merged, ..Save::default() }, ..Captured::default() };
+        assert!(captured.upload(destination(&store, Arrangement::default())).await.is_err());
     }
 
     #[tokio::test]
