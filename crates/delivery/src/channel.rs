@@ -14,6 +14,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 use crate::delta::{Deltas, Filter};
+use crate::keeper::Keeper;
 use crate::live::Arrangements;
 use crate::ring::Ring;
 use crate::snapshot::Base;
@@ -122,6 +123,8 @@ pub(crate) struct State {
     pub base_wanted: bool,
     /// The size of the last base that was read in pages, until a snapshot has been made of it.
     pub unserved_base_bytes: usize,
+    /// Has the workers keep an epoch for the subscribers who wait for a relayed snapshot.
+    pub keeper: Option<Keeper>,
     /// The oldest epoch that a waiting subscriber is at.
     pub changes_wanted: Option<Epoch>,
     /// Recalled changes are old, so they need sparing until their subscribers have had their turn.
@@ -188,6 +191,7 @@ impl Channel {
             base: None,
             base_wanted: false,
             unserved_base_bytes: 0,
+            keeper: None,
             changes_wanted: None,
             spared_until: Instant::now(),
             arrangements: Arrangements::default(),

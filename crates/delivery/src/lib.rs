@@ -21,6 +21,7 @@ mod channel;
 mod delta;
 mod encoded;
 mod feed;
+mod keeper;
 mod live;
 mod message;
 mod origin;
@@ -43,7 +44,7 @@ use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Timestamp};
 use freshet_uplink::Uplink;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 pub use catalogs::{CATALOG_LEASE, Catalogs, NoCatalog, Version};
 pub use channel::Shape;
@@ -64,7 +65,7 @@ struct Shared {
     catalogs: Catalogs,
     channels: feed::Channels,
     recall: recall::Recall,
-    relayed_reads: Semaphore,
+    relay_turns: relay::Turns,
     live: live::LiveQueries,
     visible: watch::Sender<pools::Visible>,
     /// Stands for a pool's newest published epoch before its first: epoch 0, as of when this gateway started.
@@ -88,7 +89,7 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
         uplink,
         channels: feed::Channels::default(),
         recall,
-        relayed_reads: Semaphore::new(relay::READS_MAX),
+        relay_turns: relay::Turns::default(),
         live: live::LiveQueries::default(),
         visible: watch::Sender::new(visible),
         nothing,

@@ -20,7 +20,7 @@ use crate::live::{Following, Need};
 use crate::origin::{Origin, Renewal};
 use crate::pacer::{TURN_GAP_MAX, Ticket};
 use crate::recall::SPARING;
-use crate::relay::Relay;
+use crate::relay::{self, Readiness, Relay};
 use crate::ring::{Coverage, End};
 use crate::{Body, InError, Message, Reason, Shared, Snapshot};
 
@@ -462,6 +462,7 @@ impl Subscription {
             return Ok(Step::Idle);
         }
         let (mut parts, mut errors, mut lacking, mut rereads) = (Vec::new(), Vec::new(), None, false);
+        let mut is_too_early = false;
         for followed in &self.followed {
             if let Some(provided) = followed.provide(Need::Snapshot(visible.epoch)) {
                 lacking = Some(provided);
@@ -469,7 +470,11 @@ impl Subscription {
             }
             let mut state = followed.output().state();
             if self.needs_relay && followed.live.is_none() && state.ring.error_at(visible.epoch).is_none() {
-                parts.push((followed, None));
+                match relay::prepare(&self.shared, &mut state, visible.epoch) {
+                    Readiness::Ready => parts.push((followed, None)),
+                    Readiness::Asked(answer) => lacking = Some(answer),
+                    Readiness::Later => is_too_early = true,
+                }
                 continue;
             }
             let base = match state.base.as_ref().map(|(base, _)| base.clone()) {
@@ -523,6 +528,9 @@ impl Subscription {
                     return Ok(Step::Again);
                 }
             }
+        }
+        if is_too_early {
+            return Ok(Step::Idle);
         }
         // Views that do not fit together would push each other's rows out for ever.
         let unserved = || self.followed.iter().map(|it| it.output().state().unserved_base_bytes).sum::<usize>();

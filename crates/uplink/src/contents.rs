@@ -39,6 +39,11 @@ impl Contents {
         Contents { on_error, ..self }
     }
 
+    /// Whether the last pages have been given.
+    pub fn is_finished(&self) -> bool {
+        self.generation.is_some() && self.unfinished.is_empty()
+    }
+
     /// The next pages, of whole rows with counts, or `None` after the last.
     pub async fn next(&mut self) -> Result<Option<Vec<Bytes>>, Unread> {
         let question =
@@ -49,7 +54,7 @@ impl Contents {
                 self.generation = Some(first.generation);
                 (0..).map(Rank).zip(first.answers).collect()
             }
-            Some(_) if self.unfinished.is_empty() => return Ok(None),
+            Some(_) if self.is_finished() => return Ok(None),
             Some(generation) => {
                 let asked = self.unfinished.iter().map(|&(rank, from)| {
                     let answer = self.uplink.ask_member(generation, rank, question(from));

@@ -1,5 +1,6 @@
 //! Delivery on a simulated clock, against a cluster that knows the right answer at every epoch.
 
+mod relays;
 mod streams;
 mod world;
 
@@ -49,7 +50,7 @@ impl Reader {
 
     async fn take(&mut self, message: freshet_delivery::Message) -> Message {
         let (mut json, mut bytes) = (Json::from(message), Vec::new());
-        while !json.fill(&mut bytes).await.expect("the views are too small to be relayed") {}
+        while !json.fill(&mut bytes).await.expect("no message is cut short") {}
         let message: Message = serde_json::from_slice(&bytes).unwrap();
         self.replica.apply(&message).unwrap();
         for (name, view) in self.replica.views() {

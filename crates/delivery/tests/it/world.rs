@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use freshet_delivery::Delivery;
+use freshet_limits::Budget;
 use freshet_net::{Clock, Event, Network, Transport};
 use freshet_plan::{Catalog, Column, Materialized, Op, Plan, Relation, Type, Value, View};
 use freshet_protocol::gateway::{Notice, Request, Sealed, Verdict};
@@ -40,6 +41,8 @@ pub struct World {
     pub history: Vec<Vec<Rows>>,
     /// Epochs are sealed, but the workers finish none.
     pub stalled: bool,
+    /// The workers answer no question for now.
+    pub is_silent: bool,
     /// The share of questions that are lost, refused, or answered by closing the connection.
     pub mishaps: f64,
     /// The workers leave these views out of their answers, so that their changes must be read in pages.
@@ -79,6 +82,10 @@ impl Handle {
 }
 
 pub async fn start(seed: u64) -> (Handle, Delivery) {
+    start_with_memory(seed, Budget::new(1 << 30)).await
+}
+
+pub async fn start_with_memory(seed: u64, memory: Budget) -> (Handle, Delivery) {
     let store = Store::over(Arc::new(object_store::memory::InMemory::new()), seed);
     store.set_leader(&LeaderHint { term: Term(1), name: "c".into(), address: "c".into() }).await;
     let mut object = store.object(Kind::Catalog, Epoch(0));
@@ -93,6 +100,7 @@ pub async fn start(seed: u64) -> (Handle, Delivery) {
     let handle = Handle(Arc::new(Mutex::new(World {
         history: vec![vec![Rows::new(); VIEWS as usize]],
         stalled: false,
+        is_silent: false,
         mishaps: 0.0,
         large_views: Vec::new(),
         loses_pages: false,
@@ -114,8 +122,7 @@ pub async fn start(seed: u64) -> (Handle, Delivery) {
     let (uplink, linking) =
         freshet_uplink::connect("g".into(), store, Network::over(Wire(handle.clone(), inbox)), clock);
     handle.world().uplink = Some(uplink.clone());
-    let (delivery, delivering) =
-        freshet_delivery::start(uplink, MESSAGE_RATE.try_into().unwrap(), freshet_limits::Budget::new(1 << 30));
+    let (delivery, delivering) = freshet_delivery::start(uplink, MESSAGE_RATE.try_into().unwrap(), memory);
     let sealer = handle.clone();
     tokio::spawn(linking);
     tokio::spawn(delivering);
@@ -192,6 +199,9 @@ impl World {
     }
 
     fn consider(&mut self, peer: Peer, query: Query) {
+        if self.is_silent {
+            return self.waiting.push((peer, query));
+        }
         let delay = if matches!(query.question, Question::Contents { .. }) { self.page_delay_epochs } else { 0 };
         if query.question.epoch().0 + delay > self.done.0 {
             return self.waiting.push((peer, query));
@@ -270,6 +280,7 @@ impl World {
             Question::SmallViews { views, epoch } if epoch.0 + READABLE >= self.done.0 => {
                 Reply::small_views(views, *epoch, |page| self.reply(peer, &Query { question: page.clone(), ..*query }))
             }
+            Question::Keep { epoch } if epoch.0 + READABLE >= self.done.0 => Reply::Kept,
             _ => Reply::TooOld,
         }
     }

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use serde_json::{Value, json};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -208,6 +208,38 @@ async fn a_gateway_keeps_to_its_memory_although_json_is_far_larger_than_the_rows
     drop(stalled);
     skip(&mut reader, 10_000_000).await;
     assert_kept_to_memory(&mut cluster, "g1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relay_beside_lagging_pool_is_cut() {
+    let gateway_flags = vec!["--memory=64MiB".into()];
+    let environment = vec![("FRESHET_FAILURE_TIMEOUT".into(), "600s".into())];
+    let (_directory, mut cluster) =
+        cluster(|layout| Layout { gateways: 1, gateway_flags, environment, ..layout }).await;
+    let lagging = cluster.add_to_pool("east").unwrap();
+    cluster.settle().await.unwrap();
+    let client = cluster.client();
+    let ddl = "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 30000);
+        CREATE MATERIALIZED VIEW wide AS SELECT id, repeat('x', 1000) FROM t;
+        CREATE MATERIALIZED VIEW beside WITH (pool = 'east') AS SELECT count(*) FROM t";
+    let made = client.sql(ddl).await.unwrap().epoch;
+    let mut beside = Reader::new(Subscription::new(client.clone(), &["beside"]));
+    beside.reach(made).await.unwrap();
+
+    // The default pool can read only the epochs since its checkpoint before last.
+    cluster.pause(&lagging).unwrap();
+    for _ in 0..4 {
+        let epoch = client.sql("INSERT INTO t VALUES (1)").await.unwrap().epoch;
+        while client.status().await.unwrap().checkpoint_epoch < epoch {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+    let socket = send_raw(&cluster, "GET /v1/subscribe?views=wide,beside HTTP/1.0\r\n\r\n").await;
+    let mut lines = BufReader::new(socket).lines();
+    while !lines.next_line().await.unwrap().unwrap().is_empty() {}
+    cluster.resume(&lagging).unwrap();
+    let snapshot: Value = serde_json::from_str(&lines.next_line().await.unwrap().unwrap()).unwrap();
+    assert_eq!(snapshot["views"]["wide"]["rows"].as_array().unwrap().len(), 30_000);
 }
 
 /// The case is `strangers_fill_memory`.
