@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use freshet_plan::{Catalog, Purpose, Stops};
 use freshet_protocol::results::{Failure, Source};
-use freshet_protocol::status::{ClusterState, Status};
+use freshet_protocol::status::{ClusterState, PoolStatus, Status};
 use freshet_protocol::stop::{DROPPED, StoppedTable, TABLE_STOPPED};
-use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TableId, ViewId};
 use tokio::time::{sleep, timeout};
 
 use crate::{Error, Gateway, Kind, Result};
@@ -34,6 +34,8 @@ pub(crate) struct Stopped {
     pub views: BTreeMap<ViewId, Failure>,
     /// The tables that any pool has stopped.
     tables: BTreeMap<TableId, StoppedTable>,
+    /// Those of them that still take batches and answer queries, each with a pool without backpressure that has stopped it.
+    served_tables: BTreeMap<TableId, Name>,
     /// For each pool, the views that it should compute and does not, whether it serves them or only reads them.
     in_pools: BTreeMap<Name, BTreeMap<ViewId, Failure>>,
     /// The pools that have no running worker.
@@ -43,10 +45,16 @@ pub(crate) struct Stopped {
 impl Stopped {
     pub fn of(status: &Status, catalog: &Catalog) -> Stopped {
         let tables = table_stops(status).filter(|stop| catalog.tables.contains_key(&stop.table));
+        let in_pools = status.pools.iter().flat_map(|pool| stops_in(pool).map(move |stop| (stop.table, pool)));
+        let is_served = |table: &TableId| {
+            !in_pools.clone().any(|(it, pool)| it == *table && (pool.backpressure || *pool.name == *DEFAULT_POOL))
+        };
+        let served = in_pools.clone().filter(|(table, _)| catalog.tables.contains_key(table) && is_served(table));
         let unavailable = status.pools.iter().filter(|pool| pool.state == ClusterState::Unavailable);
         let mut stopped = Stopped {
             views: BTreeMap::new(),
             tables: tables.map(|stop| (stop.table, stop.clone())).collect(),
+            served_tables: served.map(|(table, pool)| (table, pool.name.clone())).collect(),
             in_pools: status.pools.iter().map(|pool| (pool.name.clone(), catalog.stopped_in(pool))).collect(),
             unavailable: unavailable.map(|pool| pool.name.clone()).collect(),
         };
@@ -67,10 +75,16 @@ impl Stopped {
         pools.filter(|pool| !self.is_in_pool(view, pool)).collect()
     }
 
-    /// Names the views that are served by fewer pools than they should be.
+    /// Names the tables and views that some pool has stopped, and that are served all the same.
     pub fn problems(&self, catalog: &Catalog) -> Vec<String> {
         let in_any_pool: BTreeSet<ViewId> = self.in_pools.values().flat_map(BTreeMap::keys).copied().collect();
-        in_any_pool.into_iter().filter_map(|view| self.describe_partial_stop(catalog, view)).collect()
+        let tables = self.served_tables.iter().map(|(table, pool)| {
+            let (name, code) = (&catalog.tables[table].name, &self.tables[table].code);
+            format!(
+                "the pool \"{pool}\" has stopped its copy of the table \"{name}\" ({code}), until ALTER TABLE .. RESUME"
+            )
+        });
+        tables.chain(in_any_pool.into_iter().filter_map(|view| self.describe_partial_stop(catalog, view))).collect()
     }
 
     /// `None` unless one of the pools that a view names has stopped it, and another has not.
@@ -87,9 +101,10 @@ impl Stopped {
         }
     }
 
-    /// The tables, and then the views.
+    /// The tables, and then the views, that are not served.
     pub fn list(self, catalog: &Catalog) -> Vec<Stop> {
-        let tables = self.tables.into_values().map(|StoppedTable { table, code, message, .. }| Stop {
+        let tables = self.tables.into_values().filter(|stop| !self.served_tables.contains_key(&stop.table));
+        let tables = tables.map(|StoppedTable { table, code, message, .. }| Stop {
             name: catalog.tables[&table].name.clone(),
             kind: "table",
             code,
@@ -118,7 +133,11 @@ impl Stopped {
 
 /// The stops of tables that are in force in any pool, but for those that only keep a dropped table out of a replay.
 fn table_stops(status: &Status) -> impl Iterator<Item = &StoppedTable> + Clone {
-    status.pools.iter().flat_map(|pool| &pool.table_stops).filter(|stop| stop.is_stopped() && stop.code != DROPPED)
+    status.pools.iter().flat_map(stops_in)
+}
+
+fn stops_in(pool: &PoolStatus) -> impl Iterator<Item = &StoppedTable> + Clone {
+    pool.table_stops.iter().filter(|stop| stop.is_stopped() && stop.code != DROPPED)
 }
 
 impl Error {
@@ -182,7 +201,6 @@ impl Gateway {
 #[cfg(test)]
 mod tests {
     use freshet_plan::Relation;
-    use freshet_protocol::status::PoolStatus;
 
     use super::*;
 
@@ -255,6 +273,7 @@ mod tests {
     #[test]
     fn resume_of_running_view_loses_nothing_as_a_table_is_stopped_only_in_one_pool() {
         let mut scene = Scene::new(VIEWS);
+        scene.pool("adhoc").backpressure = true;
         scene.stop("adhoc", "t", "out_of_memory");
         assert_eq!(scene.listed(), ["t", "there"]);
         scene.pool("adhoc").table_stops[0].resumed = Some(CatalogVersion(2));
@@ -264,12 +283,25 @@ mod tests {
     }
 
     #[test]
+    fn a_table_that_takes_batches_is_a_problem_and_is_not_listed_as_stopped() {
+        let mut scene = Scene::new(VIEWS);
+        scene.stop("adhoc", "t", "out_of_memory");
+        assert_eq!(scene.listed(), ["there"]);
+        assert!(scene.stopped().problems(&scene.catalog)[0].contains("its copy of the table \"t\""));
+        assert_eq!(scene.stopped().into_stops().tables.len(), 1, "RESUME must still find it");
+        scene.stop("default", "t", "out_of_memory");
+        assert_eq!(scene.listed(), ["t", "here", "there", "twice"]);
+        assert_eq!(scene.stopped().problems(&scene.catalog), [""; 0]);
+    }
+
+    #[test]
     fn another_pool_is_said_to_serve_a_view_only_if_it_does() {
         let mut scene = Scene::new(VIEWS);
         scene.stop("default", "twice", "out_of_memory");
         assert!(scene.stopped().problems(&scene.catalog).concat().contains("another pool still serves"));
         scene.pool("adhoc").state = ClusterState::Unavailable;
         assert!(scene.stopped().problems(&scene.catalog).concat().contains("\"adhoc\" is unavailable"));
+        scene.pool("adhoc").backpressure = true;
         scene.stop("adhoc", "t", "out_of_memory");
         assert_eq!(scene.stopped().problems(&scene.catalog), [""; 0]);
         assert_eq!(scene.listed(), ["t", "there", "twice"]);

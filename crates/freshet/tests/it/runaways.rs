@@ -547,7 +547,9 @@ async fn a_table_that_one_pool_has_stopped_costs_the_other_pools_no_view() {
     scene.run("INSERT INTO brief VALUES (1), (2), (3)").await;
     scene.send("t", many_writes_of_few_keys(), WAIT_MAX).await.unwrap();
     assert_eq!(scene.ask("SELECT * FROM there").await.unwrap_err(), "view_failed");
-    assert_eq!(scene.stops().await, ["t out_of_memory", "there source_stopped"]);
+    assert_eq!(scene.stops().await, ["there source_stopped"]);
+    let problems = scene.client.status().await.unwrap().problems.concat();
+    assert!(problems.contains("\"small\" has stopped its copy of the table \"t\" (out_of_memory)"), "{problems}");
 
     // That pool has no backpressure, so the table takes batches, which the pool applies after those that it holds.
     scene.run("INSERT INTO t VALUES (1, -7, 0, 0); ALTER TABLE t RESUME").await;
