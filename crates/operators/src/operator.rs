@@ -47,10 +47,13 @@ pub trait Emit: Errors {
     /// `pairs` has the columns of both sides, and the join's condition has not been applied to it.
     fn paired(&mut self, _pairing: Pairing, _pairs: &Batch) {}
 
-    /// A join is to tell [`Emit::paired`] of at most so many [`Pairing::first_rows`] at a time.
-    fn first_pairs_max(&self) -> usize {
-        usize::MAX
+    /// How much a join is to work on next, if the epoch runs in small steps.
+    fn step(&self) -> Option<StepSize> {
+        None
     }
+
+    /// In an epoch that runs in small steps, a join says which one change is the cause of all work from here on, if any is.
+    fn caused_by(&mut self, _change: Option<ChangeId>) {}
 
     /// So many of the rows that a star join is about to emit are old facts, which it joins again for an edit.
     fn replaying(&mut self, _rows: usize) {}
@@ -65,8 +68,29 @@ pub struct Pairing {
     pub first_bytes: u64,
     /// Those that it may have read for other changes already.
     pub repeated_rows: u64,
-    /// Those of the repeated ones that a change has found after thousands of others.
+    /// Those of the repeated ones that a change has found after thousands of others, provided that the epoch runs in small
+    /// steps, and that its changes to the two sides make a billion pairs with each other.
     pub excess_rows: u64,
+}
+
+/// The most that a join may work on at once.
+#[derive(Clone, Copy)]
+pub struct StepSize {
+    /// Of facts, or of [`Pairing::first_rows`].
+    pub rows: usize,
+    /// Of pairs of any kind.
+    pub pairs: usize,
+}
+
+/// Tells one change from all others that a thread receives in one level, even from equal ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ChangeId(pub usize);
+
+impl ChangeId {
+    /// `row` must be borrowed from the change's record, whose address no other record has.
+    pub fn of(row: &[u8]) -> Self {
+        Self(row.as_ptr().addr())
+    }
 }
 
 /// A node without state.

@@ -238,7 +238,7 @@ impl Warden {
             }
         }
         if stops.is_empty() {
-            for culprit in self.killers(members.generation) {
+            for culprit in self.killers(ledger) {
                 stops.add(culprit, KILLS_WORKERS);
             }
         }
@@ -285,11 +285,14 @@ impl Warden {
     }
 
     /// The suspects of this generation's deaths that have killed too often.
-    fn killers(&self, generation: Generation) -> impl Iterator<Item = &Culprit> {
-        let suspects = self.deaths.iter().filter(move |(died_in, _)| *died_in == generation);
+    fn killers<'a>(&'a self, ledger: &'a PoolLedger) -> impl Iterator<Item = &'a Culprit> {
+        let suspects = self.deaths.iter().filter(|(died_in, _)| *died_in == ledger.members.generation);
         suspects.map(|(_, suspect)| &suspect.culprit).filter(|culprit| {
             let growing = self.deaths_of(culprit).filter(|(_, suspect)| suspect.evidence == Evidence::Growing);
-            growing.count() >= DEATHS_WHILE_GROWING || self.deaths_of(culprit).count() >= DEATHS_WHILE_RUNNING
+            // The trial of a slow view can take long enough for any number of workers to die by chance.
+            let needs_proof = self.trial.is_some() && ledger.is_irreplaceable(culprit);
+            growing.count() >= DEATHS_WHILE_GROWING
+                || !needs_proof && self.deaths_of(culprit).count() >= DEATHS_WHILE_RUNNING
         })
     }
 
@@ -365,7 +368,7 @@ fn stop_dropped(ledger: &PoolLedger, stops: &mut Stops) {
 #[cfg(test)]
 mod tests {
     use freshet_protocol::DEFAULT_POOL;
-    use freshet_protocol::gateway::PoolRules;
+    use freshet_protocol::gateway::{Irreplaceable, PoolRules};
 
     use super::*;
     use crate::log::Ledger;
@@ -408,6 +411,23 @@ mod tests {
         };
         assert!(!calls_for_stops(1, Evidence::Running) && !calls_for_stops(1, Evidence::Growing));
         assert!(calls_for_stops(2, Evidence::Running) && calls_for_stops(2, Evidence::Growing));
+    }
+
+    #[test]
+    fn deaths_during_the_slow_steps_of_a_trial_stop_no_irreplaceable_view() {
+        let (name, views) = (DEFAULT_POOL.into(), [1, 2].map(ViewId).into_iter().collect());
+        let irreplaceable = Irreplaceable { views: [ViewId(2)].into_iter().collect(), tables: BTreeSet::new() };
+        let settings = Default::default();
+        let rules = PoolRules { name, settings, views, replicates: false, builds: false, irreplaceable };
+        let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
+        let ledger = ledger.pool(DEFAULT_POOL);
+        let is_killer = |view, evidence| {
+            let suspect = Suspect { epoch: Epoch(1), culprit: Culprit::Views(vec![ViewId(view)]), evidence };
+            let deaths = vec![(ledger.members.generation, suspect); DEATHS_WHILE_RUNNING];
+            Warden { deaths, trial: Some(Epoch(1)), ..Warden::default() }.killers(&ledger).count() > 0
+        };
+        assert!(is_killer(1, Evidence::Running) && is_killer(2, Evidence::Growing));
+        assert!(!is_killer(2, Evidence::Running));
     }
 
     #[test]

@@ -45,7 +45,7 @@ const COSTLY_FACTOR_MAX: f64 = 500.0;
 /// may always take the limit so many times.
 const COSTLY_LIMITS_MIN: u64 = 4;
 
-/// All steps of an epoch's trial together may take so many times what its rows have earned, which is 0.5 ms a row, and as
+/// The steps of a trial that add up may take so many times what its rows have earned, which is 0.5 ms a row, and as
 /// many times the limit. A lower limit than this one does not make that proof any weaker.
 const TRIAL_FACTOR: u32 = 5;
 const TRIAL_LIMIT_MIN: Duration = Duration::from_secs(2);
@@ -138,7 +138,7 @@ impl Credit {
         self.cpu_allowance_for(self.earned.load(Relaxed).saturating_sub(excess), limit)
     }
 
-    /// The CPU time that a view may take in all steps of the epoch's trial.
+    /// The CPU time that a view may take in those steps of the epoch's trial that add up.
     pub fn cpu_allowance_on_trial(&self, limit: Duration) -> Duration {
         let nanos = self.earned.load(Relaxed) + self.granted.load(Relaxed) + self.advanced.load(Relaxed);
         limit.max(TRIAL_LIMIT_MIN).saturating_add(Duration::from_nanos(nanos)).saturating_mul(TRIAL_FACTOR)

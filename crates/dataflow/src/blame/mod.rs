@@ -21,6 +21,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicI64, AtomicU64, AtomicUsize
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use freshet_operators::ChangeId;
 use freshet_protocol::stop::{Culprit, Suspect, Trial};
 use freshet_protocol::{Epoch, ViewId};
 use freshet_rows::Batch;
@@ -53,13 +54,6 @@ impl Mark {
     }
 }
 
-/// The limits that a step of a [`Trial`] has to itself.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Fresh {
-    Time,
-    TimeAndMemory,
-}
-
 /// What all lanes of a worker have in common with its watchdog.
 #[derive(Default)]
 pub struct Limits {
@@ -75,6 +69,8 @@ pub struct Limits {
     /// The running level is in a [`Trial`], and that [`Trial::limits_each_step`].
     is_on_trial: AtomicBool,
     limits_each_step: AtomicBool,
+    /// The views of its [`Trial::irreplaceable`].
+    irreplaceable: Mutex<BTreeSet<ViewId>>,
     /// The bytes that the lanes together have allocated in the running level, and the part of those that has no credit.
     allocated: AtomicI64,
     unearned: AtomicI64,
@@ -98,8 +94,8 @@ pub struct Probe {
     exploding: AtomicUsize,
     /// A step of a [`Trial`] has begun, and the supervisor has yet to notice.
     has_new_step: AtomicBool,
-    /// That step has the memory to itself too.
-    has_fresh_memory: AtomicBool,
+    /// The one [`ChangeId`] that the work is for, or zero.
+    cause: AtomicUsize,
     /// Of the running epoch.
     pub credit: Credit,
     /// In nanoseconds: all CPU time that the watchdog has seen, or that was charged in advance.
@@ -166,6 +162,11 @@ impl Limits {
         self.memory_room.store(memory_room, Relaxed);
         self.is_on_trial.store(trial.is_some(), Relaxed);
         self.limits_each_step.store(trial.is_some_and(Trial::limits_each_step), Relaxed);
+        let views = trial.iter().flat_map(|trial| &trial.irreplaceable).flat_map(|culprit| match culprit {
+            Culprit::Views(views) => &views[..],
+            Culprit::Table(_) => &[],
+        });
+        *lock(&self.irreplaceable) = views.copied().collect();
         self.allocated.store(0, Relaxed);
         self.unearned.store(0, Relaxed);
     }
@@ -181,6 +182,7 @@ impl Probe {
         self.restore(Mark::default());
         self.calm();
         self.has_new_step.store(false, Relaxed);
+        self.cause.store(0, Relaxed);
         self.credit.copy_from(&Credit::default());
         self.uncharged.store(0, Relaxed);
         self.is_reviewing.store(false, Relaxed);
@@ -241,11 +243,17 @@ impl Probe {
         self.uncharged.fetch_add(nanos, Relaxed);
     }
 
-    /// A step begins that has these limits to itself.
-    pub fn begin_step(&self, limits: Fresh) {
+    /// A step begins that has the limits to itself. `cause` is the one change that all of it is for.
+    pub fn begin_step(&self, cause: Option<ChangeId>) {
         freshet_limits::interruption_point();
-        self.has_fresh_memory.store(limits == Fresh::TimeAndMemory, Relaxed);
+        self.cause.store(cause.map_or(0, |cause| cause.0), Relaxed);
         self.has_new_step.store(true, Relaxed);
+    }
+
+    /// The rest of the step is not for one change.
+    pub fn end_cause(&self) {
+        freshet_limits::interruption_point();
+        self.cause.store(0, Relaxed);
     }
 
     /// Notes that a join has made these pairs of stored rows that it had read before.

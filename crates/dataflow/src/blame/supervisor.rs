@@ -58,16 +58,36 @@ type Charges = BTreeMap<(Option<usize>, Site), i64>;
 /// What to stop so as to narrow a join, and the condition under which it would still make a pair.
 type Narrower = (Vec<ViewId>, Program);
 
-/// The CPU time that one epoch has taken on one lane.
+/// The CPU time of some work, and how much that was when it was last judged.
 #[derive(Default)]
-pub struct Account {
+struct Tally {
     charges: Charges,
     total: Duration,
     reviewed: Duration,
-    /// In a trial those are of the running step, and these of the earlier ones.
-    earlier_charges: Charges,
-    earlier_total: Duration,
-    earlier_reviewed: Duration,
+}
+
+impl Tally {
+    fn add(&mut self, probe: &Probe, nanos: u64) {
+        Supervisor::charge(probe, &mut self.charges, nanos as i64);
+        self.total += Duration::from_nanos(nanos);
+    }
+
+    fn is_due(&self) -> bool {
+        self.total >= self.reviewed + REVIEW_CPU
+    }
+
+    fn note_review(&mut self, took: Duration) {
+        self.reviewed = self.total + took * WORK_PER_REVIEW_TIME;
+    }
+}
+
+/// The CPU time that one epoch has taken on one lane.
+#[derive(Default)]
+pub struct Account {
+    /// Of the running step of a trial. Otherwise the epoch is one step.
+    step: Tally,
+    /// Of all steps of a trial.
+    all_steps: Tally,
     /// The nanoseconds that reviews have taken, and that the watchdog has yet to hand to the lane.
     rebate: Cell<u64>,
     /// As [`Probe::credit`] and the probe's samples, between two levels.
@@ -81,6 +101,8 @@ struct Supervisor {
     wiring: Arc<Wiring>,
     epoch: Epoch,
     cpu: Account,
+    /// The steps of this level that were for one change, by [`Probe::cause`].
+    by_change: BTreeMap<usize, Tally>,
     /// Of this level alone. What earlier ones have kept is in the meter.
     memory: Charges,
     allocated: i64,
@@ -136,6 +158,7 @@ pub fn supervise<T>(
         wiring: wiring.clone(),
         epoch,
         cpu: account,
+        by_change: BTreeMap::new(),
         memory: Charges::new(),
         allocated: 0,
         step_memory: Charges::new(),
@@ -205,7 +228,7 @@ impl Supervisor {
         self.take_cpu_time();
         let began = clock(self);
         self.probe.is_reviewing.store(true, Relaxed);
-        self.simulate_work(self.cpu.charges.len());
+        self.simulate_work(self.cpu.step.charges.len());
         let verdict = judge(self);
         let took = clock(self).saturating_sub(began);
         self.cpu.rebate.update(|rebate| rebate + took.as_nanos() as u64);
@@ -225,9 +248,15 @@ impl Supervisor {
     fn take_cpu_time(&mut self) {
         let (seen, rebate) = (self.probe.uncharged.swap(0, Relaxed), self.cpu.rebate.get());
         self.cpu.rebate.set(rebate.saturating_sub(seen));
-        if seen > rebate {
-            Self::charge(&self.probe, &mut self.cpu.charges, (seen - rebate) as i64);
-            self.cpu.total += Duration::from_nanos(seen - rebate);
+        if seen <= rebate {
+            return;
+        }
+        self.cpu.step.add(&self.probe, seen - rebate);
+        if self.limits.limits_each_step.load(Relaxed) {
+            self.cpu.all_steps.add(&self.probe, seen - rebate);
+        }
+        if let change @ 1.. = self.probe.cause.load(Relaxed) {
+            self.by_change.entry(change).or_default().add(&self.probe, seen - rebate);
         }
     }
 
@@ -241,16 +270,10 @@ impl Supervisor {
     #[cold]
     fn begin_step(&mut self) {
         self.probe.has_new_step.store(false, Relaxed);
-        for (cause, amount) in std::mem::take(&mut self.cpu.charges) {
-            *self.cpu.earlier_charges.entry(cause).or_default() += amount;
-        }
-        self.cpu.earlier_total += self.cpu.total;
-        (self.cpu.total, self.cpu.reviewed) = Default::default();
-        if self.probe.has_fresh_memory.load(Relaxed) {
-            self.step_memory.clear();
-            self.allocated_before_step = self.allocated;
-            self.limits.unearned.fetch_sub(std::mem::take(&mut self.unearned_bytes), Relaxed);
-        }
+        self.cpu.step = Tally::default();
+        self.step_memory.clear();
+        self.allocated_before_step = self.allocated;
+        self.limits.unearned.fetch_sub(std::mem::take(&mut self.unearned_bytes), Relaxed);
     }
 
     #[cold]
@@ -311,22 +334,28 @@ impl Supervisor {
     #[cold]
     fn charge_cpu(&mut self) -> Result<(), Halt> {
         self.take_cpu_time();
-        if self.cpu.earlier_total >= self.cpu.earlier_reviewed + REVIEW_CPU {
-            let (verdict, took) = self.review(Self::review_earlier_steps);
-            self.cpu.earlier_reviewed = self.cpu.earlier_total + took * WORK_PER_REVIEW_TIME;
+        if self.cpu.all_steps.is_due() {
+            let (verdict, took) = self.review(Self::review_all_steps);
+            self.cpu.all_steps.note_review(took);
+            verdict?;
+        }
+        let change = self.probe.cause.load(Relaxed);
+        if self.by_change.get(&change).is_some_and(Tally::is_due) {
+            let (verdict, took) = self.review(|this| this.review_change(change));
+            self.by_change.entry(change).or_default().note_review(took);
             verdict?;
         }
         let allowance = self.probe.allowance(&self.limits);
-        if self.cpu.total < (self.cpu.reviewed + REVIEW_CPU).max(watchdog::SUSPECT_AFTER.min(allowance)) {
+        if !self.cpu.step.is_due() || self.cpu.step.total < watchdog::SUSPECT_AFTER.min(allowance) {
             return Ok(());
         }
         let (verdict, took) = self.review(Self::review_cpu);
-        self.cpu.reviewed = self.cpu.total + took * WORK_PER_REVIEW_TIME;
+        self.cpu.step.note_review(took);
         verdict
     }
 
     fn review_cpu(&mut self) -> Result<(), Halt> {
-        let charges = self.by_cause(&self.cpu.charges);
+        let charges = self.by_cause(&self.cpu.step.charges);
         // A table's work is in proportion to its input, so however long it takes is overload.
         let Some(leader) = self.leader(&charges, |culprit| matches!(culprit, Culprit::Views(_))) else { return Ok(()) };
         let took = Duration::from_nanos(leader.amount);
@@ -340,20 +369,39 @@ impl Supervisor {
         Ok(())
     }
 
-    /// A view that spins on every row may pass each step of a trial, and yet hold up its pool for hours.
-    fn review_earlier_steps(&mut self) -> Result<(), Halt> {
-        let charges = self.by_cause(&self.cpu.earlier_charges);
-        let Some(leader) = self.leader(&charges, |culprit| matches!(culprit, Culprit::Views(_))) else { return Ok(()) };
-        let allowance = self.probe.credit.cpu_allowance_on_trial(self.limits.cpu);
-        if let Some(views) = self.too_slow(&leader, &charges, |_| allowance) {
+    /// The sum of a trial's steps depends on the size of the epoch, so it proves nothing against the views that are on trial.
+    /// It only keeps the others from spinning on every row meanwhile.
+    fn review_all_steps(&mut self) -> Result<(), Halt> {
+        let charges = self.by_cause(&self.cpu.all_steps.charges);
+        let on_trial = lock(&self.limits.irreplaceable).clone();
+        let is_other = |view: &ViewId| !on_trial.contains(view);
+        let mut views = self.too_slow_in_steps(&charges, |views| views.iter().any(is_other));
+        views.retain(is_other);
+        if !views.is_empty() {
             return Err(broken(views, TOO_SLOW));
         }
-        // If it gets through, the epochs that follow allow for its cost.
-        let took = Duration::from_nanos(leader.amount);
-        if took >= watchdog::SUSPECT_AFTER && leader.join.is_none() {
+        // If a view gets through, the epochs that follow allow for its cost.
+        if let Some(leader) = self.leader(&charges, |culprit| matches!(culprit, Culprit::Views(_)))
+            && let took = Duration::from_nanos(leader.amount)
+            && took >= watchdog::SUSPECT_AFTER
+            && leader.join.is_none()
+        {
             self.slowest = Some((leader.culprit, took));
         }
         Ok(())
+    }
+
+    /// No batch can be smaller than one change, so the sum of its steps counts against any view.
+    fn review_change(&self, change: usize) -> Result<(), Halt> {
+        let views = self.too_slow_in_steps(&self.by_cause(&self.by_change[&change].charges), |_| true);
+        if views.is_empty() { Ok(()) } else { Err(broken(views, TOO_SLOW)) }
+    }
+
+    /// What to stop for the sum of some steps, if anything.
+    fn too_slow_in_steps(&self, charges: &Charges, counts: impl Fn(&[ViewId]) -> bool) -> Vec<ViewId> {
+        let allowance = self.probe.credit.cpu_allowance_on_trial(self.limits.cpu);
+        let leader = self.leader(charges, |culprit| matches!(culprit, Culprit::Views(views) if counts(views)));
+        leader.and_then(|leader| self.too_slow(&leader, charges, |_| allowance)).unwrap_or_default()
     }
 
     /// A join that reads its rows over and over is the cause of all its own time, also of what it took before it was seen

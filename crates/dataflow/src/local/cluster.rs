@@ -8,7 +8,7 @@ use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Step};
 use freshet_protocol::results::Failure;
 use freshet_protocol::runs::{RunChange, RunJob};
-use freshet_protocol::stop::{Culprit, StoppedSince};
+use freshet_protocol::stop::{Culprit, StoppedSince, Trial};
 use freshet_protocol::work::{BuildStep, Input, Work};
 use freshet_protocol::{CatalogVersion, Epoch, Extent, Level, Owners, Rank, VNODES, Vnode};
 use freshet_state::MemoryStore;
@@ -29,6 +29,8 @@ pub struct Cluster {
     guests: Vec<BTreeSet<Vnode>>,
     pub stopped: Vec<Failure>,
     stopped_since: StoppedSince,
+    /// For the generations to come.
+    pub trial: Option<Trial>,
     /// Engines that were given up, and may come back with whatever they held.
     spares: Vec<Dataflow>,
     pub owners: Owners,
@@ -71,6 +73,7 @@ impl Cluster {
             guests,
             stopped,
             stopped_since: StoppedSince::default(),
+            trial: None,
             spares,
             owners,
             checkpoint,
@@ -340,7 +343,7 @@ impl Cluster {
                 stopped_since: self.stopped_since.clone(),
                 stopped,
                 stopped_tables: Vec::new(),
-                trial: None,
+                trial: self.trial.clone(),
                 built: next.built,
             };
             engine.restart(layout, &keep);

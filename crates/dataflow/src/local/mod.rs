@@ -19,6 +19,7 @@ use arrow::array::ArrayRef;
 use freshet_plan::{Catalog, Op, Plan, Value};
 use freshet_protocol::engine::Engine;
 use freshet_protocol::results::{Failure, OnError, Question, Reply, Source, ViewError};
+use freshet_protocol::stop::{Culprit, Trial};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 use freshet_rows::{Batch, Changes, Codec, array_of};
@@ -173,6 +174,13 @@ impl Local {
     pub fn stop(&mut self, failure: Failure) {
         self.cluster.run(&self.log);
         self.cluster.stop(&self.log, vec![failure]);
+    }
+
+    /// Runs all later epochs in a trial of this view.
+    pub fn put_on_trial(&mut self, view: ViewId) {
+        self.checkpoint();
+        self.cluster.trial = Some(Trial { upto: Epoch(u64::MAX), irreplaceable: [Culprit::Views(vec![view])].into() });
+        self.crash(self.cluster.engines.len());
     }
 
     /// The views that outgrew the budget.

@@ -12,7 +12,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use freshet_limits::interruption_point;
-use freshet_operators::{Context, Emit, Errors, Outbox, OverBudget, Pairing, Record, Records, Wake, Watermarks};
+use freshet_operators::{
+    ChangeId, Context, Emit, Errors, Outbox, OverBudget, Pairing, Record, Records, StepSize, Wake, Watermarks,
+};
 use freshet_protocol::engine::Layout;
 use freshet_rows::{Batch, Malformed};
 use freshet_scalar::Error;
@@ -21,7 +23,7 @@ use freshet_state::State;
 pub use self::flight::Flight;
 use self::grouping::GROUP_BYTES;
 pub use self::limits::Room;
-use self::steps::PairsLeft;
+use self::steps::JoinSteps;
 use crate::blame::Probe;
 use crate::circuit::{Circuit, Kind, Port, Role};
 use crate::history::History;
@@ -56,7 +58,7 @@ pub struct Run<'a> {
     is_table_receiving: bool,
     /// What storing the records that were sent will cost, as far as that has not been charged.
     storing_nanos: u64,
-    pairs_left: PairsLeft,
+    join_steps: JoinSteps,
 }
 
 impl<'a> Run<'a> {
@@ -80,7 +82,7 @@ impl<'a> Run<'a> {
             settled_nanos: probe.cpu_nanos(),
             is_table_receiving: false,
             storing_nanos: 0,
-            pairs_left: PairsLeft::default(),
+            join_steps: JoinSteps::new(0),
         }
     }
 
@@ -174,7 +176,7 @@ impl<'a> Run<'a> {
         known: &mut watermarks::Known,
     ) -> Result<(), OverBudget> {
         self.begin_receiving(records.len(), records.iter().map(|record| record.bytes.len()).sum());
-        self.pairs_left = PairsLeft::new(records.len());
+        self.join_steps = JoinSteps::new(records.len());
         self.begin_step();
         let began = Instant::now();
         self.apply(vertex, records, state, history, known)?;
@@ -392,8 +394,12 @@ impl Emit for Emitter<'_, '_> {
         let this = &self.run.circuit.vertices[self.vertex];
         let port = Port { vertex: self.vertex, index: output as usize };
         interruption_point();
-        if !self.is_receiving || self.is_exploding() {
+        if !self.is_receiving {
             return self.run.emit(port, &batch);
+        }
+        if self.is_exploding() {
+            self.run.emit(port, &batch)?;
+            return self.run.flush_gathered();
         }
         // The rows of any other operator may be far wider than what it has stored.
         let emits_stored_rows = this.kind == Kind::FactIndex || this.owner.is_some();
@@ -418,12 +424,11 @@ impl Emit for Emitter<'_, '_> {
         }
         self.pairing.first_rows += pairing.first_rows;
         self.pairing.repeated_rows += pairing.repeated_rows;
+        self.run.begin_pairs(pairing);
         if self.is_exploding() {
             self.run.probe.explode(self.vertex);
             self.run.end_receiving();
-            self.run.begin_pairs(pairing);
         } else {
-            self.run.begin_step();
             if pairing.first_bytes > 0 {
                 self.run.probe.credit.replay(pairing.first_rows as usize, pairing.first_bytes as usize);
             }
@@ -433,8 +438,14 @@ impl Emit for Emitter<'_, '_> {
         }
     }
 
-    fn first_pairs_max(&self) -> usize {
-        self.run.step_rows()
+    fn step(&self) -> Option<StepSize> {
+        self.run.step_size()
+    }
+
+    fn caused_by(&mut self, change: Option<ChangeId>) {
+        if std::mem::replace(&mut self.run.join_steps.cause, change).is_some() && change.is_none() {
+            self.run.probe.end_cause();
+        }
     }
 
     fn replaying(&mut self, rows: usize) {

@@ -1,35 +1,40 @@
 //! Runs an epoch that is on [`Trial`] in small steps, to tell what a view does from what the size of the epoch does.
 //!
-//! The rows that an operator emits from its records and its state begin new steps, as the input's do. Rows that are made
-//! out of those stay in their step. A join's pairs begin steps too, whether or not its condition lets them pass, until they
-//! are out of all proportion to its records.
+//! The rows that an operator emits from its records and its state begin new steps, as the input's do, and so do the pairs
+//! that a join tests. Rows that are made out of those stay in their step.
+//!
+//! Steps add up only where smaller batches would not help: for the stored rows that one change makes a join go over, and for a
+//! join whose work grows with the square of the epoch's rows.
 
-use freshet_operators::{OverBudget, Pairing};
+use std::time::{Duration, Instant};
+
+use freshet_operators::{ChangeId, OverBudget, Pairing, StepSize};
 use freshet_protocol::stop::Trial;
-use freshet_rows::Batch;
+use freshet_rows::{BATCH_ROWS_MAX, Batch};
 
 use super::Run;
-use crate::blame::Fresh;
 use crate::circuit::Role;
 
 /// With the default limit on CPU time, a view must take 30 ms for each row to fail in a step.
 const STEP_ROWS: usize = 64;
-/// An exploding join may make this many pairs for each of its records in steps of their own.
-const PAIRS_PER_RECORD: u64 = 256;
+/// A join's steps double, up to a whole batch of pairs, for as long as each takes less than this.
+const QUICK_STEP: Duration = Duration::from_millis(5);
+/// A join may make this many [`Pairing::excess_rows`] for each of its records in steps of their own.
+const EXCESS_PAIRS_PER_RECORD: u64 = 256;
 
-/// How many more pairs the receiving operator may make in steps of their own, if it is an exploding join.
-#[derive(Default)]
-pub struct PairsLeft {
-    /// Once these are used up, the memory adds up over the steps.
-    all: u64,
-    /// Of [`Pairing::excess_rows`]. Once these are used up, so does the CPU time.
-    excess: u64,
+/// How far the receiving operator has got, if it is a join.
+pub struct JoinSteps {
+    /// The one change that the work is for.
+    pub cause: Option<ChangeId>,
+    excess_pairs_left: u64,
+    /// How many pairs the next step may have, and when the last one began.
+    pairs: usize,
+    began: Option<Instant>,
 }
 
-impl PairsLeft {
+impl JoinSteps {
     pub fn new(records: usize) -> Self {
-        let pairs = records as u64 * PAIRS_PER_RECORD;
-        Self { all: pairs, excess: pairs }
+        Self { cause: None, excess_pairs_left: records as u64 * EXCESS_PAIRS_PER_RECORD, pairs: STEP_ROWS, began: None }
     }
 }
 
@@ -40,29 +45,26 @@ impl Run<'_> {
 
     /// What follows has the limits to itself, if the trial says so.
     pub(super) fn begin_step(&self) {
-        self.renew(Fresh::TimeAndMemory);
-    }
-
-    fn renew(&self, limits: Fresh) {
         if self.trial().is_some_and(Trial::limits_each_step) {
-            self.probe.begin_step(limits);
+            self.probe.begin_step(self.join_steps.cause);
         }
     }
 
-    /// How many rows an operator is to work on at once.
-    pub(super) fn step_rows(&self) -> usize {
-        if self.trial().is_some() { STEP_ROWS } else { usize::MAX }
+    pub(super) fn step_size(&self) -> Option<StepSize> {
+        self.trial().map(|_| StepSize { rows: STEP_ROWS, pairs: self.join_steps.pairs })
     }
 
-    /// An exploding join is about to test and emit these pairs.
+    /// A join is about to test and emit these pairs.
     pub(super) fn begin_pairs(&mut self, pairing: Pairing) {
-        let left = &mut self.pairs_left;
-        left.all = left.all.saturating_sub(pairing.first_rows + pairing.repeated_rows);
-        left.excess = left.excess.saturating_sub(pairing.excess_rows);
-        if left.all > 0 {
+        if self.trial().is_none() {
+            return;
+        }
+        let (steps, now) = (&mut self.join_steps, Instant::now());
+        let was_quick = steps.began.replace(now).is_some_and(|began| now - began < QUICK_STEP);
+        steps.pairs = if was_quick { BATCH_ROWS_MAX.min(2 * steps.pairs) } else { STEP_ROWS };
+        steps.excess_pairs_left = steps.excess_pairs_left.saturating_sub(pairing.excess_rows);
+        if steps.excess_pairs_left > 0 {
             self.begin_step();
-        } else if left.excess > 0 {
-            self.renew(Fresh::Time);
         }
     }
 
@@ -91,8 +93,11 @@ impl Run<'_> {
         })
     }
 
-    /// Has the stateless operators work on the rows that they have gathered, which they would otherwise do in one go.
-    fn flush_gathered(&mut self) -> Result<(), OverBudget> {
+    /// In a trial, has the stateless operators work on the rows that they have gathered. They would otherwise do that in one go.
+    pub(super) fn flush_gathered(&mut self) -> Result<(), OverBudget> {
+        if self.trial().is_none() {
+            return Ok(());
+        }
         let vertices = &self.circuit.vertices;
         // The operator that is emitting is borrowed, and is not stateless.
         let is_stateless =

@@ -234,3 +234,69 @@ fn flood_stops_view() {
     local.seal();
     assert!(is_too_slow(&mut local, "costly"));
 }
+
+/// A cluster in which the view `v` is on trial. Each interruption point takes `step`.
+fn on_trial(step: Duration, definitions: &str) -> Local {
+    let mut local = Local::supervised(1, 0, LIMIT, step);
+    local.define(definitions);
+    local.settle();
+    let view = local.view("v");
+    local.put_on_trial(view);
+    local
+}
+
+/// Each row of the batch is within the limit, and all of them take many times what a trial's steps may add up to.
+#[test]
+fn fan_out_stops_view() {
+    let mut local = on_trial(
+        Duration::from_millis(3),
+        "CREATE TABLE t (id INT, k INT) WITH (retention = '1 hour'); CREATE TABLE rules (k INT, x INT);
+         CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t JOIN rules USING (k) WHERE (id + x) % 10 = 0",
+    );
+    local.insert("rules", &(0..10_000).map(|x| [1, x]).collect::<Vec<_>>());
+    local.insert("t", &(0..2000).map(|id| [id, 1]).collect::<Vec<_>>());
+    local.seal();
+    assert_eq!(local.select("v").unwrap(), [[2000 * 1000]]);
+    assert!(local.simulated_cpu_time().0 > 50 * LIMIT);
+}
+
+#[test]
+fn a_large_batch_of_costly_rows_stops_no_view_that_is_on_trial_but_only_the_others() {
+    let mut local = on_trial(
+        Duration::from_millis(10),
+        "CREATE TABLE t (n INT) WITH (retention = '1 hour'); CREATE TABLE u (n INT);
+         CREATE MATERIALIZED VIEW v AS SELECT max(m # n) FROM t, generate_series(1, n) m;
+         CREATE MATERIALIZED VIEW other AS SELECT max(m # n) FROM u, generate_series(1, n) m",
+    );
+    for table in ["t", "u"] {
+        local.insert(table, &[[256]; 20_000]);
+        local.seal();
+    }
+    assert_eq!(local.select("v").unwrap(), [[511]]);
+    assert!(is_too_slow(&mut local, "other"));
+}
+
+#[test]
+fn in_a_trial_the_replay_of_one_edit_adds_up_and_those_of_many_do_not() {
+    // The window makes it a star join.
+    for filter in ["", "WHERE moves.at > (SELECT at FROM clock)"] {
+        for ports in [1, 100] {
+            let mut local = on_trial(
+                Duration::from_millis(10),
+                &format!(
+                    "CREATE TABLE ports (id INT PRIMARY KEY, fee INT); CREATE TABLE clock (id INT PRIMARY KEY, at INT);
+                     CREATE TABLE moves (at INT, port INT) WITH (retention = '1 hour');
+                     CREATE MATERIALIZED VIEW v AS SELECT max(m # at)
+                     FROM (SELECT at, fee FROM moves JOIN ports ON ports.id = port {filter}) joined, generate_series(1, fee) m"
+                ),
+            );
+            local.insert("clock", &[[1, -1]]);
+            local.insert("moves", &(0..20_000).map(|at| [at, at % ports]).collect::<Vec<_>>());
+            local.seal();
+            local.checkpoint();
+            local.insert("ports", &(0..ports).map(|id| [id, 512]).collect::<Vec<_>>());
+            local.seal();
+            assert_eq!(is_too_slow(&mut local, "v"), ports == 1, "{ports} ports {filter}");
+        }
+    }
+}

@@ -10,17 +10,32 @@ use hashbrown::HashMap;
 use super::LEFT;
 use super::shape::Shape;
 use crate::change::{Change, Pending};
-use crate::{Emit, OverBudget, Pairing, counts};
+use crate::{ChangeId, Emit, OverBudget, Pairing, StepSize, counts};
 
 /// A change that finds no more stored rows than this is ordinary work, however many other changes find the same.
 const FEW_ROWS: usize = 32;
-/// Up to this many rows for each change, a join's work is still in proportion to its changes.
+/// Up to this many rows for each change, a join's work is in proportion to its changes, however many of those have one key.
 const FAN_OUT_MAX: usize = 4096;
+/// It is in proportion to their square if those of the two sides make this many pairs with each other.
+const SQUARE_PAIRS_MIN: usize = 1 << 30;
 /// An edit is two changes, and each reads all rows of its key.
 const VISITS_PER_EDIT: u32 = 2;
 
-/// How many changes of one call have found more than [`FEW_ROWS`] under each key, by the key's hash and vnode.
-pub type Visits = HashMap<(u64, Vnode), u32, FixedState>;
+/// What is known about one side's changes in one call.
+#[derive(Default)]
+pub struct Visits {
+    /// How many have found more than [`FEW_ROWS`] under each key, by the key's hash and vnode.
+    by_key: HashMap<(u64, Vnode), u32, FixedState>,
+    /// As [`is_square`].
+    pub is_square: bool,
+}
+
+/// Whether the changes to the two sides have [`SQUARE_PAIRS_MIN`] pairs with equal keys among themselves.
+pub fn is_square(left: &[Change], right: &[Change]) -> bool {
+    let mut counts = HashMap::<&[u8], usize, FixedState>::default();
+    right.iter().for_each(|change| *counts.entry(change.key.bytes()).or_default() += 1);
+    left.iter().filter_map(|change| counts.get(change.key.bytes())).sum::<usize>() >= SQUARE_PAIRS_MIN
+}
 
 /// A change, and a row that the other side has under its key.
 #[derive(Clone, Copy)]
@@ -51,8 +66,8 @@ pub struct Matcher<'a, 'b> {
     repeated: usize,
     /// How many of those are beyond [`FAN_OUT_MAX`].
     excess: usize,
-    /// As [`Emit::first_pairs_max`].
-    first_pairs_max: usize,
+    /// As [`Emit::step`], or else a whole batch.
+    step: StepSize,
     /// The size of the other pairs' stored rows, but for the first [`FEW_ROWS`] of each change.
     replayed_bytes: usize,
     out: &'a mut dyn Emit,
@@ -80,7 +95,7 @@ impl<'a, 'b> Matcher<'a, 'b> {
             visits,
             repeated: 0,
             excess: 0,
-            first_pairs_max: out.first_pairs_max(),
+            step: out.step().unwrap_or(StepSize { rows: usize::MAX, pairs: BATCH_ROWS_MAX }),
             replayed_bytes: 0,
             out,
         }
@@ -102,7 +117,7 @@ impl<'a, 'b> Matcher<'a, 'b> {
         let mut is_repeated = false;
         for (found, (row, count)) in rows.enumerate() {
             if found == FEW_ROWS {
-                let visits = self.visits.entry((key_hash(key.bytes()), key.vnode())).or_default();
+                let visits = self.visits.by_key.entry((key_hash(key.bytes()), key.vnode())).or_default();
                 *visits += 1;
                 is_repeated = *visits > VISITS_PER_EDIT;
             }
@@ -114,8 +129,8 @@ impl<'a, 'b> Matcher<'a, 'b> {
             }
             self.pairs.push(Pair { change, key, row, count });
             self.pair_bytes += change_bytes + row.len();
-            let is_full = self.pairs.len() == BATCH_ROWS_MAX || self.pair_bytes >= BATCH_BYTES_MAX;
-            if is_full || self.pairs.len() - self.repeated == self.first_pairs_max {
+            let is_full = self.pairs.len() == self.step.pairs || self.pair_bytes >= BATCH_BYTES_MAX;
+            if is_full || self.pairs.len() - self.repeated == self.step.rows {
                 self.flush()?;
             }
         }
@@ -125,6 +140,7 @@ impl<'a, 'b> Matcher<'a, 'b> {
     /// Returns how many rows each change matched. Without a condition, only whether that is zero means anything.
     pub fn finish(mut self) -> Result<Vec<i64>, OverBudget> {
         self.flush()?;
+        self.out.caused_by(None);
         Ok(self.matched)
     }
 
@@ -135,15 +151,22 @@ impl<'a, 'b> Matcher<'a, 'b> {
         // A condition may reject every pair, and then nothing is emitted that could end the loop.
         self.out.work(&[])?;
         let repeated = std::mem::take(&mut self.repeated);
+        let excess = std::mem::take(&mut self.excess);
         let pairing = Pairing {
             first_rows: (self.pairs.len() - repeated) as u64,
             first_bytes: std::mem::take(&mut self.replayed_bytes) as u64,
             repeated_rows: repeated as u64,
-            excess_rows: std::mem::take(&mut self.excess) as u64,
+            excess_rows: if self.visits.is_square { excess as u64 } else { 0 },
         };
         self.pair_bytes = 0;
         let (shape, other) = (self.shape, 1 - self.side);
         let mut batch = self.decode();
+        if let Some(step) = self.out.step() {
+            let first = self.pairs[0].change;
+            let is_of_one = self.pairs.iter().all(|pair| pair.change == first);
+            self.out.caused_by(is_of_one.then(|| ChangeId::of(self.changes[first].row)));
+            self.step = step;
+        }
         self.out.paired(pairing, &batch);
         if let Some(condition) = &shape.condition {
             let truth = condition.test(&batch, None, self.out);

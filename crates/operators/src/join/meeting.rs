@@ -44,6 +44,11 @@ impl<'a> Meeting<'a> {
         }
     }
 
+    /// Says that the changes to come are as [`super::matcher::is_square`] describes.
+    pub fn expect_square(&mut self) {
+        self.visits[LEFT].is_square = true;
+    }
+
     pub fn apply(&mut self, side: usize, mut changes: Vec<Change>, out: &mut dyn Emit) -> Result<(), OverBudget> {
         if changes.is_empty() {
             return Ok(());

@@ -148,8 +148,12 @@ impl Operator for Join {
         self.hot.sample(&self.shape, context, &inbox);
         for place in Place::ALL {
             let mut meeting = Meeting::open(&self.shape, place, context.tables);
-            meeting.apply(RIGHT, inbox.take(Tag::Change(place), RIGHT), out)?;
-            meeting.apply(LEFT, inbox.take(Tag::Change(place), LEFT), out)?;
+            let [left, right] = [LEFT, RIGHT].map(|side| inbox.take(Tag::Change(place), side));
+            if out.step().is_some() && matcher::is_square(&left, &right) {
+                meeting.expect_square();
+            }
+            meeting.apply(RIGHT, right, out)?;
+            meeting.apply(LEFT, left, out)?;
             meeting.expire(context.watermarks);
         }
         self.hot.complete_replicas(&self.shape, context);
