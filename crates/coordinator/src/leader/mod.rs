@@ -209,7 +209,7 @@ impl Leader {
             .extend(page.filter(|page| !self.sealer.is_too_old(page.extent.object, &self.ledger)).map(Record::Paged));
         let strictest = &self.pools[&self.strictest_pool(now).name].admission;
         let seal = self.sealer.seal(now, time, &self.ledger, strictest);
-        records.extend(self.steer_pools(now, seal.as_ref().is_none_or(|seal| seal.pools.is_none())));
+        records.extend(self.steer_pools(now, seal.as_ref().and_then(|seal| seal.pools.as_deref())));
         // First, so that a pool that this entry opens finds the epoch in the ledger, and is not told of it twice.
         records.splice(0..0, seal.map(Record::Seal));
         if records.is_empty() && self.sealer.verdicts.is_empty() && now - self.proposed < ENTRY_INTERVAL_MAX {
@@ -263,9 +263,47 @@ impl Leader {
 
 #[cfg(test)]
 mod tests {
-    use freshet_protocol::control::{Identity, Report};
+    use freshet_protocol::control::{Identity, Progress, Report, Vitals};
+    use freshet_protocol::gateway::{BuildChange, CatalogChange, PoolRules};
+    use freshet_protocol::{Epoch, Kind, ObjectKey, ViewId};
 
     use super::*;
+
+    /// A pool is stuck in an epoch that still has a view which has left it since. The view is sent back just then.
+    #[test]
+    fn a_view_is_not_stopped_as_dropped_by_the_entry_that_brings_it_back() {
+        let (mut now, peer, view) = (Instant::now(), Peer::Accepted(1), ViewId(1));
+        let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
+        let worker = Identity { name, address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
+        let mut ledger = Ledger::default();
+        ledger.default_pool.dropped.push((Epoch(1), view));
+        let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), now, ledger, 0);
+        leader.receive(now, &peer, Message::Report(Report::Hello(worker.into(), Progress::default())));
+        leader.receive(now, &Peer::Dialed("host:2".into()), Message::Knock(7));
+        for tick in 0..=30 {
+            now += Duration::from_millis(100);
+            let vitals = Vitals { problem: (tick == 30).then(|| "an input is damaged".into()), ..Vitals::default() };
+            leader.receive(now, &peer, Message::Report(Report::Heartbeat(vitals.into())));
+            let generation = leader.ledger.default_pool.members.generation;
+            let progress = Progress { generation, done: Some(Epoch(0)), ..Progress::default() };
+            leader.receive(now, &peer, Message::Report(Report::Progress(progress)));
+            if tick == 30 {
+                let (name, views) = (DEFAULT_POOL.into(), [view].into_iter().collect());
+                let (settings, irreplaceable) = Default::default();
+                let pools = vec![PoolRules { name, settings, views, replicates: false, builds: false, irreplaceable }];
+                let object = ObjectKey { kind: Kind::Catalog, born: leader.ledger.sealed().epoch, nonce: 0 };
+                let (base, extent) = (leader.ledger.sealed().catalog.version, Extent { object, offset: 0, len: 0 });
+                let change = CatalogChange { base, extent, tables: Vec::new(), pools, build: BuildChange::Keep };
+                leader.sealer.alter((Peer::Accepted(2), 0), change);
+            }
+            leader.tick(now);
+            if let Some(entry) = leader.propose(now, Timestamp(0)) {
+                leader.committed(now, &entry);
+            }
+        }
+        let pool = leader.ledger.pool(DEFAULT_POOL);
+        assert!(pool.computes(view) && !pool.members.has_stopped(view));
+    }
 
     #[test]
     fn a_worker_that_advertises_the_leaders_address_is_not_reached() {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_protocol::control::{Order, Report};
-use freshet_protocol::gateway::PoolSettings;
+use freshet_protocol::gateway::{PoolRules, PoolSettings};
 use freshet_protocol::results::Failure;
 use freshet_protocol::stop::StoppedTable;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Message, Name, Peer};
@@ -116,13 +116,23 @@ impl Leader {
         self.pools.values().find(|other| replicates(other) && !is_recovering(other) && other.admission.room(now) > 0)
     }
 
-    /// The pools' records for the next entry. `may_reopen` is false if that entry changes the catalog.
-    pub(super) fn steer_pools(&mut self, now: Instant, may_reopen: bool) -> Vec<Record> {
+    /// The pools' records for the next entry. `new_rules` are those of the catalog that it brings, if any.
+    pub(super) fn steer_pools(&mut self, now: Instant, new_rules: Option<&[PoolRules]>) -> Vec<Record> {
         let opened = std::mem::take(&mut self.unopened).into_iter().filter(|name| !self.ledger.is_open(name));
         let mut records: Vec<_> = opened.map(|name| Record::Pool(name, PoolRecord::Opened(Vec::new()))).collect();
         let mut unused = self.ledger.generation.next();
         for name in self.pools.keys().cloned().collect::<Vec<_>>() {
-            if may_reopen && let Some(record) = self.close_or_reopen(now, &name) {
+            // The pool would take a view for dropped that this entry gives back to it, so it decides in the next entry.
+            if new_rules
+                .into_iter()
+                .flatten()
+                .any(|rules| rules.name == name && self.ledger.pool(&name).gets_back(rules))
+            {
+                continue;
+            }
+            if new_rules.is_none()
+                && let Some(record) = self.close_or_reopen(now, &name)
+            {
                 records.push(Record::Pool(name, record));
                 continue;
             }

@@ -122,6 +122,11 @@ impl<'a> PoolLedger<'a> {
             && !self.state.dropped.iter().any(|(_, dropped)| *dropped == view)
     }
 
+    /// Whether these rules give the pool a view that has left it since its checkpoint.
+    pub fn gets_back(&self, rules: &PoolRules) -> bool {
+        self.state.dropped.iter().any(|(_, view)| rules.views.contains(*view) && !self.computes(*view))
+    }
+
     /// Leaves out the step of a build that only other pools take part in, and the input of stopped tables and builds.
     /// Adds the held input of tables that are being resumed.
     fn own_part(&self, work: &'a Work) -> Cow<'a, Work> {
