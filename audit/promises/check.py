@@ -18,7 +18,7 @@ HERE = Path(__file__).resolve().parent
 sys.dont_write_bytecode = True
 sys.path.append(str(HERE.parent / "cases"))
 
-import edges  # noqa: F401 (it adds its scenarios)
+import corners  # noqa: F401 (it adds its scenarios, and those of edges.py)
 import judge
 import record
 import rig

@@ -98,8 +98,11 @@ async def during_replans(cluster, traffic, rng):
     while await plans(traffic, views) == first_plans:
         gateway = await next_replan(cluster)
         victims = rng.sample([gateway, await leader(traffic), *WORKERS], 2)
-        traffic.record.counts["backfills harmed"] += await sees_backfill(traffic)
+        doomed, had_begun = [cluster.running[name] for name in victims], await sees_backfill(traffic)
+        goes_on = asyncio.create_task(sees_backfill(traffic))  # It first runs once the victims are dead.
         await cluster.crash(*victims, seconds=0.5)
+        have_died = all(process.returncode is not None for process in doomed)
+        traffic.record.counts["backfills harmed"] += await goes_on and had_begun and have_died
         await sleep(rng.uniform(0, 1))
         await rng.choice([cluster.blackout, lambda: cluster.freeze(rng.choice(WORKERS), seconds=2)])()
         while (await status(traffic)).get("build"):  # A CREATE would cancel the replan.
