@@ -263,7 +263,7 @@ impl Leader {
 
 #[cfg(test)]
 mod tests {
-    use freshet_protocol::control::{Identity, Progress, Report, Vitals};
+    use freshet_protocol::control::{Echo, Identity, Progress, Report, Vitals};
     use freshet_protocol::gateway::{BuildChange, CatalogChange, PoolRules};
     use freshet_protocol::{Epoch, Kind, ObjectKey, ViewId};
 
@@ -282,7 +282,9 @@ mod tests {
         leader.receive(now, &Peer::Dialed("host:2".into()), Message::Knock(7));
         for tick in 0..=30 {
             now += Duration::from_millis(100);
-            let vitals = Vitals { problem: (tick == 30).then(|| "an input is damaged".into()), ..Vitals::default() };
+            let echo = Some(Echo { stamp: 100 * (tick + 1), age_ms: 0 });
+            let vitals =
+                Vitals { echo, problem: (tick == 30).then(|| "an input is damaged".into()), ..Vitals::default() };
             leader.receive(now, &peer, Message::Report(Report::Heartbeat(vitals.into())));
             let generation = leader.ledger.default_pool.members.generation;
             let progress = Progress { generation, done: Some(Epoch(0)), ..Progress::default() };
@@ -302,7 +304,8 @@ mod tests {
             }
         }
         let pool = leader.ledger.pool(DEFAULT_POOL);
-        assert!(pool.computes(view) && !pool.members.has_stopped(view));
+        assert!(pool.computes(view));
+        assert_eq!(pool.members.stopped, []);
     }
 
     #[test]
