@@ -49,6 +49,21 @@ impl Mock {
         mock
     }
 
+    /// Two brokers from before leaders had epochs. The first leads the only partition.
+    pub fn start_old_pair() -> Mock {
+        let mock = Mock(ClientConfig::new().set("test.mock.num.brokers", "2").create().unwrap());
+        mock.cluster().apiversion(RDKafkaApiKey::Metadata, Some(0), Some(6)).unwrap();
+        mock.cluster().apiversion(RDKafkaApiKey::Fetch, Some(0), Some(8)).unwrap();
+        mock.cluster().create_topic("events", 1, 1).unwrap();
+        mock.elect(1);
+        mock
+    }
+
+    /// Makes this broker the leader of partition 0.
+    pub fn elect(&self, broker: i32) {
+        self.cluster().partition_leader("events", 0, Some(broker)).unwrap();
+    }
+
     pub fn address(&self) -> String {
         self.cluster().bootstrap_servers()
     }

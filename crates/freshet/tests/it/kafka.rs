@@ -336,6 +336,30 @@ async fn kafka_truncated_log_skipped() {
     until_rows(&cluster, "SELECT id FROM t ORDER BY 1", json!([[1], [2], [6]])).await;
 }
 
+/// The client reports neither an election nor a restart of one broker among several.
+#[tokio::test(flavor = "multi_thread")]
+async fn kafka_truncated_between_fetches() {
+    for leader in [1, 2] {
+        let broker = Mock::start_old_pair();
+        let (_directory, mut cluster) = cluster(|layout| layout).await;
+        let create = format!("CREATE TABLE t (id INT PRIMARY KEY) WITH ({})", source(broker.address()));
+        cluster.client().sql(&create).await.unwrap();
+        Producer::new(broker.address(), &[]).send([event(0, 1)]).await;
+        until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
+
+        cluster.pause("g1").unwrap();
+        if leader == 1 {
+            broker.restart();
+        }
+        broker.make_topic_anew(1);
+        broker.elect(leader);
+        Producer::new(broker.address(), &[]).send([event(0, 2), event(0, 3)]).await;
+        cluster.resume("g1").unwrap();
+        until_problem(&cluster, &["partition 0", "truncated"]).await;
+        until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
+    }
+}
+
 /// The partition is longer than before by the time that the gateway's client connects again.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_broker_that_comes_back_with_other_records_is_noticed() {

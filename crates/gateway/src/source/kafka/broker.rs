@@ -1,6 +1,7 @@
 //! Reads one topic through librdkafka. Its blocking calls are kept off the gateway's async threads.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -34,26 +35,35 @@ const SETTINGS: &[(&str, &str)] = &[
     ("metadata.recovery.strategy", "none"),
 ];
 
-/// Keeps the client's last error message, which explains why a call timed out, such as a wrong password.
-#[derive(Default)]
-struct Complaint(Mutex<Option<String>>);
+/// What the client logs when a connection ends, and when a partition's leader changes. It reports neither as an error.
+const INTERRUPTIONS: [&str; 2] = ["Broker changed state UP -> ", "]: leaving broker"];
 
-impl ClientContext for Complaint {
+/// Takes note of the client's log and its errors. They come in the queue of the records, ahead of any later one.
+#[derive(Default)]
+struct Listener {
+    /// The last error message, which explains why a call timed out, such as a wrong password.
+    complaint: Mutex<Option<String>>,
+    /// Whether one of the [`INTERRUPTIONS`] has come since the last event.
+    is_interrupted: AtomicBool,
+}
+
+impl ClientContext for Listener {
     /// The client repeats its messages endlessly, so they are logged only at debug level. A lasting failure is logged
     /// once, as the source's problem.
     fn log(&self, _: RDKafkaLogLevel, _: &str, message: &str) {
         tracing::debug!("{message}");
+        self.is_interrupted.fetch_or(INTERRUPTIONS.iter().any(|words| message.contains(words)), Relaxed);
     }
 
     fn error(&self, error: KafkaError, reason: &str) {
         if error.rdkafka_error_code() != Some(RDKafkaErrorCode::AllBrokersDown) {
             // Cut off the timings at the end, so that the same error has the same text each time.
-            *self.0.lock().unwrap() = reason.split(" (after ").next().map(str::to_owned);
+            *self.complaint.lock().unwrap() = reason.split(" (after ").next().map(str::to_owned);
         }
     }
 }
 
-impl ConsumerContext for Complaint {}
+impl ConsumerContext for Listener {}
 
 pub(super) struct Broker {
     /// `None` only while the broker is being dropped.
@@ -62,10 +72,10 @@ pub(super) struct Broker {
 }
 
 struct Clients {
-    consumer: StreamConsumer<Complaint>,
+    consumer: StreamConsumer<Listener>,
     /// A second client, which asks for the topic's id and offsets. On the consumer's connections those requests would wait
     /// behind a fetch.
-    witness: BaseConsumer<Complaint>,
+    witness: BaseConsumer<Listener>,
 }
 
 /// What the client has fetched from a partition.
@@ -74,7 +84,7 @@ pub(super) enum Event {
     /// The partition has no more records for now, and the client has passed the offsets before this one. That lies
     /// beyond the last record if a transaction marker follows it.
     End(i32, u64),
-    /// A connection has failed. The client goes on by itself, at the same offsets.
+    /// A connection has ended, or a partition has another leader. The client goes on by itself, at the same offsets.
     Disconnected,
 }
 
@@ -105,8 +115,9 @@ impl Broker {
             KafkaError::ClientConfig(_, _, setting, _) => format!("the setting {setting} is not valid"),
             other => other.to_string(),
         };
-        let consumer = config.create_with_context(Complaint::default()).map_err(describe)?;
-        let witness = config.create_with_context(Complaint::default()).map_err(describe)?;
+        let witness = config.create_with_context(Listener::default()).map_err(describe)?;
+        config.set("debug", "broker").set_log_level(RDKafkaLogLevel::Debug);
+        let consumer = config.create_with_context(Listener::default()).map_err(describe)?;
         Ok(Self { clients: Some(Arc::new(Clients { consumer, witness })), topic: topic.to_owned() })
     }
 
@@ -114,7 +125,7 @@ impl Broker {
         self.clients.as_ref().expect("it has not been dropped")
     }
 
-    fn consumer(&self) -> &StreamConsumer<Complaint> {
+    fn consumer(&self) -> &StreamConsumer<Listener> {
         &self.clients().consumer
     }
 
@@ -126,7 +137,8 @@ impl Broker {
     {
         let (clients, topic) = (self.clients().clone(), self.topic.clone());
         let answer = spawn_blocking(move || {
-            let (answer, complaint) = (question(&clients, &topic), clients.consumer.context().0.lock().unwrap().take());
+            let (answer, complaint) =
+                (question(&clients, &topic), clients.consumer.context().complaint.lock().unwrap().take());
             answer.map_err(|error| complaint.unwrap_or_else(|| error.to_string()))
         });
         answer.map(|answer| answer.unwrap_or_else(|error| Err(error.to_string())))
@@ -203,7 +215,10 @@ impl Broker {
     }
 
     async fn next_event(&self) -> Result<Event, String> {
-        match self.consumer().recv().await {
+        let received = self.consumer().recv().await;
+        let is_interrupted = self.consumer().context().is_interrupted.swap(false, Relaxed);
+        match received {
+            Ok(_) | Err(KafkaError::PartitionEOF(_)) if is_interrupted => Ok(Event::Disconnected),
             Ok(message) => {
                 let value = message.payload().map(<[u8]>::to_vec);
                 let key = message.key().filter(|_| value.is_none()).map(<[u8]>::to_vec);
