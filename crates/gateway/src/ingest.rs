@@ -70,7 +70,7 @@ pub struct Admission {
     pub(crate) read: Option<Read>,
     pub(crate) writer: Option<WriterId>,
     /// As [`Batch::arrived`].
-    arrived: Option<Epoch>,
+    pub(crate) arrived: Option<Epoch>,
 }
 
 impl Gateway {

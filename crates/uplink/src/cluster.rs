@@ -1,6 +1,6 @@
 //! What a gateway knows of its cluster: the sum of the coordinators' notices.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ const PROBLEMS_AGE_MAX: Duration = Duration::from_secs(4);
 pub struct Cluster {
     /// There is a gap wherever this gateway was away for longer than a coordinator remembers.
     sealed: BTreeMap<Epoch, Sealed>,
+    /// When each of the last epochs became the newest one known.
+    heard: VecDeque<(Instant, Epoch)>,
     status: Option<(Arc<Status>, Instant)>,
     /// Of each pool that has had members.
     pub placements: BTreeMap<Name, Arc<Placement>>,
@@ -44,6 +46,12 @@ impl Cluster {
     /// `None` until a coordinator has been heard, and 0 if it has sealed nothing yet.
     pub fn sealed_epoch(&self) -> Option<Epoch> {
         self.newest().map(|sealed| sealed.epoch).or(self.status().map(|status| status.sealed_epoch))
+    }
+
+    /// The newest epoch that was known at that time. If that was too long ago, it is the oldest that is remembered.
+    pub fn sealed_epoch_at(&self, time: Instant) -> Option<Epoch> {
+        let known = self.heard.partition_point(|(heard, _)| *heard <= time);
+        self.heard.get(known.saturating_sub(1)).map(|(_, epoch)| *epoch)
     }
 
     /// That epoch, or the nearest earlier one that is known.
@@ -100,6 +108,8 @@ impl Cluster {
         while self.sealed.len() > SEALED_EPOCHS_MAX {
             self.sealed.pop_first();
         }
+        self.heard.extend(self.newest().map(|newest| (Instant::now(), newest.epoch)));
+        self.heard.drain(..self.heard.len().saturating_sub(SEALED_EPOCHS_MAX));
     }
 
     pub(crate) fn set_status(&mut self, status: Arc<Status>) {

@@ -27,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
+use super::arrival::{Arrivals, Timed};
 use super::head_limit::{HeadLimit, Signals};
 use super::stream::{Takeover, encode_head};
 use crate::listener::Listener;
@@ -118,13 +119,16 @@ impl Front {
     }
 
     async fn greet(self: Arc<Self>, socket: TcpStream, client: IpAddr, place: OwnedSemaphorePermit) {
-        let Some(tls) = &self.tls else { return self.serve(socket, client, place).await };
+        let socket = Timed::new(socket);
+        let arrivals = socket.arrivals.clone();
+        let Some(tls) = &self.tls else { return self.serve(socket, arrivals, client, place).await };
         if let Ok(Ok(socket)) = timeout(HANDSHAKE_MAX, tls.accept(socket).boxed()).await {
-            self.serve(Box::new(socket), client, place).await;
+            arrivals.expect_request();
+            self.serve(Box::new(socket), arrivals, client, place).await;
         }
     }
 
-    async fn serve<S>(self: Arc<Self>, socket: S, client: IpAddr, place: OwnedSemaphorePermit)
+    async fn serve<S>(self: Arc<Self>, socket: S, arrivals: Arrivals, client: IpAddr, place: OwnedSemaphorePermit)
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
@@ -134,11 +138,14 @@ impl Front {
         let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
             signals.is_handling.store(true, Relaxed);
             request.extensions_mut().insert(client);
+            request.extensions_mut().insert(arrivals.current());
             let (response, hand_over) = (self.routes.clone().oneshot(request), hand_over.clone());
             let (front, signals, large_buffer) = (self.clone(), signals.clone(), large_buffer.clone());
+            let arrivals = arrivals.clone();
             let respond = async move {
                 let Ok(mut response) = response.await;
                 signals.is_handling.store(false, Relaxed);
+                arrivals.expect_request();
                 let Some(stream) = response.extensions().get().and_then(Takeover::take) else {
                     if signals.has_large_buffer.load(Relaxed) && !front.may_keep(&large_buffer) {
                         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

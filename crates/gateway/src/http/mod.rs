@@ -1,5 +1,6 @@
 //! The HTTP interface: its routes, and how errors look.
 
+mod arrival;
 mod body;
 mod catalog;
 mod connection;

@@ -12,6 +12,7 @@ use freshet_formats::Format;
 use freshet_protocol::gateway::Sequence;
 use freshet_protocol::work::Operation;
 
+use super::arrival::Arrival;
 use super::body::Upload;
 use super::{Parameters, invalid};
 use crate::{Acknowledgement, Destination, Error, Gateway, Grant, Kind, Result, source};
@@ -22,7 +23,7 @@ const PRODUCER_BYTES_MAX: usize = 256;
 
 pub(super) async fn ingest(
     State(gateway): State<Gateway>,
-    Extension(client): Extension<IpAddr>,
+    (Extension(client), Extension(Arrival(arrival))): (Extension<IpAddr>, Extension<Arrival>),
     Extension(grant): Extension<Grant>,
     table: Result<Path<String>, PathRejection>,
     parameters: Parameters,
@@ -44,6 +45,7 @@ pub(super) async fn ingest(
         };
         match admit.await {
             Ok((mut admission, format)) => {
+                admission.arrived = gateway.uplink.cluster().sealed_epoch_at(arrival).or(admission.arrived);
                 let body = upload.read(&gateway, &grant, |bytes| admission.grow_to(bytes)).await?;
                 admission.ingest(format, body).await
             }

@@ -136,6 +136,29 @@ async fn stuck_attempt_takes_freed_seq() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn unread_attempt_takes_freed_seq() {
+    let cluster = start("CREATE TABLE u (id INT)").await;
+    let (path, row) = ("/v1/tables/t/rows?producer=p&seq=1", r#"{"id": 1}"#);
+    let mut stuck = TcpStream::connect(cluster.gateways[0]).await.unwrap();
+    // The gateway can't handle a request before its head is whole, and so this stands for one in a paused gateway's socket.
+    let head = format!(
+        "POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/x-ndjson\r\nContent-Length: {}\r\n\
+         Connection: close\r\n",
+        row.len()
+    );
+    stuck.write_all(head.as_bytes()).await.unwrap();
+    cluster.sql("CREATE TABLE other (id INT)").await;
+    assert_eq!(cluster.post(1, path, "application/x-ndjson", row).await.0, 404);
+    cluster.sql("ALTER TABLE u RENAME TO t").await;
+    assert_eq!(newest(&cluster, "TABLE t").await, json!([]));
+    stuck.write_all(format!("\r\n{row}").as_bytes()).await.unwrap();
+    let mut reply = String::new();
+    stuck.read_to_string(&mut reply).await.unwrap();
+    assert!(reply.starts_with("HTTP/1.1 429"), "{reply}");
+    assert_eq!(cluster.post(0, path, "application/x-ndjson", r#"{"id": 2}"#).await.1["duplicate"], false);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rollback_keeps_writes_over_http() {
     let cluster = start("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
     for script in
