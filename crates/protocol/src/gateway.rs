@@ -158,6 +158,8 @@ pub struct PoolRules {
     pub settings: PoolSettings,
     /// The views that it computes.
     pub views: ViewSet,
+    /// The versions that made those views. The log remembers what a backfill covers only while its version is listed.
+    pub versions: std::collections::BTreeSet<CatalogVersion>,
     /// Whether another pool computes some of them too. Epochs then keep the pace of whichever is ahead.
     pub replicates: bool,
     /// Whether it takes part in the build that this version starts. Other pools see nothing of that build.

@@ -197,6 +197,7 @@ fn rules(catalog: &Catalog, change: &BuildChange) -> Vec<PoolRules> {
         PoolRules {
             settings: catalog.pools.settings.get(&name).copied().unwrap_or_default(),
             irreplaceable: irreplaceable(catalog, views.iter().copied().filter(|view| forgetful.contains(view))),
+            versions: views.iter().map(|view| catalog.views[view].created).collect(),
             views: views.into_iter().collect(),
             replicates,
             builds: starts && build.is_some_and(|build| build.version == catalog.version),

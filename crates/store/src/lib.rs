@@ -23,6 +23,7 @@ mod persist;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
 use freshet_protocol::Epoch;
 use freshet_protocol::status::Usage;
@@ -126,6 +127,16 @@ impl Store {
     /// The error of the latest failed write or read, unless a request of the same kind has succeeded since.
     pub fn trouble(&self) -> Option<String> {
         self.0.writes.trouble().or_else(|| self.0.reads.trouble())
+    }
+
+    /// Waits until all writes, or all reads, have failed for this long, and gives the latest error.
+    pub async fn until_failing_for(&self, duration: Duration) -> String {
+        loop {
+            if let Some(trouble) = self.0.writes.trouble_for(duration).or(self.0.reads.trouble_for(duration)) {
+                return trouble;
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
     }
 
     /// Counts this process's requests to the store so far. The fields for CPU time and memory are left at zero.

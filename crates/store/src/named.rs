@@ -2,6 +2,7 @@
 //! snapshots, and the leader's address.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
@@ -17,6 +18,8 @@ use crate::{Block, Store, StoreError};
 
 const LEADER: &str = "leader";
 const COMPLAINT: &str = "complaint";
+/// The slowest link that is supported carries this much within the time limit of an empty request.
+const UNEXPECTED_BYTES_MAX: u64 = 128 * 1024;
 
 /// The last known leader, and its address. The hint may be stale, because only the log decides who leads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,14 +49,22 @@ impl Store {
 
     pub(crate) async fn get_bytes(&self, path: &str) -> Option<Bytes> {
         let path = Path::from(self.stored_name(path));
-        let request = || async {
-            match self.0.backend.get(&path).await {
-                Ok(found) => found.bytes().await.map(Some),
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                Err(error) => Err(error),
+        // A request's time limits depend on its size, so a large object is asked for again once that is known.
+        let mut expected = 0;
+        loop {
+            let request = || async {
+                match self.0.backend.get(&path).await {
+                    Ok(found) if found.meta.size > expected + UNEXPECTED_BYTES_MAX => Ok(Continue(found.meta.size)),
+                    Ok(found) => found.bytes().await.map(Some).map(Break),
+                    Err(object_store::Error::NotFound { .. }) => Ok(Break(None)),
+                    Err(error) => Err(error),
+                }
+            };
+            match self.0.reads.persist(expected as usize, request).await {
+                Continue(size) => expected = size,
+                Break(found) => return found,
             }
-        };
-        self.0.reads.persist(0, request).await
+        }
     }
 
     /// Writes the value at `path`, replacing any earlier one, and returns once it is durable.
@@ -146,5 +157,26 @@ impl Store {
         if self.check_identity().await.is_ok() {
             self.set(LEADER, hint).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_snapshot_is_never_read() {
+        let slow = ThrottleConfig { wait_get_per_byte: Duration::from_micros(50), ..ThrottleConfig::default() };
+        let store = Store::over(Arc::new(ThrottledStore::new(InMemory::new(), slow)), 0);
+        let snapshot: Vec<u64> = (0..100_000).map(|_| store.nonce()).collect();
+        store.set("snapshots/1", &snapshot).await;
+        let read = tokio::time::timeout(Duration::from_secs(1000), store.get("snapshots/1")).await;
+        assert!(read.expect("a slow read ends") == Ok(Some(snapshot)));
     }
 }

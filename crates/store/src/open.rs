@@ -127,9 +127,19 @@ impl Found {
     /// Inspects the store at `location`, without writing any object. If the store is down, this waits for it, so that
     /// nodes can start during an outage.
     pub async fn at(location: &str) -> Result<Found, OpenError> {
+        Found::unless_failing_for(location, Duration::MAX).await
+    }
+
+    /// As [`Found::at`], but it gives up once the store has failed for this long.
+    pub async fn unless_failing_for(location: &str, patience: Duration) -> Result<Found, OpenError> {
         let (store, place, directory) = (location.strip_prefix("s3://").map_or_else(|| directory(location), bucket))
             .map_err(|reason| OpenError::Unusable { location: location.to_owned(), reason })?;
-        let (format, identity) = store.complaining(location, store.inspect(location)).await?;
+        let (format, identity) = tokio::select! {
+            inspected = store.complaining(location, store.inspect(location)) => inspected?,
+            reason = store.until_failing_for(patience) => {
+                return Err(OpenError::Unusable { location: location.to_owned(), reason });
+            }
+        };
         if let Some(identity) = &identity {
             store.0.identity.get_or_init(|| identity.clone());
         }

@@ -40,6 +40,8 @@ struct Record {
     /// A moving average of the latency of successful attempts, less the extra time for their size.
     typical: Duration,
     trouble: Option<String>,
+    /// The first and the last failure since the last success. An attempt that is retried with more time is not counted.
+    failures: Option<(Instant, Instant)>,
 }
 
 impl Lane {
@@ -61,6 +63,12 @@ impl Lane {
 
     pub fn trouble(&self) -> Option<String> {
         self.record().trouble.clone()
+    }
+
+    /// The latest error, if requests have failed for this long without a success.
+    pub fn trouble_for(&self, duration: Duration) -> Option<String> {
+        let record = self.record();
+        record.failures.filter(|(first, last)| *last - *first >= duration).and(record.trouble.clone())
     }
 
     /// Runs `request` until it succeeds. `bytes` is the amount of data that it transfers, which extends its time
@@ -90,11 +98,12 @@ impl Lane {
             tokio::select! {
                 biased;
                 Some((outcome, took)) = attempts.next() => {
+                    let may_be_slow = outcome.is_err() && took < limit_max;
                     let error = match outcome {
                         Ok(Ok(value)) => {
                             let mut record = self.record();
                             record.typical = (record.typical * 7 + took.saturating_sub(allowance)) / 8;
-                            record.trouble = None;
+                            (record.trouble, record.failures) = (None, None);
                             return value;
                         }
                         Ok(Err(error)) => error.to_string(),
@@ -103,6 +112,10 @@ impl Lane {
                             format!("no answer in {took:.0?}")
                         }
                     };
+                    if !may_be_slow {
+                        let now = Instant::now();
+                        self.record().failures.get_or_insert((now, now)).1 = now;
+                    }
                     if self.record().trouble.replace(format!("the store is failing: {error}")).is_none() {
                         tracing::warn!(error, "a store request failed; retrying");
                     }

@@ -292,7 +292,15 @@ mod tests {
             if tick == 30 {
                 let (name, views) = (DEFAULT_POOL.into(), [view].into_iter().collect());
                 let (settings, irreplaceable) = Default::default();
-                let pools = vec![PoolRules { name, settings, views, replicates: false, builds: false, irreplaceable }];
+                let pools = vec![PoolRules {
+                    name,
+                    settings,
+                    views,
+                    versions: Default::default(),
+                    replicates: false,
+                    builds: false,
+                    irreplaceable,
+                }];
                 let object = ObjectKey { kind: Kind::Catalog, born: leader.ledger.sealed().epoch, nonce: 0 };
                 let (base, extent) = (leader.ledger.sealed().catalog.version, Extent { object, offset: 0, len: 0 });
                 let change = CatalogChange { base, extent, tables: Vec::new(), pools, build: BuildChange::Keep };

@@ -10,11 +10,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Kind, ObjectKey, Timestamp};
 use freshet_store::{ClusterId, Found, Identity, OpenError, Store, StoreError};
+use futures::future::select_all;
 use futures::{StreamExt, stream};
 
 use super::{Checkpoint, Collector, Ledger, Log, Members, SNAPSHOTS, path};
@@ -26,6 +28,9 @@ const COPIES_MAX: usize = 8;
 const EPOCH_GAP_MIN: u64 = 1_000_000_000;
 /// The number of a restored cluster's first entry. All restores into a store compete for the snapshot of that number.
 const RESTORED_NEXT_ENTRY: u64 = 1;
+
+/// A backup or a restore ends with an error once one of its stores has failed for this long, as a full one does.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Why there is no backup, or no restored store.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +45,8 @@ pub enum BackupError {
     Overtaken(String),
     #[error("{location} can't be restored, because {}. Nothing was written", flaw(.error))]
     Unsound { location: String, error: StoreError },
+    #[error("gave up on {place} after {PATIENCE:?}, because {trouble}. Run this again once that is mended")]
+    Failing { place: String, trouble: String },
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(transparent)]
@@ -72,12 +79,29 @@ pub struct Copied {
 /// It also reads the objects that the backup has already, and replaces those that are damaged.
 pub async fn back_up(from: &str, to: &str) -> Result<Copied, BackupError> {
     let (source, cluster) = open_source(from).await?;
-    let (backup, purpose) = (Found::at(to).await?, Identity::Backup { of: cluster });
-    if backup.place == source.place || backup.claim(purpose.clone()).await? != purpose {
-        return Err(BackupError::Occupied(to.to_owned()));
+    let (backup, purpose) = (Found::unless_failing_for(to, PATIENCE).await?, Identity::Backup { of: cluster });
+    unless_failing(&[&source, &backup], async {
+        if backup.place == source.place || backup.claim(purpose.clone()).await? != purpose {
+            return Err(BackupError::Occupied(to.to_owned()));
+        }
+        backup.raise_format(source.format.expect("it has an identity")).await?;
+        extend_backup(&usual_config(), &source.store, &backup.store).await
+    })
+    .await
+}
+
+/// Does the work, unless one of the stores exhausts the [`PATIENCE`] first.
+async fn unless_failing<T>(
+    stores: &[&Found],
+    work: impl Future<Output = Result<T, BackupError>>,
+) -> Result<T, BackupError> {
+    let failures = stores.iter().map(|found| Box::pin(found.store.until_failing_for(PATIENCE)));
+    tokio::select! {
+        outcome = work => outcome,
+        (trouble, index, _) = select_all(failures) => {
+            Err(BackupError::Failing { place: stores[index].place.to_string(), trouble })
+        }
     }
-    backup.raise_format(source.format.expect("it has an identity")).await?;
-    extend_backup(&usual_config(), &source.store, &backup.store).await
 }
 
 /// The objects of a store that are as they were written, and the number of the others.
@@ -123,12 +147,17 @@ pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<
 pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, BackupError> {
     let ((source, _), config) = (open_source(from).await?, usual_config());
     let verify = async |key| source.store.verify_object(key).await;
-    let verified = visit_live_objects(&config, &source.store, BTreeSet::new(), verify).await;
+    let verified = visit_live_objects(&config, &source.store, BTreeSet::new(), verify);
+    let verified = unless_failing(&[&source], async { Ok(verified.await) }).await?;
     let (ledger, _) = verified.map_err(|error| BackupError::Unsound { location: from.to_owned(), error })?;
     if ledger.next_entry == 0 {
         return Err(BackupError::NothingToCopy);
     }
-    let restored = Found::at(to).await?;
+    let restored = Found::unless_failing_for(to, PATIENCE).await?;
+    unless_failing(&[&source, &restored], restore_verified(&source, &restored, to, now)).await
+}
+
+async fn restore_verified(source: &Found, restored: &Found, to: &str, now: Timestamp) -> Result<Copied, BackupError> {
     if !matches!(restored.claim(Identity::of_new_restore(restored.place.clone())).await?, Identity::Restoring { .. }) {
         return Err(BackupError::Occupied(to.to_owned()));
     }
@@ -139,7 +168,7 @@ pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, Bac
     // The new epochs must be beyond those objects too, or the log would seem to have lost its end.
     let now = present.iter().map(|key| Timestamp(key.born.0 as i64 * 1000)).fold(now, Timestamp::max);
     let copy = async |key| source.store.copy_object(key, &restored.store).await;
-    let (mut ledger, copied) = visit_live_objects(&config, &source.store, present, copy).await?;
+    let (mut ledger, copied) = visit_live_objects(&usual_config(), &source.store, present, copy).await?;
     ledger.begin_new_cluster(now);
     // The first snapshot decides between attempts. One that loses still ends the restore, in case the winner has died.
     let overtaken = || BackupError::Overtaken(to.to_owned());
@@ -152,11 +181,11 @@ pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, Bac
 }
 
 async fn open_source(location: &str) -> Result<(Found, ClusterId), BackupError> {
-    let source = Found::at(location).await?;
+    let source = Found::unless_failing_for(location, PATIENCE).await?;
     match source.identity {
         Some(Identity::Cluster { id, .. } | Identity::Backup { of: id } | Identity::Lost { of: id }) => {
             // So that the copy is in the same format, and the build that made the original can run on it.
-            source.put_format_in_use().await?;
+            unless_failing(&[&source], async { Ok(source.put_format_in_use().await?) }).await?;
             Ok((source, id))
         }
         Some(Identity::Restoring { .. }) | None => Err(BackupError::NothingToCopy),

@@ -141,6 +141,7 @@ impl Ledger {
         }
         if let Some(pools) = pools {
             self.set_pool_rules(pools, work);
+            self.coverage.retain(|coverage| pools.iter().any(|pool| pool.versions.contains(&coverage.version)));
         }
         self.feed_held(resuming, work);
         for input in &work.inputs {

@@ -346,6 +346,7 @@ mod tests {
                 name: name.clone(),
                 settings,
                 views,
+                versions: Default::default(),
                 replicates: false,
                 builds: false,
                 irreplaceable: Default::default(),
@@ -396,6 +397,7 @@ mod tests {
                 name: "west".into(),
                 settings,
                 views: Default::default(),
+                versions: Default::default(),
                 replicates: false,
                 builds: false,
             });

@@ -5,7 +5,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::gateway::TableRules;
+use freshet_protocol::gateway::{PoolRules, TableRules};
+use freshet_protocol::status::Coverage;
 use freshet_protocol::work::{Input, Operation, Slice, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Kind, ObjectKey, TableId, Term, Timestamp};
 use freshet_store::{Block, Found, Identity, LeaderHint};
@@ -428,4 +429,46 @@ async fn a_deposed_leader_does_not_blame_the_store_for_what_its_successor_collec
     old.log.store.delete(vec![segment.object.to_string()]).await;
     let entry = old.entry(vec![Record::Seal(old.next_seal(segment))]);
     assert_eq!(old.log.append(old.ledger.position(), &entry).await, Ok(false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_to_full_disk_never_ends() {
+    let folder = tempfile::tempdir().unwrap();
+    let [store, backup, restored] = ["store", "backup", "restored"].map(|name| folder.path().join(name));
+    let mut writer = Writer::at(&store).await;
+    writer.append(Vec::new()).await.unwrap();
+    back_up(text(&store), text(&backup)).await.unwrap();
+    let attempt = Found::at(text(&restored)).await.unwrap();
+    attempt.claim(Identity::of_new_restore(attempt.place.clone())).await.unwrap();
+    writer.seal(1).await;
+    // No segment can be written through a link that leads nowhere.
+    let links = [&backup, &restored].map(|path| path.join(Kind::Segment.folder()));
+    links.iter().for_each(|link| std::os::unix::fs::symlink("nowhere", link).unwrap());
+    let attempts =
+        async { join!(back_up(text(&store), text(&backup)), restore(text(&store), text(&restored), Timestamp(0))) };
+    let outcomes = timeout(Duration::from_secs(100), attempts).await.expect("they give up");
+    assert!(matches!(outcomes, (Err(BackupError::Failing { .. }), Err(BackupError::Failing { .. }))), "{outcomes:?}");
+
+    fs::remove_file(&links[0]).unwrap();
+    assert_eq!(back_up(text(&store), text(&backup)).await.unwrap().objects, 1);
+}
+
+#[tokio::test]
+async fn coverage_outlives_its_views() {
+    let mut writer = Writer { retention: Some(Duration::from_secs(60)), ..Writer::over(in_memory()).await };
+    writer.seal(1).await;
+    let coverage = |version| Coverage { version: CatalogVersion(version), table: TABLE, since: Epoch(1) };
+    writer.ledger.coverage = (1..=3).map(coverage).collect();
+    let rules = PoolRules {
+        name: "side".into(),
+        settings: Default::default(),
+        views: Default::default(),
+        versions: [CatalogVersion(2)].into(),
+        replicates: false,
+        builds: false,
+        irreplaceable: Default::default(),
+    };
+    let seal = Seal { pools: Some(vec![rules]), ..writer.next_seal(writer.segment(Epoch(1)).await) };
+    writer.append(vec![Record::Seal(seal)]).await.unwrap();
+    assert_eq!(writer.ledger.coverage, [coverage(2)]);
 }

@@ -400,6 +400,7 @@ mod tests {
             name,
             settings: Default::default(),
             views,
+            versions: Default::default(),
             replicates: false,
             builds: false,
             irreplaceable: Default::default(),
@@ -418,7 +419,15 @@ mod tests {
         let (name, views) = (DEFAULT_POOL.into(), [1, 2].map(ViewId).into_iter().collect());
         let irreplaceable = Irreplaceable { views: [ViewId(2)].into_iter().collect(), tables: BTreeSet::new() };
         let settings = Default::default();
-        let rules = PoolRules { name, settings, views, replicates: false, builds: false, irreplaceable };
+        let rules = PoolRules {
+            name,
+            settings,
+            views,
+            versions: Default::default(),
+            replicates: false,
+            builds: false,
+            irreplaceable,
+        };
         let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
         let ledger = ledger.pool(DEFAULT_POOL);
         let is_killer = |view, evidence| {

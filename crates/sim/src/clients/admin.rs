@@ -90,6 +90,7 @@ pub(super) async fn alter(
             name: name.clone(),
             settings: *settings,
             views: views().map(|view| view.id).collect(),
+            versions: views().map(|view| view.created).collect(),
             replicates: views().any(|view| view.pools.count_ones() > 1),
             builds: views().any(|view| view.created == version),
             irreplaceable: freshet_protocol::gateway::Irreplaceable {
