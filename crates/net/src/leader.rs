@@ -49,7 +49,8 @@ pub struct LeaderLink {
     witnessed: (Term, Epoch),
     /// When the leader was last heard from.
     heard: Instant,
-    /// When the first lookup after that began.
+    /// When the first lookup began after the silence had lasted for nearly [`REDIAL_AFTER`]. An earlier one may have
+    /// been followed by a pause.
     looking_since: Option<Instant>,
     /// Whether the leader has said that it can't write to the store. Another coordinator may then have taken over.
     doubtful: bool,
@@ -111,7 +112,9 @@ impl LeaderLink {
         if self.peer.is_some() && !self.doubtful && self.heard.elapsed() < SILENCE {
             self.silence = Box::pin(sleep_until(self.heard + SILENCE));
         } else {
-            self.looking_since.get_or_insert_with(Instant::now);
+            if self.heard.elapsed() > REDIAL_AFTER - SILENCE {
+                self.looking_since.get_or_insert_with(Instant::now);
+            }
             let store = self.store.clone();
             self.lookup = Some(async move { store.leader().await }.boxed());
         }
@@ -193,5 +196,9 @@ mod tests {
         assert!(!redials(&mut link), "it has only just woken");
         tokio::time::advance(2 * SILENCE).await;
         assert!(redials(&mut link), "the connection is silent indeed");
+        link.doubtful = true;
+        assert!(!redials(&mut link));
+        tokio::time::advance(2 * REDIAL_AFTER).await;
+        assert!(!redials(&mut link), "it was looking already, and has only just woken");
     }
 }
