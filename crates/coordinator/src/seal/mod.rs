@@ -119,6 +119,11 @@ impl TableRooms<'_> {
         batch.writes.iter().all(|write| *self.of(write.table) > 0)
     }
 
+    /// Lets no more rows into the batch's tables, so that a moment comes when all of them have room.
+    fn reserve(&mut self, batch: &Batch) {
+        self.rooms.extend(batch.writes.iter().map(|write| (write.table, 0)));
+    }
+
     fn fill(&mut self, batch: &Batch) {
         for write in &batch.writes {
             let room = self.of(write.table);
@@ -311,8 +316,12 @@ impl Sealer {
             let is_behind = producer.as_ref().is_some_and(|producer| waiting_producers.contains(producer));
             // A statement does not wait behind a lock, since what it has read would be out of date by then.
             let is_locked_out = offer.batch.read.is_none() && self.locks.block(&offer.batch);
-            let has_room = admission.has_memory_for(&offer.batch) && table_rooms.admit(&offer.batch);
+            let has_memory = admission.has_memory_for(&offer.batch);
+            let has_room = has_memory && table_rooms.admit(&offer.batch);
             if is_behind || is_locked_out || stopped.is_none() && !has_room {
+                if !is_behind && !is_locked_out && has_memory && now - offer.since > LONG_WAIT {
+                    table_rooms.reserve(&offer.batch);
+                }
                 waiting_producers.extend(producer);
                 waiting.push(offer);
                 continue;

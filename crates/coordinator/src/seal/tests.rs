@@ -228,6 +228,46 @@ fn cheap_rows_let_in_costly_ones() {
 }
 
 #[test]
+fn floods_do_not_shut_out_a_batch_that_spans_their_tables() {
+    let (mut bench, tables) = (Bench::new(), [1, 2, 3, 4, 5, 6].map(TableId));
+    let (altered, resumed) = Default::default();
+    let rules = |id| TableRules { id, retention: None, altered, watermark_delay: None, resumed };
+    bench.define(tables.map(rules).into(), BuildChange::Keep);
+    let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
+    let batch = |tables: &[TableId], rows| {
+        let slices = vec![Slice { extent, rows, bytes: 0 }];
+        let write =
+            |&table| Write { table, altered, operation: Operation::Insert, slices: slices.clone(), newest: None };
+        Batch { writes: tables.iter().map(write).collect(), ..Batch::default() }
+    };
+    // The workers compute 20,000 rows a second. One batch fills its table's share, and some table always has one waiting.
+    let (mut admission, mut credit) = (Admission::new(bench.now, Epoch(1), 0), 0);
+    for tick in 0..300 {
+        bench.now += Duration::from_millis(100);
+        for table in tables {
+            if !bench.sealer.offers.iter().any(|offer| offer.asker.1 == 0 && offer.batch.writes[0].table == table) {
+                bench.sealer.offer(bench.now, (GATEWAY, 0), batch(&[table], 10_000));
+            }
+        }
+        if tick == 100 {
+            bench.sealer.offer(bench.now, (Peer::Accepted(1), 1), batch(&tables, 1));
+        }
+        if let Some(seal) = bench.sealer.seal(bench.now, Timestamp(0), &bench.ledger, &admission) {
+            admission.sealed(bench.now, &seal.work);
+            bench.apply(seal);
+        }
+        credit = admission.backlog_rows().min(credit + 2000);
+        let epochs = (admission.computed().0..=bench.ledger.sealed().epoch.0).map(Epoch);
+        let computed = epochs.take_while(|epoch| admission.rows_upto(*epoch) <= credit).last().unwrap();
+        credit -= admission.rows_upto(computed);
+        admission.observe(bench.now, computed, 1, Some(1.0));
+        admission.saved(computed, 0.0);
+    }
+    let verdict = bench.sealer.verdicts.iter().find(|((_, ticket), _)| *ticket == 1);
+    assert!(matches!(verdict, Some((_, Verdict::Applied(_)))), "{verdict:?}");
+}
+
+#[test]
 fn a_write_in_the_same_epoch_as_a_session_s_own_does_not_pass_for_its_own() {
     let mut bench = Bench::with_table();
     let mut last_of_others = |writers: &[Option<WriterId>]| {
