@@ -36,7 +36,7 @@ pub async fn run(
     usage: fn(&Store) -> Usage,
     shutdown: impl Future<Output = ()>,
 ) {
-    let log = Log { store, block_entries: config.log_block_entries };
+    let log = Log::new(store, config.log_block_entries);
     let mut node = Node { config, log, network, clock, usage };
     tokio::select! {
         biased;
@@ -109,7 +109,10 @@ impl Node {
             tokio::select! {
                 biased;
                 entry = &mut appending => match entry {
-                    Ok(Some(entry)) => leader.committed(Instant::now(), &entry),
+                    Ok(Some(entry)) => {
+                        leader.read_latency = self.log.read_latency.latest();
+                        leader.committed(Instant::now(), &entry);
+                    }
                     lost => break lost.err(),
                 },
                 _ = ticks.tick() => {

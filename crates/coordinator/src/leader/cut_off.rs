@@ -14,9 +14,15 @@ use crate::log::Reach;
 
 /// Long enough for a standby to take over.
 const YIELD_FOR: Duration = Duration::from_millis(2200);
+/// A leader that serves other pools is silent only for this long, and for the time of so many entries of its own. That is
+/// enough for a standby with as good a way to the store.
+const BRIEF_YIELD_FOR: Duration = Duration::from_millis(400);
+const BRIEF_YIELD_ENTRIES: u32 = 4;
 /// If none did, or it was no better, the leader carries on for this long before it asks again.
 const YIELD_INTERVAL: Duration = Duration::from_secs(8);
-/// A leader that serves other pools holds them up by yielding, so it asks again only this often in one outage.
+/// A leader that serves other pools holds them up by yielding, so it waits this many times longer after each attempt
+/// in one outage, up to the limit. If another coordinator has tried, it waits that long at once.
+const SERVING_BACKOFF: u32 = 4;
 const SERVING_YIELD_INTERVAL: Duration = Duration::from_secs(300);
 
 #[derive(Debug, PartialEq)]
@@ -30,30 +36,34 @@ pub struct CutOff {
     leading_since: Instant,
     /// What the predecessor could reach, if it yielded.
     predecessor: Option<Reach>,
-    yielded: Option<Instant>,
-    /// When another coordinator last had its chance in the present outage.
-    offered: Option<Instant>,
+    /// When it last yielded, and for how long it keeps silent.
+    yielded: Option<(Instant, Duration)>,
+    /// When another coordinator last had its chance in the present outage, and how long until a serving leader gives the next.
+    offered: Option<(Instant, Duration)>,
+    /// How long the last entry took.
+    pub entry_took: Duration,
 }
 
 impl CutOff {
     pub fn new(now: Instant, predecessor: Option<Reach>) -> CutOff {
-        CutOff { leading_since: now, predecessor, yielded: None, offered: None }
+        CutOff { leading_since: now, predecessor, yielded: None, offered: None, entry_took: Duration::ZERO }
     }
 
     fn respond(&mut self, now: Instant, reach: Reach, serves_others: bool) -> Response {
-        match self.yielded.map(|since| now - since) {
-            Some(silent) if silent < YIELD_FOR => Response::KeepSilent,
-            Some(silent) if silent < YIELD_INTERVAL => Response::CarryOn,
+        match self.yielded.map(|(since, lasts)| (now - since, lasts)) {
+            Some((silent, lasts)) if silent < lasts => Response::KeepSilent,
+            Some((silent, _)) if silent < YIELD_INTERVAL => Response::CarryOn,
             _ if now - self.leading_since < YIELD_INTERVAL && self.predecessor.is_some_and(|it| it <= reach) => {
-                self.offered = Some(now);
+                self.offered = Some((now, SERVING_YIELD_INTERVAL));
                 Response::CarryOn
             }
-            _ if serves_others && self.offered.is_some_and(|offered| now - offered < SERVING_YIELD_INTERVAL) => {
-                Response::CarryOn
-            }
+            _ if serves_others && self.offered.is_some_and(|(offered, wait)| now - offered < wait) => Response::CarryOn,
             _ => {
                 tracing::warn!(?reach, "most of the cluster is out of reach; letting a standby try, if there is one");
-                (self.yielded, self.offered) = (Some(now), Some(now));
+                let brief = (BRIEF_YIELD_FOR + self.entry_took * BRIEF_YIELD_ENTRIES).min(YIELD_FOR);
+                let wait = self.offered.map_or(YIELD_INTERVAL, |(_, wait)| wait * SERVING_BACKOFF);
+                self.yielded = Some((now, if serves_others { brief } else { YIELD_FOR }));
+                self.offered = Some((now, wait.min(SERVING_YIELD_INTERVAL)));
                 Response::Yield(reach)
             }
         }
@@ -102,13 +112,21 @@ mod tests {
 
     #[test]
     fn silent_worker_stalls_other_pools() {
-        let yields = |predecessor, serves_others| {
+        // The milliseconds of each silence, in a minute of outage.
+        let silences = |predecessor, serves_others| {
             let began = Instant::now();
-            let mut cut_off = CutOff::new(began, predecessor);
-            let responses =
-                (0..60).map(|second| cut_off.respond(began + Duration::from_secs(second), reach(0), serves_others));
-            responses.filter(|response| matches!(response, Response::Yield(_))).count()
+            let (mut cut_off, mut silences) = (CutOff::new(began, predecessor), Vec::new());
+            for millis in (0..60_000).step_by(100) {
+                match cut_off.respond(began + Duration::from_millis(millis), reach(0), serves_others) {
+                    Response::Yield(_) => silences.push(100),
+                    Response::KeepSilent => *silences.last_mut().unwrap() += 100,
+                    Response::CarryOn => {}
+                }
+            }
+            silences
         };
-        assert_eq!((yields(None, true), yields(Some(reach(0)), true), yields(None, false)), (1, 0, 8));
+        assert_eq!(silences(None, true), [400; 3]);
+        assert_eq!(silences(Some(reach(0)), true), [0; 0]);
+        assert_eq!(silences(None, false), [2200; 8]);
     }
 }

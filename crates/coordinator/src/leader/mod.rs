@@ -30,6 +30,8 @@ pub const TICK: Duration = Duration::from_millis(10);
 const ENTRY_INTERVAL_MAX: Duration = Duration::from_millis(450);
 /// A leader that has not got an entry written for this long may have been deposed, and says so.
 const DOUBT_AFTER: Duration = Duration::from_millis(1000);
+/// A leader whose reads of the store take longer than this says so in its entries.
+const SLOW_READ: Duration = Duration::from_millis(60);
 /// Workers and gateways hear from the leader at least this often.
 const BULLETIN_INTERVAL: Duration = Duration::from_millis(250);
 /// A gap between two ticks that is longer than this was the leader's own pause.
@@ -60,6 +62,7 @@ pub struct Leader {
     timings: Timings,
     /// What the driver knows of this process and its store.
     pub usage: Usage,
+    pub read_latency: Option<Duration>,
     /// As [`freshet_protocol::status::Status::common_format`].
     pub common_format: Format,
     pub problem: Option<String>,
@@ -98,6 +101,7 @@ impl Leader {
             committed: now,
             bulletin: now,
             usage: Usage::default(),
+            read_latency: None,
             common_format: version::in_use(),
             problem: None,
             store_trouble: None,
@@ -218,7 +222,8 @@ impl Leader {
         Some(self.entry(now, records))
     }
 
-    fn entry(&mut self, now: Instant, records: Vec<Record>) -> Entry {
+    fn entry(&mut self, now: Instant, mut records: Vec<Record>) -> Entry {
+        records.extend(self.read_latency.filter(|latency| *latency > SLOW_READ).map(Record::SlowStore));
         self.promised = std::mem::take(&mut self.sealer.verdicts);
         self.proposed = now;
         Entry {
@@ -232,6 +237,7 @@ impl Leader {
 
     pub fn committed(&mut self, now: Instant, entry: &Entry) {
         self.committed = now;
+        self.cut_off.entry_took = now - self.proposed;
         note(&mut self.timings.log_ms, now - self.proposed);
         self.ledger.apply(entry);
         for record in &entry.records {
@@ -251,7 +257,7 @@ impl Leader {
                     self.announce_epoch();
                 }
                 Record::Pool(name, record) => self.pool_committed(now, name, record),
-                Record::Paged(_) | Record::Yielding(_) | Record::Interrupted => {}
+                Record::Paged(_) | Record::Yielding(_) | Record::Interrupted | Record::SlowStore(_) => {}
             }
         }
         for pool in self.pools.values_mut() {

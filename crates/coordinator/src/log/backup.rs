@@ -197,7 +197,7 @@ fn usual_config() -> Config {
 }
 
 fn log_of(config: &Config, store: &Store) -> Log {
-    Log { store: store.clone(), block_entries: config.log_block_entries }
+    Log::new(store.clone(), config.log_block_entries)
 }
 
 /// Gives a ledger that is at least as new as the call, once `visit` has succeeded for every object that it refers to.
@@ -296,5 +296,6 @@ impl Ledger {
                 Arc::new(Members { workers, owners, topology, trial: None, ..Members::clone(&pool.members) });
         }
         (self.next_entry, self.last_nonce, self.yielded) = (RESTORED_NEXT_ENTRY, None, None);
+        (self.is_yielding, self.slow_store) = (false, None);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_exchange::Routing;
 use freshet_protocol::control::{Identity, Topology};
@@ -43,7 +44,7 @@ impl Entry {
                     extents.extend(checkpoint.parts.iter().map(|(_, index)| index));
                 }
                 Record::Paged(page) => extents.push(page.extent),
-                Record::Pool(..) | Record::Yielding(_) | Record::Interrupted => {}
+                Record::Pool(..) | Record::Yielding(_) | Record::Interrupted | Record::SlowStore(_) => {}
             }
         }
         extents.iter().map(|extent| extent.object).collect()
@@ -61,6 +62,8 @@ pub enum Record {
     Yielding(Reach),
     /// For a while, something else stood in the store's place. Objects that were written meanwhile are not in this store.
     Interrupted,
+    /// The leader's reads of the store lately took this long. A standby that does far better is to take over.
+    SlowStore(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_protocol::gateway::{PoolRules, Sealed, TableRules};
 use freshet_protocol::status::Coverage;
@@ -30,6 +31,10 @@ pub struct Ledger {
     pub leader: Name,
     /// What the last leader to write more than its first entry could reach, if it then yielded.
     pub yielded: Option<Reach>,
+    /// Whether that was in the last entry, so that the leader is waiting for a standby.
+    pub is_yielding: bool,
+    /// As in [`Record::SlowStore`], if the last entry has that.
+    pub slow_store: Option<Duration>,
     pub tables: BTreeMap<TableId, Table>,
     /// The last `seq` of each, and its epoch.
     pub producers: BTreeMap<Arc<str>, (u64, Epoch)>,
@@ -104,13 +109,15 @@ impl Ledger {
         self.next_entry += 1;
         self.last_nonce = Some(entry.nonce);
         self.yielded.take_if(|_| entry.term == self.term);
+        (self.is_yielding, self.slow_store) = (false, None);
         self.term = entry.term;
         self.leader.clone_from(&entry.leader);
         for record in &entry.records {
             match record {
                 Record::Seal(seal) => self.seal(seal),
                 Record::Pool(name, record) => self.apply_to_pool(name, record),
-                Record::Yielding(reach) => self.yielded = Some(*reach),
+                Record::Yielding(reach) => (self.yielded, self.is_yielding) = (Some(*reach), true),
+                Record::SlowStore(latency) => self.slow_store = Some(*latency),
                 Record::Interrupted => {
                     self.trusted_since = self.sealed().epoch.next();
                     let workers = self.pools().flat_map(|pool| &pool.members.workers);

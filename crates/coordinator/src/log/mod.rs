@@ -15,6 +15,7 @@ mod collect;
 mod entry;
 mod held;
 mod history;
+mod latency;
 mod ledger;
 mod pool;
 #[cfg(test)]
@@ -22,6 +23,7 @@ mod tests;
 
 use freshet_protocol::Kind;
 use freshet_store::{Store, StoreError};
+use futures::future::join;
 use futures::{StreamExt, join, stream, try_join};
 
 pub use backup::{BackupError, Copied, back_up, extend_backup, restore};
@@ -29,6 +31,7 @@ pub use collect::Collector;
 pub use entry::*;
 pub use freshet_protocol::work::{Page, PastEpoch};
 pub use history::{PageRef, write_page};
+use latency::Latency;
 pub use ledger::Ledger;
 pub use pool::{PoolLedger, PoolState};
 
@@ -59,16 +62,22 @@ impl Ledger {
 pub struct Log {
     pub store: Store,
     pub block_entries: u64,
+    /// Of the reads that a leader and a standby both make all the time.
+    pub read_latency: Latency,
 }
 
 impl Log {
+    pub fn new(store: Store, block_entries: u64) -> Log {
+        Log { store, block_entries, read_latency: Latency::default() }
+    }
+
     async fn numbers(&self, folder: &str) -> Vec<u64> {
         self.store.list(folder).await.iter().filter_map(|name| name.parse().ok()).collect()
     }
 
     /// Blocks are retired in order, so this speaks for all later entries too.
     async fn is_retired(&self, number: u64) -> bool {
-        self.store.get::<()>(&path(RETIRED, number / self.block_entries)).await != Ok(None)
+        self.read_latency.time(self.store.get::<()>(&path(RETIRED, number / self.block_entries))).await != Ok(None)
     }
 
     /// Fails with [`StoreError::Replaced`] unless this is the store in which the log came as far as `position`. Damage
@@ -84,7 +93,7 @@ impl Log {
                 _ => Ok(()),
             }
         };
-        match join!(self.store.check_identity(), has_last_entry) {
+        match self.read_latency.time(join(self.store.check_identity(), has_last_entry)).await {
             (Err(error @ StoreError::Replaced(_)), _) => Err(error),
             (_, outcome) => outcome,
         }

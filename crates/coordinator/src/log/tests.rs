@@ -31,7 +31,7 @@ struct Writer {
 
 impl Writer {
     async fn over(store: Store) -> Writer {
-        let log = Log { store, block_entries: 4 };
+        let log = Log::new(store, 4);
         Writer { ledger: log.load().await.unwrap(), nonce: log.store.nonce(), log, retention: None }
     }
 
