@@ -291,9 +291,9 @@ impl Engine for Dataflow {
         outcomes.into_iter().collect()
     }
 
-    fn spill_most(&mut self, is_wanted: bool) {
+    fn spill_most(&mut self, parts: Option<u64>) {
         for lane in &mut self.lanes {
-            lane.stirred |= lane.state.spill_most(is_wanted);
+            lane.stirred |= lane.state.spill_most(parts);
         }
     }
 

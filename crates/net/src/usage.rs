@@ -39,11 +39,35 @@ pub fn machine_memory() -> u64 {
     (setting(libc::_SC_PHYS_PAGES) * setting(libc::_SC_PAGESIZE)).min(container.unwrap_or(u64::MAX))
 }
 
+/// The cores to which this process's control group is limited, in either version of that interface.
+pub fn cpu_quota() -> Option<f32> {
+    let read = |name: &str| std::fs::read_to_string(format!("/sys/fs/cgroup{name}")).ok();
+    let groups = std::fs::read_to_string("/proc/self/cgroup").ok()?;
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or_default();
+    let version_1 = || Some(read("/cpu/cpu.cfs_quota_us")? + &read("/cpu/cpu.cfs_period_us")?);
+    quota_cores(&read(&format!("{group}/cpu.max")).or_else(|| read("/cpu.max")).or_else(version_1)?)
+}
+
+/// `limit` is the quota and its period. Without a limit the quota is `max` or -1.
+fn quota_cores(limit: &str) -> Option<f32> {
+    let mut micros = limit.split_whitespace().map(|number| number.parse::<u32>().ok());
+    Some(micros.next()?? as f32 / micros.next()?? as f32)
+}
+
 /// This process's CPU time, resident memory and store requests, for the status.
 pub fn process_usage(store: &Store) -> Usage {
     Usage {
         cpu_ms: process_cpu_time().as_millis() as u64,
         memory_bytes: resident_bytes().unwrap_or(0),
         ..store.usage()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_quota_is_read_in_both_versions() {
+        let limits = ["25000 100000\n", "200000\n100000\n", "max 100000\n", "-1\n100000\n"];
+        assert_eq!(limits.map(super::quota_cores), [Some(0.25), Some(2.0), None, None]);
     }
 }

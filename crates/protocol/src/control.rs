@@ -118,7 +118,10 @@ pub struct Vitals {
     pub pace: Pace,
     /// The share of the time in which the process did not run at all.
     pub frozen: f32,
+    pub cpu_quota: Option<CpuQuota>,
     pub echo: Option<Echo>,
+    /// The incarnations of the peers whose last few pings all took long. It begins to time those whenever the leader knocks.
+    pub slow_links: Vec<u64>,
     /// Its own payloads, sent and taken. What it relays does not count, so the figure is the same on any route.
     pub exchange_bytes_per_second: u64,
     /// All of its state, wherever that is.
@@ -164,6 +167,14 @@ pub struct Vitals {
     pub usage: Usage,
 }
 
+/// The limit that a worker's control group puts on its CPU time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CpuQuota {
+    pub cores: f32,
+    /// Whether the worker itself has just used most of it.
+    pub is_used_up: bool,
+}
+
 /// The latest [`Order::Tick`] on this connection. It tells the leader the round trip, and whether it is still heard.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Echo {
@@ -204,8 +215,9 @@ pub enum Order {
     Trace(Epoch, Duration),
     /// Behave as on SIGTERM.
     Drain,
-    /// The others lack the memory for your state, so flush most of it: until you leave, or else for a few seconds.
-    Spill,
+    /// The others lack the memory for your state, so keep to one part in so many of your budget: until you leave, or
+    /// else for a few seconds.
+    Spill(u64),
     /// You hold nothing that anybody needs.
     Exit,
     /// What you have written since the last checkpoint may not be in the store. Start afresh, as a new incarnation.

@@ -68,8 +68,9 @@ pub trait Engine: Send {
     /// No restart, save or question will refer to an epoch before this one, but for [`Question::Changes`].
     fn forget(&mut self, before: Epoch);
 
-    /// Whether checkpoints are to flush nearly all state, so that other workers need little memory to take it over.
-    fn spill_most(&mut self, _is_wanted: bool) {}
+    /// Has checkpoints flush the state down to one part in so many of the budget, so that other workers need little
+    /// memory to take it over. `None` restores the budget.
+    fn spill_most(&mut self, _parts: Option<u64>) {}
 
     /// Answers for the owned vnodes. The epoch asked about has finished.
     fn answer(&mut self, question: &Question) -> Reply;

@@ -73,6 +73,7 @@ fn examine(world: &World, clients_are_done: bool) -> Result<Arc<Status>, String>
     };
     let is_well = |pool: &&PoolStatus| pool.state == ClusterState::Healthy && pool.backlog_rows == 0;
     let active = status.workers.iter().filter(|worker| worker.state == WorkerState::Active && worker.vnodes > 0);
+    let dialable = world.hosts(Some(Role::Worker)).len() - world.scenario.undialable_workers;
     let demands = [
         (status.state == ClusterState::Healthy, "it is not healthy"),
         (status.pools.iter().filter(is_well).count() == pools, "a pool is not healthy"),
@@ -80,7 +81,7 @@ fn examine(world: &World, clients_are_done: bool) -> Result<Arc<Status>, String>
         (is_fresh(status.computed_epoch.0) && status.backlog_rows == 0, "epochs are not computed"),
         (world.hosts(Some(Role::Gateway)).iter().all(is_following), "a gateway is stale"),
         (world.uplinks().iter().all(|uplink| uplink.cluster().has_leader()), "a gateway has no leader"),
-        (active.count() == world.hosts(Some(Role::Worker)).len(), "a worker is not active"),
+        (active.count() == dialable, "a worker is not active"),
         (status.build.is_none(), "a build does not end"),
         (!world.scenario.hasty_collector || is_tidy(world, &history), "garbage is not collected"),
     ];

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::world::{Ailment, Cut, Dice, Host, Role, Symptom, World};
+use crate::world::{Ailment, Cut, Dice, Firewall, Host, Role, Symptom, World};
 
 /// Longer than any timeout of the protocol, and than the simulated horizons of garbage collection.
 const FAULT_MAX: Duration = Duration::from_secs(16);
@@ -35,9 +35,16 @@ pub enum Fault {
     BreakConnections,
     Delay,
     Store,
+    /// New connections to a worker fail, while it can make its own.
+    Firewall,
+    /// A worker joins from behind a firewall.
+    FirewalledJoin,
+    /// Between two workers, which both still reach all others at once.
+    SlowLink,
 }
 
 impl Fault {
+    /// Those that every kind of scenario draws from. Adding one would change what each seed means.
     pub const ALL: [Fault; 18] = {
         use Fault::*;
         [
@@ -128,7 +135,8 @@ impl Strike {
         let lasts = dice.span(FAULT_MAX);
         // Slowness takes a few seconds to be noticed.
         let lasts = if fault == Fault::Slow { FAULT_MAX - lasts } else { lasts };
-        Strike { fault, hosts, across: dice.pick(&world.hosts(None)), lasts }
+        let across = dice.pick(&world.hosts((fault == Fault::SlowLink).then_some(Role::Worker)));
+        Strike { fault, hosts, across, lasts }
     }
 
     pub async fn inflict(self, world: &World, mut dice: Dice) {
@@ -213,9 +221,34 @@ impl Strike {
                 ail(world, Ailment { symptom: symptom(&mut dice), hosts, share: dice.pick(&[0.05, 0.4, 1.0]) }, lasts)
                     .await;
             }
+            Fault::Firewall => firewall(world, workers().collect(), lasts, dice).await,
+            Fault::FirewalledJoin => {
+                world.add(Role::Worker);
+                firewall(world, world.hosts(None).pop().into_iter().collect(), lasts, dice).await;
+            }
+            Fault::SlowLink => {
+                let delay = dice.millis(200..=450);
+                let links: Vec<_> = workers().flat_map(|host| [(host, across), (across, host)]).collect();
+                world.wires.fabric().link_delays.extend(links.iter().map(|&link| (link, delay)));
+                sleep(lasts).await;
+                world.wires.fabric().link_delays.retain(|link, _| !links.contains(link));
+            }
         }
         tracing::info!(?fault, ?names, "UNDONE");
     }
+}
+
+/// It may let the coordinators through, which then see nothing wrong, and it may end the connections that there are.
+async fn firewall(world: &World, hosts: BTreeSet<Host>, lasts: Duration, mut dice: Dice) {
+    let allowed = world.hosts(Some(Role::Coordinator)).into_iter().filter(|_| dice.chance(0.5)).collect();
+    let firewall = Firewall { hosts: hosts.clone(), allowed, refuses: dice.chance(0.5) };
+    tracing::info!(?firewall);
+    world.wires.fabric().firewalls.push(firewall.clone());
+    if dice.chance(0.5) {
+        hosts.iter().for_each(|&host| world.wires.fabric().break_connections(host, 1.0, lasts));
+    }
+    sleep(lasts).await;
+    world.wires.fabric().firewalls.retain(|other| *other != firewall);
 }
 
 async fn pause(world: &World, hosts: &BTreeSet<Host>, lasts: Duration) {

@@ -18,6 +18,12 @@ pub struct Scenario {
     /// The first is the default pool. Workers join them in turn.
     pub pools: Vec<(Name, PoolSettings)>,
     pub threads_max: u16,
+    /// Each worker's machine has one of these memory budgets.
+    pub memory_budgets: Vec<u64>,
+    /// The memory that a pool's state claims to need, in all, while none of it is flushed.
+    pub ballast_bytes: u64,
+    /// So many more workers run from the start, which the leader can never dial.
+    pub undialable_workers: usize,
     pub network_latency: Duration,
     pub store_latency: Duration,
     pub job_cost: Duration,
@@ -75,6 +81,9 @@ impl Scenario {
             gateways: dice.within(1..=3),
             pools: vec![(DEFAULT_POOL.into(), PoolSettings::default())],
             threads_max: dice.pick(&[1, 1, 4]),
+            memory_budgets: vec![MEMORY_BUDGET],
+            ballast_bytes: 0,
+            undialable_workers: 0,
             network_latency: millis(dice.pick(&[0, 1, 5])),
             store_latency: millis(dice.pick(&[2, 20, 80])),
             job_cost: Duration::from_micros(dice.pick(&[50, 500, 5000])),
@@ -125,6 +134,22 @@ impl Scenario {
         Scenario { runaways: true, ..scenario }
     }
 
+    /// As [`Scenario::with_pools`], with runaways and spilling, unequal memory, and workers that can't be dialed.
+    pub fn mixed(dice: &mut Dice, workers: Option<usize>) -> Scenario {
+        let mut scenario = Scenario::with_pools(dice, workers);
+        scenario
+            .faults
+            .extend([Fault::Firewall, Fault::FirewalledJoin, Fault::SlowLink].into_iter().filter(|_| dice.chance(0.6)));
+        Scenario {
+            runaways: true,
+            spilling: true,
+            memory_budgets: vec![MEMORY_BUDGET, MEMORY_BUDGET / 2, MEMORY_BUDGET / dice.pick(&[4, 16])],
+            ballast_bytes: MEMORY_BUDGET / dice.pick(&[16, 4, 1]),
+            undialable_workers: dice.pick(&[0, 0, 1, 3]),
+            ..scenario
+        }
+    }
+
     /// A sound cluster with a spare of everything, in its usual configuration, and with no faults of its own.
     pub fn drill(dice: &mut Dice, workers: Option<usize>, lasts: Duration) -> Scenario {
         let workers = workers.unwrap_or(dice.within(4..12));
@@ -148,8 +173,8 @@ impl Scenario {
         }
     }
 
-    pub fn worker(&self, name: Name, pool: usize, threads: u16) -> freshet_worker::Config {
-        let usual = freshet_worker::Config::new(name.clone(), name, threads, MEMORY_BUDGET);
+    pub fn worker(&self, name: Name, pool: usize, threads: u16, memory_budget: u64) -> freshet_worker::Config {
+        let usual = freshet_worker::Config::new(name.clone(), name, threads, memory_budget);
         let pool = self.pools[pool].0.clone();
         freshet_worker::Config { pool, exchange: self.exchange, chain_links_max: self.chain_links_max, ..usual }
     }

@@ -48,8 +48,6 @@ const SUPERSEDED_PERCENT_MAX: u64 = 50;
 const FLUSH_BYTES_ALLOWED: u64 = 32 << 20;
 /// But it may always flush this much.
 const FLUSH_BYTES_MIN: u64 = 1 << 20;
-/// A state that others are to take over keeps one part in so many of its budget.
-const LEAVING_BUDGET_PARTS: u64 = 16;
 
 /// How much memory a state holds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -88,12 +86,12 @@ impl State {
     }
 
     /// Cuts the budget, so that the next checkpoints flush nearly everything, or restores it. Says whether that is a change.
-    pub fn spill_most(&mut self, is_wanted: bool) -> bool {
-        std::mem::replace(&mut self.spills_most, is_wanted) != is_wanted
+    pub fn spill_most(&mut self, parts: Option<u64>) -> bool {
+        std::mem::replace(&mut self.budget_parts, parts) != parts
     }
 
     fn budget_bytes(&self) -> u64 {
-        self.budget.map_or(u64::MAX, |budget| if self.spills_most { budget / LEAVING_BUDGET_PARTS } else { budget })
+        self.budget.map_or(u64::MAX, |budget| budget / self.budget_parts.unwrap_or(1).max(1))
     }
 
     fn share(&self, percent: u64) -> u64 {

@@ -23,8 +23,8 @@ pub struct State {
     pub(crate) vnodes: Vnodes,
     /// The memory beyond which it spills, if it may.
     pub(crate) budget: Option<u64>,
-    /// It keeps to a small part of that for now.
-    pub(crate) spills_most: bool,
+    /// It keeps to one part in so many of that for now.
+    pub(crate) budget_parts: Option<u64>,
     /// The vnode at which the search for garbage in sorted runs goes on.
     pub(crate) next_inspected: usize,
 }

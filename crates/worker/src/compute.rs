@@ -1,4 +1,4 @@
-use freshet_protocol::control::Pace;
+use freshet_protocol::control::{CpuQuota, Pace};
 use freshet_protocol::engine::{Engine, Inspection};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::status::Usage;
@@ -24,6 +24,11 @@ pub trait Compute: Send {
     /// The share of the time for which the engine's thread was lately found stopped, as by a limiter of CPU time.
     fn stopped_share(&self) -> f32 {
         0.0
+    }
+
+    /// As of the last call of [`Compute::pace`].
+    fn cpu_quota(&self) -> Option<CpuQuota> {
+        None
     }
 
     /// As [`freshet_protocol::engine::Watchdog::interrupt`].

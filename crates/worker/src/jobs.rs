@@ -107,10 +107,10 @@ impl Worker {
             }),
             Some(Chore::Meter) => {
                 let forget = self.forgettable();
-                self.spill_ordered.take_if(|when| !self.progress.draining && when.elapsed() > SPILL_FOR);
-                let spills = self.spill_ordered.is_some();
+                self.spill_ordered.take_if(|(when, _)| !self.progress.draining && when.elapsed() > SPILL_FOR);
+                let parts = self.spill_ordered.map(|(_, parts)| parts);
                 task(move |engine| {
-                    engine.spill_most(spills);
+                    engine.spill_most(parts);
                     forget.into_iter().for_each(|before| engine.forget(before));
                     Outcome::Metered(engine.meter())
                 })

@@ -85,8 +85,8 @@ pub(crate) struct Worker {
     /// When the process began, or last woke from a long pause.
     pub awoke: Instant,
     pub exit: bool,
-    /// When it was last told to flush most of its state.
-    pub spill_ordered: Option<Instant>,
+    /// When it was last told to flush most of its state, and to which part of its budget.
+    pub spill_ordered: Option<(Instant, u64)>,
     /// Since when the engine has been lost.
     pub lost_since: Option<Instant>,
 }
@@ -264,8 +264,9 @@ impl Worker {
                 }
                 self.early.push_back(envelope);
             }
-            (Event::Message(peer, Message::Knock(incarnation)), _) if incarnation == self.identity.incarnation => {
+            (Event::Message(peer, Message::Knock(incarnation)), member) if incarnation == self.identity.incarnation => {
                 self.network.send(&peer, Message::Knock(incarnation));
+                member.iter_mut().for_each(|member| member.peers.time_links(Instant::now()));
             }
             (Event::Message(peer, Message::Query(query)), _) => self.take_question(peer, query),
             (Event::Message(gateway, Message::QueryFor(to, query)), Some(_)) => {
@@ -389,6 +390,8 @@ impl Worker {
         Vitals {
             pace,
             frozen: frozen.max(self.compute.stopped_share()),
+            cpu_quota: self.compute.cpu_quota(),
+            slow_links: self.member.iter().flat_map(|member| member.peers.slow_links()).collect(),
             echo: self.leader_tick.map(|(stamp, came)| Echo { stamp, age_ms: (now - came).as_millis() as u64 }),
             store_wait_ms: (now - waiting.max(self.awoke)).as_millis() as u32,
             usage: self.compute.usage(&self.store),

@@ -38,7 +38,7 @@ impl Worker {
             (Order::Arrange(groups), _) => self.arrangement.regroup(&groups),
             (Order::Drain, _) => self.progress.draining = true,
             (Order::Restart, _) => _ = self.lost_since.get_or_insert_with(Instant::now),
-            (Order::Spill, _) => self.spill_ordered = Some(Instant::now()),
+            (Order::Spill(parts), _) => self.spill_ordered = Some((Instant::now(), parts)),
             (Order::Exit, _) => self.exit = true,
             (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),
             (Order::Rest | Order::Run(_) | Order::Save(_), _) => {}

@@ -19,6 +19,9 @@ const PING_AFTER: Duration = Duration::from_millis(300);
 const UNREACHABLE_MARGIN: Duration = Duration::from_millis(200);
 /// However short the failure timeout is, there is time for several pings.
 const UNREACHABLE_AFTER_MIN: Duration = Duration::from_millis(1200);
+/// A link is slow once so many timed pings in a row have taken this long. A long one is followed by the next at once.
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(300);
+const LONG_ROUND_TRIPS_MAX: u32 = 5;
 /// A large cluster makes all its connections at once, which takes a while.
 const FIRST_CONTACT_GRACE_PER_MEMBER: Duration = Duration::from_millis(20);
 const FIRST_CONTACT_GRACE_MAX: Duration = Duration::from_millis(1500);
@@ -33,6 +36,49 @@ struct Link {
     quiet_since: Option<Instant>,
     pinged: Option<Instant>,
     ever_heard: bool,
+    unanswered_pings: u32,
+    /// When the ping that is being timed was sent, and how many are to be answered before it.
+    timed: Option<(Instant, u32)>,
+    /// How many in a row were long.
+    long_round_trips: u32,
+}
+
+impl Link {
+    fn new(contact: Contact, ever_heard: bool) -> Link {
+        let (quiet_since, pinged, timed) = Default::default();
+        Link {
+            contact,
+            sent: 0,
+            received: 0,
+            quiet_since,
+            pinged,
+            ever_heard,
+            unanswered_pings: 0,
+            timed,
+            long_round_trips: 0,
+        }
+    }
+
+    fn ping(&mut self) -> Body {
+        self.unanswered_pings += 1;
+        Body::Ping
+    }
+
+    fn timed_ping(&mut self, now: Instant) -> Body {
+        self.timed.get_or_insert((now, self.unanswered_pings));
+        self.ping()
+    }
+
+    /// Whether it ends a long round trip that was timed.
+    fn note_pong(&mut self, now: Instant) -> bool {
+        self.unanswered_pings = self.unanswered_pings.saturating_sub(1);
+        let Some((sent, _)) = self.timed.take_if(|(_, earlier)| *earlier == 0) else {
+            self.timed.iter_mut().for_each(|(_, earlier)| *earlier -= 1);
+            return false;
+        };
+        self.long_round_trips = if now - sent > LONG_ROUND_TRIP { self.long_round_trips + 1 } else { 0 };
+        self.long_round_trips > 0
+    }
 }
 
 pub struct Peers {
@@ -54,10 +100,7 @@ impl Peers {
     /// `before` is the last generation's, whose connections go on.
     pub fn new(assignment: &Assignment, before: Option<&Peers>) -> Peers {
         let known = |contact| before.is_some_and(|peers| peers.contacts().any(|known| known == contact));
-        let links = assignment.peers.iter().map(|(rank, contact)| {
-            let (contact, ever_heard) = (contact.clone(), known(contact));
-            (*rank, Link { contact, sent: 0, received: 0, quiet_since: None, pinged: None, ever_heard })
-        });
+        let links = assignment.peers.iter().map(|(rank, contact)| (*rank, Link::new(contact.clone(), known(contact))));
         let grace = FIRST_CONTACT_GRACE_PER_MEMBER * assignment.topology.hub_of.len() as u32;
         Peers {
             generation: assignment.generation,
@@ -113,7 +156,12 @@ impl Peers {
                 link.received += 1;
                 return Ok(Some(bytes));
             }
-            Body::Pong { frames } if frames == link.received => {}
+            Body::Pong { frames } if frames == link.received => {
+                let now = Instant::now();
+                if link.note_pong(now) {
+                    self.post(from, |link| link.timed_ping(now));
+                }
+            }
             Body::Ping => self.post(from, |link| Body::Pong { frames: link.sent }),
             Body::Frame { .. } | Body::Pong { .. } => return Err(Fault::Severed(vec![from])),
         }
@@ -142,13 +190,29 @@ impl Peers {
                 to_ping.push(rank);
             }
         }
-        to_ping.into_iter().for_each(|rank| self.post(rank, |_| Body::Ping));
+        to_ping.into_iter().for_each(|rank| self.post(rank, Link::ping));
         (!unreachable.is_empty()).then_some(Fault::Unreachable(unreachable))
+    }
+
+    /// Pings every peer, to time its answer.
+    pub fn time_links(&mut self, now: Instant) {
+        for rank in self.links.keys().copied().collect::<Vec<_>>() {
+            self.post(rank, |link| link.timed_ping(now));
+        }
+    }
+
+    /// As [`freshet_protocol::control::Vitals::slow_links`].
+    pub fn slow_links(&self) -> impl Iterator<Item = u64> {
+        let slow = self.links.values().filter(|link| link.long_round_trips >= LONG_ROUND_TRIPS_MAX);
+        slow.map(|link| link.contact.incarnation)
     }
 
     /// We were frozen ourselves, so the silence says nothing about the others.
     pub fn excuse(&mut self, frozen: Duration) {
-        self.links.values_mut().filter_map(|link| link.quiet_since.as_mut()).for_each(|since| *since += frozen);
+        for link in self.links.values_mut() {
+            link.quiet_since.iter_mut().for_each(|since| *since += frozen);
+            link.timed.iter_mut().for_each(|(sent, _)| *sent += frozen);
+        }
     }
 }
 
@@ -162,7 +226,7 @@ mod tests {
 
     fn member(me: Rank, peer: Rank) -> (Peers, Exchange) {
         let contact = Contact { address: "peer:1".into(), incarnation: 1 };
-        let link = Link { contact, sent: 0, received: 0, quiet_since: None, pinged: None, ever_heard: true };
+        let link = Link::new(contact, true);
         let peers = Peers {
             generation: Generation(1),
             me,

@@ -5,8 +5,8 @@ use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use freshet_net::{process_cpu_time, process_usage, thread_cpu_time};
-use freshet_protocol::control::Pace;
+use freshet_net::{cpu_quota, process_cpu_time, process_usage, thread_cpu_time};
+use freshet_protocol::control::{CpuQuota, Pace};
 use freshet_protocol::engine::{Engine, Inspection, Watchdog};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::status::Usage;
@@ -18,6 +18,8 @@ use crate::throttling::{Throttling, Times, queue_time, spin};
 use crate::{Compute, DiskCache, Job};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// A process that takes this share of its CPU quota has used it up.
+const QUOTA_USED_UP: f32 = 0.7;
 /// Operators recurse over expressions, whose depth the binder limits.
 const STACK_BYTES: usize = 64 * 1024 * 1024;
 
@@ -46,6 +48,7 @@ pub struct ComputeThread {
     stretch: f32,
     /// Of the whole process, at `since`.
     process_cpu: Duration,
+    quota: Option<CpuQuota>,
     /// Waiting for its reads is no sign of a slow processor, and would hit the heirs of a lost worker first.
     cache: Option<Arc<DiskCache>>,
 }
@@ -104,6 +107,7 @@ impl ComputeThread {
             since: Instant::now(),
             stretch: 1.0,
             process_cpu: process_cpu_time(),
+            quota: cpu_quota().map(|cores| CpuQuota { cores, is_used_up: false }),
             cache,
         })
     }
@@ -135,11 +139,18 @@ impl Compute for ComputeThread {
             self.stretch = running.div_duration_f32((self.process_cpu - before).max(running / 100)).max(1.0);
         }
         let window = now - std::mem::replace(&mut self.since, now);
+        if let Some(quota) = &mut self.quota {
+            quota.is_used_up = (self.process_cpu - before).div_duration_f32(window) > quota.cores * QUOTA_USED_UP;
+        }
         Pace { busy: busy.div_duration_f32(window).min(1.0), effort: self.stretch * tally.probe.as_secs_f32() * 1e6 }
     }
 
     fn stopped_share(&self) -> f32 {
         self.tally.lock().expect("tallying can't panic").stopped_share
+    }
+
+    fn cpu_quota(&self) -> Option<CpuQuota> {
+        self.quota
     }
 
     fn interrupt(&mut self) {

@@ -35,6 +35,9 @@ const LEAVE_PATIENCE: Duration = Duration::from_secs(15);
 /// The same for a join. Meanwhile the members are told this often to flush their state.
 const JOIN_PATIENCE: Duration = Duration::from_secs(60);
 const SPILL_ORDER_INTERVAL: Duration = Duration::from_secs(1);
+/// Members that are told to flush keep at most this share of their own memory, and of the memory that their state is to go to.
+const FLUSHED_SHARE_OF_OWN: f64 = 1.0 / 16.0;
+const FLUSHED_SHARE_OF_TAKERS: f64 = 0.25;
 /// For this long after they have loaded their vnodes, members may still report the size of those that they had before.
 const METERING_LAG: Duration = Duration::from_secs(3);
 /// Complaints about peers are collected for this long, so that the one whom most of them name can be told.
@@ -83,6 +86,8 @@ struct Misreading {
 pub struct DelayedLeave {
     since: Instant,
     pub problem: String,
+    /// What they were last told.
+    order: Option<Order>,
 }
 
 pub struct Doctor {
@@ -214,7 +219,8 @@ impl Doctor {
             workers.extend(newcomers);
             if workers.is_empty() {
                 // Better a worker that has just failed than none.
-                workers.extend(roster.iter().filter(|it| roster.is_alive(now, it)).map(|it| it.identity.clone()));
+                let alive = roster.iter().filter(|known| roster.is_alive(now, known) && known.is_reachable());
+                workers.extend(alive.map(|known| known.identity.clone()));
             }
             if !self.fits(&workers, members) {
                 // A worker that is slow, banned or has just been blamed is better than no results.
@@ -290,10 +296,11 @@ impl Doctor {
         }
         let names = leavers.iter().map(|worker| &*worker.name).collect::<Vec<_>>().join(", ");
         let problem = format!("{names} can't leave until the other workers have the memory for the state; add workers");
-        let leave = self.delayed_leave.get_or_insert(DelayedLeave { since: now, problem: String::new() });
-        if leave.problem != problem {
-            leave.problem = problem;
-            leavers.iter().for_each(|worker| roster.order_member(worker, Order::Spill));
+        let order = spill(budget(&leavers) as f64, budget(wanted) as f64);
+        let leave = self.delayed_leave.get_or_insert(DelayedLeave { since: now, problem: String::new(), order: None });
+        if leave.problem != problem || leave.order.as_ref() != Some(&order) {
+            leavers.iter().for_each(|worker| roster.order_member(worker, order.clone()));
+            (leave.problem, leave.order) = (problem, Some(order));
         }
         wanted.extend(leavers);
     }
@@ -304,10 +311,9 @@ impl Doctor {
         let threads = |workers: &[Identity]| workers.iter().map(|it| f64::from(it.threads.max(1))).sum::<f64>();
         let usual = budget(&members.workers) as f64 / threads(&members.workers);
         let needed = self.essential_bytes as f64 / threads(wanted) / LEAVE_SHARE_MAX;
-        let is_too_small = |worker: &Identity| {
-            let own = worker.memory_budget as f64 / f64::from(worker.threads.max(1));
-            own < needed && own < usual && !members.workers.contains(worker)
-        };
+        let own = |worker: &Identity| worker.memory_budget as f64 / f64::from(worker.threads.max(1));
+        let is_too_small =
+            |worker: &Identity| own(worker) < needed && own(worker) < usual && !members.workers.contains(worker);
         // A joiner that has to replace a member can't wait.
         if !wanted.iter().any(is_too_small) || !members.workers.iter().all(|member| wanted.contains(member)) {
             self.delayed_join = None;
@@ -315,10 +321,10 @@ impl Doctor {
         }
         let (since, ordered) = self.delayed_join.get_or_insert((now, None));
         if now - *since < JOIN_PATIENCE {
-            wanted.retain(|worker| !is_too_small(worker));
+            let least = wanted.extract_if(.., |it| is_too_small(it)).map(|it| own(&it)).fold(usual, f64::min);
             if ordered.is_none_or(|ordered| now - ordered >= SPILL_ORDER_INTERVAL) {
                 *ordered = Some(now);
-                members.workers.iter().for_each(|worker| roster.order_member(worker, Order::Spill));
+                members.workers.iter().for_each(|worker| roster.order_member(worker, spill(usual, least)));
             }
         }
     }
@@ -403,6 +409,11 @@ impl Doctor {
     }
 }
 
+/// The order for members with so much memory, whose state is to go to workers with that much.
+fn spill(own: f64, takers: f64) -> Order {
+    Order::Spill(FLUSHED_SHARE_OF_OWN.min(FLUSHED_SHARE_OF_TAKERS * takers / own).recip().ceil() as u64)
+}
+
 fn budget(workers: &[Identity]) -> u64 {
     workers.iter().fold(0, |sum, worker| sum.saturating_add(worker.memory_budget))
 }
@@ -467,6 +478,18 @@ mod tests {
     #[should_panic(expected = "the state needs 500 MiB")]
     fn new_leader_forgets_shortage() {
         recover(&[worker(1, 128)], None);
+    }
+
+    #[test]
+    fn a_pool_without_workers_is_not_given_to_one_that_has_never_answered() {
+        let (began, ledger) = (Instant::now(), Ledger::default());
+        let (mut doctor, mut roster) = (Doctor::new(began, &Checkpoint::default()), Roster::new(GATHER_MAX, began));
+        roster.hello(began, Peer::Accepted(1), worker(1, 128), Progress::default());
+        for is_reached in [false, true] {
+            let diagnosis = doctor.examine(began + GATHER, &mut roster, &ledger.pool(DEFAULT_POOL), Duration::ZERO);
+            assert_eq!(matches!(diagnosis, Diagnosis::Restart { .. }), is_reached);
+            roster.note_reached(began, 1);
+        }
     }
 
     #[test]

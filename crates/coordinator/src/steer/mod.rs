@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::control::{Order, SaveOrder};
+use freshet_protocol::control::{Identity, Order, SaveOrder};
 use freshet_protocol::status::{Cause, Rebalance};
 use freshet_protocol::{Epoch, Generation, Name, Term};
 use tokio::time::Instant;
@@ -58,6 +58,8 @@ const SETTLE_MAX: Duration = Duration::from_secs(2);
 /// are made only while that is less than this, or while results are at least [`LATE`] anyway.
 const OPTIONAL_PAUSE_MAX: Duration = Duration::from_millis(1200);
 const LATE: Duration = Duration::from_secs(2);
+/// A pool without backpressure that is this far behind takes new workers at once, and computes its unsaved epochs again.
+const FAR_BEHIND: Duration = Duration::from_secs(10);
 /// The heirs of a member begin to load its vnodes once it has been silent for this share of the failure timeout.
 const SUSPECT_SHARE: f32 = 0.4;
 
@@ -89,6 +91,8 @@ pub struct Steering {
     guests: Guests,
     mirrors: Mirrors,
     suspects: BTreeSet<Name>,
+    /// The joiners for which the pool has stepped back since its last checkpoint. One that keeps failing gets no second turn.
+    hurried: BTreeSet<Name>,
     /// The newest epoch that the members have been sent.
     pub dispatched: Epoch,
 }
@@ -111,6 +115,7 @@ impl Steering {
             guests: Guests::new(term),
             mirrors: Mirrors::default(),
             suspects: BTreeSet::new(),
+            hurried: BTreeSet::new(),
             dispatched: ledger.sealed().epoch,
         }
     }
@@ -187,16 +192,17 @@ impl Steering {
                 }
                 Diagnosis::Sound => {
                     match self.moving.take_if(|moving| moving.is_due(now, checkpoint.epoch, backlog_age)) {
-                        Some(Move { target, began, .. }) => (target, began, false),
+                        Some(Move { target, began, steps_back, .. }) => {
+                            self.hurried.extend(target.gains(ledger.members).into_keys().filter(|_| steps_back));
+                            (target, began, false)
+                        }
                         None => {
                             if self.catch_up.as_ref().is_some_and(|catch_up| admission.computed() >= catch_up.epoch) {
                                 records.extend(self.finish_catch_up(now));
                             } else if records.is_empty() {
-                                self.advance_move(
-                                    now,
-                                    ledger,
-                                    self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE,
-                                );
+                                let may_pause = self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE;
+                                let lags = !ledger.settings().backpressure && admission.backlog_age(now) > FAR_BEHIND;
+                                self.advance_move(now, ledger, may_pause, lags);
                                 self.review_suspects(now, ledger);
                                 self.order_save(now, ledger, admission);
                             }
@@ -229,7 +235,7 @@ impl Steering {
     }
 
     /// The epoch with which a new generation has caught up. A pool that may fall behind only has to get back to where it
-    /// was, since it makes no other change of members until then, and more workers are the cure for its lag.
+    /// was, since few changes of members are made until then.
     fn catch_up_epoch(&self, ledger: &PoolLedger, is_first: bool) -> Epoch {
         let reached = if is_first || ledger.settings().backpressure { ledger.sealed().epoch } else { self.dispatched };
         reached.next()
@@ -247,7 +253,7 @@ impl Steering {
         Some(PoolRecord::Rebalanced(rebalances))
     }
 
-    fn advance_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool) {
+    fn advance_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool, lags: bool) {
         let wanted = || self.doctor.wanted(now, &self.roster, ledger.members);
         let must_yield = |target: &Target| target.is_for_skew() && !Target::is_met(ledger.members, &wanted());
         let is_off = |moving: &mut Move| {
@@ -274,12 +280,12 @@ impl Steering {
                 }
             }
             Some(_) => {}
-            None => self.consider_move(now, ledger, may_pause),
+            None => self.consider_move(now, ledger, may_pause, lags),
         }
     }
 
-    /// `may_pause` says whether a move that could wait is welcome now.
-    fn consider_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool) {
+    /// `may_pause` says whether a move that could wait is welcome now, and `lags` whether the pool is [`FAR_BEHIND`].
+    fn consider_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool, lags: bool) {
         let mut wanted = self.doctor.wanted(now, &self.roster, ledger.members);
         self.roster.dismiss(ledger.members, wanted.is_empty());
         self.doctor.delay_joiners(now, &mut wanted, &mut self.roster, ledger.members);
@@ -292,26 +298,29 @@ impl Steering {
                 && !wanted.is_empty()
                 && let Some(relief) = self.skew.review(now, &self.roster, ledger.members)
             {
-                self.begin_move(now, ledger, Target::relieving(ledger.members, relief));
+                self.begin_move(now, ledger, Target::relieving(ledger.members, relief), false);
             }
             return;
         }
         let since = *self.unbalanced.get_or_insert(now);
-        if self.catch_up.is_none() && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
+        let is_new =
+            |worker: &Identity| !ledger.members.workers.contains(worker) && !self.hurried.contains(&worker.name);
+        let steps_back = lags && wanted.iter().any(is_new);
+        if (self.catch_up.is_none() || steps_back) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| if known.progress.draining { Cause::Leave } else { Cause::Slow };
             let target = Target::new(ledger.members, wanted, Vec::new(), cause, &self.roster);
-            self.begin_move(now, ledger, target);
+            self.begin_move(now, ledger, target, steps_back);
         }
     }
 
-    fn begin_move(&mut self, now: Instant, ledger: &PoolLedger, target: Target) {
+    fn begin_move(&mut self, now: Instant, ledger: &PoolLedger, target: Target, steps_back: bool) {
         let round = self.guests.next_round();
         self.roster.take_loaded_bytes();
         // The move pauses while the new owners read the last checkpoints, so those should be quick to read.
         for (owner, groups) in target.losses(ledger.members) {
             self.roster.order(&owner, Order::Arrange(groups.into_values().collect()));
         }
-        self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None });
+        self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None, steps_back });
         self.choose_guests(ledger);
     }
 
@@ -346,6 +355,7 @@ impl Steering {
     /// A checkpoint is in the log.
     pub fn committed(&mut self, now: Instant, ledger: &PoolLedger) {
         self.saving = None;
+        self.hurried.clear();
         for (name, part) in &ledger.checkpoint.parts {
             self.roster.order(name, Order::Committed(*part));
         }
@@ -394,11 +404,13 @@ impl Steering {
 
 #[cfg(test)]
 mod tests {
-    use freshet_protocol::DEFAULT_POOL;
+    use freshet_protocol::control::Progress;
     use freshet_protocol::gateway::Sealed;
+    use freshet_protocol::work::{BuildStep, Work};
+    use freshet_protocol::{DEFAULT_POOL, Peer, Rank, VNODES};
 
     use super::*;
-    use crate::log::Ledger;
+    use crate::log::{Ledger, Members};
 
     #[test]
     fn lagging_pool_takes_no_workers() {
@@ -410,5 +422,47 @@ mod tests {
                 Steering { dispatched: Epoch(100), ..Steering::new(&config, Instant::now(), Term(1), &ledger) };
             assert_eq!(steering.catch_up_epoch(&ledger, false), Epoch(caught_up));
         }
+    }
+
+    /// The member finishes no epoch meanwhile, as if each took minutes.
+    #[test]
+    fn lagging_pool_takes_no_workers_until_its_dispatched_epochs_are_done() {
+        let worker = |incarnation| {
+            let (name, address, pool) = (format!("w{incarnation}").into(), "host:1".into(), "side".into());
+            Identity { name, address, pool, incarnation, threads: 1, memory_budget: 1 << 30 }
+        };
+        let mut ledger = Ledger { other_pools: [("side".into(), Default::default())].into(), ..Ledger::default() };
+        let owners = vec![Rank(0); VNODES].into();
+        let members =
+            Members { workers: vec![worker(0)], weights: vec![Members::THREAD_WEIGHT], owners, ..Members::default() };
+        ledger.other_pools.get_mut("side").unwrap().members = Arc::new(members);
+        let (config, ledger, sealed) = (Config::new("c".into(), "c".into()), ledger.pool("side"), Instant::now());
+        let mut admission = Admission::new(sealed, Epoch(0), 0);
+        let build =
+            BuildStep { version: Default::default(), inputs: Vec::new(), vnodes: 0..1, scanned_rows: 1, last: true };
+        admission.sealed(sealed, &Work { epoch: Epoch(1), build: Some(build), ..Work::default() });
+        let mut steering = Steering { dispatched: Epoch(64), ..Steering::new(&config, sealed, Term(1), &ledger) };
+        let mut joins = |joiner, second| {
+            let joined = (0..20).any(|tick| {
+                let now = sealed + Duration::from_secs(second) + Duration::from_millis(100) * tick;
+                for number in [0, joiner] {
+                    let (peer, roster) = (Peer::Accepted(number), &mut steering.roster);
+                    if !roster.knows(&peer) {
+                        roster.hello(now, peer.clone(), worker(number), Progress::default());
+                        roster.note_reached(now, number);
+                    }
+                    roster.heard_from(now, &peer).unwrap().progress.hosted =
+                        steering.moving.as_ref().map(|it| it.round);
+                }
+                let records = steering.decide(now, &ledger, &admission, Generation(1));
+                records.iter().any(|record| matches!(record, PoolRecord::Members(_)))
+            });
+            steering.started(sealed, &ledger);
+            joined
+        };
+        assert!(!joins(1, 0), "a pool that keeps up has a short pause instead");
+        assert!(joins(1, 20));
+        assert!(joins(2, 30), "it has not caught up with the last change");
+        assert!(!joins(2, 40), "a joiner that keeps failing would let no checkpoint come");
     }
 }

@@ -30,6 +30,8 @@ pub struct Move {
     pub last_epoch: Option<Epoch>,
     /// Since when the new owners have had their guests.
     pub preloaded: Option<Instant>,
+    /// It starts from the last checkpoint once they have, and does not wait for the epochs that were dispatched.
+    pub steps_back: bool,
 }
 
 pub enum Preload {
@@ -69,6 +71,8 @@ impl Move {
     pub fn is_due(&self, now: Instant, checkpoint: Epoch, backlog_age: Duration) -> bool {
         let is_held_up =
             self.preloaded.is_some_and(|since| now - since > SLOW_HANDOVER_MAX || backlog_age > FAR_BEHIND);
-        self.last_epoch == Some(checkpoint) || is_held_up && self.target.sheds_slow_worker()
+        self.last_epoch == Some(checkpoint)
+            || is_held_up && self.target.sheds_slow_worker()
+            || self.steps_back && self.preloaded.is_some()
     }
 }

@@ -5,6 +5,7 @@
 //! fixed amount of work takes it, by how much of the time it runs at all, and by its round trip, against its peers. None
 //! depends on what it owns, so a hot vnode does not count against it, and it can be seen to recover while it owns nothing.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -29,6 +30,8 @@ const STALLED: Duration = Duration::from_millis(2500);
 /// A slow worker must be well for this long, doubled for each relapse, since some slowness only shows under load.
 const WELL_FOR: Duration = Duration::from_secs(5);
 const DOUBLINGS_MAX: u32 = 6;
+/// A worker has no links while it is out, so nothing tells whether a slow one has mended. It counts as so many spells.
+const BAD_LINK_SPELLS: u32 = 3;
 /// A worker that is less busy than this holds nobody up by computing slowly.
 const BUSY: f32 = 0.4;
 /// Round trips count as this much longer than they are, so that only one that adds noticeably to an epoch stands out.
@@ -43,6 +46,10 @@ const KNOCK_AFTER: Duration = Duration::from_secs(1);
 /// A knock is long if it takes this long, and far longer than the others. So many in a row make a worker slow.
 const LONG_KNOCK: Duration = Duration::from_millis(300);
 const LONG_KNOCKS_MAX: u32 = 3;
+/// A worker that exchanges more than this may fill its links itself, so their round trips say nothing.
+const LIGHT_TRAFFIC_BYTES_PER_SECOND: u64 = 10 << 20;
+/// If most workers compute slowly, they are relieved only if the others alone would be this many times faster than all together.
+const GAIN_MIN: f32 = 1.2;
 /// A disk that has not answered a read for this long has hung.
 const DISK_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Reads of the disk count as this much longer than they are, so that a cold page cache over a good disk does not stand out.
@@ -147,6 +154,40 @@ fn quantile(mut values: Vec<f32>, parts: usize) -> Option<f32> {
     Some(*values.select_nth_unstable_by(index, f32::total_cmp).1)
 }
 
+/// The inverse of its CPU quota, which is zero if it has none.
+fn tightness(known: &Known) -> f32 {
+    known.vitals.cpu_quota.map_or(0.0, |quota| quota.cores.recip())
+}
+
+/// The least effort of the workers that the faster ones would do better without, since an epoch goes at the slowest pace.
+fn hindering_effort(mut efforts: Vec<f32>) -> Option<f32> {
+    efforts.sort_by(f32::total_cmp);
+    let is_gap = |&fast: &usize| {
+        let gap_min = SLOW.max(GAIN_MIN * efforts.len() as f32 / fast as f32);
+        efforts[fast] > efforts[fast - 1] * gap_min
+    };
+    (1..efforts.len()).rev().find(is_gap).map(|fast| efforts[fast])
+}
+
+/// The incarnation of the worker that is at an end of the most slow links, unless most workers would still have one.
+/// Only the links between workers that answer the leader promptly count.
+fn worst_linked(workers: &[&Known]) -> Option<u64> {
+    let is_clear = |known: &&&Known| {
+        known.speed.long_knocks == 0 && known.vitals.exchange_bytes_per_second < LIGHT_TRAFFIC_BYTES_PER_SECOND
+    };
+    let clear: BTreeMap<u64, &Known> =
+        workers.iter().filter(is_clear).map(|it| (it.identity.incarnation, *it)).collect();
+    let links = clear.iter().flat_map(|(&from, known)| known.vitals.slow_links.iter().map(move |&to| [from, to]));
+    let links: Vec<[u64; 2]> = links.filter(|[_, to]| clear.contains_key(to)).collect();
+    let mut counts = BTreeMap::<u64, usize>::new();
+    links.iter().flatten().for_each(|end| *counts.entry(*end).or_default() += 1);
+    // The choice must stay the same until that worker is out, and each time that it comes back.
+    let (worst, _) =
+        counts.into_iter().max_by_key(|(end, count)| (clear[end].speed.slow, *count, clear[end].speed.spells))?;
+    let left: BTreeSet<_> = links.iter().filter(|link| !link.contains(&worst)).flatten().collect();
+    (2 * left.len() <= workers.len()).then_some(worst)
+}
+
 pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
     let reporting = || roster.iter().filter(|known| roster.is_alive(now, known) && known.vitals.pace.effort > 0.0);
     let Some(usual_effort) = median(reporting().map(|known| known.vitals.pace.effort).collect()) else { return };
@@ -157,21 +198,33 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
     let usual_knock = median(knocks.collect()).unwrap_or(0.0);
     // Most workers may be slow. If a quarter are punctual, those alone still do better than all together.
     let has_punctual = quantile(reporting().map(stretch).collect(), 4).is_some_and(|stretch| stretch < PUNCTUAL);
+    let usual_tightness = quantile(reporting().map(tightness).collect(), 4).unwrap_or(0.0);
+    let efforts = reporting().filter(|known| !known.speed.slow).map(|known| known.vitals.pace.effort);
+    let hindering_effort = (backlog_age > HELD_UP).then(|| hindering_effort(efforts.collect())).flatten();
     let is_idle = reporting().all(|known| known.vitals.pace.busy <= BUSY);
     let is_stalled = backlog_age > STALLED && is_idle;
+    let is_waiting = backlog_age > KNOCK_AFTER && is_idle;
+    let worst_linked = is_waiting.then(|| worst_linked(&reporting().collect::<Vec<_>>())).flatten();
     let timeout = roster.failure_timeout;
     for known in roster.iter_mut().filter(|known| now - known.heard < timeout) {
         let pace = known.vitals.pace;
-        let effort = if pace.busy > BUSY { pace.effort / usual_effort } else { 1.0 };
+        // It is stopped because of all that it has to do. With a quota like theirs, its heirs would be stopped as well.
+        let is_overworked =
+            known.vitals.cpu_quota.is_some_and(|quota| quota.is_used_up) && tightness(known) <= SLOW * usual_tightness;
+        let unless_overworked = |ratio: f32| if is_overworked { 1.0 } else { ratio };
+        let is_busy = pace.busy > BUSY && !is_overworked;
+        let effort = if is_busy { pace.effort / usual_effort } else { 1.0 };
         let latencies = disk_latency(known).zip(usual_latency).filter(|_| known.vitals.disk_wait_share > BUSY);
         let disk = latencies.map_or(1.0, |(own, usual)| own / usual);
-        let remoteness = distance(known) / usual_distance;
-        let stutter = stretch(known) / usual_stretch;
+        let remoteness = unless_overworked(distance(known) / usual_distance);
+        let stutter = unless_overworked(stretch(known) / usual_stretch);
         let slowness = effort.max(stutter).max(remoteness).max(disk);
         let has_bad_disk = known.disk_problem().is_some();
-        let is_outrun = has_punctual && stretch(known) > CRAWLING;
+        let is_outrun = has_punctual && unless_overworked(stretch(known)) > CRAWLING
+            || is_busy && hindering_effort.is_some_and(|least| pace.effort >= least);
+        let has_bad_link = worst_linked == Some(known.identity.incarnation);
         let speed = &mut known.speed;
-        let is_unfit = speed.judge_knocks(usual_knock, backlog_age > KNOCK_AFTER && is_idle) || has_bad_disk;
+        let is_unfit = speed.judge_knocks(usual_knock, is_waiting) || has_bad_disk || has_bad_link;
         let distant_for = speed.note_distance(now, remoteness > SLOW);
         let is_distant = remoteness > SLOW && distant_for >= if is_stalled { DISTANT_FOR } else { SLOW_FOR };
         let (contradicts, patience) = match speed.slow {
@@ -185,7 +238,7 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
         if !contradicts {
             speed.contradicted = None;
         } else if now - *speed.contradicted.get_or_insert(now) >= patience {
-            let spells = speed.spells + u32::from(!speed.slow);
+            let spells = (speed.spells + u32::from(!speed.slow)).max(if has_bad_link { BAD_LINK_SPELLS } else { 0 });
             *speed = Speed { slow: !speed.slow, contradicted: None, spells, ..*speed };
             tracing::info!(worker = %known.identity.name, slow = speed.slow, slowness, "a worker's speed has changed");
         }
@@ -194,7 +247,7 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
 
 #[cfg(test)]
 mod tests {
-    use freshet_protocol::control::{Identity, Pace, Progress, Vitals};
+    use freshet_protocol::control::{CpuQuota, Identity, Pace, Progress, Vitals};
     use freshet_protocol::{DEFAULT_POOL, Peer};
 
     use super::*;
@@ -240,6 +293,61 @@ mod tests {
             }
             self.roster.iter().map(|known| known.speed.is_slow()).collect()
         }
+    }
+
+    impl Bench {
+        /// Who has ever been slow after a minute in which epochs wait, and each worker says what `report` gives for its
+        /// number and for who is slow.
+        fn ever_slow(&mut self, report: impl Fn(usize, &[bool]) -> Vitals) -> Vec<bool> {
+            for _ in 0..600 {
+                self.now += TICK;
+                let slow: Vec<bool> = self.roster.iter().map(|known| known.speed.is_slow()).collect();
+                for worker in 0..3 {
+                    self.roster.heartbeat(self.now, &Peer::Accepted(worker as u64), report(worker, &slow));
+                }
+                review(self.now, &mut self.roster, STALLED);
+            }
+            self.roster.iter().map(|known| known.speed.was_ever_slow()).collect()
+        }
+    }
+
+    #[test]
+    fn workers_under_equal_quotas_are_not_relieved_in_turn() {
+        // The first worker that is not slow has the most to do, and uses up its quota.
+        let ever_slow = |quotas: [Option<f32>; 3]| {
+            Bench::new().ever_slow(|worker, slow| {
+                let is_used_up = quotas[worker].is_some() && slow.iter().position(|slow| !slow) == Some(worker);
+                let (busy, effort, frozen) = if is_used_up { (1.0, 5.0, 0.8) } else { (0.2, 1.0, 0.0) };
+                let cpu_quota = quotas[worker].map(|cores| CpuQuota { cores, is_used_up });
+                Vitals { pace: Pace { busy, effort }, frozen, cpu_quota, ..Vitals::default() }
+            })
+        };
+        assert_eq!(ever_slow([Some(0.2); 3]), [false; 3]);
+        assert_eq!(ever_slow([Some(0.2), Some(2.0), None]), [true, true, false]);
+        assert_eq!(ever_slow([Some(0.2), None, None]), [true, false, false]);
+    }
+
+    #[test]
+    fn most_workers_are_relieved_if_the_rest_do_better_without_them() {
+        let ever_slow = |efforts: [f32; 3]| {
+            let pace = |effort| Pace { busy: effort / efforts[0], effort };
+            Bench::new().ever_slow(|worker, _| Vitals { pace: pace(efforts[worker]), ..Vitals::default() })
+        };
+        assert_eq!(ever_slow([5.0, 5.0, 1.0]), [true, true, false]);
+        assert_eq!(ever_slow([3.0, 3.0, 1.0]), [false; 3]);
+    }
+
+    #[test]
+    fn one_end_of_a_slow_link_is_relieved_unless_all_links_are_slow_or_full() {
+        let ever_slow = |links: [&[u64]; 3], exchange_bytes_per_second| {
+            let usual =
+                Vitals { pace: Pace { busy: 0.1, effort: 1.0 }, exchange_bytes_per_second, ..Vitals::default() };
+            Bench::new().ever_slow(|worker, _| Vitals { slow_links: links[worker].into(), ..usual.clone() })
+        };
+        assert_eq!(ever_slow([&[1], &[0], &[]], 0), [false, true, false]);
+        assert_eq!(ever_slow([&[1, 2], &[0], &[0]], 0), [true, false, false]);
+        assert_eq!(ever_slow([&[1, 2], &[0, 2], &[0, 1]], 0), [false; 3]);
+        assert_eq!(ever_slow([&[1], &[0], &[]], 100 << 20), [false; 3]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use freshet_protocol::control::{Identity, Pace, Progress, Vitals};
 use freshet_protocol::{DEFAULT_POOL, Peer, ViewId};
 
 use super::*;
-use crate::log::Ledger;
+use crate::log::{Ledger, Members};
 
 const MEMORY: u64 = 256 << 20;
 const TICK: Duration = Duration::from_millis(200);
@@ -96,6 +96,35 @@ fn slow_worker_stops_view_never_since_that_worker_will_take_its_share_again() {
 }
 
 #[test]
+fn a_joiner_that_can_not_be_dialed_does_not_keep_a_full_pool_waiting() {
+    let mut bench = Bench::new(1);
+    let joiner = Identity { name: "w1".into(), incarnation: 1, ..bench.ledger.default_pool.members.workers[0].clone() };
+    bench.roster.hello(bench.now, Peer::Accepted(1), joiner, Progress::default());
+    bench.vitals.push(Vitals::default());
+    bench.fill_first_disk();
+    assert_eq!(bench.run(20), Some((1, 1)));
+}
+
+#[test]
+fn members_flush_as_far_as_a_much_smaller_worker_needs() {
+    for is_joiner in [true, false] {
+        let mut bench = Bench::new(2);
+        let mut members = Members::clone(&bench.ledger.default_pool.members);
+        members.workers[1].memory_budget = MEMORY / 64;
+        bench.doctor.essential_bytes = MEMORY / 16;
+        if is_joiner {
+            let mut wanted = members.workers.clone();
+            members.workers.pop();
+            bench.doctor.delay_joiners(bench.now, &mut wanted, &mut bench.roster, &members);
+        } else {
+            bench.roster.iter_mut().take(1).for_each(|known| known.progress.draining = true);
+            bench.doctor.retain_leavers(bench.now, &mut members.workers[1..].to_vec(), &mut bench.roster, &members);
+        }
+        assert_eq!(bench.roster.outbox, [(Peer::Accepted(0), Order::Spill(256))]);
+    }
+}
+
+#[test]
 fn leave_stops_view_only_if_the_rest_stay_full_for_over_a_minute() {
     let mut bench = Bench::new(2);
     bench.run(1);
@@ -127,7 +156,7 @@ fn leaves_overfill_survivor_never_since_they_wait_until_the_state_fits() {
         bench.doctor.retain_leavers(bench.now, &mut wanted, &mut bench.roster, &bench.ledger.default_pool.members);
         assert_eq!((wanted.len(), bench.doctor.delayed_leave.is_some()), (staying, staying > 1));
     }
-    assert_eq!(bench.roster.outbox.iter().filter(|(_, order)| *order == Order::Spill).count(), 5);
+    assert_eq!(bench.roster.outbox.iter().filter(|(_, order)| *order == Order::Spill(20)).count(), 5);
 }
 
 #[test]
@@ -143,7 +172,7 @@ fn small_joiner_passes_memory() {
         let members = &bench.ledger.default_pool.members;
         let mut wanted = vec![members.workers[0].clone(), Identity { memory_budget: joiner_memory, ..joiner.clone() }];
         bench.doctor.delay_joiners(bench.now, &mut wanted, &mut bench.roster, members);
-        let is_flushing = bench.roster.outbox.drain(..).any(|(_, order)| order == Order::Spill);
+        let is_flushing = bench.roster.outbox.drain(..).any(|(_, order)| order == Order::Spill(16));
         assert_eq!((wanted.len() == 2, is_flushing), (joins, !joins));
     }
 }

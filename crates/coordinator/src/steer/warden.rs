@@ -313,9 +313,10 @@ impl Warden {
         if std::mem::replace(&mut self.members, members.workers.len()) > members.workers.len() {
             self.shrunk = Some(now);
         }
-        // A worker that is joining, or that has been relieved for being slow, will take its share again.
+        // A worker that is joining, or that has been relieved for being slow, will take its share again, if it can be dialed.
         let may_help = |known: &Known| {
-            roster.is_alive(now, known) && !known.progress.draining && !members.workers.contains(&known.identity)
+            let is_willing = roster.is_alive(now, known) && known.is_reachable() && !known.progress.draining;
+            is_willing && !members.workers.contains(&known.identity)
         };
         let is_to_blame = !hogs.is_empty()
             && self.shrunk.is_none_or(|shrunk| now - shrunk > SHORT_HANDED_FOR)

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::runs::Runs;
 use super::state::{Change, Relation, VnodeState};
 use super::{
-    Catalog, FRAGILE, KEYED, Key, MEMORY_BUDGET, Map, POISON, Rows, Runaway, STRONG_POISON, View, add, decode, encode,
+    Catalog, FRAGILE, KEYED, Key, Map, Memory, POISON, Rows, Runaway, STRONG_POISON, View, add, decode, encode,
     regroup, vnode,
 };
 use crate::history::Recorder;
@@ -40,6 +40,7 @@ pub struct Model {
     pool: usize,
     /// As in the scenario.
     uneven: bool,
+    memory: Memory,
     recorder: Recorder,
     layout: Option<Layout>,
     catalog: Option<Catalog>,
@@ -59,11 +60,12 @@ pub struct Model {
 }
 
 impl Model {
-    pub fn new(pool: usize, uneven: bool, recorder: Recorder) -> Model {
+    pub fn new(pool: usize, uneven: bool, memory: Memory, recorder: Recorder) -> Model {
         let (layout, catalog, state, open, late_rows, last, begun, forgotten) = Default::default();
         Model {
             pool,
             uneven,
+            memory,
             recorder,
             layout,
             catalog,
@@ -356,6 +358,7 @@ impl Engine for Model {
     }
 
     fn save_and_flush(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode], _is_moving: bool) -> Capture {
+        self.memory.note_checkpoint();
         let mut sections = BTreeMap::from_iter(self.save(after, upto, whole));
         let Some(runs) = &self.runs else {
             return Capture { sections: sections.into_iter().collect(), ..Capture::default() };
@@ -405,6 +408,10 @@ impl Engine for Model {
         self.forgotten = self.forgotten.max(before);
     }
 
+    fn spill_most(&mut self, parts: Option<u64>) {
+        self.memory.flushed_parts = parts;
+    }
+
     fn answer(&mut self, question: &Question) -> Reply {
         match *question {
             Question::Changes { ref views, after, upto, .. } => {
@@ -451,7 +458,17 @@ impl Engine for Model {
 
     fn meter(&mut self) -> Meter {
         let greedy = self.last.as_ref().and_then(|last| self.views().find(|it| it.greedy && it.created <= last.built));
-        let bytes = if greedy.is_some() { MEMORY_BUDGET } else { self.state.values().map(VnodeState::size).sum() };
-        Meter { bytes, resident_bytes: bytes, hogs: greedy.iter().map(|view| view.id).collect(), ..Meter::default() }
+        let owned = self.layout.iter().map(|layout| layout.owners.iter().filter(|it| **it == layout.me).count()).sum();
+        let essential_bytes = self.memory.essential_bytes(owned);
+        let usual = essential_bytes + self.state.values().map(VnodeState::size).sum::<u64>();
+        let bytes = if greedy.is_some() { self.memory.budget } else { usual };
+        Meter {
+            bytes,
+            resident_bytes: bytes,
+            essential_bytes,
+            wants_checkpoint: self.memory.wants_checkpoint(),
+            hogs: greedy.iter().map(|view| view.id).collect(),
+            ..Meter::default()
+        }
     }
 }

@@ -5,6 +5,7 @@
 //! that is lost, repeated, early, late or on the wrong worker changes the answer for good.
 
 mod engine;
+mod memory;
 mod runs;
 mod state;
 
@@ -18,6 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use engine::Model;
+pub use memory::Memory;
 
 /// Append-only, kept for ever, with a watermark.
 pub const EVENTS: TableId = TableId(1);

@@ -27,11 +27,11 @@ use compute::{Core, Simulated, Slowdown};
 pub use dice::Dice;
 pub use process::Panic;
 use process::{Pause, Process};
-pub use wires::{Cut, Wires};
+pub use wires::{Cut, Firewall, Wires};
 
 use crate::clients;
 use crate::history::Recorder;
-use crate::model::Model;
+use crate::model::{Memory, Model};
 use crate::scenario::Scenario;
 
 /// In 2027.
@@ -52,6 +52,7 @@ struct Machine {
     role: Role,
     name: Name,
     threads: u16,
+    memory_budget: u64,
     slowdown: Slowdown,
     /// Of a worker: its position in [`Scenario::pools`].
     pool: usize,
@@ -88,6 +89,12 @@ impl World {
         let Scenario { coordinators, workers, gateways, .. } = world.scenario;
         for (role, count) in [(Role::Coordinator, coordinators), (Role::Worker, workers), (Role::Gateway, gateways)] {
             (0..count).for_each(|_| world.add(role));
+        }
+        for number in 0..world.scenario.undialable_workers {
+            world.add(Role::Worker);
+            let hosts = world.hosts(None).pop().into_iter().collect();
+            let firewall = Firewall { hosts, allowed: Default::default(), refuses: number == 1 };
+            world.wires.fabric().lasting_firewalls.push(firewall);
         }
         world
     }
@@ -130,10 +137,24 @@ impl World {
         let initial = format!("{role:?}").to_lowercase().remove(0);
         let name = format!("{initial}{}", self.hosts(Some(role)).len() + 1).into();
         let threads = self.dice.borrow_mut().within(1..=self.scenario.threads_max);
+        let memory_budget = match &self.scenario.memory_budgets[..] {
+            [only] => *only,
+            budgets => self.dice.borrow_mut().pick(budgets),
+        };
         let slowdown = Slowdown::new(1.into());
         let host = Host(self.machines.borrow().len());
         let pool = self.hosts(Some(role)).len() % self.scenario.pools.len();
-        let machine = Machine { role, name, pool, threads, slowdown, process: None, uplink: None, may_exit: false };
+        let machine = Machine {
+            role,
+            name,
+            pool,
+            threads,
+            memory_budget,
+            slowdown,
+            process: None,
+            uplink: None,
+            may_exit: false,
+        };
         self.machines.borrow_mut().push(machine);
         self.start(host);
     }
@@ -162,7 +183,7 @@ impl World {
                     freshet_coordinator::run(config, store, network, clock, Store::usage, shutdown).boxed()
                 }
                 Role::Worker => {
-                    let config = self.scenario.worker(name, machine.pool, machine.threads);
+                    let config = self.scenario.worker(name, machine.pool, machine.threads, machine.memory_budget);
                     let engine: Box<dyn Simulated> = if self.scenario.real_engine {
                         let mut dataflow = Dataflow::new(1, config.memory_budget).in_pool(config.pool.clone());
                         if self.scenario.spilling {
@@ -170,7 +191,8 @@ impl World {
                         }
                         Box::new(dataflow)
                     } else {
-                        let mut model = Model::new(machine.pool, self.scenario.uneven, self.recorder.clone());
+                        let memory = Memory::new(config.memory_budget, self.scenario.ballast_bytes);
+                        let mut model = Model::new(machine.pool, self.scenario.uneven, memory, self.recorder.clone());
                         if self.scenario.spilling {
                             model.spill_to(self.bucket.clone());
                         }

@@ -29,6 +29,11 @@ pub struct Fabric {
     latency: Duration,
     /// Up to this much is added to what a host sends.
     pub jitter: BTreeMap<Host, Duration>,
+    /// This much is added to what the first host sends to the second.
+    pub link_delays: BTreeMap<(Host, Host), Duration>,
+    pub firewalls: Vec<Firewall>,
+    /// Those that outlast the storm.
+    pub lasting_firewalls: Vec<Firewall>,
     cuts: BTreeMap<u64, Cut>,
     /// Without power.
     dark: BTreeSet<Host>,
@@ -45,6 +50,15 @@ pub struct Fabric {
 pub struct Cut {
     pub from: BTreeSet<Host>,
     pub to: BTreeSet<Host>,
+}
+
+/// Only the allowed hosts can dial those behind it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Firewall {
+    pub hosts: BTreeSet<Host>,
+    pub allowed: BTreeSet<Host>,
+    /// Whether the others are told at once, instead of timing out.
+    pub refuses: bool,
 }
 
 struct Process {
@@ -83,9 +97,24 @@ enum Packet {
 impl Wires {
     pub fn new(dice: Dice, latency: Duration) -> Wires {
         let (jitter, cuts, dark, listeners, processes, connections) = Default::default();
+        let (link_delays, firewalls, lasting_firewalls) = Default::default();
         let (packets, digest, started) = (0, 0, Instant::now());
-        let fabric =
-            Fabric { dice, latency, jitter, cuts, dark, listeners, processes, connections, packets, digest, started };
+        let fabric = Fabric {
+            dice,
+            latency,
+            jitter,
+            link_delays,
+            firewalls,
+            lasting_firewalls,
+            cuts,
+            dark,
+            listeners,
+            processes,
+            connections,
+            packets,
+            digest,
+            started,
+        };
         Wires(Arc::new(Mutex::new(fabric)))
     }
 
@@ -151,14 +180,18 @@ impl Fabric {
         let to = self.processes[listener].host;
         let end = |host, process, peer| End { host, process, peer, stalled: Vec::new(), last_arrival: now };
         let ends = [end(from, caller, Peer::Dialed(address.clone())), end(to, listener, Peer::Accepted(id as u64))];
-        let unreachable = self.is_cut(from, to) || self.is_cut(to, from) || self.dark.contains(&to);
+        let mut firewalls = self.firewalls.iter().chain(&self.lasting_firewalls);
+        let firewall = firewalls.find(|wall| wall.hosts.contains(&to) && !wall.allowed.contains(&from));
+        let patience = if firewall.is_some_and(|wall| wall.refuses) { self.latency } else { CONNECT_TIMEOUT };
+        let unreachable =
+            firewall.is_some() || self.is_cut(from, to) || self.is_cut(to, from) || self.dark.contains(&to);
         self.processes[caller].peers.insert(ends[0].peer.clone(), id);
         if !unreachable {
             self.processes[listener].peers.insert(ends[1].peer.clone(), id);
         }
         self.connections.push(Connection { ends, broken: unreachable });
         if unreachable {
-            self.post(id, 0, Packet::Close, now + CONNECT_TIMEOUT);
+            self.post(id, 0, Packet::Close, now + patience);
         }
         id
     }
@@ -176,7 +209,8 @@ impl Fabric {
         }
         if is_heard {
             let jitter = self.jitter.get(&from).map_or(Duration::ZERO, |&most| self.dice.span(most));
-            let delay = self.dice.millis(0..=self.latency.as_millis() as u64) + jitter;
+            let link_delay = self.link_delays.get(&(from, to)).copied().unwrap_or_default();
+            let delay = self.dice.millis(0..=self.latency.as_millis() as u64) + jitter + link_delay;
             let end = &mut self.connections[id].ends[side];
             end.last_arrival = end.last_arrival.max(Instant::now() + delay);
             let at = end.last_arrival;
