@@ -102,6 +102,7 @@ impl Drill {
         Drill { fault: Fault::Slow, victim: Victim::Worker, complication: Some(Complication::StuckJoiner) };
     pub const STUTTERING_WORKER_BESIDE_A_STUCK_JOINER: Drill =
         Drill { fault: Fault::Stutter, ..Drill::SLOW_WORKER_BESIDE_A_STUCK_JOINER };
+    pub const SLOW_LINK: Drill = Drill { fault: Fault::SlowLink, victim: Victim::Worker, complication: None };
     pub const CRASH_BESIDE_AN_EXPLOSION: Drill =
         Drill { fault: Fault::Kill, victim: Victim::Worker, complication: Some(Complication::Explosion) };
 

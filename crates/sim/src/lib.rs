@@ -76,10 +76,17 @@ pub fn run_with_skew(seed: u64) -> Result<Outcome, String> {
 /// As [`run_with_pools`], with views that run away and a table that is sent poison. Most seeds have one pool.
 pub fn run_with_runaways(seed: u64, workers: Option<usize>) -> Result<Outcome, String> {
     let mut dice = Dice::new(seed);
-    let clients = async |world: &World, mut dice: Dice| {
-        join(clients::poison(world, dice.fork()), clients::back_up(world, dice)).await;
-    };
-    simulate(Scenario::with_runaways(&mut dice, workers), dice, faults::storm, clients)
+    simulate(Scenario::with_runaways(&mut dice, workers), dice, faults::storm, poison_and_back_up)
+}
+
+/// Pools, runaways and spilling all at once, on workers of unequal memory, some of which can't be dialed.
+pub fn run_mixed(seed: u64, workers: Option<usize>) -> Result<Outcome, String> {
+    let mut dice = Dice::new(seed);
+    simulate(Scenario::mixed(&mut dice, workers), dice, faults::storm, poison_and_back_up)
+}
+
+async fn poison_and_back_up(world: &World, mut dice: Dice) {
+    join(clients::poison(world, dice.fork()), clients::back_up(world, dice)).await;
 }
 
 /// Runs one seed's faults with the real engine in place of the model. Gives the number of answers that were checked.

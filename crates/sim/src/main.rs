@@ -38,6 +38,9 @@ struct Flags {
     /// Give the vnodes uneven costs, so that they are moved for their load
     #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "workers"])]
     skew: bool,
+    /// Combine pools, runaways and spilling, on workers of unequal memory, some of which can't be dialed
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew"])]
+    mixed: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
     workers: Option<usize>,
@@ -91,6 +94,7 @@ fn storms(flags: &Flags) -> usize {
         Flags { pools: true, .. } => freshet_sim::run_with_pools,
         Flags { runaways: true, .. } => freshet_sim::run_with_runaways,
         Flags { spill: true, .. } => freshet_sim::run_with_spilling,
+        Flags { mixed: true, .. } => freshet_sim::run_mixed,
         Flags { skew: true, .. } => |seed, _| freshet_sim::run_with_skew(seed),
         _ => freshet_sim::run,
     });
@@ -103,7 +107,7 @@ fn storms(flags: &Flags) -> usize {
         outcomes().map(|outcome| outcome.readings).sum::<usize>(),
         outcomes().map(|outcome| outcome.workers).max().unwrap_or(0),
     );
-    if flags.runaways {
+    if flags.runaways || flags.mixed {
         let (views, tables) = outcomes().fold((0, 0), |sum, it| (sum.0 + it.stops.0, sum.1 + it.stops.1));
         println!("{views} runaway views were stopped, and a table was found stopped {tables} times");
     }

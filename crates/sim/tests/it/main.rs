@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::available_parallelism;
 
 use freshet_sim::{
-    DRILLS, Drill, for_each_seed, run, run_with_changes, run_with_pools, run_with_runaways, run_with_skew,
+    DRILLS, Drill, for_each_seed, run, run_mixed, run_with_changes, run_with_pools, run_with_runaways, run_with_skew,
     run_with_spilling, run_with_sql,
 };
 
@@ -59,6 +59,24 @@ fn a_subscriber_is_right_while_views_are_moved_and_replaced() {
 #[test]
 fn every_promise_holds_while_state_is_flushed_merged_and_collected() {
     assert_all_pass(0..150, |seed| run_with_spilling(seed, None));
+}
+
+#[test]
+fn every_promise_holds_when_all_is_combined_on_unequal_workers() {
+    assert_all_pass(0..60, |seed| run_mixed(seed, None));
+}
+
+#[test]
+fn slow_store_delays_leader() {
+    [7404227, 7405189].into_iter().for_each(|seed| is_timely(Drill::of(seed), seed).unwrap());
+}
+
+#[test]
+fn a_link_that_is_slow_only_between_two_workers_is_found() {
+    assert_all_pass(0..12, |seed| match Drill::SLOW_LINK.run(seed, None)? {
+        stall if stall.stale.as_secs() > 12 => Err(format!("it costs {stall:?}")),
+        _ => Ok(()),
+    });
 }
 
 #[test]
