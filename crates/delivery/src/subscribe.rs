@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_plan::{Dropped, Relation, Type};
 use freshet_protocol::results::Source;
-use freshet_protocol::{CatalogVersion, Epoch, ViewId};
+use freshet_protocol::{Epoch, ViewId};
 
 use crate::delta::Filter;
 use crate::live::LiveQuery;
@@ -109,10 +109,8 @@ impl Shared {
         let with_name = |relation: &Relation| (version.catalog.describe(*relation).0.to_owned(), *relation);
         let mut relations: Vec<_> = queries.clone().filter_map(|plan| plan.relations.first()).map(with_name).collect();
         let underlying = queries.flat_map(|plan| plan.relations.iter().skip(1)).map(with_name).collect();
-        // If what a query reads had the name before the drop, it was only a former name of the dropped view.
-        let was_read = |dropped: &Dropped| {
-            relations.iter().any(|(name, it)| *name == dropped.name && named_in(version, *it) >= dropped.dropped)
-        };
+        let was_read =
+            |dropped: &Dropped| !dropped.name_was_taken && relations.iter().any(|(name, _)| *name == dropped.name);
         if let Some(last) = dropped(&was_read) {
             return Ok(Resolved::Dropped(last));
         }
@@ -150,14 +148,6 @@ fn find(version: &Version, name: &str, resumes: bool) -> Result<ViewId, Refusal>
         Some(Relation::View(id)) if is_followable(&version.catalog.views[&id]) => Ok(id),
         Some(_) => Err(Refusal::NotMaterialized(name.into())),
         None => Err(Refusal::NoSuchView(name.into())),
-    }
-}
-
-/// A version since which a relation has had its name.
-fn named_in(version: &Version, relation: Relation) -> CatalogVersion {
-    match relation {
-        Relation::View(id) => version.catalog.views[&id].definition.named,
-        Relation::Table(_) => version.catalog.defined_in(relation).unwrap_or_default(),
     }
 }
 

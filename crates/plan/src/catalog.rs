@@ -190,6 +190,8 @@ pub struct Dropped {
     pub name: String,
     pub created: CatalogVersion,
     pub dropped: CatalogVersion,
+    /// It was a former name, which a table or a plain view had taken before that version. Queries by then meant that one.
+    pub name_was_taken: bool,
 }
 
 /// The state of a replan, which is a backfill that changes how views are computed but not their results.
@@ -304,8 +306,11 @@ impl Catalog {
     }
 
     /// Updates [`Catalog::redefined`] for the tables whose name or columns differ from those in `old`, the previous
-    /// version.
+    /// version. Also sets [`Dropped::name_was_taken`] for the views that this version drops.
     pub fn note_redefinitions(&mut self, old: &Catalog) {
+        for dropped in self.dropped.iter_mut().filter(|dropped| dropped.dropped == self.version) {
+            dropped.name_was_taken = old.former_names.contains_key(&dropped.name) && old.find(&dropped.name).is_some();
+        }
         for (id, table) in &self.tables {
             if old.tables.get(id).is_none_or(|old| old.columns != table.columns || old.name != table.name) {
                 self.redefined.insert(Relation::Table(*id), self.version);

@@ -288,6 +288,9 @@ async fn a_query_on_a_table_with_a_views_former_name_outlives_that_view() {
     };
     assert_ne!(first("query.q=SELECT+id+FROM+old").await, "end");
     assert_eq!(first("views=old").await, "end");
+    cluster.sql("ALTER TABLE old ADD COLUMN n INT").await;
+    assert_eq!(first("query.q=SELECT+id+FROM+old").await, "snapshot");
+    assert_eq!(first("views=old").await, "end");
 }
 
 /// Part of live_queries_starve_others. The queries would otherwise compute for 160 s.

@@ -325,7 +325,8 @@ impl<'a> Definer<'a> {
         let name = Some(name).filter(|name| !self.catalog.former_names.contains_key(name));
         let former = self.catalog.former_names.extract_if(.., |_, former| former.view == id).map(|(name, _)| name);
         let dropped = self.catalog.version;
-        self.catalog.dropped.extend(former.chain(name).map(|name| Dropped { id, name, created, dropped }));
+        let record = |name| Dropped { id, name, created, dropped, name_was_taken: false };
+        self.catalog.dropped.extend(former.chain(name).map(record));
     }
 
     fn describe(&self, relation: Relation) -> (String, RelationKind) {
