@@ -328,7 +328,8 @@ async function* wholeLines(text: AsyncIterable<string>): AsyncGenerator<string> 
   }
 }
 
-const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+/** It does not match a whole string, since one with millions of escapes would overflow the stack. */
+const ESCAPE_QUOTE_OR_NUMBER = /\\.|"|-?\d[\d.eE+-]*/g;
 
 /** A key that no JSON column has by chance, and that nobody who writes one can guess. */
 const WRAPPER = `int${Math.random()}`;
@@ -338,8 +339,12 @@ const WRAPPED = new RegExp(`\\{"${WRAPPER}":"(-?\\d+)"\\}`, "g");
 function parse<T>(text: string): T {
   if (!/\d{16}/.test(text)) return JSON.parse(text);
   const isLong = (token: string) => /^-?\d+$/.test(token) && !Number.isSafeInteger(+token);
-  const wrap = (token: string) => (isLong(token) ? `{"${WRAPPER}":"${token}"}` : token);
-  return JSON.parse(text.replace(STRING_OR_NUMBER, wrap), (_, value) => (value?.[WRAPPER] ? BigInt(value[WRAPPER]) : value));
+  let isInString = false;
+  const wrap = (token: string) => {
+    if (token === '"') isInString = !isInString;
+    return !isInString && isLong(token) ? `{"${WRAPPER}":"${token}"}` : token;
+  };
+  return JSON.parse(text.replace(ESCAPE_QUOTE_OR_NUMBER, wrap), (_, value) => (value?.[WRAPPER] ? BigInt(value[WRAPPER]) : value));
 }
 
 /** JSON.stringify would refuse a bigint, and turn NaN into null. */

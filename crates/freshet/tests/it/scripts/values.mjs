@@ -12,6 +12,11 @@ const { epoch } = await client.producer().send("t", [{ id: 1, doc, name: long },
 const stored = await client.sql("SELECT doc, name, jsonb_typeof(doc -> 'id') AS kind FROM t WHERE id = 1", epoch);
 assert.deepEqual(stored, [{ doc, name: `${long}`, kind: "number" }]);
 
+// A reply with millions of escapes in one string, beside a long integer.
+const lines = "string_agg(repeat(chr(10), 1000000), '') || '\"9007199254740993\\' AS text";
+const [many] = await client.sql(`SELECT ${lines}, '${long}'::jsonb AS long FROM generate_series(1, 6)`);
+assert.ok(many.text === `${"\n".repeat(6_000_000)}"${long}\\` && many.long === long);
+
 for (const [condition, count] of [
   [sql`id IN (${[]})`, 0],
   [sql`id NOT IN (${[]})`, 2],
