@@ -9,7 +9,7 @@ use freshet_protocol::status::Status;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Owners};
 use tokio::time::Instant;
 
-/// Several minutes' worth, which outlasts the deltas that workers retain.
+/// So many are kept before those that any pool has yet to compute. They outlast the deltas that workers retain.
 const SEALED_EPOCHS_MAX: usize = 16_384;
 /// A leader speaks several times a second, so after this its last status says nothing about the present.
 const STATUS_AGE_MAX: Duration = Duration::from_millis(2500);
@@ -105,8 +105,14 @@ impl Cluster {
 
     pub(crate) fn add_sealed(&mut self, epochs: Vec<Sealed>) {
         self.sealed.extend(epochs.into_iter().map(|sealed| (sealed.epoch, sealed)));
-        while self.sealed.len() > SEALED_EPOCHS_MAX {
-            self.sealed.pop_first();
+        // Until the first status, it is not known how far the pools lag.
+        let Some(status) = self.status() else { return };
+        let hindmost = status.pools.iter().map(|pool| pool.computed_epoch).fold(status.computed_epoch, Epoch::min);
+        let oldest = Epoch(hindmost.0.saturating_sub(SEALED_EPOCHS_MAX as u64));
+        while self.sealed.len() > SEALED_EPOCHS_MAX
+            && let Some(first) = self.sealed.first_entry().filter(|first| *first.key() < oldest)
+        {
+            first.remove();
         }
         self.heard.extend(self.newest().map(|newest| (Instant::now(), newest.epoch)));
         self.heard.drain(..self.heard.len().saturating_sub(SEALED_EPOCHS_MAX));
@@ -114,5 +120,30 @@ impl Cluster {
 
     pub(crate) fn set_status(&mut self, status: Arc<Status>) {
         self.status = Some((status, Instant::now()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::Timestamp;
+    use freshet_protocol::status::PoolStatus;
+
+    use super::*;
+
+    #[test]
+    fn epochs_are_kept_until_every_pool_has_computed_them() {
+        let (mut cluster, last) = (Cluster::default(), 3 * SEALED_EPOCHS_MAX as u64);
+        let sealed = |epoch| Sealed {
+            epoch: Epoch(epoch),
+            time: Timestamp(0),
+            catalog: Default::default(),
+            ready: Default::default(),
+        };
+        for (computed, oldest) in [(7, 1), (last, last - SEALED_EPOCHS_MAX as u64)] {
+            let pools = vec![PoolStatus { computed_epoch: Epoch(computed), ..PoolStatus::default() }];
+            cluster.set_status(Status { computed_epoch: Epoch(last), pools, ..Status::default() }.into());
+            cluster.add_sealed((1..=last).map(sealed).collect());
+            assert_eq!(cluster.at_or_after(Epoch(0)).unwrap().epoch, Epoch(oldest));
+        }
     }
 }

@@ -60,7 +60,7 @@ impl Leader {
     }
 
     fn welcome(&mut self, now: Instant, peer: &Peer) {
-        self.notify([peer], &Notice::Sealed(self.ledger.recent.iter().copied().collect()));
+        self.notify([peer], &Notice::Sealed(self.ledger.known_epochs()));
         for pool in self.pools.keys().cloned().collect::<Vec<_>>() {
             self.announce_members(&pool, std::slice::from_ref(peer));
         }

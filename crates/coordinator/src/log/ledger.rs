@@ -167,15 +167,34 @@ impl Ledger {
                 Coverage { version: build.version, table, since: fed.map_or(build.since, |(_, epoch)| *epoch) }
             }));
         }
-        self.recent.push_back(Sealed {
-            epoch: work.epoch,
-            time: work.time,
-            catalog: work.catalog,
-            ready: work.ready(),
-        });
+        self.recent.push_back(sealed_of(work));
         if self.recent.len() > RECENT_EPOCHS_MAX {
             self.recent.pop_front();
         }
         self.epochs.push_back(Arc::clone(work));
+    }
+
+    /// What a gateway must know to show any pool: the recent epochs, and all since the oldest checkpoint. Oldest first.
+    pub fn known_epochs(&self) -> Vec<Sealed> {
+        let first_recent = self.recent.front().map(|sealed| sealed.epoch);
+        let older = self.epochs.iter().take_while(|work| Some(work.epoch) < first_recent);
+        older.map(|work| sealed_of(work)).chain(self.recent.iter().copied()).collect()
+    }
+}
+
+fn sealed_of(work: &Work) -> Sealed {
+    Sealed { epoch: work.epoch, time: work.time, catalog: work.catalog, ready: work.ready() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_gateway_misses_lagging_pool() {
+        let (mut ledger, last) = (Ledger::default(), 2 * RECENT_EPOCHS_MAX as u64);
+        ledger.epochs = (5..=last).map(|epoch| Work { epoch: Epoch(epoch), ..Work::default() }.into()).collect();
+        ledger.recent = ledger.epochs.iter().rev().take(RECENT_EPOCHS_MAX).rev().map(|work| sealed_of(work)).collect();
+        assert!(ledger.known_epochs().iter().map(|sealed| sealed.epoch.0).eq(5..=last));
     }
 }
