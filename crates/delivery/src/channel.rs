@@ -13,10 +13,10 @@ use freshet_rows::Codec;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
-use crate::delta::{Deltas, Filter};
+use crate::delta::{Deltas, Filter, Funds};
 use crate::keeper::Keeper;
 use crate::live::Arrangements;
-use crate::ring::Ring;
+use crate::ring::{Coverage, Ring};
 use crate::snapshot::Base;
 use crate::{Delta, Route, compute, lock};
 
@@ -27,6 +27,10 @@ const SMALL_BYTES_MAX: usize = 4096;
 
 /// A delta and its JSON take about this many times the size of its changes.
 pub(crate) const DELTA_FACTOR: usize = 3;
+/// An epoch of more than one in so many of the budget's bytes gets a lean delta, rather than overdraw the budget for its JSON.
+const LEAN_SHARE: usize = 8;
+/// The 64 MiB of changes for which a delta is promised, and an eighth for their lengths and counts.
+const PROMISED_BYTES: usize = 72 << 20;
 /// The delta of one epoch can't be divided, so it may take the main budget this far past its capacity.
 const OVERDRAFT_BYTES: usize = 64 << 20;
 /// The part of the overdraft that a view's rows and changes must leave to the deltas.
@@ -40,8 +44,13 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
-    /// The most that one view may change by in one epoch. The changes and their delta then leave a fifth for all else.
+    /// The most that one view may change by in one epoch. There is room for the changes and for a lean delta.
     pub fn epoch_bytes_max(&self) -> usize {
+        self.merged_bytes_max().max(PROMISED_BYTES.min(self.main.capacity() / 4 * 3))
+    }
+
+    /// The most changes that are merged into a snapshot or a live query. They and their delta leave a fifth for all else.
+    pub fn merged_bytes_max(&self) -> usize {
         let capacity = self.main.capacity();
         ((capacity + OVERDRAFT_BYTES) / (DELTA_FACTOR + 2)).min(capacity / 2)
     }
@@ -142,7 +151,7 @@ struct Merge {
     changed: Span,
     columns: Arc<[usize]>,
     deltas: Arc<OnceCell<Deltas>>,
-    memory: Arc<Mutex<Claim>>,
+    funds: Funds,
 }
 
 struct Usual {
@@ -161,7 +170,7 @@ pub(crate) enum Found {
 pub(crate) struct Unmerged {
     deltas: Arc<OnceCell<Deltas>>,
     changes: Vec<Bytes>,
-    memory: Arc<Mutex<Claim>>,
+    funds: Funds,
 }
 
 impl Shape {
@@ -218,8 +227,23 @@ impl State {
         self.forget_merges(before.epoch);
     }
 
+    /// Whether the changes since a base's epoch are lost, or are too many to be merged into it.
+    pub fn has_overtaken(&self, memory: &Memory, base: Epoch) -> bool {
+        match self.ring.coverage(base) {
+            Coverage::Held => {
+                let since = self.ring.between(base, self.ring.head());
+                since.map(|(_, rows)| rows.len()).sum::<usize>() > memory.merged_bytes_max()
+            }
+            Coverage::Missing => false,
+            Coverage::Lost => true,
+        }
+    }
+
     /// Claims the memory for bringing a base from `after` to `upto`. Unlike a delta, that can't be done in smaller steps.
     pub fn make_room_for_snapshot(&mut self, memory: &Memory, after: Epoch, upto: Epoch, filter: &Filter) -> bool {
+        if self.ring.between(after, upto).map(|(_, rows)| rows.len()).sum::<usize>() > memory.merged_bytes_max() {
+            return false;
+        }
         let Some((changed, needed)) = self.unclaimed_merge(after, upto, filter) else { return true };
         if !memory.can_overdraw_by(needed) {
             memory.main.report_shortage();
@@ -227,7 +251,7 @@ impl State {
         }
         let mut claim = memory.main.claim();
         claim.force(needed);
-        self.add_merge(changed, filter, claim);
+        self.add_merge(changed, filter, claim, false);
         true
     }
 
@@ -242,7 +266,15 @@ impl State {
     }
 
     /// Claims the memory for the delta of `after + 1 ..= upto` in advance, unless [`State::take`] needs none for it.
-    pub fn make_room(&mut self, memory: &Memory, after: Epoch, upto: Epoch, filter: &Filter) -> Result<(), Shortage> {
+    /// `is_view` says that it is not a live query, whose changes in one epoch may name a row twice.
+    pub fn make_room(
+        &mut self,
+        memory: &Memory,
+        after: Epoch,
+        upto: Epoch,
+        filter: &Filter,
+        is_view: bool,
+    ) -> Result<(), Shortage> {
         if self.usual.as_ref().is_some_and(|usual| usual.asked == (after, upto) && filter.columns.is_empty()) {
             return Ok(());
         }
@@ -253,10 +285,14 @@ impl State {
         let mut claim = budget.claim();
         let is_one_epoch = changes.len() == 1;
         let is_fair_share = is_one_epoch || needed <= budget.capacity() / 4;
+        let mut is_lean = false;
         if !is_fair_share || claim.resize(needed).is_err() {
             if !is_one_epoch {
                 return Err(Shortage::TooLarge(changes.clone().nth(changes.len() / 2 - 1).expect("it has two").0));
             }
+            let bytes = needed / DELTA_FACTOR;
+            is_lean = is_view && bytes > memory.main.capacity() / LEAN_SHARE;
+            let needed = if is_lean { bytes } else { needed };
             // An epoch can't be divided. All who are up to date share its delta, and the others go one at a time.
             // A merge that has been made stays for as long as its readers hold it, and need not be kept for more.
             self.merges.retain(|merge| !merge.deltas.initialized());
@@ -266,7 +302,7 @@ impl State {
             }
             claim.force(needed);
         }
-        self.add_merge(changed, filter, claim);
+        self.add_merge(changed, filter, claim, is_lean);
         Ok(())
     }
 
@@ -274,12 +310,12 @@ impl State {
         self.merges.iter().rposition(|merge| merge.changed == changed && merge.columns.iter().eq(&*filter.columns))
     }
 
-    fn add_merge(&mut self, changed: Span, filter: &Filter, claim: Claim) -> usize {
+    fn add_merge(&mut self, changed: Span, filter: &Filter, claim: Claim, is_lean: bool) -> usize {
         if self.merges.len() == MERGES_MAX {
             self.merges.remove(0);
         }
-        let (columns, memory) = (filter.columns.clone(), Arc::new(claim.into()));
-        self.merges.push(Merge { changed, columns, deltas: Arc::default(), memory });
+        let (columns, funds) = (filter.columns.clone(), Funds { claim: Arc::new(claim.into()), is_lean });
+        self.merges.push(Merge { changed, columns, deltas: Arc::default(), funds });
         self.merges.len() - 1
     }
 
@@ -303,14 +339,14 @@ impl State {
         }
         let merge = self.find_merge(changed, filter).unwrap_or_else(|| {
             let claim = self.ring_memory.budget().claim();
-            self.add_merge(changed, filter, claim)
+            self.add_merge(changed, filter, claim, false)
         });
-        let Merge { deltas, memory, .. } = &self.merges[merge];
+        let Merge { deltas, funds, .. } = &self.merges[merge];
         if let Some(deltas) = deltas.get() {
             return deltas.get(filter).map(Found::Ready);
         }
         let changes = self.ring.between(after, upto).map(|(_, rows)| rows.clone()).collect();
-        Some(Found::Unmerged(Unmerged { deltas: deltas.clone(), changes, memory: memory.clone() }.into()))
+        Some(Found::Unmerged(Unmerged { deltas: deltas.clone(), changes, funds: funds.clone() }.into()))
     }
 
     /// Subscribers always go to the newest epoch shown, so nobody will want a merge that a later change has outdated.
@@ -334,10 +370,10 @@ impl Found {
 
 impl Unmerged {
     async fn net(self, channel: &Channel, filter: &Filter) -> Option<Arc<Delta>> {
-        let Unmerged { deltas, changes, memory } = self;
+        let Unmerged { deltas, changes, funds } = self;
         let (shape, columns) = (channel.shape.clone(), filter.columns.clone());
         let bytes = changes.iter().map(|rows| rows.len()).sum();
-        let merge = || compute(bytes, move || Deltas::new(&shape, changes.iter(), &columns, Some(memory)));
+        let merge = || compute(bytes, move || Deltas::new(&shape, changes.iter(), &columns, Some(funds)));
         deltas.get_or_init(merge).await.get(filter)
     }
 }

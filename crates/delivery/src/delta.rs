@@ -8,11 +8,12 @@ use std::sync::{Arc, Mutex, OnceLock};
 use bytes::Bytes;
 use foldhash::HashMap;
 use freshet_limits::Claim;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, varint};
+use freshet_rows::{Batch, Changes, varint};
 use tokio::sync::OnceCell;
 
 use crate::channel::DELTA_FACTOR;
 use crate::encoded::DeltaJson;
+use crate::groups::Groups;
 use crate::snapshot::CHUNK_BYTES_MAX;
 use crate::{Shape, compute, lock};
 
@@ -34,7 +35,7 @@ pub struct Delta {
     json: OnceCell<DeltaJson>,
     removals: OnceLock<HashMap<Box<[u8]>, i64>>,
     /// Shared by all parts of one net change. A small one has none.
-    memory: Option<Arc<Mutex<Claim>>>,
+    funds: Option<Funds>,
 }
 
 /// One client's way through a delta's rows: first those that it removes, and then those that it adds.
@@ -72,57 +73,83 @@ impl DeltaRows {
     }
 }
 
+/// What the parts of one net change have in common.
+#[derive(Clone, Debug)]
+pub(crate) struct Funds {
+    pub claim: Arc<Mutex<Claim>>,
+    /// The change is that of one epoch of a view, which is net already, and the claim covers only one copy of it. Its JSON
+    /// is shared only as far as the budget has room.
+    pub is_lean: bool,
+}
+
+impl Funds {
+    /// How many times the size of the changes is claimed.
+    fn factor(&self) -> usize {
+        if self.is_lean { 1 } else { DELTA_FACTOR }
+    }
+}
+
 /// A net change, by the values of a filter's columns.
 pub(crate) enum Deltas {
     Whole(Option<Arc<Delta>>),
-    Divided(HashMap<Box<[u8]>, Arc<Delta>>),
+    Divided(Arc<Shape>, Groups<Arc<Delta>>, Option<Funds>),
 }
 
 impl Deltas {
     pub fn new<'a>(
         shape: &Arc<Shape>,
-        changes: impl Iterator<Item = &'a Bytes>,
+        changes: impl Iterator<Item = &'a Bytes> + Clone,
         columns: &[usize],
-        memory: Option<Arc<Mutex<Claim>>>,
+        funds: Option<Funds>,
     ) -> Deltas {
-        let net = Changes::net(changes.flat_map(|rows| Changes::read(rows)));
-        if let Some(memory) = &memory {
-            lock(memory).force(net.as_bytes().len() * DELTA_FACTOR);
-        }
-        let delta = |changes| {
-            Arc::new(Delta {
-                shape: shape.clone(),
-                changes,
-                json: OnceCell::new(),
-                removals: OnceLock::new(),
-                memory: memory.clone(),
-            })
-        };
+        let rows = changes.clone().flat_map(|rows| Changes::read(rows));
+        let net = funds.as_ref().is_none_or(|funds| !funds.is_lean).then(|| Changes::net(rows.clone()));
+        let bytes = net.as_ref().map_or_else(|| changes.map(Bytes::len).sum(), |net| net.as_bytes().len());
+        let claim = |overhead| funds.iter().for_each(|it| lock(&it.claim).force(bytes * it.factor() + overhead));
+        claim(0);
+        let delta = |changes| Delta::new(shape, changes, &funds);
         if columns.is_empty() {
+            let net = net.unwrap_or_else(|| {
+                let mut copy = Changes::with_capacity(bytes);
+                copy.extend(rows);
+                copy
+            });
             return Deltas::Whole((!net.is_empty()).then(|| delta(net)));
         }
-        Deltas::Divided(
-            shape.divide(net.iter(), columns).into_iter().map(|(values, rows)| (values, delta(rows))).collect(),
-        )
+        let groups = match &net {
+            Some(net) => Groups::new(shape, net.iter(), columns, delta),
+            None => Groups::new(shape, rows, columns, delta),
+        };
+        claim(groups.overhead());
+        Deltas::Divided(shape.clone(), groups, funds)
     }
 
     pub fn get(&self, filter: &Filter) -> Option<Arc<Delta>> {
         match self {
             Deltas::Whole(delta) => delta.clone(),
-            Deltas::Divided(groups) => groups.get(&filter.values).cloned(),
+            Deltas::Divided(shape, groups, funds) => groups.get(shape, filter, |rows| Delta::new(shape, rows, funds)),
         }
     }
 }
 
 impl Delta {
+    fn new(shape: &Arc<Shape>, changes: Changes, funds: &Option<Funds>) -> Arc<Delta> {
+        let (json, removals) = Default::default();
+        Arc::new(Delta { shape: shape.clone(), changes, json, removals, funds: funds.clone() })
+    }
+
     /// Only the first to ask encodes it.
     pub(crate) async fn json(self: &Arc<Self>) -> &DeltaJson {
         if let Some(json) = self.json.get() {
             return json;
         }
-        let (delta, budget) = (self.clone(), self.memory.as_ref().map(|memory| lock(memory).budget().clone()));
+        let (delta, budget) = (self.clone(), self.funds.as_ref().map(|funds| lock(&funds.claim).budget().clone()));
+        let covered_bytes =
+            (self.funds.as_ref().map_or(DELTA_FACTOR, Funds::factor) - 1) * self.changes.as_bytes().len();
         Box::pin(self.json.get_or_init(|| {
-            compute(self.changes.as_bytes().len(), move || DeltaJson::new(&delta.shape, &delta.changes, budget))
+            compute(self.changes.as_bytes().len(), move || {
+                DeltaJson::new(&delta.shape, &delta.changes, covered_bytes, budget)
+            })
         }))
         .await
     }
@@ -131,38 +158,5 @@ impl Delta {
     pub(crate) fn removes(&self, row: &[u8]) -> i64 {
         let index = || self.changes.iter().filter(|(_, count)| *count < 0).map(|(row, n)| (row.into(), -n)).collect();
         self.removals.get_or_init(index).get(row).copied().unwrap_or(0)
-    }
-}
-
-impl Shape {
-    fn batches<'a>(&'a self, changes: impl Iterator<Item = (&'a [u8], i64)>) -> impl Iterator<Item = Batch> {
-        let mut changes = changes.peekable();
-        std::iter::from_fn(move || {
-            changes.peek()?;
-            Some(self.codec.batch(changes.by_ref().take(BATCH_ROWS_MAX)))
-        })
-    }
-
-    /// Groups rows by the values of some columns, encoded as a key.
-    pub(crate) fn divide<'a>(
-        &'a self,
-        changes: impl Iterator<Item = (&'a [u8], i64)> + Clone,
-        columns: &[usize],
-    ) -> HashMap<Box<[u8]>, Changes> {
-        let (mut groups, mut rows) = (HashMap::<Box<[u8]>, Changes>::default(), changes.clone());
-        for batch in self.batches(changes) {
-            let arrays: Vec<_> = columns.iter().map(|column| batch.columns[*column].clone()).collect();
-            for (values, (row, count)) in self.key_codec(columns).encode(&arrays, batch.len()).iter().zip(&mut rows) {
-                match groups.get_mut(values) {
-                    Some(group) => group.push(row, count),
-                    None => groups.entry(values.into()).or_default().push(row, count),
-                }
-            }
-        }
-        groups
-    }
-
-    pub(crate) fn key_codec(&self, columns: &[usize]) -> Codec {
-        Codec::keys(&columns.iter().map(|column| self.types[*column]).collect::<Vec<_>>())
     }
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_formats::write_value;
 use freshet_limits::{Budget, Claim};
-use freshet_rows::{Changes, Field, varint};
+use freshet_rows::{Changes, Field, key_hash, varint};
 
 use crate::snapshot::CHUNK_BYTES_MAX;
 use crate::wide_rows::{JSON_FACTOR_MAX, Turn};
@@ -21,9 +21,11 @@ use crate::{Delta, Shape};
 /// A bag may gain a row a billion times over, in a few bytes. So only this many copies of a row are written out.
 const COPIES_MAX: usize = 16;
 
-/// The claim of a delta covers JSON of this many times the size of its changes.
-const COVERED_FACTOR: usize = 2;
-/// The memory for JSON beyond that is claimed in steps of at least this size.
+/// The keys of about so many rows, or bytes of rows, are sorted at a time.
+const SORTED_ROWS_MAX: usize = 1 << 19;
+const SORTED_BYTES_MAX: usize = 16 << 20;
+
+/// The memory for JSON that a delta's own claim does not cover is claimed in steps of at least this size.
 const CLAIM_BYTES_MIN: usize = 16 << 10;
 /// One delta may claim one in so many of the budget's bytes for that.
 const BUDGET_SHARE: usize = 4;
@@ -48,7 +50,7 @@ pub(crate) struct Encoded {
 /// What it takes beside the delta to encode it.
 #[derive(Debug)]
 pub(crate) struct Unencoded {
-    /// The net change of the keys, if the view has a key.
+    /// The keys that it deletes, if the view has a key.
     keys: Option<Changes>,
     budget: Budget,
 }
@@ -66,12 +68,13 @@ struct Writer {
 }
 
 impl DeltaJson {
-    /// `changes` has each row once. A small delta has no `budget`, and is always shared.
-    pub fn new(shape: &Shape, changes: &Changes, budget: Option<Budget>) -> DeltaJson {
-        let (fields, covered_bytes) = (shape.codec.fields(), 32 + COVERED_FACTOR * changes.as_bytes().len());
+    /// `changes` has each row once, and `covered_bytes` of its JSON have been claimed for. A small delta has no `budget`,
+    /// and is always shared.
+    pub fn new(shape: &Shape, changes: &Changes, covered_bytes: usize, budget: Option<Budget>) -> DeltaJson {
+        let (fields, covered_bytes) = (shape.codec.fields(), 32 + covered_bytes);
         let (text, memory) = (Vec::with_capacity(covered_bytes), budget.as_ref().map(Budget::claim));
         let mut writer = Writer { text, repeats: Vec::new(), covered_bytes, memory };
-        let keys = shape.key.as_ref().map(|key| keys(changes, fields, key));
+        let keys = shape.key.as_ref().map(|key| deleted_keys(changes, fields, key));
         writer.text.push(b'{');
         let written =
             writer.list("put", 1, changes, fields.iter()).and_then(|()| match keys.as_ref().zip(shape.key.as_ref()) {
@@ -238,20 +241,28 @@ fn write_row<'a>(mut row: &[u8], fields: impl Iterator<Item = &'a Field>, text: 
     text.push(b']');
 }
 
-/// The net change of the keys, in which one whose row was replaced cancels out. They are compared as they are shown,
-/// since a client can't know that `-0` is the key `0`.
-fn keys(changes: &Changes, fields: &[Field], key: &[usize]) -> Changes {
-    let mut keys = Changes::with_capacity(changes.as_bytes().len());
-    let (mut values, mut bytes) = (Vec::new(), Vec::with_capacity(64));
+/// The keys whose rows are removed and not replaced, with negative counts. They are compared as they are shown, since a
+/// client can't know that `-0` is the key `0`.
+fn deleted_keys(changes: &Changes, fields: &[Field], key: &[usize]) -> Changes {
+    let size = changes.as_bytes().len();
+    let rows = if size > SORTED_ROWS_MAX { changes.iter().count() } else { 0 };
+    let parts = rows.div_ceil(SORTED_ROWS_MAX).max(size.div_ceil(SORTED_BYTES_MAX));
+    let (mut deleted, mut values, mut bytes) = (Changes::default(), Vec::new(), Vec::with_capacity(64));
     let in_reach = &fields[..key.iter().max().map_or(0, |last| last + 1)];
-    for (mut row, count) in changes.iter() {
-        values.clear();
-        values.extend(in_reach.iter().map(|field| row.split_off(..field.len(row)).expect("a whole field")));
-        bytes.clear();
-        key.iter().for_each(|column| bytes.extend_from_slice(values[*column]));
-        keys.push(&bytes, count);
+    for part in 0..parts {
+        let mut keys = Changes::with_capacity(size / parts);
+        for (mut row, count) in changes.iter() {
+            values.clear();
+            values.extend(in_reach.iter().map(|field| row.split_off(..field.len(row)).expect("a whole field")));
+            bytes.clear();
+            key.iter().for_each(|column| bytes.extend_from_slice(values[*column]));
+            if parts == 1 || key_hash(&bytes) as usize % parts == part {
+                keys.push(&bytes, count);
+            }
+        }
+        deleted.extend(keys.consolidate().iter().filter(|(_, count)| *count < 0));
     }
-    keys.consolidate()
+    deleted
 }
 
 #[cfg(test)]
@@ -260,13 +271,13 @@ mod tests {
     use freshet_rows::Codec;
 
     use super::*;
-    use crate::delta::{Deltas, Filter};
+    use crate::delta::{Deltas, Filter, Funds};
 
     fn bag(counts: &[i64]) -> Encoded {
         let (types, mut changes) = (vec![Type::Int8], Changes::default());
         let shape = Shape { name: "v".into(), columns: Vec::new(), key: None, codec: Codec::rows(&types), types };
         (0..).zip(counts).for_each(|(n, count)| changes.push(&shape.codec.encode_values(&[Value::Int(n)]), *count));
-        let DeltaJson::Shared(json) = DeltaJson::new(&shape, &changes, None) else { panic!("it has no budget") };
+        let DeltaJson::Shared(json) = DeltaJson::new(&shape, &changes, 0, None) else { panic!("it has no budget") };
         json
     }
 
@@ -277,8 +288,8 @@ mod tests {
         for &(id, len, count) in rows {
             changes.push(&shape.codec.encode_values(&[Value::Int(id), Value::Text("\u{2}".repeat(len))]), count);
         }
-        let memory = Some(Arc::new(Budget::new(budget_bytes).claim().into()));
-        let delta = Deltas::new(&shape, [changes.into_bytes()].iter(), &[], memory).get(&Filter::default()).unwrap();
+        let funds = Some(Funds { claim: Arc::new(Budget::new(budget_bytes).claim().into()), is_lean: false });
+        let delta = Deltas::new(&shape, [changes.into_bytes()].iter(), &[], funds).get(&Filter::default()).unwrap();
         match delta.json().await {
             DeltaJson::Shared(json) => (json.pieces().flatten().collect(), true),
             DeltaJson::TooLarge(shared) => {
@@ -300,6 +311,19 @@ mod tests {
             assert!(shared.1 && !piecewise.1 && shared.0 == piecewise.0, "{rows:?}");
             serde_json::from_slice::<serde_json::Value>(&shared.0).unwrap();
         }
+    }
+
+    #[test]
+    fn the_keys_of_a_large_delta_are_sorted_in_parts() {
+        let (codec, mut changes) = (Codec::rows(&[Type::Int8; 2]), Changes::default());
+        for (value, count, step) in [(0, -1, 1), (1, 1, 2)] {
+            for id in (0..SORTED_ROWS_MAX as i64).step_by(step) {
+                changes.push(&codec.encode_values(&[Value::Int(id), Value::Int(value)]), count);
+            }
+        }
+        let (key, mut wanted) = (Codec::rows(&[Type::Int8]), Changes::default());
+        (1..SORTED_ROWS_MAX as i64).step_by(2).for_each(|id| wanted.push(&key.encode_values(&[Value::Int(id)]), -1));
+        assert!(deleted_keys(&changes, codec.fields(), &[0]).consolidate() == wanted.consolidate());
     }
 
     #[test]

@@ -21,6 +21,7 @@ mod channel;
 mod delta;
 mod encoded;
 mod feed;
+mod groups;
 mod keeper;
 mod live;
 mod message;

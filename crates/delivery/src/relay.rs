@@ -125,8 +125,7 @@ impl Relay {
             () = keeper.lapse() => return Err(CutShort),
         };
         if !filter.columns.is_empty() {
-            let passing = |page: &Bytes| shape.divide(Changes::read(page), &filter.columns).remove(&filter.values);
-            pages = pages.iter().filter_map(passing).map(Changes::into_bytes).collect();
+            pages = pages.into_iter().map(|page| shape.passing(Changes::read(&page), filter).into_bytes()).collect();
             memory.force(pages.iter().map(Bytes::len).sum());
         }
         Ok(Some(pages))

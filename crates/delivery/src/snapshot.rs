@@ -8,7 +8,6 @@
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use freshet_formats::JsonRows;
 use freshet_limits::Claim;
 use freshet_protocol::Epoch;
@@ -17,6 +16,7 @@ use freshet_rows::{Batch, Changes, varint};
 use tokio::sync::OnceCell;
 
 use crate::delta::Filter;
+use crate::groups::{self, Groups};
 use crate::relay::{CutShort, Relay};
 use crate::wide_rows::Turn;
 use crate::{Delta, Shape, compute, lock};
@@ -27,13 +27,11 @@ const CHUNK_ROWS_MAX: i64 = 1024;
 pub(crate) const CHUNK_BYTES_MAX: usize = 32 * 1024;
 /// Each is a copy of the rows. A filter on yet other columns pushes out the oldest.
 const INDEXES_MAX: usize = 4;
-/// What an index takes for each different value, beside the rows.
-const GROUP_BYTES: usize = 192;
 
 /// The rows, by their values in some columns.
 struct Index {
     columns: Arc<[usize]>,
-    groups: OnceCell<HashMap<Box<[u8]>, Bytes>>,
+    groups: OnceCell<Groups<Bytes>>,
     memory: Mutex<Claim>,
 }
 
@@ -96,20 +94,19 @@ impl Base {
                 Changes::read(page).take(16).fold((0, 0), |(rows, bytes), (row, _)| (rows + 1, bytes + row.len() + 2));
             page.len() * sample.0 / sample.1.max(1)
         };
-        self.memory.bytes() + GROUP_BYTES * self.pages.iter().map(rows).sum::<usize>()
+        self.memory.bytes() + groups::overhead_max(self.pages.iter().map(rows).sum())
     }
 
     /// The rows that pass a filter, from the index by its columns.
     async fn filtered_pages(&self, index: &Index, shape: &Arc<Shape>, filter: &Filter) -> Arc<[Bytes]> {
-        let (shape, pages, columns) = (shape.clone(), self.pages.clone(), filter.columns.clone());
+        let (own_shape, pages, columns) = (shape.clone(), self.pages.clone(), filter.columns.clone());
         let build = move || {
-            let groups = shape.divide(pages.iter().flat_map(|page| Changes::read(page)), &columns);
-            groups.into_iter().map(|(values, rows)| (values, rows.into_bytes())).collect()
+            Groups::new(&own_shape, pages.iter().flat_map(|page| Changes::read(page)), &columns, Changes::into_bytes)
         };
         let bytes = self.pages.iter().map(Bytes::len).sum();
         let groups = index.groups.get_or_init(|| compute(bytes, build)).await;
-        lock(&index.memory).force(bytes + GROUP_BYTES * groups.len());
-        groups.get(&filter.values).cloned().into_iter().collect()
+        lock(&index.memory).force(bytes + groups.overhead());
+        groups.get(shape, filter, Changes::into_bytes).into_iter().collect()
     }
 }
 

@@ -445,12 +445,12 @@ impl Subscription {
         }
     }
 
-    /// The epoch of a base that can't be brought forward, because the changes since then are lost.
+    /// The epoch of a base that can't be brought forward, because the changes since then are lost or too many.
     fn overtaken_base(&self) -> Option<Epoch> {
         self.followed.iter().filter(|followed| followed.live.is_none()).find_map(|followed| {
             let state = followed.channel.state();
             let (Ok(base), _) = state.base.as_ref()? else { return None };
-            (state.ring.coverage(base.epoch) == Coverage::Lost).then_some(base.epoch)
+            state.has_overtaken(&self.shared.memory, base.epoch).then_some(base.epoch)
         })
     }
 
@@ -576,7 +576,7 @@ impl Subscription {
         if state.ring.coverage(after) != Coverage::Held || state.ring.end().is_some() {
             return Ok(());
         }
-        let room = state.make_room(&self.shared.memory, after, upto, &followed.filter);
+        let room = state.make_room(&self.shared.memory, after, upto, &followed.filter, followed.live.is_none());
         if room.is_err() {
             // It will be back for the rest.
             state.spared_until = Instant::now() + SPARING;

@@ -49,7 +49,7 @@ const WINDOW_GROWTH: u64 = 4;
 
 /// Why an instance can't be had at an epoch.
 pub(super) enum Halt {
-    /// The source's changes do not reach back that far, or the instance was given up for a passing lack of memory.
+    /// The source's changes do not reach back that far or are too many, or the instance was given up for a passing lack of memory.
     Lost,
     /// All its subscribers have left.
     Abandoned,
@@ -346,6 +346,10 @@ impl LiveQuery {
         let few = self.fill(Selection::up_to(UNCLAIMED_BYTES_MAX), probe, bound, source).await;
         if few.bytes <= UNCLAIMED_BYTES_MAX {
             return Ok((few.changes, None));
+        }
+        // Starting afresh costs less than being ended for so large an epoch.
+        if few.bytes > BLAMELESS_BYTES_MAX && source.changes.len() > self.shared.memory.merged_bytes_max() {
+            return Err(Halt::Lost);
         }
         let (bytes, mut memory) = (few.bytes, QueryMemory::new(&self.shared));
         drop(few);

@@ -163,6 +163,26 @@ async fn readers_who_each_want_all_of_a_large_epoch_share_the_gateways_memory() 
     assert_kept_to_memory(&mut cluster, "g1");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn big_epoch_forces_snapshot() {
+    let small_gateway = |layout| Layout { gateways: 1, gateway_flags: vec!["--memory=256MiB".into()], ..layout };
+    let (_directory, mut cluster) = cluster(small_gateway).await;
+    let client = cluster.client();
+    let ddl = format!(
+        "CREATE TABLE t (id INT PRIMARY KEY, width INT);
+         CREATE MATERIALIZED VIEW wide AS SELECT id, repeat('x', width) AS filler FROM t WHERE id < {ROWS} OR width = 1;
+         INSERT INTO t SELECT i, 1 FROM generate_series(1, {ROWS}) AS s(i)"
+    );
+    let loaded = client.sql(&ddl).await.unwrap().epoch;
+    let mut wide = Reader::new(Subscription::new(client.clone(), &["wide"]));
+    wide.reach(loaded).await.unwrap();
+
+    // These are 63 MiB.
+    wide.reach(set_width(&client, 3300).await).await.unwrap();
+    assert_eq!((wide.rows_of_width(3300), wide.rows_of_width(1), wide.snapshots), (ROWS - 1, 0, 1));
+    assert_kept_to_memory(&mut cluster, "g1");
+}
+
 /// Connects to the first gateway, and sends these bytes as far as it takes them.
 async fn send_raw(cluster: &Cluster, request: &str) -> TcpStream {
     let url = cluster.client().gateways()[0].to_string();
