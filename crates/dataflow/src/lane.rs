@@ -91,7 +91,7 @@ impl Lane {
         }
         self.first_vnodes = first_vnodes.into();
         self.state.restart(layout.checkpoint, keep, |vnode| owned[vnode.index()]);
-        self.history.restart(layout.checkpoint, keep, &owned, layout.members);
+        self.history.restart(layout.checkpoint, keep, &owned);
         let has_new_stop = self.layout.as_ref().is_some_and(|old| layout.stopped.len() > old.stopped.len());
         if has_new_stop && let (Some(limits), Some(newest)) = (&self.limits, self.flights.keys().next_back()) {
             limits.note_delayed(*newest);

@@ -21,10 +21,9 @@ use crate::bag::Change;
 const AGE_MAX: Duration = Duration::from_secs(65);
 /// However short memory is, changes stay this long, so that a gateway that is a little behind needs no snapshot.
 const AGE_MIN: Duration = Duration::from_secs(1);
-/// For one view, over all workers. Past it the oldest epochs go early, though none that is not yet in a checkpoint.
+/// For one view. Its changes may all be in one vnode, so each lane may keep this much. Past it the oldest epochs go early,
+/// though none that is not yet in a checkpoint.
 const VIEW_BYTES_MAX: usize = 64 << 20;
-/// The least share of that for one worker, since a view's changes may all be in a few vnodes.
-const VIEW_SHARE_MIN: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct History {
@@ -36,11 +35,13 @@ pub struct History {
     newest: Option<(Epoch, Timestamp)>,
     /// Sections that were loaded and not yet merged into the logs. Those of guests stay here.
     loaded: BTreeMap<Vnode, Vec<Vec<u8>>>,
+    /// The size of those sections when they were last trimmed, and the bytes that have been loaded since.
+    trimmed_bytes: usize,
+    untrimmed_bytes: usize,
     unmerged: bool,
     owned: Vec<bool>,
     /// How many bytes of the logs are of each vnode.
     sizes: Vec<usize>,
-    view_budget: usize,
     /// For all views together. Past it the views with the most lose their oldest epochs, down to [`AGE_MIN`].
     pub bytes_max: Option<usize>,
 }
@@ -189,7 +190,9 @@ impl History {
         let fair_share = self.fair_share();
         let aged = self.times.iter().take_while(|(_, time)| now.since(*time) > AGE_MIN).last().map(|(epoch, _)| *epoch);
         self.views.retain(|_, log| {
-            let is_over = |epoch, bytes| bytes > self.view_budget || (bytes > fair_share && Some(epoch) <= aged);
+            let floor = log.floor;
+            let is_over =
+                |epoch, bytes| epoch <= floor || bytes > VIEW_BYTES_MAX || (bytes > fair_share && Some(epoch) <= aged);
             let spare = |epoch, bytes| epoch <= self.floor || (epoch <= before && is_over(epoch, bytes));
             while let Some((epoch, run)) = log.epochs.pop_front_if(|(epoch, _)| spare(*epoch, log.bytes)) {
                 entries(&run)
@@ -239,7 +242,7 @@ mod tests {
     #[test]
     fn a_leader_whose_clock_is_ahead_does_not_shorten_the_time_for_resuming() {
         let (mut history, views) = (History::default(), ViewSet::from_iter([ViewId(1)]));
-        history.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1], 1);
+        history.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1]);
         for second in 1..=70 {
             let ahead = Duration::from_secs(if second > 10 { 3600 } else { 0 });
             history.note_time(Epoch(second), Timestamp(0) + Duration::from_secs(second) + ahead);
@@ -250,12 +253,45 @@ mod tests {
         }
     }
 
+    /// The owner of only one vnode, which has recorded a mebibyte in each of so many epochs.
+    fn owner_of(vnode: Vnode, epochs: u64) -> History {
+        let (mut owner, row) = (History::default(), vec![0; (1 << 20) - 8]);
+        let owned: Vec<_> = (0..=freshet_protocol::VNODES).map(|index| index == vnode.index()).collect();
+        owner.restart(Epoch(0), &[], &owned);
+        for epoch in (1..=epochs).map(Epoch) {
+            owner.record(ViewId(1), epoch, &[(vnode, &row[..], 1)]);
+            owner.forget(epoch);
+        }
+        owner
+    }
+
+    #[test]
+    fn resume_budget_is_divided() {
+        let (mut owner, views) = (owner_of(Vnode(7), 70), ViewSet::from_iter([ViewId(1)]));
+        assert_eq!(owner.changes(&views, Epoch(6), Epoch(70)).unwrap().len(), 64);
+        assert!(owner.changes(&views, Epoch(5), Epoch(70)).is_none());
+    }
+
+    #[test]
+    fn an_heir_trims_what_it_loads_and_keeps_what_is_promised() {
+        let (mut heir, views) = (History::default(), ViewSet::from_iter([ViewId(1)]));
+        heir.restart(Epoch(40), &[], &[true; freshet_protocol::VNODES + 1]);
+        for vnode in (1..=4).map(Vnode) {
+            let (_, section) = owner_of(vnode, 40).save(Epoch(40), Epoch(40), &[vnode]).next().unwrap();
+            heir.load(vnode, true, &[Bytes::from(section)]).unwrap();
+            assert!(heir.footprint() <= 65 << 20);
+        }
+        let kept = heir.changes(&views, Epoch(24), Epoch(40)).unwrap();
+        assert_eq!(kept.iter().flat_map(|logged| entries(logged.run)).count(), 64);
+        assert!(heir.changes(&views, Epoch(23), Epoch(40)).is_none());
+    }
+
     #[test]
     fn the_next_owner_of_a_vnode_knows_that_an_epoch_was_too_large_to_record() {
         let (table, vnode, row) = (ViewId(1), Vnode(7), vec![0; 1 << 20]);
         let [mut first, mut next] = [(); 2].map(|()| History::default());
-        first.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1], 1);
-        next.restart(Epoch(2), &[], &[true; freshet_protocol::VNODES + 1], 1);
+        first.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1]);
+        next.restart(Epoch(2), &[], &[true; freshet_protocol::VNODES + 1]);
         first.record_unless_too_large(table, Epoch(1), &vec![(vnode, &row[..], -1); 65]);
         first.record_unless_too_large(table, Epoch(2), &[(vnode, &row[..], 1)]);
         assert!(first.footprint() < 2 << 20);

@@ -6,7 +6,10 @@ use bytes::Bytes;
 use freshet_protocol::{Epoch, VNODES, ViewId, Vnode};
 use freshet_rows::{Changes, Malformed, varint};
 
-use super::{History, VIEW_BYTES_MAX, VIEW_SHARE_MIN, entries, put_entry};
+use super::{History, VIEW_BYTES_MAX, entries, put_entry};
+
+/// Loaded sections are trimmed whenever they have grown by a quarter, and by at least this much.
+const UNTRIMMED_BYTES_MAX: usize = 8 << 20;
 
 /// A section is a run of these, each as a view, an epoch and some bytes.
 enum Item<'a> {
@@ -33,10 +36,14 @@ impl<'a> Item<'a> {
             change => Some(Item::Change(view?, epoch, change)),
         }
     }
+
+    fn all(mut section: &'a [u8]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || Item::take(&mut section))
+    }
 }
 
 impl History {
-    pub fn restart(&mut self, checkpoint: Epoch, keep: &[Vnode], owned: &[bool], members: usize) {
+    pub fn restart(&mut self, checkpoint: Epoch, keep: &[Vnode], owned: &[bool]) {
         let kept = flags(keep);
         self.loaded.retain(|vnode, _| kept[vnode.index()]);
         self.times.retain(|(epoch, _)| *epoch <= checkpoint);
@@ -49,7 +56,6 @@ impl History {
         self.sizes.resize(VNODES + 1, 0);
         self.retain(checkpoint, |vnode| kept[vnode.index()] && owned[vnode.index()]);
         (self.owned, self.unmerged) = (owned.to_vec(), true);
-        self.view_budget = (VIEW_BYTES_MAX / members.max(1)).max(VIEW_SHARE_MIN);
     }
 
     fn retain(&mut self, upto: Epoch, keep: impl Fn(Vnode) -> bool) {
@@ -116,9 +122,48 @@ impl History {
             }
             // A copy, so as not to hold on to the state's part of the section.
             self.loaded.entry(vnode).or_default().push(section.to_vec());
+            self.untrimmed_bytes += section.len();
+            if self.untrimmed_bytes > UNTRIMMED_BYTES_MAX.max(self.trimmed_bytes / 4) {
+                self.trim_loaded();
+            }
         }
         self.unmerged = true;
         Ok(())
+    }
+
+    /// Each former owner may have kept a view's whole budget. This raises the view's floor until all that is here of it
+    /// fits, and takes what is below that out of the loaded sections.
+    fn trim_loaded(&mut self) {
+        let mut sizes = BTreeMap::<ViewId, BTreeMap<Epoch, usize>>::new();
+        for item in self.loaded.values().flatten().flat_map(|section| Item::all(section)) {
+            if let Item::Change(view, epoch, change) = item {
+                *sizes.entry(view).or_default().entry(epoch).or_default() += size_of::<Vnode>() + change.len();
+            }
+        }
+        for (view, mut sizes) in sizes {
+            // The log's later epochs may yet be undone.
+            let newest = *sizes.keys().next_back().expect("it has a change");
+            for (epoch, run) in self.views.get(&view).into_iter().flat_map(|log| log.between(Epoch(0), newest)) {
+                *sizes.entry(*epoch).or_default() += run.len();
+            }
+            let mut total = 0;
+            let excess = sizes.into_iter().rev().find(|(_, bytes)| {
+                total += bytes;
+                total > VIEW_BYTES_MAX
+            });
+            if let Some((epoch, _)) = excess {
+                let log = self.views.entry(view).or_default();
+                log.floor = log.floor.max(epoch);
+            }
+        }
+        let is_spare = |item: &Item| matches!(item, Item::Change(view, epoch, _) if self.views.get(view).is_some_and(|log| *epoch <= log.floor));
+        for section in self.loaded.values_mut().flatten().filter(|section| Item::all(section).any(|it| is_spare(&it))) {
+            let mut rest = Vec::new();
+            Item::all(section).filter(|item| !is_spare(item)).for_each(|item| item.write(&mut rest));
+            rest.shrink_to_fit();
+            *section = rest;
+        }
+        (self.trimmed_bytes, self.untrimmed_bytes) = (self.loaded.values().flatten().map(Vec::len).sum(), 0);
     }
 
     /// Merges what was loaded of owned vnodes into the logs. It waits until they are used, to do so once for all.
@@ -127,9 +172,10 @@ impl History {
             return;
         }
         let mut runs = BTreeMap::<ViewId, BTreeMap<Epoch, Vec<u8>>>::new();
+        self.trimmed_bytes = 0;
         for (vnode, sections) in self.loaded.extract_if(.., |vnode, _| self.owned.get(vnode.index()) == Some(&true)) {
-            for mut section in sections.iter().map(Vec::as_slice) {
-                while let Some(item) = Item::take(&mut section) {
+            for section in &sections {
+                for item in Item::all(section) {
                     match item {
                         Item::Floor(None, epoch) => self.floor = self.floor.max(epoch),
                         Item::Floor(Some(view), epoch) => {
