@@ -1,6 +1,6 @@
 # 0520: The swap file is gone
 
-This supersedes [0223](0223-a-swap-file-for-large-epochs.md).
+This supersedes [0223](0223-a-swap-file-for-large-epochs.md). [1060](1060-a-swap-file-that-is-verified.md) brings a swap file back, with checksums.
 
 **Problem.** A worker allocated in a mapped file once its heap was full. The kernel wrote and read those pages unseen, so a disk that returned wrong bytes could give wrong answers, and a checkpoint could keep them.
 

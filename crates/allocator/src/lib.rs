@@ -8,12 +8,18 @@
 //!
 //! A huge block comes from the system's allocator, which maps it by itself. So it grows without being copied, and its memory
 //! is returned when it is freed. With mimalloc, a buffer that doubles takes up to three times its contents for a while.
+//!
+//! [`SwappingAllocator`] wraps it, and keeps a process within a limit by allocating the excess in a file.
+
+mod swap;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::ptr;
 
 use mimalloc::MiMalloc;
+
+pub use swap::{Swap, SwapLimits, SwapLost, SwappingAllocator};
 
 /// Larger blocks are not cached. Caching those of up to 1 MiB gained nothing more.
 const CACHED_BYTES_MAX: usize = 16 * 1024;

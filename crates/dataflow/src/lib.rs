@@ -29,7 +29,7 @@ mod sampling;
 mod shared_sources;
 mod source;
 
-pub use blame::catch_aborts;
+pub use blame::{catch_aborts, excuse_cpu_time};
 pub use engine::Dataflow;
 pub use errors::describe_error;
 pub use one_shot::{Incremental, OneShot};

@@ -4,14 +4,25 @@
 //! their size. All of that saves CPU time. But in a worker that spills, which frees and allocates hundreds of megabytes
 //! a second, it nearly doubled the resident size. So these habits are turned off when the process reaches its budget,
 //! and not before.
+//!
+//! What still does not fit in a worker, such as the copies of one very large epoch, goes to a swap file on the cache's disk.
 
 use std::ffi::c_long;
+use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_allocator::{Swap, SwapLimits, SwapLost};
+use freshet_worker::DiskCache;
 use libmimalloc_sys as mimalloc;
 
 /// How often the resident memory is checked.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// How far a worker's heap may exceed the budget before it allocates in the swap file's arena.
+const HEAP_SLACK_BYTES: u64 = 72 << 20;
+/// How far its resident size may exceed the budget. The rest of the 200 MiB is for what it takes between two checks.
+const RESIDENT_SLACK_BYTES: u64 = 168 << 20;
+/// A worker that its swap file has failed starts afresh with this variable, and then does without one.
+pub const NO_SWAP_VARIABLE: &str = "FRESHET_NO_SWAP";
 /// The options that make the allocator frugal, and their values.
 const FRUGAL_OPTIONS: [(mimalloc::mi_option_t, c_long); 5] = [
     // Free pages go back to the kernel after 10 ms,
@@ -33,6 +44,34 @@ pub fn become_frugal_at(bytes: u64) -> std::io::Result<()> {
         become_frugal();
     };
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+/// Starts a thread that has a worker swap what does not fit in `budget`. It calls `on_loss` if the disk spoils any of that.
+pub fn swap_beyond(budget: u64, cache: Arc<DiskCache>, on_loss: fn()) -> std::io::Result<()> {
+    if std::env::var_os(NO_SWAP_VARIABLE).is_some() {
+        tracing::warn!(
+            "{NO_SWAP_VARIABLE} is set, as it is after the disk has spoiled the swap file, so a very large epoch may pass --memory"
+        );
+        return Ok(());
+    }
+    let limits = SwapLimits {
+        heap_bytes: budget.saturating_add(HEAP_SLACK_BYTES),
+        resident_bytes: budget.saturating_add(RESIDENT_SLACK_BYTES),
+    };
+    let swap = cache.anonymous_file().and_then(|file| Swap::new(file, limits, freshet_dataflow::excuse_cpu_time));
+    let Ok(mut swap) = swap.inspect_err(|error| {
+        tracing::warn!(%error, "can't make a swap file under --cache, so a very large epoch may pass --memory");
+    }) else {
+        return Ok(());
+    };
+    // This thread must go on whatever becomes of the swap file, so it does not log.
+    let tend = move || loop {
+        match swap.tend(cache.room()) {
+            Ok(pause) => std::thread::sleep(pause),
+            Err(SwapLost) => return on_loss(),
+        }
+    };
+    std::thread::Builder::new().name("swap".into()).spawn(tend).map(drop)
 }
 
 fn become_frugal() {

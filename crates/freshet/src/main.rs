@@ -28,10 +28,11 @@ use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{Arg, CommandFactory, FromArgMatches, Parser, Subcommand};
+use freshet_allocator::{Allocator, SwappingAllocator};
 use freshet_limits::CountingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: CountingAllocator<freshet_allocator::Allocator> = CountingAllocator(freshet_allocator::Allocator);
+static ALLOCATOR: CountingAllocator<SwappingAllocator<Allocator>> = CountingAllocator(SwappingAllocator(Allocator));
 
 /// Keeps many standing SQL queries exact and fresh.
 #[derive(Parser)]

@@ -12,6 +12,7 @@ use freshet_dataflow::Dataflow;
 use freshet_protocol::Name;
 use freshet_worker::{ComputeThread, Config, DiskCache, Exit};
 
+use crate::allocator::NO_SWAP_VARIABLE;
 use crate::node::NodeFlags;
 use crate::process::stop_requested;
 
@@ -62,6 +63,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     let cache_bytes = flags.cache_size.map_or(u64::MAX, |size| size.as_u64());
     let cache = DiskCache::open(&flags.node.cache_root(), cache_bytes, flags.direct_io, store.clone())?;
     crate::allocator::become_frugal_at(memory)?;
+    crate::allocator::swap_beyond(memory, cache.clone(), || _ = afresh().env(NO_SWAP_VARIABLE, "1").exec())?;
     freshet_dataflow::catch_aborts();
     // What an epoch makes must end up on the disk, and the machine has other work too.
     let overdraft = cache_bytes.min(freshet_net::machine_memory().saturating_sub(memory) / 2);
@@ -80,14 +82,15 @@ pub async fn run(flags: Flags) -> Result<()> {
             tracing::info!("left the cluster");
             Ok(())
         }
-        Exit::EngineLost => Err(start_afresh()).context("the worker could not start itself afresh"),
+        Exit::EngineLost => Err(afresh().exec()).context("the worker could not start itself afresh"),
     }
 }
 
-/// Replaces this process by a new run of the same program, under the same process id, so that no supervisor is needed.
-/// It returns only if that fails.
-fn start_afresh() -> std::io::Error {
+/// A new run of the same program. It is to replace this one under the same process id, so that no supervisor is needed.
+fn afresh() -> Command {
     let mut arguments = std::env::args_os();
     // This path leads to the running program even if an upgrade has replaced its file.
-    Command::new("/proc/self/exe").arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments);
+    command
 }

@@ -3,13 +3,14 @@
 //! A stack overflow, an allocation that fails and a panic within a panic all end in `SIGABRT`, and none can be caught.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use super::Probe;
 
 thread_local! {
-    /// [`Probe::aborted`] of the lane that this thread is running, or null.
-    static ABORTED: Cell<*const AtomicBool> = const { Cell::new(std::ptr::null()) };
+    /// That of the lane that this thread is running, or null.
+    static PROBE: Cell<*const Probe> = const { Cell::new(std::ptr::null()) };
 }
 
 /// From now on a thread that aborts while it runs a lane sleeps for ever, and the watchdog reports it. The caller must
@@ -17,8 +18,8 @@ thread_local! {
 pub fn catch_aborts() {
     extern "C" fn on_abort(_signal: libc::c_int) {
         // SAFETY: the pointer is set only while `noting` borrows the probe, and that call is further up this stack.
-        if let Some(aborted) = unsafe { ABORTED.get().as_ref() } {
-            aborted.store(true, Relaxed);
+        if let Some(probe) = unsafe { PROBE.get().as_ref() } {
+            probe.aborted.store(true, Relaxed);
             loop {
                 // SAFETY: `pause` has no preconditions, and may be called in a signal handler.
                 unsafe { libc::pause() };
@@ -34,10 +35,19 @@ pub fn catch_aborts() {
     unsafe { libc::signal(libc::SIGABRT, on_abort as *const () as libc::sighandler_t) };
 }
 
-/// Has an abort during `work` shown on the probe. `work` must catch its own panics.
+/// Says that this thread has just spent so much CPU time on something that no view is to answer for, such as swapping.
+/// It may be called in a signal handler.
+pub fn excuse_cpu_time(time: Duration) {
+    // SAFETY: the pointer is set only while `noting` borrows the probe, and that call is further up this stack.
+    if let Some(probe) = unsafe { PROBE.get().as_ref() } {
+        probe.excused_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
+    }
+}
+
+/// Has an abort or an excuse during `work` shown on the probe. `work` must catch its own panics.
 pub(super) fn noting<T>(probe: &Probe, work: impl FnOnce() -> T) -> T {
-    ABORTED.set(&raw const probe.aborted);
+    PROBE.set(probe);
     let result = work();
-    ABORTED.set(std::ptr::null());
+    PROBE.set(std::ptr::null());
     result
 }

@@ -26,7 +26,7 @@ use freshet_protocol::stop::{Culprit, Suspect, Trial};
 use freshet_protocol::{Epoch, ViewId};
 use freshet_rows::Batch;
 
-pub use self::abort::catch_aborts;
+pub use self::abort::{catch_aborts, excuse_cpu_time};
 pub use self::credit::{Credit, CreditedReader};
 use self::pairs::PairSample;
 pub use self::supervisor::{Account, supervise};
@@ -104,6 +104,8 @@ pub struct Probe {
     review_nanos: AtomicU64,
     /// In nanoseconds: the CPU time that the watchdog has seen, and the lane has not charged to a site yet.
     uncharged: AtomicU64,
+    /// In nanoseconds: what [`excuse_cpu_time`] has been told since the watchdog last looked.
+    excused_nanos: AtomicU64,
     /// The CPU clock of the thread that is running the lane, or zero while none is.
     clock: AtomicI32,
     /// That thread is judging what it has used. The time for that is no view's.

@@ -27,8 +27,9 @@ const CHARGE_BYTES_MIN: i64 = 256 << 10;
 const REVIEW_CPU: Duration = Duration::from_millis(100);
 /// If judging it takes long, it is put off until the epoch has worked this many times as long again.
 const WORK_PER_REVIEW_TIME: u32 = 10;
-/// The memory is judged each time that a level has allocated this much more.
+/// The memory is judged each time that a level has allocated this much more. Each lane counts for its share of that, or the second amount.
 const REVIEW_BYTES: i64 = 32 << 20;
+const LANE_REVIEW_BYTES_MIN: i64 = 2 << 20;
 /// If judging it takes long, it is put off until the level has allocated so many bytes for each nanosecond of that.
 const BYTES_PER_REVIEW_NANO: i64 = 4;
 /// A view that can be built again answers for at least this share of an exploding join's cost, however few of the pairs it
@@ -289,11 +290,12 @@ impl Supervisor {
         self.unearned_bytes = own_unearned;
         let passes_room =
             total > self.limits.memory_room.load(Relaxed) && !std::mem::replace(&mut self.has_passed_room, true);
-        if !passes_room && self.allocated < self.reviewed_bytes + REVIEW_BYTES {
+        let review_bytes = (REVIEW_BYTES / self.limits.lanes as i64).max(LANE_REVIEW_BYTES_MIN);
+        if !passes_room && self.allocated < self.reviewed_bytes + review_bytes {
             return Ok(());
         }
         let (verdict, took) = self.review(|this| this.review_memory(total, unearned));
-        self.reviewed_bytes = self.allocated + (took.as_nanos() as i64 * BYTES_PER_REVIEW_NANO - REVIEW_BYTES).max(0);
+        self.reviewed_bytes = self.allocated + (took.as_nanos() as i64 * BYTES_PER_REVIEW_NANO - review_bytes).max(0);
         verdict
     }
 

@@ -14,6 +14,8 @@ use crate::circuit::{TOO_SLOW, broken, bug};
 pub(super) const SUSPECT_AFTER: Duration = Duration::from_millis(200);
 /// At most this much is charged for the time between two inspections. After a longer gap it is unknown where it went.
 const SAMPLE_MAX: Duration = Duration::from_millis(100);
+/// But at least one part in so many is, whatever has been excused. Otherwise a view could spin for ever on swapped memory.
+const CHARGED_PARTS_MIN: u32 = 64;
 /// A lane that was interrupted is given up once it has computed for this long without coming to an interruption point.
 const INTERRUPTION_WAIT_MAX: Duration = Duration::from_secs(3);
 
@@ -48,6 +50,11 @@ fn read(clock: libc::clockid_t) -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+/// How much of the CPU time between two inspections the views answer for.
+fn chargeable(used: Duration, excused: Duration) -> Duration {
+    used.saturating_sub(excused).max(used / CHARGED_PARTS_MIN).min(SAMPLE_MAX)
+}
+
 impl LaneWatchdog {
     pub fn new(limits: Arc<Limits>, probes: impl Iterator<Item = Arc<Probe>>) -> Self {
         Self { limits, lanes: probes.map(|probe| Watched { probe, last: None }).collect() }
@@ -60,9 +67,10 @@ impl Watched {
     fn sample(&mut self) -> Duration {
         let clock = self.probe.clock.load(Relaxed);
         let now = (clock != 0).then(|| (clock, read(clock)));
+        let excused = Duration::from_nanos(self.probe.excused_nanos.swap(0, Relaxed));
         match (std::mem::replace(&mut self.last, now), now) {
             (Some((earlier_clock, earlier)), Some((clock, now))) if earlier_clock == clock => {
-                let used = now.saturating_sub(earlier).min(SAMPLE_MAX).as_nanos() as u64;
+                let used = chargeable(now.saturating_sub(earlier), excused).as_nanos() as u64;
                 self.probe.cpu_nanos.fetch_add(used, Relaxed);
                 Duration::from_nanos(self.probe.uncharged.fetch_add(used, Relaxed) + used)
             }
@@ -108,5 +116,17 @@ impl Watchdog for LaneWatchdog {
             }
         }
         inspection
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn swapping_is_not_charged_to_views_but_does_not_hide_one_that_spins() {
+        let millis =
+            |used, excused| chargeable(Duration::from_millis(used), Duration::from_millis(excused)).as_millis();
+        assert_eq!([millis(64, 0), millis(64, 60), millis(64, 70)], [64, 4, 1]);
     }
 }

@@ -82,7 +82,11 @@ impl Scene {
 
     async fn with_threads(workers: usize, threads: usize, memory: &str, disk: &str, cpu_limit: &str) -> Scene {
         let settings = [("MEMORY", memory), ("CACHE_SIZE", disk), ("VIEW_CPU_LIMIT", cpu_limit)];
-        let environment = settings.map(|(name, value)| (format!("FRESHET_{name}"), value.to_owned())).into();
+        Scene::with_settings(workers, threads, &settings).await
+    }
+
+    async fn with_settings(workers: usize, threads: usize, settings: &[(&str, &str)]) -> Scene {
+        let environment = settings.iter().map(|(name, value)| (format!("FRESHET_{name}"), value.to_string())).collect();
         let gateway_flags = vec!["--memory=1GiB".to_owned()];
         let layout = |layout| Layout { workers, threads, environment, gateway_flags, ..layout };
         let (_directory, cluster) = crate::support::cluster(layout).await;
@@ -251,11 +255,14 @@ async fn edit_stops_join_never_although_it_replays_a_large_spilled_key() {
         let numbers = format!("generate_series({}, {}) n", batch * 10_000 + 1, (batch + 1) * 10_000);
         scene.run(&format!("INSERT INTO moves SELECT n, 1, repeat(md5(n::text), 16) FROM {numbers}")).await;
     }
-    scene.run("INSERT INTO ports VALUES (1, 'Oslo')").await;
-    assert_eq!(scene.run("SELECT * FROM different").await, json!([["Oslo", 200_000]]));
-    // This gets in only when the worker has flushed what that epoch made.
-    scene.run("INSERT INTO moves VALUES (0, 1, 'one more')").await;
-    assert_eq!(scene.stops().await, [""; 0]);
+    within_budget(scene.cluster.process_id("w1").unwrap(), 32, async {
+        scene.run("INSERT INTO ports VALUES (1, 'Oslo')").await;
+        assert_eq!(scene.run("SELECT * FROM different").await, json!([["Oslo", 200_000]]));
+        // This gets in only when the worker has flushed what that epoch made.
+        scene.run("INSERT INTO moves VALUES (0, 1, 'one more')").await;
+        assert_eq!(scene.stops().await, [""; 0]);
+    })
+    .await;
     assert_eq!(scene.run("SELECT * FROM different").await, json!([["Oslo", 200_001]]));
 }
 
@@ -269,8 +276,11 @@ async fn batch_stops_view_never_if_its_rows_are_ordinary() {
              CREATE MATERIALIZED VIEW padded AS SELECT id, lpad(id::text, 600) FROM t",
         )
         .await;
-    scene.run("INSERT INTO t SELECT generate_series(1, 300000)").await;
-    assert_eq!(scene.stops().await, [""; 0]);
+    within_budget(scene.cluster.process_id("w1").unwrap(), 32, async {
+        scene.run("INSERT INTO t SELECT generate_series(1, 300000)").await;
+        assert_eq!(scene.stops().await, [""; 0]);
+    })
+    .await;
     assert_eq!(scene.run("SELECT * FROM hashed").await, json!([[32 * 300_000]]));
 }
 
@@ -451,7 +461,7 @@ async fn a_window_whose_results_grow_with_its_frame_is_stopped_before_it_kills_a
 
 /// No thread sees more than a small part of what it allocates.
 #[tokio::test]
-async fn a_runaway_that_is_spread_over_many_threads_is_stopped() {
+async fn a_runaway_that_is_spread_over_many_threads_is_stopped_within_the_budget() {
     let mut scene = Scene::with_threads(1, 32, "256MiB", "4GiB", "1h").await;
     scene
         .run(
@@ -459,8 +469,11 @@ async fn a_runaway_that_is_spread_over_many_threads_is_stopped() {
              CREATE MATERIALIZED VIEW stories AS SELECT string_agg(body, '') OVER (PARTITION BY part ORDER BY id) FROM t",
         )
         .await;
-    scene.run("INSERT INTO t SELECT n % 128, n, repeat('x', 200) FROM generate_series(1, 128000) n").await;
-    assert_eq!(scene.stops().await, ["stories out_of_memory"]);
+    within_budget(scene.cluster.process_id("w1").unwrap(), 256, async {
+        scene.run("INSERT INTO t SELECT n % 128, n, repeat('x', 200) FROM generate_series(1, 128000) n").await;
+        assert_eq!(scene.stops().await, ["stories out_of_memory"]);
+    })
+    .await;
 }
 
 /// The workers believe that they have far more memory than the kernel lets them have.

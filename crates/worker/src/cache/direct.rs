@@ -28,8 +28,13 @@ thread_local! {
 
 struct Ring {
     queues: IoUring,
-    buffer: Vec<u8>,
+    buffer: Vec<Page>,
 }
+
+/// Direct reads need this alignment. It also keeps a buffer out of the swap file, which would not see the disk write to it.
+#[derive(Clone)]
+#[repr(align(4096))]
+struct Page(#[expect(dead_code, reason = "it is read as bytes")] [u8; PAGE_BYTES as usize]);
 
 /// Fails if the kernel does not allow `io_uring`, as in many containers.
 pub fn check_support() -> io::Result<()> {
@@ -59,7 +64,7 @@ pub fn read(reads: &[(&File, Extent)], mut visit: impl FnMut(usize, &[u8])) {
             return std::mem::forget(ring);
         }
     }
-    if ring.buffer.len() > KEPT_BUFFER_BYTES_MAX {
+    if size_of_val(&*ring.buffer) > KEPT_BUFFER_BYTES_MAX {
         ring.buffer = Vec::new();
     }
     RING.set(Some(ring));
@@ -97,12 +102,12 @@ impl Ring {
     /// Nothing is visited before all reads have ended, so that a panic in `visit` frees no buffer that is being filled.
     fn read(&mut self, reads: &[(&File, Extent)], mut visit: impl FnMut(usize, &[u8])) -> io::Result<()> {
         let (spans, span_of) = join_neighbours(reads);
-        let needed = spans.iter().map(|(_, pages)| pages.len as usize).sum::<usize>() + PAGE_BYTES as usize;
-        self.buffer.resize(needed.max(self.buffer.len()), 0);
+        let needed = spans.iter().map(|(_, pages)| pages.len as usize).sum::<usize>().div_ceil(size_of::<Page>());
+        self.buffer.resize(needed.max(self.buffer.len()), Page([0; _]));
         let (mut starts, mut lengths) = ([0; READS_IN_FLIGHT_MAX], [0; READS_IN_FLIGHT_MAX]);
-        let mut start = self.buffer.as_ptr().align_offset(PAGE_BYTES as usize);
+        let mut start = 0;
         for (number, (file, pages)) in spans.iter().enumerate() {
-            let target = self.buffer.as_mut_ptr().wrapping_add(start);
+            let target = self.buffer.as_mut_ptr().cast::<u8>().wrapping_add(start);
             let entry = opcode::Read::new(types::Fd(file.as_raw_fd()), target, pages.len).offset(pages.offset).build();
             // SAFETY: each read has its own part of the buffer, which is not touched again until all have completed.
             unsafe { self.queues.submission().push(&entry.user_data(number as u64)) }.expect("the queue has room");
@@ -120,9 +125,12 @@ impl Ring {
                 pending -= 1;
             }
         }
+        // SAFETY: a page is only bytes.
+        let buffer =
+            unsafe { std::slice::from_raw_parts(self.buffer.as_ptr().cast::<u8>(), size_of_val(&*self.buffer)) };
         for (number, ((_, extent), span)) in reads.iter().zip(span_of).enumerate() {
             let skipped = (extent.offset - spans[span].1.offset) as usize;
-            let read = &self.buffer[starts[span]..][..lengths[span]];
+            let read = &buffer[starts[span]..][..lengths[span]];
             if let Some(bytes) = read.get(skipped..skipped + extent.len as usize) {
                 visit(number, bytes);
             }

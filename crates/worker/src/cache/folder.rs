@@ -154,6 +154,14 @@ impl Folder {
         Ok(())
     }
 
+    pub fn anonymous_file(&self) -> io::Result<File> {
+        self.create()?;
+        let file = tempfile::tempfile_in(&self.path)?;
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        Ok(file)
+    }
+
     /// Fails if the folder is gone and can't be made again.
     pub fn check(&self) -> io::Result<()> {
         self.create()

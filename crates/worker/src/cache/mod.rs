@@ -137,6 +137,16 @@ impl DiskCache {
         self.folder.bytes()
     }
 
+    /// Makes a file without a name on the cache's disk. It goes away with the process.
+    pub fn anonymous_file(&self) -> std::io::Result<std::fs::File> {
+        self.folder.anonymous_file()
+    }
+
+    /// The disk space that is free, and that the cache's size allows beside the sorted runs.
+    pub fn room(&self) -> u64 {
+        self.folder.room()
+    }
+
     /// Why the disk takes no files, if that is not for lack of room.
     pub(crate) fn error(&self) -> Option<String> {
         self.shared().error.clone()

@@ -105,10 +105,11 @@ async fn so_it_is_if_one_row_takes_too_much_memory() {
     assert_eq!(scene.stops().await, ["v out_of_memory"]);
 }
 
-/// Each step of the trial is small, and only all of them together are too much for the machine.
+/// Each step of the trial is small, and only all of them together are too much for the machine, where the worker can't swap.
 #[tokio::test]
 async fn so_it_is_if_its_trial_keeps_killing_the_workers() {
-    let mut scene = Scene::with_disk(1, "32MiB", "8GiB", "1h").await;
+    let settings = [("MEMORY", "32MiB"), ("CACHE_SIZE", "8GiB"), ("VIEW_CPU_LIMIT", "1h"), ("NO_SWAP", "1")];
+    let mut scene = Scene::with_settings(1, 1, &settings).await;
     scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', n) FROM t")).await;
     scene.run("INSERT INTO t SELECT generate_series(1, 20000), 100000").await;
     scene.kill_large_workers_until_a_stop().await;
@@ -145,6 +146,44 @@ async fn delete_stops_table_at_most_until_it_is_resumed_and_never_under_a_view_o
     }
     scene.run("ALTER TABLE alone RESUME").await;
     assert_eq!(scene.run("SELECT (SELECT count(*) FROM alone), * FROM v").await, json!([[1, 1]]));
+}
+
+/// The view is over a retention, so it could not be built again.
+#[tokio::test]
+async fn a_spoiled_swap_file_changes_no_answer_and_stops_no_view() {
+    let mut scene = Scene::with_disk(1, "32MiB", "4GiB", "1h").await;
+    let worker = scene.cluster.process_id("w1").unwrap();
+    let is_swap_file = |path: &std::path::PathBuf| {
+        let is_unnamed = std::fs::read_link(path).is_ok_and(|it| it.to_string_lossy().ends_with("(deleted)"));
+        is_unnamed && path.is_file()
+    };
+    let files = std::fs::read_dir(format!("/proc/{worker}/fd")).unwrap();
+    let path = files.map(|entry| entry.unwrap().path()).find(is_swap_file).expect("it has a swap file");
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    let spoil = async {
+        loop {
+            file.set_len(0).unwrap();
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    let work = async {
+        scene
+            .run(
+                "CREATE TABLE t (id INT) WITH (retention = '1 hour');
+                 CREATE MATERIALIZED VIEW padded AS SELECT id, lpad(id::text, 600) AS body FROM t;
+                 CREATE MATERIALIZED VIEW v AS SELECT count(DISTINCT body), sum(length(body)) FROM padded",
+            )
+            .await;
+        scene.run("INSERT INTO t SELECT generate_series(1, 200000)").await;
+        assert_eq!(scene.run("SELECT * FROM v").await, json!([[200_000, 600 * 200_000]]));
+        assert_eq!(scene.stops().await, [""; 0]);
+    };
+    tokio::select! {
+        () = spoil => {}
+        () = work => {}
+    }
+    let environment = std::fs::read(format!("/proc/{worker}/environ")).unwrap();
+    assert!(String::from_utf8_lossy(&environment).contains("FRESHET_NO_SWAP"), "it has not started afresh");
 }
 
 #[tokio::test]

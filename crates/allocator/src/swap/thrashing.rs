@@ -1,0 +1,84 @@
+//! Bounds the time that swapping takes.
+//!
+//! Work that goes over its pages in order reads each a few times. Work that jumps about in more pages than fit, such as a
+//! large sort, misses at nearly every step, and would hold up its pool for many minutes. So misses are allowed in proportion
+//! to the pages that are used. Beyond that, the limit on resident pages rises until the work gets on.
+
+use std::time::Instant;
+
+/// A miss takes about 40 µs. So many are allowed at once, and so many more for each page and each second.
+const MISSES_AT_ONCE: f64 = 200_000.0;
+const MISSES_PER_PAGE: f64 = 6.0;
+const MISSES_PER_SECOND: f64 = 2000.0;
+/// The limit rises by half of what it has risen so far, but at least by this much. It may do so again after so many misses.
+const RISE_BYTES_MIN: usize = 16 << 20;
+const MISSES_PER_RISE: f64 = 20_000.0;
+/// Once misses are rare again, it sinks at this pace.
+const SINKING_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+
+pub struct Thrashing {
+    misses_left: f64,
+    extra_bytes: usize,
+    reviewed: Instant,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    /// Since the last review.
+    pub misses: usize,
+    pub new_pages: usize,
+    pub stored_pages: usize,
+    /// How far the resident pages are past their ordinary limit.
+    pub excess_bytes: usize,
+}
+
+impl Thrashing {
+    pub fn new(now: Instant) -> Self {
+        Self { misses_left: MISSES_AT_ONCE, extra_bytes: 0, reviewed: now }
+    }
+
+    /// How far the resident pages may pass their ordinary limit from now on.
+    pub fn extra_bytes(&mut self, now: Instant, usage: Usage) -> usize {
+        let seconds = (now - std::mem::replace(&mut self.reviewed, now)).as_secs_f64();
+        let earned = usage.new_pages as f64 * MISSES_PER_PAGE + seconds * MISSES_PER_SECOND;
+        let most = MISSES_AT_ONCE + (usage.stored_pages + usage.new_pages) as f64 * MISSES_PER_PAGE;
+        self.misses_left = (self.misses_left + earned).min(most) - usage.misses as f64;
+        if self.misses_left < 0.0 {
+            self.misses_left = MISSES_PER_RISE;
+            self.extra_bytes = usage.excess_bytes + RISE_BYTES_MIN.max(usage.excess_bytes / 2);
+        } else if self.misses_left > 2.0 * MISSES_PER_RISE {
+            self.extra_bytes = self.extra_bytes.saturating_sub((seconds * SINKING_BYTES_PER_SECOND) as usize);
+        }
+        if usage.stored_pages == 0 && usage.excess_bytes == 0 {
+            (self.misses_left, self.extra_bytes) = (MISSES_AT_ONCE, 0);
+        }
+        self.extra_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const PAGES: usize = 100_000;
+
+    #[test]
+    fn the_limit_rises_only_while_the_same_pages_are_missed_again_and_again() {
+        let (mut now, mut excess_bytes) = (Instant::now(), 0);
+        let mut thrashing = Thrashing::new(now);
+        let mut play = |seconds, misses, new_pages| {
+            for _ in 0..seconds {
+                now += Duration::from_secs(1);
+                excess_bytes =
+                    thrashing.extra_bytes(now, Usage { misses, new_pages, stored_pages: PAGES, excess_bytes });
+            }
+            excess_bytes
+        };
+        assert_eq!(play(100, 30_000, PAGES / 10), 0);
+        assert_eq!(play(25, 30_000, 0), 0);
+        assert!(play(12, 30_000, 0) > 256 << 20);
+        assert_eq!(play(600, 0, 0), 0);
+    }
+}
