@@ -8,10 +8,10 @@ use std::str::FromStr;
 use freshet_plan::{Comparison, Element, Type, Value};
 use freshet_rows::Codec;
 use freshet_rows::array::{self, List, NULL_ITEM};
-use regex::{Captures, Regex};
 
 use super::Builtin;
 use super::patterns::{Flags, Posix, matches};
+use super::search::{Groups, Regex};
 use super::strings::check_growth;
 use crate::eval::kernel::{Any, AnyArray, Bool, Bytea, Int4, Int4Array, Parsed, Text, TextArray, Word};
 use crate::{Code, Error, Result, print};
@@ -37,7 +37,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     total "string_to_array"(s: Text, separator: TextArray) -> TextArray = texts(split(s, separator).into_iter().map(Some));
     partial "regexp_split_to_array"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray =
         texts(split_at_matches(s, pattern.with(flags)?).into_iter().map(Some));
-    partial "regexp_match"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray = pattern.with(flags)?.captures(s).map(groups).transpose()?;
+    partial "regexp_match"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray = pattern.with(flags)?.groups_at(s, 0).map(groups).transpose()?;
     // The rows that `regexp_matches` returns. Each is an array, and is given here in its text form, since there are no
     // arrays of arrays.
     partial "regexp_matches rows"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray = all_groups(s, &pattern, flags)?;
@@ -180,10 +180,10 @@ fn split<'a>(s: &'a str, separator: List) -> Vec<&'a str> {
 /// directly after another match.
 fn split_at_matches<'a>(s: &'a str, regex: &Regex) -> Vec<&'a str> {
     let (mut pieces, mut start) = (Vec::new(), 0);
-    for found in matches(regex, s).map(|groups| groups.get_match()) {
-        if found.start() < s.len() && found.end() > start {
-            pieces.push(&s[start..found.start()]);
-            start = found.end();
+    for found in matches(regex, s).map(|groups| groups.range()) {
+        if found.start < s.len() && found.end > start {
+            pieces.push(&s[start..found.start]);
+            start = found.end;
         }
     }
     pieces.push(&s[start..]);
@@ -191,11 +191,11 @@ fn split_at_matches<'a>(s: &'a str, regex: &Regex) -> Vec<&'a str> {
 }
 
 /// What the parenthesised groups matched, or the whole match if the pattern has none.
-fn groups(found: Captures) -> Result<Vec<u8>> {
-    let groups = || found.iter().skip(usize::from(found.len() > 1)).map(|group| group.map(|group| group.as_str()));
+fn groups(found: Groups) -> Result<Vec<u8>> {
+    let groups = || (usize::from(found.count() > 1)..found.count()).map(|group| found.get(group));
     // Groups may be nested, so each can be a copy of the whole match.
     let bytes: usize = groups().flatten().map(str::len).sum();
-    check_growth(bytes.saturating_sub(2 * found.get_match().len()))?;
+    check_growth(bytes.saturating_sub(2 * found.range().len()))?;
     Ok(texts(groups()))
 }
 

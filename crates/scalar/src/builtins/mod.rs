@@ -43,6 +43,7 @@ mod json;
 mod math;
 mod number_template;
 mod patterns;
+mod search;
 mod strings;
 mod system;
 mod time_template;

@@ -5,9 +5,10 @@ use std::str::{Chars, FromStr};
 use std::sync::OnceLock;
 
 use memchr::memmem::Finder;
-use regex::{Captures, Regex, RegexBuilder};
+use regex::RegexBuilder;
 
 use super::Builtin;
+use super::search::{Groups, Regex};
 use super::strings::{check_growth, lower};
 use crate::error::quoted;
 use crate::eval::kernel::{Bool, Int4, Parsed, Text, Word};
@@ -25,7 +26,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "regexp_like"(s: Text, pattern: Parsed<Posix>) -> Bool = pattern.regex().is_match(s);
     partial "regexp_like"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> Bool = pattern.with(flags)?.is_match(s);
     partial "regexp_count"(s: Text, pattern: Parsed<Posix>) -> Int4 = matches(pattern.regex(), s).count() as i32;
-    partial "regexp_substr"(s: Text, pattern: Parsed<Posix>) -> Text = pattern.regex().find(s).map(|found| found.as_str());
+    partial "regexp_substr"(s: Text, pattern: Parsed<Posix>) -> Text = pattern.regex().find(s);
     partial "substring"(s: Text, pattern: Parsed<Posix>) -> Text = first_group(pattern.regex(), s);
     partial "regexp_replace"(s: Text, pattern: Parsed<Posix>, with: Text) -> Text = pattern.replace(s, with, Flags::default())?;
     partial "regexp_replace"(s: Text, pattern: Parsed<Posix>, with: Text, flags: Word<Flags>) -> Text = pattern.replace(s, with, flags)?;
@@ -64,7 +65,8 @@ fn compile(source: &str, ignore_case: bool) -> Result<Regex> {
     let bytes_max = REGEX_BYTES_MAX.min(GROUPS_TIMES_BYTES_MAX / groups.max(1));
     let mut builder = RegexBuilder::new(source);
     builder.case_insensitive(ignore_case).dot_matches_new_line(true).size_limit(bytes_max);
-    builder.build().map_err(|_| Code::InvalidRegex.error(format!("invalid regular expression: {}", quoted(source))))
+    let regex = builder.build().map(|regex| Regex::new(regex, ignore_case));
+    regex.map_err(|_| Code::InvalidRegex.error(format!("invalid regular expression: {}", quoted(source))))
 }
 
 #[derive(Clone)]
@@ -270,15 +272,13 @@ fn respell(pattern: &str) -> Result<String> {
 }
 
 /// All matches, from left to right. Unlike the crate's own iterator, it finds an empty match right after another match.
-pub(super) fn matches<'a>(regex: &Regex, s: &'a str) -> impl Iterator<Item = Captures<'a>> {
+pub(super) fn matches<'a>(regex: &Regex, s: &'a str) -> impl Iterator<Item = Groups<'a>> {
     let mut start = Some(0);
     std::iter::from_fn(move || {
-        // Each search may read all the rest of the text, so many matches can take very long.
-        freshet_limits::interruption_point();
-        let groups = regex.captures_at(s, start?)?;
-        let found = groups.get_match();
-        let step = if found.is_empty() { s[found.end()..].chars().next().map(char::len_utf8) } else { Some(0) };
-        start = step.map(|step| found.end() + step);
+        let groups = regex.groups_at(s, start?)?;
+        let found = groups.range();
+        let step = if found.is_empty() { s[found.end..].chars().next().map(char::len_utf8) } else { Some(0) };
+        start = step.map(|step| found.end + step);
         Some(groups)
     })
 }
@@ -303,9 +303,9 @@ impl Posix {
     fn replace<'a>(&self, s: &'a str, with: &str, flags: Flags) -> Result<Cow<'a, str>> {
         let (mut replaced, mut copied) = (String::new(), 0);
         for groups in matches(self.with(flags)?, s).take(if flags.is_global { usize::MAX } else { 1 }) {
-            let group = |index| groups.get(index).map_or("", |group| group.as_str());
-            replaced.push_str(&s[copied..groups.get_match().start()]);
-            copied = groups.get_match().end();
+            let group = |index| groups.get(index).unwrap_or_default();
+            replaced.push_str(&s[copied..groups.range().start]);
+            copied = groups.range().end;
             let mut chars = with.chars();
             while let Some(c) = chars.next() {
                 match (c == '\\').then(|| chars.next()).flatten() {
@@ -323,5 +323,6 @@ impl Posix {
 
 /// What the first parenthesised group matched, or the whole match if the pattern has none.
 fn first_group<'a>(regex: &Regex, s: &'a str) -> Option<&'a str> {
-    Some(regex.captures(s)?.get(usize::from(regex.captures_len() > 1))?.as_str())
+    let groups = regex.groups_at(s, 0)?;
+    groups.get(usize::from(groups.count() > 1))
 }
