@@ -14,9 +14,10 @@ use freshet_dataflow::OneShot;
 use freshet_delivery::{Route, Version};
 use freshet_live::{Evaluator, Query, RowFilter, Stall, common_lookup, is_light_plan};
 use freshet_plan::{Expr, Op, Plan, Type};
-use freshet_protocol::Epoch;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Source;
+use freshet_protocol::status::{WorkerState, WorkerStatus};
+use freshet_protocol::{DEFAULT_POOL, Epoch};
 use freshet_rows::lookup::{Collected, Lookup};
 use freshet_rows::{Batch, Codec};
 use freshet_sql::Select;
@@ -75,6 +76,21 @@ impl Gateway {
         Ok(turn.expect("the semaphore is never closed"))
     }
 
+    /// An epoch from `least` on that these routes have published. A query without any has the epoch of the default pool,
+    /// but does not wait for that pool while it is down.
+    async fn until_readable(&self, routes: &[Route], least: Epoch) -> Sealed {
+        let without_workers = self.uplink.until(|cluster| {
+            let is_up = |worker: &WorkerStatus| *worker.pool == *DEFAULT_POOL && worker.state != WorkerState::Down;
+            cluster.status().filter(|status| !status.workers.iter().any(is_up))?;
+            cluster.at_or_after(least)
+        });
+        tokio::select! {
+            biased;
+            readable = self.delivery.until_readable(routes, least) => readable,
+            sealed = without_workers, if routes.is_empty() => sealed,
+        }
+    }
+
     /// One with all DDL up to this epoch, and with all that has been answered anywhere. In an older one a name might
     /// stand for something else without looking wrong.
     pub(super) async fn catalog_since(&self, min_epoch: Epoch) -> Result<Arc<Version>> {
@@ -122,7 +138,7 @@ impl Running {
         let mut least = if sources.is_empty() { min_epoch } else { min_epoch.max(version.since) };
         loop {
             let readable = || {
-                let newest = gateway.delivery.until_readable(&routes, least);
+                let newest = gateway.until_readable(&routes, least);
                 patiently(format!("epoch {least}"), async move { pinned.unwrap_or(newest.await) })
             };
             let mut at = readable().await?;
