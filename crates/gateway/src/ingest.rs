@@ -142,6 +142,11 @@ impl Admission {
         (self.table, &self.version.catalog.tables[&self.table])
     }
 
+    /// Numbers a statement's batch. No refusal frees such a number for other rows.
+    pub(crate) fn number(&mut self, sequence: Sequence) {
+        (self.destination.sequence, self.arrived) = (Some(sequence), None);
+    }
+
     /// For a batch that turns out larger than was said.
     pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
         Ok(self.room.grow_to(bytes)?)

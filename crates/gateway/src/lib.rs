@@ -188,6 +188,7 @@ impl Gateway {
                 tasks.spawn(gateway.clone().replan_views());
             }
             tasks.spawn(gateway.clone().watch_swaps());
+            tasks.spawn(gateway.clone().watch_scripts());
             tasks.spawn(gateway.clone().watch_complaints());
             tasks.spawn(source::run(gateway, secrets));
             tasks.join_all().await;

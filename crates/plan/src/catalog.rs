@@ -11,7 +11,7 @@ use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Column, GivenUp, Graph, PendingSwap, Plan, Policy, Pools, PostgresDatabase, PostgresSource, Statistics,
+    Column, GivenUp, Graph, PendingSwap, Plan, Policy, Pools, PostgresDatabase, PostgresSource, Script, Statistics,
     TableSource, Token,
 };
 
@@ -32,6 +32,8 @@ pub struct Catalog {
     pub former_names: BTreeMap<String, FormerName>,
     /// A request that replaces views. It takes effect once the new views have been backfilled.
     pub pending: Option<PendingSwap>,
+    /// A request that has made some of its changes of the catalog, and is to make more.
+    pub script: Option<Script>,
     /// The latest replacements and moves that were given up, by the versions in which they began.
     pub given_up: BTreeMap<CatalogVersion, GivenUp>,
     /// The views that stayed stopped when a view that they read was resumed, because a backfill would have cost them
@@ -129,6 +131,13 @@ pub struct View {
     /// If this is an index, the names of the indexed columns. An index is a materialized copy of the one relation that
     /// it `reads`, so it is backfilled, moved and stopped like any view. No statement can read it by its name.
     pub index: Option<Vec<String>>,
+}
+
+impl View {
+    /// The positions of its `char(n)` columns.
+    pub fn padded(&self) -> Vec<usize> {
+        self.definition.declared.iter().filter(|(_, declared)| declared.is_padded()).map(|(at, _)| *at).collect()
+    }
 }
 
 /// What is known of a view's definition beside its SQL.

@@ -33,7 +33,14 @@ pub enum Request {
     LastWrite(Ticket, Vec<(TableId, Keys)>, WriterId),
     /// All problems that this gateway's sources have now. The coordinator passes them on, as a [`Notice::Problems`].
     Problems(Name, Vec<String>),
+    /// This gateway is running a script. It says so a few times a second, and gets no answer.
+    Running(RunnerId),
+    /// The verdict is `Applied` if nobody has said so of this runner for too long, and `Conflict` otherwise.
+    IsGone(Ticket, RunnerId),
 }
+
+/// One gateway's turn at a request that changes the catalog several times. It is drawn at random.
+pub type RunnerId = u64;
 
 /// Pairs a verdict with its request, on one connection.
 pub type Ticket = u64;

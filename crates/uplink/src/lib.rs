@@ -24,7 +24,8 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{
-    BuildChange, CatalogChange, Keys, Lock, LockId, PoolRules, Request, TableRules, Ticket, Verdict, Write, WriterId,
+    BuildChange, CatalogChange, Keys, Lock, LockId, PoolRules, Request, RunnerId, TableRules, Ticket, Verdict, Write,
+    WriterId,
 };
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
 use freshet_protocol::{
@@ -183,6 +184,16 @@ impl Uplink {
     /// Tells the other gateways all problems of this one's sources. They forget them unless it is repeated every second.
     pub fn share_problems(&self, problems: Vec<String>) {
         self.command(Command::ShareProblems(problems));
+    }
+
+    /// Tells the coordinator that this runner lives. It must be repeated a few times a second.
+    pub fn keep_running(&self, runner: RunnerId) {
+        self.command(Command::Tell(Request::Running(runner)));
+    }
+
+    /// Whether the coordinator has given this runner up.
+    pub async fn is_gone(&self, runner: RunnerId) -> Result<bool, Unanswered> {
+        Ok(matches!(self.request(move |ticket| Request::IsGone(ticket, runner)).await?, Verdict::Applied(_)))
     }
 
     pub async fn drain(&self, worker: Name) -> Result<Verdict, Unanswered> {

@@ -38,6 +38,12 @@ impl Leader {
                 self.notify([peer], &Notice::Retained(ticket, self.ledger.retained(table).map(Arc::new)));
             }
             Request::Problems(name, problems) => self.notify_all(&Notice::Problems(name, problems)),
+            Request::Running(runner) => self.runners.hear(now, runner, peer),
+            Request::IsGone(ticket, runner) => {
+                let is_gone = self.runners.is_gone(now, runner, &self.gateways);
+                let verdict = if is_gone { Verdict::Applied(sealed) } else { Verdict::Conflict };
+                self.notify([peer], &Notice::Verdicts(vec![(ticket, verdict)]));
+            }
             Request::Drain(ticket, name) => {
                 let mut running = false;
                 for roster in self.pools.values_mut().map(|pool| &mut pool.steering.roster) {

@@ -6,6 +6,7 @@
 mod cut_off;
 mod gateways;
 mod pools;
+mod runners;
 mod sizing;
 mod status;
 mod workers;
@@ -50,6 +51,7 @@ pub struct Leader {
     gateways: BTreeSet<Peer>,
     /// When any of them was last heard from.
     gateway_heard: Instant,
+    runners: runners::Runners,
     /// To be sent when the entry in flight is durable.
     promised: Vec<(Asker, Verdict)>,
     page: Option<PageRef>,
@@ -91,6 +93,7 @@ impl Leader {
             ledger,
             config,
             gateways: BTreeSet::new(),
+            runners: runners::Runners::default(),
             gateway_heard: now,
             promised: Vec::new(),
             page: None,

@@ -14,6 +14,7 @@ use freshet_store::Block;
 
 use super::Running;
 use super::replan::Hindrance;
+use super::takeover::{SCRIPT_RUNNING, Step};
 use crate::{Error, Gateway, Kind, Result};
 
 /// Each conflict means that somebody else's change went through, so only a storm of DDL uses these up.
@@ -67,23 +68,40 @@ impl Planned {
 
 impl Gateway {
     /// Applies all of the statements or none. Returns the first epoch at which what they made can be used.
-    pub(super) async fn define(&self, running: &Running, statements: Arc<[Statement]>) -> Result<Epoch> {
+    pub(super) async fn define(
+        &self,
+        running: &Running,
+        statements: Arc<[Statement]>,
+        step: Option<Step>,
+    ) -> Result<Epoch> {
         let builds = statements.iter().any(|statement| {
             matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX" | "ALTER MATERIALIZED VIEW")
         });
         let before = self.delivery.catalogs().newest().await?;
-        let is_alone = statements.len() == 1;
+        let (is_alone, is_step) = (statements.len() == 1, step.is_some());
         let planned = Arc::new(Mutex::new(Planned::default()));
         let (noted, gateway) = (planned.clone(), self.clone());
         let change = move |catalog: &mut Catalog| {
+            Step::check(step.as_ref(), catalog, &statements)?;
             let stops = gateway.stopped(catalog).into_stops();
             let defined = freshet_sql::define_request(catalog, &statements, &stops)?;
-            let has_changed = defined.has_changed;
+            let has_changed = defined.has_changed || step.is_some();
+            step.iter().for_each(|step| step.record(catalog));
             *noted.lock().unwrap() = Planned::of(defined, catalog);
             Ok(has_changed)
         };
-        let mut epoch = self.change_catalog(Planner::Statement { running, builds }, change).await?;
+        let mut epoch = loop {
+            // The wait is outside, since the script may need the turn to build.
+            match self.change_catalog(Planner::Statement { running, builds }, change.clone()).await {
+                Err(error) if error.code == SCRIPT_RUNNING => self.until_no_script().await?,
+                epoch => break epoch?,
+            }
+        };
         let Planned { defined, staged, moves } = std::mem::take(&mut *planned.lock().unwrap());
+        if builds && is_step && !defined.has_changed {
+            // `IF NOT EXISTS` found its view, which may be one that is still being built.
+            epoch = epoch.max(self.built_in(&[DEFAULT_POOL.into()], before.catalog.version).await);
+        }
         if let Some(request) = staged {
             epoch =
                 self.finish_swap(running, request).await.map_err(|error| Error::unavailable(error).hint(UNKNOWN))??;

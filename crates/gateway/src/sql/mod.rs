@@ -15,6 +15,7 @@ mod script;
 mod select;
 mod snapshot;
 mod swap;
+mod takeover;
 mod threads;
 mod undo;
 mod visible;
@@ -26,7 +27,7 @@ use std::time::Duration;
 
 use freshet_dataflow::OneShot;
 use freshet_delivery::Version;
-use freshet_plan::{Plan, Type, Value};
+use freshet_plan::{Plan, Type, Value, Written};
 use freshet_protocol::gateway::WriterId;
 use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::Batch;
@@ -38,8 +39,8 @@ use failure::Effect;
 use rights::{permit, refuse_blind_insert};
 pub use rows::Rows;
 use snapshot::KeptSnapshot;
+use takeover::{Runner, Step};
 pub(crate) use threads::{Running, StatementThreads};
-use undo::Written;
 
 use crate::limits::{Cores, Memory};
 use crate::{Error, Gateway, Grant, Kind, Result};
@@ -89,6 +90,8 @@ pub struct Session {
     /// Tells its writes from those of others.
     writer: WriterId,
     kept: Option<KeptSnapshot>,
+    /// Present between the first and the last change of a script.
+    runner: Option<Runner>,
 }
 
 pub enum Outcome {
@@ -113,6 +116,7 @@ impl Gateway {
             is_in_doubt: false,
             writer: rand::random(),
             kept: None,
+            runner: None,
         }
     }
 }
@@ -149,7 +153,7 @@ impl Session {
 
     async fn run_unlimited(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Outcome> {
         if statement.is_ddl() {
-            return self.define([statement.clone()].into()).await;
+            return self.define([statement.clone()].into(), None).await;
         }
         if let Some(rows) = self.point_query(statement.sql(), parameters).await {
             return Ok(Outcome::Rows(rows.into()));
@@ -199,14 +203,14 @@ impl Session {
         self.min_epoch = self.min_epoch.max(epoch);
     }
 
-    async fn define(&mut self, statements: Arc<[Statement]>) -> Result<Outcome> {
+    async fn define(&mut self, statements: Arc<[Statement]>, step: Option<Step>) -> Result<Outcome> {
         self.settings.check_writable(statements[0].tag())?;
         self.grant.may_administer()?;
         let (gateway, running) = (self.gateway.clone(), self.start()?);
         let version = async || gateway.delivery.catalogs().newest().await.ok().map(|it| it.catalog.version);
         let before = version().await;
         self.is_in_doubt = true;
-        let defined = gateway.define(&running, statements).await;
+        let defined = gateway.define(&running, statements, step).await;
         self.settle(match &defined {
             Ok(_) if before.is_none() || version().await != before => Effect::Changed,
             Err(error) if matches!(error.kind, Kind::Unavailable | Kind::Internal | Kind::PartlyApplied) => {

@@ -4,40 +4,32 @@
 //! something is not moved ahead of a query or a write, which may need the old state or may fail. It starts another change,
 //! and the earlier ones must then be such that they can be undone. Failing that, it is moved ahead after all if it only
 //! passes writes that are known to be valid and mean the same afterwards. Any other request is refused before it runs.
+//!
+//! [`super::takeover`] tells what happens if the gateway dies between two changes.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_dataflow::OneShot;
-use freshet_plan::Catalog;
+use freshet_plan::{Catalog, Script, ScriptChange};
 use freshet_protocol::Timestamp;
 use freshet_sql::{Command, Condition, Settings, Statement};
 
 use super::rights::permit;
 use super::select::sources;
-use super::undo::Undo;
+use super::takeover::Step;
 use super::write::check_required;
-use super::{Outcome, Session, in_session};
+use super::{Outcome, Session, in_session, undo};
 use crate::{Error, Grant, Kind, Result};
-
-/// One change of the catalog.
-struct Change {
-    /// It applies the DDL among the statements at these positions.
-    statements: Range<usize>,
-    /// What takes it back, with all earlier changes. The last change has none.
-    undo: Option<Undo>,
-}
 
 /// How far a script has come.
 #[derive(Default)]
-struct Progress {
+pub(super) struct Progress {
     /// The position of the statement that is running.
-    running: usize,
-    /// The DDL among this many statements has been applied.
-    defined: usize,
+    pub running: usize,
+    /// How many of its changes have been applied.
+    pub applied: usize,
     /// How many of the session's changes are DDL.
-    changes: u64,
-    undo: Option<Undo>,
+    pub changes: u64,
 }
 
 impl Session {
@@ -47,6 +39,9 @@ impl Session {
             self.grant.may_administer()?;
         }
         let mut changes = split(&statements);
+        if changes.len() > 1 {
+            self.gateway.until_no_script().await?;
+        }
         if statements.len() > 1 && !statements.iter().all(Statement::is_ddl) {
             let version = self.gateway.delivery.catalogs().certain().await?;
             let (grant, settings, statements) = (self.grant.clone(), self.settings.clone(), statements.clone());
@@ -57,34 +52,54 @@ impl Session {
             };
             changes = self.start()?.compute(plan).await?;
         }
-        if changes.len() <= 1 {
-            return self.run_or_undo(statements, changes).await;
+        let since = self.gateway.uplink.cluster().sealed_epoch().unwrap_or_default();
+        let mut script = Script { changes, since, runner: rand::random(), writer: self.writer, ..Script::default() };
+        if script.changes.len() <= 1 {
+            return self.run_or_undo(&statements, &script).await;
         }
+        script.statements = statements.iter().map(|statement| statement.sql().to_owned()).collect();
         // It must go on to its last change, or be undone, even if its client hangs up.
         let blank = self.gateway.session(self.client.clone(), self.min_epoch, self.grant.clone());
-        let mut session = std::mem::replace(self, blank);
-        let detached = tokio::spawn(async move { (session.run_or_undo(statements, changes).await, session) });
+        let (mut session, gateway) = (std::mem::replace(self, blank), self.gateway.clone());
+        let detached = tokio::spawn(async move {
+            let outcome = gateway.as_runner(script.runner, session.run_or_undo(&statements, &script)).await;
+            (outcome, Session { runner: None, ..session })
+        });
         let outcome;
         (outcome, *self) = detached.await.map_err(Error::internal)?;
         outcome
     }
 
-    async fn run_or_undo(&mut self, statements: Vec<Statement>, changes: Vec<Change>) -> Result<Outcome> {
-        let (mut progress, since) = (Progress::default(), self.gateway.uplink.cluster().sealed_epoch());
-        let error = match self.run_in_order(&statements, changes, &mut progress).await {
-            Err(error) if self.changes > 0 => error,
+    async fn run_or_undo(&mut self, statements: &[Statement], script: &Script) -> Result<Outcome> {
+        let mut progress = Progress::default();
+        let mut error = match self.run_in_order(statements, script, &mut progress).await {
+            Err(error) => error,
             outcome => return outcome,
         };
-        let Progress { running, defined, changes, undo } = progress;
-        let mut note = String::new();
-        if let Some(undo) =
-            undo.filter(|_| changes > 0 && !matches!(error.kind, Kind::Unavailable | Kind::PartlyApplied))
-            && self.undo(undo, since.unwrap_or_default()).await.unwrap_or(false)
+        let Progress { running, applied, changes } = progress;
+        let (last, mut note) = (script.changes[..applied].last(), String::new());
+        let undo = last.and_then(|change| change.undo.as_ref());
+        if let Some(undo) = undo.filter(|_| !matches!(error.kind, Kind::Unavailable | Kind::PartlyApplied))
+            && self.undo(undo, script.since).await.unwrap_or(false)
         {
             self.changes = self.changes.saturating_sub(changes);
             note = ", and the request's DDL was undone".into();
-        } else if statements[running..defined.max(running)].iter().any(Statement::is_ddl) {
-            note = format!(" after the DDL up to statement {defined} was applied");
+        } else {
+            let defined = last.map_or(0, |change| change.statements.end);
+            if statements[running..defined.max(running)].iter().any(Statement::is_ddl) {
+                note = format!(" after the DDL up to statement {defined} was applied");
+            }
+            // After an unknown outcome the script stays in the catalog, for a gateway to take over.
+            let is_recorded = script.changes.len() > 1 && applied < script.changes.len();
+            if is_recorded && error.kind != Kind::Unavailable {
+                let ended = self.gateway.end_script(script.runner).await;
+                if let Err(why) = ended
+                    && applied > 0
+                    && error.kind != Kind::PartlyApplied
+                {
+                    error = Error { kind: Kind::Unavailable, ..why };
+                }
+            }
         }
         if self.changes == 0 {
             return Err(error);
@@ -92,31 +107,57 @@ impl Session {
         Err(Error { message: format!("statement {} failed{note}: {error}", running + 1), ..error })
     }
 
-    async fn run_in_order(
+    /// Goes on from where `progress` is.
+    pub(super) async fn run_in_order(
         &mut self,
         statements: &[Statement],
-        changes: Vec<Change>,
+        script: &Script,
         progress: &mut Progress,
     ) -> Result<Outcome> {
-        let mut changes = changes.into_iter();
         let mut outcome = Outcome::Done { epoch: self.gateway.delivery.visible().epoch, rows: 0 };
-        for (index, statement) in statements.iter().enumerate() {
+        for (index, statement) in statements.iter().enumerate().skip(progress.running) {
             if let Outcome::Rows(rows) = &mut outcome {
                 while rows.next().await?.is_some() {}
             }
             drop(outcome);
             progress.running = index;
-            outcome = if !statement.is_ddl() {
-                self.run(statement, &[]).await?
-            } else if index < progress.defined {
-                Outcome::Done { epoch: self.min_epoch, rows: 0 }
-            } else {
-                let (change, before) = (changes.next().expect("all DDL is in a change"), self.changes);
-                let outcome = self.define(ddl_of(&statements[change.statements.clone()])).await?;
-                (progress.defined, progress.undo) = (change.statements.end, change.undo);
-                progress.changes += self.changes - before;
-                outcome
+            if let Some(runner) = &mut self.runner {
+                runner.statement = index;
+            }
+            outcome = match script.changes.get(progress.applied) {
+                _ if !statement.is_ddl() => self.run(statement, &[]).await?,
+                Some(change) if change.statements.start == index => {
+                    self.apply_change(ddl_of(&statements[change.statements.clone()]), script, progress).await?
+                }
+                _ => Outcome::Done { epoch: self.min_epoch, rows: 0 },
             };
+        }
+        Ok(outcome)
+    }
+
+    async fn apply_change(
+        &mut self,
+        ddl: Arc<[Statement]>,
+        script: &Script,
+        progress: &mut Progress,
+    ) -> Result<Outcome> {
+        let step = match progress.applied {
+            _ if script.changes.len() == 1 => None,
+            0 => Some(Step::First(Script { written: self.written.clone(), ..script.clone() }.into())),
+            _ => Some(Step::Next(script.runner, self.written.clone())),
+        };
+        let before = self.changes;
+        let outcome = self.define(ddl, step).await?;
+        progress.applied += 1;
+        progress.changes += self.changes - before;
+        if progress.applied == script.changes.len() {
+            // The record is still there if the change was staged. Should this fail, a takeover removes it.
+            if self.runner.take().is_some() {
+                self.gateway.end_script(script.runner).await.ok();
+            }
+        } else if self.runner.is_none() {
+            let fence = async { self.gateway.fence(&self.gateway.script_of(script.runner).await?).await };
+            self.runner = Some(fence.await.map_err(|error| Error { kind: Kind::Unavailable, ..error })?);
         }
         Ok(outcome)
     }
@@ -127,13 +168,13 @@ fn ddl_of(statements: &[Statement]) -> Arc<[Statement]> {
 }
 
 /// The changes, if only what creates something is moved ahead of a query or a write.
-fn split(statements: &[Statement]) -> Vec<Change> {
+fn split(statements: &[Statement]) -> Vec<ScriptChange> {
     let (mut changes, mut end) = (Vec::new(), 0);
     while let Some(skipped) = statements[end..].iter().position(Statement::is_ddl) {
         let start = end + skipped;
         end = start + statements[start..].iter().take_while(|it| it.is_ddl() || it.control().is_some()).count();
         end += statements[end..].iter().take_while(|it| !it.is_ddl() || it.only_creates()).count();
-        changes.push(Change { statements: start..end, undo: None });
+        changes.push(ScriptChange { statements: start..end, undo: None });
     }
     changes
 }
@@ -142,17 +183,17 @@ fn split(statements: &[Statement]) -> Vec<Change> {
 fn plan(
     catalog: &Catalog,
     statements: &[Statement],
-    mut changes: Vec<Change>,
+    mut changes: Vec<ScriptChange>,
     grant: &Grant,
     settings: &Settings,
-) -> Result<Vec<Change>> {
+) -> Result<Vec<ScriptChange>> {
     rehearse(catalog, statements, grant, settings, |_, _, _| Ok(()))?;
     let Some((last, earlier @ [_, ..])) = changes.split_last_mut() else { return Ok(changes) };
     let (mut changed, all) = (catalog.clone(), earlier[0].statements.start..last.statements.end);
     for change in earlier.iter_mut() {
         let ddl = ddl_of(&statements[change.statements.clone()]);
         freshet_sql::define(&mut changed, &ddl)?;
-        change.undo = Undo::between(catalog, &changed).filter(|_| !ddl.iter().any(Statement::resumes));
+        change.undo = undo::between(catalog, &changed).filter(|_| !ddl.iter().any(Statement::resumes));
     }
     if earlier.iter().all(|change| change.undo.is_some()) {
         return Ok(changes);
@@ -173,7 +214,7 @@ fn plan(
         }
     };
     rehearse(catalog, &statements[..last.statements.start], grant, settings, can_be_passed)?;
-    Ok(vec![Change { statements: all, undo: None }])
+    Ok(vec![ScriptChange { statements: all, undo: None }])
 }
 
 fn not_atomic() -> Error {

@@ -5,81 +5,51 @@
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{Catalog, Relation, Table, View};
+use freshet_plan::{Catalog, Relation, Table, Undo, View};
 use freshet_protocol::gateway::Keys;
 use freshet_protocol::{Epoch, TableId};
 use freshet_scalar::text::quote_identifier;
-use freshet_sql::Statement;
 
+use super::takeover::Step;
 use super::{Outcome, Session};
 use crate::Result;
 
-/// What a request has written to one table.
-#[derive(Clone, Copy)]
-pub(super) struct Written {
-    statements: u64,
-    /// The least [`freshet_sql::Write::first_changed`].
-    first_changed: usize,
-    /// Whether some of it was computed from stored rows.
-    has_copies: bool,
-}
-
-impl Written {
-    pub const NOTHING: Written = Written { statements: 0, first_changed: usize::MAX, has_copies: false };
-
-    pub fn add(&mut self, first_changed: usize, is_copy: bool) {
-        self.statements += 1;
-        self.first_changed = self.first_changed.min(first_changed);
-        self.has_copies |= is_copy;
+/// The way back from the `new` catalog, if there is one.
+pub(super) fn between(old: &Catalog, new: &Catalog) -> Option<Undo> {
+    let (mut sql, mut widths, mut renamed) = (String::new(), BTreeMap::new(), Vec::new());
+    for (id, view) in new.views.iter().rev() {
+        let name = quote_identifier(&view.name);
+        match old.views.get(id) {
+            Some(before) if before.name != view.name => renamed.push((kind_of(view), name, &before.name)),
+            Some(_) => {}
+            // `ADD COLUMN` makes the table's indexes anew.
+            None if view.index.is_some() && old.views.values().any(|before| is_same_index(before, view)) => {}
+            None => sql += &format!("DROP {} IF EXISTS {name};", kind_of(view)),
+        }
     }
-}
-
-/// The way from a changed catalog back to the earlier one.
-pub(super) struct Undo {
-    statements: Vec<Statement>,
-    /// The tables that lose values by it, by their present names, each with how many columns it had before. A new table
-    /// had none.
-    widths: BTreeMap<String, usize>,
-}
-
-impl Undo {
-    /// `None` if there is no way back.
-    pub fn between(old: &Catalog, new: &Catalog) -> Option<Undo> {
-        let (mut sql, mut widths, mut renamed) = (String::new(), BTreeMap::new(), Vec::new());
-        for (id, view) in new.views.iter().rev() {
-            let name = quote_identifier(&view.name);
-            match old.views.get(id) {
-                Some(before) if before.name != view.name => renamed.push((kind_of(view), name, &before.name)),
-                Some(_) => {}
-                // `ADD COLUMN` makes the table's indexes anew.
-                None if view.index.is_some() && old.views.values().any(|before| is_same_index(before, view)) => {}
-                None => sql += &format!("DROP {} IF EXISTS {name};", kind_of(view)),
-            }
+    for (id, table) in &new.tables {
+        let name = quote_identifier(&table.name);
+        let Some(before) = old.tables.get(id) else {
+            sql += &format!("DROP TABLE IF EXISTS {name};");
+            widths.insert(table.name.clone(), 0);
+            continue;
+        };
+        for column in added_columns(table, before.columns.len()) {
+            sql += &format!("ALTER TABLE {name} DROP COLUMN {column};");
+            widths.insert(table.name.clone(), before.columns.len());
         }
-        for (id, table) in &new.tables {
-            let name = quote_identifier(&table.name);
-            let Some(before) = old.tables.get(id) else {
-                sql += &format!("DROP TABLE IF EXISTS {name};");
-                widths.insert(table.name.clone(), 0);
-                continue;
-            };
-            for column in added_columns(table, before.columns.len()) {
-                sql += &format!("ALTER TABLE {name} DROP COLUMN {column};");
-                widths.insert(table.name.clone(), before.columns.len());
-            }
-            if before.name != table.name {
-                renamed.push(("TABLE", name, &before.name));
-            }
+        if before.name != table.name {
+            renamed.push(("TABLE", name, &before.name));
         }
-        // A name must be free before it is given back.
-        renamed.sort_by_cached_key(|(_, _, before)| new.find(before).is_some());
-        for (kind, name, before) in renamed {
-            sql += &format!("ALTER {kind} {name} RENAME TO {};", quote_identifier(before));
-        }
-        let (statements, mut undone) = (freshet_sql::parse(&sql).ok()?, new.clone());
-        freshet_sql::define(&mut undone, &statements).ok()?;
-        means_the_same(old, &undone).then_some(Undo { statements, widths })
     }
+    // A name must be free before it is given back.
+    renamed.sort_by_cached_key(|(_, _, before)| new.find(before).is_some());
+    for (kind, name, before) in renamed {
+        sql += &format!("ALTER {kind} {name} RENAME TO {};", quote_identifier(before));
+    }
+    let (statements, mut undone) = (freshet_sql::parse(&sql).ok()?, new.clone());
+    freshet_sql::define(&mut undone, &statements).ok()?;
+    means_the_same(old, &undone).then_some(Undo { sql, widths })
 }
 
 fn kind_of(view: &View) -> &'static str {
@@ -117,8 +87,9 @@ fn means_the_same(old: &Catalog, undone: &Catalog) -> bool {
 }
 
 impl Session {
-    /// Takes back the DDL that this request has applied after the epoch `since`, and tells whether it did.
-    pub(super) async fn undo(&mut self, Undo { statements, widths }: Undo, since: Epoch) -> Result<bool> {
+    /// Takes back the DDL that this request has applied after the epoch `since`, and tells whether it did. That
+    /// ends its script.
+    pub(super) async fn undo(&mut self, Undo { sql, widths }: &Undo, since: Epoch) -> Result<bool> {
         let version = self.gateway.delivery.catalogs().certain().await?;
         let (mut has_copied, mut has_overwritten, mut undone) = (false, false, 0);
         for (id, written) in &self.written {
@@ -138,7 +109,7 @@ impl Session {
 
         let mut session = self.gateway.session(self.client.clone(), self.min_epoch, self.grant.clone());
         let mut locks = Vec::new();
-        for (name, width) in &widths {
+        for (name, width) in widths {
             let Some(Relation::Table(id)) = version.find(name) else { continue };
             let Some((lock, epoch)) = self.gateway.lock(id, Keys::Any).await else { return Ok(false) };
             locks.push(lock);
@@ -149,8 +120,10 @@ impl Session {
                 return Ok(false);
             }
         }
-        if !statements.is_empty() {
-            session.define(statements.into()).await?;
+        let runner = self.runner.expect("only a script of several changes is undone").id;
+        match self.parse(sql.clone()).await? {
+            none if none.is_empty() => drop(self.gateway.end_script(runner).await?),
+            statements => drop(session.define(statements.into(), Some(Step::End(runner))).await?),
         }
         self.changes = self.changes.saturating_sub(undone);
         Ok(true)

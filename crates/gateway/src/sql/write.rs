@@ -11,7 +11,7 @@ use std::time::Duration;
 use arrow::array::Array;
 use freshet_delivery::Version;
 use freshet_limits::Claim;
-use freshet_plan::{Catalog, Op, Relation, Table};
+use freshet_plan::{Catalog, Op, Relation, Table, Written};
 use freshet_protocol::gateway::{Keys, Lock, LockId, Read, Verdict};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId};
@@ -22,7 +22,6 @@ use tokio::time::Instant;
 
 use super::failure::Effect;
 use super::select::sources;
-use super::undo::Written;
 use super::{Running, Session};
 use crate::error::OUTCOME_UNKNOWN;
 use crate::ingest::{encode_keys, summarize_keys, table_changed};
@@ -47,7 +46,7 @@ impl Drop for LockGuard {
 
 impl Gateway {
     /// An epoch that has every write that any gateway has acknowledged.
-    async fn newest_epoch(&self) -> Result<Epoch> {
+    pub(super) async fn newest_epoch(&self) -> Result<Epoch> {
         self.uplink.sync().await.map_err(|_| Error::unavailable("no coordinator answered, and nothing was applied"))?;
         Ok(self.uplink.cluster().sealed_epoch().unwrap_or_default())
     }
@@ -100,7 +99,23 @@ impl Session {
             }
             let read = Read { epoch: rows.epoch, lock: lock.as_ref().map(|(guard, _)| guard.id) };
             admission.read = is_checked.then_some(read);
-            let conflict = match self.submit(admission, |admission| admission.ingest_with(|_| Ok(slices))).await {
+            let runner = self.runner;
+            if let Some(runner) = runner {
+                admission.number(runner.sequence());
+            }
+            let ingest = async |admission: Admission| {
+                let written = admission.ingest_with(|_| Ok(slices)).await?;
+                // Either it was sent twice, or another gateway has taken over the script.
+                if let Some(runner) = runner.filter(|_| written.duplicate) {
+                    gateway.script_of(runner.id).await?;
+                }
+                Ok(written)
+            };
+            let written = self.submit(admission, ingest).await;
+            if let (Ok(_), Some(runner)) = (&written, &mut self.runner) {
+                runner.note_written();
+            }
+            let conflict = match written {
                 Err(error) if error.kind == Kind::Conflict => error,
                 Ok(written) if written.rows > 0 => {
                     self.written.entry(write.table).or_insert(Written::NOTHING).add(write.first_changed, reads);

@@ -23,11 +23,18 @@ pub struct Cluster {
     backend: Arc<InMemory>,
     pub gateways: Vec<SocketAddr>,
     pub http: reqwest::Client,
+    /// Those of the default pool.
+    pub workers: Vec<tokio::task::AbortHandle>,
 }
 
 impl Cluster {
     pub async fn start(ddl: &str) -> Cluster {
-        let mut cluster = Cluster { backend: Arc::default(), gateways: Vec::new(), http: reqwest::Client::new() };
+        let mut cluster = Cluster {
+            backend: Arc::default(),
+            gateways: Vec::new(),
+            workers: Vec::new(),
+            http: reqwest::Client::new(),
+        };
         let (network, address) = listen().await;
         let mut config = freshet_coordinator::Config::new("c".into(), address);
         // Tests share the machine, and none of these is about failure detection.
@@ -44,7 +51,8 @@ impl Cluster {
             let (network, address) = listen().await;
             let config = freshet_worker::Config::new(name.into(), address, 1, MEMORY);
             let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY), None).unwrap();
-            tokio::spawn(freshet_worker::run(config, cluster.store(), network, compute, pending()));
+            let worker = tokio::spawn(freshet_worker::run(config, cluster.store(), network, compute, pending()));
+            cluster.workers.push(worker.abort_handle());
             cluster.add_gateway(|_| {}).await;
         }
         for gateway in 0..2 {
@@ -75,16 +83,28 @@ impl Cluster {
 
     /// Gives its number.
     pub async fn add_gateway(&mut self, adjust: impl FnOnce(&mut Options)) -> usize {
+        self.add_gateway_on(&tokio::runtime::Handle::current(), adjust).await
+    }
+
+    async fn add_gateway_on(&mut self, runtime: &tokio::runtime::Handle, adjust: impl FnOnce(&mut Options)) -> usize {
         let listen = TcpListener::bind("127.0.0.1:0").await.unwrap().local_addr().unwrap();
         let mut options = options(listen);
         options.name = format!("g{}", self.gateways.len()).into();
         adjust(&mut options);
-        tokio::spawn(freshet_gateway::serve(options, self.store(), Network::tcp(None, SECRET), pending::<()>()));
+        let store = self.store();
+        runtime
+            .spawn(async { freshet_gateway::serve(options, store, Network::tcp(None, SECRET), pending::<()>()).await });
         while tokio::net::TcpStream::connect(listen).await.is_err() {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
         self.gateways.push(listen);
         self.gateways.len() - 1
+    }
+
+    /// Adds a gateway that dies at once when the returned runtime is shut down. Also gives its number.
+    pub async fn add_mortal_gateway(&mut self) -> (usize, tokio::runtime::Runtime) {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        (self.add_gateway_on(runtime.handle(), |_| {}).await, runtime)
     }
 
     pub fn store(&self) -> Store {

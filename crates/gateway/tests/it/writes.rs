@@ -314,3 +314,49 @@ async fn conflict_clause_not_obeyed() {
     }
     assert_eq!(newest(&cluster, "SELECT n FROM t ORDER BY id").await, json!([[3], [2], [3], [5]]));
 }
+
+/// Sends a script to a gateway, and kills that once `has_begun` gives a row. Returns when the script has been ended.
+async fn kill_during(cluster: &mut Cluster, script: String, has_begun: &str) {
+    let (gateway, runtime) = cluster.add_mortal_gateway().await;
+    let request = tokio::spawn(cluster.http.post(cluster.url(gateway, "/v1/sql")).body(script).send());
+    while run(cluster, 1, has_begun).await.1["rows"][0].is_null() {
+        assert!(!request.is_finished() || run(cluster, 1, has_begun).await.1["rows"][0].is_array());
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    runtime.shutdown_background();
+    // Other DDL waits for the script.
+    cluster.sql("CREATE TABLE afterwards (n INT); DROP TABLE afterwards").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dead_gateway_halves_script() {
+    let mut cluster = start("CREATE TABLE old (n INT)").await;
+    let script = format!("CREATE TABLE new (n INT); {} DROP TABLE old", "INSERT INTO old VALUES (1);".repeat(200));
+    kill_during(&mut cluster, script, "SELECT count(*) FROM new").await;
+    assert_ne!(run(&cluster, 0, "TABLE new").await.0, run(&cluster, 0, "TABLE old").await.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_gateways_script_that_has_moved_rows_is_run_to_its_end() {
+    let mut cluster =
+        start("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (0); CREATE TABLE old (n INT)").await;
+    let inserts = (1..=30).map(|n| format!("INSERT INTO new VALUES ({n}, '2020-01-01');")).collect::<Vec<_>>().concat();
+    let script = format!(
+        "SET timezone = 'Asia/Tokyo'; CREATE TABLE new (id INT, at TIMESTAMPTZ); INSERT INTO new SELECT id, NULL FROM t;
+         DELETE FROM t; {inserts} DROP TABLE old"
+    );
+    kill_during(&mut cluster, script, "SELECT id FROM new WHERE id = 2").await;
+    assert_ne!(run(&cluster, 0, "TABLE old").await.0, 200);
+    let counts = "SELECT count(*), count(DISTINCT id), count(*) FILTER (WHERE at = '2019-12-31 15:00Z') FROM new";
+    assert_eq!(newest(&cluster, counts).await, json!([[31, 31, 30]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn constant_waits_for_default_pool() {
+    let cluster = start("").await;
+    cluster.workers.iter().for_each(tokio::task::AbortHandle::abort);
+    while cluster.client(1).status().await.unwrap().workers.iter().any(|worker| worker.state != "down") {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(newest(&cluster, "SELECT 1").await, json!([[1]]));
+}

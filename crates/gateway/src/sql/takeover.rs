@@ -1,0 +1,261 @@
+//! Ends a script whose gateway has died between two of its changes of the catalog.
+//!
+//! From its first change until its last, such a script is in the catalog, as a [`Script`] that names its *runner*. Each
+//! later change checks that name, and each write in between is a numbered batch. Another gateway takes over by putting in
+//! a runner of its own and moving the numbers on, after which nothing of the old runner applies. The last number tells
+//! which statements have written. The new runner undoes the DDL if that loses no value, and otherwise runs the rest.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use freshet_plan::{Catalog, Script, Written};
+use freshet_protocol::gateway::{Batch, RunnerId, Sequence, Verdict};
+use freshet_protocol::{CatalogVersion, Epoch, TableId};
+use freshet_sql::{Command, Statement};
+use freshet_uplink::Upload;
+use tokio::time::sleep;
+
+use super::script::Progress;
+use super::select::sources;
+use super::{Planner, Session, in_session};
+use crate::error::OUTCOME_UNKNOWN;
+use crate::{Error, Gateway, Grant, Kind, Result};
+
+/// How often a runner tells the coordinator that it lives, and how often the other gateways ask.
+const INTERVAL: Duration = Duration::from_millis(250);
+/// There is only one script in the catalog at a time, so all share a producer.
+const PRODUCER: &str = "source:script";
+/// A batch's number is its runner's [`Script::claimed`], followed by so many bits that count the statements that are done.
+/// A request is too short to have more.
+const STATEMENT_BITS: u32 = 24;
+/// The code of the error by which a change of the catalog asks to wait for another request's script.
+pub(super) const SCRIPT_RUNNING: &str = "script_running";
+
+/// What a change of the catalog does to the record of its script.
+#[derive(Clone)]
+pub(super) enum Step {
+    First(Box<Script>),
+    /// With what has been written so far.
+    Next(RunnerId, BTreeMap<TableId, Written>),
+    End(RunnerId),
+}
+
+impl Step {
+    /// Fails unless these statements may change the catalog now. Beside a script only `DROP` may, which can be the only way
+    /// to end it. Any other DDL might be the same request sent again, which a late undo would break.
+    pub fn check(step: Option<&Step>, catalog: &Catalog, statements: &[Statement]) -> Result<()> {
+        let present = catalog.script.as_ref().map(|script| script.runner);
+        match step {
+            Some(Step::Next(runner, _) | Step::End(runner)) if present != Some(*runner) => Err(taken_over()),
+            Some(Step::Next(..) | Step::End(_)) => Ok(()),
+            None if statements.iter().all(|statement| statement.tag().starts_with("DROP")) => Ok(()),
+            _ if present.is_some() => Err(Error::new(Kind::Overloaded, SCRIPT_RUNNING, "another script is running")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Records the change that has just been applied to this catalog, or staged in it.
+    pub fn record(&self, catalog: &mut Catalog) {
+        let version = catalog.version;
+        let staged = catalog.pending.as_ref().map(|pending| pending.version).filter(|it| *it == version);
+        let script = match (self, catalog.script.take()) {
+            (Step::First(script), _) => Script { began: version, claimed: version, ..(**script).clone() },
+            (Step::Next(_, written), Some(script)) => Script { written: written.clone(), ..script },
+            _ => return,
+        };
+        let script = Script { applied: script.applied + 1, staged, ..script };
+        catalog.script = (script.applied < script.changes.len() || staged.is_some()).then_some(script);
+    }
+}
+
+fn taken_over() -> Error {
+    let error = Error::unavailable("another gateway has taken over the request, since this one seemed to be gone");
+    Error {
+        sqlstate: OUTCOME_UNKNOWN,
+        ..error.hint("Its DDL will be applied whole or undone. Look before you try again.")
+    }
+}
+
+/// A session's hold on the script in the catalog.
+#[derive(Clone, Copy)]
+pub(super) struct Runner {
+    pub id: RunnerId,
+    claimed: CatalogVersion,
+    /// The number of its last batch.
+    position: u64,
+    /// The position in the script of the statement that is running.
+    pub statement: usize,
+}
+
+impl Runner {
+    fn number(&self, done: usize) -> u64 {
+        self.claimed.0 << STATEMENT_BITS | done as u64
+    }
+
+    /// The numbers for the running statement's batch.
+    pub fn sequence(&self) -> Sequence {
+        Sequence { producer: PRODUCER.into(), first: self.position + 1, last: self.number(self.statement + 1) }
+    }
+
+    pub fn note_written(&mut self) {
+        self.position = self.sequence().last;
+    }
+}
+
+impl Gateway {
+    /// Does the work, and meanwhile keeps other gateways from taking over.
+    pub(super) async fn as_runner<T>(&self, runner: RunnerId, work: impl Future<Output = T>) -> T {
+        let tell = async {
+            loop {
+                self.uplink.keep_running(runner);
+                sleep(INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            never = tell => match never as Infallible {},
+            done = work => done,
+        }
+    }
+
+    /// Waits until the catalog has no script.
+    pub(super) async fn until_no_script(&self) -> Result<()> {
+        loop {
+            let catalog = &self.delivery.catalogs().certain().await?.catalog;
+            if catalog.script.is_none() {
+                return Ok(());
+            }
+            self.uplink.until(|cluster| cluster.newest().filter(|it| it.catalog.version > catalog.version)).await;
+        }
+    }
+
+    /// The script in the catalog, unless it is no longer this runner's.
+    pub(super) async fn script_of(&self, runner: RunnerId) -> Result<Script> {
+        let version = self.delivery.catalogs().certain().await?;
+        version.catalog.script.as_ref().filter(|script| script.runner == runner).cloned().ok_or_else(taken_over)
+    }
+
+    /// Takes this runner's script out of the catalog.
+    pub(super) async fn end_script(&self, runner: RunnerId) -> Result<Epoch> {
+        let end = move |catalog: &mut Catalog| {
+            catalog.script.take_if(|script| script.runner == runner).map(|_| true).ok_or_else(taken_over)
+        };
+        self.change_catalog(Planner::Own, end).await
+    }
+
+    /// Shuts out the batches of all earlier runners. [`Runner::statement`] is the first statement after the last write.
+    pub(super) async fn fence(&self, script: &Script) -> Result<Runner> {
+        let mut runner = Runner { id: script.runner, claimed: script.claimed, position: 0, statement: 0 };
+        // No batch can start at 0, so the first one is refused, and the refusal says where the next must start.
+        let (mut first, mut last) = (0, 0);
+        loop {
+            let sequence = Some(Sequence { producer: PRODUCER.into(), first, last });
+            let upload = Upload { batch: Batch { sequence, ..Batch::default() }, writes: Vec::new() };
+            let position = match self.uplink.ingest(upload, self.uplink.admit(PRODUCER.into(), 0).await?).await? {
+                Verdict::Applied(_) => return Ok(Runner { position: last, ..runner }),
+                Verdict::Gap { expected } => expected - 1,
+                // Either it was sent twice, or a later runner has moved the numbers on.
+                Verdict::Duplicate(_) => {
+                    return self.script_of(runner.id).await.map(|_| Runner { position: last, ..runner });
+                }
+                _ => return Err(Error::overloaded("the cluster is too far behind for more input")),
+            };
+            let is_of_script = position >> STATEMENT_BITS >= script.began.0;
+            runner.statement = if is_of_script { (position % (1 << STATEMENT_BITS)) as usize } else { 0 };
+            (first, last) = (position + 1, runner.number(runner.statement));
+        }
+    }
+
+    /// Ends the scripts that other gateways have left. It never ends.
+    pub(crate) async fn watch_scripts(self) {
+        loop {
+            sleep(INTERVAL).await;
+            let Ok(version) = self.delivery.catalogs().newest().await else { continue };
+            let Some(script) = &version.catalog.script else { continue };
+            if self.uplink.is_gone(script.runner).await == Ok(true) {
+                let runner = rand::random();
+                match self.as_runner(runner, self.take_over(script.runner, runner)).await {
+                    Ok(outcome) => tracing::warn!("a script had lost its gateway, and {outcome}"),
+                    Err(error) => tracing::warn!("a script had lost its gateway, and then {error}"),
+                }
+            }
+        }
+    }
+
+    async fn take_over(&self, gone: RunnerId, runner: RunnerId) -> Result<&'static str> {
+        let claim = move |catalog: &mut Catalog| {
+            let script = catalog.script.as_mut().filter(|script| script.runner == gone).ok_or_else(taken_over)?;
+            (script.runner, script.claimed) = (runner, catalog.version);
+            Ok(true)
+        };
+        let epoch = self.change_catalog(Planner::Own, claim).await?;
+        let mut script = self.script_of(runner).await?;
+        let mut session = self.session(PRODUCER.into(), epoch, Grant::default());
+        let fenced = self.fence(&script).await?;
+        let is_refused = match script.staged {
+            Some(request) => self.finish_swap(&session.start()?, request).await?.is_err(),
+            None => false,
+        };
+        script.applied -= usize::from(is_refused);
+        let Some(last) = script.changes[..script.applied].last().filter(|it| it.undo.is_some()) else {
+            return self.end_script(runner).await.map(|_| "nothing was left to do");
+        };
+
+        (session.writer, session.written, session.runner) = (script.writer, script.written.clone(), Some(fenced));
+        session.follow(self.newest_epoch().await?);
+        let mut statements = Vec::new();
+        for sql in &script.statements {
+            statements.extend(session.parse(sql.clone()).await?);
+        }
+        let next = fenced.statement.max(last.statements.start + 1);
+        if session.catch_up(&statements[..next], last.statements.start).await?
+            && let Some(undo) = &last.undo
+        {
+            match session.undo(undo, script.since).await {
+                Ok(true) => return Ok("its DDL was undone"),
+                Err(error) if matches!(error.kind, Kind::Unavailable | Kind::Overloaded) => return Err(error),
+                _ => {}
+            }
+        }
+        if is_refused {
+            return self.end_script(runner).await.map(|_| "its last change was given up");
+        }
+        let mut progress = Progress { running: next, applied: script.applied, ..Progress::default() };
+        match session.run_in_order(&statements, &script, &mut progress).await {
+            Err(error) if matches!(error.kind, Kind::Unavailable | Kind::Overloaded | Kind::Conflict) => Err(error),
+            Err(error) => self.end_script(runner).await.ok().map_or(Ok("it has ended"), |_| Err(error)),
+            Ok(_) => Ok("it was run to its end"),
+        }
+    }
+}
+
+impl Session {
+    /// Takes on the settings that these statements have left, and notes the writes from position `unrecorded` on. Tells
+    /// whether it knows all that was written.
+    async fn catch_up(&mut self, done: &[Statement], unrecorded: usize) -> Result<bool> {
+        let version = self.gateway.delivery.catalogs().certain().await?;
+        let mut is_known = true;
+        for (position, statement) in done.iter().enumerate() {
+            if let Some(control) = statement.control() {
+                self.settings.apply(control).ok();
+            }
+            let may_set = statement.sql().to_ascii_lowercase().contains("set_config");
+            if !statement.touches_rows() || position < unrecorded && !may_set {
+                continue;
+            }
+            let (version, statement) = (version.clone(), statement.clone());
+            let (grant, settings) = (self.grant.clone(), self.settings.clone());
+            let bind = move || in_session(&grant, settings, |it| Ok(it.bind(&version.catalog, &statement, &[])?));
+            match self.start()?.compute(bind).await {
+                Ok((Command::Write(write), _)) => {
+                    let reads = !sources(&write.plan).is_empty();
+                    self.written.entry(write.table).or_insert(Written::NOTHING).add(write.first_changed, reads);
+                }
+                Ok((_, settings)) => self.settings.take_values(settings),
+                Err(_) => is_known &= position < unrecorded,
+            }
+        }
+        Ok(is_known)
+    }
+}
