@@ -127,10 +127,15 @@ impl Shared {
         let mut followed = Vec::with_capacity(sources.len());
         for (name, source, plan) in sources {
             let channel = self.watch(version, source);
+            let padded = match (&plan, source) {
+                (Some(plan), _) => plan.padded.clone(),
+                (None, Source::View(id)) => version.catalog.views[&id].padded(),
+                (None, _) => Vec::new(),
+            };
             let live = plan.map(|plan| LiveQuery::find_or_create(self, version, plan, &channel, &reader));
             let one =
                 followed.push_mut(Followed { name: name.as_str().into(), channel, live, filter: Filter::default() });
-            one.filter = filter(&one.output().shape, &interest.filters, &padded_names(version, source))?;
+            one.filter = filter(&one.output().shape, &interest.filters, &padded)?;
         }
         let is_used =
             |name: &String| followed.iter().flat_map(|it| &it.output().shape.columns).any(|it| it.name == *name);
@@ -159,28 +164,14 @@ fn dropped_since(version: &Version, is_hers: &dyn Fn(&Dropped) -> bool, after: E
     Some(Epoch(first.0 - 1))
 }
 
-/// The names of the columns in which trailing spaces mean nothing.
-fn padded_names(version: &Version, source: Source) -> Vec<&str> {
-    let (columns, declared) = match source {
-        Source::Table(id) | Source::Late(id) => {
-            (&version.catalog.tables[&id].columns, version.catalog.declared(Relation::Table(id)))
-        }
-        Source::View(id) => (&version.catalog.views[&id].columns, version.catalog.declared(Relation::View(id))),
-    };
-    declared.iter().filter(|(_, declared)| declared.is_padded()).map(|(at, _)| columns[*at].name.as_str()).collect()
-}
-
-fn filter(shape: &Shape, filters: &[(String, String)], padded: &[&str]) -> Result<Filter, Refusal> {
+/// `padded` has the positions of the columns in which trailing spaces mean nothing.
+fn filter(shape: &Shape, filters: &[(String, String)], padded: &[usize]) -> Result<Filter, Refusal> {
     let (mut columns, mut values, mut can_match) = (Vec::new(), Vec::new(), true);
     for (index, column) in shape.columns.iter().enumerate() {
         for (name, text) in filters.iter().filter(|(name, _)| *name == column.name) {
             let value = freshet_scalar::parse(text, column.ty);
             let value = value.map_err(|error| Refusal::BadValue { column: name.clone(), error })?;
-            values.push(if padded.contains(&name.as_str()) {
-                freshet_scalar::unpadded(value, column.ty)
-            } else {
-                value
-            });
+            values.push(if padded.contains(&index) { freshet_scalar::unpadded(value, column.ty) } else { value });
             columns.push(index);
             can_match &= !would_be_rounded(text, column.ty);
         }

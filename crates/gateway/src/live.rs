@@ -154,11 +154,18 @@ fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
     let view = &catalog.views[&id];
     let plan = Plan { op: Op::View(id), inputs: Vec::new(), types: view.columns.iter().map(|it| it.ty).collect() };
     let (key, relations) = (view.materialized.as_ref()?.key.clone(), vec![Relation::View(id)]);
-    Some(LiveSelect { plan, source: Source::View(id), columns: view.columns.clone(), key, relations })
+    Some(LiveSelect {
+        plan,
+        source: Source::View(id),
+        columns: view.columns.clone(),
+        padded: view.padded(),
+        key,
+        relations,
+    })
 }
 
 fn compile(grant: &Grant, budget: &Budget, catalog: &Catalog, name: String, select: LiveSelect) -> Result<LivePlan> {
-    let LiveSelect { plan, source, columns, key, relations } = select;
+    let LiveSelect { plan, source, columns, padded, key, relations } = select;
     let row_filter = grant.row_filter(catalog, source);
     let query = Query::new(&plan, source, catalog.describe(source.into()).1, row_filter.as_ref());
     let mut memory = budget.claim();
@@ -170,6 +177,7 @@ fn compile(grant: &Grant, budget: &Budget, catalog: &Catalog, name: String, sele
         memory: Some(memory),
         definition: Definition { name, columns, key, plan, source, row_filter },
         query,
+        padded,
         relations,
     })
 }

@@ -96,6 +96,8 @@ impl Stages {
             Count => Some(Expr::call(Function::Coalesce, vec![both(Count, [Type::Int8; 2])?, bigint(0)], Type::Int8)),
             Avg => {
                 let (sum, count) = (both(Sum, [wide?; 2])?, both(Count, [Type::Int8; 2])?);
+                // A sum can be `-0`, but the average of such values is `0`.
+                let sum = if sum.ty == Type::Float8 { binary("+", sum, bigint(0)).ok()? } else { sum };
                 binary("/", sum, count).ok().filter(|quotient| quotient.ty == call.ty)
             }
             _ => None,

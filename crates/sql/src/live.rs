@@ -22,6 +22,8 @@ pub struct LiveSelect {
     pub plan: Plan,
     pub source: Source,
     pub columns: Vec<Column>,
+    /// The positions of its `char(n)` columns.
+    pub padded: Vec<usize>,
     /// As [`freshet_plan::Materialized::key`].
     pub key: Option<Vec<usize>>,
     /// The relation that the SQL names and, if that is a plain view, the relations that it reads, down to `source`.
@@ -56,8 +58,10 @@ pub fn bind_live(
             }
             visited += 1;
         }
+        let is_padded = |at: &usize| context.declared(&bound.outputs[*at]).is_some_and(|it| it.is_padded());
+        let padded = (0..columns.len()).filter(is_padded).collect();
         let optimized = optimize(&context, bound.rel, bound.outputs)?;
-        Ok(LiveSelect { plan: optimized.plan, source, columns, key: optimized.key, relations })
+        Ok(LiveSelect { plan: optimized.plan, source, columns, padded, key: optimized.key, relations })
     };
     on_large_stack(|| with_either_typing(&Parameters::Given(parameters), bind))
 }

@@ -74,6 +74,8 @@ pub struct LivePlan {
     pub definition: Definition,
     /// Compiled from the definition.
     pub query: Query,
+    /// The positions of its `char(n)` columns.
+    pub padded: Vec<usize>,
     /// All that it depends on, beginning with the relation that it names.
     pub relations: Vec<Relation>,
     /// What has been claimed for the plan, beyond the [`PLAN_BYTES_FREE`] that are claimed when it starts.

@@ -37,7 +37,7 @@ impl Planner for WholeViews {
             let plan = Plan { op: Op::View(id), inputs: Vec::new(), types: columns.iter().map(|it| it.ty).collect() };
             let query = Query::new(&plan, source, &columns, None);
             let definition = Definition { name, columns, key: None, plan, source, row_filter: None };
-            LivePlan { definition, query, relations: vec![Relation::View(id)], memory: None }
+            LivePlan { definition, query, padded: Vec::new(), relations: vec![Relation::View(id)], memory: None }
         };
         Box::pin(std::future::ready(Ok(views.into_iter().map(plan).collect())))
     }

@@ -232,6 +232,10 @@ async fn column_type_not_kept_by_filters_and_the_catalog() {
         let (_, reply) = cluster.get(0, &format!("/v1/fetch?views=v&filter.{filter}")).await;
         assert_eq!(reply["messages"][0]["views"]["v"]["rows"].as_array().unwrap().len(), rows, "{filter}");
     }
+    for (output, name, rows) in [("k+AS+a", "a", 1), ("max(k)", "max", 1), ("k::text", "k", 0), ("s+AS+k", "k", 0)] {
+        let (_, reply) = cluster.get(0, &format!("/v1/fetch?query.q=SELECT+{output}+FROM+v&filter.{name}=ab%20")).await;
+        assert_eq!(reply["messages"][0]["views"]["q"]["rows"].as_array().unwrap().len(), rows, "{output}");
+    }
     let dumped =
         "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::regclass ORDER BY attnum";
     let epoch = cluster.sql("INSERT INTO t VALUES ('c', 'c')").await;

@@ -120,7 +120,8 @@ pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
             let Interval { months, days, micros } = if divisor == 1 { total } else { total.divide(len as f64)? };
             Ok(Value::Interval { months, days, micros })
         }
-        (Sum | Avg, _, [total, nans, above, below]) => match (nans.is_zero(), above.is_zero(), below.is_zero()) {
+        (Sum, _, [_, _, _, _, negative_zeros]) if negative_zeros.to_i128() == Some(len) => Ok(float(-0.0)),
+        (Sum | Avg, _, [total, nans, above, below, ..]) => match (nans.is_zero(), above.is_zero(), below.is_zero()) {
             (true, true, true) => finite(total.over(divisor as f64), call.ty),
             (true, false, true) => Ok(float(f64::INFINITY)),
             (true, true, false) => Ok(float(f64::NEG_INFINITY)),

@@ -60,7 +60,8 @@ impl Accumulation {
             Partial(function) => Self::of(&TotalsCall { function: (**function).clone(), ..call.clone() }, append_only),
             Final { .. } => unreachable!("a TotalsCall names the function itself"),
             Count => Self::Sums(&[Values]),
-            Sum | Avg if is_float => Self::Sums(&[Values, Total, NaNs, Infinities, NegativeInfinities]),
+            Sum if is_float => Self::Sums(&[Values, Total, NaNs, Infinities, NegativeInfinities, NegativeZeros]),
+            Avg if is_float => Self::Sums(&[Values, Total, NaNs, Infinities, NegativeInfinities]),
             Sum | Avg if ty == Type::Interval => Self::Sums(&[Values, Months, Days, Micros]),
             Sum | Avg | BoolAnd | BoolOr => Self::Sums(&[Values, Total]),
             VarPop | VarSamp | StddevPop | StddevSamp if is_float => {

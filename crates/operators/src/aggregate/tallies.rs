@@ -24,6 +24,8 @@ pub enum Tally {
     NaNs,
     Infinities,
     NegativeInfinities,
+    /// A sum of nothing else is `-0`.
+    NegativeZeros,
     Months,
     Days,
     Micros,
@@ -40,7 +42,12 @@ impl Tally {
     pub fn is_count(self) -> bool {
         matches!(
             self,
-            Tally::Values | Tally::NaNs | Tally::Infinities | Tally::NegativeInfinities | Tally::UnusualPairs
+            Tally::Values
+                | Tally::NaNs
+                | Tally::Infinities
+                | Tally::NegativeInfinities
+                | Tally::NegativeZeros
+                | Tally::UnusualPairs
         )
     }
 
@@ -68,6 +75,7 @@ impl Tally {
             (Tally::NaNs, _) => Exact::integer(float.is_nan()),
             (Tally::Infinities, _) => Exact::integer(float == f64::INFINITY),
             (Tally::NegativeInfinities, _) => Exact::integer(float == f64::NEG_INFINITY),
+            (Tally::NegativeZeros, _) => Exact::integer(is_negative_zero(float)),
             (Tally::Months, Value::Interval { months, .. }) => Exact::integer(*months),
             (Tally::Days, Value::Interval { days, .. }) => Exact::integer(*days),
             (Tally::Squares, _) => Tally::Total.addend(value).times(&Tally::Total.addend(value)),
@@ -80,6 +88,10 @@ impl Tally {
             }
         }
     }
+}
+
+fn is_negative_zero(float: f64) -> bool {
+    float.to_bits() == (-0.0f64).to_bits()
 }
 
 /// What each row of a chunk adds, already multiplied by its count.
@@ -103,10 +115,11 @@ impl Addends {
 
     pub fn new(column: &Column, tally: Tally, counts: &[i64]) -> Self {
         let array = column.array();
-        let is_unusual = matches!(tally, Tally::NaNs | Tally::Infinities | Tally::NegativeInfinities);
+        let is_unusual =
+            matches!(tally, Tally::NaNs | Tally::Infinities | Tally::NegativeInfinities | Tally::NegativeZeros);
         if is_unusual && let Some(floats) = array.as_primitive_opt::<Float64Type>() {
             // Without an early exit this is compiled to vector instructions.
-            if floats.values().iter().fold(true, |all, float| all & float.is_finite()) {
+            if floats.values().iter().fold(true, |all, float| all & float.is_finite() & !is_negative_zero(*float)) {
                 return Self::Zeros;
             }
         }
@@ -174,6 +187,7 @@ impl Addends {
             Tally::NaNs => return count(f64::is_nan),
             Tally::Infinities => return count(|float| float == f64::INFINITY),
             Tally::NegativeInfinities => return count(|float| float == f64::NEG_INFINITY),
+            Tally::NegativeZeros => return count(is_negative_zero),
             _ => {}
         }
         let decompose = |(float, weight): (&f64, &i64)| {

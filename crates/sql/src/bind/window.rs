@@ -29,6 +29,8 @@ const BOOKMARKED_TILES_MAX: i64 = 1024;
 pub struct WindowUse {
     pub var: Var,
     pub op: Op,
+    /// Whether its window was written with an `ORDER BY`.
+    pub is_ordered: bool,
 }
 
 struct Over {
@@ -266,7 +268,7 @@ impl Binder<'_> {
         if let Some(known) = self.level().windows.iter().find(|known| known.op == op) {
             return known.var.expr();
         }
-        self.level().windows.push(WindowUse { var, op });
+        self.level().windows.push(WindowUse { var, op, is_ordered: !over.order.is_empty() });
         var.expr()
     }
 
@@ -283,6 +285,15 @@ impl Binder<'_> {
         let (columns, given_order) = (rel.ids(), self.level().scope.row_order());
         let given_order =
             if given_order.iter().all(|key| reads_only(&key.expr, &columns)) { given_order } else { Vec::new() };
+        for unordered in waiting.iter_mut().filter(|it| !it.is_ordered) {
+            if let Op::Window(window) = &mut unordered.op
+                && let [WindowCall::Aggregate(call, _)] = &mut window.calls[..]
+                && let AggregateFunction::StringAgg { order, .. } | AggregateFunction::ArrayAgg { order } =
+                    &mut call.function
+            {
+                order.splice(..0, given_order.iter().cloned());
+            }
+        }
         let mut tiled: Vec<(Vec<Expr>, Vec<SortKey>, Var)> = Vec::new();
         while let Some(first) = waiting.first() {
             let Op::Window(Window { partition, order, calls, .. }) = first.op.clone() else {
@@ -291,7 +302,7 @@ impl Binder<'_> {
             let first_tiles = tiles(&calls);
             let missing: Ids = waiting.iter().map(|window| window.var.id).collect();
             let mut calls = Vec::new();
-            waiting.retain(|WindowUse { var, op }| match op {
+            waiting.retain(|WindowUse { var, op, .. }| match op {
                 Op::Window(window)
                     if (&window.partition, &window.order, tiles(&window.calls))
                         == (&partition, &order, first_tiles)
@@ -307,15 +318,6 @@ impl Binder<'_> {
                 tiled.iter().filter(|it| (&it.0, &it.1) == (&partition, &order)).map(|it| ascending(it.2.expr()));
             let ties = given_order.iter().filter(|_| order.is_empty()).cloned().chain(earlier).collect();
             tiled.extend(first_tiles.map(|_| (partition.clone(), order.clone(), calls[0].0)));
-            for (_, call) in &mut calls {
-                if let WindowCall::Aggregate(call, _) = call
-                    && let AggregateFunction::StringAgg { order, .. } | AggregateFunction::ArrayAgg { order } =
-                        &mut call.function
-                    && order.is_empty()
-                {
-                    order.clone_from(&given_order);
-                }
-            }
             keep_in_step(
                 self.context,
                 calls

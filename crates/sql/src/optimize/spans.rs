@@ -66,8 +66,11 @@ impl Spans<'_> {
                 AggregateFunction::Nth { .. } | AggregateFunction::ArrayAgg { .. } => return,
                 _ if *otherwise == null(otherwise.ty) => vec![within.clone()],
                 // With `ELSE 0`, the call also reads the copy that has all rows, where each adds a zero. That keeps the
-                // sum from being NULL, and needs no copy of the rows outside the span.
-                AggregateFunction::Sum if never_null(then, &self.present) && zero.as_ref() == Ok(otherwise) => {
+                // sum from being NULL, and needs no copy of the rows outside the span. But it would turn a sum of
+                // `-0` into `0`.
+                AggregateFunction::Sum
+                    if never_null(then, &self.present) && zero.as_ref() == Ok(otherwise) && !then.ty.is_float() =>
+                {
                     vec![within.clone(), boolean(true)]
                 }
                 _ => vec![within.clone(), not(coalesce(within.clone(), boolean(false)))],
