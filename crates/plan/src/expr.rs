@@ -52,6 +52,11 @@ pub enum Function {
     /// Whether the argument, which is one half of a star join's [`crate::star::Readers`], has any of these bits set.
     /// Only the optimizer creates this call.
     Concerns(i64),
+    /// The error of its first argument as a text, or NULL where that does not fail. The second argument is a constant,
+    /// by which the error names the expression.
+    Catch,
+    /// Fails with an error that [`Function::Catch`] has made, and is NULL where there is none.
+    Raise,
 }
 
 /// A comparison operator.

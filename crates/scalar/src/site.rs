@@ -24,6 +24,8 @@ pub(crate) struct FailedCall {
     pub expression: Arc<Expr>,
     /// The arguments that are not constant.
     pub arguments: Vec<(ArrayRef, Type)>,
+    /// Those arguments as text, if the error was caught and raised again.
+    pub printed: Option<String>,
 }
 
 impl Site {
@@ -34,6 +36,12 @@ impl Site {
         Site(Some((call, row)))
     }
 
+    /// The site of an error that was caught and raised again.
+    pub(crate) fn described(expression: Expr, values: &str) -> Site {
+        let printed = (!values.is_empty()).then(|| values.to_owned());
+        Site::new(Arc::new(FailedCall { expression: Arc::new(expression), arguments: Vec::new(), printed }), 0)
+    }
+
     /// The innermost call that failed, over the columns of the batch that was evaluated.
     pub fn expression(&self) -> Option<&Arc<Expr>> {
         self.0.as_ref().map(|(call, _)| &call.expression)
@@ -42,7 +50,11 @@ impl Site {
     /// That call's arguments as SQL literals, without the constant ones.
     pub fn values(&self) -> Vec<String> {
         let Some((call, row)) = &self.0 else { return Vec::new() };
-        call.arguments.iter().map(|(array, ty)| literal(&value_at(array, *row), *ty)).collect()
+        call.arguments
+            .iter()
+            .map(|(array, ty)| literal(&value_at(array, *row), *ty))
+            .chain(call.printed.clone())
+            .collect()
     }
 }
 

@@ -45,7 +45,7 @@ impl Guard {
         match expr.kind {
             ExprKind::Call(Function::Case, _) => Self::Case,
             ExprKind::Call(Function::Coalesce, _) => Self::Coalesce,
-            ExprKind::Call(Function::And | Function::Or | Function::OrNull, _) => Self::Any,
+            ExprKind::Call(Function::And | Function::Or | Function::OrNull | Function::Catch, _) => Self::Any,
             _ => Self::None,
         }
     }

@@ -92,7 +92,8 @@ fn live_branches(args: Vec<Expr>) -> Vec<Expr> {
 pub fn can_fail(expr: &Expr) -> bool {
     let ExprKind::Call(function, args) = &expr.kind else { return false };
     let itself = match (function, &args[..]) {
-        (Function::OrNull, _) => return false,
+        (Function::OrNull | Function::Catch, _) => return false,
+        (Function::Raise, _) => true,
         _ if magnitude::always_fits(expr) => false,
         (Function::Cast, [arg]) => cast::can_fail(arg.ty, expr.ty),
         (Function::Divide | Function::Modulo, [_, Expr { kind: ExprKind::Literal(Value::Int(1..)), .. }]) => false,

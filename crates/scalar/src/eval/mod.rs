@@ -6,6 +6,7 @@
 
 mod bulk;
 mod cast;
+pub(crate) mod caught;
 mod check;
 mod choice;
 mod compare;
@@ -154,7 +155,7 @@ impl Node {
     fn set_sites(&self, expr: &Expr, args: &[Operand], failures: &mut [RowFailure]) {
         let expression = self.source.get_or_init(|| Arc::new(expr.clone())).clone();
         let arguments = args.iter().filter(|arg| !arg.is_constant).map(|arg| (arg.array.clone(), arg.ty)).collect();
-        let call = Arc::new(FailedCall { expression, arguments });
+        let call = Arc::new(FailedCall { expression, arguments, printed: None });
         for failure in failures {
             failure.error.site = Site::new(call.clone(), failure.row);
         }
@@ -171,6 +172,8 @@ impl Step {
             Function::IsNotDistinctFrom => compare::is_not_distinct,
             Function::In => compare::is_in,
             Function::OrNull => |mut args, _| Operand { failures: Vec::new(), ..args.remove(0) },
+            Function::Catch => caught::catch,
+            Function::Raise => caught::raise,
             Function::Case => choice::case,
             Function::Coalesce => choice::coalesce,
             Function::Named(name) if name == "greatest" => choice::greatest,

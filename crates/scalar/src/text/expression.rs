@@ -8,6 +8,7 @@ use super::{print, type_name};
 pub fn expression(shown: &Expr, column: &dyn Fn(usize) -> String) -> String {
     let list = |args: &[Expr]| args.iter().map(|arg| expression(arg, column)).collect::<Vec<_>>().join(", ");
     match &shown.kind {
+        _ if let Some(text) = crate::eval::caught::description(shown) => text.to_owned(),
         ExprKind::Column(at) => column(*at),
         ExprKind::Literal(value) => literal(value, shown.ty),
         ExprKind::Call(Function::Cast, args) => format!("{}::{}", operand(&args[0], column), type_name(shown.ty)),

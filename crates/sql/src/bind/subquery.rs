@@ -10,13 +10,14 @@ use sqlparser::ast::{self, BinaryOperator, FunctionArguments, UnaryOperator};
 use super::expr::{chain, compare_rows, comparison, row_fields};
 use super::{Binder, Query, guards};
 use crate::limits::check_depth;
+use crate::optimize::deferral::{Deferral, Deferred, Errors};
 use crate::optimize::opposite;
 use crate::rel::exprs::replace;
 use crate::rel::exprs::{
     aggregate, and, args, boolean, coalesce, compare, count_rows, fails, if_else, is_not_null, is_null, not, null, or,
     or_null, reads_any,
 };
-use crate::rel::{Ids, Rel, is_null_without_row, never_null};
+use crate::rel::{Ids, Rel, Var, is_null_without_row, never_null};
 use crate::syntax::builtin_name;
 use crate::{Condition, Result};
 
@@ -94,7 +95,6 @@ impl Binder<'_> {
     }
 
     fn conjunct(&mut self, written: &ast::Expr, mut negated: bool, conjuncts: &mut Vec<Conjunct>) -> Result<()> {
-        let kind = |negated: bool| if negated { JoinKind::Anti } else { JoinKind::Semi };
         match (written, Any::of(written)) {
             (ast::Expr::Nested(inner), _) => return self.conjunct(inner, negated, conjuncts),
             (ast::Expr::UnaryOp { op: UnaryOperator::Not, expr }, _) => {
@@ -102,7 +102,7 @@ impl Binder<'_> {
             }
             (ast::Expr::Exists { subquery, negated: not_exists }, _) => {
                 let rel = without_limit(self.query(subquery)?.rel);
-                conjuncts.push(Conjunct::Join { kind: kind(negated != *not_exists), rel, on: Vec::new() });
+                conjuncts.push(self.semi_join(negated != *not_exists, rel, Vec::new())?);
             }
             (_, Some(any)) if any.comparison == Comparison::Eq => {
                 negated ^= any.negated;
@@ -117,11 +117,11 @@ impl Binder<'_> {
                         for side in 0..2 {
                             let has_null = or(on.iter().map(|equal| is_null(args(equal)[side].clone())).collect());
                             let on = vec![has_null, is_null(equal.clone())];
-                            conjuncts.push(Conjunct::Join { kind: JoinKind::Anti, rel: self.context.copy(&rel)?, on });
+                            conjuncts.push(self.semi_join(true, self.context.copy(&rel)?, on)?);
                         }
                     }
                 }
-                conjuncts.push(Conjunct::Join { kind: kind(negated), rel, on });
+                conjuncts.push(self.semi_join(negated, rel, on)?);
             }
             _ => {
                 let predicate = self.condition(written)?;
@@ -129,6 +129,49 @@ impl Binder<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A semi join, or an anti join if it is `negated`. A join could not raise the errors of a correlated subquery's rows
+    /// for just the outer rows that ask for them, so a subquery with such errors becomes an attachment.
+    fn semi_join(&mut self, negated: bool, rel: Rel, on: Vec<Expr>) -> Result<Conjunct> {
+        let (outer, read) = (rel.free(), on.iter().flat_map(Expr::columns).collect());
+        if !outer.is_empty()
+            && self.deferral(Errors::BesideOverflows, outer).defer(&mut rel.clone(), read, true)?.is_some()
+        {
+            let exists = self.exists(rel.filter(on))?;
+            return Ok(Conjunct::Predicate(if negated { not(exists) } else { exists }));
+        }
+        Ok(Conjunct::Join { kind: if negated { JoinKind::Anti } else { JoinKind::Semi }, rel, on })
+    }
+
+    fn deferral(&self, errors: Errors, outer: Ids) -> Deferral<'_> {
+        let named = self.levels.iter().flat_map(|level| &level.scope.columns).filter(|it| outer.contains(&it.var.id));
+        let names = named.map(|column| (column.var.id, column.name.clone())).collect();
+        Deferral { context: self.context, errors, outer, names }
+    }
+
+    /// Adds a subquery of at most one row as an attachment. Returns its `results`, which fail where it would.
+    fn add_subquery(&mut self, mut rel: Rel, results: &[Var]) -> Result<Vec<Expr>> {
+        let outer = rel.free();
+        let errors = match () {
+            _ if self.is_trying => Errors::All,
+            _ if outer.is_empty() => Errors::BesideOverflows,
+            _ => Errors::WithOverflows,
+        };
+        let is_correlated = !outer.is_empty();
+        let mut results: Vec<Expr> = results.iter().map(|var| var.expr()).collect();
+        let read = results.iter().flat_map(Expr::columns).collect();
+        if let Some(Deferred { witness, raise }) = self.deferral(errors, outer).defer(&mut rel, read, true)? {
+            match witness {
+                Some(witness) if is_correlated => self.add_attachment(witness)?,
+                // As one row, the two remain a bound that the outer rows can be compared with cheaply.
+                Some(witness) => rel = witness.join(JoinKind::Left, rel, Vec::new()),
+                None => {}
+            }
+            results = results.into_iter().map(|it| if_else(raise.clone(), null(it.ty), it)).collect();
+        }
+        self.add_attachment(rel)?;
+        Ok(results)
     }
 
     pub(super) fn apply_conjuncts(&mut self, mut rel: Rel, conjuncts: Vec<Conjunct>) -> Result<Rel> {
@@ -268,8 +311,7 @@ impl Binder<'_> {
         }
         if rel.has_at_most_one_row(self.context) {
             let vars = self.context.name(&mut rel, outputs);
-            self.add_attachment(rel)?;
-            return Ok(vars.into_iter().map(|var| var.expr()).collect());
+            return self.add_subquery(rel, &vars);
         }
         // `(SELECT at - '1 hour' FROM clock)` is taken as `(SELECT at FROM clock) - '1 hour'`, so that windows of any length
         // share the subquery. That holds for an expression of one column, if it is NULL when there is no row.
@@ -298,9 +340,8 @@ impl Binder<'_> {
     /// Adds an attachment that aggregates all rows of `rel`, and returns the calls' results.
     pub(super) fn summarize(&mut self, rel: Rel, calls: Vec<freshet_plan::AggregateCall>) -> Result<Vec<Expr>> {
         let calls: Vec<_> = calls.into_iter().map(|call| (self.context.var_from(call.ty, &call.arg), call)).collect();
-        let results = calls.iter().map(|(var, _)| var.expr()).collect();
-        self.add_attachment(rel.aggregate(Vec::new(), calls))?;
-        Ok(results)
+        let results: Vec<Var> = calls.iter().map(|(var, _)| *var).collect();
+        self.add_subquery(rel.aggregate(Vec::new(), calls), &results)
     }
 
     /// Whether `rel` has a row. It uses `bool_or`, which unlike a count changes only when the answer does.

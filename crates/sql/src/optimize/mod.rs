@@ -6,6 +6,7 @@ mod as_of;
 mod clock_tables;
 mod constants;
 mod decorrelate;
+pub mod deferral;
 mod differences;
 mod extremes;
 mod first_rows;
@@ -53,6 +54,8 @@ enum Pass {
     Trim(JoinOrder),
     /// Moves filters towards the sources.
     PushDownFilters,
+    /// Makes a row of a lateral subquery fail only if an outer row asks for it.
+    DeferLateralErrors,
     /// Turns correlated subqueries into ordinary joins.
     Decorrelate,
     /// Chooses the order of the joins.
@@ -87,6 +90,7 @@ const PASSES: &[Pass] = &[
     Pass::Trim(JoinOrder::Open),
     Pass::PushDownFilters,
     Pass::FindKey,
+    Pass::DeferLateralErrors,
     Pass::Decorrelate,
     Pass::CheckSize,
     Pass::PushDownFilters,
@@ -166,6 +170,7 @@ impl Optimizer<'_, '_> {
             }
             Pass::Trim(order) => trim::trim(context, order, rel, ids(self.outputs)),
             Pass::PushDownFilters => push_down(rel),
+            Pass::DeferLateralErrors => deferral::defer_lateral_errors(context, rel)?,
             Pass::Decorrelate => decorrelate::decorrelate(context, rel)?,
             Pass::OrderJoins => join_order::order_joins(context, rel),
             Pass::JoinSingleRowsLate => single_rows::join_single_rows_late(context, rel),

@@ -117,7 +117,7 @@ pub fn can_overflow(expr: &Expr) -> bool {
 fn is_guarded(part: &Expr, expr: &Expr, is_inside_guard: bool) -> bool {
     let first_guarded = match &expr.kind {
         _ if expr == part => return is_inside_guard,
-        ExprKind::Call(Function::OrNull, _) => 0,
+        ExprKind::Call(Function::OrNull | Function::Catch, _) => 0,
         ExprKind::Call(Function::Case | Function::Coalesce, _) => 1,
         _ => usize::MAX,
     };

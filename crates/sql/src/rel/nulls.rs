@@ -67,7 +67,7 @@ pub fn never_null(expr: &Expr, present: &Ids) -> bool {
         ExprKind::Call(Function::IsNull | Function::IsNotDistinctFrom, _) => true,
         ExprKind::Call(Function::Coalesce, args) => args.iter().any(|arg| never_null(arg, present)),
         ExprKind::Call(Function::Named(name), _) if name != "date_trunc" && name != "date_bin" => false,
-        ExprKind::Call(Function::Case | Function::OrNull, _) => false,
+        ExprKind::Call(Function::Case | Function::OrNull | Function::Catch | Function::Raise, _) => false,
         ExprKind::Call(_, args) => args.iter().all(|arg| never_null(arg, present)),
     }
 }

@@ -6,19 +6,26 @@
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use freshet_plan::{Counting, Expr, Op, WindowCall};
+use freshet_plan::{Counting, Expr, ExprKind, Function, Op, WindowCall};
 
-use super::exprs::{ascending, by_spelling, intern};
+use super::exprs::{ascending, by_spelling, intern, replace};
 use super::{Context, Ids, Rel, Var, ids, op_exprs_mut};
 
 impl Rel {
     /// Settles the ties of every operator that occurs more than once, whatever its variables are called.
     pub fn settle_ties_of_copies(&mut self, context: &Context) {
+        // A copy in a subquery may differ in that its errors are deferred.
+        fn bare(expr: &Expr) -> Expr {
+            replace(expr, &mut |part| match &part.kind {
+                ExprKind::Call(Function::OrNull, args) => Some(bare(&args[0])),
+                _ => None,
+            })
+        }
         // Both walks visit the operators in one order.
         fn shape(rel: &Rel, shapes: &mut Vec<u64>) -> u64 {
             let (mut hasher, mut op) = (DefaultHasher::new(), rel.op.clone());
             rel.inputs.iter().for_each(|input| shape(input, shapes).hash(&mut hasher));
-            op_exprs_mut(&mut op).into_iter().for_each(|expr| *expr = expr.remap(&|_| 0));
+            op_exprs_mut(&mut op).into_iter().for_each(|expr| *expr = bare(expr).remap(&|_| 0));
             op.hash(&mut hasher);
             *shapes.push_mut(hasher.finish())
         }

@@ -1,0 +1,397 @@
+//! Defers the errors of a subquery's own rows to the outer rows that ask for them.
+//!
+//! A subquery is computed for all values of its outer variables at once, and even if no outer row reaches it. So each
+//! expression in it that can fail yields NULL instead, and its error becomes a value, by [`Function::Catch`]. That value
+//! is raised where the subquery's result is read, under the `CASE` or `TRY` of that place.
+//!
+//! The errors of the topmost projections and aggregate travel as more columns of the subquery's one row. Any other
+//! operator gets a [`Witness`]: a second, correlated relation of only the rows that fail in it.
+
+use std::collections::BTreeMap;
+
+use freshet_plan::{AggregateCall, AggregateFunction, Bound, Expr, ExprKind, Function, JoinKind, Op, Type, WindowCall};
+use freshet_scalar::{can_fail, is_tame};
+
+use crate::Result;
+use crate::rel::exprs::{
+    aggregate, and, args, boolean, if_else, is_not_null, is_over, null, or, or_null, reads_any, replace, text,
+};
+use crate::rel::{Context, Ids, Rel, Var, op_exprs};
+
+/// Which errors are deferred.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Errors {
+    /// All but arithmetic overflows, which the planner allows itself in a join, too.
+    BesideOverflows,
+    /// Also the overflows of numbers. Those of times are deferred only in the topmost operators, since windows and
+    /// watermarks rely on the form of their bounds.
+    WithOverflows,
+    /// All, as under `TRY`.
+    All,
+}
+
+pub struct Deferral<'a> {
+    pub context: &'a Context<'a>,
+    pub errors: Errors,
+    pub outer: Ids,
+    /// What the errors' messages call each variable.
+    pub names: BTreeMap<usize, String>,
+}
+
+/// What a subquery needs once its errors are deferred.
+pub struct Deferred {
+    /// A relation of one row, to be joined like the subquery itself.
+    pub witness: Option<Rel>,
+    /// Fails if the subquery would have, and is NULL otherwise.
+    pub raise: Expr,
+}
+
+/// Some rows on their way up through the subquery, which have failed.
+struct Witness {
+    rel: Rel,
+    /// The error, or NULL for a row that has none after all.
+    error: Expr,
+    /// The columns by which an operator further up can tell that the row is of no consequence.
+    known: Ids,
+}
+
+/// Defers the errors of each lateral subquery that is more than a join, which PostgreSQL runs once for each outer row.
+/// Unlike the binder, this can tell which of its columns are read.
+pub fn defer_lateral_errors(context: &Context, mut rel: Rel) -> Result<Rel> {
+    rel.inputs = rel.inputs.into_iter().map(|input| defer_lateral_errors(context, input)).collect::<Result<_>>()?;
+    let (Some(JoinKind::Inner | JoinKind::Left), [left, right]) = (rel.join_kind(), &mut rel.inputs[..]) else {
+        return Ok(rel);
+    };
+    let (outer, mut rows) = (right.free(), right);
+    while matches!(rows.op, Op::Project(_) | Op::Filter(_)) {
+        rows = &mut rows.inputs[0];
+    }
+    let blocking = |rel: &Rel| usize::from(matches!(rel.op, Op::Aggregate(_) | Op::TopN(_) | Op::Window(_)));
+    if rows.sum(&blocking) == 0 || rows.free().is_disjoint(&left.ids()) {
+        return Ok(rel);
+    }
+    let mut deferral = Deferral { context, errors: Errors::BesideOverflows, outer, names: BTreeMap::new() };
+    deferral.name_columns(left);
+    let mut softened = rows.clone();
+    softened.settle_ties(context);
+    if let Some(Deferred { witness: Some(witness), raise }) = deferral.defer(&mut softened, rows.ids(), false)? {
+        *rows = softened;
+        // A filter would not do, since its errors count only for the rows that find a match in the subquery.
+        left.update(|left| left.join(JoinKind::Anti, witness.filter(vec![is_not_null(raise)]), Vec::new()));
+    }
+    Ok(rel)
+}
+
+impl Deferral<'_> {
+    /// Changes `rel`, of which only the `results` are read. `None` if nothing in it can fail.
+    pub fn defer(mut self, rel: &mut Rel, results: Ids, has_one_row: bool) -> Result<Option<Deferred>> {
+        self.name_columns(rel);
+        let mut errors = Vec::new();
+        let witnesses =
+            if has_one_row { self.add_columns(rel, results, &mut errors)? } else { self.soften(rel, results)? };
+        let witness = (!witnesses.is_empty()).then(|| {
+            let error = self.context.var(Type::Text);
+            let rel = Rel::union(vec![error], witnesses.into_iter().map(|it| (it.rel, vec![it.error])).collect());
+            let all = self.summarize(Witness { rel, error: error.expr(), known: Ids::new() }, Vec::new());
+            errors.insert(0, all.error);
+            all.rel
+        });
+        Ok(first_of(errors)
+            .map(|error| Deferred { witness, raise: Expr::call(Function::Raise, vec![error], Type::Bool) }))
+    }
+
+    fn name_columns(&mut self, rel: &Rel) {
+        rel.inputs.iter().for_each(|input| self.name_columns(input));
+        let (catalog, describe) = (self.context.catalog, |expr: &Expr| self.describe(expr));
+        let call = |call: &AggregateCall| {
+            let arg = call.arg.as_ref().map_or("*".into(), describe);
+            format!("{}({arg})", format!("{:?}", call.function).to_lowercase())
+        };
+        let names: Vec<String> = match &rel.op {
+            Op::Table(id) | Op::Late(id) => catalog.tables[id].columns.iter().map(|it| it.name.clone()).collect(),
+            Op::View(id) => catalog.views[id].columns.iter().map(|it| it.name.clone()).collect(),
+            Op::Project(exprs) => exprs.iter().map(describe).collect(),
+            Op::Aggregate(it) => it.group.iter().map(describe).chain(it.calls.iter().map(call)).collect(),
+            _ => Vec::new(),
+        };
+        self.names.extend(rel.defines.iter().map(|var| var.id).zip(names));
+    }
+
+    fn describe(&self, expr: &Expr) -> String {
+        const CHARS_MAX: usize = 200;
+        let name = |id| self.names.get(&id).map_or("?".into(), String::clone);
+        freshet_scalar::text::expression(expr, &name).chars().take(CHARS_MAX).collect()
+    }
+
+    /// What depends on the outer row alone is left to the binder's guards.
+    fn is_deferred(&self, expr: &Expr, is_topmost: bool) -> bool {
+        let is_time = matches!(expr.ty, Type::Date | Type::Timestamp | Type::TimestampTz | Type::Interval);
+        can_fail(expr)
+            && match self.errors {
+                Errors::All => true,
+                _ if is_over(expr, &self.outer) => false,
+                _ if is_time && !is_topmost && is_tame(&with_single_rows(expr)) => false,
+                Errors::WithOverflows => true,
+                Errors::BesideOverflows => !is_tame(expr),
+            }
+    }
+
+    fn catch(&self, expr: &Expr, is_topmost: bool) -> Option<Expr> {
+        let catch = || Expr::call(Function::Catch, vec![expr.clone(), text(self.describe(expr))], Type::Text);
+        self.is_deferred(expr, is_topmost).then(catch)
+    }
+
+    /// A conjunct that does not fail, and its error. The sides of a comparison are taken one by one, so that it can still
+    /// be a join's key.
+    fn split(&self, conjunct: &Expr) -> (Expr, Option<Expr>) {
+        // Such a conjunct is evaluated on every row for any outer row, so its overflow is not worth a witness.
+        let is_correlated = self.errors != Errors::All && reads_any(conjunct, &self.outer);
+        let catch = |part: &Expr| self.catch(part, false).filter(|_| !is_correlated || !is_tame(part));
+        let ExprKind::Call(function @ (Function::Compare(_) | Function::IsNotDistinctFrom), _) = &conjunct.kind else {
+            return catch(conjunct).map_or((conjunct.clone(), None), |error| (or_null(conjunct.clone()), Some(error)));
+        };
+        let (mut sides, mut errors) = (args(conjunct).to_vec(), Vec::new());
+        for side in sides.iter_mut().filter(|side| !is_over(side, &self.outer)) {
+            if let Some(error) = catch(side) {
+                errors.push(error);
+                *side = or_null(side.clone());
+            }
+        }
+        (Expr::call(function.clone(), sides, Type::Bool), first_of(errors))
+    }
+
+    /// True where the conjunct is true or fails.
+    fn may_hold(&self, conjunct: &Expr) -> Expr {
+        let (softened, error) = self.split(conjunct);
+        or(error.map(is_not_null).into_iter().chain([softened]).collect())
+    }
+
+    /// Makes the expressions of an operator without a condition yield NULL where they fail, and returns a row's error.
+    /// Adds to `needed` what the operator reads for those columns.
+    fn soften_exprs(&self, rel: &mut Rel, needed: &mut Ids, is_topmost: bool) -> Option<Expr> {
+        let read = evaluated(rel, needed);
+        needed.extend(read.iter().flat_map(|(_, expr)| expr.columns()));
+        if matches!(&rel.op, Op::Window(window) if window.calls.iter().any(has_range_offset)) {
+            return None;
+        }
+        let catch = |(filter, expr): &(Option<Expr>, Expr)| {
+            let error = self.catch(expr, is_topmost)?;
+            Some(filter.iter().fold(error, |error, it| if_else(or_null(it.clone()), error, null(Type::Text))))
+        };
+        let error = first_of(read.iter().filter_map(catch).collect())?;
+        for expr in rel.exprs_mut().into_iter().filter(|expr| self.is_deferred(expr, is_topmost)) {
+            *expr = or_null(expr.clone());
+        }
+        Some(error)
+    }
+
+    /// As [`Self::soften`], for a relation of at most one row. The errors that it can keep in that row go to `errors`.
+    fn add_columns(&self, rel: &mut Rel, mut needed: Ids, errors: &mut Vec<Expr>) -> Result<Vec<Witness>> {
+        let is_total = matches!(&rel.op, Op::Aggregate(aggregate) if aggregate.group.is_empty());
+        if !is_total && !matches!(rel.op, Op::Project(_)) {
+            return self.soften(rel, needed);
+        }
+        if let Some(error) = self.soften_exprs(rel, &mut needed, true) {
+            errors.insert(0, rel.defines.push_mut(self.context.var(Type::Text)).expr());
+            match &mut rel.op {
+                Op::Aggregate(total) => total.calls.push(aggregate(AggregateFunction::Min, error)),
+                Op::Project(exprs) => exprs.push(error),
+                _ => unreachable!("it is one of the two"),
+            }
+        }
+        let input = &mut rel.inputs[0];
+        if is_total { self.soften(input, needed) } else { self.add_columns(input, needed, errors) }
+    }
+
+    /// Makes what can fail in `rel` yield NULL, and returns the witnesses of those errors.
+    fn soften(&self, rel: &mut Rel, mut needed: Ids) -> Result<Vec<Witness>> {
+        match rel.op {
+            Op::Join(_) => return self.soften_join(rel, needed),
+            Op::Filter(_) => {
+                let conjuncts = rel.conjuncts();
+                needed.extend(rel.reads());
+                let (input, mut softened) = (&mut rel.inputs[0], Vec::new());
+                let below = self.soften(input, needed)?;
+                let mut all: Vec<_> = below.into_iter().map(|it| self.filter(it, &input.ids(), &conjuncts)).collect();
+                all.extend(self.soften_condition(&conjuncts, input, &mut softened)?);
+                rel.op = Op::Filter(and(softened));
+                return Ok(all);
+            }
+            _ => {}
+        }
+        let (written, mut all) = (rel.op.clone(), Vec::new());
+        let error = self.soften_exprs(rel, &mut needed, false);
+        for input in &mut rel.inputs {
+            let mut witnesses = self.soften(input, needed.clone())?;
+            let columns = input.ids();
+            if let Some(error) = &error {
+                let rel = self.context.copy(input)?.filter(vec![is_not_null(error.clone())]);
+                witnesses.push(Witness { rel, error: error.clone(), known: columns.clone() });
+            }
+            all.extend(witnesses.into_iter().map(|it| self.pass(it, &written, &rel.defines, &columns)));
+        }
+        Ok(all)
+    }
+
+    /// Puts the conjuncts into `softened`, and returns a witness among the `rows` for each that can fail.
+    fn soften_condition(&self, conjuncts: &[Expr], rows: &Rel, softened: &mut Vec<Expr>) -> Result<Vec<Witness>> {
+        let mut witnesses = Vec::new();
+        for conjunct in conjuncts {
+            let (conjunct_or_null, error) = self.split(conjunct);
+            softened.push(conjunct_or_null);
+            let Some(error) = error else { continue };
+            self.context.budget.spend(8 * conjuncts.len())?;
+            let others = conjuncts.iter().filter(|other| *other != conjunct).map(|other| self.may_hold(other));
+            let rel = self.context.copy(rows)?.filter(others.chain([is_not_null(error.clone())]).collect());
+            witnesses.push(Witness { rel, error, known: rows.ids() });
+        }
+        Ok(witnesses)
+    }
+
+    fn soften_join(&self, rel: &mut Rel, mut needed: Ids) -> Result<Vec<Witness>> {
+        let (on, mut softened, mut all) = (rel.conjuncts(), Vec::new(), Vec::new());
+        needed.extend(rel.reads());
+        let (Op::Join(join), [left, right]) = (&mut rel.op, &mut rel.inputs[..]) else { unreachable!("it is a join") };
+        let (kind, columns) = (join.kind, &left.ids() | &right.ids());
+        let is_unused = right.ids().is_disjoint(&needed) && on.is_empty() && right.has_exactly_one_row();
+        if is_unused && matches!(kind, JoinKind::Inner | JoinKind::Left) {
+            return self.soften(left, needed);
+        }
+        let of_right = self.soften(right, needed.clone())?;
+        needed.extend(right.free());
+        let of_left = self.soften(left, needed)?;
+        let (left_ids, right_ids) = (left.ids(), right.ids());
+
+        // Two rows that fail must not hide each other, so a witness is joined only with a side that has lost no rows.
+        let (is_left_whole, is_right_whole) = (of_left.is_empty(), of_right.is_empty());
+        for mut witness in of_left {
+            let lost = &left_ids - &witness.known;
+            let is_known = !witness.known.is_empty()
+                && right.free().is_disjoint(&lost)
+                && on.iter().all(|conjunct| !reads_any(conjunct, &lost) && self.split(conjunct).1.is_none());
+            match kind {
+                JoinKind::Full => witness.known.clear(),
+                JoinKind::Left => {}
+                _ if is_known && is_right_whole => {
+                    witness.rel = witness.rel.join(kind, self.context.copy(right)?, on.clone());
+                    witness.known.extend(right_ids.iter().filter(|_| kind == JoinKind::Inner));
+                }
+                JoinKind::Anti => {}
+                _ => witness = self.filter(witness, &columns, &on),
+            }
+            all.push(witness);
+        }
+        let mut matched = self.soften_condition(&on, right, &mut softened)?;
+        for witness in of_right {
+            if kind == JoinKind::Full {
+                all.push(Witness { known: Ids::new(), ..witness });
+            } else if kind == JoinKind::Inner && !is_left_whole && witness.rel.free().is_disjoint(&left_ids) {
+                all.push(self.filter(witness, &columns, &on));
+            } else {
+                matched.push(self.filter(witness, &right_ids, &on));
+            }
+        }
+        for witness in matched {
+            let Witness { rel, error, mut known } =
+                if kind == JoinKind::Inner { witness } else { self.summarize(witness, Vec::new()) };
+            known.extend(left_ids.iter().filter(|_| kind != JoinKind::Full));
+            all.push(Witness { rel: self.context.copy(left)?.join(JoinKind::Inner, rel, Vec::new()), error, known });
+        }
+        join.condition = Expr::all(softened);
+        Ok(all)
+    }
+
+    /// Applies those conjuncts that read none of the `columns` that the witness does not know.
+    fn filter(&self, witness: Witness, columns: &Ids, conjuncts: &[Expr]) -> Witness {
+        let lost = columns - &witness.known;
+        let known = conjuncts.iter().filter(|conjunct| !reads_any(conjunct, &lost));
+        Witness { rel: witness.rel.filter(known.map(|conjunct| self.may_hold(conjunct)).collect()), ..witness }
+    }
+
+    /// Takes a witness past an operator without a condition, whose input has these `columns`.
+    fn pass(&self, mut witness: Witness, op: &Op, defines: &[Var], columns: &Ids) -> Witness {
+        let lost = columns - &witness.known;
+        let known = |exprs: Vec<Expr>| -> Vec<(Var, Expr)> {
+            defines.iter().copied().zip(exprs).filter(|(_, expr)| !reads_any(expr, &lost) && !can_fail(expr)).collect()
+        };
+        let partition = match op {
+            Op::Aggregate(aggregate) => return self.summarize(witness, known(aggregate.group.clone())),
+            Op::Union => return self.summarize(witness, known(defines.iter().map(|var| var.expr()).collect())),
+            Op::Project(exprs) => {
+                let added = known(exprs.clone());
+                witness.known.extend(added.iter().map(|(var, _)| var.id));
+                return Witness { rel: witness.rel.map(added), ..witness };
+            }
+            Op::TopN(top) => &top.partition,
+            Op::Window(window) => &window.partition,
+            _ => return witness,
+        };
+        witness.known.retain(|id| partition.iter().any(|expr| expr.as_column() == Some(*id)));
+        witness
+    }
+
+    /// One error for each group.
+    fn summarize(&self, witness: Witness, group: Vec<(Var, Expr)>) -> Witness {
+        let (error, known) = (self.context.var(Type::Text), group.iter().map(|(var, _)| var.id).collect());
+        // A union's columns are those of its input, and an aggregate needs new ones.
+        let keys: Vec<_> = group.iter().map(|(var, expr)| (self.context.var(var.ty), expr.clone())).collect();
+        let named = group.iter().zip(&keys).map(|((var, _), (key, _))| (*var, key.expr())).collect();
+        let rel = witness.rel.aggregate(keys, vec![(error, aggregate(AggregateFunction::Min, witness.error))]);
+        Witness { rel: rel.map(named), error: error.expr(), known }
+    }
+}
+
+/// The expression as if its scalar subqueries had at most one row, as a table that holds the time has.
+fn with_single_rows(expr: &Expr) -> Expr {
+    replace(expr, &mut |part| {
+        matches!(&part.kind, ExprKind::Call(Function::Named(name), _) if name == "single_row").then(|| boolean(true))
+    })
+}
+
+fn first_of(mut errors: Vec<Expr>) -> Option<Expr> {
+    if errors.len() > 1 { Some(Expr::call(Function::Coalesce, errors, Type::Text)) } else { errors.pop() }
+}
+
+fn has_range_offset(call: &WindowCall) -> bool {
+    use WindowCall::{Aggregate, FirstValue, LastValue, NthValue};
+    let (Aggregate(_, frame) | FirstValue(_, frame) | LastValue(_, frame) | NthValue(_, _, frame)) = call else {
+        return false;
+    };
+    matches!(frame.start, Bound::Range(_)) || matches!(frame.end, Bound::Range(_))
+}
+
+/// The expressions that an operator evaluates for the `needed` columns, each with the `FILTER` that guards it.
+fn evaluated(rel: &Rel, needed: &Ids) -> Vec<(Option<Expr>, Expr)> {
+    fn retain<T>(items: &mut Vec<T>, vars: &[Var], needed: &Ids) {
+        let mut vars = vars.iter();
+        items.retain(|_| vars.next().is_some_and(|var| needed.contains(&var.id)));
+    }
+    let (mut op, mut calls) = (rel.op.clone(), Vec::new());
+    match &mut op {
+        Op::Project(exprs) => retain(exprs, &rel.defines, needed),
+        Op::Aggregate(aggregate) => {
+            retain(&mut aggregate.calls, &rel.defines[aggregate.group.len()..], needed);
+            calls.append(&mut aggregate.calls);
+        }
+        Op::Window(window) => {
+            retain(&mut window.calls, &rel.defines, needed);
+            if window.calls.is_empty() {
+                return Vec::new();
+            }
+            for call in &mut window.calls {
+                if let WindowCall::Aggregate(call, _) = call {
+                    calls.push(call.clone());
+                    call.exprs_mut().for_each(|expr| *expr = null(expr.ty));
+                }
+            }
+        }
+        _ => {}
+    }
+    let mut all: Vec<_> = op_exprs(&op).into_iter().map(|expr| (None, expr.clone())).collect();
+    for mut call in calls {
+        let filter = call.filter.take();
+        all.extend(filter.clone().map(|filter| (None, filter)));
+        all.extend(call.exprs().map(|expr| (filter.clone(), expr.clone())));
+    }
+    all
+}
