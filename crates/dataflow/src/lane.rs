@@ -294,7 +294,8 @@ impl Lane {
         for (vnode, state) in sections {
             parts.entry(vnode).or_default().0 = state.into();
         }
-        for (vnode, history) in self.history.save(after, upto, whole) {
+        let is_dropped = |view| !self.views.contains(view) && !self.catalog.pools.elsewhere.contains(&view);
+        for (vnode, history) in self.history.save_without(after, upto, whole, &is_dropped) {
             parts.entry(vnode).or_default().1 = history;
         }
         // All copies of the shared vnode are equal, so one is saved.

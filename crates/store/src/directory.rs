@@ -92,8 +92,12 @@ fn open_in(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
     Ok(openat(folder, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
 }
 
-fn leaves_reserve(bytes: u64, free_bytes: u64, total_bytes: u64) -> bool {
-    free_bytes.saturating_sub(bytes) >= RESERVE_BYTES_MAX.min(total_bytes / 4)
+/// Checkpoints may use a part of the reserve, and small ones more than large ones. So the log always has room for a
+/// `DROP`, and so has the smaller checkpoint that follows it.
+fn leaves_reserve(kind: Kind, bytes: u64, free_bytes: u64, total_bytes: u64) -> bool {
+    let reserve = RESERVE_BYTES_MAX.min(total_bytes / 4);
+    let left = if kind == Kind::State { (reserve / 4 + bytes).min(reserve * 3 / 4) } else { reserve };
+    free_bytes.saturating_sub(bytes) >= left
 }
 
 impl Shared {
@@ -129,11 +133,12 @@ impl Shared {
 
     /// Returns whether it has written the file. It has not if the file exists, and `replaces` is false.
     fn write(&self, root: File, path: &str, payload: &PutPayload, replaces: bool) -> io::Result<bool> {
-        if path.starts_with(Kind::Segment.folder()) {
+        let bulky = [(Kind::Segment, "batches"), (Kind::State, "checkpoints")];
+        if let Some((kind, what)) = bulky.into_iter().find(|(kind, _)| path.starts_with(kind.folder())) {
             let space = fstatvfs(&root)?;
             let [free, total] = [space.f_bavail, space.f_blocks].map(|blocks| blocks.saturating_mul(space.f_frsize));
-            if !leaves_reserve(payload.content_length() as u64, free, total) {
-                return Err(io::Error::other("No space left on device for batches"));
+            if !leaves_reserve(kind, payload.content_length() as u64, free, total) {
+                return Err(io::Error::other(format!("No space left on device for {what}")));
             }
         }
         let (folder, name) = match path.split_once('/') {
@@ -284,6 +289,8 @@ mod tests {
     use super::*;
     use crate::Store;
 
+    const MB: u64 = 1 << 20;
+
     #[tokio::test]
     async fn failed_fsync_is_acknowledged() {
         /// How many more syncs of the folder `log` fail.
@@ -312,8 +319,21 @@ mod tests {
     }
 
     #[test]
+    fn checkpoint_fills_store() {
+        // It gives what is free once no more objects of this size fit.
+        let fill = |bytes, mut free| {
+            while leaves_reserve(Kind::State, bytes, free, MB * MB) {
+                free -= bytes;
+            }
+            free
+        };
+        let free = fill(16 * MB, 64 * MB);
+        assert!(leaves_reserve(Kind::State, 4 * MB, free, MB * MB) && fill(4096, free) >= 16 * MB);
+    }
+
+    #[test]
     fn batches_leave_room_for_what_frees_space() {
-        const MB: u64 = 1 << 20;
+        let leaves_reserve = |bytes, free, total| leaves_reserve(Kind::Segment, bytes, free, total);
         assert!(leaves_reserve(MB, 5 * MB, 16 * MB) && !leaves_reserve(2 * MB, 5 * MB, 16 * MB));
         assert!(leaves_reserve(MB, 100 * MB, MB * MB) && !leaves_reserve(MB, 60 * MB, MB * MB));
         // Some file systems do not report their size.

@@ -265,7 +265,7 @@ impl Worker {
             (Outcome::Ran(.., Err(halt)), Some(member)) => member.halted(halt),
             (Outcome::Captured(captured), Some(member)) if captured.epoch() == member.save_ordered => {
                 let turn = member.upload_turn.max(Instant::now());
-                member.uploading = Some((turn, captured.allowance()));
+                let allowance = captured.allowance();
                 let destination = Destination::new(self.store.clone(), &self.config, self.arrangement.clone());
                 let upload = async move {
                     if turn > Instant::now() {
@@ -273,7 +273,9 @@ impl Worker {
                     }
                     Io::Uploaded(captured.upload(destination).await)
                 };
-                member.io.push(upload.boxed());
+                let (upload, handle) = futures::future::abortable(upload);
+                member.uploading = Some((turn, allowance, handle));
+                member.io.push(upload.map(|ended| ended.unwrap_or(Io::Superseded)).boxed());
             }
             (Outcome::Ran(epoch, level, Ok(Step::Send(payloads))), Some(member)) => {
                 member.exchange.send(epoch, level.next(), payloads);

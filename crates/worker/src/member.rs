@@ -14,7 +14,7 @@ use freshet_protocol::stop::{Evidence, Suspect};
 use freshet_protocol::{CatalogRef, Epoch};
 use freshet_store::{Store, StoreError};
 use futures::FutureExt;
-use futures::future::{BoxFuture, try_join};
+use futures::future::{AbortHandle, BoxFuture, try_join};
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
 use tracing::Instrument;
@@ -32,6 +32,8 @@ pub enum Io {
     Fetched(Epoch, Fetched),
     Unreadable(Fetch, StoreError),
     Uploaded(Result<Part, RunError>),
+    /// An upload was given up for a later checkpoint.
+    Superseded,
     Merged(Result<(), RunError>),
 }
 
@@ -54,8 +56,8 @@ pub struct Member {
     pub io: FuturesUnordered<BoxFuture<'static, Io>>,
     /// When each read in `io` began, by its epoch.
     reading: BTreeMap<Epoch, Instant>,
-    /// When the upload in `io` began, and how long it may well take.
-    pub uploading: Option<(Instant, Duration)>,
+    /// When the upload in `io` began, how long it may well take, and how to give it up.
+    pub uploading: Option<(Instant, Duration, AbortHandle)>,
     /// The newest committed checkpoint, and the one before it.
     pub committed: [Epoch; 2],
     /// When we heard of the newest.
@@ -138,8 +140,10 @@ impl Member {
     /// Since when one request has been waiting, whatever became of others. An upload may be large, so its allowance
     /// does not count unless the store reports trouble.
     pub fn stuck_since(&self, store: &Store) -> Option<Instant> {
-        let uploading =
-            self.uploading.map(|(began, allowance)| if store.trouble().is_some() { began } else { began + allowance });
+        let uploading = self
+            .uploading
+            .as_ref()
+            .map(|&(began, allowance, _)| if store.trouble().is_some() { began } else { began + allowance });
         self.reading.values().copied().chain(uploading).min().filter(|_| !self.io.is_empty())
     }
 

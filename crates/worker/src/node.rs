@@ -308,7 +308,7 @@ impl Worker {
                         member.uploading = None;
                         self.holdings.uploaded(part);
                     }
-                    Io::Uploaded(Ok(_)) | Io::Merged(Ok(())) => {}
+                    Io::Uploaded(Ok(_)) | Io::Superseded | Io::Merged(Ok(())) => {}
                     Io::Uploaded(Err(RunError(reason))) => self.discard_state(reason),
                     Io::Merged(Err(error)) => return self.merges_failed(error),
                     Io::Unreadable(fetch, error) => {

@@ -28,6 +28,11 @@ impl Worker {
                     save.spread * u32::from(member.assignment.me.0) / member.assignment.topology.hub_of.len() as u32;
                 (member.save_ordered, member.save_pending) = (save.epoch, Some(save));
                 member.upload_turn = Instant::now() + turn;
+                // An earlier upload may be waiting for room in the store, and so may a merge of what has been dropped.
+                if let Some((.., upload)) = member.uploading.take() {
+                    upload.abort();
+                    member.merging.take_if(|merging| merging.changes.is_empty());
+                }
             }
             (Order::Committed(part), _) => self.commit(part),
             (Order::Host(hosting), _) => self.to_host = Some(hosting),

@@ -48,6 +48,8 @@ use warden::TableChanges;
 const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 /// A member that is short of memory gets checkpoints this often, since they shorten its journals and flush its tables.
 const PRESSED_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(250);
+/// A checkpoint for which the store has kept a member waiting this long may not fit into it.
+const STUCK_SAVE: Duration = Duration::from_secs(5);
 /// Between two members' uploads of a checkpoint that nothing waits for.
 const UPLOAD_SPACING: Duration = Duration::from_millis(2);
 /// A move begins once no worker has come or gone for this long, so that many become one.
@@ -336,7 +338,12 @@ impl Steering {
             && members().any(|known| known.vitals.wants_checkpoint);
         let due =
             now - self.last_save >= interval || is_wanted || admission.needs_checkpoint() || self.is_handing_over();
-        if due && self.saving.is_none() && self.dispatched > ledger.checkpoint.epoch {
+        // What has been dropped since may be what does not fit, and only a later checkpoint is without it.
+        let is_superseded = |save: SaveOrder| {
+            members().any(|known| Duration::from_millis(known.vitals.store_wait_ms.into()) > STUCK_SAVE)
+                && ledger.work(self.dispatched).catalog.since > save.epoch
+        };
+        if self.saving.map_or(due, is_superseded) && self.dispatched > ledger.checkpoint.epoch {
             let save = SaveOrder {
                 epoch: self.dispatched,
                 compact: self.moving.is_none(),

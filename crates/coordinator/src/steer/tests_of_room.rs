@@ -1,7 +1,8 @@
 //! What is done about workers whose memory or disk is full, or whose disk fails.
 
 use freshet_protocol::control::{Identity, Pace, Progress, Vitals};
-use freshet_protocol::{DEFAULT_POOL, Peer, ViewId};
+use freshet_protocol::work::Work;
+use freshet_protocol::{CatalogRef, DEFAULT_POOL, Peer, ViewId};
 
 use super::*;
 use crate::log::{Ledger, Members};
@@ -174,5 +175,23 @@ fn small_joiner_passes_memory() {
         bench.doctor.delay_joiners(bench.now, &mut wanted, &mut bench.roster, members);
         let is_flushing = bench.roster.outbox.drain(..).any(|(_, order)| order == Order::Spill(16));
         assert_eq!((wanted.len() == 2, is_flushing), (joins, !joins));
+    }
+}
+
+#[test]
+fn checkpoint_fills_store_until_its_view_is_dropped() {
+    let Bench { now, roster, mut ledger, mut vitals, .. } = Bench::new(1);
+    let config = Config::new("c".into(), "c".into());
+    let mut steering = Steering { roster, ..Steering::new(&config, now, Term(1), &ledger.pool(DEFAULT_POOL)) };
+    let (now, admission) = (now + IDLE_CHECKPOINT_INTERVAL, Admission::new(now, Epoch(0), 0));
+    // Each step is an epoch: since when its catalog holds, the member's wait for the store, and the checkpoint to write.
+    let steps = [(1, 0, 1), (1, 60_000, 1), (3, 0, 1), (3, 60_000, 4), (3, 60_000, 4)];
+    for (epoch, (since, store_wait_ms, saved)) in (1..).map(Epoch).zip(steps) {
+        let catalog = CatalogRef { since: Epoch(since), ..CatalogRef::default() };
+        ledger.epochs.push_back(Arc::new(Work { epoch, catalog, ..Work::default() }));
+        (steering.dispatched, vitals[0].store_wait_ms) = (epoch, store_wait_ms);
+        steering.roster.heartbeat(now, &Peer::Accepted(0), vitals[0].clone());
+        steering.order_save(now, &ledger.pool(DEFAULT_POOL), &admission);
+        assert_eq!(steering.saving.map(|save| save.epoch), Some(Epoch(saved)), "in epoch {epoch}");
     }
 }

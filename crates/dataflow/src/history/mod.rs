@@ -287,6 +287,19 @@ mod tests {
     }
 
     #[test]
+    fn checkpoint_fills_store_with_changes_of_a_dropped_view() {
+        let (view, vnode, row) = (ViewId(1), Vnode(7), vec![0; 1 << 20]);
+        let [mut first, mut next] = [(); 2].map(|()| History::default());
+        first.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1]);
+        next.restart(Epoch(2), &[], &[true; freshet_protocol::VNODES + 1]);
+        first.record(view, Epoch(1), &[(vnode, &row[..], 1)]);
+        let (_, section) = first.save_without(Epoch(0), Epoch(2), &[], &|_| true).find(|it| it.0 == vnode).unwrap();
+        assert!(section.len() < 100);
+        next.load(vnode, true, &[Bytes::from(section)]).unwrap();
+        assert!(next.changes(&ViewSet::from_iter([view]), Epoch(0), Epoch(2)).is_none());
+    }
+
+    #[test]
     fn the_next_owner_of_a_vnode_knows_that_an_epoch_was_too_large_to_record() {
         let (table, vnode, row) = (ViewId(1), Vnode(7), vec![0; 1 << 20]);
         let [mut first, mut next] = [(); 2].map(|()| History::default());

@@ -11,6 +11,9 @@ use super::{History, VIEW_BYTES_MAX, entries, put_entry};
 /// Loaded sections are trimmed whenever they have grown by a quarter, and by at least this much.
 const UNTRIMMED_BYTES_MAX: usize = 8 << 20;
 
+/// Up to this size, the last changes of a dropped view are saved for subscribers who have not had them yet.
+const DROPPED_BYTES_MAX: usize = 256 << 10;
+
 /// A section is a run of these, each as a view, an epoch and some bytes.
 enum Item<'a> {
     Floor(Option<ViewId>, Epoch),
@@ -83,13 +86,30 @@ impl History {
         upto: Epoch,
         whole: &[Vnode],
     ) -> impl Iterator<Item = (Vnode, Vec<u8>)> + use<> {
+        self.save_without(after, upto, whole, &|_| false)
+    }
+
+    /// As [`History::save`], but a dropped view with many changes is saved as a floor. A full store may have no room for them.
+    pub fn save_without(
+        &mut self,
+        after: Epoch,
+        upto: Epoch,
+        whole: &[Vnode],
+        is_dropped: &dyn Fn(ViewId) -> bool,
+    ) -> impl Iterator<Item = (Vnode, Vec<u8>)> + use<> {
         self.merge();
         let is_here = |vnode: &Vnode| *vnode != Vnode::SHARED && self.owned[vnode.index()];
         let whole: Vec<_> = whole.iter().copied().filter(is_here).collect();
         let (is_whole, mut sections) = (flags(&whole), vec![Vec::new(); VNODES + 1]);
         let mut floors = Vec::new();
         Item::Floor(None, self.floor).write(&mut floors);
+        let mut has_skipped = self.views.values().any(|log| log.skipped > after);
         for (view, log) in &self.views {
+            if log.bytes > DROPPED_BYTES_MAX && is_dropped(*view) {
+                Item::Floor(Some(*view), log.floor.max(log.newest)).write(&mut floors);
+                has_skipped |= log.newest > after;
+                continue;
+            }
             if log.floor > self.floor {
                 Item::Floor(Some(*view), log.floor).write(&mut floors);
             }
@@ -99,7 +119,6 @@ impl History {
                 }
             }
         }
-        let has_skipped = self.views.values().any(|log| log.skipped > after);
         let with_floors = if has_skipped && after < upto { Vnode::all().filter(is_here).collect() } else { whole };
         with_floors.iter().for_each(|vnode| sections[vnode.index()].extend_from_slice(&floors));
         (0..).map(Vnode).zip(sections).filter(|(_, section)| !section.is_empty())
