@@ -301,3 +301,39 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [0890](0890-a-paused-worker-is-not-given-up-as-it-wakes.md) A paused worker is not given up as it wakes
 - [0900](0900-the-fuzzer-checks-utf-8.md) The fuzzer would have passed JSON that is not UTF-8
 - [0901](0901-relays-read-one-at-a-time.md) Relayed snapshots of wide rows outgrew the gateway
+- [1000](1000-only-one-change-is-proof.md) The size of a batch is no proof against a view
+- [1001](1001-a-table-that-takes-batches-is-not-stopped.md) A table that takes batches is not listed as stopped
+- [1002](1002-a-stop-beside-a-view-s-return.md) A stop in the same log entry as a view's return
+- [1003](1003-four-stops-that-stand.md) Four bugs of stops that still stand
+- [1020](1020-an-entry-goes-only-where-its-objects-are.md) An entry goes only where its objects are
+- [1021](1021-an-attempt-that-waited-in-a-socket.md) An attempt that waited in a socket took a freed seq
+- [1022](1022-the-last-writes-of-a-store.md) A store that loses its last writes while no node runs
+- [1023](1023-a-backup-gives-up.md) A backup to a full disk waited for ever
+- [1024](1024-a-large-snapshot-of-the-log.md) A snapshot that took over 20 s to read was never read
+- [1025](1025-coverage-outlived-its-views.md) Coverage outlived its views
+- [1026](1026-an-election-among-old-brokers.md) A truncation among several old brokers
+- [1040](1040-a-search-can-be-interrupted.md) A search with a regular expression can be interrupted
+- [1041](1041-a-constant-needs-no-pool.md) A query that reads nothing needs no pool
+- [1042](1042-a-script-outlives-its-gateway.md) A script outlives its gateway
+- [1043](1043-three-suspicions-confirmed.md) Three suspected wrong answers were real
+- [1044](1044-a-subquerys-errors-are-values.md) A subquery's errors are values until an outer row asks
+- [1060](1060-a-swap-file-that-is-verified.md) A swap file whose pages are verified
+- [1080](1080-relays-wait-for-their-own-pools.md) A relayed snapshot waits for its own pools, and is not begun in vain
+- [1081](1081-a-delta-of-64-mib-on-a-small-gateway.md) A small gateway gives a delta for an epoch of 64 MiB
+- [1082](1082-resuming-from-changes-to-few-keys.md) A subscriber resumes from 64 MiB of changes to one key
+- [1083](1083-a-former-name-and-an-altered-table.md) A live query outlives the former bearer of its table's name, also if the table is altered
+- [1084](1084-gateways-know-the-epochs-of-lagging-pools.md) A gateway knows the epochs of a pool that lags far behind
+- [1085](1085-a-string-with-millions-of-escapes.md) The TypeScript client reads a string with millions of escapes
+- [1086](1086-a-new-subscriber-in-a-stall.md) No message is right for a new subscriber whose view can't be read
+- [1120](1120-a-joiner-that-never-answers-is-no-help.md) A joiner that never answers is no help
+- [1121](1121-no-state-for-a-worker-that-never-answered.md) No state for a worker that has never answered
+- [1122](1122-members-flush-as-far-as-is-needed.md) Members flush as far as the taker needs
+- [1123](1123-a-standby-with-a-faster-store-leads.md) A standby with a faster way to the store takes over
+- [1124](1124-a-leader-that-serves-other-pools-yields-briefly.md) A leader that serves other pools yields briefly
+- [1125](1125-a-pool-far-behind-steps-back-for-a-joiner.md) A pool that is far behind steps back for a joiner
+- [1126](1126-a-slow-link-between-two-workers.md) A slow link between two workers is found
+- [1127](1127-most-workers-may-compute-slowly.md) Most workers may compute slowly
+- [1128](1128-equal-quotas-are-not-slowness.md) Using up a CPU quota like the others' is not slowness
+- [1129](1129-a-batch-that-spans-flooded-tables.md) A batch that spans flooded tables gets in
+- [1130](1130-a-pause-during-a-lookup.md) A node that is paused while it looks for the leader does not hang up
+- [1140](1140-during-replans-passed-without-its-crash.md) `during_replans` passed without its crash
