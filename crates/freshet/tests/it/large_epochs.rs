@@ -232,7 +232,7 @@ async fn a_gateway_keeps_to_its_memory_although_json_is_far_larger_than_the_rows
 
 #[tokio::test(flavor = "multi_thread")]
 async fn relay_beside_lagging_pool_is_cut() {
-    let gateway_flags = vec!["--memory=64MiB".into()];
+    let gateway_flags = vec!["--memory=256MiB".into()];
     let environment = vec![("FRESHET_FAILURE_TIMEOUT".into(), "600s".into())];
     let (_directory, mut cluster) =
         cluster(|layout| Layout { gateways: 1, gateway_flags, environment, ..layout }).await;
@@ -240,7 +240,7 @@ async fn relay_beside_lagging_pool_is_cut() {
     cluster.settle().await.unwrap();
     let client = cluster.client();
     let ddl = "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 30000);
-        CREATE MATERIALIZED VIEW wide AS SELECT id, repeat('x', 1000) FROM t;
+        CREATE MATERIALIZED VIEW wide AS SELECT id, repeat('x', 4000) FROM t;
         CREATE MATERIALIZED VIEW beside WITH (pool = 'east') AS SELECT count(*) FROM t";
     let made = client.sql(ddl).await.unwrap().epoch;
     let mut beside = Reader::new(Subscription::new(client.clone(), &["beside"]));
@@ -254,11 +254,18 @@ async fn relay_beside_lagging_pool_is_cut() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
-    let socket = send_raw(&cluster, "GET /v1/subscribe?views=wide,beside HTTP/1.0\r\n\r\n").await;
+    let socket = send_raw(&cluster, "GET /v1/subscribe?views=wide,beside&after=1 HTTP/1.0\r\n\r\n").await;
     let mut lines = BufReader::new(socket).lines();
     while !lines.next_line().await.unwrap().unwrap().is_empty() {}
+    let mut next = async || serde_json::from_str::<Value>(&lines.next_line().await.unwrap().unwrap()).unwrap();
+    for _ in 0..5 {
+        assert_eq!(next().await["type"], "progress");
+    }
     cluster.resume(&lagging).unwrap();
-    let snapshot: Value = serde_json::from_str(&lines.next_line().await.unwrap().unwrap()).unwrap();
+    let mut snapshot = next().await;
+    while snapshot["type"] == "progress" {
+        snapshot = next().await;
+    }
     assert_eq!(snapshot["views"]["wide"]["rows"].as_array().unwrap().len(), 30_000);
 }
 
