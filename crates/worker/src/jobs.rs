@@ -236,7 +236,9 @@ impl Worker {
     }
 
     fn load(&mut self) -> Option<Task> {
-        if !self.member.as_ref().is_none_or(Member::engine_has_catalog) {
+        // A guest may be wanted again while its dismissal still waits, which would then empty what has been loaded.
+        let is_dismissing = self.chores.iter().any(|chore| matches!(chore, Chore::Dismiss(_)));
+        if is_dismissing || !self.member.as_ref().is_none_or(Member::engine_has_catalog) {
             return None;
         }
         let bytes_max = LOAD_BYTES_PER_THREAD * usize::from(self.config.threads);
