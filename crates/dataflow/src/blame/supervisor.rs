@@ -309,7 +309,8 @@ impl Supervisor {
             && let Some(leader) = self.leader(&self.memory, |_| true).filter(|leader| leader.amount >= total / parts)
         {
             // A stopped table loses nothing and can take its batches in parts, so it gets the overdraft only in a trial.
-            let is_table_too_large = matches!(leader.culprit, Culprit::Table(_))
+            // One that follows PostgreSQL always gets it, since a transaction must apply whole, and its whole database would wait.
+            let is_table_too_large = matches!(leader.culprit, Culprit::Table(table) if !self.wiring.is_followed(table))
                 && leader.amount.saturating_mul(self.limits.lanes) > memory_room
                 && !self.limits.is_on_trial.load(Relaxed);
             if is_table_too_large || total > (memory_room * rooms(&leader)).saturating_add(self.limits.overdraft) {

@@ -163,6 +163,11 @@ impl Wiring {
         self.vertices[site.vertex].table.map_or_else(|| Culprit::Views(self.views_at(site).to_vec()), Culprit::Table)
     }
 
+    /// Whether a table follows one in PostgreSQL.
+    pub(super) fn is_followed(&self, table: TableId) -> bool {
+        self.catalog.followed(table).is_some()
+    }
+
     /// The views of [`Wiring::culprit`]. There are none if it is a table.
     pub(super) fn views_at(&self, site: &Site) -> Views {
         let wire = &self.vertices[site.vertex];

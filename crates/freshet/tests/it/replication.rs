@@ -788,3 +788,16 @@ async fn a_transaction_is_not_sealed_before_its_definitions_can_be_seen() {
     postgres.sql("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
     until_rows(&cluster, "SELECT id FROM t ORDER BY 1", json!([[2], [101], [500]])).await;
 }
+
+#[tokio::test]
+async fn large_transaction_stops_table_never_although_it_does_not_fit_in_the_worker() {
+    let postgres = Postgres::start();
+    postgres.sql("CREATE TABLE t (id INT PRIMARY KEY, body TEXT); INSERT INTO t VALUES (0, '')");
+    let (_directory, cluster) =
+        cluster(|layout| Layout { workers: 1, worker_flags: vec!["--memory=32MiB".into()], ..layout }).await;
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(length(body)) FROM t";
+    cluster.client().select(&(postgres.follow("t", "id INT PRIMARY KEY, body TEXT") + view), 0).await.unwrap();
+    until_rows(&cluster, "SELECT * FROM v", json!([[1, 0]])).await;
+    postgres.sql("INSERT INTO t SELECT n, repeat(md5(n::text), 30) FROM generate_series(1, 120000) n");
+    until_rows(&cluster, "SELECT * FROM v", json!([[120_001, 960 * 120_000]])).await;
+}
