@@ -34,7 +34,7 @@ The three tests in `runaways.rs` that lost their bound on memory in 0520 have it
 | 1.5M rows into `count(DISTINCT)` | 64MiB | 874 and 232 MiB | 3.7 and 23 s |
 | 1.5M rows into one partition of a window | 64MiB | 770 and 233 MiB | 5.8 and 24 s |
 
-These were measured when swapping began 16 MiB earlier than it does now.
+These were measured when swapping began 8 MiB earlier than it does now, and the next figures when it began 8 MiB later. That was too late: one worker came within 2 MiB of its bound.
 
 Courier's 1,200 views keep two workers of 64MiB above their memory for good. Without the swap file they reached 280 MiB, where 264 are allowed, and took 85 s of CPU time for 300,000 events.
 With it they reached 250 MiB and took 146 s, under a somewhat higher load. Those answers were not checked.

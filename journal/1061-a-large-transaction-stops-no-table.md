@@ -8,4 +8,4 @@
 
 **Test.** `large_transaction_stops_table_never_although_it_does_not_fit_in_the_worker`, in `crates/freshet/tests/it/replication.rs`.
 
-**Cost.** The pool's views wait for that epoch. The case took 19 s in all. The table is still stopped if one stage needs more than `--cache-size`, or more than half of what the machine has beyond `--memory`.
+**Cost.** The pool's views wait for that epoch. The case took 19 s in all. For a transaction of 1.2 GB they waited 93 s, with four workers of 256MiB on four busy cores. The table is still stopped if one stage needs more than `--cache-size`, or more than half of what the machine has beyond `--memory`.

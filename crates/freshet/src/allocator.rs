@@ -18,9 +18,9 @@ use libmimalloc_sys as mimalloc;
 /// How often the resident memory is checked.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// How far a worker's heap may exceed the budget before it allocates in the swap file's arena.
-const HEAP_SLACK_BYTES: u64 = 88 << 20;
+const HEAP_SLACK_BYTES: u64 = 80 << 20;
 /// How far its resident size may exceed the budget. The rest of the 200 MiB is for what it takes between two checks.
-const RESIDENT_SLACK_BYTES: u64 = 184 << 20;
+const RESIDENT_SLACK_BYTES: u64 = 176 << 20;
 /// A worker that its swap file has failed starts afresh with this variable, and then does without one.
 pub const NO_SWAP_VARIABLE: &str = "FRESHET_NO_SWAP";
 /// The options that make the allocator frugal, and their values.
