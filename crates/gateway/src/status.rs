@@ -70,6 +70,10 @@ impl Gateway {
         };
         let mut cluster = heard.as_deref().cloned().unwrap_or_default();
         cluster.sealed_epoch = cluster.sealed_epoch.max(sealed);
+        if self.uplink.cluster().is_leader_overdue() {
+            let states = cluster.pools.iter_mut().map(|pool| &mut pool.state).chain([&mut cluster.state]);
+            states.filter(|state| **state == ClusterState::Healthy).for_each(|state| *state = ClusterState::Recovering);
+        }
         if !has_leader {
             cluster.problems.push(format!("gateway {} hears from no coordinator", self.name));
             cluster.problems.extend(self.complaint.borrow().clone());

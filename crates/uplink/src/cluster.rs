@@ -13,6 +13,8 @@ use tokio::time::Instant;
 const SEALED_EPOCHS_MAX: usize = 16_384;
 /// A leader speaks several times a second, so after this its last status says nothing about the present.
 const STATUS_AGE_MAX: Duration = Duration::from_millis(2500);
+/// After this long it can no longer be taken for granted that results are fresh.
+const STATUS_AGE_USUAL: Duration = Duration::from_millis(1400);
 /// A gateway repeats its sources' problems every second, so after this it has lost its connection or is gone.
 const PROBLEMS_AGE_MAX: Duration = Duration::from_secs(4);
 
@@ -103,6 +105,11 @@ impl Cluster {
         self.status.as_ref().is_some_and(|(_, heard)| heard.elapsed() < STATUS_AGE_MAX)
     }
 
+    /// Whether the leader has missed several of its turns to speak, as one does that is paused.
+    pub fn is_leader_overdue(&self) -> bool {
+        self.status.as_ref().is_none_or(|(_, heard)| heard.elapsed() > STATUS_AGE_USUAL)
+    }
+
     pub(crate) fn add_sealed(&mut self, epochs: Vec<Sealed>) {
         self.sealed.extend(epochs.into_iter().map(|sealed| (sealed.epoch, sealed)));
         // Until the first status, it is not known how far the pools lag.
@@ -129,6 +136,16 @@ mod tests {
     use freshet_protocol::status::PoolStatus;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn healthy_after_leader_pauses() {
+        let mut cluster = Cluster::default();
+        cluster.set_status(Status::default().into());
+        for is_overdue in [false, true] {
+            tokio::time::advance(Duration::from_millis(750)).await;
+            assert_eq!((cluster.is_leader_overdue(), cluster.has_leader()), (is_overdue, true));
+        }
+    }
 
     #[test]
     fn epochs_are_kept_until_every_pool_has_computed_them() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_plan::{Catalog, GivenUp, Move, Outcome, Purpose, Replica, View};
 use freshet_protocol::gateway::{BuildChange, PoolRules};
-use freshet_protocol::status::{ClusterState, PoolStatus, Status, WorkerState, WorkerStatus};
+use freshet_protocol::status::{ClusterState, PoolStatus, Status, Usage, WorkerState, WorkerStatus};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, ViewId};
 use freshet_sharing::WouldLoseRows;
 use freshet_uplink::Cluster;
@@ -42,6 +42,10 @@ pub(super) fn plan(
     };
     let (named, inherited) = pools_of_new_views(old, new);
     if let Some(pool) = named.into_iter().chain(pools_with_new_settings(old, new)).find(lacks_workers) {
+        if awaits_members(status, pool) {
+            return Err(Error::unavailable(format!("the coordinator has yet to hear from the pool \"{pool}\""))
+                .hint("Nothing has changed. Try again, and check that the pool's workers are running."));
+        }
         let error = Error::new(Kind::Invalid, "undefined_object", format!("the pool \"{pool}\" has no worker"));
         return Err(error.hint(format!("Start one with `freshet worker --pool {pool}`.")));
     }
@@ -69,6 +73,11 @@ pub(super) fn plan(
             "Name all of such a view's pools when you create it. CREATE OR REPLACE begins again from what is retained.";
         Error::new(Kind::Invalid, "object_not_in_prerequisite_state", message).hint(hint)
     })
+}
+
+/// Whether the pool has members that have reported nothing to this leader, as all have just after it has taken over.
+fn awaits_members(status: &Status, pool: &Name) -> bool {
+    status.workers.iter().any(|worker| worker.pool == *pool && worker.vnodes > 0 && worker.usage == Usage::default())
 }
 
 /// The pools that get settings and were not known before.
@@ -292,4 +301,34 @@ fn is_given_up(status: &Status, pool: &Name) -> bool {
 /// The replicas in the pools that their view names.
 fn serving(replicas: &[Replica]) -> impl Iterator<Item = &Replica> {
     replicas.iter().filter(|replica| replica.purpose == Purpose::Serving)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_leader_denies_pool() {
+        let (old, mut new) = (Catalog::default(), Catalog::default());
+        new.pools.settings.insert("side".into(), Default::default());
+        for (cpu_ms, is_denied) in [(0, false), (100, true)] {
+            let member = WorkerStatus {
+                name: "s1".into(),
+                pool: "side".into(),
+                state: WorkerState::Down,
+                vnodes: 4096,
+                weight: 0.0,
+                busy: 0.0,
+                state_bytes: 0,
+                resident_bytes: 0,
+                disk_bytes: 0,
+                has_spare_room: false,
+                stored_bytes: 0,
+                usage: Usage { cpu_ms, ..Usage::default() },
+            };
+            let refusal =
+                plan(&old, &mut new, None, &Status { workers: vec![member], ..Status::default() }).unwrap_err();
+            assert_eq!(matches!(refusal.kind, Kind::Invalid), is_denied);
+        }
+    }
 }
