@@ -243,6 +243,11 @@ impl Settings {
         }
     }
 
+    /// Lets the next query fix the snapshot anew.
+    pub fn forget_snapshot(&mut self) {
+        self.transaction.snapshot = None;
+    }
+
     /// Records a write in [`Snapshot::written`], if there is a snapshot.
     pub fn note_write(&mut self, table: TableId) {
         if let Some(snapshot) = &mut self.transaction.snapshot {

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use freshet_delivery::Version;
-use freshet_plan::Catalog;
+use freshet_plan::{Catalog, Relation};
 use freshet_protocol::gateway::{BuildChange, PoolRules, TableRules, Verdict};
 use freshet_protocol::status::Status;
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, ViewId};
@@ -14,6 +14,7 @@ use freshet_store::Block;
 
 use super::Running;
 use super::replan::Hindrance;
+use super::snapshot::relations_of;
 use super::takeover::{SCRIPT_RUNNING, Step};
 use crate::{Error, Gateway, Kind, Result};
 
@@ -51,6 +52,7 @@ struct Draft {
 #[derive(Default)]
 struct Planned {
     defined: Defined,
+    made: Vec<Relation>,
     /// That version, if it has only staged the request.
     staged: Option<CatalogVersion>,
     /// The moves that it begins or joins, each as its view and its [`freshet_plan::Move::version`].
@@ -58,22 +60,24 @@ struct Planned {
 }
 
 impl Planned {
-    fn of(defined: Defined, catalog: &Catalog) -> Planned {
+    fn of(defined: Defined, earlier: &BTreeSet<Relation>, catalog: &Catalog) -> Planned {
         let staged = catalog.pending.as_ref().map(|pending| pending.version).filter(|it| *it == catalog.version);
         let begun_in = |view| catalog.pools.moves.get(view).map(|it| it.version).or(staged);
         let moves = defined.placed.iter().filter_map(|view| Some((*view, begun_in(view)?))).collect();
-        Planned { defined, staged, moves }
+        let made = relations_of(catalog).filter(|it| !earlier.contains(it)).collect();
+        Planned { defined, made, staged, moves }
     }
 }
 
 impl Gateway {
-    /// Applies all of the statements or none. Returns the first epoch at which what they made can be used.
+    /// Applies all of the statements or none. Returns the first epoch at which what they made can be used, and
+    /// the relations among that.
     pub(super) async fn define(
         &self,
         running: &Running,
         statements: Arc<[Statement]>,
         step: Option<Step>,
-    ) -> Result<Epoch> {
+    ) -> Result<(Epoch, Vec<Relation>)> {
         let builds = statements.iter().any(|statement| {
             matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX" | "ALTER MATERIALIZED VIEW")
         });
@@ -84,10 +88,11 @@ impl Gateway {
         let change = move |catalog: &mut Catalog| {
             Step::check(step.as_ref(), catalog, &statements)?;
             let stops = gateway.stopped(catalog).into_stops();
+            let earlier = relations_of(catalog).collect();
             let defined = freshet_sql::define_request(catalog, &statements, &stops)?;
             let has_changed = defined.has_changed || step.is_some();
             step.iter().for_each(|step| step.record(catalog));
-            *noted.lock().unwrap() = Planned::of(defined, catalog);
+            *noted.lock().unwrap() = Planned::of(defined, &earlier, catalog);
             Ok(has_changed)
         };
         let mut epoch = loop {
@@ -97,7 +102,7 @@ impl Gateway {
                 epoch => break epoch?,
             }
         };
-        let Planned { defined, staged, moves } = std::mem::take(&mut *planned.lock().unwrap());
+        let Planned { defined, made, staged, moves } = std::mem::take(&mut *planned.lock().unwrap());
         if builds && is_step && !defined.has_changed {
             // `IF NOT EXISTS` found its view, which may be one that is still being built.
             epoch = epoch.max(self.built_in(&[DEFAULT_POOL.into()], before.catalog.version).await);
@@ -112,7 +117,7 @@ impl Gateway {
             self.until_resumed(&defined.resumed, epoch).await
         };
         // A refusal would say that none of the statements has taken effect.
-        settle.await.map_err(|error| {
+        settle.await.map(|epoch| (epoch, made)).map_err(|error| {
             if is_alone || !defined.has_changed {
                 return error;
             }

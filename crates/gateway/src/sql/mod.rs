@@ -218,11 +218,9 @@ impl Session {
             }
             _ => Effect::Nothing,
         });
-        let epoch = defined?;
-        if let Some(kept) = &mut self.kept
-            && let Ok(version) = gateway.delivery.catalogs().newest().await
-        {
-            kept.version = version;
+        let (epoch, made) = defined?;
+        if let Some(kept) = &mut self.kept {
+            kept.note_own_ddl(made, gateway.delivery.catalogs().newest().await.ok());
         }
         self.min_epoch = self.min_epoch.max(epoch);
         Ok(Outcome::Done { epoch, rows: 0 })
@@ -245,7 +243,7 @@ impl Session {
         let rows = match command {
             Command::Select(select) => {
                 let rows = match tag {
-                    "SELECT" => self.query(running, version, select).await?,
+                    "SELECT" => self.query(running, version, select, self.min_epoch).await?,
                     _ => self.select(running, version, select, self.min_epoch).await?,
                 };
                 // A query that fails does not change a setting with `set_config`.

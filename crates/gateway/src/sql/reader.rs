@@ -12,7 +12,7 @@ use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, decode_slice};
 use freshet_uplink::{Contents, RetainedSlices};
 
 use super::select::{Input, Stop, patiently};
-use super::snapshot::{Listings, out_of_date};
+use super::snapshot::{Moment, out_of_date};
 use crate::{Error, Gateway, Result};
 
 /// Where a relation's rows are kept.
@@ -30,7 +30,7 @@ pub(super) enum Reader {
         contents: Contents,
         hides_error_values: bool,
     },
-    /// The cursors are read from last to first. `is_snapshot` says that one is from a transaction's [`Listings`].
+    /// The cursors are read from last to first. `is_snapshot` says that one is from a transaction's [`Moment`].
     Store {
         cursors: Vec<RetainedSlices>,
         is_snapshot: bool,
@@ -59,14 +59,14 @@ impl Reader {
             let contents = gateway.uplink.among(route.pools()).contents(input.source, epoch);
             return Ok(Reader::Workers { contents, hides_error_values: input.hides_error_values });
         };
-        let listings: Option<&Listings> = input.listings.as_deref();
-        let mut cursors = Vec::from_iter(listings.and_then(|listings| listings.get(table)));
+        let moment: Option<&Moment> = input.moment.as_deref();
+        let mut cursors = Vec::from_iter(moment.and_then(|moment| moment.get(table)));
         let listed = cursors.first().map(RetainedSlices::upto);
         if listed < Some(epoch) {
             let newer = gateway.uplink.retained_after(table, listed, epoch).await.map_err(Error::from)?;
             let newer = newer.ok_or(Stop::TooOld)?;
-            if let Some(listings) = listings {
-                listings.offer(table, &newer);
+            if let Some(moment) = moment {
+                moment.offer(table, &newer);
             }
             cursors.push(newer);
         }

@@ -28,7 +28,7 @@ use tokio::time::timeout;
 use super::order::sort;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
 use super::scan::Scan;
-use super::snapshot::Listings;
+use super::snapshot::Moment;
 use super::visible::Room;
 use super::{Rows, Running};
 use crate::{Error, Gateway, Kind, Result};
@@ -47,8 +47,8 @@ pub(super) struct Input {
     pub source: Source,
     pub types: Vec<Type>,
     pub keeper: Keeper,
-    /// Those of the transaction, under `REPEATABLE READ`.
-    pub listings: Option<Arc<Listings>>,
+    /// That of the transaction, under `REPEATABLE READ`.
+    pub moment: Option<Arc<Moment>>,
     /// The rows that the reader may see.
     pub row_filter: Option<Expr>,
     /// As [`crate::Grant::hides_error_values`].
@@ -110,12 +110,12 @@ impl Running {
         select: Select,
         min_epoch: Epoch,
         pinned: Option<Sealed>,
-        listings: Option<&Arc<Listings>>,
+        moment: Option<&Arc<Moment>>,
     ) -> Result<Rows> {
         let read: Vec<Source> = sources(&select.plan).into_iter().map(|(source, _)| source).collect();
         tokio::select! {
             biased;
-            rows = self.first_rows(version, select, min_epoch, pinned, listings) => rows,
+            rows = self.first_rows(version, select, min_epoch, pinned, moment) => rows,
             error = self.gateway().until_stopped(&version.catalog, &read) => Err(error),
         }
     }
@@ -126,11 +126,11 @@ impl Running {
         select: Select,
         min_epoch: Epoch,
         mut pinned: Option<Sealed>,
-        listings: Option<&Arc<Listings>>,
+        moment: Option<&Arc<Moment>>,
     ) -> Result<Rows> {
         let gateway = self.gateway();
         let (sources, select) = (sources(&select.plan), Arc::new(select));
-        let inputs = self.inputs(version, &select.plan, &sources, listings);
+        let inputs = self.inputs(version, &select.plan, &sources, moment);
         let query = self.prepare_lookup(version, &select, &inputs).await?;
         let routes_in =
             |version: &Version| sources.iter().map(|(source, _)| Route::of(&version.catalog, *source)).collect();
@@ -139,7 +139,10 @@ impl Running {
         loop {
             let readable = || {
                 let newest = gateway.until_readable(&routes, least);
-                patiently(format!("epoch {least}"), async move { pinned.unwrap_or(newest.await) })
+                patiently(format!("epoch {least}"), async move {
+                    let at = pinned.unwrap_or(newest.await);
+                    Sealed { time: moment.map_or(at.time, |moment| moment.now(at.time)), ..at }
+                })
             };
             let mut at = readable().await?;
             self.check_policies(version, &inputs, at).await?;
@@ -178,7 +181,7 @@ impl Running {
         version: &Version,
         plan: &Plan,
         sources: &BTreeSet<(Source, Vec<Type>)>,
-        listings: Option<&Arc<Listings>>,
+        moment: Option<&Arc<Moment>>,
     ) -> Vec<Input> {
         let input = |(source, types): &(Source, Vec<Type>)| {
             let row_filter = self.grant().row_filter(&version.catalog, *source);
@@ -198,7 +201,7 @@ impl Running {
                 source: *source,
                 types: types.clone(),
                 keeper,
-                listings: listings.cloned(),
+                moment: moment.cloned(),
                 row_filter,
                 hides_error_values,
                 lookup,

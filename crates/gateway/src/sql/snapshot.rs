@@ -1,4 +1,5 @@
-//! `REPEATABLE READ`: all queries of a transaction see the epoch of its first one, and its own writes.
+//! `REPEATABLE READ`: all queries of a transaction see the epoch and the `now()` of its first one, and its own writes.
+//! The query of an `UPDATE`, a `DELETE` or an `INSERT` counts as one.
 //!
 //! A query reads that very epoch while the workers keep it, which the session asks them to. Afterwards, or to see the
 //! transaction's writes, it reads a newer one. That is as good only if nobody else has written what it reads in between,
@@ -13,7 +14,7 @@ use freshet_live::common_lookup;
 use freshet_plan::{Catalog, Op, Plan, Relation};
 use freshet_protocol::gateway::{Keys, Sealed};
 use freshet_protocol::results::{Question, Source};
-use freshet_protocol::{Epoch, TableId};
+use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::lookup::IndexLayout;
 use freshet_sql::{Select, Snapshot};
 use freshet_uplink::{RetainedSlices, Uplink};
@@ -22,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::select::sources;
-use super::write::tables_behind;
+use super::write::{relations_behind, tables_behind};
 use super::{Rows, Running, Session};
 use crate::ingest::hash_key;
 use crate::{Error, Result};
@@ -40,18 +41,29 @@ async fn keep(uplink: Uplink, epoch: Epoch) {
     }
 }
 
-/// Where the rows of the tables with a retention were at the snapshot. The leader lists only those that have not expired
-/// by the time that it is asked, so a transaction asks once. A row that has since left the store fails the query.
+/// What the passing of time would change, as it was at the snapshot.
 #[derive(Default)]
-pub(super) struct Listings {
+pub(super) struct Moment {
+    now: Mutex<Timestamp>,
+    /// Where the rows of the tables with a retention were. The leader lists only those that have not expired by the time
+    /// that it is asked, so a transaction asks once. A row that has since left the store fails the query.
     tables: Mutex<BTreeMap<TableId, RetainedSlices>>,
     /// Unset during the first query, which may try several epochs.
     fixed_at: OnceLock<Instant>,
 }
 
-impl Listings {
+impl Moment {
     fn tables(&self) -> MutexGuard<'_, BTreeMap<TableId, RetainedSlices>> {
         self.tables.lock().expect("bookkeeping can't panic")
+    }
+
+    /// What `now()` is for a query that reads an epoch of this time.
+    pub fn now(&self, of_epoch: Timestamp) -> Timestamp {
+        let mut now = self.now.lock().expect("bookkeeping can't panic");
+        if self.fixed_at.get().is_none() {
+            *now = of_epoch;
+        }
+        *now
     }
 
     pub fn get(&self, table: TableId) -> Option<RetainedSlices> {
@@ -88,37 +100,68 @@ impl Listings {
 pub(super) struct KeptSnapshot {
     /// The snapshot's epoch, which the uplink forgets after a few minutes.
     sealed: Option<Sealed>,
+    first: Arc<Version>,
     /// What the names stood for then, or after the transaction's own DDL.
-    pub version: Arc<Version>,
-    listings: Arc<Listings>,
+    names: Arc<Version>,
+    /// The relations that its own DDL has made.
+    made: BTreeSet<Relation>,
+    moment: Arc<Moment>,
     _keeper: DropGuard,
 }
 
+impl KeptSnapshot {
+    pub fn note_own_ddl(&mut self, made: Vec<Relation>, newest: Option<Arc<Version>>) {
+        self.made.extend(made);
+        self.names = newest.unwrap_or_else(|| self.names.clone());
+    }
+
+    /// Whether others may have put the relation in the place of one that the transaction knows. `TRUNCATE` and
+    /// `CREATE OR REPLACE` do that, and the old rows are gone. The successor may have been renamed since.
+    fn may_be_successor(&self, relation: Relation, now: &Catalog) -> bool {
+        let then = &self.first.catalog;
+        let is_known = |it: Relation| self.made.contains(&it) || then.defined_in(it).is_some() && !then.is_staged(it);
+        let is_gone = |it: Relation| now.defined_in(it).is_none();
+        self.names.find(now.describe(relation).0).is_some_and(|old| old != relation)
+            || !is_known(relation) && relations_of(then).chain(self.made.iter().copied()).any(is_gone)
+    }
+}
+
+pub(super) fn relations_of(catalog: &Catalog) -> impl Iterator<Item = Relation> {
+    let tables = catalog.tables.keys().copied().map(Relation::Table);
+    tables.chain(catalog.views.keys().copied().map(Relation::View))
+}
+
 impl Session {
-    /// Starts a client's `SELECT`. The first of a transaction takes its snapshot, if it is to have one.
-    pub(super) async fn query(&mut self, running: &Running, version: &Arc<Version>, select: Select) -> Result<Rows> {
+    /// As [`Session::select`], but the first query of a transaction takes its snapshot, if it is to have one.
+    pub(super) async fn query(
+        &mut self,
+        running: &Running,
+        version: &Arc<Version>,
+        select: Select,
+        min_epoch: Epoch,
+    ) -> Result<Rows> {
         let settings = &self.settings;
         if !settings.is_repeatable_read() || settings.snapshot().is_some() {
-            return self.select(running, version, select, self.min_epoch).await;
+            return self.select(running, version, select, min_epoch).await;
         }
         // The query may take longer than the workers keep its epoch unasked.
-        let listings = Arc::new(Listings::default());
-        self.keep_snapshot(version, &listings, self.gateway.delivery.visible().epoch);
+        let moment = Arc::new(Moment::default());
+        self.keep_snapshot(version, &moment, self.gateway.delivery.visible().epoch);
         let reads_nothing = sources(&select.plan).is_empty();
-        let rows = running.select(version, select, self.min_epoch, None, Some(&listings)).await?;
+        let rows = running.select(version, select, min_epoch, None, Some(&moment)).await?;
         // A query that reads nothing has the epoch of the default pool, which may be far behind the other pools.
         let newest = self.gateway.uplink.cluster().sealed_epoch().filter(|_| reads_nothing);
         let epoch = rows.epoch.max(newest.unwrap_or_default());
-        self.keep_snapshot(version, &listings, epoch);
-        listings.fixed_at.get_or_init(Instant::now);
+        self.keep_snapshot(version, &moment, epoch);
+        moment.fixed_at.get_or_init(Instant::now);
         if self.settings.is_in_transaction() {
-            listings.complete(&self.gateway.uplink, &version.catalog, epoch).await?;
+            moment.complete(&self.gateway.uplink, &version.catalog, epoch).await?;
         }
         self.settings.note_query(epoch);
         Ok(rows)
     }
 
-    fn keep_snapshot(&mut self, version: &Arc<Version>, listings: &Arc<Listings>, epoch: Epoch) {
+    fn keep_snapshot(&mut self, version: &Arc<Version>, moment: &Arc<Moment>, epoch: Epoch) {
         let (uplink, ended) = (&self.gateway.uplink, CancellationToken::new());
         if self.settings.is_in_transaction() {
             tokio::spawn(ended.clone().run_until_cancelled_owned(keep(uplink.clone(), epoch)));
@@ -126,8 +169,10 @@ impl Session {
         let sealed = uplink.cluster().at_or_after(epoch).filter(|at| at.epoch == epoch);
         self.kept = Some(KeptSnapshot {
             sealed,
-            version: version.clone(),
-            listings: listings.clone(),
+            first: version.clone(),
+            names: version.clone(),
+            made: BTreeSet::new(),
+            moment: moment.clone(),
             _keeper: ended.drop_guard(),
         });
     }
@@ -145,10 +190,8 @@ impl Session {
             return running.select(version, select, min_epoch, None, None).await;
         };
         let relations: Vec<Relation> = sources(&select.plan).into_iter().map(|(source, _)| source.into()).collect();
-        // `TRUNCATE` and `CREATE OR REPLACE` give the name to a new relation, and the old rows are gone.
-        let is_successor =
-            |it: &Relation| kept.version.find(version.catalog.describe(*it).0).is_some_and(|old| old != *it);
-        if relations.iter().any(is_successor) {
+        let behind = relations_behind(&version.catalog, relations.iter().copied());
+        if behind.iter().any(|it| kept.may_be_successor(*it, &version.catalog)) {
             return Err(out_of_date("replaced or truncated something that it reads"));
         }
         let tables = tables_behind(&version.catalog, relations.iter().copied());
@@ -163,10 +206,10 @@ impl Session {
             _ => None,
         };
         let read: Vec<_> = tables.into_iter().map(|table| (table, keys.clone().unwrap_or(Keys::Any))).collect();
-        let rows = running.select(version, select, least, pinned, Some(&kept.listings)).await?;
+        let rows = running.select(version, select, least, pinned, Some(&kept.moment)).await?;
         let may_miss_rows = |relation: &Relation| {
             matches!(relation, Relation::Table(id)
-                if kept.listings.may_miss_rows(*id, &kept.version.catalog, &version.catalog, written.contains(id)))
+                if kept.moment.may_miss_rows(*id, &kept.first.catalog, &version.catalog, written.contains(id)))
         };
         if relations.iter().any(may_miss_rows) {
             return Err(conflict("rows may have passed their retention since the snapshot"));

@@ -81,6 +81,7 @@ impl Session {
         let (gateway, table) = (self.gateway.clone(), &version.catalog.tables[&write.table]);
         let is_checked = table.key.is_some() && reads_its_target(&version.catalog, &write);
         let (reads, mut first_conflict, mut lock) = (!sources(&write.plan).is_empty(), None, None::<(LockGuard, _)>);
+        let had_snapshot = self.settings.snapshot().is_some();
         loop {
             let newest = match &lock {
                 Some((_, epoch)) => *epoch,
@@ -124,11 +125,11 @@ impl Session {
                 outcome => return outcome,
             };
             // Under `REPEATABLE READ` it would only read the same rows again.
-            if self.settings.snapshot().is_some()
-                || first_conflict.get_or_insert_with(Instant::now).elapsed() > CONFLICT_TIME_MAX
-            {
+            if had_snapshot || first_conflict.get_or_insert_with(Instant::now).elapsed() > CONFLICT_TIME_MAX {
                 return Err(conflict);
             }
+            // The client has seen nothing of a snapshot that this statement took.
+            self.settings.forget_snapshot();
             // A conflict in spite of a lock means that the statement finds other rows each time.
             let keys = if lock.take().is_some() { Keys::Any } else { keys };
             lock = gateway.lock(write.table, keys).await;
@@ -166,7 +167,7 @@ impl Session {
     }
 
     async fn compute(
-        &self,
+        &mut self,
         running: &Running,
         version: &Arc<Version>,
         write: &Write,
@@ -181,7 +182,7 @@ impl Session {
             batches.extend(Batch::from_values(&plan.types, &rows).chunks());
         } else {
             let select = Select { plan: plan.clone(), columns: table.columns.clone(), order: Vec::new() };
-            let mut rows = self.select(running, version, select, min_epoch).await?;
+            let mut rows = self.query(running, version, select, min_epoch).await?;
             epoch = rows.epoch;
             while let Some(batch) = rows.next().await? {
                 bytes += batch
@@ -205,19 +206,23 @@ impl Session {
     }
 }
 
-/// The tables that these relations are, or are computed from.
-pub(super) fn tables_behind(catalog: &Catalog, relations: impl Iterator<Item = Relation>) -> BTreeSet<TableId> {
-    let (mut tables, mut seen, mut unvisited) = (BTreeSet::new(), BTreeSet::new(), Vec::from_iter(relations));
+/// These relations, and all that they are computed from.
+pub(super) fn relations_behind(catalog: &Catalog, relations: impl Iterator<Item = Relation>) -> BTreeSet<Relation> {
+    let (mut seen, mut unvisited) = (BTreeSet::new(), Vec::from_iter(relations));
     while let Some(relation) = unvisited.pop() {
-        match relation {
-            Relation::Table(id) => _ = tables.insert(id),
-            Relation::View(id) => {
-                let reads = catalog.views.get(&id).into_iter().flat_map(|view| &view.reads);
-                unvisited.extend(reads.filter(|read| seen.insert(**read)));
-            }
+        if seen.insert(relation)
+            && let Relation::View(id) = relation
+        {
+            unvisited.extend(catalog.views.get(&id).into_iter().flat_map(|view| &view.reads));
         }
     }
-    tables
+    seen
+}
+
+/// The tables that these relations are, or are computed from.
+pub(super) fn tables_behind(catalog: &Catalog, relations: impl Iterator<Item = Relation>) -> BTreeSet<TableId> {
+    let table = |relation| if let Relation::Table(id) = relation { Some(id) } else { None };
+    relations_behind(catalog, relations).into_iter().filter_map(table).collect()
 }
 
 fn reads_its_target(catalog: &Catalog, write: &Write) -> bool {

@@ -116,6 +116,21 @@ async fn snapshot_moves_with_own_write() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn snapshot_misses_hidden_truncate() {
+    psycopg_passes("snapshot_misses_hidden_truncate").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_keeps_its_time() {
+    psycopg_passes("snapshot_keeps_its_time").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_begins_with_a_write() {
+    psycopg_passes("snapshot_begins_with_a_write").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn snapshot_goes_by_key() {
     psycopg_passes("snapshot_goes_by_key").await;
 }

@@ -190,6 +190,55 @@ def snapshot_misses_truncate():
         db.execute("COMMIT")
 
 
+def snapshot_misses_hidden_truncate():
+    """A table that others have truncated is not read as empty under a new name, through a new view, or after own DDL."""
+    db, other = connect(), connect()
+    for n, (who, disguise, query) in enumerate([
+        (other, "ALTER TABLE t0 RENAME TO renamed", "TABLE renamed"),
+        (other, "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t1", "TABLE v"),
+        (db, "CREATE TABLE own (n INT)", "TABLE t2"),
+    ]):
+        db.execute(f"CREATE TABLE t{n} (id INT PRIMARY KEY); INSERT INTO t{n} VALUES (1)")
+        db.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t{n}")
+        other.execute(f"CREATE TABLE new{n} (n INT)")
+        assert db.execute(f"TABLE new{n}").fetchall() == []
+        other.execute(f"TRUNCATE t{n}")
+        who.execute(disguise)
+        refused(errors.SerializationFailure, db.execute, query)
+        db.execute("COMMIT")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE v")
+    db.execute("TRUNCATE t1")
+    db.execute("INSERT INTO t1 VALUES (5)")
+    assert db.execute("SELECT * FROM v, t1").fetchall() == [(1, 5)]
+
+
+def snapshot_keeps_its_time():
+    """now() stays the same in a query that reads a newer epoch, to see the transaction's own write."""
+    db = connect()
+    db.execute("CREATE TABLE own (n INT PRIMARY KEY)")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    first = db.execute("SELECT now()").fetchall()
+    db.execute("INSERT INTO own VALUES (1)")
+    for query in ["SELECT now() FROM own", "SELECT now() FROM own WHERE n = 1", "SELECT now()"]:
+        assert db.execute(query).fetchall() == first, query
+
+
+def snapshot_begins_with_a_write():
+    """A write that reads takes the snapshot, and no later setting lets a query by key past it."""
+    db, other = connect(), connect()
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE copy (id INT); INSERT INTO t VALUES (1)")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    db.execute("INSERT INTO copy SELECT * FROM t")
+    other.execute("INSERT INTO t VALUES (2); TABLE t")
+    db.execute("RESET ALL")
+    for query, rows in [("TABLE copy", [(1,)]), ("SELECT count(*) FROM t", [(1,)]), ("SELECT id FROM t WHERE id = 2", [])]:
+        try:
+            assert db.execute(query).fetchall() == rows, query
+        except errors.SerializationFailure:
+            assert query != "TABLE copy"  # The workers may let go of a snapshot.
+    db.execute("COMMIT")
+
+
 def parameter_takes_wrong_type():
     """A parameter keeps the type that it was declared with or first used as, unless that does not fit."""
     db, unknown, text, varchar = connect(), 0, 25, 1043
