@@ -22,17 +22,34 @@ pub(super) struct Origins {
     allowed: Vec<String>,
     /// Being on this machine is all that is asked of a client.
     trusts_locals: bool,
+    needs_token: bool,
 }
 
 impl Origins {
     pub fn new(options: &Options) -> Arc<Origins> {
         let allowed = options.allowed_origins.iter().map(|origin| origin.trim_end_matches('/').to_ascii_lowercase());
-        Arc::new(Origins { allowed: allowed.collect(), trusts_locals: options.token.is_none() && !options.insecure })
+        let needs_token = options.token.is_some();
+        Arc::new(Origins { allowed: allowed.collect(), trusts_locals: !needs_token && !options.insecure, needs_token })
     }
 
     fn allows(&self, origin: &str, host: &str) -> bool {
         authority(origin).eq_ignore_ascii_case(host)
             || self.allowed.iter().any(|allowed| allowed == "*" || allowed == origin)
+    }
+
+    /// Browsers send `Sec-Fetch-Site` only over TLS and to the usual names of loopback, and a page can reach this machine
+    /// by other names, such as 0.0.0.0. So a browser that runs a query without it must name a page that is allowed.
+    fn may_be_other_page(&self, request: &Request, host: &str) -> bool {
+        let text = |name| request.headers().get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
+        // A page can remove neither header. Some programs send one of them.
+        let is_browser =
+            text(USER_AGENT).is_some_and(|agent| agent.starts_with("Mozilla/")) && text(ACCEPT_LANGUAGE).is_some();
+        let is_allowed = |page: &str| self.allows(&Vec::from_iter(page.split('/').take(3)).join("/"), host);
+        is_browser
+            && !self.needs_token
+            && text(AUTHORIZATION).is_none()
+            && ["/v1/fetch", "/v1/subscribe"].contains(&request.uri().path())
+            && !text(REFERER).is_some_and(|page| is_allowed(&page))
     }
 
     fn answers_to(&self, host: &str) -> bool {
@@ -68,7 +85,10 @@ pub(super) async fn check(State(origins): State<Arc<Origins>>, request: Request,
     let Some(origin) = origin else {
         // A browser names no origin when a page loads an image or a script, or makes a GET whose reply it may not read.
         // The page can still time the reply.
-        let is_from_other_page = text(SEC_FETCH_SITE).is_some_and(|site| site == "cross-site" || site == "same-site");
+        let is_from_other_page = match text(SEC_FETCH_SITE) {
+            Some(site) => site == "cross-site" || site == "same-site",
+            None => origins.may_be_other_page(&request, &host),
+        };
         if is_from_other_page && request.uri().path().starts_with("/v1/") {
             return Err(refused("pages of another origin may use this gateway only with CORS".into(), "ORIGIN"));
         }

@@ -179,6 +179,26 @@ async fn other_origin_runs_queries() {
     }
 }
 
+/// This is all that a browser sends to 0.0.0.0, or to any other host without TLS.
+#[tokio::test(flavor = "multi_thread")]
+async fn other_origin_runs_queries_by_another_name() {
+    let cluster = Cluster::start(SCHEMA).await;
+    let get = |path| cluster.http.get(cluster.url(0, path)).header("user-agent", "Mozilla/5.0");
+    let browse = |path| get(path).header("accept-language", "");
+    let query = "/v1/fetch?views=board_1";
+    for (request, status) in [
+        (browse(query), 403),
+        (browse("/v1/subscribe?views=board_1"), 403),
+        (browse(query).header("referer", format!("http://other.test/{}", cluster.url(0, "/"))), 403),
+        (browse(query).header("referer", cluster.url(0, "/page?a")), 200),
+        (browse("/v1/status"), 200),
+        (get(query), 200),
+    ] {
+        let reply = request.send().await.unwrap();
+        assert_eq!(reply.status(), status, "{reply:?}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn revoked_token_writes() {
     let (cluster, guarded) = guarded_cluster().await;
