@@ -18,6 +18,8 @@ const FREE_TEXT_BYTES: usize = 16 * 1024;
 pub(crate) struct Memory {
     /// Of each of the uplink's two buffers. A batch takes up to [`crate::ingest::WORKING_FACTOR`] times its room.
     pub ingest_buffer_bytes: usize,
+    /// The largest message that is taken from a PostgreSQL source. It is copied a few times on its way to a batch.
+    pub source_message_bytes: usize,
     /// Recent changes, snapshots, deltas and live queries. Readers who are behind get a quarter as much again.
     pub delivery: Budget,
     /// What planning and running statements allocates, and results that have yet to be read.
@@ -30,6 +32,7 @@ impl Memory {
     pub fn divide(bytes: usize) -> Memory {
         Memory {
             ingest_buffer_bytes: bytes / 16,
+            source_message_bytes: bytes / 4,
             delivery: Budget::new(bytes / 8 * 3),
             statements: Budget::new(bytes / 4),
             text: Budget::new(bytes / 16),

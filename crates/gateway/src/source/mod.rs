@@ -34,6 +34,9 @@ const CATALOG_INTERVAL: Duration = Duration::from_millis(100);
 /// How often the other gateways are told again of problems that last.
 const PROBLEMS_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A problem is cut to this length. It may quote another system, and it is logged and sent to every gateway.
+const PROBLEM_BYTES_MAX: usize = 2000;
+
 /// A task that every gateway runs, such as reading a topic. The value holds all that the task needs from the catalog.
 trait Source: Clone + PartialEq + Send + 'static {
     /// The tasks that a catalog asks for, each under a number that stays the same in later versions.
@@ -115,6 +118,16 @@ impl Problems {
     }
 }
 
+/// Leaves out the middle of a long problem, since its advice comes last.
+fn shortened(problem: &str) -> String {
+    if problem.len() <= PROBLEM_BYTES_MAX {
+        return problem.to_owned();
+    }
+    let half = PROBLEM_BYTES_MAX / 2;
+    let (from, to) = (problem.floor_char_boundary(half), problem.ceil_char_boundary(problem.len() - half));
+    format!("{}...{}", &problem[..from], &problem[to..])
+}
+
 /// What a gateway gives a source.
 #[derive(Clone)]
 struct Context {
@@ -126,6 +139,7 @@ struct Context {
 impl Context {
     /// Replaces the source's problems in the status, and logs those that are new.
     fn report(&self, problems: Vec<String>) {
+        let problems = Vec::from_iter(problems.iter().map(|problem| shortened(problem)));
         let mut known = self.problems.lock().unwrap();
         for problem in problems.iter().filter(|problem| !known.contains(problem)) {
             tracing::warn!("{problem}");
@@ -179,5 +193,16 @@ impl Context {
         let sequence = upload.batch.sequence.as_ref().expect("a source's batch has a sequence");
         let room = self.gateway.uplink.admit(sequence.producer.clone(), upload.bytes()).await?;
         Ok(self.gateway.uplink.ingest(upload, room).await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_problem_keeps_its_ends() {
+        let short = shortened(&format!("a{}z", "é".repeat(100_000)));
+        assert!(short.starts_with("aé") && short.ends_with("éz") && short.len() < PROBLEM_BYTES_MAX + 4);
     }
 }

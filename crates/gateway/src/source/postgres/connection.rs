@@ -37,6 +37,8 @@ pub(super) struct Connection {
     socket: Box<dyn Socket>,
     input: BytesMut,
     output: BytesMut,
+    /// The most that one message, or all rows of [`Connection::rows`], may take of the gateway's memory.
+    room_bytes: usize,
 }
 
 /// One row of a result, as the server sent it.
@@ -70,7 +72,8 @@ impl Connection {
             SockRef::from(&socket)
                 .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
             let socket = secure(socket, database).await?;
-            let mut connection = Connection { socket, input: BytesMut::new(), output: BytesMut::new() };
+            let room_bytes = context.gateway.memory.source_message_bytes;
+            let mut connection = Connection { socket, input: BytesMut::new(), output: BytesMut::new(), room_bytes };
             connection.log_in(database, password.as_deref()).await?;
             connection
                 .run(&format!("{SESSION_SETTINGS}; SET wal_sender_timeout = {}", SENDER_TIMEOUT.as_millis()))
@@ -136,6 +139,7 @@ impl Connection {
                 if !(4..=MESSAGE_BYTES_MAX).contains(&length) {
                     return Err("it does not speak PostgreSQL's protocol".to_owned());
                 }
+                self.check_room(length)?;
                 if self.input.len() > length {
                     let body = self.input.split_to(1 + length).freeze().split_off(5);
                     return if tag == b'E' { Err(describe_error(&body)) } else { Ok((tag, body)) };
@@ -148,6 +152,13 @@ impl Connection {
                 return Err("it has closed the connection".to_owned());
             }
         }
+    }
+
+    fn check_room(&self, bytes: usize) -> Result<(), String> {
+        if bytes <= self.room_bytes {
+            return Ok(());
+        }
+        Err(format!("it sends over {} MiB at once, for which this gateway needs more --memory", self.room_bytes >> 20))
     }
 
     /// Sends one message of a replication stream.
@@ -185,8 +196,15 @@ impl Connection {
     /// The first `N` columns of a query's rows. NULL is the empty string.
     pub async fn rows<const N: usize>(&mut self, sql: &str) -> Result<Vec<[String; N]>, String> {
         self.start(sql).await?;
-        let mut rows = Vec::new();
+        let (mut rows, mut bytes) = (Vec::new(), 0);
         while let Some(row) = self.next_row().await? {
+            // The vector may be twice as large as its rows.
+            bytes += row.bytes() + 2 * size_of::<[String; N]>();
+            if let Err(error) = self.check_room(bytes) {
+                // The rest of this answer must not pass for the next one.
+                (self.socket, self.input) = (Box::new(tokio::io::empty()), BytesMut::new());
+                return Err(error);
+            }
             let mut values = row.values();
             rows.push(std::array::from_fn(|_| values.next().flatten().unwrap_or_default().to_owned()));
         }
@@ -216,4 +234,25 @@ pub(super) fn literal(text: &str) -> String {
 /// Reads a position such as `16/B374D848`.
 pub(super) fn lsn(text: &str) -> Result<u64, String> {
     pg_walstream::parse_lsn(text).map_err(|error| error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn answering(answer: &[u8]) -> Connection {
+        let socket = Box::new(tokio::io::join(std::io::Cursor::new(answer.to_vec()), tokio::io::sink()));
+        Connection { socket, input: BytesMut::new(), output: BytesMut::new(), room_bytes: 1 << 20 }
+    }
+
+    #[tokio::test]
+    async fn hostile_postgres_fills_memory() {
+        let rows = |count| [&b"D\0\0\0\x0b\0\x01\0\0\0\x01x".repeat(count)[..], b"Z\0\0\0\x05I"].concat();
+        assert_eq!(answering(&rows(1000)).rows::<1>("").await.unwrap().len(), 1000);
+        for answer in [&rows(100_000)[..], b"N\x20\0\0\0"] {
+            let mut connection = answering(answer);
+            assert!(connection.rows::<1>("").await.unwrap_err().contains("--memory"));
+            assert!(connection.rows::<1>("").await.is_err());
+        }
+    }
 }
