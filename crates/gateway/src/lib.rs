@@ -33,7 +33,7 @@ use freshet_store::Store;
 use freshet_uplink::Uplink;
 use futures::FutureExt;
 use futures::future::{OptionFuture, join};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 pub use access::{Grant, JwtOptions};
 pub use error::{Error, Kind, Result};
@@ -101,7 +101,7 @@ pub async fn serve(options: Options, store: Store, network: Network, shutdown: i
         return Err(StartError::OpenDoor(address));
     }
     let (gateway, background) = Gateway::new(&options, store, network);
-    let connections = Arc::new(Semaphore::new(options.connections_max));
+    let connections = listener::Connections::new(options.connections_max, options.memory_bytes);
     let listen = |address| Listener::bind(address, connections.clone());
     let pg =
         options.pg_listen.map(listen).transpose()?.map(|listener| pg::Server::new(gateway.clone(), listener, &options));
@@ -153,7 +153,10 @@ impl Gateway {
         store: Store,
         network: Network,
     ) -> (Gateway, impl Future<Output = ()> + Send + use<>) {
-        let (name, access) = (options.name.clone(), access::Access::new(options.token.as_deref(), options.jwt.clone()));
+        let (name, access) = (
+            options.name.clone(),
+            access::Access::new(options.token.as_deref(), options.jwt.clone(), options.memory_bytes),
+        );
         let (uplink, linking) = freshet_uplink::connect(name.clone(), store, network, Clock::System);
         let memory = limits::Memory::divide(options.memory_bytes);
         uplink.limit_buffers(memory.ingest_buffer_bytes);

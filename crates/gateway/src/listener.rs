@@ -1,13 +1,17 @@
 //! Accepts connections, up to one limit for all protocols.
+//!
+//! Those that wait for their client have a limit of their own, since they take memory and anybody can open them.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::StartError;
 
@@ -17,24 +21,98 @@ const BACKLOG: u32 = 65_535;
 const STALL_MAX: Duration = Duration::from_secs(300);
 /// What the kernel holds for a slow reader. With less, its next delta is merged sooner and is fresher.
 const UNSENT_BYTES_MAX: u32 = 32 * 1024;
+/// For each so many bytes of `--memory`, one connection may be idle. It takes 25 to 50 kB, and more with TLS.
+const MEMORY_PER_IDLE_CONNECTION: usize = 128 << 10;
+/// However many others want in, a client has this long to send its request or its password.
+const IDLE_MIN: Duration = Duration::from_secs(1);
+
+/// All connections of a gateway.
+pub(crate) struct Connections {
+    places: Arc<Semaphore>,
+    idle_max: usize,
+    idle: Mutex<Idle>,
+}
+
+/// The idle connections, oldest first: since when each has been idle, and the signal that evicts it.
+#[derive(Default)]
+struct Idle {
+    by_number: BTreeMap<u64, (Instant, CancellationToken)>,
+    last_number: u64,
+}
+
+impl Connections {
+    pub fn new(connections_max: usize, memory_bytes: usize) -> Arc<Connections> {
+        let (places, idle_max) = (Semaphore::new(connections_max).into(), memory_bytes / MEMORY_PER_IDLE_CONNECTION);
+        Arc::new(Connections { places, idle_max, idle: Mutex::default() })
+    }
+
+    fn idle(&self) -> MutexGuard<'_, Idle> {
+        self.idle.lock().expect("bookkeeping can't panic")
+    }
+
+    /// Evicts the connections that have been idle longest. Returns whether there is room for another then.
+    fn make_room(&self) -> bool {
+        let idle = &mut self.idle().by_number;
+        while idle.len() >= self.idle_max {
+            let Some(oldest) = idle.first_entry().filter(|it| it.get().0.elapsed() >= IDLE_MIN) else { return false };
+            oldest.remove().1.cancel();
+        }
+        true
+    }
+}
+
+/// One connection's place among all. It is idle at first.
+pub(crate) struct Place {
+    connections: Arc<Connections>,
+    number: Mutex<Option<u64>>,
+    /// Cancelled when the connection must close, to make room for a newer one.
+    pub evicted: CancellationToken,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Place {
+    pub fn set_idle(&self, is_idle: bool) {
+        let (mut idle, mut number) = (self.connections.idle(), self.number.lock().expect("bookkeeping can't panic"));
+        if let Some(number) = number.take() {
+            idle.by_number.remove(&number);
+        }
+        if is_idle {
+            idle.last_number += 1;
+            let number = *number.insert(idle.last_number);
+            idle.by_number.insert(number, (Instant::now(), self.evicted.clone()));
+        }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.set_idle(false);
+    }
+}
 
 pub(crate) struct Listener {
     listener: TcpListener,
-    connections: Arc<Semaphore>,
+    connections: Arc<Connections>,
 }
 
 impl Listener {
-    pub fn bind(address: SocketAddr, connections: Arc<Semaphore>) -> Result<Listener, StartError> {
+    pub fn bind(address: SocketAddr, connections: Arc<Connections>) -> Result<Listener, StartError> {
         Ok(Listener { listener: listen(address).map_err(|error| StartError::Listen(address, error))?, connections })
     }
 
     /// At the limit, new connections wait in the backlog.
-    pub async fn accept(&self) -> (TcpStream, IpAddr, OwnedSemaphorePermit) {
-        let place = self.connections.clone().acquire_owned().await.expect("the semaphore is never closed");
+    pub async fn accept(&self) -> (TcpStream, IpAddr, Place) {
+        let permit = self.connections.places.clone().acquire_owned().await.expect("the semaphore is never closed");
         loop {
             match self.listener.accept().await {
                 Ok((socket, client)) => {
                     tune(&socket).ok();
+                    while !self.connections.make_room() {
+                        sleep(Duration::from_millis(10)).await;
+                    }
+                    let (connections, evicted) = (self.connections.clone(), CancellationToken::new());
+                    let place = Place { connections, number: Mutex::default(), evicted, _permit: permit };
+                    place.set_idle(true);
                     return (socket, client.ip(), place);
                 }
                 Err(error) => {

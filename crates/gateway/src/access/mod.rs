@@ -37,12 +37,16 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A token's limits on one gateway, unless it was made with others.
 const CONNECTIONS_DEFAULT: u32 = 65_536;
 const QUERIES_DEFAULT: u32 = 64;
+/// For each so many bytes of `--memory`, a subject may have one HTTP request under way. A waiting one takes about 30 kB.
+const MEMORY_PER_REQUEST: usize = 64 << 10;
 
 type Digest = [u8; 32];
 
 pub(crate) struct Access {
     root: Option<Digest>,
     jwt: Option<Verifier>,
+    /// The most HTTP requests of one subject that may wait for their replies.
+    requests_max: usize,
     /// The catalog's tokens by their digests, as of this version.
     tokens: Mutex<(CatalogVersion, HashMap<Digest, Arc<Bearer>>)>,
 }
@@ -52,6 +56,7 @@ struct Bearer {
     rights: Rights,
     expires: Option<SystemTime>,
     revoked: CancellationToken,
+    requests_max: usize,
     /// Of whoever shows the token itself. A JWT has its own.
     row_filters: RowFilters,
     /// By subject: who it is that uses the token. The empty one is whoever shows the token itself.
@@ -85,6 +90,7 @@ impl RowFilters {
 struct Quota {
     connections: Arc<Semaphore>,
     queries: Arc<Semaphore>,
+    requests: Arc<Semaphore>,
 }
 
 /// One of a subject's connections.
@@ -135,6 +141,7 @@ impl Bearer {
         let quota = Arc::new(Quota {
             connections: permits(self.rights.max_connections, CONNECTIONS_DEFAULT),
             queries: permits(self.rights.max_queries, QUERIES_DEFAULT),
+            requests: Semaphore::new(self.requests_max).into(),
         });
         quotas.insert(subject.to_owned(), Arc::downgrade(&quota));
         quota
@@ -148,8 +155,9 @@ impl Bearer {
 }
 
 impl Access {
-    pub fn new(root: Option<&str>, jwt: Option<JwtOptions>) -> Access {
-        Access { root: root.map(digest), jwt: jwt.map(Verifier::new), tokens: Mutex::default() }
+    pub fn new(root: Option<&str>, jwt: Option<JwtOptions>, memory_bytes: usize) -> Access {
+        let requests_max = memory_bytes / MEMORY_PER_REQUEST;
+        Access { root: root.map(digest), jwt: jwt.map(Verifier::new), requests_max, tokens: Mutex::default() }
     }
 
     /// Why the keys for JWTs can't be read.
@@ -169,6 +177,7 @@ impl Access {
                         rights: rights.clone(),
                         expires: expires.map(|time| SystemTime::UNIX_EPOCH + time.since(Timestamp(0))),
                         revoked: Default::default(),
+                        requests_max: self.requests_max,
                         row_filters: RowFilters::default(),
                         quotas: Mutex::default(),
                     }
@@ -281,6 +290,14 @@ impl Gateway {
 }
 
 impl Grant {
+    /// Counts an HTTP request until the permit is dropped. A stream counts only until it begins.
+    pub(crate) fn begin_request(&self) -> Result<Option<OwnedSemaphorePermit>> {
+        let (Some(bearer), Some(seat)) = (&self.bearer, &self.seat) else { return Ok(None) };
+        seat.quota.requests.clone().try_acquire_owned().map(Some).map_err(|_| {
+            bearer.over_limit("open requests").hint("Wait until some have ended, or give the gateway more --memory.")
+        })
+    }
+
     pub fn may_administer(&self) -> Result<()> {
         self.check(|_| false, format_args!("do this, which is for administrators"))
     }

@@ -9,8 +9,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::HeaderValue;
 use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::IntoResponse;
 use freshet_limits::Budget;
 use futures::FutureExt;
@@ -30,7 +30,7 @@ use tower::ServiceExt;
 use super::arrival::{Arrivals, Timed};
 use super::head_limit::{HeadLimit, Signals};
 use super::stream::{Takeover, encode_head};
-use crate::listener::Listener;
+use crate::listener::{Listener, Place};
 use crate::{Error, Gateway, Options, StartError};
 
 const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
@@ -118,41 +118,48 @@ impl Front {
             || self.large_buffers.clone().try_acquire_owned().is_ok_and(|new| permit.set(new).is_ok())
     }
 
-    async fn greet(self: Arc<Self>, socket: TcpStream, client: IpAddr, place: OwnedSemaphorePermit) {
+    async fn greet(self: Arc<Self>, socket: TcpStream, client: IpAddr, place: Place) {
         let socket = Timed::new(socket);
         let arrivals = socket.arrivals.clone();
         let Some(tls) = &self.tls else { return self.serve(socket, arrivals, client, place).await };
-        if let Ok(Ok(socket)) = timeout(HANDSHAKE_MAX, tls.accept(socket).boxed()).await {
+        let handshake = place.evicted.run_until_cancelled(tls.accept(socket)).boxed();
+        if let Ok(Some(Ok(socket))) = timeout(HANDSHAKE_MAX, handshake).await {
             arrivals.expect_request();
             self.serve(Box::new(socket), arrivals, client, place).await;
         }
     }
 
-    async fn serve<S>(self: Arc<Self>, socket: S, arrivals: Arrivals, client: IpAddr, place: OwnedSemaphorePermit)
+    async fn serve<S>(self: Arc<Self>, socket: S, arrivals: Arrivals, client: IpAddr, place: Place)
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let (hand_over, mut handed) = mpsc::channel(1);
+        let place = Arc::new(place);
         let (signals, large_buffer) = (Arc::new(Signals::default()), Arc::new(OnceLock::new()));
         let socket = HeadLimit::new(socket, signals.clone(), self.text_memory.claim());
         let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
             signals.is_handling.store(true, Relaxed);
+            place.set_idle(false);
+            let needs_grant = request.uri().path().starts_with("/v1/") || request.uri().path() == "/metrics";
             request.extensions_mut().insert(client);
             request.extensions_mut().insert(arrivals.current());
             let (response, hand_over) = (self.routes.clone().oneshot(request), hand_over.clone());
             let (front, signals, large_buffer) = (self.clone(), signals.clone(), large_buffer.clone());
-            let arrivals = arrivals.clone();
+            let (arrivals, place) = (arrivals.clone(), place.clone());
             let respond = async move {
                 let Ok(mut response) = response.await;
                 signals.is_handling.store(false, Relaxed);
                 arrivals.expect_request();
                 let Some(stream) = response.extensions().get().and_then(Takeover::take) else {
+                    place.set_idle(true);
+                    signals.has_granted_reply.store(needs_grant && response.status() == StatusCode::OK, Relaxed);
                     if signals.has_large_buffer.load(Relaxed) && !front.may_keep(&large_buffer) {
                         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                     }
                     return response;
                 };
                 let Ok(seat) = front.subscribers.clone().try_acquire_owned() else {
+                    place.set_idle(true);
                     // Kept alive, the refused connections would use up those that are reserved.
                     let full = Error::unavailable("this gateway has all the subscribers that it can hold");
                     return ([(CONNECTION, "close")], full).into_response();
@@ -166,24 +173,33 @@ impl Front {
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_MAX).max_buf_size(BUFFER_BYTES_MAX);
         let mut connection = http.serve_connection(TokioIo::new(socket), service);
         let mut stopping = pin!(self.stopping.cancelled().fuse());
+        let mut evicted = pin!(place.evicted.cancelled().fuse());
         let taken = loop {
             tokio::select! {
                 biased;
                 _ = poll_fn(|cx| connection.poll_without_shutdown(cx)) => break None,
                 taken = handed.recv() => break taken,
                 () = &mut stopping => std::pin::Pin::new(&mut connection).graceful_shutdown(),
+                // A reply may still be under way. A stranger's is not waited for, since he need not read it.
+                () = &mut evicted => match signals.has_granted_reply.load(Relaxed) || signals.is_handling.load(Relaxed) {
+                    true => std::pin::Pin::new(&mut connection).graceful_shutdown(),
+                    false => return,
+                },
             }
         };
         let mut socket = connection.into_parts().io.into_inner().socket;
         match taken {
             None if self.stopping.is_cancelled() => {}
-            None => close(socket).await,
-            Some((mut stream, head, seat)) => drop(self.delivery_threads.spawn(async move {
-                if stream.run(&mut socket, head).await.is_ok() {
-                    Box::pin(close(socket)).await;
-                }
-                drop((place, seat));
-            })),
+            None => _ = place.evicted.run_until_cancelled(close(socket)).await,
+            Some((mut stream, head, seat)) => {
+                let place = place.clone();
+                self.delivery_threads.spawn(async move {
+                    if stream.run(&mut socket, head).await.is_ok() {
+                        Box::pin(close(socket)).await;
+                    }
+                    drop((place, seat));
+                });
+            }
         }
     }
 }

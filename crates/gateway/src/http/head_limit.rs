@@ -27,6 +27,8 @@ const LARGE_READ_BYTES: usize = 16 << 10;
 pub(super) struct Signals {
     /// The server sets this while it handles a request. What is read then is a body, which has limits of its own.
     pub is_handling: AtomicBool,
+    /// The server sets this if its last reply was one that only a client with a grant gets.
+    pub has_granted_reply: AtomicBool,
     /// The socket sets this once the library's buffer has grown.
     pub has_large_buffer: AtomicBool,
 }

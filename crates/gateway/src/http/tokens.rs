@@ -35,7 +35,9 @@ pub(super) async fn authenticate(
     // A browser's EventSource and WebSocket can't send headers.
     let in_url = parameters.text("access_token").filter(|_| request.method() == Method::GET);
     let secret = bearer.or(in_url).map(str::to_owned);
-    request.extensions_mut().insert(gateway.authenticate(secret.as_deref()).await?);
+    let grant = gateway.authenticate(secret.as_deref()).await?;
+    let _request = grant.begin_request()?;
+    request.extensions_mut().insert(grant);
     Ok(next.run(request).await)
 }
 

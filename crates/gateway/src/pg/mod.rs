@@ -27,7 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::listener::Listener;
+use crate::listener::{Listener, Place};
 use crate::{Error, Gateway, Kind, Options};
 
 /// The time allowed for the TLS handshake and the password. It is short because until then, anybody can hold a
@@ -84,11 +84,7 @@ impl Server {
                 _ = &mut shutdown => break,
                 accepted = self.listener.accept() => accepted,
             };
-            let front = self.front.clone();
-            tasks.spawn(async move {
-                front.serve(socket, client).await;
-                drop(place);
-            });
+            tasks.spawn(self.front.clone().serve(socket, client, place));
         }
         drop(self.listener);
         self.front.stopping.cancel();
@@ -98,9 +94,11 @@ impl Server {
 }
 
 impl Front {
-    async fn serve(self: Arc<Self>, socket: TcpStream, client: IpAddr) {
+    async fn serve(self: Arc<Self>, socket: TcpStream, client: IpAddr, place: Place) {
         let (cancel, key) = (Arc::new(Notify::new()), rand::random());
-        let Ok(Some((greeted, _seat))) = timeout(STARTUP_MAX, startup::greet(&self, socket, key)).await else { return };
+        let greeting = place.evicted.run_until_cancelled(startup::greet(&self, socket, key));
+        let Ok(Some(Some((greeted, _seat)))) = timeout(STARTUP_MAX, greeting).await else { return };
+        place.set_idle(false);
         self.cancels().insert(key, Arc::downgrade(&cancel));
         connection::Connection::new(self.clone(), greeted, client, cancel).run().await;
         self.cancels().remove(&key);

@@ -59,6 +59,27 @@ async fn subscribers_can_not_take_the_last_connections() {
     assert_eq!(cluster.get(small, "/v1/status").await.1["subscribers"], 2);
 }
 
+/// This gateway has room for 128 idle connections. Unless they are evicted, the oldest ones stay open for 75 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_connections_fill_memory() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let mut cluster = Cluster::start(SCHEMA).await;
+    let small = cluster.add_gateway(|options| options.memory_bytes = 16 << 20).await;
+    let mut subscription = Subscription::new(cluster.client(small), &["v"]);
+    subscription.next().await.unwrap();
+    let mut strangers = Vec::new();
+    for request in ["", "GET /healthz HT", "GET /v1/status HTTP/1.1\r\n\r\nGET /"].into_iter().cycle().take(200) {
+        let mut socket = tokio::net::TcpStream::connect(cluster.gateways[small]).await.unwrap();
+        socket.write_all(request.as_bytes()).await.unwrap();
+        strangers.push(socket);
+    }
+    let closings = strangers.iter_mut().map(|socket| async { _ = socket.read_to_end(&mut Vec::new()).await });
+    let closed = futures::StreamExt::take(futures::stream::FuturesUnordered::from_iter(closings), 70);
+    tokio::time::timeout(std::time::Duration::from_secs(60), futures::StreamExt::count(closed)).await.unwrap();
+    assert_eq!(cluster.get(small, "/v1/status").await.1["subscribers"], 1);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn unreachable_pool_is_healthy() {
     let cluster = Cluster::start("CREATE TABLE t (n INT)").await;

@@ -78,6 +78,27 @@ async fn endless_statements_hold_up_nobody_and_end_with_their_client_or_their_to
     assert!([401, 429].contains(&status(&mut socket).await));
 }
 
+/// This gateway has room for 256 requests of a token. These wait for their bodies.
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_requests_fill_memory() {
+    let mut cluster = Cluster::start("CREATE TABLE t (n INT)").await;
+    let small = cluster.add_gateway(|options| options.memory_bytes = 16 << 20).await;
+    let weak = |name: &str| Token { name: name.into(), subscribe: vec!["t".into()], ..Token::default() };
+    let token = cluster.client(small).create_token(&weak("greedy")).await.unwrap();
+    let other = cluster.client(small).create_token(&weak("other")).await.unwrap();
+    let probe = |token: &str| cluster.http.get(cluster.url(small, "/v1/status")).bearer_auth(token);
+    let mut sockets = Vec::new();
+    while probe(&token).send().await.unwrap().status() != 429 {
+        assert!(sockets.len() < 600, "the limit is never reached");
+        let socket = sockets.push_mut(TcpStream::connect(cluster.gateways[small]).await.unwrap());
+        let head = format!("POST /v1/sql HTTP/1.1\r\nauthorization: Bearer {token}\r\ncontent-length: 1\r\n\r\n");
+        socket.write_all(head.as_bytes()).await.unwrap();
+    }
+    assert_eq!(probe(&other).send().await.unwrap().status(), 200);
+    drop(sockets);
+    until_status(200, || probe(&token)).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_token_has_a_limit_on_connections() {
     let cluster = Cluster::start("CREATE MATERIALIZED VIEW v AS SELECT 1 AS n").await;
