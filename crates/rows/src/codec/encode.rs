@@ -9,6 +9,10 @@ use super::{Rows, Span};
 use crate::Field;
 use crate::array::canonical_bytes;
 
+/// Rows of more bytes than this are announced to the thread's supervisor. Columns can share their values, so the rows may
+/// be far larger than anything that it has seen.
+const UNANNOUNCED_BYTES_MAX: usize = 64 << 20;
+
 /// Allocates `len` empty rows, each with room for the longest possible encoding of its values.
 pub fn allocate(fields: &[Field], columns: &[ArrayRef], len: usize) -> Rows {
     let mut spans = vec![Span { start: 0, end: fields.iter().map(|field| room(field.ty)).sum() }; len];
@@ -28,6 +32,9 @@ pub fn allocate(fields: &[Field], columns: &[ArrayRef], len: usize) -> Rows {
         let room = span.end;
         *span = Span { start: total, end: total };
         total += room;
+    }
+    if total > UNANNOUNCED_BYTES_MAX {
+        freshet_limits::before_allocating(total);
     }
     Rows { bytes: vec![0; total], spans }
 }

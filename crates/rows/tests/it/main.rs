@@ -161,3 +161,12 @@ fn changes_concatenate_and_net() {
     assert_eq!(changes.consolidate().iter().collect::<Vec<_>>(), [(&b""[..], 1), (b"a", 3)]);
     assert!(Changes::parse(&changes.as_bytes()[..2]).is_err());
 }
+
+/// Columns that share their values take 1 MiB, and their encoding 100 MiB.
+#[test]
+fn repeated_keys_fill_memory() {
+    let (types, column) = ([Type::Text; 100], array_of(Type::Text, [&Value::Text("x".repeat(1 << 20))]));
+    let limit = |bytes| if bytes > 10 << 20 { Err("too much") } else { Ok(()) };
+    let encode = || Codec::rows(&types).encode(&vec![column; types.len()], 1).len();
+    assert_eq!(freshet_limits::supervise(limit, encode), Err("too much"));
+}

@@ -179,8 +179,18 @@ pub fn as_across<'a>(expr: &'a Expr, first: &Ids, second: &Ids) -> Option<(&'a E
 
 /// The position of `item` in `items`. It is appended if it is not there yet.
 pub fn intern<T: PartialEq>(items: &mut Vec<T>, item: T) -> usize {
+    // Interning a long list takes quadratic time.
+    freshet_limits::interruption_point();
     items.iter().position(|other| *other == item).unwrap_or_else(|| {
         items.push(item);
         items.len() - 1
     })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn many_sort_keys_outlive_limit() {
+        assert_eq!(freshet_limits::supervise(|_| Err(()), || super::intern(&mut vec![1], 2)), Err(()));
+    }
 }

@@ -20,6 +20,8 @@ impl Dependencies {
     /// All columns that are functionally determined by the `known` ones.
     pub fn closure(&self, mut known: Ids) -> Ids {
         loop {
+            // The search for a key among a thousand columns comes here for minutes.
+            freshet_limits::interruption_point();
             let before = known.len();
             for (from, to) in &self.rules {
                 if from.is_subset(&known) {
@@ -207,5 +209,15 @@ impl Rel {
             }
             _ => false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_equal_columns_outlive_limit() {
+        assert!(freshet_limits::supervise(|_| Err(()), || Dependencies::default().closure(Ids::new())).is_err());
     }
 }
