@@ -16,7 +16,8 @@ use crate::syntax::builtin_name;
 const UNPADDED: &str = "unpadded";
 
 /// The functions whose result is one of their arguments, or is made of their items.
-const PICKING: &[&str] = &["array", "array item", "array slice", "array_cat", "greatest", "least", "nullif"];
+const PICKING: &[&str] =
+    &["array", "array item", "array slice", "array_cat", "array_replace", "greatest", "least", "nullif"];
 /// The functions that compare their arguments, or the items of those.
 const COMPARING: &[&str] = &["array any", "array contains", "array overlaps", "array_positions"];
 /// The functions that match a pattern. They alone see a `char(n)` with its padding.
@@ -42,7 +43,11 @@ pub(super) fn trimmed(value: Expr) -> Expr {
 /// The arguments from which the expression takes its value.
 fn picked(expr: &Expr) -> Vec<&Expr> {
     let mut picked: Vec<&Expr> = match &expr.kind {
-        ExprKind::Call(Function::Case, branches) => branches.chunks(2).filter_map(<[Expr]>::last).collect(),
+        ExprKind::Call(Function::Case, branches) => {
+            // In PostgreSQL, `ELSE` has the first say in the type.
+            let (whens, otherwise) = branches.as_chunks::<2>();
+            otherwise.iter().chain(whens.iter().map(|[_, value]| value)).collect()
+        }
         ExprKind::Call(Function::Coalesce | Function::OrNull, args) => args.iter().collect(),
         ExprKind::Call(Function::Named(name), args) if PICKING.contains(&name.as_str()) => args.iter().collect(),
         _ => Vec::new(),
@@ -179,11 +184,20 @@ impl Context<'_> {
             Named(name) if MATCHING.contains(&name.as_str()) && args.len() == 2 && can_see_padding(name, args) => {
                 self.pad(&mut args[0])
             }
+            // `array_position` is the first item of `array_positions`.
+            Named(name) if name == "array item" && expr.ty == Type::Int4 => self.trim_operands(&mut args[0]),
             Named(name) if COMPARING.contains(&name.as_str()) => self.trim_compared(args),
             Named(name) if PICKING.contains(&name.as_str()) => self.trim_alike(args),
             And | Or | Not | Case | Coalesce => {
-                args.iter_mut().filter(|arg| arg.ty == Type::Bool).for_each(|arg| self.trim_operands(arg));
+                // A concatenation of arrays is the first argument of a `coalesce`, which stands for its NULL cases.
+                let is_cat = |arg: &Expr| matches!(&arg.kind, ExprKind::Call(Named(name), _) if name == "array_cat");
+                args.iter_mut()
+                    .filter(|arg| arg.ty == Type::Bool || is_cat(arg))
+                    .for_each(|arg| self.trim_operands(arg));
+                let otherwise = if *function == Case { args.len() % 2 } else { 0 };
+                args.rotate_right(otherwise);
                 self.trim_alike(args);
+                args.rotate_left(otherwise);
             }
             _ => {}
         }
