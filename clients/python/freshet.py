@@ -126,8 +126,11 @@ class Client:
         """One attempt. If the gateway fails it, the next attempt goes to another."""
         tried = self._current
         url = f"{self._gateways[tried]}/v1/{path}?{urlencode(query)}"
+        request = Request(url, body, headers or {})
+        for name, value in self._headers.items():
+            request.add_unredirected_header(name, value)  # A redirect may lead to another host, or away from TLS.
         try:
-            with urlopen(Request(url, body, self._headers | (headers or {})), timeout=timeout) as response:
+            with urlopen(request, timeout=timeout) as response:
                 yield from response
                 if response.length:
                     raise http.client.IncompleteRead(b"", response.length)

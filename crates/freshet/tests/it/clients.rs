@@ -58,6 +58,30 @@ assert rows == [{"ok": True}], rows"#;
     succeeds(python.arg(cluster.client().gateways()[0].as_str()));
 }
 
+#[test]
+fn python_redirects_its_token() {
+    let script = r#"
+import http.server, threading, freshet
+seen = []
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        seen.append(self.headers["Authorization"])
+        self.send_response(302 if len(seen) == 1 else 400)
+        self.send_header("Location", f"http://127.0.0.1:{other.server_port}/")
+        self.end_headers()
+    do_POST = do_GET
+gateway, other = (http.server.HTTPServer(("127.0.0.1", 0), Handler) for _ in range(2))
+for server in gateway, other:
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+try:
+    freshet.Client([f"127.0.0.1:{gateway.server_port}"], "secret").sql("SELECT 1")
+except freshet.Error:
+    pass
+assert seen == ["Bearer secret", None], seen"#;
+    succeeds(Command::new("python3").env("PYTHONPATH", in_repository("clients/python")).args(["-c", script]));
+}
+
 /// Also `typescript_empty_list_hides_rows`.
 #[tokio::test]
 async fn typescript_rounds_json_integers() {
