@@ -71,9 +71,11 @@ def edit_during_backfill(cluster, rounds, edits):
     """Adds to `edits` those that were acknowledged while the backfill still ran."""
     for edit in EDITS * rounds:
         cluster.run(edit, timeout=70)
-        if not cluster.status().get("build"):
+        status = cluster.status()
+        if status.get("build"):
+            edits.append(edit)
+        elif status:  # No answer does not show that the backfill is over.
             return
-        edits.append(edit)
 
 
 def replanned(workers, rounds):
