@@ -4,7 +4,7 @@
 
 **Cause.** The keys share one column until they are encoded, in a single allocation that no supervisor saw in time. Two searches of the planner had no interruption point.
 
-**Fix.** An encoding of over 64 MiB is announced first, and both searches can be interrupted.
+**Fix.** An encoding of over 64 MiB is announced first, and both searches can be interrupted. So can an aggregate with such an `ORDER BY`, once it has written that much.
 
 **Tests.** `repeated_keys_fill_memory` in `rows`, and `many_sort_keys_outlive_limit` and `many_equal_columns_outlive_limit` in `sql`.
 

@@ -122,10 +122,17 @@ impl Values {
     /// As [`freshet_rows::Changes`].
     #[inline]
     fn write_entries(&self, entries: &[Entry], out: &mut Vec<u8>) {
+        const UNSUPERVISED_BYTES_MAX: usize = 64 << 20;
         for entry in entries {
             match &self.dictionaries[..] {
                 [only] => only.write(entry.code, out),
-                several => Dictionary::write_row(several, entry.row, out),
+                several => {
+                    // Columns can share their values, so the rows may be far larger than the input.
+                    if out.len() > UNSUPERVISED_BYTES_MAX {
+                        freshet_limits::interruption_point();
+                    }
+                    Dictionary::write_row(several, entry.row, out)
+                }
             }
             varint::put_signed(out, entry.count);
         }
