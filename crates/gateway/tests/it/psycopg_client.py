@@ -230,7 +230,7 @@ def snapshot_begins_with_a_write():
     db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     db.execute("INSERT INTO copy SELECT * FROM t")
     other.execute("INSERT INTO t VALUES (2); TABLE t")
-    db.execute("RESET ALL")
+    db.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
     for query, rows in [("TABLE copy", [(1,)]), ("SELECT count(*) FROM t", [(1,)]), ("SELECT id FROM t WHERE id = 2", [])]:
         try:
             assert db.execute(query).fetchall() == rows, query
