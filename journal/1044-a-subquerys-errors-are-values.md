@@ -12,6 +12,7 @@ A correlated `IN` or `EXISTS` that can fail is no longer a semi join. A lateral 
 We rejected a semi join of the subquery's rows with the outer keys. It does nothing for `TRY`, and stores all rows of the subquery.
 
 **What is left.** An aggregate's own overflow and a series' step of 0 are raised by their operators, which have no way to return an error as a value. A time that overflows below the topmost aggregate is left too, since windows and watermarks recognize their bounds by form (`unasked_sum_overflows`).
+Witnesses can double a plan at each level of nesting. A statement that passes the limits on size with them is planned again without any deferral, as 22 of 10,000 fuzzed queries are.
 
 **Tests.** The records marked `unasked_row_of_subquery_fails` in `sql/tests/slt/consistency.slt`, whose answers are PostgreSQL's, and in `own/try.slt`.
 

@@ -61,14 +61,16 @@ impl Environment<'_> {
     fn plan(&self, catalog: &Catalog, statement: &Statement, parameters: Parameters) -> Result<(Command, Vec<Type>)> {
         let zone = self.settings.borrow().time_zone();
         let plan = |quotes_parameters| {
-            let (mut context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
-            context.environment = Some(self);
-            context.reader = Some(self.reader);
-            let mut binder = Binder::new(&context, &find, parameters.clone());
-            binder.quotes_parameters = quotes_parameters;
-            let command = statement::plan(&context, &mut binder, &syntax::parse_statement(statement.sql())?)?;
-            let inferred = if let Parameters::Inferred(types) = binder.parameters { types } else { Vec::new() };
-            Ok((command, inferred.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect()))
+            Context::planning(catalog, |context| {
+                let find = |name: &str| catalog.find(name);
+                context.environment = Some(self);
+                context.reader = Some(self.reader);
+                let mut binder = Binder::new(context, &find, parameters.clone());
+                binder.quotes_parameters = quotes_parameters;
+                let command = statement::plan(context, &mut binder, &syntax::parse_statement(statement.sql())?)?;
+                let inferred = if let Parameters::Inferred(types) = binder.parameters { types } else { Vec::new() };
+                Ok((command, inferred.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect()))
+            })
         };
         on_large_stack(|| freshet_scalar::in_time_zone(&zone, || with_either_typing(&parameters, plan)))
     }

@@ -215,9 +215,12 @@ impl<'a> Definer<'a> {
 
     /// Binds a view's query to the relations that there are now. It also plans it if `plans` is set.
     fn bind(&self, query: &ast::Query, definition: &Definition, plans: bool) -> Result<Bound> {
-        let context = Context::new(self.catalog);
+        Context::planning(self.catalog, |context| self.bind_in(context, query, definition, plans))
+    }
+
+    fn bind_in(&self, context: &Context, query: &ast::Query, definition: &Definition, plans: bool) -> Result<Bound> {
         let find = |name: &str| self.names.get(name).copied();
-        let mut binder = Binder::new(&context, &find, Parameters::Given(&[]));
+        let mut binder = Binder::new(context, &find, Parameters::Given(&[]));
         binder.written_at = definition.next_id;
         let mut query = binder.query(query)?;
         query.rename(&definition.column_names)?;
@@ -227,7 +230,7 @@ impl<'a> Definer<'a> {
         let outer_names = binder.outer_names.take();
         let reads = binder.into_reads();
         let declared = (0..).zip(&query.outputs).filter_map(|(at, it)| Some((at, context.declared(it)?))).collect();
-        let optimized = plans.then(|| optimize(&context, query.rel, query.outputs)).transpose()?;
+        let optimized = plans.then(|| optimize(context, query.rel, query.outputs)).transpose()?;
         Ok(Bound { columns, reads, mentions, outer_names, declared, optimized })
     }
 

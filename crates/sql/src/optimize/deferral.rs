@@ -85,6 +85,9 @@ pub fn defer_lateral_errors(context: &Context, mut rel: Rel) -> Result<Rel> {
 impl Deferral<'_> {
     /// Changes `rel`, of which only the `results` are read. `None` if nothing in it can fail.
     pub fn defer(mut self, rel: &mut Rel, results: Ids, has_one_row: bool) -> Result<Option<Deferred>> {
+        if !self.context.defers_errors {
+            return Ok(None);
+        }
         self.name_columns(rel);
         let mut errors = Vec::new();
         let witnesses =
@@ -137,7 +140,10 @@ impl Deferral<'_> {
     }
 
     fn catch(&self, expr: &Expr, is_topmost: bool) -> Option<Expr> {
-        let catch = || Expr::call(Function::Catch, vec![expr.clone(), text(self.describe(expr))], Type::Text);
+        let catch = || {
+            self.context.has_deferred.set(true);
+            Expr::call(Function::Catch, vec![expr.clone(), text(self.describe(expr))], Type::Text)
+        };
         self.is_deferred(expr, is_topmost).then(catch)
     }
 

@@ -22,8 +22,8 @@ use freshet_plan::{Aggregate, AggregateCall, Counting, Expr, Join, JoinKind, Op,
 pub use nulls::{is_null_with, is_null_without_row, never_null, rejects_nulls};
 pub use visit::{op_exprs, op_exprs_mut};
 
-use crate::Result;
 use crate::limits::Budget;
+use crate::{Condition, Result};
 
 pub type Ids = BTreeSet<usize>;
 
@@ -53,6 +53,9 @@ pub struct Context<'a> {
     pub budget: Budget,
     /// The variables whose type is `char(n)` or `varchar`.
     pub declared: RefCell<BTreeMap<usize, freshet_plan::Declared>>,
+    /// Whether subqueries may have their errors deferred, and whether one has.
+    pub defers_errors: bool,
+    pub has_deferred: Cell<bool>,
     next_id: Cell<usize>,
 }
 
@@ -64,7 +67,21 @@ impl<'a> Context<'a> {
             reader: None,
             budget: Budget::new(),
             declared: RefCell::default(),
+            defers_errors: true,
+            has_deferred: Cell::new(false),
             next_id: Cell::new(0),
+        }
+    }
+
+    /// Plans in a new context. Deferring errors can double a plan at each level of subqueries, so a statement that is too
+    /// complex with it is planned again without.
+    pub fn planning<T>(catalog: &'a freshet_plan::Catalog, plan: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
+        let mut context = Self::new(catalog);
+        match plan(&mut context) {
+            Err(error) if error.condition == Condition::TOO_COMPLEX && context.has_deferred.get() => {
+                plan(&mut Self { defers_errors: false, ..Self::new(catalog) })
+            }
+            planned => planned,
         }
     }
 
