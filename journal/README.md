@@ -312,12 +312,14 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1024](1024-a-large-snapshot-of-the-log.md) A snapshot that took over 20 s to read was never read
 - [1025](1025-coverage-outlived-its-views.md) Coverage outlived its views
 - [1026](1026-an-election-among-old-brokers.md) A truncation among several old brokers
+- [1027](1027-checkpoints-filled-the-store.md) Checkpoints filled the store for good
 - [1040](1040-a-search-can-be-interrupted.md) A search with a regular expression can be interrupted
 - [1041](1041-a-constant-needs-no-pool.md) A query that reads nothing needs no pool
 - [1042](1042-a-script-outlives-its-gateway.md) A script outlives its gateway
 - [1043](1043-three-suspicions-confirmed.md) Three suspected wrong answers were real
 - [1044](1044-a-subquerys-errors-are-values.md) A subquery's errors are values until an outer row asks
 - [1060](1060-a-swap-file-that-is-verified.md) A swap file whose pages are verified
+- [1061](1061-a-large-transaction-stops-no-table.md) A large transaction in PostgreSQL stops no table
 - [1080](1080-relays-wait-for-their-own-pools.md) A relayed snapshot waits for its own pools, and is not begun in vain
 - [1081](1081-a-delta-of-64-mib-on-a-small-gateway.md) A small gateway gives a delta for an epoch of 64 MiB
 - [1082](1082-resuming-from-changes-to-few-keys.md) A subscriber resumes from 64 MiB of changes to one key
@@ -325,6 +327,14 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1084](1084-gateways-know-the-epochs-of-lagging-pools.md) A gateway knows the epochs of a pool that lags far behind
 - [1085](1085-a-string-with-millions-of-escapes.md) The TypeScript client reads a string with millions of escapes
 - [1086](1086-a-new-subscriber-in-a-stall.md) No message is right for a new subscriber whose view can't be read
+- [1100](1100-more-gaps-in-repeatable-read.md) Four more gaps in REPEATABLE READ
+- [1101](1101-idle-connections.md) Idle connections filled a gateway
+- [1102](1102-other-names-for-this-machine.md) A page reached a gateway by another name
+- [1103](1103-hostile-sources.md) Hostile PostgreSQL servers and schema registries
+- [1104](1104-long-lists-of-keys.md) Long lists of keys passed the limits of a statement
+- [1105](1105-a-redirect-took-the-token.md) The Python client followed a redirect with its token
+- [1106](1106-a-char-in-case-and-arrays.md) A `char(n)` in `CASE` and in functions of arrays
+- [1107](1107-what-the-security-review-had-left-out.md) What the review of security had left out
 - [1120](1120-a-joiner-that-never-answers-is-no-help.md) A joiner that never answers is no help
 - [1121](1121-no-state-for-a-worker-that-never-answered.md) No state for a worker that has never answered
 - [1122](1122-members-flush-as-far-as-is-needed.md) Members flush as far as the taker needs
@@ -336,4 +346,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1128](1128-equal-quotas-are-not-slowness.md) Using up a CPU quota like the others' is not slowness
 - [1129](1129-a-batch-that-spans-flooded-tables.md) A batch that spans flooded tables gets in
 - [1130](1130-a-pause-during-a-lookup.md) A node that is paused while it looks for the leader does not hang up
+- [1131](1131-a-preloaded-vnode-was-emptied.md) A preloaded vnode was emptied after it had been loaded
+- [1132](1132-a-new-leader-does-not-deny-a-pool.md) A new leader does not deny a pool
+- [1133](1133-a-silent-leader-is-not-healthy.md) A cluster whose leader is silent is not healthy
 - [1140](1140-during-replans-passed-without-its-crash.md) `during_replans` passed without its crash
