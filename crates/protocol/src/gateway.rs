@@ -156,6 +156,8 @@ pub struct CatalogChange {
     /// Every pool that has views or settings in the new version. One that has views must be open, or the verdict is
     /// `Conflict`.
     pub pools: Vec<PoolRules>,
+    /// If one of these tables was written after its epoch, the verdict is `Conflict`.
+    pub unwritten: Vec<(TableId, Epoch)>,
 }
 
 /// What the coordinator must know of a pool's part of the catalog.

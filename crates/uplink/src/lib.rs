@@ -170,6 +170,7 @@ impl Uplink {
         tables: Vec<TableRules>,
         build: BuildChange,
         pools: Vec<PoolRules>,
+        unwritten: Vec<(TableId, Epoch)>,
     ) -> Result<Verdict, Unanswered> {
         let stored = async {
             let mut object = self.store.object(Kind::Catalog, self.until(Cluster::sealed_epoch).await);
@@ -178,7 +179,10 @@ impl Uplink {
             extent
         };
         let extent = timeout(VERDICT_WAIT_MAX, stored).await.map_err(|_| Unanswered::Unknown)?;
-        self.request(move |ticket| Request::Alter(ticket, CatalogChange { base, extent, tables, build, pools })).await
+        self.request(move |ticket| {
+            Request::Alter(ticket, CatalogChange { base, extent, tables, build, pools, unwritten })
+        })
+        .await
     }
 
     /// Tells the other gateways all problems of this one's sources. They forget them unless it is repeated every second.

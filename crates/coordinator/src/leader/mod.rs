@@ -312,7 +312,14 @@ mod tests {
                 }];
                 let object = ObjectKey { kind: Kind::Catalog, born: leader.ledger.sealed().epoch, nonce: 0 };
                 let (base, extent) = (leader.ledger.sealed().catalog.version, Extent { object, offset: 0, len: 0 });
-                let change = CatalogChange { base, extent, tables: Vec::new(), pools, build: BuildChange::Keep };
+                let change = CatalogChange {
+                    base,
+                    extent,
+                    tables: Vec::new(),
+                    pools,
+                    build: BuildChange::Keep,
+                    unwritten: Vec::new(),
+                };
                 leader.sealer.alter((Peer::Accepted(2), 0), change);
             }
             leader.tick(now);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_exchange::Routing;
 use freshet_protocol::control::{Identity, Topology};
-use freshet_protocol::gateway::{PoolRules, Sequence, TableRules};
+use freshet_protocol::gateway::{PoolRules, Sequence, TableRules, WriterId};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
 use freshet_protocol::stop::{StoppedTable, Trial};
@@ -95,6 +95,8 @@ pub struct Seal {
     pub sequences: Vec<Sequence>,
     /// Its newest event time in each table with a watermark.
     pub newest: Vec<(TableId, Timestamp)>,
+    /// The tables that it writes.
+    pub written: Vec<(TableId, LastWrite)>,
     /// If it changes the catalog.
     pub tables: Option<Vec<TableRules>>,
     pub pools: Option<Vec<PoolRules>>,
@@ -104,6 +106,28 @@ pub struct Seal {
     pub resuming: Vec<TableId>,
     /// The rows that admission then allowed to wait. The next leader starts from it.
     pub window: u64,
+}
+
+/// When a table or a key was last written, and by which SQL session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LastWrite {
+    pub epoch: Epoch,
+    writer: Option<WriterId>,
+    /// The last write of anybody else.
+    of_others: Epoch,
+}
+
+impl LastWrite {
+    pub fn record(&mut self, writer: Option<WriterId>, epoch: Epoch) {
+        if self.writer != writer {
+            (self.writer, self.of_others) = (writer, self.epoch);
+        }
+        self.epoch = epoch;
+    }
+
+    pub fn except(self, writer: Option<WriterId>) -> Epoch {
+        if writer.is_some() && writer == self.writer { self.of_others } else { self.epoch }
+    }
 }
 
 /// Feeding old data to new views: first the vnodes, then the retained inputs.

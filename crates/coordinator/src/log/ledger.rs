@@ -10,7 +10,7 @@ use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Generation, Name, TableId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Build, Entry, PageRef, PoolState, Reach, Record, Seal};
+use super::{Build, Entry, LastWrite, PageRef, PoolState, Reach, Record, Seal};
 
 /// Epochs whose time and catalog a gateway can still learn: longer than any subscriber can resume from.
 const RECENT_EPOCHS_MAX: usize = 2000;
@@ -63,6 +63,8 @@ pub struct Table {
     pub expired: Option<Timestamp>,
     /// Ever sealed.
     pub rows: u64,
+    /// A restore leaves its epochs as they are, like those in the catalog that they are compared with.
+    pub last_write: LastWrite,
 }
 
 impl Table {
@@ -135,12 +137,12 @@ impl Ledger {
         }
     }
 
-    fn seal(&mut self, Seal { work, sequences, newest, tables, pools, build, resuming, window }: &Seal) {
+    fn seal(&mut self, Seal { work, sequences, newest, written, tables, pools, build, resuming, window }: &Seal) {
         self.window = *window;
         assert_eq!(work.epoch, self.sealed().epoch.next(), "epochs are sealed in order");
         if let Some(tables) = tables {
             let table = |&rules: &TableRules| {
-                let fresh = Table { rules, newest: None, expired: None, rows: 0 };
+                let fresh = Table { rules, newest: None, expired: None, rows: 0, last_write: LastWrite::default() };
                 (rules.id, self.tables.remove(&rules.id).map_or(fresh, |table| table.with_rules(rules, work.time)))
             };
             self.tables = tables.iter().map(table).collect();
@@ -157,6 +159,9 @@ impl Ledger {
         }
         for &(table, time) in newest {
             self.tables.entry(table).and_modify(|table| table.newest = table.newest.max(Some(time)));
+        }
+        for &(table, last) in written {
+            self.tables.entry(table).and_modify(|table| table.last_write = last);
         }
         self.producers.extend(sequences.iter().map(|seq| (seq.producer.clone(), (seq.last, work.epoch))));
         self.build.clone_from(build);

@@ -68,7 +68,7 @@ impl Writer {
         let rules = TableRules { id: TABLE, retention, altered: built, watermark_delay: None, resumed: built };
         let (sequences, newest, resuming) = Default::default();
         let (work, tables) = (Arc::new(work), Some(vec![rules]));
-        Seal { work, sequences, newest, tables, pools: None, build: None, resuming, window: 0 }
+        Seal { work, sequences, newest, written: Vec::new(), tables, pools: None, build: None, resuming, window: 0 }
     }
 
     /// Seals so many epochs of one segment each, and logs a checkpoint of the last.

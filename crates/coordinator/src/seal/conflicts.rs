@@ -12,6 +12,7 @@ use freshet_protocol::{Epoch, Peer, TableId};
 use tokio::time::Instant;
 
 use super::Asker;
+use crate::log::{LastWrite, Ledger};
 
 /// The most keys that are remembered one by one. Beyond it they are all forgotten, and count as just written.
 const KEYS_MAX: usize = 64 * 1024;
@@ -25,7 +26,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// The last epoch in which each key may have been written. It errs only towards later epochs.
 #[derive(Default)]
 pub struct Writes {
-    /// The newest epoch of an earlier leader. What was written up to it is unknown.
+    /// The newest epoch of an earlier leader. Which keys were written up to it is unknown.
     inherited: Option<Epoch>,
     tables: BTreeMap<TableId, TableWrites>,
     keys: BTreeMap<(TableId, u32), LastWrite>,
@@ -38,41 +39,28 @@ struct TableWrites {
     unlisted: LastWrite,
 }
 
-#[derive(Clone, Copy, Default)]
-struct LastWrite {
-    epoch: Epoch,
-    writer: Option<WriterId>,
-    /// The last write of anybody else.
-    of_others: Epoch,
-}
-
-impl LastWrite {
-    fn record(&mut self, writer: Option<WriterId>, epoch: Epoch) {
-        if self.writer != writer {
-            (self.writer, self.of_others) = (writer, self.epoch);
-        }
-        self.epoch = epoch;
-    }
-
-    fn except(self, writer: Option<WriterId>) -> Epoch {
-        if writer.is_some() && writer == self.writer { self.of_others } else { self.epoch }
-    }
-}
-
 impl Writes {
-    /// Call it before anything else with the newest sealed epoch. Only the first call counts.
-    pub fn begin_after(&mut self, sealed: Epoch) {
-        self.inherited.get_or_insert(sealed);
+    /// Call it before anything else. Only the first call counts.
+    pub fn begin_after(&mut self, ledger: &Ledger) {
+        if self.inherited.is_none() {
+            self.inherited = Some(ledger.sealed().epoch);
+            for (id, table) in &ledger.tables {
+                self.tables.entry(*id).or_default().all = table.last_write;
+            }
+        }
+    }
+
+    /// What the log must record of the tables that this epoch writes.
+    pub fn of_epoch(&self, epoch: Epoch) -> Vec<(TableId, LastWrite)> {
+        self.tables.iter().map(|(id, known)| (*id, known.all)).filter(|(_, last)| last.epoch == epoch).collect()
     }
 
     /// The last write to one of these keys, leaving out those of the writer `except`.
     pub fn last(&self, table: TableId, keys: &Keys, except: Option<WriterId>) -> Epoch {
         let known = self.tables.get(&table).copied().unwrap_or_default();
         let of_key = |hash: &u32| self.keys.get(&(table, *hash)).copied().unwrap_or_default().except(except);
-        let last = match keys {
-            Keys::Any => Some(known.all.except(except)),
-            Keys::Hashes(hashes) => hashes.iter().map(|hash| of_key(hash).max(known.unlisted.except(except))).max(),
-        };
+        let Keys::Hashes(hashes) = keys else { return known.all.except(except) };
+        let last = hashes.iter().map(|hash| of_key(hash).max(known.unlisted.except(except))).max();
         last.map_or(Epoch(0), |last| last.max(self.inherited.expect("it has begun")))
     }
 

@@ -168,7 +168,7 @@ impl Sealer {
 
     /// An epoch after which nobody but this writer has written these keys of these tables.
     pub fn last_write_of_others(&mut self, tables: &[(TableId, Keys)], writer: WriterId, ledger: &Ledger) -> Epoch {
-        self.writes.begin_after(ledger.sealed().epoch);
+        self.writes.begin_after(ledger);
         tables.iter().map(|(table, keys)| self.writes.last(*table, keys, Some(writer))).max().unwrap_or_default()
     }
 
@@ -194,7 +194,7 @@ impl Sealer {
             self.refuse_overdue(now);
         }
         let before = ledger.sealed();
-        self.writes.begin_after(before.epoch);
+        self.writes.begin_after(ledger);
         self.verdicts.extend(self.locks.grant(now, before.epoch, |lock, asked| {
             self.offers.iter().any(|offer| offer.since < asked && conflicts::covers(lock, &offer.batch))
         }));
@@ -261,6 +261,7 @@ impl Sealer {
             work: Arc::new(work),
             sequences: intake.sequences.into_values().collect(),
             newest: intake.newest.into_iter().collect(),
+            written: self.writes.of_epoch(epoch),
             tables,
             pools,
         })
@@ -276,7 +277,9 @@ impl Sealer {
                 // It would go back to nodes that the end of the build has freed.
                 BuildChange::Cancel => ledger.build.is_none(),
             };
-            let stale = change.base != ledger.sealed().catalog.version || self.is_too_old(change.extent.object, ledger);
+            let stale = change.base != ledger.sealed().catalog.version
+                || self.is_too_old(change.extent.object, ledger)
+                || change.unwritten.iter().any(|(table, since)| self.writes.last(*table, &Keys::Any, None) > *since);
             let lacks_pool =
                 change.pools.iter().any(|pool| !pool.views.is_empty() && !ledger.can_take_views(&pool.name));
             if !crosses_build && !stale && !lacks_pool && !change.pools.iter().any(|pool| ledger.revives_stop(pool)) {

@@ -42,9 +42,14 @@ impl Bench {
     }
 
     fn define(&mut self, tables: Vec<TableRules>, build: BuildChange) -> Verdict {
+        self.define_if(tables, build, Vec::new())
+    }
+
+    fn define_if(&mut self, tables: Vec<TableRules>, build: BuildChange, unwritten: Vec<(TableId, Epoch)>) -> Verdict {
         let extent = Extent { object: ObjectKey { kind: Kind::Catalog, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let base = self.ledger.sealed().catalog.version;
-        self.sealer.alter((Peer::Accepted(0), 0), CatalogChange { base, extent, tables, pools: Vec::new(), build });
+        self.sealer
+            .alter((Peer::Accepted(0), 0), CatalogChange { base, extent, tables, pools: Vec::new(), build, unwritten });
         self.seal(Timestamp(0));
         self.sealer.verdicts.pop().expect("it was judged").1
     }
@@ -136,6 +141,32 @@ fn a_new_leader_refuses_a_statement_that_read_before_the_last_epoch_of_the_old_o
     bench.write(2, key(7), Some((1, None)));
     bench.write(3, key(7), Some((2, None)));
     assert_eq!(bench.judge(), (vec![3], vec![2]));
+}
+
+#[test]
+fn dead_leader_halves_script_no_more_since_the_next_leader_knows_who_wrote_a_table() {
+    let mut bench = Bench::with_table();
+    for writer in [None, Some(7), Some(7)] {
+        bench.write(1, key(1), None);
+        bench.sealer.offers[0].batch.writer = writer;
+        bench.judge();
+        bench.sealer = Bench::new().sealer;
+    }
+    bench.judge();
+    let mut of_others = |writer| bench.sealer.last_write_of_others(&[(TABLE, Keys::Any)], writer, &bench.ledger);
+    assert_eq!((of_others(7), of_others(8)), (Epoch(2), Epoch(4)));
+}
+
+#[test]
+fn an_undo_drops_no_table_that_was_written_after_its_lock_had_ended() {
+    let mut bench = Bench::with_table();
+    bench.lock(10, Keys::Any);
+    bench.judge();
+    bench.sealer = Bench::new().sealer;
+    bench.write(1, key(7), None);
+    assert_eq!(bench.judge(), (vec![1], vec![]));
+    assert_eq!(bench.define_if(Vec::new(), BuildChange::Keep, vec![(TABLE, Epoch(2))]), Verdict::Conflict);
+    assert_eq!(bench.define_if(Vec::new(), BuildChange::Keep, vec![(TABLE, Epoch(3))]), Verdict::Applied(Epoch(5)));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use freshet_delivery::Version;
 use freshet_plan::{Catalog, Relation};
 use freshet_protocol::gateway::{BuildChange, PoolRules, TableRules, Verdict};
 use freshet_protocol::status::Status;
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, ViewId};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TableId, ViewId};
 use freshet_sql::{Condition, Defined, Statement};
 use freshet_store::Block;
 
@@ -83,6 +83,7 @@ impl Gateway {
         });
         let before = self.delivery.catalogs().newest().await?;
         let (is_alone, is_step) = (statements.len() == 1, step.is_some());
+        let unwritten = if let Some(Step::End(_, unwritten)) = &step { unwritten.clone() } else { Vec::new() };
         let planned = Arc::new(Mutex::new(Planned::default()));
         let (noted, gateway) = (planned.clone(), self.clone());
         let change = move |catalog: &mut Catalog| {
@@ -97,7 +98,7 @@ impl Gateway {
         };
         let mut epoch = loop {
             // The wait is outside, since the script may need the turn to build.
-            match self.change_catalog(Planner::Statement { running, builds }, change.clone()).await {
+            match self.change_unless_written(Planner::Statement { running, builds }, change.clone(), &unwritten).await {
                 Err(error) if error.code == SCRIPT_RUNNING => self.until_no_script().await?,
                 epoch => break epoch?,
             }
@@ -130,6 +131,16 @@ impl Gateway {
 
     /// `change` tells whether it changed anything, and is run again if another change comes first.
     pub(crate) async fn change_catalog(&self, planner: Planner<'_>, change: impl Change + Clone) -> Result<Epoch> {
+        self.change_unless_written(planner, change, &[]).await
+    }
+
+    /// Fails with [`Kind::Conflict`] if one of these tables may have been written after its epoch.
+    async fn change_unless_written(
+        &self,
+        planner: Planner<'_>,
+        change: impl Change + Clone,
+        unwritten: &[(TableId, Epoch)],
+    ) -> Result<Epoch> {
         let builds = matches!(planner, Planner::Statement { builds: true, .. });
         let _turn = if builds { Some(self.sql.building.lock().await) } else { None };
         for _ in 0..CONFLICTS_MAX {
@@ -177,8 +188,11 @@ impl Gateway {
                 continue;
             }
             let building: Vec<Name> = pools.iter().filter(|pool| pool.builds).map(|pool| pool.name.clone()).collect();
-            let verdict = self.uplink.alter(base, catalog, tables, build, pools).await;
+            let verdict = self.uplink.alter(base, catalog, tables, build, pools, unwritten.to_vec()).await;
             let Verdict::Applied(epoch) = verdict.map_err(|why| Error::from(why).hint(UNKNOWN))? else {
+                if !unwritten.is_empty() {
+                    return Err(Error::conflict("a write or another change of the catalog came first"));
+                }
                 tokio::time::sleep(Duration::from_millis(self.uplink.store().nonce() % BACKOFF_MAX_MS)).await;
                 continue;
             };

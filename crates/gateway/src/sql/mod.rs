@@ -28,7 +28,7 @@ use std::time::Duration;
 use freshet_dataflow::OneShot;
 use freshet_delivery::Version;
 use freshet_plan::{Plan, Type, Value, Written};
-use freshet_protocol::gateway::WriterId;
+use freshet_protocol::gateway::{RunnerId, WriterId};
 use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::Batch;
 use freshet_sql::{Command, Description, Environment, Explain, Parameter, Settings, Statement};
@@ -58,6 +58,8 @@ pub(crate) struct Limits {
     replanning: Cores,
     /// The cluster builds for one request at a time, so this gateway's others wait here and not in a race.
     building: Mutex<()>,
+    /// The last of this gateway's runners to leave its script with an unknown outcome.
+    left_script: std::sync::Mutex<Option<RunnerId>>,
 }
 
 impl Limits {
@@ -69,6 +71,7 @@ impl Limits {
             templates: point::Templates::default(),
             replanning: Cores::new(1),
             building: Mutex::default(),
+            left_script: Default::default(),
         }
     }
 }

@@ -79,9 +79,14 @@ impl Session {
         let Progress { running, applied, changes } = progress;
         let (last, mut note) = (script.changes[..applied].last(), String::new());
         let undo = last.and_then(|change| change.undo.as_ref());
-        if let Some(undo) = undo.filter(|_| !matches!(error.kind, Kind::Unavailable | Kind::PartlyApplied))
-            && self.undo(undo, script.since).await.unwrap_or(false)
-        {
+        let mut is_undone = false;
+        if let Some(undo) = undo.filter(|_| !matches!(error.kind, Kind::Unavailable | Kind::PartlyApplied)) {
+            match self.undo(undo, script.since).await {
+                Ok(undone) => is_undone = undone,
+                Err(why) => error = Error::unavailable(format!("{error}, and its undo is not done yet, since {why}")),
+            }
+        }
+        if is_undone {
             self.changes = self.changes.saturating_sub(changes);
             note = ", and the request's DDL was undone".into();
         } else {
@@ -99,6 +104,9 @@ impl Session {
                 {
                     error = Error { kind: Kind::Unavailable, ..why };
                 }
+            }
+            if is_recorded && error.kind == Kind::Unavailable {
+                self.gateway.leave_script(script.runner);
             }
         }
         if self.changes == 0 {

@@ -38,18 +38,20 @@ pub(super) enum Step {
     First(Box<Script>),
     /// With what has been written so far.
     Next(RunnerId, BTreeMap<TableId, Written>),
-    End(RunnerId),
+    /// An undo. It does not apply if one of these tables was written after its epoch.
+    End(RunnerId, Vec<(TableId, Epoch)>),
 }
 
 impl Step {
-    /// Fails unless these statements may change the catalog now. Beside a script only `DROP` may, which can be the only way
-    /// to end it. Any other DDL might be the same request sent again, which a late undo would break.
+    /// Fails unless these statements may change the catalog now. Beside a script only `DROP`, `RESUME` and `ALTER POOL`
+    /// may, which can be the only way to end it. Any other DDL might be the same request sent again, which a late undo would break.
     pub fn check(step: Option<&Step>, catalog: &Catalog, statements: &[Statement]) -> Result<()> {
         let present = catalog.script.as_ref().map(|script| script.runner);
+        let is_cure = |it: &Statement| it.tag().starts_with("DROP") || it.tag() == "ALTER POOL" || it.resumes();
         match step {
-            Some(Step::Next(runner, _) | Step::End(runner)) if present != Some(*runner) => Err(taken_over()),
-            Some(Step::Next(..) | Step::End(_)) => Ok(()),
-            None if statements.iter().all(|statement| statement.tag().starts_with("DROP")) => Ok(()),
+            Some(Step::Next(runner, _) | Step::End(runner, _)) if present != Some(*runner) => Err(taken_over()),
+            Some(Step::Next(..) | Step::End(..)) => Ok(()),
+            None if present.is_none() || statements.iter().all(is_cure) => Ok(()),
             _ if present.is_some() => Err(Error::new(Kind::Overloaded, SCRIPT_RUNNING, "another script is running")),
             _ => Ok(()),
         }
@@ -66,6 +68,13 @@ impl Step {
         };
         let script = Script { applied: script.applied + 1, staged, ..script };
         catalog.script = (script.applied < script.changes.len() || staged.is_some()).then_some(script);
+    }
+}
+
+impl Error {
+    /// Whether the same step of a script may succeed later.
+    pub(super) fn may_pass(&self) -> bool {
+        matches!(self.kind, Kind::Unavailable | Kind::Overloaded | Kind::Conflict)
     }
 }
 
@@ -167,13 +176,19 @@ impl Gateway {
         }
     }
 
-    /// Ends the scripts that other gateways have left. It never ends.
+    /// Has this gateway take its own script over as soon as it can, if the script is still in the catalog.
+    pub(super) fn leave_script(&self, runner: RunnerId) {
+        *self.sql.left_script.lock().unwrap() = Some(runner);
+    }
+
+    /// Ends the scripts that their runners have left. It never ends.
     pub(crate) async fn watch_scripts(self) {
         loop {
             sleep(INTERVAL).await;
             let Ok(version) = self.delivery.catalogs().newest().await else { continue };
             let Some(script) = &version.catalog.script else { continue };
-            if self.uplink.is_gone(script.runner).await == Ok(true) {
+            let is_left = *self.sql.left_script.lock().unwrap() == Some(script.runner);
+            if is_left || self.uplink.is_gone(script.runner).await == Ok(true) {
                 let runner = rand::random();
                 match self.as_runner(runner, self.take_over(script.runner, runner)).await {
                     Ok(outcome) => tracing::warn!("a script had lost its gateway, and {outcome}"),
@@ -211,19 +226,16 @@ impl Gateway {
         let next = fenced.statement.max(last.statements.start + 1);
         if session.catch_up(&statements[..next], last.statements.start).await?
             && let Some(undo) = &last.undo
+            && session.undo(undo, script.since).await?
         {
-            match session.undo(undo, script.since).await {
-                Ok(true) => return Ok("its DDL was undone"),
-                Err(error) if matches!(error.kind, Kind::Unavailable | Kind::Overloaded) => return Err(error),
-                _ => {}
-            }
+            return Ok("its DDL was undone");
         }
         if is_refused {
             return self.end_script(runner).await.map(|_| "its last change was given up");
         }
         let mut progress = Progress { running: next, applied: script.applied, ..Progress::default() };
         match session.run_in_order(&statements, &script, &mut progress).await {
-            Err(error) if matches!(error.kind, Kind::Unavailable | Kind::Overloaded | Kind::Conflict) => Err(error),
+            Err(error) if error.may_pass() => Err(error),
             Err(error) => self.end_script(runner).await.ok().map_or(Ok("it has ended"), |_| Err(error)),
             Ok(_) => Ok("it was run to its end"),
         }

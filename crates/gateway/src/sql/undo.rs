@@ -12,9 +12,12 @@ use freshet_scalar::text::quote_identifier;
 
 use super::takeover::Step;
 use super::{Outcome, Session};
-use crate::Result;
+use crate::{Grant, Kind, Result};
 
-/// The way back from the `new` catalog, if there is one.
+/// An undo meets a conflict only if it has lost its locks, or a `DROP` came first.
+const ATTEMPTS_MAX: usize = 5;
+
+/// The way back from the `new` catalog, if there is one. It passes over what another client may drop meanwhile.
 pub(super) fn between(old: &Catalog, new: &Catalog) -> Option<Undo> {
     let (mut sql, mut widths, mut renamed) = (String::new(), BTreeMap::new(), Vec::new());
     for (id, view) in new.views.iter().rev() {
@@ -35,7 +38,7 @@ pub(super) fn between(old: &Catalog, new: &Catalog) -> Option<Undo> {
             continue;
         };
         for column in added_columns(table, before.columns.len()) {
-            sql += &format!("ALTER TABLE {name} DROP COLUMN {column};");
+            sql += &format!("ALTER TABLE IF EXISTS {name} DROP COLUMN {column};");
             widths.insert(table.name.clone(), before.columns.len());
         }
         if before.name != table.name {
@@ -45,7 +48,7 @@ pub(super) fn between(old: &Catalog, new: &Catalog) -> Option<Undo> {
     // A name must be free before it is given back.
     renamed.sort_by_cached_key(|(_, _, before)| new.find(before).is_some());
     for (kind, name, before) in renamed {
-        sql += &format!("ALTER {kind} {name} RENAME TO {};", quote_identifier(before));
+        sql += &format!("ALTER {kind} IF EXISTS {name} RENAME TO {};", quote_identifier(before));
     }
     let (statements, mut undone) = (freshet_sql::parse(&sql).ok()?, new.clone());
     freshet_sql::define(&mut undone, &statements).ok()?;
@@ -88,8 +91,19 @@ fn means_the_same(old: &Catalog, undone: &Catalog) -> bool {
 
 impl Session {
     /// Takes back the DDL that this request has applied after the epoch `since`, and tells whether it did. That
-    /// ends its script.
-    pub(super) async fn undo(&mut self, Undo { sql, widths }: &Undo, since: Epoch) -> Result<bool> {
+    /// ends its script. An error means that it is to be tried again later.
+    pub(super) async fn undo(&mut self, undo: &Undo, since: Epoch) -> Result<bool> {
+        let mut attempts = 1..;
+        loop {
+            match self.attempt_undo(undo, since).await {
+                Err(error) if error.kind == Kind::Conflict && attempts.next() < Some(ATTEMPTS_MAX) => {}
+                Err(error) if !error.may_pass() => return Ok(false),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn attempt_undo(&mut self, Undo { sql, widths }: &Undo, since: Epoch) -> Result<bool> {
         let version = self.gateway.delivery.catalogs().certain().await?;
         let (mut has_copied, mut has_overwritten, mut undone) = (false, false, 0);
         for (id, written) in &self.written {
@@ -107,12 +121,18 @@ impl Session {
             return Ok(false);
         }
 
-        let mut session = self.gateway.session(self.client.clone(), self.min_epoch, self.grant.clone());
-        let mut locks = Vec::new();
+        // The request may have failed because its token has ended.
+        let mut session = self.gateway.session(self.client.clone(), self.min_epoch, Grant::default());
+        let (mut locks, mut unwritten) = (Vec::new(), Vec::new());
         for (name, width) in widths {
             let Some(Relation::Table(id)) = version.find(name) else { continue };
-            let Some((lock, epoch)) = self.gateway.lock(id, Keys::Any).await else { return Ok(false) };
-            locks.push(lock);
+            // A lock may end at any moment, so the coordinator checks for later writes as it applies the undo.
+            let (lock, epoch) = match self.gateway.lock(id, Keys::Any).await {
+                Some((lock, epoch)) => (Some(lock), epoch),
+                None => (None, self.gateway.newest_epoch().await?),
+            };
+            locks.extend(lock);
+            unwritten.push((id, epoch));
             session.follow(epoch);
             if self.gateway.uplink.last_write_of_others(vec![(id, Keys::Any)], self.writer).await? > since
                 && session.may_have_values(&version.catalog.tables[&id], *width).await?
@@ -121,9 +141,9 @@ impl Session {
             }
         }
         let runner = self.runner.expect("only a script of several changes is undone").id;
-        match self.parse(sql.clone()).await? {
+        match session.parse(sql.clone()).await? {
             none if none.is_empty() => drop(self.gateway.end_script(runner).await?),
-            statements => drop(session.define(statements.into(), Some(Step::End(runner))).await?),
+            statements => drop(session.define(statements.into(), Some(Step::End(runner, unwritten))).await?),
         }
         self.changes = self.changes.saturating_sub(undone);
         Ok(true)

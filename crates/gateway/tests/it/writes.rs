@@ -360,3 +360,24 @@ async fn constant_waits_for_default_pool() {
     }
     assert_eq!(newest(&cluster, "SELECT 1").await, json!([[1]]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drop_beside_a_script_does_not_keep_the_rest_from_being_undone() {
+    let cluster =
+        start("CREATE TABLE wide (n INT); CREATE TABLE t (n INT); CREATE VIEW v AS SELECT 1; CREATE TABLE old (n INT)")
+            .await;
+    // The script goes on until `old` is gone, at the latest. Each of its writes takes an epoch.
+    let script = format!(
+        "CREATE TABLE new (n INT); ALTER TABLE wide ADD COLUMN m INT; ALTER TABLE t RENAME TO u; ALTER VIEW v RENAME TO w;
+         {} SELECT 1 / count(*) FROM new; DROP TABLE old",
+        "INSERT INTO old VALUES (1);".repeat(500)
+    );
+    let request = tokio::spawn(cluster.http.post(cluster.url(0, "/v1/sql")).body(script).send());
+    while run(&cluster, 1, "TABLE new").await.0 != 200 && !request.is_finished() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    let drops = "DROP TABLE IF EXISTS wide; DROP TABLE IF EXISTS u; DROP VIEW IF EXISTS w; DROP TABLE old";
+    assert_eq!(run(&cluster, 1, drops).await.0, 200);
+    assert_ne!(request.await.unwrap().unwrap().status(), 200);
+    assert_ne!(run(&cluster, 0, "TABLE new").await.0, 200);
+}

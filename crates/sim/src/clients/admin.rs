@@ -101,7 +101,8 @@ pub(super) async fn alter(
         }
     };
     let pools = world.scenario.pools.iter().enumerate().map(rules).collect();
-    let verdict = uplink.alter(base, Block::pack(&encode(&catalog)), catalog.tables(), build.clone(), pools).await;
+    let verdict =
+        uplink.alter(base, Block::pack(&encode(&catalog)), catalog.tables(), build.clone(), pools, Vec::new()).await;
     tracing::debug!(%version, ?catalog, ?build, ?verdict);
     matches!(verdict, Ok(Verdict::Applied(_))).then(|| world.recorder.history().saw_catalog(version, &catalog))
 }
