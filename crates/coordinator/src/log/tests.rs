@@ -63,7 +63,7 @@ impl Writer {
         let (slice, built) = (Slice { extent, rows: 1, bytes: 0 }, CatalogVersion(0));
         let inputs = vec![Input { table: TABLE, operation: Operation::Insert, slice, position: 0, watermark: None }];
         let time = Timestamp(0) + Duration::from_secs(epoch.0);
-        let work = Work { epoch, time, catalog, watermarks: Vec::new(), inputs, quiet: false, build: None, built };
+        let work = Work { epoch, time, catalog, inputs, built, ..Work::default() };
         let retention = self.retention;
         let rules = TableRules { id: TABLE, retention, altered: built, watermark_delay: None, resumed: built };
         let (sequences, newest, resuming) = Default::default();

@@ -18,7 +18,7 @@ use std::time::Duration;
 use freshet_protocol::gateway::{
     Batch, BuildChange, CatalogChange, Keys, Sequence, TableRules, Ticket, Verdict, Write, WriterId,
 };
-use freshet_protocol::work::{Input, Work};
+use freshet_protocol::work::{Batches, Input, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, ObjectKey, Peer, TableId, Timestamp};
 use tokio::time::Instant;
 
@@ -94,6 +94,7 @@ pub struct Sealer {
 #[derive(Default)]
 struct Intake {
     inputs: Vec<Input>,
+    batches: Batches,
     rows: u64,
     bytes: u64,
     sequences: BTreeMap<Arc<str>, Sequence>,
@@ -251,6 +252,7 @@ impl Sealer {
             watermarks: ledger.tables.iter().filter_map(|(&id, table)| Some((id, table.watermark()?))).collect(),
             quiet: intake.inputs.is_empty() && step.is_none(),
             inputs: intake.inputs,
+            batches: intake.batches,
             build: step,
             built,
         };
@@ -444,6 +446,7 @@ impl Intake {
 
     fn write(&mut self, Write { table, operation, slices, newest, .. }: Write, ledger: &Ledger) {
         let watermark = ledger.tables.get(&table).and_then(|table| table.watermark());
+        self.batches.add(table, slices.iter().map(|slice| u64::from(slice.rows)).sum());
         for slice in slices {
             self.inputs.push(Input { table, operation, slice, position: self.rows, watermark });
             self.rows += u64::from(slice.rows);

@@ -92,6 +92,7 @@ impl Shares {
         let share = |(inputs, old)| Work {
             watermarks: work.watermarks.clone(),
             inputs,
+            batches: work.batches.clone(),
             build: work.build.as_ref().map(|step| BuildStep { inputs: old, vnodes: step.vnodes.clone(), ..*step }),
             ..*work
         };

@@ -49,6 +49,8 @@ const RESTART_WAIT_MAX: Duration = Duration::from_secs(4);
 /// also die by chance, and more often during long work than during much allocation.
 const DEATHS_WHILE_GROWING: usize = 3;
 const DEATHS_WHILE_RUNNING: usize = 5;
+/// A view that can't be built again is stopped after this many more in its trial, all while it is growing.
+const DEATHS_AS_PROOF: usize = 5;
 /// What has been dropped is stopped in older epochs too, once no epoch has finished for this long.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 /// Or for this long, if the workers suspect only what has not been dropped. The replay would most likely just add to the delay,
@@ -291,8 +293,10 @@ impl Warden {
             let growing = self.deaths_of(culprit).filter(|(_, suspect)| suspect.evidence == Evidence::Growing);
             // The trial of a slow view can take long enough for any number of workers to die by chance.
             let needs_proof = self.trial.is_some() && ledger.is_irreplaceable(culprit);
-            growing.count() >= DEATHS_WHILE_GROWING
-                || !needs_proof && self.deaths_of(culprit).count() >= DEATHS_WHILE_RUNNING
+            if needs_proof {
+                return growing.count() >= DEATHS_AS_PROOF;
+            }
+            growing.count() >= DEATHS_WHILE_GROWING || self.deaths_of(culprit).count() >= DEATHS_WHILE_RUNNING
         })
     }
 
@@ -431,11 +435,13 @@ mod tests {
         };
         let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
         let ledger = ledger.pool(DEFAULT_POOL);
-        let is_killer = |view, evidence| {
+        let is_killed = |view, evidence, deaths| {
             let suspect = Suspect { epoch: Epoch(1), culprit: Culprit::Views(vec![ViewId(view)]), evidence };
-            let deaths = vec![(ledger.members.generation, suspect); DEATHS_WHILE_RUNNING];
+            let deaths = vec![(ledger.members.generation, suspect); deaths];
             Warden { deaths, trial: Some(Epoch(1)), ..Warden::default() }.killers(&ledger).count() > 0
         };
+        let is_killer = |view, evidence| is_killed(view, evidence, DEATHS_WHILE_RUNNING);
+        assert!(is_killed(1, Evidence::Growing, 3) && !is_killed(2, Evidence::Growing, 4));
         assert!(is_killer(1, Evidence::Running) && is_killer(2, Evidence::Growing));
         assert!(!is_killer(2, Evidence::Running));
     }

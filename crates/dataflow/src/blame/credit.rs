@@ -47,8 +47,8 @@ const COSTLY_LIMITS_MIN: u64 = 4;
 
 /// The steps of a trial that add up may take so many times what its rows have earned, which is 0.5 ms a row, and as
 /// many times the limit. A lower limit than this one does not make that proof any weaker.
-const TRIAL_FACTOR: u32 = 5;
-const TRIAL_LIMIT_MIN: Duration = Duration::from_secs(2);
+pub(super) const TRIAL_FACTOR: u32 = 5;
+pub(super) const TRIAL_LIMIT_MIN: Duration = Duration::from_secs(2);
 
 /// Views that have taken long in an epoch and have finished it. If they take longer still only because they get more rows,
 /// that is overload.
@@ -213,6 +213,11 @@ impl Credit {
         let credited_bytes = (bytes as u64).min(records as u64 * CREDITED_RECORD_BYTES_MAX);
         self.advanced.store(records as u64 * NANOS_PER_RECORD + credited_bytes * NANOS_PER_RECORD_BYTE, Relaxed);
         self.allow_memory(records, bytes);
+    }
+
+    /// Whether the work is that of an operator on all its records, and not that of its readers on a few rows.
+    pub fn is_receiving(&self) -> bool {
+        self.advanced.load(Relaxed) > 0
     }
 
     /// The receiving operator has read so many stored rows, which count like as many records.

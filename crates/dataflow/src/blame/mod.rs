@@ -6,11 +6,13 @@
 //! - The [`watchdog`] runs on the worker's own thread. It reads the lanes' CPU clocks, and notices a lane that comes to no
 //!   interruption point or has aborted.
 //! - [`Credit`] raises the limits for work that is in proportion to the rows that an epoch reads.
+//! - [`pace`] tells a view that is getting through costly rows from one that spins.
 //! - [`pairs`] says which of the views that share a join have caused its cost.
 //! - [`Wiring`] says which views or which table a site works for.
 
 mod abort;
 mod credit;
+mod pace;
 mod pairs;
 mod supervisor;
 mod watchdog;
@@ -28,6 +30,7 @@ use freshet_rows::Batch;
 
 pub use self::abort::{catch_aborts, excuse_cpu_time};
 pub use self::credit::{Credit, CreditedReader};
+pub use self::pace::STEP_ROWS;
 use self::pairs::PairSample;
 pub use self::supervisor::{Account, supervise};
 pub use self::watchdog::{LaneWatchdog, thread_cpu_time};
@@ -92,8 +95,8 @@ pub struct Probe {
     mark: AtomicU64,
     /// One more than the join that is making far more pairs than it has rows, or zero.
     exploding: AtomicUsize,
-    /// A step of a [`Trial`] has begun, and the supervisor has yet to notice.
-    has_new_step: AtomicBool,
+    /// The rows of a step of a [`Trial`] that has begun, until the supervisor notices that. Otherwise zero.
+    new_step_rows: AtomicUsize,
     /// The one [`ChangeId`] that the work is for, or zero.
     cause: AtomicUsize,
     /// Of the running epoch.
@@ -183,7 +186,7 @@ impl Probe {
     pub fn reset(&self) {
         self.restore(Mark::default());
         self.calm();
-        self.has_new_step.store(false, Relaxed);
+        self.new_step_rows.store(0, Relaxed);
         self.cause.store(0, Relaxed);
         self.credit.copy_from(&Credit::default());
         self.uncharged.store(0, Relaxed);
@@ -246,10 +249,10 @@ impl Probe {
     }
 
     /// A step begins that has the limits to itself. `cause` is the one change that all of it is for.
-    pub fn begin_step(&self, cause: Option<ChangeId>) {
+    pub fn begin_step(&self, rows: usize, cause: Option<ChangeId>) {
         freshet_limits::interruption_point();
         self.cause.store(cause.map_or(0, |cause| cause.0), Relaxed);
-        self.has_new_step.store(true, Relaxed);
+        self.new_step_rows.store(rows.max(1), Relaxed);
     }
 
     /// The rest of the step is not for one change.

@@ -13,10 +13,12 @@ use std::time::Duration;
 
 use freshet_protocol::engine::Halt;
 use freshet_protocol::stop::{Culprit, Evidence, Suspect};
+use freshet_protocol::work::{BatchSizes, Batches, Work};
 use freshet_protocol::{Epoch, ViewId};
 use freshet_scalar::Program;
 
 use super::credit::CostlyViews;
+use super::pace::{self, Texts};
 use super::pairs::{self, Heaviest, PairSample, Use};
 use super::{Credit, Limits, Probe, Site, Wiring, abort, lock, watchdog};
 use crate::circuit::{TOO_SLOW, broken};
@@ -87,13 +89,26 @@ impl Tally {
 pub struct Account {
     /// Of the running step of a trial. Otherwise the epoch is one step.
     step: Tally,
+    step_rows: usize,
+    is_step_of_one_change: bool,
+    step_texts: Texts,
     /// Of all steps of a trial.
     all_steps: Tally,
+    /// Of the sites that have spun in a step, and how many such steps there were.
+    spinning: Charges,
+    spinning_steps: u32,
+    batches: Batches,
     /// The nanoseconds that reviews have taken, and that the watchdog has yet to hand to the lane.
     rebate: Cell<u64>,
     /// As [`Probe::credit`] and the probe's samples, between two levels.
     credit: Credit,
     samples: BTreeMap<usize, PairSample>,
+}
+
+impl Account {
+    pub fn new(work: &Work) -> Account {
+        Account { batches: work.batches.clone(), ..Account::default() }
+    }
 }
 
 struct Supervisor {
@@ -196,7 +211,7 @@ impl Supervisor {
             return Err(Halt::Interrupted);
         }
         self.simulate_work(1);
-        if self.probe.has_new_step.load(Relaxed) {
+        if self.probe.new_step_rows.load(Relaxed) > 0 {
             self.begin_step();
         }
         let stored_rows = freshet_limits::take_stored_rows();
@@ -253,6 +268,7 @@ impl Supervisor {
             return;
         }
         self.cpu.step.add(&self.probe, seen - rebate);
+        self.cpu.step_texts.add(Duration::from_nanos(seen - rebate), freshet_limits::take_texts());
         if self.limits.limits_each_step.load(Relaxed) {
             self.cpu.all_steps.add(&self.probe, seen - rebate);
         }
@@ -270,11 +286,21 @@ impl Supervisor {
     /// Sets aside what earlier steps have used.
     #[cold]
     fn begin_step(&mut self) {
-        self.probe.has_new_step.store(false, Relaxed);
-        self.cpu.step = Tally::default();
         self.step_memory.clear();
         self.allocated_before_step = self.allocated;
         self.limits.unearned.fetch_sub(std::mem::take(&mut self.unearned_bytes), Relaxed);
+        self.cpu.step_rows = self.probe.new_step_rows.swap(0, Relaxed);
+        self.cpu.step_texts = Texts::default();
+        let mut spinning = std::mem::take(&mut self.cpu.step).charges;
+        spinning.retain(|_, nanos| Duration::from_nanos(*nanos as u64) > pace::spinning_step_min(self.limits.cpu));
+        let was_of_one_change =
+            std::mem::replace(&mut self.cpu.is_step_of_one_change, self.probe.cause.load(Relaxed) > 0);
+        // The replay for an edit has a bound of its own. A join that reads the same rows over and over is no replay.
+        if spinning.is_empty() || was_of_one_change && lock(&self.probe.details).samples.is_empty() {
+            return;
+        }
+        self.cpu.spinning_steps += 1;
+        spinning.into_iter().for_each(|(site, nanos)| *self.cpu.spinning.entry(site).or_default() += nanos);
     }
 
     #[cold]
@@ -316,10 +342,17 @@ impl Supervisor {
             if is_table_too_large || total > (memory_room * rooms(&leader)).saturating_add(self.limits.overdraft) {
                 return Err(self.out_of_memory(leader, &self.memory));
             }
-            // No step of a trial need be large for the kernel to kill the worker, which would then go on for ever.
-            if self.limits.limits_each_step.load(Relaxed) && 2 * leader.amount >= self.allocated as u64 {
-                self.suspect(self.without_bystanders(leader, &self.memory), Evidence::Growing);
-            }
+        }
+        // No step of a trial need be large for the kernel to kill the worker, which would then go on for ever. But workers also
+        // die by chance, so memory that is in proportion to the epoch's rows proves nothing.
+        let needs_proof = self.limits.limits_each_step.load(Relaxed);
+        let factor = if total > memory_room { CREDIT_FACTOR } else { FLAGRANT_CREDIT_FACTOR };
+        if needs_proof
+            && let Some(leader) = self.leader(&self.memory, |_| true)
+            && leader.amount > factor * credit
+            && 2 * leader.amount >= self.allocated as u64
+        {
+            self.suspect(self.without_bystanders(leader, &self.memory), Evidence::Growing);
         }
         let Some(leader) = self.leader(&self.step_memory, |_| true) else { return Ok(()) };
         // Many views that each keep near the credit may be far beyond it together. That is overload.
@@ -328,7 +361,8 @@ impl Supervisor {
         if runs_away && leader.amount >= unearned / parts {
             return Err(self.out_of_memory(leader, &self.step_memory));
         }
-        if in_step >= REVIEW_BYTES && 2 * leader.amount >= in_step as u64 {
+        let is_only_large = needs_proof && self.probe.credit.is_receiving() && leader.amount <= CREDIT_FACTOR * credit;
+        if !is_only_large && in_step >= REVIEW_BYTES && 2 * leader.amount >= in_step as u64 {
             self.suspect(self.without_bystanders(leader, &self.step_memory), Evidence::Growing);
         }
         Ok(())
@@ -373,13 +407,16 @@ impl Supervisor {
     }
 
     /// The sum of a trial's steps depends on the size of the epoch, so it proves nothing against the views that are on trial.
-    /// It only keeps the others from spinning on every row meanwhile.
+    /// It only keeps the others from spinning on every row meanwhile. The steps in which a view spins count against any.
     fn review_all_steps(&mut self) -> Result<(), Halt> {
         let charges = self.by_cause(&self.cpu.all_steps.charges);
         let on_trial = lock(&self.limits.irreplaceable).clone();
         let is_other = |view: &ViewId| !on_trial.contains(view);
         let mut views = self.too_slow_in_steps(&charges, |views| views.iter().any(is_other));
         views.retain(is_other);
+        if views.is_empty() {
+            views = self.spinners().unwrap_or_default();
+        }
         if !views.is_empty() {
             return Err(broken(views, TOO_SLOW));
         }
@@ -392,6 +429,27 @@ impl Supervisor {
             self.slowest = Some((leader.culprit, took));
         }
         Ok(())
+    }
+
+    /// What to stop for taking milliseconds a row in step after step, if anything.
+    fn spinners(&self) -> Option<Vec<ViewId>> {
+        let charges = self.by_cause(&self.cpu.spinning);
+        let leader = self.leader(&charges, |culprit| matches!(culprit, Culprit::Views(_)))?;
+        let per_step = Duration::from_nanos(leader.amount) / self.cpu.spinning_steps;
+        self.too_slow(&leader, &charges, |leader| {
+            self.probe.credit.cpu_allowance(pace::spinning_allowance(
+                self.limits.cpu,
+                per_step,
+                self.batches_of(leader),
+            ))
+        })
+    }
+
+    /// The epoch's batches for the tables that it reads.
+    fn batches_of(&self, leader: &Leader) -> BatchSizes {
+        let Culprit::Views(views) = &leader.culprit else { return BatchSizes::default() };
+        let tables = self.wiring.tables_of(views);
+        self.cpu.batches.sizes(|table| tables.contains(&table))
     }
 
     /// No batch can be smaller than one change, so the sum of its steps counts against any view.
@@ -427,7 +485,13 @@ impl Supervisor {
             }
             _ => credit.cpu_allowance(limit),
         };
-        allowance.max(self.allowance_as_costly(leader))
+        let texts = &self.cpu.step_texts;
+        let for_other_batches = match leader.join {
+            Some(_) => Duration::ZERO,
+            None => texts.for_other_batches(limit, self.batches_of(leader)),
+        };
+        let for_others = for_other_batches.max(texts.for_other_rows(limit, self.cpu.step_rows));
+        allowance.saturating_add(for_others).max(self.allowance_as_costly(leader))
     }
 
     /// What to stop, if the leader is past its allowance and any view is itself the cause.

@@ -195,6 +195,21 @@ impl Wiring {
         self.irreplaceable.is_empty() || self.catalog.with_readers(views).is_disjoint(&self.irreplaceable)
     }
 
+    /// The tables that these views read, themselves or through other views.
+    pub(super) fn tables_of(&self, views: &[ViewId]) -> BTreeSet<TableId> {
+        let (mut tables, mut unvisited) = (BTreeSet::new(), BTreeSet::from_iter(views.iter().copied()));
+        // A view has a higher id than the views that it reads, so none is visited twice.
+        while let Some(view) = unvisited.pop_last() {
+            for read in self.catalog.views.get(&view).iter().flat_map(|view| &view.reads) {
+                match *read {
+                    Relation::Table(table) => tables.insert(table),
+                    Relation::View(view) => unvisited.insert(view),
+                };
+            }
+        }
+        tables
+    }
+
     /// For each reader of a join, the condition under which it wants a pair. It walks the graph.
     pub(super) fn wanted_pairs(&self, join: usize) -> Vec<(Site, Expr)> {
         let build = self.catalog.build.as_ref().filter(|build| build.version > self.built);

@@ -39,6 +39,8 @@ pub struct Flight {
     /// As [`Neighbours::vnodes`].
     pub neighbours: Arc<[Option<Vnode>]>,
     pub late_rows: u64,
+    /// Those of its rows that are not of its largest batch.
+    pub(super) other_rows: usize,
     /// The CPU time that it has taken.
     pub account: Account,
     pub(super) raised: Raised,
@@ -67,6 +69,8 @@ impl Flight {
             epoch: work.epoch,
             time: work.time,
             watermarks: work.watermarks.clone(),
+            other_rows: work.batches.sizes(|_| true).other_rows() as usize,
+            account: Account::new(work),
             feeding: work.build.as_ref().map_or(0..0, |step| step.vnodes.clone()),
             waiting: payload_bytes
                 .iter()

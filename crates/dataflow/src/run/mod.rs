@@ -177,7 +177,7 @@ impl<'a> Run<'a> {
     ) -> Result<(), OverBudget> {
         self.begin_receiving(records.len(), records.iter().map(|record| record.bytes.len()).sum());
         self.join_steps = JoinSteps::new(records.len());
-        self.begin_step();
+        self.begin_step(1);
         let began = Instant::now();
         self.apply(vertex, records, state, history, known)?;
         self.end_receiving();

@@ -3,8 +3,8 @@
 //! The rows that an operator emits from its records and its state begin new steps, as the input's do, and so do the pairs
 //! that a join tests. Rows that are made out of those stay in their step.
 //!
-//! Steps add up only where smaller batches would not help: for the stored rows that one change makes a join go over, and for a
-//! join whose work grows with the square of the epoch's rows.
+//! Steps add up in three cases: for the stored rows that one change makes a join go over, for a join whose work grows with the
+//! square of one batch, and if each of them takes milliseconds for a row.
 
 use std::time::{Duration, Instant};
 
@@ -13,10 +13,9 @@ use freshet_protocol::stop::Trial;
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
 
 use super::Run;
+use crate::blame::STEP_ROWS;
 use crate::circuit::Role;
 
-/// With the default limit on CPU time, a view must take 30 ms for each row to fail in a step.
-const STEP_ROWS: usize = 64;
 /// A join's steps double, up to a whole batch of pairs, for as long as each takes less than this.
 const QUICK_STEP: Duration = Duration::from_millis(5);
 /// A join may make this many [`Pairing::excess_rows`] for each of its records in steps of their own.
@@ -43,15 +42,19 @@ impl Run<'_> {
         self.layout.trial.as_ref().filter(|trial| self.flight.epoch <= trial.upto)
     }
 
-    /// What follows has the limits to itself, if the trial says so.
-    pub(super) fn begin_step(&self) {
+    /// What follows is for so many rows, and has the limits to itself, if the trial says so.
+    pub(super) fn begin_step(&self, rows: usize) {
         if self.trial().is_some_and(Trial::limits_each_step) {
-            self.probe.begin_step(self.join_steps.cause);
+            self.probe.begin_step(rows, self.join_steps.cause);
         }
     }
 
     pub(super) fn step_size(&self) -> Option<StepSize> {
-        self.trial().map(|_| StepSize { rows: STEP_ROWS, pairs: self.join_steps.pairs })
+        self.trial().map(|_| StepSize {
+            rows: STEP_ROWS,
+            pairs: self.join_steps.pairs,
+            other_rows: self.flight.other_rows,
+        })
     }
 
     /// A join is about to test and emit these pairs.
@@ -64,7 +67,7 @@ impl Run<'_> {
         steps.pairs = if was_quick { BATCH_ROWS_MAX.min(2 * steps.pairs) } else { STEP_ROWS };
         steps.excess_pairs_left = steps.excess_pairs_left.saturating_sub(pairing.excess_rows);
         if steps.excess_pairs_left > 0 {
-            self.begin_step();
+            self.begin_step((pairing.first_rows + pairing.repeated_rows) as usize);
         }
     }
 
@@ -87,8 +90,9 @@ impl Run<'_> {
             return task(self, rows);
         }
         (0..rows.len()).step_by(STEP_ROWS).try_for_each(|start| {
-            self.begin_step();
-            task(self, &rows.slice(start..rows.len().min(start + STEP_ROWS)))?;
+            let rows = rows.slice(start..rows.len().min(start + STEP_ROWS));
+            self.begin_step(rows.len());
+            task(self, &rows)?;
             self.flush_gathered()
         })
     }

@@ -300,3 +300,47 @@ fn in_a_trial_the_replay_of_one_edit_adds_up_and_those_of_many_do_not() {
         }
     }
 }
+
+/// Each row has two interruption points, one for each text.
+const HASHES: &str = "SELECT count(*), max(length(md5(n::text))) FROM t";
+
+/// Sends batches of these sizes in one epoch to a view on trial, and says whether it is stopped.
+fn is_stopped_on_trial(per_row: Duration, batches: &[i64]) -> bool {
+    let table = "CREATE TABLE t (n INT) WITH (retention = '1 hour')";
+    let mut local = on_trial(per_row / 2, &format!("{table}; CREATE MATERIALIZED VIEW v AS {HASHES}"));
+    batches.iter().for_each(|rows| local.insert("t", &(0..*rows).map(|n| [n]).collect::<Vec<_>>()));
+    local.seal();
+    let is_stopped = is_too_slow(&mut local, "v");
+    // It is the sum of up to two threads, and one goes on until the other has stopped the view.
+    assert!(!is_stopped || local.simulated_cpu_time().0 < 2 * 13 * LIMIT, "it has held up the others for long");
+    is_stopped
+}
+
+#[test]
+fn spinner_over_retention_holds_up_all() {
+    assert!(is_stopped_on_trial(Duration::from_millis(5), &[50_000]));
+    assert!(!is_stopped_on_trial(Duration::from_millis(5), &[1000; 50]), "it is a flood");
+    assert!(!is_stopped_on_trial(Duration::from_millis(5), &[8000]), "it is through within a minute");
+    assert!(!is_stopped_on_trial(Duration::from_millis(1), &[100_000]), "it is only slow");
+}
+
+#[test]
+fn costly_step_stops_view() {
+    assert!(!is_stopped_on_trial(Duration::from_millis(40), &[200]));
+}
+
+#[test]
+fn first_flood_stops_view() {
+    let is_stopped = |batches: &[i64]| {
+        let mut local = Local::supervised(1, 0, LIMIT, Duration::from_millis(3));
+        local.define(&format!("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS {HASHES}"));
+        local.settle();
+        batches.iter().for_each(|rows| local.insert("t", &(0..*rows).map(|n| [n]).collect::<Vec<_>>()));
+        local.seal();
+        let is_stopped = is_too_slow(&mut local, "v");
+        assert!(!is_stopped || local.simulated_cpu_time().0 < 3 * LIMIT, "it has held up the others for long");
+        is_stopped
+    };
+    assert!(!is_stopped(&[50; 20]));
+    assert!(is_stopped(&[1000]) && is_stopped(&[1000; 20]) && is_stopped(&[50, 1000, 50]));
+}

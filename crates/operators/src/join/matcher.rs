@@ -30,11 +30,15 @@ pub struct Visits {
     pub is_square: bool,
 }
 
-/// Whether the changes to the two sides have [`SQUARE_PAIRS_MIN`] pairs with equal keys among themselves.
-pub fn is_square(left: &[Change], right: &[Change]) -> bool {
-    let mut counts = HashMap::<&[u8], usize, FixedState>::default();
-    right.iter().for_each(|change| *counts.entry(change.key.bytes()).or_default() += 1);
-    left.iter().filter_map(|change| counts.get(change.key.bytes())).sum::<usize>() >= SQUARE_PAIRS_MIN
+/// Whether the changes to the two sides have [`SQUARE_PAIRS_MIN`] pairs with equal keys among themselves, even without the
+/// [`StepSize::other_rows`], which could have come in another epoch.
+pub fn is_square(left: &[Change], right: &[Change], other_rows: usize) -> bool {
+    let mut counts = HashMap::<&[u8], [usize; 2], FixedState>::default();
+    for (side, changes) in [left, right].into_iter().enumerate() {
+        changes.iter().for_each(|change| counts.entry(change.key.bytes()).or_default()[side] += 1);
+    }
+    let pairs = |counts: &[usize; 2]| counts.iter().map(|count| count.saturating_sub(other_rows)).product::<usize>();
+    counts.values().map(pairs).sum::<usize>() >= SQUARE_PAIRS_MIN
 }
 
 /// A change, and a row that the other side has under its key.
@@ -95,7 +99,7 @@ impl<'a, 'b> Matcher<'a, 'b> {
             visits,
             repeated: 0,
             excess: 0,
-            step: out.step().unwrap_or(StepSize { rows: usize::MAX, pairs: BATCH_ROWS_MAX }),
+            step: out.step().unwrap_or(StepSize { rows: usize::MAX, pairs: BATCH_ROWS_MAX, other_rows: 0 }),
             replayed_bytes: 0,
             out,
         }
@@ -228,5 +232,18 @@ impl Shape {
             batch.columns = in_order(side, batch.columns, nulls);
         }
         out.emit(0, batch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two batches make the same pairs whether or not they are sealed into one epoch.
+    #[test]
+    fn meeting_batches_stop_view() {
+        let changes = vec![Change { key: Key::new(Vnode::SHARED, b"key"), row: &[], count: 1 }; 34_000];
+        assert!(is_square(&changes, &changes, 0) && is_square(&changes, &changes, 100));
+        assert!(!is_square(&changes, &changes, 3000));
     }
 }

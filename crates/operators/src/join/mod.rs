@@ -149,7 +149,7 @@ impl Operator for Join {
         for place in Place::ALL {
             let mut meeting = Meeting::open(&self.shape, place, context.tables);
             let [left, right] = [LEFT, RIGHT].map(|side| inbox.take(Tag::Change(place), side));
-            if out.step().is_some() && matcher::is_square(&left, &right) {
+            if out.step().is_some_and(|step| matcher::is_square(&left, &right, step.other_rows)) {
                 meeting.expect_square();
             }
             meeting.apply(RIGHT, right, out)?;

@@ -82,6 +82,15 @@ async fn a_view_over_a_retention_is_stopped_if_one_row_is_too_much_for_it() {
 
 /// Each step of the trial is within the limit, and all of them would take many minutes.
 #[tokio::test]
+async fn spinner_over_retention_holds_up_all_only_until_its_steps_add_up() {
+    let mut scene = Scene::new(1, "1GiB", "2s").await;
+    let hashes = ["a", "b", "c", "d"].map(|salt| format!("md5(repeat(md5('{salt}' || id), n))")).join(" || ");
+    scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT max({hashes}) FROM t")).await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 100000), 20000").await;
+    assert_eq!(scene.stops().await, ["v cpu_limit_exceeded"]);
+}
+
+#[tokio::test]
 async fn so_it_is_if_one_edit_makes_it_spin_on_each_stored_row() {
     let mut scene = Scene::new(1, "1GiB", "2s").await;
     let hashes = ["a", "b", "c", "d"].map(|salt| format!("md5(repeat(md5('{salt}' || id), size))")).join(" || ");
@@ -110,6 +119,16 @@ async fn so_it_is_if_one_row_takes_too_much_memory() {
 async fn so_it_is_if_its_trial_keeps_killing_the_workers() {
     let settings = [("MEMORY", "32MiB"), ("CACHE_SIZE", "8GiB"), ("VIEW_CPU_LIMIT", "1h"), ("NO_SWAP", "1")];
     let mut scene = Scene::with_settings(1, 1, &settings).await;
+    scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', n) FROM t")).await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 20000), 100000").await;
+    scene.kill_large_workers_until_a_stop().await;
+    assert_eq!(scene.stops().await, ["v worker_died"]);
+}
+
+/// The kernel kills the workers long before they have used their budget.
+#[tokio::test]
+async fn trial_keeps_killing_workers_only_until_their_deaths_are_proof() {
+    let mut scene = Scene::new(1, "64GiB", "1h").await;
     scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', n) FROM t")).await;
     scene.run("INSERT INTO t SELECT generate_series(1, 20000), 100000").await;
     scene.kill_large_workers_until_a_stop().await;
