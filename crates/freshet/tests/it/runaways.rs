@@ -544,6 +544,17 @@ async fn a_batch_that_does_not_fit_stops_its_table_and_is_kept_until_that_is_res
 }
 
 #[tokio::test]
+async fn the_indexes_of_a_stopped_table_are_resumed_with_it() {
+    let mut scene = Scene::new(1, "32MiB", "1h").await;
+    scene.run("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT); CREATE INDEX by_n ON t (n)").await;
+    scene.send("t", many_writes_of_few_keys(), WAIT_MAX).await.unwrap();
+    assert_eq!(scene.stops().await, ["t out_of_memory", "by_n source_stopped"]);
+    scene.run("ALTER TABLE t RESUME").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+    assert_eq!(scene.run("SELECT count(*) FROM t WHERE n = 999").await, json!([[5000]]));
+}
+
+#[tokio::test]
 async fn a_table_that_one_pool_has_stopped_costs_the_other_pools_no_view() {
     let mut scene = Scene::new(1, "2GiB", "1h").await;
     scene.cluster.set_worker_flags(&["--memory=32MiB", "--cache-size=32MiB"]);

@@ -115,7 +115,10 @@ impl Gateway {
         let settle = async {
             let epoch = epoch.max(self.until_placed(&defined.placed, &moves).await?);
             let epoch = self.wait_for_copies(&before.catalog).await.map_or(epoch, |copied| copied.max(epoch));
-            self.until_resumed(&defined.resumed, epoch).await
+            let epoch = self.until_resumed(&defined.resumed, epoch).await?;
+            self.resume_indexes(running, &defined.resumed)
+                .await
+                .map(|built| built.map_or(epoch, |built| built.max(epoch)))
         };
         // A refusal would say that none of the statements has taken effect.
         settle.await.map(|epoch| (epoch, made)).map_err(|error| {
@@ -127,6 +130,29 @@ impl Gateway {
                 (format!("the DDL was applied, but then {error}"), "Send only the statement that failed again.");
             Error { kind, message, ..error }.hint(hint)
         })
+    }
+
+    /// The indexes of tables that have just caught up have missed rows, so a second `RESUME` builds them again.
+    async fn resume_indexes(&self, running: &Running, tables: &BTreeSet<TableId>) -> Result<Option<Epoch>> {
+        if tables.is_empty() {
+            return Ok(None);
+        }
+        let newest = self.delivery.catalogs().newest().await?;
+        if tables.iter().all(|table| newest.catalog.indexes(Relation::Table(*table)).next().is_none()) {
+            return Ok(None);
+        }
+        let (gateway, tables) = (self.clone(), tables.clone());
+        let change = move |catalog: &mut Catalog| {
+            let stops = gateway.stopped(catalog).into_stops();
+            let has_index = |table: TableId| catalog.indexes(Relation::Table(table)).next().is_some();
+            let due = tables.iter().filter(|table| has_index(**table) && !stops.tables.contains(table));
+            let script: String = due
+                .map(|id| format!("ALTER TABLE \"{}\" RESUME;", catalog.tables[id].name.replace('"', "\"\"")))
+                .collect();
+            Ok(!script.is_empty()
+                && freshet_sql::define_request(catalog, &freshet_sql::parse(&script)?, &stops)?.has_changed)
+        };
+        self.change_catalog(Planner::Statement { running, builds: true }, change).await.map(Some)
     }
 
     /// `change` tells whether it changed anything, and is run again if another change comes first.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{FormerName, Op, Plan, Relation, assigned_pools};
 use freshet_protocol::results::Failure;
-use freshet_protocol::{Name, ViewId};
+use freshet_protocol::{Name, TableId, ViewId};
 
 use super::Definer;
 use crate::syntax::RelationKind;
@@ -27,7 +27,7 @@ impl Definer<'_> {
                 self.catalog.redefined.insert(relation, self.catalog.version);
                 self.resumed.insert(table);
             }
-            Relation::Table(_) => return Ok(false),
+            Relation::Table(table) => return Ok(self.renew_indexes(table)),
             Relation::View(view) if self.is_stopped(view) => {
                 self.check_sources(view)?;
                 self.check_readers(view)?;
@@ -43,6 +43,14 @@ impl Definer<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// Builds the stopped indexes of a running table again, and tells whether there were any.
+    fn renew_indexes(&mut self, table: TableId) -> bool {
+        let indexes = self.catalog.indexes(Relation::Table(table)).map(|(index, _)| index);
+        let stopped: Vec<ViewId> = indexes.filter(|index| self.is_stopped(*index)).collect();
+        stopped.iter().for_each(|index| self.renew(*index));
+        !stopped.is_empty()
     }
 
     fn is_stopped_in(&self, view: ViewId, pool: &str) -> bool {
