@@ -272,8 +272,10 @@ impl Leader {
 
 #[cfg(test)]
 mod tests {
-    use freshet_protocol::control::{Echo, Identity, Progress, Report, Vitals};
+    use freshet_protocol::control::{Echo, Fault, Identity, Progress, Report, Vitals};
     use freshet_protocol::gateway::{BuildChange, CatalogChange, PoolRules};
+    use freshet_protocol::status::ClusterState;
+    use freshet_protocol::stop::Culprit;
     use freshet_protocol::{Epoch, Kind, ObjectKey, ViewId};
 
     use super::*;
@@ -330,6 +332,43 @@ mod tests {
         let pool = leader.ledger.pool(DEFAULT_POOL);
         assert!(pool.computes(view));
         assert_eq!(pool.members.stopped, []);
+    }
+
+    #[test]
+    fn flood_is_called_recovering() {
+        let (mut now, peer) = (Instant::now(), Peer::Accepted(1));
+        let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
+        let worker = Identity { name, address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
+        let rules = PoolRules {
+            name: DEFAULT_POOL.into(),
+            settings: Default::default(),
+            views: [ViewId(1)].into_iter().collect(),
+            versions: Default::default(),
+            replicates: false,
+            builds: false,
+            irreplaceable: Default::default(),
+        };
+        let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
+        let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), now, ledger, 0);
+        leader.receive(now, &peer, Message::Report(Report::Hello(worker.into(), Progress::default())));
+        leader.receive(now, &Peer::Dialed("host:2".into()), Message::Knock(7));
+        for tick in 0..=40 {
+            now += Duration::from_millis(100);
+            let vitals = Vitals { echo: Some(Echo { stamp: 100 * (tick + 1), age_ms: 0 }), ..Vitals::default() };
+            leader.receive(now, &peer, Message::Report(Report::Heartbeat(vitals.into())));
+            let members = &leader.ledger.default_pool.members;
+            let fault =
+                (tick > 30 && members.trial.is_none()).then(|| Fault::OutOfMemory(Culprit::Views(vec![ViewId(1)])));
+            let progress =
+                Progress { generation: members.generation, done: Some(Epoch(0)), fault, ..Progress::default() };
+            leader.receive(now, &peer, Message::Report(Report::Progress(progress)));
+            leader.tick(now);
+            if let Some(entry) = leader.propose(now, Timestamp(0)) {
+                leader.committed(now, &entry);
+            }
+        }
+        assert!(leader.ledger.default_pool.members.trial.is_some());
+        assert_eq!(leader.status(now).state, ClusterState::Overloaded);
     }
 
     #[test]

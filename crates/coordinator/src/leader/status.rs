@@ -104,7 +104,8 @@ impl Leader {
     fn state(&self, now: Instant, pool: &Pool, workers: &[WorkerStatus]) -> ClusterState {
         let members = self.ledger.pool(&pool.name).members;
         let owners = || workers.iter().filter(|worker| worker.vnodes > 0);
-        let failed = pool.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure);
+        let is_in_trial = pool.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_for_trial);
+        let failed = pool.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure) && !is_in_trial;
         let is_first = pool.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_first);
         let halted = pool.steering.roster.progress(members).any(|it| it.is_none_or(|it| it.fault.is_some()));
         let waited = match self.ledger.settings_of(&pool.name).backpressure {
@@ -117,6 +118,8 @@ impl Leader {
             ClusterState::Unavailable
         } else if failed || owners().any(|worker| worker.state == WorkerState::Down) {
             ClusterState::Recovering
+        } else if is_in_trial {
+            ClusterState::Overloaded
         } else if pool.steering.is_rebalancing() || pool.settling {
             ClusterState::Rebalancing
         } else if halted {

@@ -68,6 +68,8 @@ const SUSPECT_SHARE: f32 = 0.4;
 /// A generation has begun, and has not caught up with the epochs that were sealed by then.
 pub struct CatchUp {
     pub after_failure: bool,
+    /// No node has failed. An epoch has, and is being tried again in small steps.
+    pub is_for_trial: bool,
     /// The pool had no members before.
     pub is_first: bool,
     epoch: Epoch,
@@ -213,11 +215,14 @@ impl Steering {
                     }
                 }
             };
+        let was_recovering =
+            self.catch_up.as_ref().is_some_and(|it| it.after_failure && !it.is_for_trial && !it.is_first);
         records.extend(self.finish_catch_up(now));
         let unfinished = ledger.epochs_after(admission.computed()).next();
         let stuck = unfinished.map_or(ledger.sealed().catalog, |work| work.catalog).version;
         let (mut members, rebalances) = target.into_members(unused, ledger.members, &checkpoint, stuck, &self.traffic);
         tables.apply(&mut members, ledger);
+        let is_for_trial = trial.is_some() && members.workers == ledger.members.workers && !was_recovering;
         members.trial = trial.or(members.trial);
         members.stopped.retain(|stop| !lifted.contains(&stop.view));
         tracing::info!(
@@ -230,8 +235,14 @@ impl Steering {
             "new generation"
         );
         let is_first = ledger.members.workers.is_empty();
-        self.catch_up =
-            Some(CatchUp { after_failure, is_first, epoch: self.catch_up_epoch(ledger, is_first), began, rebalances });
+        self.catch_up = Some(CatchUp {
+            after_failure,
+            is_for_trial,
+            is_first,
+            epoch: self.catch_up_epoch(ledger, is_first),
+            began,
+            rebalances,
+        });
         records.push(PoolRecord::Members(Arc::new(members)));
         records
     }
