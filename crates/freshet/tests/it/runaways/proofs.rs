@@ -4,6 +4,21 @@ use super::*;
 
 const BRIEF: &str = "CREATE TABLE t (id INT, n INT) WITH (retention = '1 second')";
 
+/// The proof takes about 12 s of CPU time, and any time on the clock of a busy machine.
+async fn until_spinner_is_stopped(scene: &mut Scene) {
+    let stat = format!("/proc/{}/stat", scene.cluster.process_id("w1").unwrap());
+    let stopped = async {
+        while scene.client.status().await.unwrap().stops.is_empty() {
+            let stat = std::fs::read_to_string(&stat).unwrap();
+            let times = stat.rsplit(')').next().unwrap().split_whitespace().skip(11).take(2);
+            let seconds = times.map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>() / 100;
+            assert!(seconds < 40, "it has spun for {seconds} s");
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(5 * WAIT_MAX, stopped).await.expect("the view is stopped");
+}
+
 /// Each row takes many times the CPU time that it earns, and the batch many times the limit.
 #[tokio::test]
 async fn a_batch_of_costly_rows_stops_no_view_over_a_retention() {
@@ -87,6 +102,7 @@ async fn spinner_over_retention_holds_up_all_only_until_its_steps_add_up() {
     let hashes = ["a", "b", "c", "d"].map(|salt| format!("md5(repeat(md5('{salt}' || id), n))")).join(" || ");
     scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT max({hashes}) FROM t")).await;
     scene.run("INSERT INTO t SELECT generate_series(1, 100000), 20000").await;
+    until_spinner_is_stopped(&mut scene).await;
     assert_eq!(scene.stops().await, ["v cpu_limit_exceeded"]);
 }
 
@@ -102,6 +118,7 @@ async fn so_it_is_if_one_edit_makes_it_spin_on_each_stored_row() {
         .await;
     scene.run("INSERT INTO t SELECT generate_series(1, 100000), 1").await;
     scene.run("INSERT INTO sizes VALUES (1, 20000)").await;
+    until_spinner_is_stopped(&mut scene).await;
     assert_eq!(scene.stops().await, ["v cpu_limit_exceeded"]);
 }
 
