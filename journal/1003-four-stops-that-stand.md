@@ -1,6 +1,7 @@
 # 1003: Four bugs of stops that still stand
 
 None of them loses data or gives a wrong answer. These are the fixes that we considered for each, and why we built none of them.
+The first two were fixed later, in [1152](1152-chance-is-no-proof.md) and [1151](1151-one-call-or-many.md).
 
 **`trial_keeps_killing_workers`.** The kernel kills a worker that is within its `--memory`, again and again, while a view over a retention fills it in small steps. The coordinator sees only deaths during a large epoch.
 It sees the same if something else kills the worker at regular times, down to the worker's size at each death. So any count of deaths that stops this view also lets chance stop a harmless one, which then loses its older rows.

@@ -47,7 +47,9 @@ impl Stopped {
         let tables = table_stops(status).filter(|stop| catalog.tables.contains_key(&stop.table));
         let in_pools = status.pools.iter().flat_map(|pool| stops_in(pool).map(move |stop| (stop.table, pool)));
         let is_served = |table: &TableId| {
-            !in_pools.clone().any(|(it, pool)| it == *table && (pool.backpressure || *pool.name == *DEFAULT_POOL))
+            !in_pools.clone().any(|(it, pool)| {
+                it == *table && (pool.backpressure || *pool.name == *DEFAULT_POOL || pool.full_tables.contains(table))
+            })
         };
         let served = in_pools.clone().filter(|(table, _)| catalog.tables.contains_key(table) && is_served(table));
         let unavailable = status.pools.iter().filter(|pool| pool.state == ClusterState::Unavailable);
@@ -272,14 +274,16 @@ mod tests {
 
     #[test]
     fn resume_of_running_view_loses_nothing_as_a_table_is_stopped_only_in_one_pool() {
-        let mut scene = Scene::new(VIEWS);
-        scene.pool("adhoc").backpressure = true;
-        scene.stop("adhoc", "t", "out_of_memory");
-        assert_eq!(scene.listed(), ["t", "there"]);
-        scene.pool("adhoc").table_stops[0].resumed = Some(CatalogVersion(2));
-        assert_eq!(scene.listed(), ["there"]);
-        assert_eq!((scene.resumes("here"), scene.resumes("there")), (Ok(false), Ok(true)));
-        assert!(scene.resumes("twice").unwrap_err().contains("another pool still serves"));
+        for (backpressure, listed) in [(true, &["t", "there"][..]), (false, &["there"])] {
+            let mut scene = Scene::new(VIEWS);
+            scene.pool("adhoc").backpressure = backpressure;
+            scene.stop("adhoc", "t", "out_of_memory");
+            assert_eq!(scene.listed(), listed);
+            scene.pool("adhoc").table_stops[0].resumed = Some(CatalogVersion(2));
+            assert_eq!(scene.listed(), ["there"]);
+            assert_eq!((scene.resumes("here"), scene.resumes("there")), (Ok(false), Ok(true)));
+            assert!(scene.resumes("twice").unwrap_err().contains("another pool still serves"));
+        }
     }
 
     #[test]
@@ -295,14 +299,26 @@ mod tests {
     }
 
     #[test]
+    fn a_table_is_listed_as_stopped_once_a_pool_can_hold_no_more_of_its_batches() {
+        let mut scene = Scene::new(VIEWS);
+        scene.stop("adhoc", "t", "out_of_memory");
+        let pool = scene.pool("adhoc");
+        pool.full_tables.push(pool.table_stops[0].table);
+        assert_eq!(scene.listed(), ["t", "there"]);
+    }
+
+    #[test]
     fn another_pool_is_said_to_serve_a_view_only_if_it_does() {
         let mut scene = Scene::new(VIEWS);
         scene.stop("default", "twice", "out_of_memory");
         assert!(scene.stopped().problems(&scene.catalog).concat().contains("another pool still serves"));
         scene.pool("adhoc").state = ClusterState::Unavailable;
         assert!(scene.stopped().problems(&scene.catalog).concat().contains("\"adhoc\" is unavailable"));
-        scene.pool("adhoc").backpressure = true;
         scene.stop("adhoc", "t", "out_of_memory");
+        let problems = scene.stopped().problems(&scene.catalog);
+        assert!(matches!(&problems[..], [only] if only.contains("its copy of the table")), "{problems:?}");
+        assert_eq!(scene.listed(), ["there", "twice"]);
+        scene.pool("adhoc").backpressure = true;
         assert_eq!(scene.stopped().problems(&scene.catalog), [""; 0]);
         assert_eq!(scene.listed(), ["t", "there", "twice"]);
     }

@@ -76,6 +76,8 @@ pub struct PoolStatus {
     pub view_stops: Vec<Failure>,
     /// The tables that this pool has stopped, also those that it has resumed since.
     pub table_stops: Vec<StoppedTable>,
+    /// Those of them for which it can hold no more batches, so that they are refused even without backpressure.
+    pub full_tables: Vec<crate::TableId>,
     /// The latest, oldest first. Those of the default pool are in [`Status::rebalances`] instead.
     pub rebalances: Vec<Rebalance>,
 }

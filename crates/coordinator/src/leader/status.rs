@@ -85,6 +85,7 @@ impl Leader {
         let state = self.state(now, pool, workers);
         let is_overloaded =
             state == ClusterState::Overloaded && pool.admission.restraint(now) != Some(Restraint::Checkpoint);
+        let stopped_tables = ledger.members.stopped_tables.iter().map(|stop| stop.table);
         PoolStatus {
             name: pool.name.clone(),
             visible_epoch: Epoch(0),
@@ -97,6 +98,7 @@ impl Leader {
             backpressure: ledger.settings_of(&pool.name).backpressure,
             view_stops: ledger.members.stopped.clone(),
             table_stops: ledger.members.stopped_tables.clone(),
+            full_tables: stopped_tables.filter(|table| ledger.state.held.is_full(*table)).collect(),
             rebalances: if is_default { Vec::new() } else { ledger.state.rebalances.iter().cloned().collect() },
         }
     }
