@@ -20,9 +20,7 @@ use crate::{Interest, Reason, Refusal, Shared, Version};
 pub(crate) struct Origin {
     interest: Interest,
     /// All that it depends on, by the names that it uses.
-    relations: Vec<(String, Relation)>,
-    /// The request itself names the first so many of them. It reads the others through plain views.
-    named: usize,
+    relations: Vec<(String, Relation, Usage)>,
     /// The newest version in which one of them was defined. It can't be followed from an epoch before that.
     pub defined_in: CatalogVersion,
     /// None of them has changed up to this version.
@@ -30,6 +28,28 @@ pub(crate) struct Origin {
     /// The views that have no policy, but are computed from rows that one hides from her. Their errors may quote those
     /// rows, so she gets them without the value. It is as of `checked`.
     pub concealed_errors: Vec<ViewId>,
+}
+
+/// How a subscription comes to depend on a relation.
+#[derive(Clone, Copy, PartialEq)]
+enum Usage {
+    /// A live query names it.
+    Queried,
+    /// It is one of the subscription's views.
+    Subscribed,
+    /// A live query reads it through a plain view.
+    Underlying,
+}
+
+impl Usage {
+    /// What a name that is used in this way stands for, and since which version. It must agree with how the name is
+    /// resolved when she resumes, or she would be sent one relation's deltas while she holds another's rows.
+    fn meaning(self, version: &Version, name: &str) -> Option<(Relation, CatalogVersion)> {
+        match self {
+            Usage::Queried => bearer(version, name).or_else(|| version.catalog.vacated_names.get(name).copied()),
+            Usage::Subscribed | Usage::Underlying => meaning(version, name),
+        }
+    }
 }
 
 /// What a newer catalog means for a subscription.
@@ -44,22 +64,28 @@ pub(crate) enum Renewal {
 impl Origin {
     pub fn new(
         interest: Interest,
-        mut relations: Vec<(String, Relation)>,
+        queried: Vec<(String, Relation)>,
+        subscribed: Vec<(String, Relation)>,
         underlying: Vec<(String, Relation)>,
         version: &Version,
     ) -> Origin {
-        let (catalog, named) = (&version.catalog, relations.len());
-        relations.extend(underlying);
-        let since = |(name, relation): &(String, Relation)| {
+        let (catalog, mut relations) = (&version.catalog, Vec::new());
+        for (named, usage) in
+            [(queried, Usage::Queried), (subscribed, Usage::Subscribed), (underlying, Usage::Underlying)]
+        {
+            relations.extend(named.into_iter().map(|(name, relation)| (name, relation, usage)));
+        }
+        let since = |(name, relation, usage): &(String, Relation, Usage)| {
             let named = match relation {
+                _ if *usage == Usage::Underlying => None,
                 Relation::View(id) if catalog.views[id].name == *name => Some(catalog.views[id].definition.named),
-                _ => meaning(version, name).filter(|(bearer, _)| bearer == relation).map(|(_, named)| named),
+                _ => usage.meaning(version, name).filter(|(bearer, _)| bearer == relation).map(|(_, named)| named),
             };
             catalog.defined_in(*relation).max(named)
         };
         let defined_in = relations.iter().filter_map(since).max().unwrap_or_default();
         let mut origin =
-            Origin { interest, relations, named, defined_in, checked: catalog.version, concealed_errors: Vec::new() };
+            Origin { interest, relations, defined_in, checked: catalog.version, concealed_errors: Vec::new() };
         origin.note_checked(catalog);
         origin
     }
@@ -71,7 +97,7 @@ impl Origin {
         if catalog.policies.is_empty() || !self.interest.planner.as_ref().is_some_and(|it| it.obeys_policies()) {
             return;
         }
-        for (_, relation) in &self.relations {
+        for (_, relation, _) in &self.relations {
             // A view with a policy is read through a live query, which takes the value out by itself.
             if let Relation::View(view) = relation
                 && !catalog.policies.contains_key(relation)
@@ -85,21 +111,22 @@ impl Origin {
     /// Looks at the newest catalog, for a subscriber who holds this epoch. It is safe to cancel.
     pub async fn renew(&mut self, shared: &Arc<Shared>, held: Option<Epoch>) -> Renewal {
         let Ok(version) = shared.catalogs.newest().await else { return Renewal::Unknown };
-        let is_unchanged = |(name, relation): &(String, Relation)| {
+        let is_unchanged = |(name, relation, usage): &(String, Relation, Usage)| {
             version.catalog.defined_in(*relation).is_some_and(|it| it <= self.checked)
                 && (version.find(name) == Some(*relation)
-                    || meaning(&version, name).is_none_or(|(bearer, _)| bearer == *relation))
+                    || usage.meaning(&version, name).is_none_or(|(bearer, _)| bearer == *relation))
         };
         if self.relations.iter().all(is_unchanged) {
             self.note_checked(&version.catalog);
             return Renewal::Unchanged;
         }
-        let was_dropped = |(name, relation): &(String, Relation)| {
+        let was_dropped = |(name, relation, usage): &(String, Relation, Usage)| {
             let is_it = |dropped: &Dropped| Relation::View(dropped.id) == *relation && dropped.name == *name;
-            version.catalog.defined_in(*relation).is_none()
-                && (meaning(&version, name).is_none() || version.catalog.dropped.iter().any(is_it))
+            *usage != Usage::Underlying
+                && version.catalog.defined_in(*relation).is_none()
+                && (usage.meaning(&version, name).is_none() || version.catalog.dropped.iter().any(is_it))
         };
-        if self.relations[..self.named].iter().any(was_dropped) {
+        if self.relations.iter().any(was_dropped) {
             return Renewal::Ended(Reason::ViewDropped);
         }
         // She may use former names even if she holds nothing yet.
@@ -129,6 +156,11 @@ pub(crate) fn meaning(version: &Version, name: &str) -> Option<(Relation, Catalo
     if let Some(former) = version.catalog.former_names.get(name) {
         return Some((Relation::View(former.view), former.named));
     }
+    bearer(version, name)
+}
+
+/// The relation that has a name now, and since which version.
+fn bearer(version: &Version, name: &str) -> Option<(Relation, CatalogVersion)> {
     match version.find(name)? {
         view @ Relation::View(id) => Some((view, version.catalog.views[&id].definition.named)),
         table => Some((table, CatalogVersion(0))),

@@ -11,7 +11,7 @@ use crate::delta::Filter;
 use crate::live::LiveQuery;
 use crate::origin::{Origin, meaning};
 use crate::subscription::Followed;
-use crate::{Delivery, NoCatalog, Planner, Shape, Shared, Subscription, Version};
+use crate::{Delivery, LivePlan, NoCatalog, Planner, Shape, Shared, Subscription, Version};
 
 /// What a subscriber asks for.
 #[derive(Clone, Debug, Default)]
@@ -96,7 +96,7 @@ impl Shared {
         let named = |name: &String| Ok((name.clone(), find(version, name, interest.after.is_some())?));
         let views = interest.views.iter().map(named).collect::<Result<Vec<_>, Refusal>>()?;
         let plans = match &interest.planner {
-            Some(planner) => planner.plan(version.clone(), views.clone()).await,
+            Some(planner) => planner.plan(version.clone(), views.clone(), interest.after.is_some()).await,
             None => Ok(Vec::new()),
         };
         if let Err(Refusal::NoSuchRelation { name, .. }) = &plans
@@ -107,14 +107,18 @@ impl Shared {
         let mut plans = plans?;
         let queries = plans.iter().filter(|plan| !interest.views.contains(&plan.definition.name));
         let with_name = |relation: &Relation| (version.catalog.describe(*relation).0.to_owned(), *relation);
-        let mut relations: Vec<_> = queries.clone().filter_map(|plan| plan.relations.first()).map(with_name).collect();
+        let as_named = |plan: &LivePlan| {
+            let (name, relation) = with_name(plan.relations.first()?);
+            Some((plan.vacated_name.clone().unwrap_or(name), relation))
+        };
+        let queried: Vec<_> = queries.clone().filter_map(as_named).collect();
         let underlying = queries.flat_map(|plan| plan.relations.iter().skip(1)).map(with_name).collect();
         let was_read =
-            |dropped: &Dropped| !dropped.name_was_taken && relations.iter().any(|(name, _)| *name == dropped.name);
+            |dropped: &Dropped| !dropped.name_was_taken && queried.iter().any(|(name, _)| *name == dropped.name);
         if let Some(last) = dropped(&was_read) {
             return Ok(Resolved::Dropped(last));
         }
-        relations.extend(views.iter().map(|(name, id)| (name.clone(), Relation::View(*id))));
+        let subscribed = views.iter().map(|(name, id)| (name.clone(), Relation::View(*id))).collect();
 
         let mut sources = Vec::new();
         for (name, id) in views {
@@ -142,7 +146,7 @@ impl Shared {
         if let Some((name, _)) = interest.filters.iter().find(|(name, _)| !is_used(name)) {
             return Err(Refusal::NoSuchColumn(name.clone()));
         }
-        Ok(Resolved::Following(followed.into(), Origin::new(interest, relations, underlying, version)))
+        Ok(Resolved::Following(followed.into(), Origin::new(interest, queried, subscribed, underlying, version)))
     }
 }
 

@@ -95,6 +95,7 @@ impl Planner for Subscriber {
         &self,
         version: Arc<Version>,
         views: Vec<(String, ViewId)>,
+        resumes: bool,
     ) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>> {
         let plan = async move {
             let is_filtered =
@@ -117,7 +118,7 @@ impl Planner for Subscriber {
                 }
                 for LiveSql { name, sql, parameters } in queries.iter() {
                     let (statement, reader) = (only_statement(sql)?, grant.reader().unwrap_or_default());
-                    let select = match freshet_sql::bind_live(catalog, &statement, parameters, reader) {
+                    let select = match freshet_sql::bind_live(catalog, &statement, parameters, reader, resumes) {
                         Ok(select) => select,
                         Err(error) => {
                             let error = Error::from(error);
@@ -128,7 +129,14 @@ impl Planner for Subscriber {
                             };
                         }
                     };
-                    grant.may_read(catalog.describe(select.source.into()).0)?;
+                    // The right to a view's old name lets her resume all of that view, and so a query over it too.
+                    let is_former_name_hers = select.vacated_name.as_ref().is_some_and(|name| {
+                        let view = catalog.former_names.get(name).map(|former| Source::View(former.view));
+                        view == Some(select.source) && grant.may_read(name).is_ok()
+                    });
+                    if !is_former_name_hers {
+                        grant.may_read(catalog.describe(select.source.into()).0)?;
+                    }
                     plans.push(compile(&grant, &budget, catalog, name.clone(), select)?);
                 }
                 Ok(Ok(plans))
@@ -161,11 +169,12 @@ fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
         padded: view.padded(),
         key,
         relations,
+        vacated_name: None,
     })
 }
 
 fn compile(grant: &Grant, budget: &Budget, catalog: &Catalog, name: String, select: LiveSelect) -> Result<LivePlan> {
-    let LiveSelect { plan, source, columns, padded, key, relations } = select;
+    let LiveSelect { plan, source, columns, padded, key, relations, vacated_name } = select;
     let row_filter = grant.row_filter(catalog, source);
     let query = Query::new(&plan, source, catalog.describe(source.into()).1, row_filter.as_ref());
     let mut memory = budget.claim();
@@ -179,5 +188,6 @@ fn compile(grant: &Grant, budget: &Budget, catalog: &Catalog, name: String, sele
         query,
         padded,
         relations,
+        vacated_name,
     })
 }

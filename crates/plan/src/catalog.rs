@@ -30,6 +30,9 @@ pub struct Catalog {
     /// The names that materialized views had before they were renamed, for their subscribers. A name stays here until its
     /// view is dropped, or another materialized view takes it.
     pub former_names: BTreeMap<String, FormerName>,
+    /// The names that tables and views had before they were renamed, for live queries, each with the version since which
+    /// it has meant that relation. A query may read any kind of relation, so a name stays here only until any takes it.
+    pub vacated_names: BTreeMap<String, (Relation, CatalogVersion)>,
     /// A request that replaces views. It takes effect once the new views have been backfilled.
     pub pending: Option<PendingSwap>,
     /// A request that has made some of its changes of the catalog, and is to make more.
@@ -318,7 +321,9 @@ impl Catalog {
     /// version. Also sets [`Dropped::name_was_taken`] for the views that this version drops.
     pub fn note_redefinitions(&mut self, old: &Catalog) {
         for dropped in self.dropped.iter_mut().filter(|dropped| dropped.dropped == self.version) {
-            dropped.name_was_taken = old.former_names.contains_key(&dropped.name) && old.find(&dropped.name).is_some();
+            let vacated_by = old.vacated_names.get(&dropped.name).map(|(relation, _)| *relation);
+            let former = old.former_names.get(&dropped.name);
+            dropped.name_was_taken = former.is_some_and(|former| vacated_by != Some(Relation::View(former.view)));
         }
         for (id, table) in &self.tables {
             if old.tables.get(id).is_none_or(|old| old.columns != table.columns || old.name != table.name) {

@@ -28,20 +28,30 @@ pub struct LiveSelect {
     pub key: Option<Vec<usize>>,
     /// The relation that the SQL names and, if that is a plain view, the relations that it reads, down to `source`.
     pub relations: Vec<Relation>,
+    /// The name by which the SQL reads the first of them, if that has been renamed since.
+    pub vacated_name: Option<String>,
 }
 
-/// Plans a live query. Anything but one `SELECT` from one materialized view or keyed table is refused.
+/// Plans a live query. Anything but one `SELECT` from one materialized view or keyed table is refused. For a
+/// subscriber who `resumes`, a name that nothing has stands for the relation that was renamed from it.
 pub fn bind_live(
     catalog: &Catalog,
     statement: &Statement,
     parameters: &[Parameter],
     reader: Reader,
+    resumes: bool,
 ) -> Result<LiveSelect> {
     let bind = |quotes_parameters| {
         let Syntax::Query(query) = parse_statement(statement.sql())? else {
             return Err(refusal(statement.tag()));
         };
-        let (mut context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
+        let (mut context, vacated) = (Context::new(catalog), Cell::new(None));
+        let find_vacated = |name: &str| {
+            let (relation, _) = catalog.vacated_names.get(name).filter(|_| resumes)?;
+            vacated.set(Some((name.to_owned(), *relation)));
+            Some(*relation)
+        };
+        let find = |name: &str| catalog.find(name).or_else(|| find_vacated(name));
         context.reader = Some(reader);
         let mut binder = Binder::new(&context, &find, Parameters::Given(parameters));
         binder.quotes_parameters = quotes_parameters;
@@ -61,7 +71,8 @@ pub fn bind_live(
         let is_padded = |at: &usize| context.declared(&bound.outputs[*at]).is_some_and(|it| it.is_padded());
         let padded = (0..columns.len()).filter(is_padded).collect();
         let optimized = optimize(&context, bound.rel, bound.outputs)?;
-        Ok(LiveSelect { plan: optimized.plan, source, columns, padded, key: optimized.key, relations })
+        let vacated_name = vacated.take().filter(|(_, it)| relations.first() == Some(it)).map(|(name, _)| name);
+        Ok(LiveSelect { plan: optimized.plan, source, columns, padded, key: optimized.key, relations, vacated_name })
     };
     on_large_stack(|| with_either_typing(&Parameters::Given(parameters), bind))
 }

@@ -61,11 +61,13 @@ pub trait Planner: Debug + Send + Sync {
     fn reader(&self) -> String;
 
     /// Gives her own queries, and one for each of `views` of which she may see only some rows, under that view's name.
-    /// It is called again when a relation that she reads has been redefined.
+    /// It is called again when a relation that she reads has been redefined. One who `resumes` may use the names that
+    /// relations had before they were renamed.
     fn plan(
         &self,
         version: Arc<Version>,
         views: Vec<(String, ViewId)>,
+        resumes: bool,
     ) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>>;
 }
 
@@ -78,6 +80,8 @@ pub struct LivePlan {
     pub padded: Vec<usize>,
     /// All that it depends on, beginning with the relation that it names.
     pub relations: Vec<Relation>,
+    /// The name that it uses for that relation, if that has been renamed since.
+    pub vacated_name: Option<String>,
     /// What has been claimed for the plan, beyond the [`PLAN_BYTES_FREE`] that are claimed when it starts.
     pub memory: Option<Claim>,
 }

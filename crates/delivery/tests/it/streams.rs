@@ -31,13 +31,21 @@ impl Planner for WholeViews {
         &self,
         version: Arc<Version>,
         views: Vec<(String, ViewId)>,
+        _resumes: bool,
     ) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>> {
         let plan = |(name, id): (String, ViewId)| {
             let (columns, source) = (version.catalog.views[&id].columns.clone(), Source::View(id));
             let plan = Plan { op: Op::View(id), inputs: Vec::new(), types: columns.iter().map(|it| it.ty).collect() };
             let query = Query::new(&plan, source, &columns, None);
             let definition = Definition { name, columns, key: None, plan, source, row_filter: None };
-            LivePlan { definition, query, padded: Vec::new(), relations: vec![Relation::View(id)], memory: None }
+            LivePlan {
+                definition,
+                query,
+                padded: Vec::new(),
+                relations: vec![Relation::View(id)],
+                vacated_name: None,
+                memory: None,
+            }
         };
         Box::pin(std::future::ready(Ok(views.into_iter().map(plan).collect())))
     }

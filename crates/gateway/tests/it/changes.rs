@@ -185,3 +185,71 @@ async fn plain_view_under_old_name_ends_stream_no_more() {
         assert_eq!(first_polled(&cluster, "other", before).await["views"], json!({"other": {"put": [[count]]}}));
     }
 }
+
+/// The first message for a live query that resumes, or the status of its refusal.
+async fn resumed_query(cluster: &Cluster, relation: &str, after: u64) -> Value {
+    let (status, reply) = cluster
+        .get(1, &format!("/v1/fetch?query.q=SELECT+{relation}.id+FROM+{relation}&after={after}&wait_ms=60000"))
+        .await;
+    if status == 200 { reply["messages"][0].clone() } else { json!(status) }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rename_ends_live_query_no_more() {
+    let ddl = "CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW m AS SELECT * FROM t; CREATE VIEW p AS SELECT * FROM m";
+    let cluster = Cluster::start(ddl).await;
+    let before = cluster.sql("INSERT INTO t VALUES (1)").await;
+    let mut open = Vec::new();
+    for name in ["t", "m", "p"] {
+        let mut subscription =
+            Subscription::new(cluster.client(1), &[""; 0]).query("q", &format!("SELECT id FROM {name}"));
+        let mut held = Replica::default();
+        follow(&mut subscription, &mut held, before).await;
+        open.push((subscription, held));
+    }
+    let mut all_come_to = async |epoch, rows: usize| {
+        for (subscription, held) in &mut open {
+            follow(subscription, held, epoch).await;
+            assert_eq!(held.views()["q"].rows().count(), rows);
+        }
+    };
+
+    let renamed = cluster
+        .sql("ALTER TABLE t RENAME TO t2; ALTER MATERIALIZED VIEW m RENAME TO m2; ALTER VIEW p RENAME TO p2")
+        .await;
+    all_come_to(cluster.sql("INSERT INTO t2 VALUES (2)").await, 2).await;
+    for (name, after) in [("t", renamed), ("m", renamed), ("p", renamed), ("m", before), ("p", before)] {
+        assert_eq!(resumed_query(&cluster, name, after).await["views"]["q"]["put"], json!([[2]]), "{name}");
+    }
+    assert_eq!(resumed_query(&cluster, "t", before).await["type"], "snapshot");
+    assert_eq!(cluster.get(0, "/v1/fetch?query.q=SELECT+id+FROM+m").await.0, 400);
+
+    // The old names pass to the relations' successors.
+    cluster.sql("ALTER TABLE t2 RENAME TO t3; TRUNCATE t3").await;
+    let written = cluster.sql("INSERT INTO t3 VALUES (3)").await;
+    all_come_to(written, 1).await;
+    cluster.sql("DROP TABLE t3 CASCADE").await;
+    for (subscription, _) in &mut open {
+        assert_eq!(news(subscription).await["reason"], "view_dropped");
+    }
+    assert_eq!(resumed_query(&cluster, "m", written).await["reason"], "view_dropped");
+}
+
+/// An open query once stayed with the renamed view, while one that resumed from the same epoch got the table's deltas.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_live_query_moves_to_a_table_that_takes_its_views_old_name() {
+    let cluster = Cluster::start("CREATE MATERIALIZED VIEW m AS SELECT 1 AS id").await;
+    let mut subscription = Subscription::new(cluster.client(1), &[""; 0]).query("q", "SELECT id FROM m");
+    let mut held = Replica::default();
+    follow(&mut subscription, &mut held, cluster.sql("CREATE TABLE other (n INT)").await).await;
+    let renamed = cluster.sql("ALTER MATERIALIZED VIEW m RENAME TO m2").await;
+    let taken = cluster.sql("CREATE TABLE m (id INT PRIMARY KEY); INSERT INTO m VALUES (2), (3)").await;
+    follow(&mut subscription, &mut held, taken).await;
+    assert_eq!(held.views()["q"].rows().count(), 2);
+    assert_eq!(resumed_query(&cluster, "m", renamed).await["type"], "snapshot");
+
+    // The name does not go back to the view, since she holds the table's rows.
+    cluster.sql("DROP TABLE m").await;
+    assert_eq!(news(&mut subscription).await["reason"], "view_dropped");
+    assert_eq!(resumed_query(&cluster, "m", taken).await, 400);
+}

@@ -191,9 +191,13 @@ impl Definer<'_> {
         self.names.remove(&old_name);
         self.names.insert(name.to_owned(), relation);
         match relation {
-            Relation::Table(id) => self.altered(id).name = name.to_owned(),
+            Relation::Table(id) => {
+                self.altered(id).name = name.to_owned();
+                self.catalog.vacated_names.insert(old_name, (relation, self.catalog.version));
+            }
             Relation::View(id) => {
                 let view = self.catalog.views.get_mut(&id).expect("it has a name");
+                self.catalog.vacated_names.insert(old_name.clone(), (relation, view.definition.named));
                 if view.materialized.is_some() {
                     self.catalog.former_names.insert(old_name, FormerName { view: id, named: view.definition.named });
                 }

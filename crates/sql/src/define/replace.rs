@@ -46,6 +46,7 @@ impl Definer<'_> {
                 self.catalog.sources.insert(id, source);
             }
             self.pass_policies(Relation::Table(old), Relation::Table(id));
+            self.pass_vacated_names(Relation::Table(old), Relation::Table(id));
             self.add_table(id, table);
         }
         for reader in readers {
@@ -120,12 +121,20 @@ impl Definer<'_> {
         }
     }
 
+    /// Lets live queries that read `old` by an earlier name go on with its successor.
+    pub(super) fn pass_vacated_names(&mut self, old: Relation, new: Relation) {
+        for meaning in self.catalog.vacated_names.values_mut().filter(|(bearer, _)| *bearer == old) {
+            *meaning = (new, self.catalog.version);
+        }
+    }
+
     /// Replaces an old view with a new one, which takes over its policies and its former names.
     fn succeed(&mut self, old: ViewId, view: View) {
         let has_subscribers = view.materialized.is_some() && self.is_from_before(old);
         self.catalog.views.remove(&old);
         let id = self.add_view(view);
         self.pass_policies(Relation::View(old), Relation::View(id));
+        self.pass_vacated_names(Relation::View(old), Relation::View(id));
         self.pass_stops(old, id);
         if has_subscribers {
             self.successors.insert(id);

@@ -184,6 +184,7 @@ impl Definer<'_> {
             self.names.insert(view.name.clone(), Relation::View(*new));
             self.catalog.views.insert(*new, view);
             self.pass_policies(Relation::View(*old), Relation::View(*new));
+            self.pass_vacated_names(Relation::View(*old), Relation::View(*new));
             self.pass_stops(*old, *new);
             if self.successors.remove(old) {
                 self.successors.insert(*new);
