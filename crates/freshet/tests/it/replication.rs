@@ -336,6 +336,21 @@ async fn values_that_change_without_a_message_in_the_stream_are_copied_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_change_to_a_type_within_a_columns_type_is_copied_again() {
+    let postgres = Postgres::start();
+    postgres.sql(
+        "CREATE TYPE mood AS ENUM ('calm'); CREATE DOMAIN sea AS mood; CREATE TYPE report AS (n INT, sea sea);
+         CREATE TABLE t (id INT PRIMARY KEY, reports report[]); INSERT INTO t VALUES (1, ARRAY[(1, 'calm')::report])",
+    );
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql(&postgres.follow("t", "id INT PRIMARY KEY, reports TEXT")).await.unwrap();
+    for change in ["report ADD ATTRIBUTE note TEXT", "mood RENAME VALUE 'calm' TO 'flat'", "report DROP ATTRIBUTE n"] {
+        postgres.sql(&format!("ALTER TYPE {change}"));
+        postgres.until_equal(&cluster, "t", "id, reports::text").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restored_cluster_makes_a_slot_of_its_own_and_copies_again() {
     let postgres = Postgres::start();
     postgres.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2)");

@@ -95,6 +95,22 @@ pub(super) async fn can_see(connection: &mut Connection, transactions: &[u32]) -
     Ok(is_standby == "t" || transactions.iter().all(has_ended))
 }
 
+/// A subquery for what decides how values of the type `t` are printed: the labels and attributes of every type that it
+/// is made of.
+const TYPE_DEFINITION: &str = "
+    WITH RECURSIVE part (oid, typrelid) AS (
+        SELECT t.oid, t.typrelid
+        UNION
+        SELECT used.oid, used.typrelid FROM part, pg_depend d, pg_type used
+        WHERE d.classid = CASE part.typrelid WHEN 0 THEN 'pg_type'::regclass ELSE 'pg_class'::regclass END
+          AND d.objid = coalesce(nullif(part.typrelid, 0), part.oid)
+          AND d.refclassid = 'pg_type'::regclass AND used.oid = d.refobjid)
+    SELECT array_agg(concat(
+        ARRAY(SELECT enumlabel FROM pg_enum e WHERE enumtypid = part.oid ORDER BY e.oid),
+        ARRAY(SELECT attnum FROM pg_attribute
+              WHERE attrelid = part.typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)) ORDER BY part.oid)
+    FROM part";
+
 /// Inspects all tables that follow a database. This fails only if the query does.
 ///
 /// The query takes no locks on the tables, and sees the definitions as the connection's snapshot has them.
@@ -136,8 +152,7 @@ pub(super) async fn inspect(
                          SELECT FROM pg_type item WHERE item.typcategory IN ('S', 'E')
                          AND item.oid IN (t.oid, t.typelem, (SELECT typelem FROM pg_type WHERE oid = t.typbasetype))),
                      'history', concat_ws(':', a.attnum, a.atttypid, a.atttypmod, a.xmin,
-                         (SELECT array_agg(e.enumlabel ORDER BY e.oid) FROM pg_enum e
-                          WHERE e.enumtypid IN (t.oid, t.typelem, t.typbasetype))))
+                         CASE WHEN t.typnamespace <> 'pg_catalog'::regnamespace THEN ({TYPE_DEFINITION}) END))
                  FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
                  WHERE attachment IS NULL AND a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped))
          FROM tree, LATERAL (SELECT * FROM pg_class WHERE oid = tree.oid OFFSET 0) c
