@@ -49,7 +49,7 @@ impl Memory {
     pub fn note(&mut self, error: &StoreError) {
         match (error, &self.ledger) {
             (StoreError::Replaced(_), Some(ledger)) => self.interruption = Some(ledger.trusted_since),
-            (StoreError::Missing(_), None) => self.has_missed_entries = true,
+            (StoreError::Missing(_) | StoreError::WentBack(_), None) => self.has_missed_entries = true,
             _ => {}
         }
     }

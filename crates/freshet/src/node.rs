@@ -26,8 +26,8 @@ pub struct NodeFlags {
     /// The address that other nodes dial [default: --listen, with this host's name in place of 0.0.0.0]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// Where a worker keeps the state that does not fit in memory. It may be lost or stale at any time, and nodes may
-    /// share it [default: freshet, in the user's cache directory]
+    /// Where a worker keeps the state that does not fit in memory, and a coordinator notes where the log ends. It may be
+    /// lost or stale at any time, and nodes may share it [default: freshet, in the user's cache directory]
     #[arg(long, value_name = "DIR")]
     cache: Option<PathBuf>,
 }

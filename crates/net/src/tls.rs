@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use freshet_protocol::version::{Format, NEWEST, OLDEST};
+use freshet_protocol::version::{Format, NEWEST, OLDEST, revision};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer, ServerName};
@@ -17,7 +17,7 @@ use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{self, AlertDescription, ClientConfig, RootCertStore, ServerConfig, crypto, version};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-/// The prefix of the ALPN protocol names. The number of a wire format follows it.
+/// The prefix of the ALPN protocol names. The number of a wire format follows it, and then a slash and its revision.
 const PROTOCOL: &str = "freshet-format/";
 /// The host name in every node's certificate. Nodes identify themselves in their messages, and not by their
 /// certificates.
@@ -36,11 +36,15 @@ pub struct Tls {
 
 impl Tls {
     pub fn new(secret: &[u8; 32]) -> Tls {
-        Tls::derive(secret, OLDEST..=NEWEST).expect("any 32 bytes are an Ed25519 key")
+        Tls::derive(secret, OLDEST..=NEWEST, revision).expect("any 32 bytes are an Ed25519 key")
     }
 
     /// The certificates are valid from 1975 to 4096, so a wrong clock does no harm.
-    fn derive(secret: &[u8; 32], formats: RangeInclusive<Format>) -> Result<Tls, Box<dyn std::error::Error>> {
+    fn derive(
+        secret: &[u8; 32],
+        formats: RangeInclusive<Format>,
+        revision: fn(Format) -> &'static str,
+    ) -> Result<Tls, Box<dyn std::error::Error>> {
         let seed = PrivatePkcs8KeyDer::from([&ED25519_PREFIX[..], secret].concat());
         let authority_key = KeyPair::from_pkcs8_der_and_sign_algo(&seed, &rcgen::PKCS_ED25519)?;
         let mut authority = CertificateParams::default();
@@ -66,7 +70,8 @@ impl Tls {
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
         // The handshake picks the newest format that both nodes know, and fails if there is none.
-        server.alpn_protocols = formats.rev().map(|format| format!("{PROTOCOL}{format}").into_bytes()).collect();
+        let protocol = |format| format!("{PROTOCOL}{format}/{}", revision(format)).into_bytes();
+        server.alpn_protocols = formats.rev().map(protocol).collect();
         client.alpn_protocols = server.alpn_protocols.clone();
         // All nodes have one name, so a ticket would nearly always be offered to a node that did not issue it.
         server.send_tls13_tickets = 0;
@@ -86,7 +91,7 @@ impl Tls {
 /// The format of the messages on a connection.
 pub fn agreed_format(stream: &TlsStream<TcpStream>) -> io::Result<Format> {
     let protocol = stream.get_ref().1.alpn_protocol().and_then(|protocol| str::from_utf8(protocol).ok());
-    let format = protocol.and_then(|protocol| protocol.strip_prefix(PROTOCOL)?.parse().ok());
+    let format = protocol.and_then(|protocol| protocol.strip_prefix(PROTOCOL)?.split('/').next()?.parse().ok());
     format.ok_or_else(|| io::Error::other("the peer names no format"))
 }
 
@@ -117,8 +122,11 @@ mod tests {
     use super::*;
 
     async fn shake_hands(dialer: RangeInclusive<Format>, acceptor: RangeInclusive<Format>) -> [io::Result<Format>; 2] {
+        connect([dialer, acceptor].map(|formats| Tls::derive(&[1; 32], formats, revision).unwrap())).await
+    }
+
+    async fn connect([dialer, acceptor]: [Tls; 2]) -> [io::Result<Format>; 2] {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let [dialer, acceptor] = [dialer, acceptor].map(|formats| Tls::derive(&[1; 32], formats).unwrap());
         let (dialed, accepted) =
             tokio::join!(async { dialer.connect(TcpStream::connect(listener.local_addr()?).await?).await }, async {
                 acceptor.accept(listener.accept().await?.0).await
@@ -136,6 +144,14 @@ mod tests {
     #[tokio::test]
     async fn nodes_without_a_common_format_refuse_each_other_and_know_why() {
         for outcome in shake_hands(2..=3, 1..=1).await {
+            assert!(mismatch(&outcome.unwrap_err()).unwrap().contains("version"));
+        }
+    }
+
+    #[tokio::test]
+    async fn nodes_with_different_revisions_of_one_format_refuse_each_other() {
+        let other = Tls::derive(&[1; 32], OLDEST..=NEWEST, |_| "other").unwrap();
+        for outcome in connect([Tls::new(&[1; 32]), other]).await {
             assert!(mismatch(&outcome.unwrap_err()).unwrap().contains("version"));
         }
     }

@@ -21,7 +21,8 @@
 //! was made in place.
 //!
 //! Then run `scripts/record-formats`. A test fails until that has been done. A format that no release has yet may be
-//! changed freely, with `scripts/record-formats --unreleased`.
+//! changed freely, with `scripts/record-formats --unreleased`. That gives it a new [`revision`], and nodes and stores of
+//! different revisions refuse each other.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
@@ -67,6 +68,13 @@ pub fn put_in_use(format: Format) {
 
 pub fn is_known(format: Format) -> bool {
     (OLDEST..=NEWEST).contains(&format)
+}
+
+/// Tells apart the definitions that a format has had before its release. It is drawn at random whenever the format is
+/// recorded.
+pub fn revision(format: Format) -> &'static str {
+    let mut recorded = include_str!("../revisions.txt").lines().filter_map(|line| line.split_once(' '));
+    recorded.find(|(number, _)| number.parse() == Ok(format)).map_or("unrecorded", |(_, revision)| revision)
 }
 
 /// Encodes or decodes in this format.

@@ -105,9 +105,14 @@ pub(crate) fn split_stored_name(stored: &str) -> (&str, Option<ClusterId>) {
 /// The location of a store, described by properties that a copy of it would not have.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Place {
-    /// A prefix in an S3 bucket. The endpoint is left out, since nodes may reach one bucket under different names.
+    /// A prefix in an S3 bucket.
     Bucket {
         bucket_and_prefix: String,
+        /// `None` for AWS. Nodes may reach one bucket under different names, so another endpoint alone does not mean a copy.
+        endpoint: Option<String>,
+        /// When the service says that the object `origin` was written, in seconds since 1970. It is set when the store is
+        /// claimed.
+        origin_written: Option<i64>,
     },
     Directory {
         host: String,
@@ -118,8 +123,8 @@ pub enum Place {
 }
 
 impl Place {
-    pub(crate) fn of_bucket(location: &str) -> Place {
-        Place::Bucket { bucket_and_prefix: location.trim_end_matches('/').to_owned() }
+    pub(crate) fn of_bucket(location: &str, endpoint: Option<String>) -> Place {
+        Place::Bucket { bucket_and_prefix: location.trim_end_matches('/').to_owned(), endpoint, origin_written: None }
     }
 
     pub(crate) fn of_directory(path: &Path) -> std::io::Result<Place> {
@@ -132,7 +137,7 @@ impl Place {
         })
     }
 
-    /// Whether both describe the same store. A directory is recognized by its inode, so it may be renamed or mounted
+    /// Whether both may describe the same store. A directory is recognized by its inode, so it may be renamed or mounted
     /// elsewhere. A different directory at the same path on the same host also counts as the same, since the original
     /// cluster can't be running there any more.
     pub(crate) fn is_same_as(&self, other: &Place) -> bool {
@@ -145,7 +150,10 @@ impl Place {
                 let is_as_old = created.zip(*other_created).is_none_or(|(one, other)| one == other);
                 inode == other_inode && is_as_old || host == other_host && path == other_path
             }
-            _ => self == other,
+            (Place::Bucket { bucket_and_prefix: one, .. }, Place::Bucket { bucket_and_prefix: other, .. }) => {
+                one == other
+            }
+            _ => false,
         }
     }
 }
@@ -153,7 +161,10 @@ impl Place {
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Place::Bucket { bucket_and_prefix } => write!(f, "s3://{bucket_and_prefix}"),
+            Place::Bucket { bucket_and_prefix, endpoint: None, .. } => write!(f, "s3://{bucket_and_prefix}"),
+            Place::Bucket { bucket_and_prefix, endpoint: Some(endpoint), .. } => {
+                write!(f, "s3://{bucket_and_prefix} on {endpoint}")
+            }
             Place::Directory { host, path, .. } => write!(f, "{path} on {host}"),
         }
     }

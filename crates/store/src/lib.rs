@@ -12,6 +12,7 @@
 //!   cluster delete what the first has left.
 
 mod block;
+mod bookmark;
 mod directory;
 mod identity;
 mod listing;
@@ -33,6 +34,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 pub use block::Block;
+pub use bookmark::BOOKMARK;
 pub use identity::{ClusterId, Identity, Place};
 pub use named::LeaderHint;
 pub use objects::Object;
@@ -55,9 +57,14 @@ pub enum StoreError {
     Replaced(String),
     #[error(
         "the log lacks epoch {0}, which running nodes have seen, so the store has lost objects or is an older copy. \
-         Put the right store back, or stop all nodes and start them again to go on without what it lacks"
+         Put the right store back, or make a new cluster of this one with `freshet restore`"
     )]
     Behind(Epoch),
+    #[error(
+        "the object {0} is missing, although it was written from this machine, so the store has lost objects or is an older \
+         copy. Put the right store back, or make a new cluster of this one with `freshet restore`"
+    )]
+    WentBack(String),
     #[error(
         "the store holds {0}, so its object identity is another cluster's. \
          Put the right one back, or delete it and run `freshet restore`"
@@ -93,6 +100,8 @@ struct Shared {
     bytes_written: AtomicU64,
     /// The identity that the store had when it was opened or claimed.
     identity: OnceLock<Identity>,
+    /// Only a coordinator keeps one.
+    bookmark: OnceLock<bookmark::Bookmark>,
 }
 
 impl Store {
@@ -111,6 +120,7 @@ impl Store {
             writes: persist::Lane::new(hedged),
             bytes_written: AtomicU64::new(0),
             identity: OnceLock::new(),
+            bookmark: OnceLock::new(),
         }))
     }
 

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_protocol::version::{self, Format, NEWEST, OLDEST};
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::time::timeout;
 
 use crate::directory::{Directory, Required};
@@ -18,13 +18,17 @@ use crate::identity::{IDENTITY, split_stored_name};
 use crate::listing::Pages;
 use crate::{Identity, Place, Store, StoreError};
 
-/// The first object in every store. It holds the store's format and then [`MAGIC`], in every format.
+/// The first object in every store. In every format, it holds the store's format, [`MAGIC`] and the format's revision.
 const MARKER: &str = "cluster";
 const MAGIC: [u8; 7] = *b"freshet";
 const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE: &str = "probe";
+/// An object in a bucket that is written only once. A copy of it has a later time of modification.
+const ORIGIN: &str = "origin";
+/// S3 gives times of modification in whole seconds.
+const TIME_RESOLUTION: Duration = Duration::from_secs(1);
 /// The objects whose names do not end with a cluster's id.
-pub(crate) const COMMON_OBJECTS: [&str; 3] = [MARKER, IDENTITY, PROBE];
+pub(crate) const COMMON_OBJECTS: [&str; 4] = [MARKER, IDENTITY, PROBE, ORIGIN];
 /// A store that has anything in one of these folders has had an identity. The first that has something says whose. The
 /// log comes second, since the leader of an earlier cluster at the same place may have left an entry in it.
 const FOLDERS_IN_USE: [&str; 4] = ["snapshots", "log", "catalogs", "state"];
@@ -51,6 +55,11 @@ pub enum OpenError {
     )]
     OtherVersion { location: String, found: Format },
     #[error(
+        "{location} was written by a build of Freshet that defines format {format} differently than this version does. \
+         Run the build that wrote it"
+    )]
+    OtherRevision { location: String, format: Format },
+    #[error(
         "{location} is a copy of the store at {home}, and its nodes would join that cluster. \
          Make it a cluster of its own with `freshet restore --from {location} --store NEW_STORE`"
     )]
@@ -68,16 +77,24 @@ pub enum OpenError {
     Damaged(#[from] StoreError),
 }
 
+/// What follows the format in the [`MARKER`].
+fn marker() -> ([u8; 7], &'static str) {
+    (MAGIC, version::revision(version::in_use()))
+}
+
 fn bucket(location: &str) -> Result<(Store, Place, Option<Directory>), String> {
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
     // The library's own retries are turned off, because `persist` retries, hedges and counts the requests.
     let builder = bucket_from_environment(bucket).with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
     // So is its time limit, which does not grow with a request's size.
     let builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
+    let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
+        .iter()
+        .find_map(|key| builder.get_config_value(key));
     let bucket = builder.build().map_err(|error| error.to_string())?;
     let pages = Pages { bucket: Arc::new(bucket.clone()), root: prefix.into() };
     let store = Store::new(Arc::new(PrefixStore::new(bucket, prefix)), Some(pages), rand::random(), true);
-    Ok((store, Place::of_bucket(location), None))
+    Ok((store, Place::of_bucket(location, endpoint), None))
 }
 
 /// Configures access to a bucket from the `AWS_*` environment variables. If the endpoint starts with `http://`,
@@ -148,7 +165,7 @@ impl Found {
 
     /// Gives the store this identity, unless it already has one. Returns the identity that the store ends up with,
     /// which may be that of another process that claimed it at the same time.
-    pub async fn claim(&self, identity: Identity) -> Result<Identity, OpenError> {
+    pub async fn claim(&self, mut identity: Identity) -> Result<Identity, OpenError> {
         if let Some(identity) = &self.identity {
             return Ok(identity.clone());
         }
@@ -156,14 +173,42 @@ impl Found {
             close_to_others(path);
         }
         let claim = async {
-            self.store.create(MARKER, &MAGIC).await;
+            self.store.create(MARKER, &marker()).await;
             // A node of another build may have been first.
             self.put_format_in_use().await?;
+            if let Identity::Cluster { home, .. } | Identity::Restoring { home, .. } = &mut identity
+                && let Place::Bucket { origin_written, .. } = home
+            {
+                self.store.create(ORIGIN, &()).await;
+                *origin_written = self.store.origin_written().await;
+            }
             self.store.create(IDENTITY, &identity).await;
             let found = self.store.get(IDENTITY).await?.ok_or_else(|| StoreError::Missing(IDENTITY.to_owned()))?;
             Ok(self.store.0.identity.get_or_init(|| found).clone())
         };
         self.store.complaining(&self.location, claim).await
+    }
+
+    /// Whether this is the store that was claimed at `home`, and not a copy of it somewhere else.
+    async fn is_at(&self, home: &Place) -> bool {
+        if !home.is_same_as(&self.place) {
+            return false;
+        }
+        let (
+            Place::Bucket { endpoint, .. },
+            Place::Bucket { endpoint: first_endpoint, origin_written: Some(first), .. },
+        ) = (&self.place, home)
+        else {
+            return true;
+        };
+        if endpoint == first_endpoint {
+            return true;
+        }
+        // The endpoint is either another name of the same service, or another service with a bucket of the same name.
+        let Some(written) = self.store.origin_written().await.filter(|written| written != first) else { return true };
+        // A service that always gives the present time proves nothing by it.
+        tokio::time::sleep(TIME_RESOLUTION).await;
+        self.store.origin_written().await != Some(written)
     }
 
     /// Makes this process write its values in the store's format.
@@ -179,7 +224,7 @@ impl Found {
         self.put_format_in_use().await?;
         if version::in_use() < format {
             version::put_in_use(format);
-            self.store.set(MARKER, &MAGIC).await;
+            self.store.set(MARKER, &marker()).await;
         }
         Ok(())
     }
@@ -200,7 +245,9 @@ impl Store {
         version::put_in_use(found.format.unwrap_or(NEWEST));
         let location = location.to_owned();
         match found.claim(Identity::of_new_cluster(found.place.clone())).await? {
-            Identity::Cluster { home, .. } if home.is_same_as(&found.place) => {
+            Identity::Cluster { home, .. }
+                if found.store.complaining(&location, found.is_at(&home).map(Ok)).await? =>
+            {
                 if let Some(directory) = &found.directory {
                     let stored = found.store.get_bytes(IDENTITY).await;
                     directory.require_identity(stored.ok_or_else(|| OpenError::IdentityLost(location.clone()))?.into());
@@ -260,16 +307,31 @@ impl Store {
         Ok((format, self.get(IDENTITY).await?.or(owner.map(|of| Identity::Lost { of }))))
     }
 
+    /// When the store says that [`ORIGIN`] was written, in seconds since 1970.
+    async fn origin_written(&self) -> Option<i64> {
+        let request = || async {
+            match self.0.backend.head(&ORIGIN.into()).await {
+                Ok(found) => Ok(Some(found.last_modified.timestamp())),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(error) => Err(error),
+            }
+        };
+        self.0.reads.persist(0, request).await
+    }
+
     /// The format that the store is in, if it has a marker. It is an error if this build does not know it.
     async fn format(&self, location: &str) -> Result<Option<Format>, OpenError> {
         let Some(marker) = self.get_unpacked(MARKER).await? else { return Ok(None) };
-        let found = match postcard::from_bytes::<(Format, [u8; 7])>(&marker) {
-            Ok((format, MAGIC)) => format,
+        let (found, revision) = match postcard::take_from_bytes::<(Format, [u8; 7])>(&marker) {
+            Ok(((format, MAGIC), rest)) => (format, postcard::from_bytes::<&str>(rest).ok()),
             // Before stores had formats, the marker held the secret.
-            _ => 0,
+            _ => (0, None),
         };
         if !version::is_known(found) {
             return Err(OpenError::OtherVersion { location: location.to_owned(), found });
+        }
+        if revision != Some(version::revision(found)) {
+            return Err(OpenError::OtherRevision { location: location.to_owned(), format: found });
         }
         Ok(Some(found))
     }

@@ -32,7 +32,7 @@ use std::sync::Arc;
 
 use freshet_protocol::{Address, DEFAULT_POOL, Name};
 
-pub use cache::DiskCache;
+pub use cache::{DiskCache, cache_folder_name};
 pub use compute::{Compute, Job};
 pub use node::{Exit, run};
 pub use thread::ComputeThread;

@@ -118,7 +118,11 @@ impl Log {
             return self.check(position).await.map(|()| false);
         }
         let (is_retired, checked) = join!(self.is_retired(position.next_entry), self.check(position));
-        checked.and(if is_retired { Ok(false) } else { created })
+        let is_appended = checked.and(if is_retired { Ok(false) } else { created })?;
+        if is_appended {
+            self.store.move_bookmark(position.next_entry + 1);
+        }
+        Ok(is_appended)
     }
 
     /// Applies an entry that was read from the store.
@@ -175,7 +179,7 @@ impl Log {
     }
 
     /// As [`Log::load`], for a coordinator that is to continue the log. It also fails if the log has lost its end, as
-    /// far as the store shows that: an object is born in an epoch that is in the log already or, if it is
+    /// far as the bookmark or the store shows that: an object is born in an epoch that is in the log already or, if it is
     /// a merge's, in the next. Segments are too many to list for this, and a checkpoint follows them soon.
     pub async fn load_to_continue(&self) -> Result<Ledger, StoreError> {
         let (state, catalogs) = join!(self.store.list_objects(Kind::State), self.store.list_objects(Kind::Catalog));
@@ -192,6 +196,8 @@ impl Log {
         }
         if newest > Some(ledger.sealed().epoch.next()) {
             Err(self.missing_entry(ledger.next_entry))
+        } else if ledger.next_entry < self.store.bookmark() {
+            Err(StoreError::WentBack(self.store.stored_name(path(ENTRIES, ledger.next_entry))))
         } else {
             Ok(ledger)
         }

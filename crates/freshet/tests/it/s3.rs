@@ -8,6 +8,7 @@ use std::{
 };
 
 use freshet_launch::{Process, free_address};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
 use tempfile::TempDir;
 
 use crate::support::{eventually, spawn};
@@ -48,6 +49,13 @@ impl S3 {
         });
         eventually("S3 answers", || request(address, "GET /"));
         S3 { address, _server: server, _directory: directory }
+    }
+
+    pub fn bucket(&self) -> AmazonS3 {
+        let configure = |builder: AmazonS3Builder, (name, value): (&str, String)| {
+            builder.with_config(name.to_lowercase().parse().unwrap(), value)
+        };
+        self.environment().fold(AmazonS3Builder::new(), configure).with_bucket_name("freshet").build().unwrap()
     }
 
     pub fn environment(&self) -> impl Iterator<Item = (&str, String)> {

@@ -1,23 +1,42 @@
-//! A store that is replaced under running nodes.
+//! A store that is replaced by a copy, or copied elsewhere.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
 use freshet_client::{Batch, Format};
-use freshet_launch::{Cluster, Layout};
+use freshet_launch::{Cluster, Layout, free_address};
+use object_store::ObjectStoreExt;
 use serde_json::json;
 
 use crate::loaded::until;
-use crate::support::{cluster, succeeds, until_problem, until_rows};
+use crate::s3::S3;
+use crate::support::{cluster, eventually, fails, freshet, succeeds, until_problem, until_rows};
 
 const NODES: [&str; 4] = ["c1", "c2", "w1", "g1"];
+
+/// The file in which the coordinator of [`with_own_cache`] notes where the log ends.
+fn bookmark(cluster: &Cluster) -> PathBuf {
+    fs::read_dir(cluster.layout().logs.join("cache"))
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap()
+        .path()
+        .join(freshet_store::BOOKMARK)
+}
 
 /// Runs `step` while no node does.
 fn unseen(cluster: &mut Cluster, step: impl FnOnce()) {
     NODES.iter().for_each(|name| cluster.pause(name).unwrap());
     step();
     NODES.iter().for_each(|name| cluster.resume(name).unwrap());
+}
+
+/// Gives the nodes a cache beside their logs, where no other test's workers clear it.
+fn with_own_cache(layout: Layout) -> Layout {
+    Layout { environment: vec![("FRESHET_CACHE".into(), layout.logs.join("cache").display().to_string())], ..layout }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -54,7 +73,7 @@ async fn nothing_is_acknowledged_into_an_older_copy_of_the_store() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_coordinator_that_starts_on_an_older_copy_waits_for_the_real_store() {
-    let (directory, mut cluster) = cluster(|layout| layout).await;
+    let (directory, mut cluster) = cluster(with_own_cache).await;
     let [store, older, real] = ["store", "older", "real"].map(|name| directory.path().join(name));
     let client = cluster.client();
     client.sql("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t").await.unwrap();
@@ -71,6 +90,8 @@ async fn a_coordinator_that_starts_on_an_older_copy_waits_for_the_real_store() {
     until_rows(&cluster, "SELECT * FROM v", json!([[1]])).await;
 
     cluster.kill("c1").unwrap();
+    // Without its bookmark, only the running nodes can tell the coordinator that the store is a copy.
+    fs::remove_file(bookmark(&cluster)).unwrap();
     fs::rename(&store, &real).and_then(|()| fs::rename(&older, &store)).unwrap();
     cluster.restart("c1").unwrap();
     let put_back = async {
@@ -80,4 +101,59 @@ async fn a_coordinator_that_starts_on_an_older_copy_waits_for_the_real_store() {
     tokio::join!(send(2), put_back);
     until_rows(&cluster, "SELECT * FROM v", json!([[2]])).await;
     until_rows(&cluster, "SELECT count(*) FROM t", json!([[2]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn older_copy_is_taken_for_original_no_more() {
+    let (directory, mut cluster) = cluster(with_own_cache).await;
+    let [store, older, real] = ["store", "older", "real"].map(|name| directory.path().join(name));
+    let start = |cluster: &mut Cluster| ["c1", "w1", "g1"].iter().for_each(|name| cluster.restart(name).unwrap());
+    cluster.client().sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)").await.unwrap();
+    cluster.kill_all();
+
+    // A copy that lacks nothing may take the original's place.
+    succeeds(Command::new("cp").arg("-R").args([&store, &older]));
+    fs::remove_dir_all(&store).unwrap();
+    succeeds(Command::new("cp").arg("-R").args([&older, &store]));
+    start(&mut cluster);
+    until_rows(&cluster, "SELECT n FROM t", json!([[1]])).await;
+    // The bookmark is written in the background, so its first change may be for an entry that the copy has too.
+    for _ in 0..2 {
+        let read = || fs::read(bookmark(&cluster)).unwrap();
+        let before = read();
+        eventually("the bookmark moves", || (read() != before).then_some(()));
+    }
+    cluster.kill_all();
+
+    fs::rename(&store, &real).and_then(|()| fs::rename(&older, &store)).unwrap();
+    start(&mut cluster);
+    until_problem(&cluster, &["written from this machine", "freshet restore"]).await;
+    succeeds(freshet("restore --from store --store restored").current_dir(&directory));
+    fs::rename(&store, &older).and_then(|()| fs::rename(&real, &store)).unwrap();
+    until_rows(&cluster, "SELECT n FROM t", json!([[1]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bucket_is_recognized_under_another_endpoint_and_its_copy_is_refused() {
+    let (original, other) = (S3::start(), S3::start());
+    let environment = original.environment().map(|(name, value)| (name.to_owned(), value)).collect();
+    let (_directory, mut cluster) = cluster(|layout| Layout { store: S3::STORE.into(), environment, ..layout }).await;
+    cluster.kill_all();
+    // The times of objects are in whole seconds.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    for name in ["cluster", "identity", "origin"] {
+        let path = format!("cluster/{name}").into();
+        let bytes = original.bucket().get(&path).await.unwrap().bytes().await.unwrap();
+        other.bucket().put(&path, bytes.into()).await.unwrap();
+    }
+    let node = |s3: &S3| {
+        let mut node = freshet(&format!("gateway --name g --store {} --listen {}", S3::STORE, free_address().unwrap()));
+        node.envs(s3.environment());
+        node
+    };
+    assert!(fails(&mut node(&other)).contains("is a copy of the store"));
+
+    let rename = |(name, value): (&str, String)| (name.to_owned(), value.replace("127.0.0.1", "localhost"));
+    let environment = original.environment().map(rename).collect();
+    crate::support::cluster(|layout| Layout { store: S3::STORE.into(), environment, ..layout }).await;
 }

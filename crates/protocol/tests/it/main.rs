@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 
 use freshet_protocol::version::NEWEST;
@@ -91,6 +92,14 @@ fn present_lines(crates: &Path) -> BTreeSet<String> {
     lines
 }
 
+/// Gives the newest format a new revision, so that earlier builds refuse this one. It also settles a merge conflict.
+fn draw_revision(path: &Path) {
+    let recorded = fs::read_to_string(path).unwrap();
+    let is_older = |line: &&str| line.split(' ').next().unwrap().parse().is_ok_and(|format: u16| format < NEWEST);
+    let older: String = recorded.lines().filter(is_older).map(|line| format!("{line}\n")).collect();
+    fs::write(path, format!("{older}{NEWEST} {:08x}\n", RandomState::new().hash_one(0) as u32)).unwrap();
+}
+
 #[test]
 fn stored_and_sent_types_are_as_recorded() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR"));
@@ -101,13 +110,16 @@ fn stored_and_sent_types_are_as_recorded() {
     let changed: Vec<&String> = recorded.symmetric_difference(&present).collect();
 
     let may_record = match std::env::var("RECORD_FORMATS").as_deref() {
-        Ok("unreleased") => true,
+        Ok("unreleased" | "renamed") => true,
         Ok(_) => !is_same_format,
         Err(_) => false,
     };
     if may_record {
         let lines = std::iter::once(&heading).chain(&present).map(|line| format!("{line}\n"));
         fs::write(path, lines.collect::<String>()).unwrap();
+        if !is_same_format || std::env::var("RECORD_FORMATS").as_deref() != Ok("renamed") {
+            draw_revision(&folder.join("revisions.txt"));
+        }
         return;
     }
     assert!(is_same_format, "format {NEWEST} is new: run scripts/record-formats");
@@ -115,7 +127,7 @@ fn stored_and_sent_types_are_as_recorded() {
         changed.is_empty(),
         "these types have changed: {changed:#?}\n\
          Follow crates/protocol/src/version.rs, and run scripts/record-formats. If no release has format {NEWEST} yet, \
-         or only names have changed, run `scripts/record-formats --unreleased` instead."
+         run `scripts/record-formats --unreleased` instead, or with `--renamed` if only names have changed."
     );
 }
 

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
-use freshet_store::ClusterId;
+use freshet_store::{BOOKMARK, ClusterId};
 use rustix::fs::SeekFrom;
 
 use super::direct;
@@ -84,7 +84,8 @@ fn file_name(object: ObjectKey) -> String {
     object.to_string().replace('/', "-")
 }
 
-fn folder_name(cluster: ClusterId) -> String {
+/// What a cluster's folder in the cache is called.
+pub fn folder_name(cluster: ClusterId) -> String {
     format!("{CLUSTER_PREFIX}{cluster}")
 }
 
@@ -116,7 +117,7 @@ fn entries_named(directory: &Path, is_wanted: fn(&str) -> bool) -> impl Iterator
 /// Removes a cluster's cached files unless a node uses its folder, and then the folder if it holds nothing else.
 fn remove_cluster_if_unused(folder: &Path) {
     let Some(_lock) = lock_alone(folder) else { return };
-    for path in entries_named(folder, is_file_name) {
+    for path in entries_named(folder, |name| is_file_name(name) || name == BOOKMARK) {
         remove_if_unused(&path);
     }
     if let Err(error) = fs::remove_dir(folder) {

@@ -12,6 +12,8 @@ mod folder;
 mod keeper;
 mod waits;
 
+pub use folder::folder_name as cache_folder_name;
+
 use std::cell::Cell;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -1,0 +1,79 @@
+//! Remembers, on a coordinator's own disk, how many entries the log has had.
+//!
+//! Nothing in a store shows that it is an older copy which has taken the original's place. Nodes that went on from such a
+//! copy would use the lost epochs' numbers again. The bookmark may be lost or stale at any time, and then only fails to
+//! prevent that. It is never ahead of the real log.
+
+use std::fs::{DirBuilder, File};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+
+use crate::{Block, Store};
+
+/// The name of the file, in the cluster's folder of the cache.
+pub const BOOKMARK: &str = "log-end";
+/// A coordinator whose local disk does not answer for this long does without a bookmark.
+const OPEN_WAIT_MAX: Duration = Duration::from_secs(5);
+
+pub(crate) struct Bookmark {
+    /// What the file said when this process started.
+    found: u64,
+    updates: SyncSender<u64>,
+}
+
+/// Returns the folder with a shared lock, which keeps other clusters' workers from clearing it, the file, and its contents.
+fn open(folder: &Path) -> io::Result<(File, File, Vec<u8>)> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let lock = File::open(folder)?;
+    _ = lock.lock_shared();
+    let mut file = File::options().read(true).write(true).create(true).truncate(false).open(folder.join(BOOKMARK))?;
+    let mut stored = Vec::new();
+    file.read_to_end(&mut stored)?;
+    Ok((lock, file, stored))
+}
+
+impl Store {
+    /// Reads the bookmark in `folder`, and keeps it from now on. A thread of its own does that, so the log never waits for
+    /// the local disk.
+    pub async fn keep_bookmark_in(&self, folder: PathBuf) {
+        // The checksum covers this name, so another cluster's file counts as damaged.
+        let name = self.stored_name(BOOKMARK);
+        let ((report, found), (updates, updated)) = (oneshot::channel(), sync_channel::<u64>(1));
+        std::thread::spawn(move || {
+            let (_lock, file, stored) = match open(&folder) {
+                Ok(opened) => opened,
+                Err(error) => {
+                    return tracing::warn!(folder = %folder.display(), %error, "can't note where the log ends");
+                }
+            };
+            let entries = Block::unpack(&stored.into(), &name, 0).ok().and_then(|bytes| bytes[..].try_into().ok());
+            if entries.is_none() {
+                _ = file.set_len(0);
+            }
+            _ = report.send(entries.map_or(0, u64::from_le_bytes));
+            for entries in updated {
+                _ = file.write_all_at(&Block::plain(&[entries.to_le_bytes()]).place(&name, 0), 0);
+            }
+        });
+        if let Ok(Ok(found)) = tokio::time::timeout(OPEN_WAIT_MAX, found).await {
+            _ = self.0.bookmark.set(Bookmark { found, updates });
+        }
+    }
+
+    /// The log had at least this many entries before this process started.
+    pub fn bookmark(&self) -> u64 {
+        self.0.bookmark.get().map_or(0, |bookmark| bookmark.found)
+    }
+
+    /// To be called once the log durably has this many entries.
+    pub fn move_bookmark(&self, entries: u64) {
+        if let Some(bookmark) = self.0.bookmark.get() {
+            _ = bookmark.updates.try_send(entries);
+        }
+    }
+}
