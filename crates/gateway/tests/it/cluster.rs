@@ -87,7 +87,7 @@ impl Cluster {
     }
 
     async fn add_gateway_on(&mut self, runtime: &tokio::runtime::Handle, adjust: impl FnOnce(&mut Options)) -> usize {
-        let listen = TcpListener::bind("127.0.0.1:0").await.unwrap().local_addr().unwrap();
+        let listen = freshet_launch::free_address().unwrap();
         let mut options = options(listen);
         options.name = format!("g{}", self.gateways.len()).into();
         adjust(&mut options);

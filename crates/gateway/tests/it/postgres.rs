@@ -7,7 +7,7 @@ use freshet_client::Token;
 use freshet_gateway::{Options, StartError};
 use freshet_net::Network;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
 use crate::cluster::{Cluster, options};
@@ -16,7 +16,7 @@ const ROOT: &str = "the root token";
 
 /// Adds a gateway, and gives its address for PostgreSQL clients.
 async fn listen(cluster: &mut Cluster, adjust: impl FnOnce(&mut Options)) -> SocketAddr {
-    let address = TcpListener::bind("127.0.0.1:0").await.unwrap().local_addr().unwrap();
+    let address = freshet_launch::free_address().unwrap();
     let adjust = |options: &mut Options| {
         options.pg_listen = Some(address);
         adjust(options);
