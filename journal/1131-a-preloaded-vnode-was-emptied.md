@@ -6,6 +6,6 @@
 
 **Fix.** Nothing is loaded while a drop waits.
 
-**Test.** `a_guest_is_not_loaded_ahead_of_its_own_dismissal`, in `worker/src/spilling.rs`.
+**Test.** `a_guest_is_not_loaded_ahead_of_its_own_dismissal_in_any_order_of_events`, in `worker/src/tests_of_holdings.rs` since 1260.
 
 **Cost.** None.

@@ -2,10 +2,13 @@
 //!
 //! A held vnode equals its chain, once the epochs that it has run since are undone. A chain has a section for every
 //! checkpoint since its first, so a copy that is no older than that catches up by the rest, and any other starts over.
+//!
+//! The engine runs one job at a time. A vnode is entered or struck here only together with the job that does the same to
+//! the engine, and that job is the next to touch any vnode. So the engine holds whatever is listed here.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_protocol::control::{Assignment, Saved};
+use freshet_protocol::control::{Assignment, Saved, Sources};
 use freshet_protocol::index::Chain;
 use freshet_protocol::{Epoch, Extent, Vnode};
 
@@ -94,6 +97,11 @@ impl Holdings {
         self.held.get(&vnode).is_some_and(|held| held.at == checkpoint)
     }
 
+    /// Whether all owned vnodes are at this checkpoint, or nothing has been saved yet. No epoch may run otherwise.
+    pub fn are_owned_at(&self, checkpoint: &Sources) -> bool {
+        checkpoint.indexes.is_empty() || self.held.values().all(|held| !held.owned || held.at == checkpoint.epoch)
+    }
+
     pub fn lack(&self, vnode: Vnode, chain: Chain, checkpoint: Epoch) -> Lack {
         let is_on_the_way = |at: &Epoch| !chain.links.is_empty() && (chain.since..=checkpoint).contains(at);
         Lack { vnode, have: self.held.get(&vnode).map(|held| held.at).filter(is_on_the_way), chain }
@@ -103,6 +111,10 @@ impl Holdings {
         let owned = self.owns(lack.vnode);
         self.version += 1;
         self.held.insert(lack.vnode, Held { chain: lack.chain, at: checkpoint, owned });
+    }
+
+    pub fn has_guests_beside(&self, wanted: &BTreeSet<Vnode>) -> bool {
+        self.held.iter().any(|(vnode, held)| !held.owned && !wanted.contains(vnode))
     }
 
     /// Forgets the guests that are not wanted, and gives them.

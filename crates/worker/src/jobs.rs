@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use freshet_protocol::control::{Fault, Report};
-use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
+use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Step};
 use freshet_protocol::results::{Answer, Query, Question, Reply};
 use freshet_protocol::runs::RunJob;
 use freshet_protocol::trace::{Activity, Hotspot, VnodeLoad};
@@ -30,9 +30,9 @@ const FULL_PERCENT: u64 = 85;
 /// The first of them waits for the last.
 const ANSWERS_A_JOB_MAX: usize = 16;
 
+/// A chore waits in a queue, so none may change which vnodes the engine holds, but for a restart. That replaces the queue.
 pub(crate) enum Chore {
     Restart(Layout, Vec<Vnode>),
-    Dismiss(Vec<Vnode>),
     Meter,
     Loads,
     /// An epoch has finished, so background work gets a turn.
@@ -100,10 +100,6 @@ impl Worker {
             Some(Chore::Restart(layout, keep)) => task(move |engine| {
                 engine.restart(layout, &keep);
                 Outcome::Done(Ok(()))
-            }),
-            Some(Chore::Dismiss(guests)) => task(|engine| {
-                let empty = |vnode| Load { vnode, fresh: true, sections: Vec::new() };
-                Outcome::Done(engine.load(&guests.into_iter().map(empty).collect::<Vec<_>>()))
             }),
             Some(Chore::Meter) => {
                 let forget = self.forgettable();
@@ -236,9 +232,7 @@ impl Worker {
     }
 
     fn load(&mut self) -> Option<Task> {
-        // A guest may be wanted again while its dismissal still waits, which would then empty what has been loaded.
-        let is_dismissing = self.chores.iter().any(|chore| matches!(chore, Chore::Dismiss(_)));
-        if is_dismissing || !self.member.as_ref().is_none_or(Member::engine_has_catalog) {
+        if !self.member.as_ref().is_none_or(Member::engine_has_catalog) {
             return None;
         }
         let bytes_max = LOAD_BYTES_PER_THREAD * usize::from(self.config.threads);
@@ -264,6 +258,8 @@ impl Worker {
             (Outcome::Done(Err(Halt::Malformed(what))) | Outcome::Ran(.., Err(Halt::Malformed(what))), _) => {
                 self.discard_state(what);
             }
+            // The holdings count a vnode as loaded from the start of its job.
+            (Outcome::Done(Err(halt)), _) => self.discard_state(format!("loading has failed: {halt:?}")),
             (Outcome::Ran(.., Err(halt)), Some(member)) => member.halted(halt),
             (Outcome::Captured(captured), Some(member)) if captured.epoch() == member.save_ordered => {
                 let turn = member.upload_turn.max(Instant::now());

@@ -23,6 +23,8 @@ mod peers;
 mod pipeline;
 mod questions;
 mod spilling;
+#[cfg(test)]
+mod tests_of_holdings;
 mod thread;
 mod throttling;
 mod timeline;

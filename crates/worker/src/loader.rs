@@ -1,7 +1,7 @@
 //! Brings vnodes to a checkpoint, reading only the sections that the engine lacks. It serves a recovery, the end of a
 //! move, and guests alike.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
@@ -46,6 +46,8 @@ pub struct Loader {
     unread: VecDeque<Lack>,
     reading: FuturesUnordered<BoxFuture<'static, Result<Group, StoreError>>>,
     read: VecDeque<Group>,
+    /// The guests that are to stay, until the others have been dismissed.
+    staying: Option<BTreeSet<Vnode>>,
 }
 
 pub async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Result<Chains, StoreError> {
@@ -74,7 +76,15 @@ impl Loader {
         let chains = Some(try_join_all(reads).map(|parts| Ok(parts?.concat())).boxed());
         let (answered, unread, reading, read) = Default::default();
         let group_bytes = (memory_budget / GROUP_SHARE).clamp(1, GROUP_BYTES_MAX);
-        Loader { checkpoint: sources.epoch, store, group_bytes, answered, chains, unread, reading, read }
+        Loader { checkpoint: sources.epoch, store, group_bytes, answered, chains, unread, reading, read, staying: None }
+    }
+
+    /// Makes these the only guests. Owned vnodes are left alone, since they have run on from their chains.
+    pub fn of_guests(store: Store, mut guests: Sources, holdings: &Holdings, memory_budget: u64) -> Loader {
+        guests.indexes.iter_mut().for_each(|(_, vnodes)| vnodes.retain(|&vnode| !holdings.owns(vnode)));
+        let staying = guests.indexes.iter().flat_map(|(_, vnodes)| vnodes).copied().collect();
+        let staying = Some(staying).filter(|staying| holdings.has_guests_beside(staying));
+        Loader { staying, ..Loader::new(store, &guests, holdings, memory_budget) }
     }
 
     /// Ready whenever it has got further. After an error it must be dropped.
@@ -100,8 +110,13 @@ impl Loader {
         }
     }
 
-    /// Vnodes for one job, of about so many bytes. From now on they count as loaded.
+    /// Vnodes for one job, of about so many bytes. From now on they count as loaded, or as dismissed, so the job must be
+    /// the engine's next.
     pub fn take(&mut self, bytes_max: usize, holdings: &mut Holdings) -> Option<Parcel> {
+        if let Some(staying) = self.staying.take() {
+            let vnodes = holdings.dismiss_guests(&staying).into_iter().map(|vnode| (vnode, None, Vec::new())).collect();
+            return Some(Parcel { vnodes, bytes: 0 });
+        }
         let (group, mut parcel) = (self.read.front_mut()?, Parcel::default());
         while let Some((lack, links)) = group.pop_front_if(|_| parcel.bytes < bytes_max) {
             parcel.bytes += links.iter().map(Bytes::len).sum::<usize>();
@@ -118,11 +133,15 @@ impl Loader {
     }
 
     pub fn is_waiting_for_store(&self) -> bool {
-        self.read.is_empty() && !self.is_done()
+        self.read.is_empty() && !self.has_read_all()
     }
 
     pub fn is_done(&self) -> bool {
-        self.chains.is_none() && self.unread.is_empty() && self.reading.is_empty() && self.read.is_empty()
+        self.has_read_all() && self.read.is_empty() && self.staying.is_none()
+    }
+
+    fn has_read_all(&self) -> bool {
+        self.chains.is_none() && self.unread.is_empty() && self.reading.is_empty()
     }
 }
 

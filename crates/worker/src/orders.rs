@@ -117,6 +117,9 @@ impl Worker {
                     self.vitals.problem.take_if(|_| member.is_none());
                     self.guests_loaded(round);
                 }
+                (None, Some(member)) if !self.holdings.are_owned_at(&member.assignment.checkpoint) => {
+                    self.discard_state("some of this worker's vnodes have not been loaded".into());
+                }
                 (None, Some(member)) => {
                     tracing::info!(took = ?member.began.elapsed(), "stepped back and loaded");
                     self.timeline.note(Activity::Restore, member.began);
@@ -129,19 +132,18 @@ impl Worker {
         if self.loader.is_some() || Instant::now() < self.no_loading_until {
             return;
         }
-        let sources = match &self.member {
-            Some(member) if member.fault.is_some() && !member.engine_has_catalog() => return,
+        let (holdings, budget) = (&self.holdings, self.config.memory_budget);
+        self.loader = match &self.member {
+            Some(member) if member.fault.is_some() && !member.engine_has_catalog() => None,
             // The store is read while the engine is still stepping back.
-            Some(member) if !member.is_running() => member.assignment.checkpoint.clone(),
-            _ => {
-                let Some(hosting) = self.to_host.take() else { return };
-                let wanted = hosting.guests.indexes.iter().flat_map(|(_, vnodes)| vnodes).copied().collect();
-                self.chores.push_back(Chore::Dismiss(self.holdings.dismiss_guests(&wanted)));
-                self.hosting = Some(hosting.round);
-                hosting.guests
+            Some(member) if !member.is_running() => {
+                Some(Loader::new(self.store.clone(), &member.assignment.checkpoint, holdings, budget))
             }
+            _ => self.to_host.take().map(|hosting| {
+                self.hosting = Some(hosting.round);
+                Loader::of_guests(self.store.clone(), hosting.guests, holdings, budget)
+            }),
         };
-        self.loader = Some(Loader::new(self.store.clone(), &sources, &self.holdings, self.config.memory_budget));
     }
 }
 

@@ -173,14 +173,12 @@ mod tests {
     use freshet_net::Network;
     use freshet_protocol::control::{Assignment, Fault, Order, Pace, Topology};
     use freshet_protocol::engine::Inspection;
-    use freshet_protocol::index::Index;
     use freshet_protocol::{CatalogRef, CatalogVersion, Kind, Rank, VNODES, Vnode};
-    use freshet_store::{Block, Store};
+    use freshet_store::Store;
     use object_store::memory::InMemory;
 
     use super::*;
     use crate::checkpoint::Adoption;
-    use crate::loader::Loader;
     use crate::member::Phase;
     use crate::{Compute, Config, Job};
 
@@ -229,26 +227,6 @@ mod tests {
         worker.tick(woken, pause);
         let mut store_wait_ms = |now| worker.take_vitals(now, 0.0).store_wait_ms;
         assert_eq!((store_wait_ms(woken), store_wait_ms(woken + pause)), (0, 5000));
-    }
-
-    /// A new leader takes a worker's guests away and gives them back, while a long job keeps its engine busy.
-    #[tokio::test]
-    async fn a_guest_is_not_loaded_ahead_of_its_own_dismissal() {
-        let (mut worker, guest, checkpoint) = (only_member(), Vnode(7), Epoch(1));
-        worker.member.as_mut().unwrap().phase = Phase::Running;
-        let mut object = worker.store.object(Kind::State, checkpoint);
-        let index = object.push(Block::of(&Index::new(&Default::default())));
-        worker.store.put(object).await;
-        let sources = Sources { epoch: checkpoint, indexes: vec![(index, vec![guest])] };
-        let mut loader = Loader::new(worker.store.clone(), &sources, &worker.holdings, 1 << 20);
-        while loader.is_waiting_for_store() {
-            std::future::poll_fn(|cx| loader.poll_progress(cx, &worker.holdings)).await.unwrap();
-        }
-        (worker.loader, worker.chores) = (Some(loader), [Chore::Background, Chore::Dismiss(vec![guest])].into());
-        worker.start_job();
-        assert!(worker.chores.is_empty() && !worker.holdings.is_at(guest, checkpoint));
-        worker.start_job();
-        assert!(worker.holdings.is_at(guest, checkpoint));
     }
 
     #[tokio::test]
