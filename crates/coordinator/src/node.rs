@@ -85,6 +85,7 @@ impl Node {
             tracing::info!(term = %ledger.term, "leading");
             memory = self.lead(Leader::new(self.config.clone(), Instant::now(), ledger, nonce)).await;
             tracing::warn!("deposed; standing by");
+            self.log.read_latency.step_down();
         }
     }
 
@@ -110,7 +111,7 @@ impl Node {
                 biased;
                 entry = &mut appending => match entry {
                     Ok(Some(entry)) => {
-                        leader.read_latency = self.log.read_latency.latest();
+                        leader.slow_store = self.log.read_latency.complaint();
                         leader.committed(Instant::now(), &entry);
                     }
                     lost => break lost.err(),

@@ -21,8 +21,6 @@ use crate::node::DAMAGE_RETRY;
 /// first, and wins.
 const TAKEOVER_AFTER: Duration = Duration::from_millis(1100);
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(150);
-/// It also takes over if its own reads of the store are this many times faster than those of a leader that calls its own slow.
-const FASTER_STORE: u32 = 3;
 /// How often it looks up whom to watch.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -114,8 +112,7 @@ async fn follow(
             (grown, is_vacant) = (Instant::now(), false);
         }
         let is_dead = *dead.borrow_and_update() == Some(ledger.term);
-        let latencies = log.read_latency.worst().zip(ledger.slow_store);
-        let is_faster = latencies.is_some_and(|(own, leaders)| own * FASTER_STORE < leaders);
+        let is_faster = ledger.slow_store.is_some_and(|complaint| log.read_latency.beats(complaint));
         let is_offered = ledger.is_yielding && ledger.leader != config.name;
         if is_vacant || is_dead || is_faster || is_offered || asked > grown + TAKEOVER_AFTER {
             let nonce = log.store.nonce();

@@ -31,8 +31,6 @@ pub const TICK: Duration = Duration::from_millis(10);
 const ENTRY_INTERVAL_MAX: Duration = Duration::from_millis(450);
 /// A leader that has not got an entry written for this long may have been deposed, and says so.
 const DOUBT_AFTER: Duration = Duration::from_millis(1000);
-/// A leader whose reads of the store take longer than this says so in its entries.
-const SLOW_READ: Duration = Duration::from_millis(60);
 /// Workers and gateways hear from the leader at least this often.
 const BULLETIN_INTERVAL: Duration = Duration::from_millis(250);
 /// A gap between two ticks that is longer than this was the leader's own pause.
@@ -64,7 +62,8 @@ pub struct Leader {
     timings: Timings,
     /// What the driver knows of this process and its store.
     pub usage: Usage,
-    pub read_latency: Option<Duration>,
+    /// As in [`Record::SlowStore`].
+    pub slow_store: Option<Duration>,
     /// As [`freshet_protocol::status::Status::common_format`].
     pub common_format: Format,
     pub problem: Option<String>,
@@ -104,7 +103,7 @@ impl Leader {
             committed: now,
             bulletin: now,
             usage: Usage::default(),
-            read_latency: None,
+            slow_store: None,
             common_format: version::in_use(),
             problem: None,
             store_trouble: None,
@@ -226,7 +225,7 @@ impl Leader {
     }
 
     fn entry(&mut self, now: Instant, mut records: Vec<Record>) -> Entry {
-        records.extend(self.read_latency.filter(|latency| *latency > SLOW_READ).map(Record::SlowStore));
+        records.extend(self.slow_store.map(Record::SlowStore));
         self.promised = std::mem::take(&mut self.sealer.verdicts);
         self.proposed = now;
         Entry {
