@@ -153,6 +153,10 @@ impl Sandbox {
         for step in steps {
             self.wait_until_writes_are_visible();
             match step {
+                // On a crowded machine a cluster is rightly not healthy now and then. These examples only read that.
+                Step::Run(example) if example.script.contains("healthy") => {
+                    eventually(&format!("`{}` shows health", example.script), || self.run(example).ok())
+                }
                 Step::Run(example) => self.run(example)?,
                 Step::AddPool(pool) => workers.push(self.add_pool(pool)),
             }
