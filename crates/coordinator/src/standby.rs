@@ -191,3 +191,26 @@ impl Vigil {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::log::Reach;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_standby_takes_over_at_once_only_from_a_leader_that_yields() {
+        for records in [vec![], vec![Record::Yielding(Reach { any_gateway: false, workers: 0 })]] {
+            let (log, yields) = (Log::new(Store::over(Arc::new(InMemory::new()), 0), 4), !records.is_empty());
+            let entry = Entry { term: Term(1), leader: "c1".into(), nonce: 1, follows: None, records };
+            assert_eq!(log.append(Ledger::default().position(), &entry).await, Ok(true));
+            let (config, (_obituary, mut dead)) = (Config::new("c2".into(), "".into()), watch::channel(None));
+            let began = Instant::now();
+            follow(&config, &log, &mut Memory::default(), &mut dead).await.unwrap();
+            assert_eq!(began.elapsed() < FOLLOW_INTERVAL, yields);
+        }
+    }
+}
