@@ -21,6 +21,9 @@ pub trait Compute: Send {
     /// Since the last call.
     fn pace(&mut self) -> Pace;
 
+    /// After each call of [`Compute::pace`]: whether an epoch is open while the engine has little to do.
+    fn note_waiting(&mut self, _is_waiting: bool) {}
+
     /// The share of the time for which the engine's thread was lately found stopped, as by a limiter of CPU time.
     fn stopped_share(&self) -> f32 {
         0.0

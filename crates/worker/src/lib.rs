@@ -11,6 +11,7 @@ mod cache;
 mod checkpoint;
 mod compute;
 mod courier;
+mod crowding;
 mod holdings;
 mod housekeeping;
 mod jobs;

@@ -40,6 +40,8 @@ const LEADERLESS_EXIT: Duration = Duration::from_secs(5);
 const LAST_WORDS: Duration = Duration::from_millis(30);
 /// After the process has stood still for this long, its waits for the store and the disk are counted afresh.
 const LONG_PAUSE: Duration = Duration::from_secs(1);
+/// A member that is less busy than this, while an epoch is open, is waiting for others.
+const WAITING_BUSY: f32 = 0.4;
 /// Messages of a generation that we have not heard of yet. Peers send only their first credit's worth, and pings.
 const EARLY_MESSAGES_MAX: usize = 16 * 1024;
 
@@ -383,6 +385,7 @@ impl Worker {
         let pace = self.compute.pace();
         let is_at_ease = housekeeping::is_at_ease(&self.config, pace.busy, self.vitals.resident_bytes);
         let is_idle = self.member.as_ref().is_none_or(|member| member.pipeline.is_idle());
+        self.compute.note_waiting(!is_idle && pace.busy < WAITING_BUSY);
         self.housekeeping.at_heartbeat(now, is_at_ease, is_idle, &mut self.chores);
         self.note_cache();
         let stuck = self.member.as_ref().and_then(|member| member.stuck_since(&self.store));

@@ -13,6 +13,7 @@ use freshet_protocol::status::Usage;
 use freshet_store::Store;
 use tokio::sync::oneshot;
 
+use crate::crowding::{self, Crowding};
 use crate::lookup_thread::LookupThread;
 use crate::throttling::{Throttling, Times, queue_time, spin};
 use crate::{Compute, DiskCache, Job};
@@ -20,6 +21,8 @@ use crate::{Compute, DiskCache, Job};
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A process that takes this share of its CPU quota has used it up.
 const QUOTA_USED_UP: f32 = 0.7;
+/// A thread that has waited this long for a processor between two probes may be on a crowded machine.
+const CROWDED_QUEUE_TIME: Duration = Duration::from_millis(1);
 /// Operators recurse over expressions, whose depth the binder limits.
 const STACK_BYTES: usize = 64 * 1024 * 1024;
 
@@ -36,6 +39,8 @@ struct Tally {
     probe: Duration,
     /// As [`Compute::stopped_share`].
     stopped_share: f32,
+    /// For a processor, between the last two probes.
+    queued: Duration,
 }
 
 pub struct ComputeThread {
@@ -46,6 +51,7 @@ pub struct ComputeThread {
     since: Instant,
     /// Wall time over CPU time, of the latest jobs.
     stretch: f32,
+    crowding: Crowding,
     /// Of the whole process, at `since`.
     process_cpu: Duration,
     quota: Option<CpuQuota>,
@@ -76,6 +82,7 @@ impl ComputeThread {
                 if Instant::now() >= next_probe {
                     let earlier = std::mem::replace(&mut queued, queue_time().unwrap_or_default());
                     jobs.queued = queued.saturating_sub(earlier);
+                    tally().queued = jobs.queued;
                     let stopped_share = throttling.measure(std::mem::take(&mut jobs), spin);
                     tally().stopped_share = stopped_share;
                     let took = probe();
@@ -106,6 +113,7 @@ impl ComputeThread {
             tally,
             since: Instant::now(),
             stretch: 1.0,
+            crowding: Crowding::default(),
             process_cpu: process_cpu_time(),
             quota: cpu_quota().map(|cores| CpuQuota { cores, is_used_up: false }),
             cache,
@@ -142,7 +150,15 @@ impl Compute for ComputeThread {
         if let Some(quota) = &mut self.quota {
             quota.is_used_up = (self.process_cpu - before).div_duration_f32(window) > quota.cores * QUOTA_USED_UP;
         }
-        Pace { busy: busy.div_duration_f32(window).min(1.0), effort: self.stretch * tally.probe.as_secs_f32() * 1e6 }
+        // The more it has computed, the more its own jobs tell.
+        let busy = busy.div_duration_f32(window).min(1.0);
+        let stretch = self.stretch.max(self.crowding.stretch(now) * (1.0 - busy));
+        Pace { busy, effort: stretch * tally.probe.as_secs_f32() * 1e6 }
+    }
+
+    fn note_waiting(&mut self, is_waiting: bool) {
+        let is_crowded = self.tally.lock().expect("tallying can't panic").queued > CROWDED_QUEUE_TIME;
+        self.crowding.note(Instant::now(), is_waiting && is_crowded, crowding::spin);
     }
 
     fn stopped_share(&self) -> f32 {
