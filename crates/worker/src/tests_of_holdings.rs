@@ -182,8 +182,9 @@ async fn a_guest_is_not_loaded_ahead_of_its_own_dismissal_in_any_order_of_events
                 let guests = bench.sources(&some);
                 bench.worker.obey(Order::Host(Hosting { round: Round(Term(1), step), guests }));
             }
-            15..23 if bench.worker.chores.len() < 2 => bench.worker.chores.push_back(Chore::Background),
-            23..26 if bench.worker.chores.len() < 2 => bench.worker.chores.push_back(Chore::Loads),
+            15..26 if bench.worker.chores.is_empty() => {
+                bench.worker.chores.extend([Chore::Loads, Chore::Loads, Chore::Loads, Chore::Background]);
+            }
             26..46 => bench.hear_from_store().await,
             _ => {
                 bench.finish_job();
