@@ -350,3 +350,16 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1132](1132-a-new-leader-does-not-deny-a-pool.md) A new leader does not deny a pool
 - [1133](1133-a-silent-leader-is-not-healthy.md) A cluster whose leader is silent is not healthy
 - [1140](1140-during-replans-passed-without-its-crash.md) `during_replans` passed without its crash
+- [1150](1150-a-spinner-is-told-by-its-rows.md) A spinner is told by what each row costs
+- [1151](1151-one-call-or-many.md) One endless call, or many costly ones
+- [1152](1152-chance-is-no-proof.md) Chance deaths and chance meetings are no proof
+- [1153](1153-a-trial-is-overload.md) A trial is overload
+- [1154](1154-indexes-resume-with-their-table.md) Indexes resume with their table
+- [1155](1155-a-full-table-is-listed.md) A table that refuses batches is listed as stopped
+- [1180](1180-a-live-query-follows-a-rename.md) A live query follows a rename
+- [1181](1181-copies-that-can-be-told-apart.md) Copies of a store that can be told from the original
+- [1182](1182-a-format-has-a-revision.md) A format has a revision
+- [1183](1183-a-composite-type-that-changes.md) A followed table notices that a composite type has changed
+- [1184](1184-four-caveats-that-are-bugs.md) Four caveats that are open bugs
+- [1240](1240-a-new-leader-kept-a-script-from-being-undone.md) A new leader kept a script from being undone
+- [1300](1300-a-port-was-given-up-before-it-was-used.md) The gateway's tests gave a port up before they used it
