@@ -193,6 +193,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().watch_swaps());
             tasks.spawn(gateway.clone().watch_scripts());
             tasks.spawn(gateway.clone().watch_complaints());
+            tasks.spawn(gateway.clone().watch_store());
             tasks.spawn(source::run(gateway, secrets));
             tasks.join_all().await;
         })

@@ -12,6 +12,8 @@ use crate::stops::{Stop, Stopped};
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 /// A gateway does not call the cluster healthy while an epoch that was sealed this long ago is not visible on it.
 const UNSEEN_MAX: Duration = Duration::from_secs(2);
+/// Nor while the store has held up a gateway's writes for this long.
+const STORE_DELAY_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct Status {
@@ -52,6 +54,21 @@ impl Gateway {
         }
     }
 
+    /// A producer that the store has refused may not come back, so this finds out when the store works again.
+    pub(crate) async fn watch_store(self) {
+        loop {
+            tokio::time::sleep(COMPLAINT_INTERVAL).await;
+            let born = self.uplink.cluster().sealed_epoch().unwrap_or_default();
+            self.uplink.store().probe_writes(born).await;
+        }
+    }
+
+    /// Why this gateway's batches wait for the store, if they do.
+    pub(crate) fn store_delay(&self) -> Option<String> {
+        let why = self.uplink.store().write_delay(STORE_DELAY_MAX)?;
+        Some(format!("store: gateway {} can't write batches: {why}", self.name))
+    }
+
     pub fn status(&self) -> Status {
         self.status_with(self.problems_of_sources())
     }
@@ -84,6 +101,14 @@ impl Gateway {
             cluster.state = ClusterState::Overloaded;
             cluster.bottleneck =
                 Some(format!("gateway {}: batches come faster than it can read and store them", self.name));
+        }
+        let of_others = || self.uplink.cluster().problems().find_map(|problems| problems.of_store.clone());
+        if let Some(delay) = self.store_delay().or_else(of_others) {
+            // What the leader says about the store is more general.
+            cluster.bottleneck = cluster.bottleneck.filter(|named| named.starts_with("store:")).or(Some(delay));
+            if cluster.state == ClusterState::Healthy {
+                cluster.state = ClusterState::Overloaded;
+            }
         }
         cluster.problems.extend(self.access.problem());
         cluster.problems.extend(source_problems);

@@ -162,6 +162,8 @@ pub struct Vitals {
     pub view_costs: Vec<(ViewId, f32)>,
     /// How long the store has kept it waiting.
     pub store_wait_ms: u32,
+    /// Why the store refuses its writes, if it keeps doing so.
+    pub store_refusal: Option<String>,
     /// Such as a damaged object, by name.
     pub problem: Option<String>,
     pub usage: Usage,

@@ -31,8 +31,8 @@ pub enum Request {
     Unlock(LockId),
     /// The verdict is `Applied` with an epoch after which nobody but this writer has written these keys.
     LastWrite(Ticket, Vec<(TableId, Keys)>, WriterId),
-    /// All problems that this gateway's sources have now. The coordinator passes them on, as a [`Notice::Problems`].
-    Problems(Name, Vec<String>),
+    /// All problems that this gateway has now. The coordinator passes them on, as a [`Notice::Problems`].
+    Problems(Name, Problems),
     /// This gateway is running a script. It says so a few times a second, and gets no answer.
     Running(RunnerId),
     /// The verdict is `Applied` if nobody has said so of this runner for too long, and `Conflict` otherwise.
@@ -286,8 +286,16 @@ pub enum Notice {
         names: Vec<Name>,
         owners: crate::Owners,
     },
-    /// The problems of that gateway's sources. It repeats them for as long as they last.
-    Problems(Name, Vec<String>),
+    /// The problems of that gateway. It repeats them for as long as they last.
+    Problems(Name, Problems),
+}
+
+/// What only one gateway can know, and every gateway's status must show.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Problems {
+    pub of_sources: Vec<String>,
+    /// Why the store does not take its batches, if it does not.
+    pub of_store: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

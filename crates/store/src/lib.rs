@@ -139,6 +139,26 @@ impl Store {
         self.0.writes.trouble().or_else(|| self.0.reads.trouble())
     }
 
+    /// The latest error, if all writes have failed for this long. A write that is only slow has not failed.
+    pub fn write_failure(&self, duration: Duration) -> Option<String> {
+        self.0.writes.trouble_for(duration)
+    }
+
+    /// Why writes are held up, if they have been for this long. Failures count until a write succeeds.
+    pub fn write_delay(&self, duration: Duration) -> Option<String> {
+        self.0.writes.delay(duration)
+    }
+
+    /// If the last write failed and was given up, this writes a segment that nothing names, to find out whether the store
+    /// has recovered. The garbage collector deletes it.
+    pub async fn probe_writes(&self, born: Epoch) {
+        if self.0.writes.has_given_up() {
+            let mut probe = self.object(freshet_protocol::Kind::Segment, born);
+            probe.push_plain(b"probe");
+            self.put(probe).await;
+        }
+    }
+
     /// Waits until all writes, or all reads, have failed for this long, and gives the latest error.
     pub async fn until_failing_for(&self, duration: Duration) -> String {
         loop {

@@ -1,7 +1,7 @@
 //! Retries a request until it succeeds, and *hedges* it: if an attempt is unusually slow, another is started beside it,
 //! and the first answer wins.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -23,20 +23,22 @@ const BYTES_PER_SECOND_MIN: f64 = 20e6;
 /// Each time that an attempt is abandoned, later ones get four times as long, since the link may only be slow. That ends
 /// at the time that the request takes at this speed.
 const BYTES_PER_SECOND_SLOWEST: f64 = 10e3;
+/// Whoever gave up a failing request may well try again within this time.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(5);
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 
 /// The retry policy and the statistics for one kind of request, reads or writes, whose latencies are similar.
 pub(crate) struct Lane {
     hedged: bool,
-    /// Counts the requests in flight: each of them holds a clone.
-    open: Arc<()>,
     record: Mutex<Record>,
 }
 
 #[derive(Default)]
 struct Record {
     requests: u64,
+    /// When each request in flight began, oldest first. A request holds its own entry, so some of these have ended.
+    open: Vec<Weak<Instant>>,
     /// A moving average of the latency of successful attempts, less the extra time for their size.
     typical: Duration,
     trouble: Option<String>,
@@ -44,9 +46,22 @@ struct Record {
     failures: Option<(Instant, Instant)>,
 }
 
+impl Record {
+    /// Returns how many requests are in flight with this one.
+    fn add_open(&mut self, began: &Arc<Instant>) -> u32 {
+        self.open.retain(|request| request.strong_count() > 0);
+        self.open.push(Arc::downgrade(began));
+        self.open.len() as u32
+    }
+
+    fn oldest_open(&self) -> Option<Instant> {
+        self.open.iter().find_map(Weak::upgrade).map(|began| *began)
+    }
+}
+
 impl Lane {
     pub fn new(hedged: bool) -> Lane {
-        Lane { hedged, open: Arc::default(), record: Mutex::default() }
+        Lane { hedged, record: Mutex::default() }
     }
 
     fn record(&self) -> std::sync::MutexGuard<'_, Record> {
@@ -71,6 +86,20 @@ impl Lane {
         record.failures.filter(|(first, last)| *last - *first >= duration).and(record.trouble.clone())
     }
 
+    /// Why requests are held up, if one has waited for this long, or if none has succeeded since one failed this long ago.
+    pub fn delay(&self, duration: Duration) -> Option<String> {
+        let record = self.record();
+        let since = record.oldest_open().into_iter().chain(record.failures.map(|(first, _)| first)).min()?;
+        (since.elapsed() >= duration).then(|| record.trouble.clone().unwrap_or_else(|| "the store is slow".into()))
+    }
+
+    /// Whether the last request failed and was given up, and no other has been tried for [`GIVEN_UP_AFTER`].
+    pub fn has_given_up(&self) -> bool {
+        let record = self.record();
+        let is_quiet = record.failures.is_none_or(|(_, last)| last.elapsed() >= GIVEN_UP_AFTER);
+        record.trouble.is_some() && is_quiet && record.oldest_open().is_none()
+    }
+
     /// Runs `request` until it succeeds. `bytes` is the amount of data that it transfers, which extends its time
     /// limits. The request must be safe to run several times, even concurrently.
     pub async fn persist<T, F>(&self, bytes: usize, request: impl Fn() -> F) -> T
@@ -87,8 +116,8 @@ impl Lane {
             let (started, request) = (Instant::now(), request());
             async move { (timeout(limit, request).await, started.elapsed()) }
         };
-        let _open = Arc::clone(&self.open);
-        let crowd = 1 + Arc::strong_count(&self.open) as u32 / CROWD;
+        let began = Arc::new(Instant::now());
+        let crowd = 1 + (1 + self.record().add_open(&began)) / CROWD;
         let mut patience = (HEDGE_AFTER_MIN + 3 * self.record().typical + allowance) * crowd;
         let (mut attempts, mut backoff) = (FuturesUnordered::new(), BACKOFF_MIN);
         attempts.push(attempt(limit));
@@ -135,6 +164,26 @@ impl Lane {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_hangs_or_fails_is_a_delay() {
+        let (lane, second) = (Lane::new(true), Duration::from_secs(1));
+        let mut hung = Box::pin(lane.persist::<(), _>(0, std::future::pending));
+        for is_delayed in [false, true] {
+            timeout(2 * second, &mut hung).await.unwrap_err();
+            assert_eq!(lane.delay(3 * second).is_some(), is_delayed);
+        }
+        drop(hung);
+        assert!(lane.delay(second).is_none() && !lane.has_given_up());
+
+        let refuse = || async { Err(object_store::Error::Generic { store: "test", source: "no room".into() }) };
+        timeout(second, lane.persist::<(), _>(0, refuse)).await.unwrap_err();
+        assert!(lane.delay(second).is_some_and(|why| why.ends_with("no room")) && !lane.has_given_up());
+        tokio::time::sleep(GIVEN_UP_AFTER).await;
+        assert!(lane.has_given_up());
+        lane.persist(0, || async { Ok(()) }).await;
+        assert!(lane.delay(Duration::ZERO).is_none() && !lane.has_given_up());
+    }
 
     /// It also covers `slow_upload_wedges_gateway`.
     #[tokio::test(start_paused = true)]

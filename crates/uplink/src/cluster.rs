@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::gateway::Sealed;
+use freshet_protocol::gateway::{Problems, Sealed};
 use freshet_protocol::status::Status;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Owners};
 use tokio::time::Instant;
@@ -15,7 +15,7 @@ const SEALED_EPOCHS_MAX: usize = 16_384;
 const STATUS_AGE_MAX: Duration = Duration::from_millis(2500);
 /// After this long it can no longer be taken for granted that results are fresh.
 const STATUS_AGE_USUAL: Duration = Duration::from_millis(1400);
-/// A gateway repeats its sources' problems every second, so after this it has lost its connection or is gone.
+/// A gateway repeats its problems every second, so after this it has lost its connection or is gone.
 const PROBLEMS_AGE_MAX: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
@@ -27,8 +27,8 @@ pub struct Cluster {
     status: Option<(Arc<Status>, Instant)>,
     /// Of each pool that has had members.
     pub placements: BTreeMap<Name, Arc<Placement>>,
-    /// The problems of each other gateway's sources, and when it told them.
-    problems: BTreeMap<Name, (Vec<String>, Instant)>,
+    /// The problems of each other gateway, and when it told them.
+    problems: BTreeMap<Name, (Problems, Instant)>,
 }
 
 #[derive(Debug)]
@@ -76,13 +76,13 @@ impl Cluster {
         })
     }
 
-    /// The problems that the other gateways' sources have.
-    pub fn source_problems(&self) -> impl Iterator<Item = &String> {
+    /// The problems that the other gateways have.
+    pub fn problems(&self) -> impl Iterator<Item = &Problems> {
         let recent = self.problems.values().filter(|(_, told)| told.elapsed() < PROBLEMS_AGE_MAX);
-        recent.flat_map(|(problems, _)| problems)
+        recent.map(|(problems, _)| problems)
     }
 
-    pub(crate) fn set_problems(&mut self, gateway: Name, problems: Vec<String>) {
+    pub(crate) fn set_problems(&mut self, gateway: Name, problems: Problems) {
         self.problems.retain(|_, (_, told)| told.elapsed() < PROBLEMS_AGE_MAX);
         self.problems.insert(gateway, (problems, Instant::now()));
     }
@@ -112,6 +112,8 @@ impl Cluster {
 
     pub(crate) fn add_sealed(&mut self, epochs: Vec<Sealed>) {
         self.sealed.extend(epochs.into_iter().map(|sealed| (sealed.epoch, sealed)));
+        self.heard.extend(self.newest().map(|newest| (Instant::now(), newest.epoch)));
+        self.heard.drain(..self.heard.len().saturating_sub(SEALED_EPOCHS_MAX));
         // Until the first status, it is not known how far the pools lag.
         let Some(status) = self.status() else { return };
         let hindmost = status.pools.iter().map(|pool| pool.computed_epoch).fold(status.computed_epoch, Epoch::min);
@@ -121,8 +123,6 @@ impl Cluster {
         {
             first.remove();
         }
-        self.heard.extend(self.newest().map(|newest| (Instant::now(), newest.epoch)));
-        self.heard.drain(..self.heard.len().saturating_sub(SEALED_EPOCHS_MAX));
     }
 
     pub(crate) fn set_status(&mut self, status: Arc<Status>) {
@@ -145,6 +145,18 @@ mod tests {
             tokio::time::advance(Duration::from_millis(750)).await;
             assert_eq!((cluster.is_leader_overdue(), cluster.has_leader()), (is_overdue, true));
         }
+    }
+
+    #[test]
+    fn the_epochs_of_a_greeting_date_requests() {
+        let (mut cluster, epoch) = (Cluster::default(), Epoch(7));
+        cluster.add_sealed(vec![Sealed {
+            epoch,
+            time: Timestamp(0),
+            catalog: Default::default(),
+            ready: Default::default(),
+        }]);
+        assert_eq!(cluster.sealed_epoch_at(Instant::now()), Some(epoch));
     }
 
     #[test]

@@ -24,8 +24,8 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{
-    BuildChange, CatalogChange, Keys, Lock, LockId, PoolRules, Request, RunnerId, TableRules, Ticket, Verdict, Write,
-    WriterId,
+    BuildChange, CatalogChange, Keys, Lock, LockId, PoolRules, Problems, Request, RunnerId, TableRules, Ticket,
+    Verdict, Write, WriterId,
 };
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
 use freshet_protocol::{
@@ -185,8 +185,8 @@ impl Uplink {
         .await
     }
 
-    /// Tells the other gateways all problems of this one's sources. They forget them unless it is repeated every second.
-    pub fn share_problems(&self, problems: Vec<String>) {
+    /// Tells the other gateways all problems of this one. They forget them unless it is repeated every second.
+    pub fn share_problems(&self, problems: Problems) {
         self.command(Command::ShareProblems(problems));
     }
 

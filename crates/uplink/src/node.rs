@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_net::{Event, LeaderLink, LinkEvent, Network};
-use freshet_protocol::gateway::{Notice, Request};
+use freshet_protocol::gateway::{Notice, Problems, Request};
 use freshet_protocol::results::{Answer, Question};
 use freshet_protocol::{Address, Epoch, Message, Name, Peer};
 use freshet_store::Store;
@@ -25,7 +25,7 @@ pub(crate) enum Command {
     Request(Unsent, Waiter),
     /// A request that has no answer, and may be lost.
     Tell(Request),
-    ShareProblems(Vec<String>),
+    ShareProblems(Problems),
     Ask(Name, Question, Audience, oneshot::Sender<Answers>),
 }
 

@@ -42,6 +42,8 @@ const LAST_WORDS: Duration = Duration::from_millis(30);
 const LONG_PAUSE: Duration = Duration::from_secs(1);
 /// A member that is less busy than this, while an epoch is open, is waiting for others.
 const WAITING_BUSY: f32 = 0.4;
+/// Writes that have failed for less than this are not reported.
+const REFUSAL_MIN: Duration = Duration::from_secs(2);
 /// Messages of a generation that we have not heard of yet. Peers send only their first credit's worth, and pings.
 const EARLY_MESSAGES_MAX: usize = 16 * 1024;
 
@@ -397,6 +399,7 @@ impl Worker {
             slow_links: self.member.iter().flat_map(|member| member.peers.slow_links()).collect(),
             echo: self.leader_tick.map(|(stamp, came)| Echo { stamp, age_ms: (now - came).as_millis() as u64 }),
             store_wait_ms: (now - waiting.max(self.awoke)).as_millis() as u32,
+            store_refusal: self.store.write_failure(REFUSAL_MIN),
             usage: self.compute.usage(&self.store),
             ..self.vitals.clone()
         }

@@ -75,6 +75,10 @@ impl Leader {
         self.pools.values().filter(|pool| self.ledger.is_open(&pool.name))
     }
 
+    fn store_refusal(&self, pool: &Pool) -> Option<String> {
+        pool.steering.store_refusal(&self.ledger.pool(&pool.name))
+    }
+
     fn connected_workers(&self) -> impl Iterator<Item = &Known> {
         self.pools.values().flat_map(|pool| pool.steering.roster.iter()).filter(|known| known.peer.is_some())
     }
@@ -83,8 +87,9 @@ impl Leader {
         let ledger = self.ledger.pool(&pool.name);
         let is_default = *pool.name == *DEFAULT_POOL;
         let state = self.state(now, pool, workers);
-        let is_overloaded =
-            state == ClusterState::Overloaded && pool.admission.restraint(now) != Some(Restraint::Checkpoint);
+        let is_overloaded = state == ClusterState::Overloaded
+            && pool.admission.restraint(now) != Some(Restraint::Checkpoint)
+            && self.store_refusal(pool).is_none();
         let stopped_tables = ledger.members.stopped_tables.iter().map(|stop| stop.table);
         PoolStatus {
             name: pool.name.clone(),
@@ -129,6 +134,7 @@ impl Leader {
         } else if waited.max(pool.admission.standstill(now)) > OVERLOADED_AFTER
             || pool.admission.short_of_memory.is_some()
             || self.sealer.is_paused
+            || self.store_refusal(pool).is_some()
         {
             ClusterState::Overloaded
         } else {
@@ -197,6 +203,9 @@ impl Leader {
     fn bottleneck(&self, now: Instant, workers: &[WorkerStatus]) -> Option<String> {
         if !self.is_sure(now) {
             return Some("store: the log can't be written".to_owned());
+        }
+        if let Some(refusal) = self.open_pools().find_map(|pool| self.store_refusal(pool)) {
+            return Some(refusal);
         }
         let pool = self.strictest_pool(now);
         let queued =

@@ -48,7 +48,7 @@ use warden::TableChanges;
 const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 /// A member that is short of memory gets checkpoints this often, since they shorten its journals and flush its tables.
 const PRESSED_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(250);
-/// A checkpoint for which the store has kept a member waiting this long may not fit into it.
+/// A checkpoint that the store has refused to a member for this long may not fit into it.
 const STUCK_SAVE: Duration = Duration::from_secs(5);
 /// Between two members' uploads of a checkpoint that nothing waits for.
 const UPLOAD_SPACING: Duration = Duration::from_millis(2);
@@ -142,6 +142,14 @@ impl Steering {
     /// Why the workers that are left are not given the state, if they are not.
     pub fn shortage(&self) -> Option<&String> {
         self.doctor.shortage.as_ref().or(self.doctor.delayed_leave.as_ref().map(|leave| &leave.problem))
+    }
+
+    /// Why checkpoints can't be written, if the store refuses a member's writes.
+    pub fn store_refusal(&self, ledger: &PoolLedger) -> Option<String> {
+        ledger.members.workers.iter().find_map(|worker| {
+            let why = self.roster.process(worker)?.vitals.store_refusal.as_ref()?;
+            Some(format!("store: {} can't write checkpoints: {why}", worker.name))
+        })
     }
 
     /// Whether most members are out of reach, which may well be this coordinator's own fault.
@@ -275,6 +283,7 @@ impl Steering {
         if self.moving.take_if(is_off).is_some() {
             self.choose_guests(ledger);
         }
+        let is_save_refused = self.is_save_refused(ledger);
         match &mut self.moving {
             Some(moving @ Move { last_epoch: None, .. }) => {
                 match moving.preload(now, &self.roster, &self.guests, ledger.members) {
@@ -292,6 +301,8 @@ impl Steering {
                     }
                 }
             }
+            // The epochs go on until the store has room, since one of them may have the `DROP` that makes it.
+            Some(moving) if is_save_refused => moving.last_epoch = None,
             Some(_) => {}
             None => self.consider_move(now, ledger, may_pause, lags),
         }
@@ -337,6 +348,14 @@ impl Steering {
         self.choose_guests(ledger);
     }
 
+    /// Whether the store keeps refusing the checkpoint that is being written.
+    fn is_save_refused(&self, ledger: &PoolLedger) -> bool {
+        let is_stuck = |Known { vitals, .. }: &Known| {
+            vitals.store_refusal.is_some() && Duration::from_millis(vitals.store_wait_ms.into()) > STUCK_SAVE
+        };
+        self.saving.is_some() && ledger.members.workers.iter().filter_map(|it| self.roster.process(it)).any(is_stuck)
+    }
+
     fn order_save(&mut self, now: Instant, ledger: &PoolLedger, admission: &Admission) {
         // A checkpoint is a write for each member, so a large cluster takes up to twice as long between two.
         let (uploads, usual) = (UPLOAD_SPACING * ledger.members.workers.len() as u32, self.config.checkpoint_interval);
@@ -349,11 +368,10 @@ impl Steering {
             && members().any(|known| known.vitals.wants_checkpoint);
         let due =
             now - self.last_save >= interval || is_wanted || admission.needs_checkpoint() || self.is_handing_over();
-        // What has been dropped since may be what does not fit, and only a later checkpoint is without it.
-        let is_superseded = |save: SaveOrder| {
-            members().any(|known| Duration::from_millis(known.vitals.store_wait_ms.into()) > STUCK_SAVE)
-                && ledger.work(self.dispatched).catalog.since > save.epoch
-        };
+        // What has been dropped since may be what does not fit, and only a later checkpoint is without it. One that is
+        // merely slow must go on, or frequent changes of the catalog would let none end.
+        let is_superseded =
+            |save: SaveOrder| self.is_save_refused(ledger) && ledger.work(self.dispatched).catalog.since > save.epoch;
         if self.saving.map_or(due, is_superseded) && self.dispatched > ledger.checkpoint.epoch {
             let save = SaveOrder {
                 epoch: self.dispatched,

@@ -2,7 +2,7 @@
 
 use freshet_protocol::control::{Identity, Pace, Progress, Vitals};
 use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogRef, DEFAULT_POOL, Peer, ViewId};
+use freshet_protocol::{CatalogRef, DEFAULT_POOL, Peer, Rank, VNODES, ViewId};
 
 use super::*;
 use crate::log::{Ledger, Members};
@@ -178,14 +178,13 @@ fn small_joiner_passes_memory() {
     }
 }
 
-#[test]
-fn checkpoint_fills_store_until_its_view_is_dropped() {
+/// Each step is an epoch: since when its catalog holds, the member's wait for the store, and the checkpoint to write.
+fn check_saves(store_refusal: Option<String>, steps: [(u64, u32, u64); 5]) {
     let Bench { now, roster, mut ledger, mut vitals, .. } = Bench::new(1);
     let config = Config::new("c".into(), "c".into());
     let mut steering = Steering { roster, ..Steering::new(&config, now, Term(1), &ledger.pool(DEFAULT_POOL)) };
     let (now, admission) = (now + IDLE_CHECKPOINT_INTERVAL, Admission::new(now, Epoch(0), 0));
-    // Each step is an epoch: since when its catalog holds, the member's wait for the store, and the checkpoint to write.
-    let steps = [(1, 0, 1), (1, 60_000, 1), (3, 0, 1), (3, 60_000, 4), (3, 60_000, 4)];
+    vitals[0].store_refusal = store_refusal;
     for (epoch, (since, store_wait_ms, saved)) in (1..).map(Epoch).zip(steps) {
         let catalog = CatalogRef { since: Epoch(since), ..CatalogRef::default() };
         ledger.epochs.push_back(Arc::new(Work { epoch, catalog, ..Work::default() }));
@@ -194,4 +193,53 @@ fn checkpoint_fills_store_until_its_view_is_dropped() {
         steering.order_save(now, &ledger.pool(DEFAULT_POOL), &admission);
         assert_eq!(steering.saving.map(|save| save.epoch), Some(Epoch(saved)), "in epoch {epoch}");
     }
+}
+
+#[test]
+fn checkpoint_fills_store_until_its_view_is_dropped() {
+    check_saves(Some("no room".into()), [(1, 0, 1), (1, 60_000, 1), (3, 0, 1), (3, 60_000, 4), (3, 60_000, 4)]);
+}
+
+#[test]
+fn catalog_changes_starve_slow_checkpoints() {
+    check_saves(None, [1, 2, 3, 4, 5].map(|since| (since, 60_000, 1)));
+}
+
+#[test]
+fn handover_on_full_store_stops_epochs() {
+    let Bench { now, roster, mut ledger, mut vitals, .. } = Bench::new(1);
+    let members = Arc::make_mut(&mut ledger.default_pool.members);
+    (members.weights, members.owners) = (vec![Members::THREAD_WEIGHT], vec![Rank(0); VNODES].into());
+    let (config, ledger) = (Config::new("c".into(), "c".into()), ledger.pool(DEFAULT_POOL));
+    let mut steering = Steering { roster, ..Steering::new(&config, now, Term(1), &ledger) };
+    let target =
+        Target::new(ledger.members, ledger.members.workers.clone(), Vec::new(), |_| Cause::Slow, &steering.roster);
+    steering.begin_move(now, &ledger, target, false);
+    let save = SaveOrder { epoch: Epoch(0), compact: false, spread: Duration::ZERO };
+    // Each step has the checkpoint that is being written, whether the store refuses it, and whether the epochs wait.
+    let steps = [
+        (None, false, true),
+        (Some(save), false, true),
+        (Some(save), true, false),
+        (Some(save), false, false),
+        (None, false, true),
+    ];
+    for (step, (saving, is_refused, is_handing_over)) in steps.into_iter().enumerate() {
+        (vitals[0].store_wait_ms, vitals[0].store_refusal) = (60_000, is_refused.then(|| "no room".into()));
+        steering.roster.heartbeat(now, &Peer::Accepted(0), vitals[0].clone());
+        steering.saving = saving;
+        steering.advance_move(now, &ledger, true, false);
+        assert_eq!(steering.is_handing_over(), is_handing_over, "in step {step}");
+    }
+}
+
+#[test]
+fn a_member_that_the_store_refuses_is_named() {
+    let Bench { now, roster, ledger, mut vitals, .. } = Bench::new(2);
+    let (config, ledger) = (Config::new("c".into(), "c".into()), ledger.pool(DEFAULT_POOL));
+    let mut steering = Steering { roster, ..Steering::new(&config, now, Term(1), &ledger) };
+    assert_eq!(steering.store_refusal(&ledger), None);
+    vitals[1].store_refusal = Some("no room".into());
+    steering.roster.heartbeat(now, &Peer::Accepted(1), vitals[1].clone());
+    assert_eq!(steering.store_refusal(&ledger).unwrap(), "store: w1 can't write checkpoints: no room");
 }

@@ -1,4 +1,4 @@
-//! A store that is replaced by a copy, or copied elsewhere.
+//! A store that is replaced by a copy, is copied elsewhere, or refuses writes.
 
 use std::fs;
 use std::path::PathBuf;
@@ -156,4 +156,33 @@ async fn a_bucket_is_recognized_under_another_endpoint_and_its_copy_is_refused()
     let rename = |(name, value): (&str, String)| (name.to_owned(), value.replace("127.0.0.1", "localhost"));
     let environment = original.environment().map(rename).collect();
     crate::support::cluster(|layout| Layout { store: S3::STORE.into(), environment, ..layout }).await;
+}
+
+/// A file in the place of a folder refuses one kind of object, as a full directory does.
+#[tokio::test(flavor = "multi_thread")]
+async fn full_store_is_called_healthy() {
+    let (directory, cluster) = cluster(|layout| Layout { gateways: 2, ..layout }).await;
+    let [producer, bystander] = ["g1", "g2"].map(|name| cluster.client_of(name));
+    let says = async |state: &str, words: &str| {
+        let status = bystander.status().await;
+        status.is_ok_and(|it| it.state == state && it.bottleneck.unwrap_or_default().contains(words))
+    };
+    producer.sql("CREATE TABLE t (n INT)").await.unwrap();
+    let segments = directory.path().join("store/segments");
+    fs::write(&segments, "").unwrap();
+    let batch = Batch::new("t", Format::Csv, "n\n1\n");
+    let send = async {
+        loop {
+            producer.ingest("p", 1, &batch, Duration::from_secs(10)).await.unwrap_err();
+        }
+    };
+    tokio::select! {
+        () = until("the status names the store", async || says("overloaded", "g1 can't write batches: the store is failing").await) => {}
+        never = send => never,
+    }
+    // The producer does not come back.
+    fs::remove_file(&segments).unwrap();
+    let is_clear = async || producer.status().await.is_ok_and(|it| it.state == "healthy" && it.problems.is_empty());
+    until("the gateway has recovered", is_clear).await;
+    until("the other has heard of that", async || says("healthy", "").await).await;
 }

@@ -57,11 +57,14 @@ pub(crate) async fn run(gateway: Gateway, secrets: Option<PathBuf>) {
 }
 
 /// Often only the gateway that does a source's work can know its problems, and every gateway's status must show them.
+/// The same goes for a store that does not take its batches.
 async fn share_problems(gateway: &Gateway) {
-    let (mut shared, mut shared_at) = (Vec::new(), Instant::now());
+    let none = freshet_protocol::gateway::Problems::default();
+    let (mut shared, mut shared_at) = (none.clone(), Instant::now());
     loop {
-        let problems = gateway.source_problems.list();
-        if problems != shared || !problems.is_empty() && shared_at.elapsed() >= PROBLEMS_INTERVAL {
+        let (of_sources, of_store) = (gateway.source_problems.list(), gateway.store_delay());
+        let problems = freshet_protocol::gateway::Problems { of_sources, of_store };
+        if problems != shared || problems != none && shared_at.elapsed() >= PROBLEMS_INTERVAL {
             gateway.uplink.share_problems(problems.clone());
             (shared, shared_at) = (problems, Instant::now());
         }
@@ -73,7 +76,7 @@ impl Gateway {
     /// The problems that the sources have on any gateway, each once.
     pub(crate) fn problems_of_sources(&self) -> Vec<String> {
         let mut problems = BTreeSet::from_iter(self.source_problems.list());
-        problems.extend(self.uplink.cluster().source_problems().cloned());
+        problems.extend(self.uplink.cluster().problems().flat_map(|problems| &problems.of_sources).cloned());
         problems.into_iter().collect()
     }
 }
