@@ -76,6 +76,10 @@ impl Session {
             Err(error) => error,
             outcome => return outcome,
         };
+        if self.is_in_doubt && self.runner.is_some() {
+            // A write that was cancelled may still move rows. Only a takeover can shut it out, and learn whether it has.
+            error.kind = Kind::Unavailable;
+        }
         let Progress { running, applied, changes } = progress;
         let (last, mut note) = (script.changes[..applied].last(), String::new());
         let undo = last.and_then(|change| change.undo.as_ref());

@@ -381,3 +381,25 @@ async fn a_drop_beside_a_script_does_not_keep_the_rest_from_being_undone() {
     assert_ne!(request.await.unwrap().unwrap().status(), 200);
     assert_ne!(run(&cluster, 0, "TABLE new").await.0, 200);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn timed_out_script_loses_moved_rows() {
+    let cluster = start("").await;
+    // With one of these limits, the `DELETE` is likely to be cancelled after its batch has been sent.
+    for limit in [2, 10, 20, 30, 45, 70] {
+        cluster.sql(&format!("CREATE TABLE old{limit} (id INT PRIMARY KEY); INSERT INTO old{limit} VALUES (1)")).await;
+        let script = format!(
+            "CREATE TABLE new{limit} (id INT); INSERT INTO new{limit} SELECT id FROM old{limit};
+             SET statement_timeout = {limit}; DELETE FROM old{limit}; DROP TABLE old{limit}"
+        );
+        run(&cluster, 0, &script).await;
+        // Other DDL waits for the script.
+        let epoch = cluster
+            .sql(&format!(
+                "CREATE TABLE IF NOT EXISTS old{limit} (id INT); CREATE TABLE IF NOT EXISTS new{limit} (id INT)"
+            ))
+            .await;
+        let both = format!("TABLE old{limit} UNION TABLE new{limit}");
+        assert_eq!(cluster.select(&both, epoch).await, json!([[1]]), "with {limit} ms");
+    }
+}
