@@ -146,6 +146,8 @@ pub enum AggregateFunction {
         skipped: u32,
         order: Vec<SortKey>,
     },
+    /// The result of a function that is made from sums, or NULL where that is out of range.
+    OrNull(Box<AggregateFunction>),
 }
 
 impl AggregateFunction {

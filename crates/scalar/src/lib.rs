@@ -16,10 +16,11 @@ mod stages;
 pub mod text;
 mod typing;
 
-pub use self::stages::Stages;
+pub use self::stages::{Stages, can_overflow};
 pub use builtins::{Zone, function_names, unpadded};
 pub use decimal::{Decimal, QUOTIENT};
 pub use error::{Code, Error, Result};
+pub use eval::caught::as_caught;
 pub use eval::{Program, RowFailure, can_fail, check_constants, constant, fold, is_tame, whole_digits};
 pub use interval::Interval;
 pub use site::Site;

@@ -8,6 +8,24 @@ use crate::decimal::numeric;
 
 const FIRST: usize = 0;
 const SECOND: usize = 1;
+/// Ten trillion numbers of so many digits have a sum that fits, and their average does if 19 are before the point.
+const SUMMED_DIGITS_MAX: u8 = 25;
+
+/// Whether a result can be out of range for a number of rows that a cluster could ever see.
+pub fn can_overflow(call: &AggregateCall) -> bool {
+    use AggregateFunction::*;
+    match (&call.function, call.arg.as_ref().map(|arg| arg.ty)) {
+        (Sum | Avg, Some(Type::Int2 | Type::Int4 | Type::Int8)) => false,
+        (Sum | Avg, Some(Type::Numeric { scale, .. })) => {
+            let whole = call.arg.as_ref().and_then(crate::whole_digits).unwrap_or(u8::MAX - scale);
+            whole + scale > SUMMED_DIGITS_MAX || whole > 19 && call.function == Avg
+        }
+        (Final { .. }, _) => true,
+        (function, _) => {
+            matches!(function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | CovarPop | StringAgg { .. })
+        }
+    }
+}
 
 /// The aggregate calls of both phases. Those of the second take the results of the first as their arguments.
 pub struct Stages {
@@ -31,6 +49,9 @@ impl Stages {
     /// Like [`Stages::add`], but the second phase takes only the finer groups for which every condition in `filter` is
     /// true.
     pub fn add_filtered(&mut self, call: &AggregateCall, filter: Vec<Expr>) -> Option<Expr> {
+        if matches!(call.function, AggregateFunction::OrNull(_)) {
+            return self.add_exactly(call, filter);
+        }
         self.combine(call, filter, |stages, function, ty| {
             Some(stages.call(FIRST, AggregateCall { function, ty, ..call.clone() }))
         })
@@ -40,7 +61,8 @@ impl Stages {
     /// sums, so nothing is rounded and nothing can overflow before the final result.
     pub fn add_exactly(&mut self, call: &AggregateCall, filter: Vec<Expr>) -> Option<Expr> {
         use AggregateFunction::*;
-        if call.distinct || !matches!(call.function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | CovarPop) {
+        let summed = if let OrNull(function) = &call.function { function } else { &call.function };
+        if call.distinct || !matches!(summed, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | CovarPop) {
             return None;
         }
         let (function, arg) = (Box::new(call.function.clone()), call.arg.as_ref()?.ty);

@@ -2,15 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{AggregateCall, AggregateFunction, Comparison, Expr, ExprKind, Function, Type, Value};
+use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
 
 use crate::sources::Conjuncts;
 
 /// With more readers than this, the OR of their filters lets most rows pass, and is not worth its evaluation.
 pub const ALTERNATIVES_MAX: usize = 8;
-
-/// Ten trillion numbers of so many digits have a sum that fits, and their average does if 19 are before the point.
-const SUMMED_DIGITS_MAX: u8 = 25;
 
 pub fn null(ty: Type) -> Expr {
     Expr::literal(Value::Null, ty)
@@ -100,20 +97,4 @@ fn in_lists(filters: &[Vec<Expr>]) -> impl Iterator<Item = Expr> {
 fn pin(conjunct: &Expr) -> Option<(&Expr, &[Expr])> {
     let ExprKind::Call(Function::Compare(Comparison::Eq) | Function::In, args) = &conjunct.kind else { return None };
     args.split_first().filter(|(_, constants)| constants.iter().all(|arg| matches!(arg.kind, ExprKind::Literal(_))))
-}
-
-/// Whether a result can be out of range for a number of rows that a cluster could ever see.
-pub fn can_overflow(call: &AggregateCall) -> bool {
-    use AggregateFunction::*;
-    match (&call.function, call.arg.as_ref().map(|arg| arg.ty)) {
-        (Sum | Avg, Some(Type::Int2 | Type::Int4 | Type::Int8)) => false,
-        (Sum | Avg, Some(Type::Numeric { scale, .. })) => {
-            let whole = call.arg.as_ref().and_then(freshet_scalar::whole_digits).unwrap_or(u8::MAX - scale);
-            whole + scale > SUMMED_DIGITS_MAX || whole > 19 && call.function == Avg
-        }
-        (Final { .. }, _) => true,
-        (function, _) => {
-            matches!(function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | CovarPop | StringAgg { .. })
-        }
-    }
 }

@@ -93,6 +93,7 @@ fn sort_key(key: &SortKey) -> String {
 
 fn call(call: &AggregateCall) -> String {
     let name = match &call.function {
+        AggregateFunction::OrNull(function) => format!("try_{function:?}").to_lowercase(),
         AggregateFunction::Percentile { fraction, .. } => format!("percentile[{}]", f64::from_bits(*fraction)),
         AggregateFunction::ArrayAgg { order } => format!("array_agg[{}]", list(order, sort_key)),
         AggregateFunction::StringAgg { order, .. } => format!("string_agg[{}]", list(order, sort_key)),

@@ -95,6 +95,9 @@ pub fn can_fail(call: &TotalsCall, has_exceptions: bool) -> bool {
 /// `sums` are in the order that [`super::Accumulation::of`] gives their tallies.
 pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
     use AggregateFunction::*;
+    if let OrNull(function) = &call.function {
+        return Ok(result(&TotalsCall { function: (**function).clone(), ..*call }, sums).unwrap_or(Value::Null));
+    }
     let len = sums[0].to_i128().ok_or_else(|| out_of_range(Type::Int8))?;
     let scale = scale_of_argument(call);
     let divisor = if call.function == Avg { len } else { 1 };

@@ -57,7 +57,9 @@ impl Accumulation {
         let is_float = matches!(ty, Type::Float4 | Type::Float8);
         let field = |descending| Field { descending, ..Field::row(ty) };
         match &call.function {
-            Partial(function) => Self::of(&TotalsCall { function: (**function).clone(), ..call.clone() }, append_only),
+            Partial(function) | OrNull(function) => {
+                Self::of(&TotalsCall { function: (**function).clone(), ..call.clone() }, append_only)
+            }
             Final { .. } => unreachable!("a TotalsCall names the function itself"),
             Count => Self::Sums(&[Values]),
             Sum if is_float => Self::Sums(&[Values, Total, NaNs, Infinities, NegativeInfinities, NegativeZeros]),

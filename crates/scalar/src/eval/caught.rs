@@ -9,11 +9,17 @@ use arrow::datatypes::DataType;
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
 use super::{Operand, RowFailure};
-use crate::{Code, Site};
+use crate::{Code, Error, Site};
 
 const SEPARATOR: char = '\u{1f}';
 /// An error's values are cut to this length, which is more than a message shows.
 const VALUES_CHARS_MAX: usize = 256;
+
+/// The text that [`Function::Raise`] turns into this error of this expression.
+pub fn as_caught(error: &Error, expression: &str, values: &str) -> String {
+    let fields = [error.code.name(), expression, values, &error.message].map(|it| it.replace(SEPARATOR, " "));
+    fields.join(&SEPARATOR.to_string())
+}
 
 pub(super) fn catch(args: Vec<Operand>, len: usize) -> Operand {
     if args[0].failures.is_empty() {
@@ -24,8 +30,7 @@ pub(super) fn catch(args: Vec<Operand>, len: usize) -> Operand {
         let raised_before = error.site.expression().and_then(|call| description(call));
         let expression = raised_before.unwrap_or(args[1].array.as_string::<i32>().value(0));
         let values: String = error.site.values().join(" and ").chars().take(VALUES_CHARS_MAX).collect();
-        let fields = [error.code.name(), expression, &values, &error.message].map(|it| it.replace(SEPARATOR, " "));
-        texts[*row] = Some(fields.join(&SEPARATOR.to_string()));
+        texts[*row] = Some(as_caught(error, expression, &values));
     }
     Operand::new(Arc::new(StringArray::from(texts)), Type::Text)
 }

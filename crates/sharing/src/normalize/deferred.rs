@@ -12,13 +12,13 @@
 use std::collections::BTreeMap;
 
 use freshet_plan::{Aggregate, AggregateCall, Expr, ExprKind, Fingerprint, JoinKey};
-use freshet_scalar::{Stages, can_fail};
+use freshet_scalar::{Stages, can_fail, can_overflow};
 use indexmap::IndexSet;
 
 use super::Normalizer;
 use crate::crowds::Rewrite;
 use crate::estimates::{Estimator, Path};
-use crate::predicates::{can_overflow, conjuncts, or_null};
+use crate::predicates::{conjuncts, or_null};
 use crate::sources::{Conjuncts, Name, Rows, Source, columns_of};
 
 /// The second stage of an aggregate.

@@ -7,13 +7,12 @@
 //! Rows that no view wants are then evaluated too, so nothing that a pin rises above may be able to fail.
 
 use freshet_plan::{Aggregate, Comparison, Expr, ExprKind, Function, Join, JoinKey, JoinKind, Op, Type, WindowCall};
-use freshet_scalar::can_fail;
+use freshet_scalar::{can_fail, can_overflow};
 use serde::Serialize;
 
 use super::join::inline_keys;
 use super::{Normalizer, step};
 use crate::crowds::Rewrite;
-use crate::predicates::can_overflow;
 use crate::sources::{Conjuncts, Query, Rows, fingerprint};
 
 pub(super) struct Pin {

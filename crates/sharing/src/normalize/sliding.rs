@@ -10,12 +10,12 @@ use freshet_plan::{
     Aggregate, Comparison, Counting, Expr, ExprKind, Function, Join, JoinKey, JoinKind, Op, Plan, Task, Type, Value,
 };
 use freshet_scalar::calendar::{DAY, EARLIEST_TIMESTAMP};
-use freshet_scalar::can_fail;
+use freshet_scalar::{can_fail, can_overflow};
 
 use super::Normalizer;
 use super::checks::never;
 use super::join::inline_keys;
-use crate::predicates::{can_overflow, null, or_null};
+use crate::predicates::{null, or_null};
 use crate::sources::{Lookup, Query, Rows, Source, Window, columns_of};
 
 /// How many rows a relation is known to have.

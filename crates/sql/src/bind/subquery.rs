@@ -135,8 +135,7 @@ impl Binder<'_> {
     /// for just the outer rows that ask for them, so a subquery with such errors becomes an attachment.
     fn semi_join(&mut self, negated: bool, rel: Rel, on: Vec<Expr>) -> Result<Conjunct> {
         let (outer, read) = (rel.free(), on.iter().flat_map(Expr::columns).collect());
-        if !outer.is_empty()
-            && self.deferral(Errors::BesideOverflows, outer).defer(&mut rel.clone(), read, true)?.is_some()
+        if !outer.is_empty() && self.deferral(Errors::BesideTimes, outer).defer(&mut rel.clone(), read, true)?.is_some()
         {
             let exists = self.exists(rel.filter(on))?;
             return Ok(Conjunct::Predicate(if negated { not(exists) } else { exists }));
@@ -153,11 +152,7 @@ impl Binder<'_> {
     /// Adds a subquery of at most one row as an attachment. Returns its `results`, which fail where it would.
     fn add_subquery(&mut self, mut rel: Rel, results: &[Var]) -> Result<Vec<Expr>> {
         let outer = rel.free();
-        let errors = match () {
-            _ if self.is_trying => Errors::All,
-            _ if outer.is_empty() => Errors::BesideOverflows,
-            _ => Errors::WithOverflows,
-        };
+        let errors = if self.is_trying { Errors::All } else { Errors::BesideTimes };
         let is_correlated = !outer.is_empty();
         let mut results: Vec<Expr> = results.iter().map(|var| var.expr()).collect();
         let read = results.iter().flat_map(Expr::columns).collect();

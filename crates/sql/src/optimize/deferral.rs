@@ -6,26 +6,30 @@
 //!
 //! The errors of the topmost projections and aggregate travel as more columns of the subquery's one row. Any other
 //! operator gets a [`Witness`]: a second, correlated relation of only the rows that fail in it.
+//!
+//! An operator's own errors, such as the overflow of a sum, are first turned into those of an expression.
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{AggregateCall, AggregateFunction, Bound, Expr, ExprKind, Function, JoinKind, Op, Type, WindowCall};
-use freshet_scalar::{can_fail, is_tame};
+use freshet_plan::{
+    AggregateCall, AggregateFunction, Bound, Comparison, Expr, ExprKind, Frame, Function, JoinKind, Op, Type,
+    WindowCall,
+};
+use freshet_scalar::{Code, Error, as_caught, binary, can_fail, can_overflow, fold, is_tame};
 
 use crate::Result;
 use crate::rel::exprs::{
-    aggregate, and, args, boolean, if_else, is_not_null, is_over, null, or, or_null, reads_any, replace, text,
+    aggregate, and, args, bigint, boolean, compare, if_else, is_not_null, is_null, is_over, null, or, or_null,
+    reads_any, replace, text,
 };
 use crate::rel::{Context, Ids, Rel, Var, op_exprs};
 
 /// Which errors are deferred.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Errors {
-    /// All but arithmetic overflows, which the planner allows itself in a join, too.
-    BesideOverflows,
-    /// Also the overflows of numbers. Those of times are deferred only in the topmost operators, since windows and
-    /// watermarks rely on the form of their bounds.
-    WithOverflows,
+    /// The overflows of times are deferred only in the topmost operators, since windows and watermarks rely on the form
+    /// of their bounds.
+    BesideTimes,
     /// All, as under `TRY`.
     All,
 }
@@ -70,7 +74,7 @@ pub fn defer_lateral_errors(context: &Context, mut rel: Rel) -> Result<Rel> {
     if rows.sum(&blocking) == 0 || rows.free().is_disjoint(&left.ids()) {
         return Ok(rel);
     }
-    let mut deferral = Deferral { context, errors: Errors::BesideOverflows, outer, names: BTreeMap::new() };
+    let mut deferral = Deferral { context, errors: Errors::BesideTimes, outer, names: BTreeMap::new() };
     deferral.name_columns(left);
     let mut softened = rows.clone();
     softened.settle_ties(context);
@@ -89,6 +93,7 @@ impl Deferral<'_> {
             return Ok(None);
         }
         self.name_columns(rel);
+        self.express_errors(rel)?;
         let mut errors = Vec::new();
         let witnesses =
             if has_one_row { self.add_columns(rel, results, &mut errors)? } else { self.soften(rel, results)? };
@@ -106,10 +111,7 @@ impl Deferral<'_> {
     fn name_columns(&mut self, rel: &Rel) {
         rel.inputs.iter().for_each(|input| self.name_columns(input));
         let (catalog, describe) = (self.context.catalog, |expr: &Expr| self.describe(expr));
-        let call = |call: &AggregateCall| {
-            let arg = call.arg.as_ref().map_or("*".into(), describe);
-            format!("{}({arg})", format!("{:?}", call.function).to_lowercase())
-        };
+        let call = |call: &AggregateCall| self.describe_call(call);
         let names: Vec<String> = match &rel.op {
             Op::Table(id) | Op::Late(id) => catalog.tables[id].columns.iter().map(|it| it.name.clone()).collect(),
             Op::View(id) => catalog.views[id].columns.iter().map(|it| it.name.clone()).collect(),
@@ -118,6 +120,60 @@ impl Deferral<'_> {
             _ => Vec::new(),
         };
         self.names.extend(rel.defines.iter().map(|var| var.id).zip(names));
+    }
+
+    /// Makes expressions raise the errors that aggregates and series would raise themselves.
+    fn express_errors(&self, rel: &mut Rel) -> Result<()> {
+        rel.inputs.iter_mut().try_for_each(|input| self.express_errors(input))?;
+        let fail_if = |condition: Expr, error: Error, name: String, result: Expr| {
+            let error = if_else(condition, text(as_caught(&error, &name, "")), null(Type::Text));
+            if_else(Expr::call(Function::Raise, vec![error], Type::Bool), null(result.ty), result)
+        };
+        if let Op::Series { start, stop, step } = &mut rel.op {
+            let is_zero = binary("=", step.clone(), text("0"))?;
+            if fold(is_zero.clone()) != boolean(false) && !is_over(step, &self.outer) {
+                let is_called = and(vec![is_zero, is_not_null(start.clone()), is_not_null(stop.clone())]);
+                let error = Code::InvalidParameter.error("step size cannot equal zero");
+                *step = fail_if(is_called, error, self.describe(step), step.clone());
+            }
+        }
+        let calls: Vec<(usize, &mut AggregateCall, Option<Frame>)> = match &mut rel.op {
+            Op::Aggregate(it) => (it.group.len()..).zip(&mut it.calls).map(|(at, call)| (at, call, None)).collect(),
+            Op::Window(window) => {
+                let calls = window.calls.iter_mut().enumerate().filter_map(|(at, call)| match call {
+                    WindowCall::Aggregate(call, frame) => Some((at, call, Some(frame.clone()))),
+                    _ => None,
+                });
+                calls.collect()
+            }
+            _ => return Ok(()),
+        };
+        let (mut counts, mut results) = (Vec::new(), Vec::new());
+        for (at, call, frame) in calls {
+            let Some(values_min) = values_to_overflow(call) else { continue };
+            let (or_null, count) = (self.context.var(call.ty), self.context.var(Type::Int8));
+            let has_result = compare(count.expr(), Comparison::GtEq, bigint(values_min));
+            let has_overflowed = and(vec![is_null(or_null.expr()), has_result]);
+            let result = fail_if(has_overflowed, overflow(call.ty), self.describe_call(call), or_null.expr());
+            results.push((std::mem::replace(&mut rel.defines[at], or_null), result));
+            rel.defines.push(count);
+            counts.push((AggregateCall { function: AggregateFunction::Count, ty: Type::Int8, ..call.clone() }, frame));
+            call.function = AggregateFunction::OrNull(call.function.clone().into());
+        }
+        for (count, frame) in counts {
+            match (&mut rel.op, frame) {
+                (Op::Window(window), Some(frame)) => window.calls.push(WindowCall::Aggregate(count, frame)),
+                (Op::Aggregate(aggregate), _) => aggregate.calls.push(count),
+                _ => unreachable!("it is one of the two"),
+            }
+        }
+        rel.update(|rel| rel.map(results));
+        Ok(())
+    }
+
+    fn describe_call(&self, call: &AggregateCall) -> String {
+        let arg = call.arg.as_ref().map_or("*".into(), |arg| self.describe(arg));
+        format!("{}({arg})", format!("{:?}", call.function).to_lowercase())
     }
 
     fn describe(&self, expr: &Expr) -> String {
@@ -134,8 +190,7 @@ impl Deferral<'_> {
                 Errors::All => true,
                 _ if is_over(expr, &self.outer) => false,
                 _ if is_time && !is_topmost && is_tame(&with_single_rows(expr)) => false,
-                Errors::WithOverflows => true,
-                Errors::BesideOverflows => !is_tame(expr),
+                Errors::BesideTimes => true,
             }
     }
 
@@ -345,6 +400,27 @@ impl Deferral<'_> {
         let rel = witness.rel.aggregate(keys, vec![(error, aggregate(AggregateFunction::Min, witness.error))]);
         Witness { rel: rel.map(named), error: error.expr(), known }
     }
+}
+
+/// For a call whose result can be out of range, the fewest values for which that result is not NULL.
+fn values_to_overflow(call: &AggregateCall) -> Option<i64> {
+    use AggregateFunction::*;
+    match (&call.function, call.arg.as_ref()?.ty) {
+        // A mean lies between its values, and the square of a small integer has room in any result.
+        (Avg, Type::Float4 | Type::Float8) | (_, Type::Int2 | Type::Int4) => None,
+        (Sum | Avg | VarPop | StddevPop | CovarPop, _) => Some(1),
+        (VarSamp | StddevSamp, _) => Some(2),
+        _ => None,
+    }
+    .filter(|_| can_overflow(call))
+}
+
+fn overflow(ty: Type) -> Error {
+    Code::OutOfRange.error(match ty {
+        Type::Numeric { .. } => "numeric field overflow",
+        Type::Interval => "interval out of range",
+        _ => "value out of range: overflow",
+    })
 }
 
 /// The expression as if its scalar subqueries had at most one row, as a table that holds the time has.
