@@ -17,18 +17,22 @@ use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, mem, ptr, slice};
 
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-pub const ARENA_BYTES: usize = 64 << 30;
+use super::thrashing;
+
+/// It has fewer blocks than [`RUNS_MAX`], so that all of it can be resident. Otherwise thrashing might never end.
+pub const ARENA_BYTES: usize = 8 << 30;
 pub const PAGE_BYTES: usize = 8 << 10;
 const BLOCK_PAGES: usize = u64::BITS as usize;
 pub const BLOCK_BYTES: usize = BLOCK_PAGES * PAGE_BYTES;
 /// Each run of pages that is brought in can add two mappings, and Linux allows a process 65,530.
 const RUNS_MAX: usize = 20_000;
-/// With this much memory to spare, a whole block is brought in at once.
+const _: () = assert!(ARENA_BYTES / BLOCK_BYTES < RUNS_MAX);
+/// With this much memory to spare, a whole block is brought in at once. That also makes fewer runs, if those are scarce.
 const AMPLE_BYTES: usize = 16 << 20;
 /// About what the kernel takes to deliver a signal and return from it, which the handler can't measure.
 const SIGNAL_TIME: Duration = Duration::from_micros(10);
@@ -114,6 +118,14 @@ fn thread_cpu_time() -> Duration {
     // SAFETY: the call only writes to `time`.
     unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// How often this thread has had to wait in the kernel.
+fn thread_sleeps() -> libc::c_long {
+    // SAFETY: zeros are a valid value, and the call only writes to `usage`.
+    let mut usage: libc::rusage = unsafe { mem::zeroed() };
+    unsafe { libc::getrusage(libc::RUSAGE_THREAD, &raw mut usage) };
+    usage.ru_nvcsw
 }
 
 extern "C" fn on_fault(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
@@ -245,7 +257,6 @@ impl Pager {
     /// Whether there is memory for much more than is resident.
     pub fn has_ample_memory(&self) -> bool {
         self.resident_bytes.load(Relaxed) + AMPLE_BYTES <= self.resident_bytes_max.load(Relaxed)
-            && self.runs.load(Relaxed) < RUNS_MAX / 2
     }
 
     fn is_over_limits(&self) -> bool {
@@ -291,7 +302,7 @@ impl Pager {
             let in_buffer = |page: usize| buffer + (page - pages.start) * PAGE_BYTES;
             // SAFETY: these pages are within the buffer, which nobody else knows of.
             let is_intact = runs_of(block.stored & bits_of(pages.clone())).all(|mut stored| unsafe {
-                self.transfer(libc::SYS_pread64, in_buffer(stored.start), number, &stored)
+                self.counting_wait(|| self.transfer(libc::SYS_pread64, in_buffer(stored.start), number, &stored))
                     && stored.all(|page| self.checksum(in_buffer(page)) == block.checksums[page])
             });
             let (buffer, target) = (buffer as *mut c_void, (self.arena() + offset) as *mut c_void);
@@ -308,6 +319,16 @@ impl Pager {
             self.resident_bytes.fetch_add(bytes, Relaxed);
             true
         })
+    }
+
+    /// Counts the time of a read as misses if it has to wait for the disk. Waiting for a processor does not count.
+    fn counting_wait(&self, read: impl FnOnce() -> bool) -> bool {
+        let (began, sleeps) = (Instant::now(), thread_sleeps());
+        let is_read = read();
+        if thread_sleeps() != sleeps {
+            self.misses.fetch_add(thrashing::misses_in(began.elapsed()), Relaxed);
+        }
+        is_read
     }
 
     /// # Safety
@@ -434,5 +455,25 @@ impl Pager {
         let (mode, offset) = (libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE, number * BLOCK_BYTES);
         // SAFETY: nothing refers to that part of the file. If the call fails, the space stays taken until it is used again.
         unsafe { libc::fallocate(self.file.as_raw_fd(), mode, offset as libc::off_t, BLOCK_BYTES as libc::off_t) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise single pages take the place of each other for ever, however much memory is free.
+    #[test]
+    fn ample_memory_is_used_although_runs_are_scarce() {
+        let pager = Pager::install(tempfile::tempfile().unwrap(), |_| ()).unwrap();
+        // SAFETY: no other test has a pager.
+        unsafe {
+            pager.map_arena().unwrap();
+            pager.extend_to(BLOCK_BYTES);
+        }
+        pager.resident_bytes_max.store(usize::MAX, Relaxed);
+        pager.runs.store(RUNS_MAX, Relaxed);
+        pager.serve_fault(0);
+        assert_eq!(pager.resident_bytes.load(Relaxed), BLOCK_BYTES);
     }
 }

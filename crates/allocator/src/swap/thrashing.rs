@@ -4,9 +4,11 @@
 //! large sort, misses at nearly every step, and would hold up its pool for many minutes. So misses are allowed in proportion
 //! to the pages that are used. Beyond that, the limit on resident pages rises until the work gets on.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-/// A miss takes about 40 µs. So many are allowed at once, and so many more for each page and each second.
+/// About what a miss takes if the kernel has the page in its cache.
+const MISS_TIME: Duration = Duration::from_micros(40);
+/// So many misses are allowed at once, and so many more for each page and each second.
 const MISSES_AT_ONCE: f64 = 200_000.0;
 const MISSES_PER_PAGE: f64 = 6.0;
 const MISSES_PER_SECOND: f64 = 2000.0;
@@ -32,6 +34,11 @@ pub struct Usage {
     pub excess_bytes: usize,
 }
 
+/// For how many misses a wait for the disk counts. So thrashing lasts no longer on a slow disk than on a fast one.
+pub fn misses_in(wait: Duration) -> usize {
+    (wait.as_micros() / MISS_TIME.as_micros()) as usize
+}
+
 impl Thrashing {
     pub fn new(now: Instant) -> Self {
         Self { misses_left: MISSES_AT_ONCE, extra_bytes: 0, reviewed: now }
@@ -45,7 +52,9 @@ impl Thrashing {
         self.misses_left = (self.misses_left + earned).min(most) - usage.misses as f64;
         if self.misses_left < 0.0 {
             self.misses_left = MISSES_PER_RISE;
-            self.extra_bytes = usage.excess_bytes + RISE_BYTES_MIN.max(usage.excess_bytes / 2);
+            // While runs of pages are scarce, the resident ones stay short of their limit.
+            let risen = self.extra_bytes.max(usage.excess_bytes);
+            self.extra_bytes = risen + RISE_BYTES_MIN.max(risen / 2);
         } else if self.misses_left > 2.0 * MISSES_PER_RISE {
             self.extra_bytes = self.extra_bytes.saturating_sub((seconds * SINKING_BYTES_PER_SECOND) as usize);
         }
@@ -58,8 +67,6 @@ impl Thrashing {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     const PAGES: usize = 100_000;
@@ -80,5 +87,24 @@ mod tests {
         assert_eq!(play(25, 30_000, 0), 0);
         assert!(play(12, 30_000, 0) > 256 << 20);
         assert_eq!(play(600, 0, 0), 0);
+    }
+
+    #[test]
+    fn thrashing_ends_as_soon_on_a_slow_disk() {
+        for miss in [100, 1000, 10_000].map(Duration::from_micros) {
+            let began = Instant::now();
+            let mut thrashing = Thrashing::new(began);
+            let usage = Usage { misses: 1 + misses_in(miss), stored_pages: PAGES, ..Usage::default() };
+            let mut times = (1..).map(|number| miss * number).take_while(|time| time.as_secs() < 30);
+            assert!(times.any(|time| thrashing.extra_bytes(began + time, usage) > 0), "{miss:?}");
+        }
+    }
+
+    #[test]
+    fn the_limit_goes_on_rising_although_it_is_not_quite_used() {
+        let now = Instant::now();
+        let mut thrashing = Thrashing::new(now);
+        let usage = Usage { misses: 30_000, stored_pages: PAGES, ..Usage::default() };
+        assert!((0..20).any(|_| thrashing.extra_bytes(now, usage) > 256 << 20));
     }
 }
