@@ -14,6 +14,7 @@ use std::time::Duration;
 use freshet_allocator::{Swap, SwapLimits, SwapLost};
 use freshet_worker::DiskCache;
 use libmimalloc_sys as mimalloc;
+use rustix::process::{parent_process_death_signal, set_parent_process_death_signal};
 
 /// How often the resident memory is checked.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -71,7 +72,16 @@ pub fn swap_beyond(budget: u64, cache: Arc<DiskCache>, on_loss: fn()) -> std::io
             Err(SwapLost) => return on_loss(),
         }
     };
-    std::thread::Builder::new().name("swap".into()).spawn(tend).map(drop)
+    std::thread::Builder::new().name("swap".into()).spawn(with_death_signal(tend)).map(drop)
+}
+
+/// Has another thread get this one's signal for the parent's death, so that a program which it executes keeps that signal.
+fn with_death_signal<T>(work: impl FnOnce() -> T) -> impl FnOnce() -> T {
+    let signal = parent_process_death_signal().ok().flatten();
+    move || {
+        _ = set_parent_process_death_signal(signal);
+        work()
+    }
 }
 
 fn become_frugal() {
@@ -82,5 +92,19 @@ fn become_frugal() {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!(%error, "can't turn off huge pages, so the process may stay above --memory");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::Signal;
+
+    use super::*;
+
+    #[test]
+    fn the_thread_that_starts_a_worker_afresh_still_dies_with_the_parent() {
+        set_parent_process_death_signal(Some(Signal::WINCH)).unwrap();
+        let signal = std::thread::spawn(with_death_signal(parent_process_death_signal)).join().unwrap();
+        assert_eq!(signal, Ok(Some(Signal::WINCH)));
     }
 }
