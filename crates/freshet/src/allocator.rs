@@ -65,7 +65,9 @@ pub fn swap_beyond(budget: u64, cache: Arc<DiskCache>, on_loss: fn()) -> std::io
     }) else {
         return Ok(());
     };
-    // This thread must go on whatever becomes of the swap file, so it does not log.
+    // It sends the heartbeats.
+    swap.favor_this_thread();
+    // The next thread must go on whatever becomes of the swap file, so it does not log.
     let tend = move || loop {
         match swap.tend(cache.room()) {
             Ok(pause) => std::thread::sleep(pause),

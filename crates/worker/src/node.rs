@@ -134,12 +134,15 @@ pub async fn run(
     let (mut pulse, mut leader_heard) = (Pulse::new(Instant::now()), Instant::now());
     let mut reported = Progress::default();
     let (mut shutdown, mut next_tick) = (pin!(shutdown.fuse()), pin!(sleep_until(pulse.due())));
+    let mut may_frame = true;
     while !worker.exit {
         let has_more_to_send = worker.member.as_ref().is_some_and(|member| member.peers.has_more_to_send);
-        if has_more_to_send {
+        if has_more_to_send && may_frame {
             // The connections' tasks share this thread, the one to the leader among them.
             tokio::task::yield_now().await;
         }
+        // Framing a large result takes long if it must be swapped in. The leader's ticks must not queue behind that.
+        may_frame = !has_more_to_send;
         let Worker { network, job, member, loader, holdings, cache_orders, questions, .. } = &mut worker;
         tokio::select! {
             biased;
@@ -175,9 +178,9 @@ pub async fn run(
             },
             wake = poll_fn(|cx| poll_store(cx, member, loader, holdings)) => worker.wake(wake),
             () = poll_fn(|cx| cache_orders.poll_mirrored(cx)) => {}
-            () = std::future::ready(()), if has_more_to_send => {}
+            () = std::future::ready(()), if has_more_to_send => may_frame = true,
         }
-        worker.advance();
+        worker.advance(may_frame);
         for report in worker.reports.drain(..) {
             leader.send(&mut worker.network, Message::Report(report));
         }
@@ -405,7 +408,7 @@ impl Worker {
         }
     }
 
-    fn advance(&mut self) {
+    fn advance(&mut self, may_frame: bool) {
         self.direct_loader();
         if self.job.is_none() {
             self.start_job();
@@ -420,7 +423,9 @@ impl Worker {
         while let Some(fetch) = member.pipeline.next_fetch() {
             member.fetch(&self.store, fetch, Duration::ZERO);
         }
-        member.peers.send_some(&mut member.exchange);
+        if may_frame {
+            member.peers.send_some(&mut member.exchange);
+        }
         member.peers.outbox.drain(..).for_each(|(peer, message)| self.network.send(&peer, message));
         self.progress.generation = self.generation;
         self.progress.done = member.is_running().then(|| member.pipeline.done());

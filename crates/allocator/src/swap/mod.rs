@@ -257,6 +257,12 @@ impl Swap {
         })
     }
 
+    /// Has the calling thread lose as little time as may be, if it mostly copies buffers. It gets a whole block whenever it
+    /// misses a page, and other threads make the room for that.
+    pub fn favor_this_thread(&self) {
+        pager::IS_FAVORED.set(true);
+    }
+
     /// The process's resident memory: all of it, and the part that is of files such as the program.
     fn resident_bytes(&self) -> Option<(usize, usize)> {
         let mut text = [0; 256];

@@ -9,6 +9,7 @@
 //! The handler may run on any thread and at any access to the arena. So no code here allocates, and none touches a page
 //! that is not in memory or waits for a second lock while it holds that of a block.
 
+use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
@@ -34,6 +35,8 @@ const RUNS_MAX: usize = 20_000;
 const _: () = assert!(ARENA_BYTES / BLOCK_BYTES < RUNS_MAX);
 /// With this much memory to spare, a whole block is brought in at once. That also makes fewer runs, if those are scarce.
 const AMPLE_BYTES: usize = 16 << 20;
+/// A favored thread leaves eviction to the others, unless they are this far behind.
+const FAVOR_BYTES: usize = 4 << 20;
 /// About what the kernel takes to deliver a signal and return from it, which the handler can't measure.
 const SIGNAL_TIME: Duration = Duration::from_micros(10);
 /// A thread that has lost a page ends the process itself, unless somebody else has done so within this many seconds.
@@ -43,6 +46,11 @@ const LOSS_SECONDS: u32 = 5;
 const UNMAPPED: usize = 1 << 63;
 
 static PAGER: OnceLock<Pager> = OnceLock::new();
+
+thread_local! {
+    /// See [`super::Swap::favor_this_thread`].
+    pub static IS_FAVORED: Cell<bool> = const { Cell::new(false) };
+}
 
 pub struct Pager {
     file: File,
@@ -265,14 +273,17 @@ impl Pager {
 
     fn serve_fault(&self, offset: usize) {
         let (number, page) = (offset / BLOCK_BYTES, offset % BLOCK_BYTES / PAGE_BYTES);
-        let has_room = self.make_room();
+        let is_favored = IS_FAVORED.get();
+        let excess_bytes = self.resident_bytes.load(Relaxed).saturating_sub(self.resident_bytes_max.load(Relaxed));
+        let may_leave_eviction = is_favored && excess_bytes < FAVOR_BYTES && self.runs.load(Relaxed) <= RUNS_MAX;
+        let has_room = may_leave_eviction || self.make_room();
         let earlier_block = (page == 0 && number > 0).then(|| self.lock(number - 1).resident);
         let mut block = self.lock(number);
         if block.resident & (1 << page) != 0 {
             // Another thread has brought it in, or has failed to evict it.
             return;
         }
-        let wanted = if !has_room || self.has_ample_memory() {
+        let wanted = if is_favored || !has_room || self.has_ample_memory() {
             u64::MAX
         } else {
             // Those who read in order get as many pages again as they have just passed.
@@ -462,18 +473,25 @@ impl Pager {
 mod tests {
     use super::*;
 
-    /// Otherwise single pages take the place of each other for ever, however much memory is free.
+    /// Otherwise single pages take the place of each other for ever however much memory is free, or hold up heartbeats.
     #[test]
-    fn ample_memory_is_used_although_runs_are_scarce() {
+    fn whole_blocks_come_in_if_memory_is_ample_although_runs_are_scarce_and_for_a_favored_thread() {
         let pager = Pager::install(tempfile::tempfile().unwrap(), |_| ()).unwrap();
         // SAFETY: no other test has a pager.
         unsafe {
             pager.map_arena().unwrap();
-            pager.extend_to(BLOCK_BYTES);
+            pager.extend_to(2 * BLOCK_BYTES);
         }
         pager.resident_bytes_max.store(usize::MAX, Relaxed);
         pager.runs.store(RUNS_MAX, Relaxed);
         pager.serve_fault(0);
         assert_eq!(pager.resident_bytes.load(Relaxed), BLOCK_BYTES);
+
+        pager.runs.store(1, Relaxed);
+        pager.resident_bytes_max.store(0, Relaxed);
+        pager.disk_bytes_max.store(usize::MAX, Relaxed);
+        IS_FAVORED.set(true);
+        pager.serve_fault(BLOCK_BYTES + PAGE_BYTES);
+        assert_eq!(pager.resident_bytes.load(Relaxed), 2 * BLOCK_BYTES);
     }
 }
