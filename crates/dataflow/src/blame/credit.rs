@@ -215,6 +215,11 @@ impl Credit {
         self.allow_memory(records, bytes);
     }
 
+    /// Whether most of the rows that have been read are stored ones, which an edit has replayed.
+    pub fn is_mostly_replay(&self) -> bool {
+        2 * self.earned_by_replay.load(Relaxed) > self.earned.load(Relaxed)
+    }
+
     /// Whether the work is that of an operator on all its records, and not that of its readers on a few rows.
     pub fn is_receiving(&self) -> bool {
         self.advanced.load(Relaxed) > 0

@@ -486,10 +486,9 @@ impl Supervisor {
             _ => credit.cpu_allowance(limit),
         };
         let texts = &self.cpu.step_texts;
-        let for_other_batches = match leader.join {
-            Some(_) => Duration::ZERO,
-            None => texts.for_other_batches(limit, self.batches_of(leader)),
-        };
+        let is_for_input = leader.join.is_none() && !credit.is_mostly_replay();
+        let for_other_batches =
+            if is_for_input { texts.for_other_batches(limit, self.batches_of(leader)) } else { Duration::ZERO };
         let for_others = for_other_batches.max(texts.for_other_rows(limit, self.cpu.step_rows));
         allowance.saturating_add(for_others).max(self.allowance_as_costly(leader))
     }

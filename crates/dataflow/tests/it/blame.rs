@@ -344,3 +344,21 @@ fn first_flood_stops_view() {
     assert!(!is_stopped(&[50; 20]));
     assert!(is_stopped(&[1000]) && is_stopped(&[1000; 20]) && is_stopped(&[50, 1000, 50]));
 }
+
+#[test]
+fn a_flood_does_not_excuse_the_costly_replay_of_an_edit() {
+    let mut local = Local::supervised(1, 0, LIMIT, Duration::from_millis(3));
+    local.define(
+        "CREATE TABLE t (n INT, k INT); CREATE TABLE salts (k INT PRIMARY KEY, salt INT);
+         CREATE MATERIALIZED VIEW v AS SELECT max(length(md5((n + salt)::text))) FROM t JOIN salts USING (k)",
+    );
+    local.settle();
+    local.insert("t", &(0..10_000).map(|n| [n, 1]).collect::<Vec<_>>());
+    local.seal();
+    local.checkpoint();
+    (0..50).for_each(|n| local.insert("t", &[[n, 2]; 10]));
+    local.insert("salts", &[[1, 1]]);
+    local.seal();
+    assert!(is_too_slow(&mut local, "v"));
+    assert!(local.simulated_cpu_time().0 < 10 * LIMIT);
+}
