@@ -68,8 +68,10 @@ fn check_queries(queries: &[LiveSql], views: &[String]) -> Result<()> {
         let parameter_bytes = parameters.iter().map(|parameter| match parameter {
             Parameter::Unknown(Some(text))
             | Parameter::Literal(text)
-            | Parameter::Typed(freshet_plan::Value::Text(text), _) => text.len(),
-            Parameter::Typed(freshet_plan::Value::Bytes(bytes), _) => bytes.len(),
+            | Parameter::Typed(freshet_plan::Value::Text(text), _)
+            | Parameter::Declared(freshet_plan::Value::Text(text), ..) => text.len(),
+            Parameter::Typed(freshet_plan::Value::Bytes(bytes), _)
+            | Parameter::Declared(freshet_plan::Value::Bytes(bytes), ..) => bytes.len(),
             _ => 8,
         });
         if name.len() + sql.len() + parameter_bytes.sum::<usize>() > QUERY_BYTES_MAX {

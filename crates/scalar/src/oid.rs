@@ -4,6 +4,12 @@ use freshet_plan::{Element, Type};
 
 use crate::QUOTIENT;
 
+/// The types `char(n)` and `varchar`, and their arrays.
+pub const BPCHAR: u32 = 1042;
+pub const BPCHAR_ARRAY: u32 = 1014;
+pub const VARCHAR: u32 = 1043;
+pub const VARCHAR_ARRAY: u32 = 1015;
+
 /// One of PostgreSQL's types, and the Freshet type that represents it.
 #[derive(Clone, Copy, Debug)]
 pub struct KnownType {
@@ -41,8 +47,8 @@ pub const KNOWN_TYPES: &[KnownType] = &[
     known("numeric", 1700, 1231, -1, QUOTIENT),
     known("uuid", 2950, 2951, 16, Type::Uuid),
     known("jsonb", 3802, 3807, -1, Type::Jsonb),
-    known("bpchar", 1042, 1014, -1, Type::Text),
-    known("varchar", 1043, 1015, -1, Type::Text),
+    known("bpchar", BPCHAR, BPCHAR_ARRAY, -1, Type::Text),
+    known("varchar", VARCHAR, VARCHAR_ARRAY, -1, Type::Text),
     known("name", 19, 1003, 64, Type::Text),
     known("char", 18, 1002, 1, Type::Text),
     known("oid", 26, 1028, 4, Type::Oid),

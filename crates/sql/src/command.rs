@@ -1,6 +1,6 @@
 //! What a statement asks for, once its names and types are known.
 
-use freshet_plan::{Column, Plan, SortKey, Type, Value};
+use freshet_plan::{Column, Declared, Element, Plan, SortKey, Type, Value};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{TableId, ViewId};
 
@@ -60,6 +60,24 @@ pub enum Parameter {
     Literal(String),
     /// Text is read as a quoted literal where it does not fit, since JDBC declares all strings as `varchar`.
     Typed(Value, Type),
+    /// A text, or an array of them, for which it matters whether it is a `char(n)`, a `varchar` or neither.
+    Declared(Value, Type, Option<Declared>),
+}
+
+impl Parameter {
+    /// Notes the type that the client has named for it, as an OID. It is 0 if the client has left that to the server.
+    pub fn declared_as(self, oid: u32) -> Parameter {
+        use freshet_scalar::oid::{BPCHAR, BPCHAR_ARRAY, VARCHAR, VARCHAR_ARRAY};
+        let Parameter::Typed(value, ty @ (Type::Text | Type::Array(Element::Text))) = self else { return self };
+        match (oid, value) {
+            (BPCHAR | BPCHAR_ARRAY, value) => Parameter::Declared(value, ty, Some(Declared::Char(None))),
+            (_, value) if freshet_scalar::unpadded(value.clone(), ty) == value => Parameter::Typed(value, ty),
+            (0, Value::Text(text)) => Parameter::Unknown(Some(text)),
+            (0, value) => Parameter::Typed(value, ty),
+            (VARCHAR | VARCHAR_ARRAY, value) => Parameter::Declared(value, ty, Some(Declared::Varchar)),
+            (_, value) => Parameter::Declared(value, ty, None),
+        }
+    }
 }
 
 /// The types of a statement's parameters and result, whatever the parameters' values are.

@@ -28,13 +28,15 @@ pub struct Prepared {
     statement: Option<Statement>,
     /// The OIDs of the parameters' types, as the client gave them or was told them. An unknown type is 0.
     oids: Vec<u32>,
+    /// Those that the client gave.
+    declared: Vec<u32>,
     /// The columns that the client was told of.
     promised: Option<Vec<Column>>,
 }
 
 impl Prepared {
     pub fn size(&self) -> usize {
-        1024 + self.statement.as_ref().map_or(0, |statement| statement.sql().len()) + 4 * self.oids.len()
+        1024 + self.statement.as_ref().map_or(0, |statement| statement.sql().len()) + 8 * self.oids.len()
     }
 }
 
@@ -56,7 +58,12 @@ impl Connection {
         if statements.len() > 1 {
             return Err(refusal("42601", "cannot insert multiple commands into a prepared statement").into());
         }
-        let prepared = Prepared { statement: statements.pop(), oids: parse.type_oids, promised: None };
+        let prepared = Prepared {
+            statement: statements.pop(),
+            oids: parse.type_oids.clone(),
+            declared: parse.type_oids,
+            promised: None,
+        };
         let held: usize =
             self.prepared.iter().chain([(&name, &prepared)]).map(|(name, it)| name.len() + it.size()).sum();
         if held > PREPARED_BYTES_MAX {
@@ -75,12 +82,14 @@ impl Connection {
         }
         let (prepared, zone) = (&self.prepared[&name], self.session.settings.time_zone());
         let read = |(at, bytes): (usize, &Option<bytes::Bytes>)| {
-            (bytes.clone(), prepared.oids.get(at).copied().and_then(freshet_scalar::oid::type_of), binary(at))
+            let ty = prepared.oids.get(at).copied().and_then(freshet_scalar::oid::type_of);
+            (bytes.clone(), ty, prepared.declared.get(at).copied().unwrap_or(0), binary(at))
         };
         let given: Vec<_> = bind.parameters.iter().enumerate().map(read).collect();
         let parse = move || {
-            let parameters =
-                given.iter().map(|(bytes, ty, binary)| values::parameter(bytes.as_deref(), *ty, *binary, &zone));
+            let parameters = given.iter().map(|(bytes, ty, oid, binary)| {
+                Ok(values::parameter(bytes.as_deref(), *ty, *binary, &zone)?.declared_as(*oid))
+            });
             parameters.collect::<crate::Result<Vec<_>>>()
         };
         let bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();

@@ -151,6 +151,7 @@ impl<'a> Parts<'a> {
                     Parameter::Typed(Value::Int(number), given) if is_integer(*given) && is_integer(ty) => {
                         parse(&number.to_string())
                     }
+                    Parameter::Declared(..) => None,
                     Parameter::Typed(value, given) => (*given == ty && *value != Value::Null).then(|| value.clone()),
                 },
             };

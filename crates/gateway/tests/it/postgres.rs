@@ -146,6 +146,11 @@ async fn parameter_takes_wrong_type() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn char_parameter_is_text() {
+    psycopg_passes("char_parameter_is_text").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn cursors_take_all_turns() {
     psycopg_passes("cursors_take_all_turns").await;
 }

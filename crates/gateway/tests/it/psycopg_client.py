@@ -254,6 +254,28 @@ def parameter_takes_wrong_type():
         assert result.ntuples == 1 and result.get_value(0, 0).decode() == expected, (query, result.error_message)
 
 
+def char_parameter_is_text():
+    """A parameter's trailing spaces count as they do for the type that it was declared with."""
+    db, text, char, varchar, chars = connect(), 25, 1042, 1043, 1014
+    db.execute("CREATE TABLE t (v VARCHAR(4) PRIMARY KEY, c CHAR(4), t TEXT)")
+    db.execute("INSERT INTO t VALUES ('ab ', 'ab', 'ab')")
+    for condition, value, oid, holds in [
+        ("v = $1", "ab", char, True),
+        ("t = $1 AND length($1) = 2 AND nullif(v, $1) IS NULL AND $1 = 'ab '::varchar", "ab  ", char, True),
+        ("v IN ($1, 'x')", "ab", char, False),
+        ("v = ANY ($1)", "{ab}", chars, True),
+        ("c = $1 AND c = ANY (ARRAY[$1]) AND v <> $1", "ab  ", varchar, True),
+        ("c = $1", "ab  ", text, False),
+        ("c IN ($1, 'x')", "ab  ", text, True),
+        ("nullif(c, $1) IS NULL", "ab  ", 0, True),
+        ("5 = $1", "5 ", varchar, True),
+    ]:
+        db.pgconn.prepare(b"", f"SELECT v FROM t WHERE {condition}".encode(), [oid])
+        db.pgconn.describe_prepared(b"")
+        result = db.pgconn.exec_prepared(b"", [value.encode()])
+        assert not result.error_message and result.ntuples == holds, (condition, oid, result.error_message)
+
+
 def cursors():
     """A large result comes in pieces."""
     db = connect(autocommit=False)

@@ -263,7 +263,9 @@ impl Binder<'_> {
         let mut left = self.row(left)?;
         let rows = list.iter().map(|item| self.row_near(item, &left)).collect::<Result<Vec<_>>>()?;
         if left.len() == 1 {
-            return Ok(scalar::in_list(left.remove(0), rows.concat())?);
+            let mut items = rows.concat();
+            self.context.convert_listed(&left[0], &mut items);
+            return Ok(scalar::in_list(left.remove(0), items)?);
         }
         let equal = |row| self.charge(compare_rows(left.clone(), Comparison::Eq, row)?);
         Ok(or(rows.into_iter().map(equal).collect::<Result<_>>()?))

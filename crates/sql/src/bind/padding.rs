@@ -9,7 +9,7 @@ use freshet_plan::{
 use sqlparser::ast::{CharacterLength, DataType};
 
 use crate::rel::exprs::{self, args, as_literal, integer};
-use crate::rel::{Context, Var};
+use crate::rel::{Context, Ids, Var};
 use crate::syntax::builtin_name;
 
 /// The function that removes the spaces. Its result counts as a `char(n)`.
@@ -38,6 +38,20 @@ pub fn declared(written: &DataType) -> Option<Declared> {
 pub(super) fn trimmed(value: Expr) -> Expr {
     let ty = value.ty;
     Expr::call(Function::Named(UNPADDED.to_owned()), vec![value], ty)
+}
+
+/// A literal that has this type, and does not take one from its context.
+pub(super) fn constant(literal: Expr, declared: Option<Declared>) -> Expr {
+    match declared {
+        Some(Declared::Char(_)) => trimmed(retyped(literal)),
+        Some(Declared::Varchar) => retyped(retyped(literal)),
+        None => retyped(literal),
+    }
+}
+
+fn retyped(value: Expr) -> Expr {
+    let ty = value.ty;
+    Expr::call(Function::Cast, vec![value], ty)
 }
 
 /// The arguments from which the expression takes its value.
@@ -100,8 +114,10 @@ impl Context<'_> {
     /// Gives a text the type `text` or `varchar`. One cast to its own type stands for the first, and two for the second.
     /// Constant folding removes them once all types are settled.
     pub(super) fn redeclared(&self, value: Expr, wanted: Option<Declared>) -> Expr {
-        let retyped = |value: Expr| Expr::call(Function::Cast, vec![value.clone()], value.ty);
         match (self.declared(&value), wanted) {
+            (None, Some(Declared::Varchar)) if is_retyped(&value) && as_literal(&args(&value)[0]).is_some() => {
+                retyped(value)
+            }
             // The casts would hide that `a` and `a::text` are one grouping key, and only matter beside a `char(n)`.
             (None | Some(Declared::Varchar), _) if !self.declared.borrow().values().any(Declared::is_padded) => value,
             (None | Some(Declared::Char(_)), Some(Declared::Varchar)) => retyped(retyped(value)),
@@ -150,6 +166,18 @@ impl Context<'_> {
         }
     }
 
+    /// Gives the constants of an `IN` list the type of the value that is looked for, if there are several.
+    pub(super) fn convert_listed(&self, value: &Expr, items: &mut [Expr]) {
+        let is_constant = |item: &Expr| item.ty == Type::Text && exprs::reads_only(item, &Ids::new());
+        let Some(wanted) = self.declared(value).filter(|_| items.iter().filter(|it| is_constant(it)).count() > 1)
+        else {
+            return;
+        };
+        for item in items.iter_mut().filter(|item| is_constant(item) && as_literal(item).is_none()) {
+            *item = if wanted.is_padded() { trimmed(item.clone()) } else { self.redeclared(item.clone(), None) };
+        }
+    }
+
     /// Converts values to `char(n)`, if one of them is of that type and none is a `text`.
     fn trim_compared(&self, values: &mut [Expr]) {
         let is_padded = |value| self.declared(value).is_some_and(|declared| declared.is_padded());
@@ -186,6 +214,7 @@ impl Context<'_> {
             }
             // `array_position` is the first item of `array_positions`.
             Named(name) if name == "array item" && expr.ty == Type::Int4 => self.trim_operands(&mut args[0]),
+            Named(name) if name == "nullif" => self.trim_compared(args),
             Named(name) if COMPARING.contains(&name.as_str()) => self.trim_compared(args),
             Named(name) if PICKING.contains(&name.as_str()) => self.trim_alike(args),
             And | Or | Not | Case | Coalesce => {

@@ -93,6 +93,10 @@ impl Binder<'_> {
             }
             Parameters::Given(given) => match given.get(index) {
                 Some(Parameter::Typed(value, ty)) => Ok(Expr::literal(value.clone(), *ty)),
+                Some(Parameter::Declared(value, ty, declared)) => {
+                    let literal = Expr::literal(value.clone(), *ty);
+                    Ok(if self.quotes_parameters { literal } else { super::padding::constant(literal, *declared) })
+                }
                 Some(Parameter::Unknown(None)) => Ok(null(Type::Text)),
                 Some(parameter @ (Parameter::Literal(value) | Parameter::Unknown(Some(value)))) => {
                     let typed = match (parameter, self.parameter_types.get(&index)) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use freshet_plan::Type;
-use freshet_scalar::oid::{KNOWN_TYPES, KnownType, known_type, modifier_of, oid_of};
+use freshet_scalar::oid::{BPCHAR, BPCHAR_ARRAY, KNOWN_TYPES, KnownType, known_type, modifier_of, oid_of};
 
 use super::{Class, Kind, SCHEMAS, classes};
 use crate::{Control, Settings};
@@ -70,10 +70,6 @@ fn class(class: &Class, has_index: bool) -> Row {
         relhasrules: class.rule_oid().is_some(),
     ]
 }
-
-/// The types `char(n)` and `char(n)[]`.
-const BPCHAR: u32 = 1042;
-const BPCHAR_ARRAY: u32 = 1014;
 
 fn attributes<'a>(class: &'a Class) -> impl Iterator<Item = Row> + 'a {
     class.columns.iter().zip(1..).map(|(attribute, number)| {
