@@ -15,7 +15,8 @@ export function useToken(token) {
 
 export async function request(path, options = {}) {
   const token = sessionStorage.getItem("token");
-  const headers = token ? { authorization: `Bearer ${token}` } : {};
+  // No page of another origin can add a header without CORS, so either one tells the gateway that this is its own.
+  const headers = token ? { authorization: `Bearer ${token}` } : { "freshet-console": "1" };
   const response = await fetch(path, { cache: "no-store", headers, ...options });
   if (!response.ok) throw new Refusal(response.status, (await response.json()).error);
   return response;

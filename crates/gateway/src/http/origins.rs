@@ -17,6 +17,8 @@ use axum::response::{IntoResponse, Response};
 use crate::{Error, Kind, Options, Result};
 
 const SEC_FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
+/// The console sends this, since a proxy may change the `Host` or forbid a `Referer`. A page of another origin can't.
+const FROM_CONSOLE: HeaderName = HeaderName::from_static("freshet-console");
 
 pub(super) struct Origins {
     allowed: Vec<String>,
@@ -48,6 +50,7 @@ impl Origins {
         is_browser
             && !self.needs_token
             && text(AUTHORIZATION).is_none()
+            && text(FROM_CONSOLE).is_none()
             && ["/v1/fetch", "/v1/subscribe"].contains(&request.uri().path())
             && !text(REFERER).is_some_and(|page| is_allowed(&page))
     }

@@ -191,6 +191,7 @@ async fn other_origin_runs_queries_by_another_name() {
         (browse("/v1/subscribe?views=board_1"), 403),
         (browse(query).header("referer", format!("http://other.test/{}", cluster.url(0, "/"))), 403),
         (browse(query).header("referer", cluster.url(0, "/page?a")), 200),
+        (browse(query).header("referer", "http://proxy/").header("freshet-console", "1"), 200),
         (browse("/v1/status"), 200),
         (get(query), 200),
     ] {
