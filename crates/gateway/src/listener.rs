@@ -33,10 +33,13 @@ pub(crate) struct Connections {
     idle: Mutex<Idle>,
 }
 
-/// The idle connections, oldest first: since when each has been idle, and the signal that evicts it.
+/// From when a connection may be evicted, and a number that tells it from others.
+type Turn = (Instant, u64);
+
+/// The idle connections, each with the signal that evicts it.
 #[derive(Default)]
 struct Idle {
-    by_number: BTreeMap<u64, (Instant, CancellationToken)>,
+    by_turn: BTreeMap<Turn, CancellationToken>,
     last_number: u64,
 }
 
@@ -52,10 +55,10 @@ impl Connections {
 
     /// Evicts the connections that have been idle longest. Returns whether there is room for another then.
     fn make_room(&self) -> bool {
-        let idle = &mut self.idle().by_number;
+        let idle = &mut self.idle().by_turn;
         while idle.len() >= self.idle_max {
-            let Some(oldest) = idle.first_entry().filter(|it| it.get().0.elapsed() >= IDLE_MIN) else { return false };
-            oldest.remove().1.cancel();
+            let Some(oldest) = idle.first_entry().filter(|it| it.key().0 <= Instant::now()) else { return false };
+            oldest.remove().cancel();
         }
         true
     }
@@ -64,7 +67,7 @@ impl Connections {
 /// One connection's place among all. It is idle at first.
 pub(crate) struct Place {
     connections: Arc<Connections>,
-    number: Mutex<Option<u64>>,
+    turn: Mutex<Option<Turn>>,
     /// Cancelled when the connection must close, to make room for a newer one.
     pub evicted: CancellationToken,
     _permit: OwnedSemaphorePermit,
@@ -72,14 +75,23 @@ pub(crate) struct Place {
 
 impl Place {
     pub fn set_idle(&self, is_idle: bool) {
-        let (mut idle, mut number) = (self.connections.idle(), self.number.lock().expect("bookkeeping can't panic"));
-        if let Some(number) = number.take() {
-            idle.by_number.remove(&number);
+        self.evict_after(is_idle.then_some(IDLE_MIN));
+    }
+
+    /// Gives a TLS handshake all of its time. In a crowd each takes seconds, and if they were cut short, none would finish.
+    pub fn allow_handshake(&self, time: Duration) {
+        self.evict_after(Some(time));
+    }
+
+    fn evict_after(&self, time: Option<Duration>) {
+        let (mut idle, mut turn) = (self.connections.idle(), self.turn.lock().expect("bookkeeping can't panic"));
+        if let Some(turn) = turn.take() {
+            idle.by_turn.remove(&turn);
         }
-        if is_idle {
+        if let Some(time) = time {
             idle.last_number += 1;
-            let number = *number.insert(idle.last_number);
-            idle.by_number.insert(number, (Instant::now(), self.evicted.clone()));
+            let turn = *turn.insert((Instant::now() + time, idle.last_number));
+            idle.by_turn.insert(turn, self.evicted.clone());
         }
     }
 }
@@ -111,7 +123,7 @@ impl Listener {
                         sleep(Duration::from_millis(10)).await;
                     }
                     let (connections, evicted) = (self.connections.clone(), CancellationToken::new());
-                    let place = Place { connections, number: Mutex::default(), evicted, _permit: permit };
+                    let place = Place { connections, turn: Mutex::default(), evicted, _permit: permit };
                     place.set_idle(true);
                     return (socket, client.ip(), place);
                 }
@@ -141,4 +153,24 @@ fn tune(socket: &TcpStream) -> std::io::Result<()> {
         SockRef::from(socket).set_tcp_thin_linear_timeouts(true)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn crowd_evicts_handshakes() {
+        let connections = Connections::new(3, 2 * MEMORY_PER_IDLE_CONNECTION);
+        let place = || {
+            let (_permit, connections) = (connections.places.clone().try_acquire_owned().unwrap(), connections.clone());
+            Place { connections, turn: Mutex::default(), evicted: CancellationToken::new(), _permit }
+        };
+        let (shaking_hands, idle) = (place(), place());
+        shaking_hands.allow_handshake(10 * IDLE_MIN);
+        idle.set_idle(true);
+        assert!(!connections.make_room());
+        tokio::time::advance(2 * IDLE_MIN).await;
+        assert!(connections.make_room() && idle.evicted.is_cancelled() && !shaking_hands.evicted.is_cancelled());
+    }
 }

@@ -122,6 +122,7 @@ impl Front {
         let socket = Timed::new(socket);
         let arrivals = socket.arrivals.clone();
         let Some(tls) = &self.tls else { return self.serve(socket, arrivals, client, place).await };
+        place.allow_handshake(HANDSHAKE_MAX);
         let handshake = place.evicted.run_until_cancelled(tls.accept(socket)).boxed();
         if let Ok(Some(Ok(socket))) = timeout(HANDSHAKE_MAX, handshake).await {
             arrivals.expect_request();

@@ -96,6 +96,9 @@ impl Server {
 impl Front {
     async fn serve(self: Arc<Self>, socket: TcpStream, client: IpAddr, place: Place) {
         let (cancel, key) = (Arc::new(Notify::new()), rand::random());
+        if self.tls.is_some() {
+            place.allow_handshake(STARTUP_MAX);
+        }
         let greeting = place.evicted.run_until_cancelled(startup::greet(&self, socket, key));
         let Ok(Some(Some((greeted, _seat)))) = timeout(STARTUP_MAX, greeting).await else { return };
         place.set_idle(false);
