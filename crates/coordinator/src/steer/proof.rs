@@ -19,6 +19,11 @@ use super::Roster;
 use super::warden::{OUT_OF_MEMORY, Stops};
 use crate::log::{Members, PoolLedger};
 
+/// If memory runs out again within so many epochs of a trial's end, the load is likely to last. The next trial then covers
+/// the second number of epochs that are yet to be sealed, since each failure costs a rollback.
+const RELAPSE_EPOCHS: u64 = 16;
+const EXTRA_EPOCHS: u64 = 64;
+
 /// The newest epoch in which a member has halted or died, provided that it was running one epoch at a time.
 pub fn failed_epoch(roster: &Roster, members: &Members) -> Option<Epoch> {
     let of_halt = |progress: &Progress| {
@@ -63,7 +68,16 @@ pub fn require(mut suspects: Stops, hogs: Vec<ViewId>, failed: Option<Epoch>, le
     suspects.tables.stopped.retain(|table, _| guilty.contains(&Culprit::Table(*table)));
     if untried || !irreplaceable.is_empty() {
         irreplaceable.extend(running.iter().flat_map(|trial| trial.irreplaceable.iter().cloned()));
-        suspects.trial = Some(Trial { upto: running.map_or(ledger.sealed().epoch, |trial| trial.upto), irreplaceable });
+        let sealed = ledger.sealed().epoch;
+        let has_just_ended = |trial: &Trial| failed.is_some_and(|failed| failed.0 <= trial.upto.0 + RELAPSE_EPOCHS);
+        let upto = match running {
+            Some(trial) => trial.upto.min(sealed),
+            None if irreplaceable.is_empty() && ledger.members.trial.as_ref().is_some_and(has_just_ended) => {
+                Epoch(sealed.0 + EXTRA_EPOCHS)
+            }
+            None => sealed,
+        };
+        suspects.trial = Some(Trial { upto, irreplaceable });
     }
     // They share their state, so stopping only some of them would free nothing.
     let hogs = Culprit::Views(hogs);
@@ -133,6 +147,17 @@ mod tests {
         let mut ledger = ledger();
         assert!(blame(&mut ledger, &[1], OUT_OF_MEMORY, false).is_empty());
         assert_eq!(blame(&mut ledger, &[1], OUT_OF_MEMORY, false), [1]);
+    }
+
+    #[test]
+    fn flood_keeps_rolling_back() {
+        let (mut ledger, upto) = (ledger(), |ledger: &Ledger| ledger.default_pool.members.trial.as_ref().unwrap().upto);
+        assert!(blame(&mut ledger, &[1], OUT_OF_MEMORY, false).is_empty());
+        assert_eq!(upto(&ledger), Epoch(0));
+        assert!(blame(&mut ledger, &[1], OUT_OF_MEMORY, true).is_empty());
+        assert_eq!(upto(&ledger), Epoch(EXTRA_EPOCHS));
+        assert!(blame(&mut ledger, &[2], SLOW, false).is_empty());
+        assert_eq!(upto(&ledger), Epoch(0), "limits for each step are only for the epochs that are in doubt");
     }
 
     #[test]
