@@ -90,7 +90,14 @@ impl Gateway {
             Step::check(step.as_ref(), catalog, &statements)?;
             let stops = gateway.stopped(catalog).into_stops();
             let earlier = relations_of(catalog).collect();
+            let old_names = matches!(step, Some(Step::End(..)))
+                .then(|| (catalog.former_names.clone(), catalog.vacated_names.clone()));
             let defined = freshet_sql::define_request(catalog, &statements, &stops)?;
+            // A name that an undo takes back must lead nowhere, since a token for it could go on reading under it.
+            if let Some((former, vacated)) = old_names {
+                catalog.former_names.retain(|name, _| former.contains_key(name));
+                catalog.vacated_names.retain(|name, _| vacated.contains_key(name));
+            }
             let has_changed = defined.has_changed || step.is_some();
             step.iter().for_each(|step| step.record(catalog));
             *noted.lock().unwrap() = Planned::of(defined, &earlier, catalog);

@@ -253,3 +253,20 @@ async fn a_live_query_moves_to_a_table_that_takes_its_views_old_name() {
     assert_eq!(news(&mut subscription).await["reason"], "view_dropped");
     assert_eq!(resumed_query(&cluster, "m", taken).await, 400);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undone_rename_leaves_its_name_no_more() {
+    let ddl = "CREATE TABLE t (id INT); INSERT INTO t VALUES (0); CREATE MATERIALIZED VIEW first AS SELECT id FROM t";
+    let cluster = Cluster::start(ddl).await;
+    let before = cluster.sql("ALTER MATERIALIZED VIEW first RENAME TO secret").await;
+    let script =
+        "ALTER MATERIALIZED VIEW secret RENAME TO shown; INSERT INTO t SELECT 1 / id FROM t; DROP TABLE t CASCADE";
+    assert_eq!(cluster.post(1, "/v1/sql", "text/plain", script).await.0, 400);
+    cluster.sql("INSERT INTO t VALUES (1)").await;
+    for (name, is_known) in [("shown", false), ("first", true), ("secret", true)] {
+        for subject in [format!("views={name}"), format!("query.q=SELECT+id+FROM+{name}")] {
+            let (status, reply) = cluster.get(1, &format!("/v1/fetch?{subject}&after={before}")).await;
+            assert_eq!(status == 200, is_known, "{subject}: {reply}");
+        }
+    }
+}
