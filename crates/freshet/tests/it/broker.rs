@@ -1,6 +1,10 @@
 //! Two brokers that speak Kafka's protocol for one test, Tansu and librdkafka's own, and a way to write to any.
 
-use std::net::{SocketAddr, TcpStream};
+use std::ffi::OsString;
+use std::fs;
+use std::mem::ManuallyDrop;
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::os::fd::FromRawFd;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,9 +85,23 @@ impl Mock {
         self.cluster().apiversion(RDKafkaApiKey::Fetch, Some(0), Some(11)).unwrap();
     }
 
-    /// Closes its clients' connections.
+    /// Closes the connections of the first broker's clients, which are among this process's descriptors.
+    ///
+    /// The broker's own way to go down also binds its port anew. That aborts the process if a child that another test
+    /// has just forked still holds the listener.
     pub fn restart(&self) {
-        self.cluster().broker_down(1).and_then(|()| self.cluster().broker_up(1)).unwrap();
+        let address: SocketAddr = self.address().split(',').next().unwrap().parse().unwrap();
+        let is_accepted = |socket: &TcpStream| socket.local_addr().ok() == Some(address) && socket.peer_addr().is_ok();
+        let accepted = |name: OsString| {
+            // SAFETY: the descriptor is never closed here. If its owner has closed it, the calls on it only fail.
+            let borrowed = ManuallyDrop::new(unsafe { TcpStream::from_raw_fd(name.to_str()?.parse().ok()?) });
+            // The number may come to mean another socket, so the copy is checked too.
+            is_accepted(&borrowed).then(|| borrowed.try_clone().ok())?.filter(is_accepted)
+        };
+        let descriptors = fs::read_dir("/dev/fd").unwrap().flatten();
+        let connections: Vec<TcpStream> = descriptors.filter_map(|entry| accepted(entry.file_name())).collect();
+        assert!(!connections.is_empty(), "the broker has no client");
+        connections.iter().for_each(|connection| _ = connection.shutdown(Shutdown::Both));
     }
 
     /// Of partition 0.
