@@ -356,10 +356,27 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1153](1153-a-trial-is-overload.md) A trial is overload
 - [1154](1154-indexes-resume-with-their-table.md) Indexes resume with their table
 - [1155](1155-a-full-table-is-listed.md) A table that refuses batches is listed as stopped
+- [1170](1170-thrashing-that-never-ends.md) Thrashing that never ends
+- [1171](1171-a-swapping-worker-is-given-up.md) A worker that swaps is given up
+- [1172](1172-a-runaway-that-swaps.md) A runaway that swaps is found late
 - [1180](1180-a-live-query-follows-a-rename.md) A live query follows a rename
 - [1181](1181-copies-that-can-be-told-apart.md) Copies of a store that can be told from the original
 - [1182](1182-a-format-has-a-revision.md) A format has a revision
 - [1183](1183-a-composite-type-that-changes.md) A followed table notices that a composite type has changed
 - [1184](1184-four-caveats-that-are-bugs.md) Four caveats that are open bugs
+- [1200](1200-a-full-store-was-called-healthy.md) A full store was called healthy
+- [1201](1201-a-handover-on-a-full-store.md) A handover on a full store stopped all epochs for good
+- [1202](1202-catalog-changes-starved-slow-checkpoints.md) Changes of the catalog starved slow checkpoints
+- [1203](1203-a-drop-can-leave-the-store-full.md) A DROP can leave the store full
+- [1220](1220-a-parameter-keeps-its-kind-of-text.md) A parameter keeps its kind of text
+- [1221](1221-a-flood-stays-in-small-steps.md) A flood stays in small steps
+- [1222](1222-the-console-behind-a-proxy.md) The console behind a proxy lost its live views
+- [1223](1223-a-crowd-evicted-its-own-handshakes.md) A crowd evicted its own TLS handshakes
 - [1240](1240-a-new-leader-kept-a-script-from-being-undone.md) A new leader kept a script from being undone
+- [1241](1241-a-script-that-timed-out-lost-its-rows.md) A script that timed out lost the rows that it moved
+- [1242](1242-a-sum-overflowed-for-a-row-that-nobody-asked-for.md) A sum overflowed for a row that nobody asked for
+- [1260](1260-the-engine-holds-what-the-worker-lists.md) The engine holds what the worker lists
+- [1261](1261-the-lead-is-not-passed-back-and-forth.md) The lead is not passed back and forth
+- [1262](1262-a-hot-key-on-a-crowded-machine.md) The owner of a hot key is not slow because the machine is crowded
 - [1300](1300-a-port-was-given-up-before-it-was-used.md) The gateway's tests gave a port up before they used it
+- [1301](1301-a-mock-broker-aborted-the-tests.md) A mock broker aborted the tests
