@@ -611,8 +611,10 @@ async fn neither_is_the_survivor_of_workers_that_die_one_after_another() {
     lose_all_workers_but_one(Duration::from_millis(150)).await;
 }
 
+/// The state must be too large for one worker whenever the checkpoints come. Each member keeps 9 MiB of it in memory
+/// even after a flush, and one worker is given up to 80 MiB, so eight members would be too few.
 async fn lose_all_workers_but_one(pause: Duration) {
-    let mut scene = Scene::new(8, "64MiB", "1h").await;
+    let mut scene = Scene::new(12, "64MiB", "1h").await;
     scene.run("CREATE TABLE k (id INT PRIMARY KEY, body TEXT)").await;
     for part in 0..10 {
         let ids = format!("generate_series({part} * 10000, {part} * 10000 + 9999) id");
