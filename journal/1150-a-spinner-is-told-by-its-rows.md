@@ -1,5 +1,7 @@
 # 1150: A spinner is told by what each row costs
 
+[1302](1302-a-wait-is-better-than-lost-rows.md) has undone this fix.
+
 Cases: `promises.spinner_over_retention_holds_up_all`, with `workers.fan_out_stops_view` still gone.
 
 **How it showed.** A view over a retention took 5 ms for each of 50,000 rows, and held up its pool for minutes. [1000](1000-only-one-change-is-proof.md) had undone its stop, to spare a join with a large fan-out.

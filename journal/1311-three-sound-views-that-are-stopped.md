@@ -8,6 +8,6 @@ A review of 1150 to 1152 reproduced what those pages name as their costs. Each o
 - A view makes 2.5 million numbers of each row with `generate_series`, and gets 100 rows. A step of its trial has 64 of them, and only functions of text show that they are getting on.
 - A view makes 10 kB of each row, and its worker is killed eight times during one batch. The deaths count as proof.
 
-All three are known issues, and no fix was tried. The second could be fixed by steps that begin with one row, and grow while they are quick. The others need a stop that keeps the view's state.
+[1302](1302-a-wait-is-better-than-lost-rows.md) has since fixed the first. The others are known issues, and no fix was tried. The second could be fixed by steps that begin with one row, and grow while they are quick. The others need a stop that keeps the view's state.
 
 A join of 400,000 pairs, of which 10,000 take milliseconds, was not stopped. Nor were three `count(DISTINCT ..)` over one batch of two million rows, on a worker with 128 MiB.

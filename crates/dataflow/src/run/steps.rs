@@ -3,8 +3,8 @@
 //! The rows that an operator emits from its records and its state begin new steps, as the input's do, and so do the pairs
 //! that a join tests. Rows that are made out of those stay in their step.
 //!
-//! Steps add up in three cases: for the stored rows that one change makes a join go over, for a join whose work grows with the
-//! square of one batch, and if each of them takes milliseconds for a row.
+//! Steps add up in two cases: for the stored rows that one change makes a join go over, and for a join whose work grows with
+//! the square of one batch.
 
 use std::time::{Duration, Instant};
 
