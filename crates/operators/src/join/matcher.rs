@@ -33,12 +33,22 @@ pub struct Visits {
 /// Whether the changes to the two sides have [`SQUARE_PAIRS_MIN`] pairs with equal keys among themselves, even without the
 /// [`StepSize::other_rows`], which could have come in another epoch.
 pub fn is_square(left: &[Change], right: &[Change], other_rows: usize) -> bool {
-    let mut counts = HashMap::<&[u8], [usize; 2], FixedState>::default();
-    for (side, changes) in [left, right].into_iter().enumerate() {
-        changes.iter().for_each(|change| counts.entry(change.key.bytes()).or_default()[side] += 1);
-    }
     let pairs = |counts: &[usize; 2]| counts.iter().map(|count| count.saturating_sub(other_rows)).product::<usize>();
-    counts.values().map(pairs).sum::<usize>() >= SQUARE_PAIRS_MIN
+    count_by_key(left, right).values().map(pairs).sum::<usize>() >= SQUARE_PAIRS_MIN
+}
+
+/// For each key of the side with fewer changes, how many that side has and how many the other. A table of all the keys of
+/// a large batch would thrash the swap file.
+fn count_by_key<'a>(left: &'a [Change], right: &'a [Change]) -> HashMap<&'a [u8], [usize; 2], FixedState> {
+    let (fewer, more) = if left.len() <= right.len() { (left, right) } else { (right, left) };
+    let mut counts = HashMap::<&[u8], [usize; 2], FixedState>::default();
+    fewer.iter().for_each(|change| counts.entry(change.key.bytes()).or_default()[0] += 1);
+    for change in more {
+        if let Some(counts) = counts.get_mut(change.key.bytes()) {
+            counts[1] += 1;
+        }
+    }
+    counts
 }
 
 /// A change, and a row that the other side has under its key.
@@ -245,5 +255,15 @@ mod tests {
         let changes = vec![Change { key: Key::new(Vnode::SHARED, b"key"), row: &[], count: 1 }; 34_000];
         assert!(is_square(&changes, &changes, 0) && is_square(&changes, &changes, 100));
         assert!(!is_square(&changes, &changes, 3000));
+    }
+
+    #[test]
+    fn joined_batch_passes_memory() {
+        let keys: Vec<_> = (0..1000u32).map(u32::to_le_bytes).collect();
+        let many: Vec<_> =
+            keys.iter().map(|key| Change { key: Key::new(Vnode::SHARED, key), row: &[], count: 1 }).collect();
+        for counts in [count_by_key(&many, &many[..1]), count_by_key(&many[..1], &many)] {
+            assert_eq!(counts.into_values().collect::<Vec<_>>(), [[1, 1]]);
+        }
     }
 }
