@@ -72,6 +72,8 @@ pub struct Pager {
     /// The faults that have read the file, and the pages that were used for the first time, since these were last taken.
     pub misses: AtomicUsize,
     pub new_pages: AtomicUsize,
+    /// How many threads are in the handler.
+    faulting: AtomicUsize,
     /// Each is set when that happens, and cleared by whoever tends the swap file.
     pub has_evicted: AtomicBool,
     pub has_failed_to_write: AtomicBool,
@@ -142,7 +144,9 @@ extern "C" fn on_fault(signal: c_int, info: *mut libc::siginfo_t, context: *mut 
     let (address, errno) = unsafe { ((*info).si_addr() as usize, *libc::__errno_location()) };
     let offset = address.wrapping_sub(pager.arena());
     if offset < pager.block_count() * BLOCK_BYTES {
-        pager.timed(|| pager.serve_fault(offset));
+        let others = pager.faulting.fetch_add(1, Relaxed);
+        pager.timed(|| pager.serve_fault(offset, others));
+        pager.faulting.fetch_sub(1, Relaxed);
         // SAFETY: as above.
         unsafe { *libc::__errno_location() = errno };
     } else if pager.previous_handler.sa_flags & libc::SA_SIGINFO != 0 {
@@ -185,6 +189,7 @@ impl Pager {
             disk_bytes_max: 0.into(),
             misses: 0.into(),
             new_pages: 0.into(),
+            faulting: 0.into(),
             has_evicted: false.into(),
             has_failed_to_write: false.into(),
             has_lost_page: false.into(),
@@ -271,7 +276,8 @@ impl Pager {
         self.resident_bytes.load(Relaxed) > self.resident_bytes_max.load(Relaxed) || self.runs.load(Relaxed) > RUNS_MAX
     }
 
-    fn serve_fault(&self, offset: usize) {
+    /// `others` is the number of other threads that are being served.
+    fn serve_fault(&self, offset: usize, others: usize) {
         let (number, page) = (offset / BLOCK_BYTES, offset % BLOCK_BYTES / PAGE_BYTES);
         let is_favored = IS_FAVORED.get();
         let excess_bytes = self.resident_bytes.load(Relaxed).saturating_sub(self.resident_bytes_max.load(Relaxed));
@@ -290,7 +296,9 @@ impl Pager {
             let passed = earlier_block.unwrap_or(block.resident.unbounded_shl((BLOCK_PAGES - page) as u32));
             bits_of(page..BLOCK_PAGES.min(page + (passed.leading_ones() as usize).max(1)))
         };
-        self.misses.fetch_add(usize::from(block.stored & (1 << page) != 0), Relaxed);
+        if block.stored & (1 << page) != 0 {
+            self.misses.fetch_add(thrashing::misses_beside(others), Relaxed);
+        }
         self.new_pages.fetch_add((wanted & !block.resident & !block.stored).count_ones() as usize, Relaxed);
         if !self.bring_in(number, &mut block, wanted) {
             drop(block);
@@ -484,14 +492,14 @@ mod tests {
         }
         pager.resident_bytes_max.store(usize::MAX, Relaxed);
         pager.runs.store(RUNS_MAX, Relaxed);
-        pager.serve_fault(0);
+        pager.serve_fault(0, 0);
         assert_eq!(pager.resident_bytes.load(Relaxed), BLOCK_BYTES);
 
         pager.runs.store(1, Relaxed);
         pager.resident_bytes_max.store(0, Relaxed);
         pager.disk_bytes_max.store(usize::MAX, Relaxed);
         IS_FAVORED.set(true);
-        pager.serve_fault(BLOCK_BYTES + PAGE_BYTES);
+        pager.serve_fault(BLOCK_BYTES + PAGE_BYTES, 0);
         assert_eq!(pager.resident_bytes.load(Relaxed), 2 * BLOCK_BYTES);
     }
 }

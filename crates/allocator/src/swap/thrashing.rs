@@ -12,6 +12,8 @@ const MISS_TIME: Duration = Duration::from_micros(40);
 const MISSES_AT_ONCE: f64 = 200_000.0;
 const MISSES_PER_PAGE: f64 = 6.0;
 const MISSES_PER_SECOND: f64 = 2000.0;
+/// So many other threads can be served beside one without slowing it much.
+const UNHINDERED_THREADS: usize = 3;
 /// The limit rises by half of what it has risen so far, but at least by this much. It may do so again after so many misses.
 const RISE_BYTES_MIN: usize = 16 << 20;
 const MISSES_PER_RISE: f64 = 20_000.0;
@@ -37,6 +39,12 @@ pub struct Usage {
 /// For how many misses a wait for the disk counts. So thrashing lasts no longer on a slow disk than on a fast one.
 pub fn misses_in(wait: Duration) -> usize {
     (wait.as_micros() / MISS_TIME.as_micros()) as usize
+}
+
+/// For how many misses one counts while so many other threads are being served. They all wait for each other in the kernel,
+/// which changes a process's mappings one at a time.
+pub fn misses_beside(others: usize) -> usize {
+    others.saturating_sub(UNHINDERED_THREADS).max(1)
 }
 
 impl Thrashing {
@@ -106,5 +114,15 @@ mod tests {
         let mut thrashing = Thrashing::new(now);
         let usage = Usage { misses: 30_000, stored_pages: PAGES, ..Usage::default() };
         assert!((0..20).any(|_| thrashing.extra_bytes(now, usage) > 256 << 20));
+    }
+
+    #[test]
+    fn swapping_runaway_holds_up_pool_no_longer_for_having_many_threads() {
+        let rises = |others| {
+            let usage = Usage { misses: 50_000 * misses_beside(others), stored_pages: PAGES, ..Usage::default() };
+            let now = Instant::now();
+            Thrashing::new(now).extra_bytes(now, usage) > 0
+        };
+        assert!(!rises(0) && !rises(UNHINDERED_THREADS) && rises(31));
     }
 }
