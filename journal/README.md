@@ -381,6 +381,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1300](1300-a-port-was-given-up-before-it-was-used.md) The gateway's tests gave a port up before they used it
 - [1301](1301-a-mock-broker-aborted-the-tests.md) A mock broker aborted the tests
 - [1302](1302-a-wait-is-better-than-lost-rows.md) A wait is better than lost rows
+- [1303](1303-many-threads-that-swap.md) Many threads that swap wait for each other
 - [1310](1310-an-undone-rename-left-its-name.md) An undone rename left its name
 - [1311](1311-three-sound-views-that-are-stopped.md) Three sound views over a retention that are still stopped
 - [1320](1320-a-flushed-state-fits-a-lone-survivor.md) A flushed state fits a lone survivor
+- [1321](1321-a-trial-counts-only-the-keys-of-a-joins-smaller-side.md) A trial counts only the keys of a join's smaller side
