@@ -12,4 +12,7 @@ where it took 333.
 
 **Test.** `joined_batch_passes_memory` in `operators`.
 
-**Cost.** None. If both sides get millions of keys in one epoch, the table is still that large.
+**Cost.** None.
+
+**Still open.** If both sides get millions of keys in one epoch, the table is as large as before (`workers.self_joined_batch_passes_memory`, 465 MiB). We tried a first count in
+262,144 buckets of keys, which rules out a billion pairs without that table. The worker still took 296 MiB, for a cause that we have not found, so that change was left out.
