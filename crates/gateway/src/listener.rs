@@ -10,7 +10,7 @@ use std::time::Duration;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::StartError;
@@ -116,7 +116,12 @@ impl Listener {
     pub async fn accept(&self) -> (TcpStream, IpAddr, Place) {
         let permit = self.connections.places.clone().acquire_owned().await.expect("the semaphore is never closed");
         loop {
-            match self.listener.accept().await {
+            let Ok(accepted) = timeout(IDLE_MIN, self.listener.accept()).await else {
+                // Connections also become idle by being answered, so there can be too many though none arrives.
+                self.connections.make_room();
+                continue;
+            };
+            match accepted {
                 Ok((socket, client)) => {
                     tune(&socket).ok();
                     while !self.connections.make_room() {
@@ -159,16 +164,27 @@ fn tune(socket: &TcpStream) -> std::io::Result<()> {
 mod tests {
     use super::*;
 
+    fn idle_place(connections: &Arc<Connections>) -> Place {
+        let (_permit, connections) = (connections.places.clone().try_acquire_owned().unwrap(), connections.clone());
+        let place = Place { connections, turn: Mutex::default(), evicted: CancellationToken::new(), _permit };
+        place.set_idle(true);
+        place
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn answered_connections_are_evicted_though_none_arrives() {
+        let connections = Connections::new(4, 2 * MEMORY_PER_IDLE_CONNECTION);
+        let places = [(); 3].map(|()| idle_place(&connections));
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), connections).unwrap();
+        assert!(timeout(3 * IDLE_MIN, listener.accept()).await.is_err());
+        assert!(places[0].evicted.is_cancelled() && !places[2].evicted.is_cancelled());
+    }
+
     #[tokio::test(start_paused = true)]
     async fn crowd_evicts_handshakes() {
         let connections = Connections::new(3, 2 * MEMORY_PER_IDLE_CONNECTION);
-        let place = || {
-            let (_permit, connections) = (connections.places.clone().try_acquire_owned().unwrap(), connections.clone());
-            Place { connections, turn: Mutex::default(), evicted: CancellationToken::new(), _permit }
-        };
-        let (shaking_hands, idle) = (place(), place());
+        let (shaking_hands, idle) = (idle_place(&connections), idle_place(&connections));
         shaking_hands.allow_handshake(10 * IDLE_MIN);
-        idle.set_idle(true);
         assert!(!connections.make_room());
         tokio::time::advance(2 * IDLE_MIN).await;
         assert!(connections.make_room() && idle.evicted.is_cancelled() && !shaking_hands.evicted.is_cancelled());
