@@ -382,6 +382,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1301](1301-a-mock-broker-aborted-the-tests.md) A mock broker aborted the tests
 - [1302](1302-a-wait-is-better-than-lost-rows.md) A wait is better than lost rows
 - [1303](1303-many-threads-that-swap.md) Many threads that swap wait for each other
+- [1304](1304-answered-connections-were-not-evicted.md) Connections that had been answered were not evicted
+- [1305](1305-a-test-blocked-its-own-request.md) A test blocked its own request
 - [1310](1310-an-undone-rename-left-its-name.md) An undone rename left its name
 - [1311](1311-three-sound-views-that-are-stopped.md) Three sound views over a retention that are still stopped
 - [1320](1320-a-flushed-state-fits-a-lone-survivor.md) A flushed state fits a lone survivor

@@ -144,7 +144,7 @@ impl Scene {
 
     /// Stands in for the kernel's out-of-memory killer.
     async fn kill_large_workers_until_a_stop(&mut self) {
-        let client = self.client.clone();
+        let client = self.cluster.client();
         let kernel = async {
             loop {
                 for name in self.cluster.running(Role::Worker) {
@@ -155,14 +155,19 @@ impl Scene {
                 sleep(Duration::from_millis(5)).await;
             }
         };
-        let found = async {
+        let found = async move {
             while client.status().await.unwrap().stops.is_empty() {
                 sleep(Duration::from_millis(20)).await;
             }
         };
+        // A restart blocks this thread until the old process is gone, which must not count against the status's timeout.
+        let found = tokio::task::spawn_blocking(|| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            runtime.block_on(async { timeout(WAIT_MAX, found).await })
+        });
         tokio::select! {
             () = kernel => {}
-            found = timeout(WAIT_MAX, found) => found.expect("the view is stopped"),
+            found = found => found.unwrap().expect("the view is stopped"),
         }
     }
 
