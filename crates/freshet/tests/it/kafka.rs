@@ -58,6 +58,26 @@ async fn each_record_counts_once_while_nodes_die() {
     until_rows(&cluster, "SELECT count(*) FROM events_errors", json!([[ROUNDS]])).await;
 }
 
+/// Asked for a partition's end, Tansu names the offset after the first record of the last batch.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_end_that_the_broker_understates_is_no_truncation() {
+    let broker = Broker::start(None);
+    broker.create_topic(2);
+    let producer = Producer::new(broker.address, &[("linger.ms", "500")]);
+    producer.send((0..100).map(|id| event(0, id))).await;
+    let (_directory, mut cluster) = cluster(|layout| layout).await;
+    cluster.client().sql(&format!("CREATE TABLE t (id INT) WITH ({})", source(broker.address))).await.unwrap();
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[100]])).await;
+
+    cluster.kill("g1").unwrap();
+    producer.send([event(1, 100)]).await;
+    cluster.restart("g1").unwrap();
+    // Both partitions have been examined by the time that this record counts.
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[101]])).await;
+    producer.send([event(0, 101)]).await;
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[102]])).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn records_replace_and_delete_in_order_and_bad_ones_are_kept() {
     let broker = Broker::start(None);

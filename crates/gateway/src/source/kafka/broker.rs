@@ -1,6 +1,7 @@
 //! Reads one topic through librdkafka. Its blocking calls are kept off the gateway's async threads.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -76,6 +77,8 @@ struct Clients {
     /// A second client, which asks for the topic's id and offsets. On the consumer's connections those requests would wait
     /// behind a fetch.
     witness: BaseConsumer<Listener>,
+    /// The settings of the client that [`Broker::read_to`] makes for itself.
+    prober: ClientConfig,
 }
 
 /// What the client has fetched from a partition.
@@ -116,9 +119,10 @@ impl Broker {
             other => other.to_string(),
         };
         let witness = config.create_with_context(Listener::default()).map_err(describe)?;
+        let prober = config.clone();
         config.set("debug", "broker").set_log_level(RDKafkaLogLevel::Debug);
         let consumer = config.create_with_context(Listener::default()).map_err(describe)?;
-        Ok(Self { clients: Some(Arc::new(Clients { consumer, witness })), topic: topic.to_owned() })
+        Ok(Self { clients: Some(Arc::new(Clients { consumer, witness, prober })), topic: topic.to_owned() })
     }
 
     fn clients(&self) -> &Arc<Clients> {
@@ -189,6 +193,26 @@ impl Broker {
         })
     }
 
+    /// Reads a partition over these offsets, and returns where it really ends if that is sooner. It fails unless the
+    /// broker has sent the last record or has said that there are no more.
+    pub fn read_to(&self, partition: i32, offsets: Range<u64>) -> impl Future<Output = Result<u64, String>> + use<> {
+        self.ask(move |Clients { prober, .. }, topic| {
+            let (prober, mut end) = (prober.create::<BaseConsumer>()?, offsets.start);
+            let mut list = TopicPartitionList::new();
+            list.add_partition_offset(topic, partition, Offset::Offset(end as i64))?;
+            prober.assign(&list)?;
+            while end < offsets.end {
+                match prober.poll(ANSWER_WAIT_MAX) {
+                    Some(Ok(message)) => end = message.offset() as u64 + 1,
+                    Some(Err(KafkaError::PartitionEOF(_))) => return Ok(end.max(passed(&prober, topic, partition)?)),
+                    Some(Err(error)) => return Err(error),
+                    None => return Err(KafkaError::MessageConsumption(RDKafkaErrorCode::OperationTimedOut)),
+                }
+            }
+            Ok(end)
+        })
+    }
+
     pub fn start(&self, partition: i32, offset: u64) -> Result<(), String> {
         let mut list = TopicPartitionList::new();
         list.add_partition_offset(&self.topic, partition, Offset::Offset(offset as i64))
@@ -225,21 +249,22 @@ impl Broker {
                 let (offset, timestamp) = (message.offset() as u64, message.timestamp().to_millis().unwrap_or(0));
                 Ok(Event::Record(message.partition(), Record { offset, timestamp, key, value }))
             }
-            Err(KafkaError::PartitionEOF(partition)) => Ok(Event::End(partition, self.passed(partition)?)),
+            Err(KafkaError::PartitionEOF(partition)) => passed(self.consumer(), &self.topic, partition)
+                .map(|offset| Event::End(partition, offset))
+                .map_err(|error| error.to_string()),
             Err(error) if is_passing(&error) => Ok(Event::Disconnected),
             Err(error) => Err(error.to_string()),
         }
     }
+}
 
-    /// The offset after the last record or marker that the client went past. It may date from before the partition was
-    /// started again, so it can be trusted only once the partition's end has been reached.
-    fn passed(&self, partition: i32) -> Result<u64, String> {
-        let positions = self.consumer().position().map_err(|error| error.to_string())?;
-        Ok(match positions.find_partition(&self.topic, partition).map(|position| position.offset()) {
-            Some(Offset::Offset(offset)) => offset as u64,
-            _ => 0,
-        })
-    }
+/// The offset after the last record or marker that the client went past. It may date from before the partition was
+/// started again, so it can be trusted only once the partition's end has been reached.
+fn passed<C: ConsumerContext>(client: &impl Consumer<C>, topic: &str, partition: i32) -> KafkaResult<u64> {
+    Ok(match client.position()?.find_partition(topic, partition).map(|position| position.offset()) {
+        Some(Offset::Offset(offset)) => offset as u64,
+        _ => 0,
+    })
 }
 
 /// Whether the error is a transient connection failure, from which the client recovers by itself without losing a

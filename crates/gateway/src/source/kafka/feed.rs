@@ -148,17 +148,23 @@ impl Feed {
         let progress = try_join_all(partitions.iter().map(|partition| self.progress(*partition)));
         let (first_count, progress) = try_join(first_count, progress).await.map_err(|error| error.to_string())?;
         let starts = self.broker.offsets(partitions, Offset::Beginning).await?;
-        let find = |ends: BTreeMap<i32, u64>| -> Vec<Finding> {
-            let each = partitions.iter().zip(&progress);
-            each.map(|(id, progress)| judge(*progress, starts[id]..ends[id], *id as u64 >= *first_count)).collect()
-        };
-        let findings = find(self.broker.offsets(partitions, Offset::End).await?);
-        if !findings.iter().any(|finding| matches!(finding, Finding::Truncated(_))) {
-            return Ok(findings);
+        let mut ends = self.broker.offsets(partitions, Offset::End).await?;
+        let is_short = |(id, progress): (&i32, &Progress)| matches!(progress, Progress::At(at) if at.offset > ends[id]);
+        if partitions.iter().zip(&progress).any(is_short) {
+            // A broker that has just become the leader may be a moment behind.
+            sleep(SURVEY_INTERVAL).await;
+            ends = self.broker.offsets(partitions, Offset::End).await?;
         }
-        // That finding is final, and a broker that has just become the leader may be a moment behind.
-        sleep(SURVEY_INTERVAL).await;
-        Ok(find(self.broker.offsets(partitions, Offset::End).await?))
+        let mut findings = Vec::new();
+        for (id, progress) in partitions.iter().zip(progress) {
+            let find = |end| judge(progress, starts[id]..end, *id as u64 >= *first_count);
+            findings.push(match find(ends[id]) {
+                // That finding is final, and some brokers name an end that they have records beyond.
+                Finding::Truncated(offset) => find(self.broker.read_to(*id, ends[id]..offset).await?),
+                finding => finding,
+            });
+        }
+        Ok(findings)
     }
 
     async fn progress(&self, partition: i32) -> Result<Progress> {
