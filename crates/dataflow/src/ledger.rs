@@ -26,8 +26,15 @@ pub const NODE: NodeId = NodeId(u32::MAX);
 /// The vnode that keeps the errors of all views. A worker that owns it has it in its first lane.
 pub const HOME: Vnode = ViewError::VNODE;
 
-/// A stay is remembered for at least this long after its end. That is longer than a view's changes are kept.
-const STAY_AGE_MAX: Duration = Duration::from_secs(130);
+/// What a subscriber needs in order to resume is remembered twice as long as a view's changes are kept.
+const REMEMBERED_TIME_MIN: Duration = Duration::from_secs(130);
+/// It is also remembered for this many epochs, since their times jump when a leader takes over whose clock is ahead.
+const REMEMBERED_EPOCHS_MIN: u64 = 2000;
+
+/// Whether nobody can resume any more from before an epoch. Each epoch is given with its time.
+pub fn is_long_ago((epoch, time): (Epoch, Timestamp), (present, now): (Epoch, Timestamp)) -> bool {
+    now.since(time) > REMEMBERED_TIME_MIN && present.0.saturating_sub(epoch.0) > REMEMBERED_EPOCHS_MIN
+}
 
 /// A span of epochs in which a view was exact in this pool.
 #[derive(Serialize, Deserialize)]
@@ -122,7 +129,7 @@ impl<'a> Ledger<'a> {
             let key = encode(&view);
             if elsewhere.contains(&view) {
                 let mut stays = self.stays_of(view);
-                stays.retain(|stay| flight.time.since(stay.ended) < STAY_AGE_MAX);
+                stays.retain(|stay| !is_long_ago((stay.end, stay.ended), (self.epoch, flight.time)));
                 let birth = self.birth(view).expect("it was found among the births");
                 stays.push(Stay { birth, end: self.epoch, ended: flight.time });
                 self.stays.put(Key::new(Vnode::SHARED, &key), &encode(&stays));

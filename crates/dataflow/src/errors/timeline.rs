@@ -1,15 +1,10 @@
 //! When each view was in error, as far back as a subscriber can resume.
 
-use std::time::Duration;
-
 use freshet_protocol::{Epoch, Timestamp, ViewId};
 use freshet_state::{Index, Key, Rows, Tables};
 
 use super::Cause;
-use crate::ledger::{HOME, decode, encode};
-
-/// An entry is kept for this long after the next one replaced it. It is twice as long as a view's changes are kept.
-const AGE_MAX: Duration = Duration::from_secs(130);
+use crate::ledger::{HOME, decode, encode, is_long_ago};
 
 /// From `epoch` on, the view is in error for this cause, or is not in error.
 pub struct Entry {
@@ -74,8 +69,8 @@ impl<'a> Timelines<'a> {
 
         // The newest of the old entries was in force until recently, so it stays.
         let oldest_first = self.rows(view).iter().rev().map(|(row, _)| row);
-        let old: Vec<_> =
-            oldest_first.take_while(|row| time.since(Entry::read(row).time) > AGE_MAX).map(<[u8]>::to_vec).collect();
+        let is_old = |entry: Entry| is_long_ago((entry.epoch, entry.time), (epoch, time));
+        let old: Vec<_> = oldest_first.take_while(|row| is_old(Entry::read(row))).map(<[u8]>::to_vec).collect();
         for row in old.iter().rev().skip(1) {
             self.index.add(key, row, -1);
         }

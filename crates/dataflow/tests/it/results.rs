@@ -43,6 +43,20 @@ fn changes_are_kept_for_a_minute_through_moves_and_then_refused() {
 }
 
 #[test]
+fn a_jump_of_the_clock_forgets_no_recent_error() {
+    let mut local = with_copy();
+    local.define("CREATE MATERIALIZED VIEW ratio AS SELECT 1 / v FROM t");
+    let held = local.settle();
+    for (v, seconds) in [(0, 1), (1, 1), (0, 3600), (1, 1)] {
+        local.insert("t", &[[1, v]]);
+        local.pass_time(Duration::from_secs(seconds));
+        local.seal();
+    }
+    let (view, last) = (local.view("ratio"), local.seal());
+    assert!(local.changes(view, held, last).is_ok());
+}
+
+#[test]
 fn contents_come_in_pages_and_at_older_epochs() {
     let mut local = with_copy();
     let rows = |v| (0..200_000).map(|k| [k, v]).collect::<Vec<_>>();
