@@ -17,3 +17,6 @@
 | The gateway reads the view from the last checkpoint | It would need a worker's engine, and has no time to load it. A view may be newer than the checkpoint, and the store may be what has stalled. |
 
 One of the two promises has to name this case, which is a change of the interface.
+
+**A second look** found nothing else. The interface does give `progress` to a subscriber who waits for pools that are far apart, and the Python and TypeScript clients skip a `progress` that comes before the first snapshot.
+But `progress` says that nothing has changed up to its epoch, which means nothing to one who holds no rows, and an epoch is positive. The Rust client and `audit/promises` both count such a stream as broken, and so would any client that is written from the interface.
