@@ -50,7 +50,7 @@ use tokio::sync::watch;
 pub use catalogs::{CATALOG_LEASE, Catalogs, NoCatalog, Version};
 pub use channel::Shape;
 pub use delta::{Delta, DeltaRows};
-pub use live::{Definition, LivePlan, PLAN_BYTES_FREE, Planner};
+pub use live::{Definition, LivePlan, PLAN_BYTES_FREE, Planner, UnfitQuery};
 pub use message::{Body, InError, Json, Message, Reason};
 pub use pools::Route;
 pub use relay::CutShort;

@@ -40,6 +40,7 @@ pub enum Body {
 }
 
 /// A view that has no rows to show, because its query fails at the message's epoch.
+#[derive(Clone)]
 pub struct InError {
     pub name: Name,
     pub error: Arc<ViewError>,

@@ -6,6 +6,9 @@
 //!
 //! The same happens when one of her names comes to stand for something else, as when a view is replaced. But if what had
 //! the name was dropped, she gets an `end`, even though the name may have been used again.
+//!
+//! A live query or a filter that no longer fits its relation is in error, like a view whose query fails, until a later
+//! definition fits it.
 
 use std::sync::Arc;
 
@@ -15,7 +18,7 @@ use freshet_protocol::{CatalogVersion, Epoch, ViewId};
 
 use crate::subscribe::Resolved;
 use crate::subscription::Followed;
-use crate::{Interest, Reason, Refusal, Shared, Version};
+use crate::{InError, Interest, Reason, Refusal, Shared, Version};
 
 pub(crate) struct Origin {
     interest: Interest,
@@ -28,6 +31,8 @@ pub(crate) struct Origin {
     /// The views that have no policy, but are computed from rows that one hides from her. Their errors may quote those
     /// rows, so she gets them without the value. It is as of `checked`.
     pub concealed_errors: Vec<ViewId>,
+    /// Her queries and filtered views that do not fit the definitions. They are not followed.
+    pub unfit: Vec<InError>,
 }
 
 /// How a subscription comes to depend on a relation.
@@ -67,6 +72,7 @@ impl Origin {
         queried: Vec<(String, Relation)>,
         subscribed: Vec<(String, Relation)>,
         underlying: Vec<(String, Relation)>,
+        unfit: Vec<InError>,
         version: &Version,
     ) -> Origin {
         let (catalog, mut relations) = (&version.catalog, Vec::new());
@@ -85,7 +91,7 @@ impl Origin {
         };
         let defined_in = relations.iter().filter_map(since).max().unwrap_or_default();
         let mut origin =
-            Origin { interest, relations, defined_in, checked: catalog.version, concealed_errors: Vec::new() };
+            Origin { interest, relations, defined_in, checked: catalog.version, concealed_errors: Vec::new(), unfit };
         origin.note_checked(catalog);
         origin
     }
@@ -131,21 +137,14 @@ impl Origin {
         }
         // She may use former names even if she holds nothing yet.
         let interest = Interest { after: held.or(Some(version.since)), ..self.interest.clone() };
-        match shared.resolve(interest, &version).await {
+        match shared.resolve(interest, &version, true).await {
             Ok(Resolved::Following(followed, origin)) => {
                 *self = origin;
                 Renewal::Replanned(followed)
             }
             Err(Refusal::NoCatalog(_) | Refusal::Query { may_pass: true, .. }) => Renewal::Unknown,
             Ok(Resolved::Dropped(_)) | Err(Refusal::NoSuchView(_)) => Renewal::Ended(Reason::ViewDropped),
-            Err(refusal) => {
-                let code = match &refusal {
-                    Refusal::Query { code, .. } => code,
-                    Refusal::NoSuchRelation { .. } => "undefined_table",
-                    _ => "invalid_subscription",
-                };
-                Renewal::Ended(Failure::stopped(ViewId(0), code, &refusal.to_string()).into())
-            }
+            Err(refusal) => Renewal::Ended(Failure::stopped(ViewId(0), refusal.code(), &refusal.to_string()).into()),
         }
     }
 }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_plan::{Dropped, Relation, Type};
-use freshet_protocol::results::Source;
-use freshet_protocol::{Epoch, ViewId};
+use freshet_protocol::results::{Source, ViewError};
+use freshet_protocol::{CatalogVersion, Epoch, ViewId};
 
 use crate::delta::Filter;
 use crate::live::LiveQuery;
 use crate::origin::{Origin, meaning};
 use crate::subscription::Followed;
-use crate::{Delivery, LivePlan, NoCatalog, Planner, Shape, Shared, Subscription, Version};
+use crate::{Delivery, InError, LivePlan, NoCatalog, Planner, Shape, Shared, Subscription, Version};
 
 /// What a subscriber asks for.
 #[derive(Clone, Debug, Default)]
@@ -47,6 +47,25 @@ pub enum Refusal {
     NoSuchRelation { name: String, error: Box<dyn std::error::Error + Send + Sync> },
 }
 
+impl Refusal {
+    /// The code that a subscriber is told, if it is too late to refuse her request.
+    pub(crate) fn code(&self) -> &str {
+        match self {
+            Refusal::Query { code, .. } => code,
+            Refusal::NoSuchRelation { .. } => "undefined_table",
+            Refusal::NoSuchColumn(_) => "undefined_column",
+            Refusal::BadValue { .. } => "invalid_parameter",
+            _ => "invalid_subscription",
+        }
+    }
+
+    /// Shows it as the error of one of a subscription's views or queries.
+    fn as_error_of(&self, name: &str) -> InError {
+        let error = ViewError { code: self.code().into(), message: self.to_string(), expression: None };
+        InError { name: name.into(), error: error.into() }
+    }
+}
+
 /// What the names in a request stand for.
 pub(crate) enum Resolved {
     Following(Box<[Followed]>, Origin),
@@ -70,12 +89,12 @@ impl Delivery {
         if !informed || interest.views.iter().any(|name| version.find(name).is_none()) {
             version = self.catalogs().certain().await?;
         }
-        let mut resolved = self.0.resolve(interest.clone(), &version).await;
+        let mut resolved = self.0.resolve(interest.clone(), &version, false).await;
         if let Err(Refusal::Query { may_pass: false, .. } | Refusal::NoSuchRelation { .. }) = resolved {
             // What looks wrong in a query may be so only in a catalog that is no longer the newest.
             let newer = self.catalogs().confirmed().await?;
             if newer.catalog.version > version.catalog.version {
-                resolved = self.0.resolve(interest.clone(), &newer).await;
+                resolved = self.0.resolve(interest.clone(), &newer, false).await;
             }
         }
         Ok(match resolved? {
@@ -88,7 +107,15 @@ impl Delivery {
 }
 
 impl Shared {
-    pub async fn resolve(self: &Arc<Self>, interest: Interest, version: &Arc<Version>) -> Result<Resolved, Refusal> {
+    /// A query or a filter that does not fit its relation is refused, unless it may have fitted an earlier definition.
+    /// It is then in error until another one fits it. That is always so if the subscription `is_running`.
+    pub async fn resolve(
+        self: &Arc<Self>,
+        interest: Interest,
+        version: &Arc<Version>,
+        is_running: bool,
+    ) -> Result<Resolved, Refusal> {
+        let is_altered = |relation: &Relation| interest.after.is_some() && may_have_lost_columns(version, *relation);
         let dropped = |is_hers: &dyn Fn(&Dropped) -> bool| dropped_since(version, is_hers, interest.after?);
         if let Some(last) = dropped(&|dropped| interest.views.contains(&dropped.name)) {
             return Ok(Resolved::Dropped(last));
@@ -104,14 +131,21 @@ impl Shared {
         {
             return Ok(Resolved::Dropped(last));
         }
-        let mut plans = plans?;
+        let (planned, mut plans, mut unfit_queries) = (plans?, Vec::new(), Vec::new());
+        for plan in planned {
+            match plan {
+                Ok(plan) => plans.push(plan),
+                Err(query) => unfit_queries.push(query),
+            }
+        }
         let queries = plans.iter().filter(|plan| !interest.views.contains(&plan.definition.name));
         let with_name = |relation: &Relation| (version.catalog.describe(*relation).0.to_owned(), *relation);
         let as_named = |plan: &LivePlan| {
             let (name, relation) = with_name(plan.relations.first()?);
             Some((plan.vacated_name.clone().unwrap_or(name), relation))
         };
-        let queried: Vec<_> = queries.clone().filter_map(as_named).collect();
+        let mut queried: Vec<_> = queries.clone().filter_map(as_named).collect();
+        queried.extend(unfit_queries.iter().map(|query| query.reads.clone()));
         let underlying = queries.flat_map(|plan| plan.relations.iter().skip(1)).map(with_name).collect();
         let was_read =
             |dropped: &Dropped| !dropped.name_was_taken && queried.iter().any(|(name, _)| *name == dropped.name);
@@ -119,6 +153,13 @@ impl Shared {
             return Ok(Resolved::Dropped(last));
         }
         let subscribed = views.iter().map(|(name, id)| (name.clone(), Relation::View(*id))).collect();
+        let mut unfit = Vec::new();
+        for query in unfit_queries {
+            if !is_running && !is_altered(&query.reads.1) {
+                return Err(query.refusal);
+            }
+            unfit.push(query.refusal.as_error_of(&query.name));
+        }
 
         let mut sources = Vec::new();
         for (name, id) in views {
@@ -128,8 +169,10 @@ impl Shared {
         sources
             .extend(plans.into_iter().map(|plan| (plan.definition.name.clone(), plan.definition.source, Some(plan))));
         let reader = interest.planner.as_ref().map(|planner| planner.reader()).unwrap_or_default();
-        let mut followed = Vec::with_capacity(sources.len());
+        let (mut followed, mut altered) = (Vec::with_capacity(sources.len()), Vec::new());
+        let mut unused: Vec<&String> = interest.filters.iter().map(|(column, _)| column).collect();
         for (name, source, plan) in sources {
+            let may_be_unfit = is_altered(&source.into()) || plan.iter().flat_map(|it| &it.relations).any(is_altered);
             let channel = self.watch(version, source);
             let padded = match (&plan, source) {
                 (Some(plan), _) => plan.padded.clone(),
@@ -137,16 +180,40 @@ impl Shared {
                 (None, _) => Vec::new(),
             };
             let live = plan.map(|plan| LiveQuery::find_or_create(self, version, plan, &channel, &reader));
-            let one =
-                followed.push_mut(Followed { name: name.as_str().into(), channel, live, filter: Filter::default() });
-            one.filter = filter(&one.output().shape, &interest.filters, &padded)?;
+            let one = Followed { name: name.as_str().into(), channel, live, filter: Filter::default() };
+            unused.retain(|name| one.output().shape.columns.iter().all(|column| column.name != **name));
+            match filter(&one.output().shape, &interest.filters, &padded) {
+                Ok(filter) => {
+                    altered.extend(may_be_unfit.then(|| one.name.clone()));
+                    followed.push(Followed { filter, ..one });
+                }
+                Err(refusal) if is_running || may_be_unfit => unfit.push(refusal.as_error_of(&name)),
+                Err(refusal) => return Err(refusal),
+            }
         }
-        let is_used =
-            |name: &String| followed.iter().flat_map(|it| &it.output().shape.columns).any(|it| it.name == *name);
-        if let Some((name, _)) = interest.filters.iter().find(|(name, _)| !is_used(name)) {
-            return Err(Refusal::NoSuchColumn(name.clone()));
+        if let Some(&name) = unused.first() {
+            // Any of the altered views may have had the column, and must not be sent unfiltered.
+            let refusal = Refusal::NoSuchColumn(name.clone());
+            followed.retain(|it| !altered.contains(&it.name));
+            unfit.extend(altered.iter().map(|name| refusal.as_error_of(name)));
+            if unfit.is_empty() {
+                return Err(refusal);
+            }
         }
-        Ok(Resolved::Following(followed.into(), Origin::new(interest, queried, subscribed, underlying, version)))
+        let origin = Origin::new(interest, queried, subscribed, underlying, unfit, version);
+        Ok(Resolved::Following(followed.into(), origin))
+    }
+}
+
+/// Whether the relation's name may have stood for other columns before.
+fn may_have_lost_columns(version: &Version, relation: Relation) -> bool {
+    match relation {
+        // A materialized view that replaces another is created first, and gets its name at the swap.
+        Relation::View(id) => {
+            let view = &version.catalog.views[&id];
+            view.materialized.is_none() || view.definition.named > view.created
+        }
+        Relation::Table(id) => version.catalog.tables[&id].alterations.version > CatalogVersion(0),
     }
 }
 

@@ -160,7 +160,7 @@ impl Subscription {
         }
     }
 
-    /// Of its views, in the order named. None if it only has to tell of a drop.
+    /// Of its views, in the order named. None if it only has to tell of a drop, nor of those that are unfit.
     pub fn shapes(&self) -> impl Iterator<Item = &crate::Shape> {
         self.followed.iter().map(|followed| &*followed.output().shape)
     }
@@ -337,8 +337,17 @@ impl Subscription {
             && self.followed.iter().all(|followed| sealed.ready >= followed.channel.created)
     }
 
+    /// Its queries and filtered views that are in error because they do not fit their relations.
+    fn unfit(&self) -> &[InError] {
+        self.origin.as_ref().map_or(&[], |origin| &origin.unfit)
+    }
+
     async fn step_as_planned(&mut self, shown: Sealed) -> Option<Step> {
         Some(match self.position {
+            Position::Resumed(epoch) if epoch < shown.epoch && !self.unfit().is_empty() => {
+                self.position = Position::Stranded(epoch);
+                Step::Again
+            }
             Position::Resumed(epoch) | Position::Holding(epoch) => self.advance(epoch, shown.epoch).await,
             Position::Empty => Box::pin(self.snapshot(Epoch(1), shown)).await,
             Position::Stranded(least) => Box::pin(self.snapshot(least, shown)).await,
@@ -461,7 +470,7 @@ impl Subscription {
         if visible.epoch < least || !self.exists_at(&visible) {
             return Ok(Step::Idle);
         }
-        let (mut parts, mut errors, mut lacking, mut rereads) = (Vec::new(), Vec::new(), None, false);
+        let (mut parts, mut errors, mut lacking, mut rereads) = (Vec::new(), self.unfit().to_vec(), None, false);
         let mut is_too_early = false;
         for followed in &self.followed {
             if let Some(provided) = followed.provide(Need::Snapshot(visible.epoch)) {

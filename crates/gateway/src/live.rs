@@ -3,7 +3,9 @@
 use std::fmt;
 use std::sync::Arc;
 
-use freshet_delivery::{Definition, Interest, LivePlan, PLAN_BYTES_FREE, Planner, Refusal, Subscription, Version};
+use freshet_delivery::{
+    Definition, Interest, LivePlan, PLAN_BYTES_FREE, Planner, Refusal, Subscription, UnfitQuery, Version,
+};
 use freshet_limits::{Budget, Exhausted};
 use freshet_live::Query;
 use freshet_plan::{Catalog, Op, Plan, Relation};
@@ -98,7 +100,7 @@ impl Planner for Subscriber {
         version: Arc<Version>,
         views: Vec<(String, ViewId)>,
         resumes: bool,
-    ) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>> {
+    ) -> BoxFuture<'_, Result<Vec<Result<LivePlan, UnfitQuery>>, Refusal>> {
         let plan = async move {
             let is_filtered =
                 |(_, id): &(String, ViewId)| self.grant.has_row_filter(&version.catalog, Source::View(*id));
@@ -115,7 +117,8 @@ impl Planner for Subscriber {
                     plans.extend(
                         whole_view(catalog, id)
                             .map(|select| compile(&grant, &budget, catalog, name, select))
-                            .transpose()?,
+                            .transpose()?
+                            .map(Ok),
                     );
                 }
                 for LiveSql { name, sql, parameters } in queries.iter() {
@@ -124,11 +127,17 @@ impl Planner for Subscriber {
                         Ok(select) => select,
                         Err(error) => {
                             let error = Error::from(error);
-                            let unknown = freshet_sql::unknown_relation(catalog, &statement);
-                            return match unknown.filter(|name| grant.may_read(name).is_ok()) {
-                                Some(name) => Ok(Err(Refusal::NoSuchRelation { name, error: error.into() })),
-                                None => Err(error),
+                            let named = freshet_sql::named_relation(catalog, &statement);
+                            let Some(named) = named.filter(|named| grant.may_read(named).is_ok()) else {
+                                return Err(error);
                             };
+                            let vacated = catalog.vacated_names.get(&named).filter(|_| resumes).map(|it| it.0);
+                            let Some(relation) = catalog.find(&named).or(vacated) else {
+                                return Ok(Err(Refusal::NoSuchRelation { name: named, error: error.into() }));
+                            };
+                            let (name, reads) = (name.clone(), (named, relation));
+                            plans.push(Err(UnfitQuery { name, reads, refusal: refusal(error) }));
+                            continue;
                         }
                     };
                     // The right to a view's old name lets her resume all of that view, and so a query over it too.
@@ -139,19 +148,19 @@ impl Planner for Subscriber {
                     if !is_former_name_hers {
                         grant.may_read(catalog.describe(select.source.into()).0)?;
                     }
-                    plans.push(compile(&grant, &budget, catalog, name.clone(), select)?);
+                    plans.push(Ok(compile(&grant, &budget, catalog, name.clone(), select)?));
                 }
                 Ok(Ok(plans))
             };
             running.compute(plan_all).await
         };
-        let refusal = |error: Error| Refusal::Query {
-            may_pass: matches!(error.kind, Kind::Overloaded | Kind::Unavailable),
-            code: error.code.to_string(),
-            error: error.into(),
-        };
         plan.map(move |plans| plans.map_err(refusal)?).boxed()
     }
+}
+
+fn refusal(error: Error) -> Refusal {
+    let may_pass = matches!(error.kind, Kind::Overloaded | Kind::Unavailable);
+    Refusal::Query { may_pass, code: error.code.to_string(), error: error.into() }
 }
 
 fn only_statement(sql: &str) -> Result<Statement> {

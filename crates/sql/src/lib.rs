@@ -29,7 +29,7 @@ pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;
 pub use limits::STACK_BYTES;
 use limits::on_large_stack;
-pub use live::{LiveSelect, bind_live, unknown_relation};
+pub use live::{LiveSelect, bind_live, named_relation};
 pub use settings::{Assignment, Control, Settings, Snapshot};
 pub use syntax::{CopyFormat, Directive, Subscribe};
 

@@ -12,7 +12,7 @@ use crate::limits::on_large_stack;
 use crate::optimize::optimize;
 use crate::rel::{Context, Rel};
 use crate::syntax::{Syntax, parse_statement, tokenize};
-use crate::{Condition, Error, Parameter, Result, Statement};
+use crate::{Error, Parameter, Result, Statement};
 
 /// A planned live query, which one subscriber has sent.
 #[derive(Clone, Debug, PartialEq)]
@@ -77,21 +77,18 @@ pub fn bind_live(
     on_large_stack(|| with_either_typing(&Parameters::Given(parameters), bind))
 }
 
-/// The name by which a live query reads a relation that does not exist, if that is why [`bind_live`] refuses it.
-pub fn unknown_relation(catalog: &Catalog, statement: &Statement) -> Option<String> {
+/// The name of the relation that a live query reads. It is found even if [`bind_live`] refuses the query.
+pub fn named_relation(catalog: &Catalog, statement: &Statement) -> Option<String> {
     on_large_stack(|| {
         let Ok(Syntax::Query(query)) = parse_statement(statement.sql()) else { return None };
-        let (context, unknown) = (Context::new(catalog), Cell::new(None));
+        let (context, named) = (Context::new(catalog), Cell::new(None));
+        // FROM is bound first, and binding ends at the first name, since none is found.
         let find = |name: &str| {
-            let found = catalog.find(name);
-            if found.is_none() {
-                unknown.set(unknown.take().or_else(|| Some(name.to_owned())));
-            }
-            found
+            named.set(named.take().or_else(|| Some(name.to_owned())));
+            None
         };
-        // FROM is bound first, so the query's parameters are not needed to get that far.
-        let error = Binder::new(&context, &find, Parameters::Given(&[])).query(&query).err()?;
-        unknown.take().filter(|_| error.condition == Condition::UNDEFINED_TABLE)
+        Binder::new(&context, &find, Parameters::Given(&[])).query(&query).err()?;
+        named.take()
     })
 }
 

@@ -68,7 +68,15 @@ pub trait Planner: Debug + Send + Sync {
         version: Arc<Version>,
         views: Vec<(String, ViewId)>,
         resumes: bool,
-    ) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>>;
+    ) -> BoxFuture<'_, Result<Vec<Result<LivePlan, UnfitQuery>>, Refusal>>;
+}
+
+/// A live query that can't be planned over the relation that it names, as that is defined now.
+pub struct UnfitQuery {
+    pub name: String,
+    /// That relation, and the name that the query uses for it.
+    pub reads: (String, Relation),
+    pub refusal: Refusal,
 }
 
 /// A live query that is ready to run.
@@ -306,6 +314,7 @@ impl LiveQuery {
         let (after, upto) = need.span();
         let mut start_at = after;
         loop {
+            let was_left_behind = instance.as_ref().is_some_and(|instance| instance.epoch < after);
             let attempt = async {
                 let mut instance = match instance.take() {
                     Some(instance) => instance,
@@ -322,6 +331,8 @@ impl LiveQuery {
                 Ok(instance) => return Ok(Some(instance)),
                 Err(Halt::Abandoned) => return Ok(None),
                 Err(Halt::Ended(failure)) => return Err(failure),
+                // What is lost may be only from before the epoch that she holds, so the query is loaded there.
+                Err(Halt::Lost) if was_left_behind => {}
                 Err(Halt::Lost) => start_at = self.source.state().ring.head().max(upto),
             }
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_client::Message;
-use freshet_delivery::{Body, Definition, Delivery, Interest, LivePlan, Planner, Refusal, Version};
+use freshet_delivery::{Body, Definition, Delivery, Interest, LivePlan, Planner, Refusal, UnfitQuery, Version};
 use freshet_live::Query;
 use freshet_plan::{Op, Plan, Relation};
 use freshet_protocol::results::{Failure, Question, Reply, Source};
@@ -32,12 +32,13 @@ impl Planner for WholeViews {
         version: Arc<Version>,
         views: Vec<(String, ViewId)>,
         _resumes: bool,
-    ) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>> {
+    ) -> BoxFuture<'_, Result<Vec<Result<LivePlan, UnfitQuery>>, Refusal>> {
         let plan = |(name, id): (String, ViewId)| {
             let (columns, source) = (version.catalog.views[&id].columns.clone(), Source::View(id));
             let plan = Plan { op: Op::View(id), inputs: Vec::new(), types: columns.iter().map(|it| it.ty).collect() };
             let query = Query::new(&plan, source, &columns, None);
-            let definition = Definition { name, columns, key: None, plan, source, row_filter: None };
+            let key = version.catalog.views[&id].materialized.as_ref().unwrap().key.clone();
+            let definition = Definition { name, columns, key, plan, source, row_filter: None };
             LivePlan {
                 definition,
                 query,
@@ -47,7 +48,7 @@ impl Planner for WholeViews {
                 memory: None,
             }
         };
-        Box::pin(std::future::ready(Ok(views.into_iter().map(plan).collect())))
+        Box::pin(std::future::ready(Ok(views.into_iter().map(plan).map(Ok).collect())))
     }
 }
 
@@ -210,4 +211,17 @@ async fn dead_replica_blocks_resuming() {
     let asked = uplink.ask(Question::Changes { views, after: Epoch(1), upto: Epoch(2), bytes_max: 1000 });
     let answers = timeout(10 * SECOND, asked).await.expect("the dead pool is not awaited").answers;
     assert_eq!(answers[0].reply, Reply::TooOld);
+}
+
+/// The workers keep the changes of view 0 for 20 s. A poller comes back from another gateway, to a query that has stood still.
+#[tokio::test(start_paused = true)]
+async fn live_query_gets_needless_snapshot() {
+    let (world, delivery) = world::start(1).await;
+    let mut idle = reader(&world, &delivery, 0, live()).await;
+    idle.catch_up().await;
+    let mut roaming = reader(&world, &delivery, 0, Interest::default()).await;
+    sleep(30 * SECOND).await;
+    roaming.catch_up().await;
+    roaming.interest.planner = live().planner;
+    assert_eq!(roaming.leave(&delivery, SECOND).await.catch_up().await, 0);
 }

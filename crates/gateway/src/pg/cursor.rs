@@ -13,7 +13,7 @@ use freshet_plan::{Column, Type, Value};
 use freshet_protocol::Epoch;
 use freshet_rows::Batch;
 
-use crate::{Error, Result, Rows};
+use crate::{Error, Kind, Result, Rows};
 
 /// The rows that are on their way to a client may take this much without a claim. Only a wide row makes them take more.
 const UNCLAIMED_BYTES_MAX: usize = 512 << 10;
@@ -145,6 +145,10 @@ impl Cursor {
                     }
                 },
                 None => match feed.subscription.next().await {
+                    Some(message) if has_other_columns(&message, &self.columns) => {
+                        self.source = Source::Exhausted;
+                        return Err(columns_changed());
+                    }
                     Some(message) => self.accept(message),
                     None => self.source = Source::Exhausted,
                 },
@@ -190,13 +194,6 @@ impl Cursor {
             return self.mark(epoch, "progress", None);
         }
         match body {
-            // The protocol can't change a result's columns midway, so the subscription must end.
-            Body::Snapshot { snapshots, .. }
-                if snapshots.iter().any(|(_, it)| feed_columns(&it.shape.columns) != self.columns) =>
-            {
-                self.mark(epoch, "end", Some("columns_changed".into()));
-                self.source = Source::Exhausted;
-            }
             Body::Snapshot { mut snapshots, .. } => {
                 if let Source::Feed(feed) = &mut self.source {
                     feed.message = snapshots.pop().map(|(_, snapshot)| (epoch, MessageRows::Snapshot(snapshot)));
@@ -233,6 +230,19 @@ impl Cursor {
         row.resize(self.columns.len(), Value::Null);
         self.ready.push_back((row, 1));
     }
+}
+
+fn has_other_columns(message: &Message, columns: &[Column]) -> bool {
+    let Body::Snapshot { snapshots, .. } = &message.body else { return false };
+    snapshots.iter().any(|(_, snapshot)| feed_columns(&snapshot.shape.columns) != columns)
+}
+
+/// The protocol can't change a result's columns midway. That is no `end`, since the view goes on. PostgreSQL gives this
+/// SQLSTATE when a prepared statement's columns have changed.
+fn columns_changed() -> Error {
+    let message = "the columns of what you subscribe to have changed, and those of a running result can't";
+    Error { sqlstate: "0A000", ..Error::new(Kind::Invalid, "columns_changed", message) }
+        .hint("Run the SUBSCRIBE again. It begins with a snapshot that has the new columns.")
 }
 
 fn head(epoch: Epoch, kind: &str, reason: Option<String>) -> [Value; 3] {

@@ -39,7 +39,7 @@ async fn subscribers_of_a_replaced_view_and_of_its_readers_get_a_snapshot() {
         );
     }
     assert_eq!(news(&mut reader).await["views"]["reader"]["rows"], json!([[3]]));
-    assert_eq!(news(&mut filtered).await["error"]["code"], "invalid_subscription");
+    assert_eq!(news(&mut filtered).await["views"]["v"]["error"]["code"], "undefined_column");
 
     cluster.sql("INSERT INTO t VALUES (3, 1)").await;
     assert_eq!(news(&mut both).await["views"]["v"]["put"], json!([[4, 1]]));
@@ -47,6 +47,50 @@ async fn subscribers_of_a_replaced_view_and_of_its_readers_get_a_snapshot() {
     assert_eq!(first_polled(&cluster, "v", swapped).await["type"], "delta");
     cluster.sql("DROP MATERIALIZED VIEW v CASCADE").await;
     assert_eq!(news(&mut both).await["reason"], "view_dropped");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replacement_ends_unfit_subscription() {
+    let cluster = Cluster::start(&format!("{SCHEMA}; CREATE VIEW plain AS SELECT * FROM v")).await;
+    let subscribe = |views: &[&str]| Subscription::new(cluster.client(1), views);
+    let mut subscriptions = [
+        ("v", subscribe(&["v", "other"]).filter("k", "1")),
+        ("q", subscribe(&["other"]).query("q", "SELECT k + 1 FROM v")),
+        ("q", subscribe(&["other"]).query("q", "SELECT k + 1 FROM plain")),
+    ];
+    let mut before = 0;
+    for (_, subscription) in &mut subscriptions {
+        before = news(subscription).await["epoch"].as_u64().unwrap();
+    }
+    let asked = "other&query.q=SELECT k%2B1 FROM v";
+    for (k, fits) in [("DATE '2027-01-01' - k + INTERVAL '1 s'", false), ("k", true), ("ARRAY[k]", false)] {
+        let query = format!("SELECT {k} AS k, count(*) AS total FROM t GROUP BY 1");
+        let swapped = cluster.sql(&format!("CREATE OR REPLACE MATERIALIZED VIEW v AS {query}")).await;
+        let mut messages = vec![("q", first_polled(&cluster, asked, before).await)];
+        for (name, subscription) in &mut subscriptions {
+            messages.push((*name, news(subscription).await));
+        }
+        if !fits {
+            messages.push(("q", first_polled(&cluster, asked, swapped).await));
+            assert_eq!(cluster.get(1, &format!("/v1/fetch?views={asked}")).await.0, 400);
+        }
+        for (name, message) in messages {
+            let (view, other) = (&message["views"][name], &message["views"]["other"]);
+            assert_eq!((&message["type"], view["error"].is_object()), (&json!("snapshot"), !fits), "{message}");
+            assert_eq!(other["rows"], json!([[2]]), "{message}");
+        }
+        before = swapped;
+    }
+    assert_eq!(cluster.get(1, &format!("/v1/fetch?views=other&filter.k=1&after={before}")).await.0, 400);
+    cluster.sql("INSERT INTO t VALUES (3, 1)").await;
+    for (_, subscription) in &mut subscriptions {
+        assert_eq!(news(subscription).await["views"], json!({"other": {"put": [[3]], "delete": []}}));
+    }
+    cluster.sql("DROP MATERIALIZED VIEW v CASCADE; CREATE MATERIALIZED VIEW v AS SELECT n FROM t").await;
+    for (_, subscription) in &mut subscriptions {
+        assert_eq!(news(subscription).await["reason"], "view_dropped");
+    }
+    assert_eq!(first_polled(&cluster, asked, before).await["reason"], "view_dropped");
 }
 
 #[tokio::test(flavor = "multi_thread")]

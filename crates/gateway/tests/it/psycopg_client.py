@@ -337,6 +337,16 @@ def subscriptions():
     assert next(row[1:3] for row in fetched if row[1] != "progress") == ("end", "view_dropped")
     assert reader.execute("FETCH feed").fetchall() == []
 
+    db.execute("CREATE MATERIALIZED VIEW w AS SELECT 1 AS a")
+    replaced = streamer.cursor().stream("SUBSCRIBE w")
+    held, _ = until_change(replaced)
+    db.execute("CREATE OR REPLACE MATERIALIZED VIEW w AS SELECT 1 AS a, 2 AS b")
+    assert "SUBSCRIBE again" in refused(errors.FeatureNotSupported, list, replaced).diag.message_hint
+    with streamer.cursor().copy(f"COPY (SUBSCRIBE w WITH (after = {held})) TO STDOUT") as copy:
+        assert until_change(copy.rows())[1] == [("snapshot", None), ("insert", "1", "2")]
+        db.execute("DROP MATERIALIZED VIEW w")
+        assert until_change(copy.rows()) == (None, [("end", "view_dropped")])
+
 
 def rights():
     """The token may read `mine` and write to `t`. It is revoked once this has printed a line."""
