@@ -4,8 +4,8 @@
 
 **Cause.** A gateway that took over a topic compared each position with the end that the broker named in answer to `ListOffsets`, twice and a second apart. Tansu 0.6 answers with the offset after the *first* record of the last batch: 201 for three batches of 100 records. So every takeover of a partition that got no record for a second sealed a truncation. The crashes only caused the takeovers.
 
-**Fix.** An end that is too low is only a suspicion. The partition is then fetched from there, and counts as truncated only if a fetch says that it ends before the position. A timeout or an error proves nothing, and the partition is examined again a second later. A truncation that is proven stays final, since the partition may grow again ([0642](0642-gaps-in-a-kafka-partition.md)).
+**Fix.** An end that is too low is only a suspicion. The partition is then fetched at the position, and counts as truncated only if the broker says that this is out of range. A timeout, an error or a low high watermark proves nothing, and the partition is examined again a second later. A truncation that is proven stays final, since the partition may grow again ([0642](0642-gaps-in-a-kafka-partition.md)).
 
 **Test.** `kafka::an_end_that_the_broker_understates_is_no_truncation`.
 
-**Cost.** With such a broker, a takeover takes a second longer, and fetches each partition's last batch twice.
+**Cost.** With such a broker, a takeover takes one more fetch for each partition.

@@ -18,7 +18,7 @@ const FREE_TEXT_BYTES: usize = 16 * 1024;
 pub(crate) struct Memory {
     /// Of each of the uplink's two buffers. A batch takes up to [`crate::ingest::WORKING_FACTOR`] times its room.
     pub ingest_buffer_bytes: usize,
-    /// The largest message that is taken from a PostgreSQL source. It is copied a few times on its way to a batch.
+    /// The largest message that is taken from a source. It is copied a few times on its way to a batch.
     pub source_message_bytes: usize,
     /// Recent changes, snapshots, deltas and live queries. Readers who are behind get a quarter as much again.
     pub delivery: Budget,

@@ -229,6 +229,18 @@ async fn the_broker_is_reached_over_tls_with_a_password() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn each_compression_is_read() {
+    let broker = Mock::start(1);
+    for (first, codec) in (0..).step_by(10_000).zip(["gzip", "snappy", "lz4", "zstd"]) {
+        let producer = Producer::new(broker.address(), &[("compression.type", codec), ("linger.ms", "100")]);
+        producer.send((first..first + 10_000).map(|id| event(0, id))).await;
+    }
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql(&format!("CREATE TABLE t (id INT) WITH ({})", source(broker.address()))).await.unwrap();
+    until_rows(&cluster, "SELECT count(*), count(DISTINCT id) FROM t", json!([[40_000, 40_000]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn kafka_backlog_stops_the_table() {
     let broker = Mock::start(1);
     let body = "on schedule. ".repeat(80);

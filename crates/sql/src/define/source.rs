@@ -19,7 +19,7 @@ use crate::{Condition, Result};
 const INVALID: Condition = Condition::INVALID_PARAMETER;
 
 /// Each option's name, the Kafka client setting that it maps to (if any), and its allowed values (empty if any value
-/// will do). No other settings are accepted, because some would make a gateway read files or load libraries.
+/// will do).
 const OPTIONS: &[(&str, &str, &[&str])] = &[
     ("kafka_topic", "", &[]),
     ("kafka_brokers", "bootstrap.servers", &[]),

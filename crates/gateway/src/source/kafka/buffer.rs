@@ -8,11 +8,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Range;
 
+use freshet_kafka::Record;
 use freshet_protocol::Timestamp;
 
 use super::position::{Position, Witness};
-use super::records::Record;
 
 pub(super) struct Buffer {
     pub queues: BTreeMap<i32, Queue>,
@@ -115,8 +116,18 @@ impl Buffer {
         Ok(!queue.is_fetching)
     }
 
-    /// Notes that the client has reached a partition's end, having passed all offsets before this one. Transaction
-    /// markers count as read. Otherwise they would look like lost records once the broker has deleted them.
+    /// Notes that these offsets have no committed record. They count as read. Otherwise they would look like lost
+    /// records once the broker has deleted them.
+    pub fn pass(&mut self, partition: i32, offsets: Range<u64>) -> Result<(), Diverged> {
+        let Some(queue) = self.queues.get_mut(&partition).filter(|queue| queue.is_fetching) else { return Ok(()) };
+        if queue.fetched.last.is_some_and(|last| offsets.contains(&last.offset)) {
+            return Err(Diverged);
+        }
+        queue.fetched.offset = queue.fetched.offset.max(offsets.end);
+        Ok(())
+    }
+
+    /// Notes that the client has reached a partition's end, having passed all offsets before this one.
     pub fn reach_end(&mut self, partition: i32, offset: u64) {
         if let Some(queue) = self.queues.get_mut(&partition).filter(|queue| queue.is_fetching) {
             (queue.fetched.offset, queue.is_at_end) = (queue.fetched.offset.max(offset), true);
@@ -244,6 +255,15 @@ mod tests {
         assert_eq!(buffer.cut(100), [(0, 2), (1, 1)]);
         buffer.advance(&buffer.cut(100));
         assert!(buffer.needs_sweep());
+    }
+
+    #[test]
+    fn a_marker_in_place_of_the_last_record_is_a_divergence() {
+        let mut buffer = merging(&[9]);
+        fetch(&mut buffer, 0, &[10, 20]);
+        buffer.pass(0, 2..3).unwrap();
+        assert_eq!(buffer.queues.get_mut(&0).unwrap().start(), 1);
+        assert!(buffer.pass(0, 2..3).is_ok() && buffer.pass(0, 1..2).is_err());
     }
 
     #[test]

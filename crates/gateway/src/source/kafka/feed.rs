@@ -4,22 +4,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fmt::Display;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_kafka::{Bound, Client, Metadata, Reach};
 use freshet_protocol::gateway::Sequence;
 use freshet_uplink::Upload;
 use futures::future::{join_all, try_join, try_join_all};
-use rdkafka::Offset;
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::broker::Broker;
+use super::Topic;
 use super::position::{Position, Progress};
 use super::reader::Reader;
 use super::registry::Registry;
-use super::{Topic, fetch_bytes};
 use crate::Result;
 use crate::source::{Context, PRODUCER_PREFIX};
 
@@ -50,20 +48,18 @@ pub(super) fn truncation(offset: u64) -> String {
     format!("it has been truncated: what is left of the records that were read ends before offset {offset}")
 }
 
-/// Compares a partition's progress with the `offsets` that its broker has. If it `was_added` after the topic was first
+/// Compares a partition's progress with the first offset that its broker has. If it `was_added` after the topic was first
 /// seen, all of its records were written while the table existed, so none may be missing.
-fn judge(progress: Progress, offsets: Range<u64>, was_added: bool) -> Finding {
+fn judge(progress: Progress, start: u64, was_added: bool) -> Finding {
     let Position { offset, last } = match progress {
         Progress::Truncated(offset) => return Finding::Broken(truncation(offset)),
         Progress::At(position) => position,
-        Progress::Unseen => Position { offset: if was_added { 0 } else { offsets.start }, last: None },
+        Progress::Unseen => Position { offset: if was_added { 0 } else { start }, last: None },
     };
-    if offset < offsets.start {
+    if offset < start {
         Finding::Broken(format!("the broker has dropped its records from offset {offset}, which were never read"))
-    } else if offset > offsets.end {
-        Finding::Truncated(offset)
     } else {
-        let position = Position { offset, last: last.filter(|last| last.offset >= offsets.start) };
+        let position = Position { offset, last: last.filter(|last| last.offset >= start) };
         Finding::Readable { position, is_sealed: progress != Progress::Unseen }
     }
 }
@@ -71,7 +67,7 @@ fn judge(progress: Progress, offsets: Range<u64>, was_added: bool) -> Finding {
 pub(super) struct Feed {
     pub context: Context,
     pub topic: Topic,
-    pub broker: Broker,
+    pub client: Arc<Client>,
     pub registry: Option<Registry>,
     /// What Freshet's log has recorded under [`TOPIC_ID`] and [`FIRST_PARTITIONS`].
     topic_id: OnceCell<u64>,
@@ -80,17 +76,17 @@ pub(super) struct Feed {
 
 impl Feed {
     pub async fn new(context: Context, topic: Topic) -> Result<Feed, String> {
-        let mut settings: Vec<_> = topic.source.settings.clone().into_iter().collect();
+        let mut settings = topic.source.settings.clone();
         for (setting, name) in &topic.source.secrets {
-            settings.push((setting.clone(), context.secret(name).await?));
+            settings.insert(setting.clone(), context.secret(name).await?);
         }
         let registry = match &topic.source.registry {
             Some(registry) => Some(Registry::new(&context, registry).await?),
             None => None,
         };
-        let fetch_bytes = fetch_bytes(&context.gateway.memory, topic.sharers);
-        let broker = Broker::new(&topic.source.topic, settings, topic.buffer_bytes(&context), fetch_bytes)?;
-        Ok(Feed { context, topic, broker, registry, topic_id: OnceCell::new(), first_partitions: OnceCell::new() })
+        let client =
+            Arc::new(Client::new(&topic.source.topic, &settings, context.gateway.memory.source_message_bytes)?);
+        Ok(Feed { context, topic, client, registry, topic_id: OnceCell::new(), first_partitions: OnceCell::new() })
     }
 
     /// Reads the topic whenever no other gateway seems to. It returns only after an error for which the Kafka client
@@ -102,9 +98,7 @@ impl Feed {
             self.context.report(Vec::new());
             sequence = self.sequence().await;
             loop {
-                // The client must be polled even while it fetches nothing, or its log and error events pile up.
-                let deadline = Instant::now() + SURVEY_INTERVAL;
-                while self.broker.receive(deadline).await?.is_some() {}
+                sleep(SURVEY_INTERVAL).await;
                 if std::mem::replace(&mut sequence, self.sequence().await) == sequence {
                     break;
                 }
@@ -126,12 +120,10 @@ impl Feed {
     /// Examines the partitions other than those that are being `read`. It runs beside the reading, so that a broker
     /// that is down delays only its own partitions.
     pub async fn survey(self: Arc<Self>, read: BTreeSet<i32>) -> Result<Vec<(i32, Finding)>, String> {
-        let partitions = self.broker.partitions().await?;
-        self.check_topic().await?;
-        // Each request takes a thread, so there is one for each broker, and not for each partition.
+        let partitions = &self.check_topic().await?.partitions;
         let mut by_leader = BTreeMap::<i32, Vec<i32>>::new();
         for (partition, leader) in partitions.iter().filter(|(partition, _)| !read.contains(partition)) {
-            by_leader.entry(*leader).or_default().push(*partition);
+            by_leader.entry(leader.broker).or_default().push(*partition);
         }
         let outcomes = join_all(by_leader.values().map(|group| self.examine(group, partitions.len() as u64))).await;
         let mut findings = Vec::new();
@@ -147,21 +139,20 @@ impl Feed {
         let first_count = self.first_partitions.get_or_try_init(|| self.pin(FIRST_PARTITIONS, count));
         let progress = try_join_all(partitions.iter().map(|partition| self.progress(*partition)));
         let (first_count, progress) = try_join(first_count, progress).await.map_err(|error| error.to_string())?;
-        let starts = self.broker.offsets(partitions, Offset::Beginning).await?;
-        let mut ends = self.broker.offsets(partitions, Offset::End).await?;
-        let is_short = |(id, progress): (&i32, &Progress)| matches!(progress, Progress::At(at) if at.offset > ends[id]);
-        if partitions.iter().zip(&progress).any(is_short) {
-            // A broker that has just become the leader may be a moment behind.
-            sleep(SURVEY_INTERVAL).await;
-            ends = self.broker.offsets(partitions, Offset::End).await?;
-        }
+        let starts = self.client.offsets(partitions, Bound::Start).await?;
+        let ends = self.client.offsets(partitions, Bound::End).await?;
         let mut findings = Vec::new();
         for (id, progress) in partitions.iter().zip(progress) {
-            let find = |end| judge(progress, starts[id]..end, *id as u64 >= *first_count);
-            findings.push(match find(ends[id]) {
-                // That finding is final, and some brokers name an end that they have records beyond.
-                Finding::Truncated(offset) => find(self.broker.read_to(*id, ends[id]..offset).await?),
-                finding => finding,
+            findings.push(match progress {
+                // A truncation is final, and a broker may name too low an end. So only a fetch can prove one.
+                Progress::At(Position { offset, .. }) if offset > ends[id] => {
+                    match self.client.reach(*id, offset).await? {
+                        Reach::Reached => judge(progress, starts[id], false),
+                        Reach::Behind => Finding::Unreachable(truncation(offset)),
+                        Reach::OutOfRange => Finding::Truncated(offset),
+                    }
+                }
+                _ => judge(progress, starts[id], *id as u64 >= *first_count),
             });
         }
         Ok(findings)
@@ -172,12 +163,17 @@ impl Feed {
         Ok(Progress::from_marks(marks.into()))
     }
 
-    /// Fails unless the topic is the one that the table was first fed from.
-    pub async fn check_topic(&self) -> Result<(), String> {
-        let Some(id) = self.broker.topic_id().await? else { return Ok(()) };
-        let first = self.topic_id.get_or_try_init(|| self.pin(TOPIC_ID, id.get())).await;
+    /// Asks about the topic, and fails unless it is the one that the table was first fed from.
+    pub async fn check_topic(&self) -> Result<Arc<Metadata>, String> {
+        let metadata = self.client.metadata().await?;
+        // The id is folded to fit a sequence number.
+        let id = ((metadata.topic_id >> 64) ^ metadata.topic_id) as u64 >> 2;
+        if id == 0 {
+            return Ok(metadata);
+        }
+        let first = self.topic_id.get_or_try_init(|| self.pin(TOPIC_ID, id)).await;
         let first = first.map_err(|error| error.to_string())?;
-        if *first == id.get() { Ok(()) } else { Err("it has been deleted and made anew".to_owned()) }
+        if *first == id { Ok(metadata) } else { Err("it has been deleted and made anew".to_owned()) }
     }
 
     /// Records a number in the log, unless one is recorded under that name already. Returns the recorded number.

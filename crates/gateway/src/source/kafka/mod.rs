@@ -11,11 +11,9 @@
 //! only watches the batches' number from then on, and takes over if that stops growing.
 
 mod avro;
-mod broker;
 mod buffer;
 mod debezium;
 mod feed;
-mod identity;
 mod position;
 mod reader;
 mod records;
@@ -31,20 +29,9 @@ use freshet_protocol::TableId;
 pub use self::avro::avro_to_json;
 use self::feed::{Feed, SURVEY_INTERVAL};
 use super::{Context, Source};
-use crate::limits::Memory;
 
 /// The range of sizes of a topic's buffer. Within it, the topics share as much memory as one ingest buffer has.
 const BUFFER_BYTES: RangeInclusive<usize> = 1 << 20..=16 << 20;
-/// The range of sizes of a fetch. The Kafka client decompresses one whole, whatever it holds already, so it must be small.
-/// A broker sends a larger batch of records all the same.
-const FETCH_BYTES: RangeInclusive<usize> = 16 << 10..=256 << 10;
-/// How many times larger gzip can make a fetch. LZ4 and Snappy can do less.
-const EXPANSION_MAX: usize = 1024;
-
-/// The size of a fetch from one broker. Once decompressed, those of all topics take at most four ingest buffers.
-fn fetch_bytes(memory: &Memory, sharers: usize) -> usize {
-    (4 * memory.ingest_buffer_bytes / sharers / EXPANSION_MAX).clamp(*FETCH_BYTES.start(), *FETCH_BYTES.end())
-}
 
 /// A topic and the table that it feeds.
 #[derive(Clone, PartialEq)]
@@ -85,18 +72,6 @@ impl Source for Topic {
             let Err(problem) = async { Arc::new(Feed::new(context.clone(), self.clone()).await?).follow().await }.await;
             context.report(vec![self.problem(&problem)]);
             tokio::time::sleep(SURVEY_INTERVAL).await;
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn kafka_fetch_outgrows_memory() {
-        for (memory, topics) in [(256 << 20, 1), (256 << 20, 4), (1 << 30, 16)] {
-            assert!(topics * fetch_bytes(&Memory::divide(memory), topics) * EXPANSION_MAX <= memory / 4);
         }
     }
 }

@@ -3,9 +3,8 @@
 //! An offset alone does not say what was read: a partition that loses its end gives the same offsets to other records.
 //! So a position also has a digest of the last record, which is compared with the broker's before reading goes on.
 
+use freshet_kafka::Record;
 use sha2::{Digest, Sha256};
-
-use super::records::Record;
 
 /// A witness's mark has its distance from the position in these low bits, and its digest above them.
 const DISTANCE_BITS: u32 = 16;

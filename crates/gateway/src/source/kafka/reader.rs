@@ -6,21 +6,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use freshet_kafka::{Bound, Fetcher, Item, Record};
 use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
 use freshet_uplink::{UnstoredWrite, Upload};
 use futures::{StreamExt, TryStreamExt, stream};
-use rdkafka::Offset;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Topic;
 use super::avro::{ALLOCATION_BYTES_MAX, Schemas, unframe};
-use super::broker::Event;
 use super::buffer::{Buffer, Diverged};
 use super::feed::{Feed, Finding, SURVEY_INTERVAL, truncation};
 use super::position::Progress;
-use super::records::{Record, chunks, event_times};
+use super::records::{chunks, event_times};
 
 /// How long the reader waits for records, and so how long the result of a survey may go unnoticed.
 const READ_WAIT_MAX: Duration = Duration::from_millis(100);
@@ -46,6 +45,7 @@ impl From<String> for End {
 
 pub(super) struct Reader {
     feed: Arc<Feed>,
+    fetcher: Fetcher,
     /// The number of the topic's last batch. All positions in `buffer` were read after it.
     sequence: u64,
     buffer: Buffer,
@@ -63,8 +63,10 @@ pub(super) struct Reader {
 
 impl Reader {
     pub fn new(feed: Arc<Feed>, sequence: u64) -> Reader {
+        let buffer_bytes = feed.topic.buffer_bytes(&feed.context);
         Reader {
-            buffer: Buffer::new(feed.topic.buffer_bytes(&feed.context)),
+            fetcher: Fetcher::new(feed.client.clone(), buffer_bytes),
+            buffer: Buffer::new(buffer_bytes),
             feed,
             sequence,
             records_max: BATCH_RECORDS_MAX,
@@ -75,23 +77,12 @@ impl Reader {
         }
     }
 
-    /// Returns `Ok` once another gateway has taken over, with the client fetching nothing.
+    /// Returns `Ok` once another gateway has taken over.
     pub async fn run(mut self) -> Result<(), String> {
-        let Err(end) = self.read().await;
-        if let End::Failed(why) = end {
-            return Err(why);
+        match self.read().await {
+            Err(End::Overtaken) => Ok(()),
+            Err(End::Failed(why)) => Err(why),
         }
-        self.stop_fetching()
-    }
-
-    fn stop_fetching(&mut self) -> Result<(), String> {
-        for (partition, queue) in &mut self.buffer.queues {
-            if std::mem::take(&mut queue.is_fetching) {
-                queue.is_at_end = false;
-                self.feed.broker.stop(*partition)?;
-            }
-        }
-        Ok(())
     }
 
     async fn read(&mut self) -> Result<std::convert::Infallible, End> {
@@ -106,6 +97,12 @@ impl Reader {
                 self.step().await?;
             }
             self.heed(survey.await.map_err(|error| error.to_string())??).await?;
+            // Another connection or leader may have other records at the same offsets. The next step starts these
+            // partitions again, which checks their last records.
+            for partition in self.fetcher.take_interrupted() {
+                let queue = self.buffer.queues.get_mut(&partition).expect("it was started from this buffer");
+                (queue.is_fetching, queue.is_at_end) = (false, false);
+            }
             // If the last reader failed, its problem stays until this one has had the time to get to the same point.
             if !delay.is_zero() || !self.unread.is_empty() {
                 self.report();
@@ -136,8 +133,8 @@ impl Reader {
     }
 
     fn report(&self) {
-        let unread = self.unread.iter().map(|(partition, why)| format!("partition {partition}: {why}"));
-        let mut problems: Vec<_> = unread.collect();
+        let unread = self.unread.clone().into_iter().chain(self.fetcher.failures(QUIET_MAX));
+        let mut problems: Vec<_> = unread.map(|(partition, why)| format!("partition {partition}: {why}")).collect();
         if self.waiting_since.is_some_and(|since| since.elapsed() > QUIET_MAX) {
             let why = "its records do not arrive, and the other partitions wait so as not to make them late";
             problems.extend(self.buffer.awaited().first().map(|partition| format!("partition {partition}: {why}")));
@@ -149,7 +146,7 @@ impl Reader {
     /// Fetches records, and seals one batch of them if it can.
     async fn step(&mut self) -> Result<(), End> {
         for (partition, offset) in self.buffer.start_those_with_room() {
-            self.feed.broker.start(partition, offset)?;
+            self.fetcher.start(partition, offset);
         }
         self.receive().await?;
         if self.buffer.merges && self.has_unreachable {
@@ -158,10 +155,10 @@ impl Reader {
         }
         if self.buffer.needs_sweep() {
             let partitions: Vec<_> = self.buffer.queues.keys().copied().collect();
-            self.buffer.begin_sweep(&self.feed.broker.offsets(&partitions, Offset::End).await?);
+            self.buffer.begin_sweep(&self.feed.client.offsets(&partitions, Bound::End).await.map_err(String::from)?);
             self.receive().await?;
         }
-        self.check_awaited()?;
+        self.check_awaited();
         if self.buffer.needs_times(self.records_max) {
             self.read_times().await?;
         }
@@ -177,31 +174,34 @@ impl Reader {
 
     /// Takes what the client has fetched, and waits briefly for more unless the buffer is ready for a batch.
     async fn receive(&mut self) -> Result<(), End> {
-        let (feed, deadline) = (self.feed.clone(), Instant::now() + READ_WAIT_MAX);
-        while !self.buffer.is_full() {
-            let mut event = feed.broker.try_receive()?;
-            if event.is_none() && !self.buffer.is_ready() {
-                event = feed.broker.receive(deadline).await?;
+        let began = Instant::now();
+        // Some items take no room, and there may be no end to them.
+        while !self.buffer.is_full() && began.elapsed() < SURVEY_INTERVAL {
+            let mut next = self.fetcher.receive(began).await.map_err(String::from)?;
+            if next.is_none() && !self.buffer.is_ready() {
+                next = self.fetcher.receive(began + READ_WAIT_MAX).await.map_err(String::from)?;
             }
-            match event {
-                None => break,
-                // A broker may come back with other records at the same offsets. The next step starts each partition
-                // again, which checks its last record.
-                Some(Event::Disconnected) => return Ok(self.stop_fetching()?),
-                Some(Event::End(partition, offset)) => self.buffer.reach_end(partition, offset),
-                Some(Event::Record(partition, record)) => match self.buffer.push(partition, record) {
-                    Ok(false) => {}
-                    Ok(true) => feed.broker.stop(partition)?,
-                    Err(Diverged) => {
-                        let queue = &self.buffer.queues[&partition];
-                        let offset = queue.fetched.offset;
-                        // If the record that differs was never sealed, the next reader checks the last one that was.
-                        if queue.records.is_empty() {
-                            self.record(&[(partition, Progress::Truncated(offset))]).await?;
-                        }
-                        return Err(format!("partition {partition}: {}", truncation(offset)).into());
+            let Some((partition, item)) = next else { break };
+            let outcome = match item {
+                Item::Record(record) => self.buffer.push(partition, record),
+                Item::Hidden(offsets) => self.buffer.pass(partition, offsets).map(|()| false),
+                Item::End(offset) => {
+                    self.buffer.reach_end(partition, offset);
+                    continue;
+                }
+            };
+            match outcome {
+                Ok(false) => {}
+                Ok(true) => self.fetcher.stop(partition),
+                Err(Diverged) => {
+                    let queue = &self.buffer.queues[&partition];
+                    let offset = queue.fetched.offset;
+                    // If the record that differs was never sealed, the next reader checks the last one that was.
+                    if queue.records.is_empty() {
+                        self.record(&[(partition, Progress::Truncated(offset))]).await?;
                     }
-                },
+                    return Err(format!("partition {partition}: {}", truncation(offset)).into());
+                }
             }
         }
         Ok(())
@@ -209,18 +209,16 @@ impl Reader {
 
     /// The last offsets of a sweep may belong to no record, and the client says only once that it is at the end. So if
     /// the merge keeps waiting for a partition that seems to be at its end, the client is made to look again.
-    fn check_awaited(&mut self) -> Result<(), String> {
+    fn check_awaited(&mut self) {
         let awaited = self.buffer.awaited();
         self.waiting_since = (!awaited.is_empty()).then(|| self.waiting_since.unwrap_or_else(Instant::now));
         if self.waiting_since.is_some_and(|since| since.elapsed() > SURVEY_INTERVAL) {
             for (partition, queue) in &mut self.buffer.queues {
                 if queue.is_at_end && awaited.contains(partition) {
-                    self.feed.broker.stop(*partition)?;
-                    self.feed.broker.start(*partition, queue.start())?;
+                    self.fetcher.start(*partition, queue.start());
                 }
             }
         }
-        Ok(())
     }
 
     async fn read_times(&mut self) -> Result<(), String> {

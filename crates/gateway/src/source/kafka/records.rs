@@ -11,6 +11,7 @@ use arrow::compute::take_arrays;
 use arrow::datatypes::TimestampMicrosecondType;
 use foldhash::HashMap;
 use freshet_formats::{Format, RowError, decode};
+use freshet_kafka::Record;
 use freshet_plan::{KafkaSource, Table, Value};
 use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
@@ -25,29 +26,6 @@ const KEPT_BYTES_MAX: usize = 64 * 1024;
 const CHUNK_BYTES: usize = 4 * 1024 * 1024;
 /// What a column's value takes once it is decoded, even if the record has no field for it.
 const VALUE_BYTES: usize = 16;
-
-#[derive(Default)]
-pub(super) struct Record {
-    pub offset: u64,
-    /// The time that Kafka keeps with the record, in milliseconds.
-    pub timestamp: i64,
-    /// The key, which is kept only if there is no value.
-    pub key: Option<Vec<u8>>,
-    /// A record without a value is a tombstone, which deletes the row of its key.
-    pub value: Option<Vec<u8>>,
-}
-
-impl Record {
-    /// The value, or else the key.
-    pub fn bytes(&self) -> Option<&[u8]> {
-        self.value.as_deref().or(self.key.as_deref())
-    }
-
-    /// The memory that it takes.
-    pub fn size(&self) -> usize {
-        size_of::<Record>() + self.bytes().map_or(0, <[u8]>::len)
-    }
-}
 
 /// Rows that all have the same operation, with all of the table's columns.
 pub(super) type Run = (Operation, Vec<ArrayRef>);

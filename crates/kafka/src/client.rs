@@ -1,0 +1,251 @@
+//! Asks the brokers about a topic.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::connection::{Address, Connection, SHORT_ANSWER_BYTES_MAX, Security, addresses, within};
+use crate::messages::{Bound, FETCH, Fetched, LIST_OFFSETS, Leader, METADATA, Metadata, OFFSET_OUT_OF_RANGE, Wanted};
+use crate::{Error, Result};
+
+/// How long one broker has to accept a connection and answer a question.
+pub(crate) const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A question that fails is asked again at least once, and for this long. That bridges an election.
+const RETRY_TIME: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How long a broker may wait for records in [`Client::reach`]. Given no time at all, Tansu says nothing of the partition.
+const PROBE_WAIT: Duration = Duration::from_millis(20);
+/// Brokers take turns of this length to give metadata, since one that is cut off from the others goes on naming old leaders.
+const TURN_TIME: Duration = Duration::from_secs(30);
+/// About the most memory that a partition takes, here and in the caller.
+const PARTITION_BYTES: usize = 4096;
+/// The most that an answer may say about one partition, apart from its records.
+const PARTITION_ANSWER_BYTES_MAX: usize = 256;
+
+pub struct Client {
+    pub(crate) topic: String,
+    pub(crate) security: Security,
+    /// The largest fetch or record.
+    pub(crate) bytes_max: usize,
+    bootstrap: Vec<Address>,
+    /// The newest answer about the topic.
+    metadata: Mutex<Arc<Metadata>>,
+    /// The connection that gives metadata and the end of its turn, while no question uses it.
+    informant: Mutex<Option<(Connection, Instant)>>,
+    turns: AtomicUsize,
+    /// A connection to each leader, likewise.
+    idle: Mutex<BTreeMap<i32, (Address, Connection)>>,
+}
+
+/// What a partition's leader answers to a fetch at some offset.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reach {
+    /// Its committed records go at least up to there.
+    Reached,
+    /// They end sooner. A broker that has just become the leader may only be a moment behind.
+    Behind,
+    /// Its log does not have the offset.
+    OutOfRange,
+}
+
+impl Client {
+    /// The settings have the names that librdkafka gives them. No connection is made yet.
+    pub fn new(topic: &str, settings: &BTreeMap<String, String>, bytes_max: usize) -> Result<Client> {
+        Ok(Client {
+            topic: topic.to_owned(),
+            security: Security::new(settings)?,
+            bytes_max,
+            bootstrap: addresses(settings.get("bootstrap.servers").map_or("", String::as_str)),
+            metadata: Mutex::default(),
+            informant: Mutex::default(),
+            turns: AtomicUsize::new(0),
+            idle: Mutex::default(),
+        })
+    }
+
+    pub(crate) fn known(&self) -> Arc<Metadata> {
+        self.metadata.lock().unwrap().clone()
+    }
+
+    pub(crate) fn leader(&self, partition: i32) -> Leader {
+        self.known().partitions.get(&partition).copied().unwrap_or(Leader { broker: -1, epoch: -1 })
+    }
+
+    pub(crate) fn address(&self, broker: i32) -> Result<Address> {
+        self.known().brokers.get(&broker).cloned().ok_or_else(|| Error::Other("it has no leader".to_owned()))
+    }
+
+    /// Asks any broker that answers. All other calls go to the leaders that the newest answer names.
+    pub async fn metadata(&self) -> Result<Arc<Metadata>> {
+        retried(|_| self.refresh()).await
+    }
+
+    async fn refresh(&self) -> Result<Arc<Metadata>> {
+        let informant = self.informant.lock().unwrap().take();
+        if let Some((connection, until)) = informant
+            && Instant::now() < until
+            && let Ok(metadata) = within(ANSWER_WAIT_MAX, self.describe(connection, until)).await
+        {
+            return Ok(metadata);
+        }
+        let mut outcome = Err(Error::Other("no broker is named".to_owned()));
+        let known = self.known();
+        let mut brokers = Vec::from_iter(known.brokers.values());
+        let first = self.turns.fetch_add(1, Ordering::Relaxed) % brokers.len().max(1);
+        brokers.rotate_left(first);
+        for address in brokers.into_iter().chain(&self.bootstrap) {
+            let until = Instant::now() + TURN_TIME;
+            let ask = async { self.describe(Connection::open(address, &self.security).await?, until).await };
+            outcome = within(ANSWER_WAIT_MAX, ask).await.map_err(|error| failure(address, error));
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    async fn describe(&self, mut connection: Connection, until: Instant) -> Result<Arc<Metadata>> {
+        let (version, partitions_max) = (connection.version(&METADATA)?, self.bytes_max / PARTITION_BYTES);
+        let request = |body: &mut _| Metadata::request(body, version, &self.topic);
+        let answer = connection.call(&METADATA, version, request, answer_bytes_max(partitions_max)).await?;
+        let metadata = Arc::new(Metadata::parse(answer, version, partitions_max)?);
+        *self.informant.lock().unwrap() = Some((connection, until));
+        *self.metadata.lock().unwrap() = metadata.clone();
+        self.idle.lock().unwrap().retain(|id, (address, _)| metadata.brokers.get(id) == Some(address));
+        Ok(metadata)
+    }
+
+    /// One bound of each of these partitions. It fails if any of them does.
+    pub async fn offsets(&self, partitions: &[i32], bound: Bound) -> Result<BTreeMap<i32, u64>> {
+        let ask_one = async |(broker, partitions): (i32, Vec<i32>)| {
+            let ask = async |connection: &mut Connection| {
+                let request = |body: &mut _| bound.request(body, &self.topic, &partitions);
+                let (version, bytes_max) = (connection.version(&LIST_OFFSETS)?, answer_bytes_max(partitions.len()));
+                Bound::parse(connection.call(&LIST_OFFSETS, version, request, bytes_max).await?, &partitions)
+            };
+            let (address, mut connection) = self.connect(broker).await?;
+            let offsets =
+                within(ANSWER_WAIT_MAX, ask(&mut connection)).await.map_err(|error| failure(&address, error))?;
+            self.idle.lock().unwrap().insert(broker, (address, connection));
+            Ok::<_, Error>(offsets)
+        };
+        retried(|is_retry| async move {
+            if is_retry {
+                self.refresh().await?;
+            }
+            let mut by_leader = BTreeMap::<i32, Vec<i32>>::new();
+            for partition in partitions {
+                by_leader.entry(self.leader(*partition).broker).or_default().push(*partition);
+            }
+            Ok(try_join_all(by_leader.into_iter().map(ask_one)).await?.into_iter().flatten().collect())
+        })
+        .await
+    }
+
+    /// Finds out by a fetch whether a partition goes up to an offset.
+    pub async fn reach(&self, partition: i32, offset: u64) -> Result<Reach> {
+        let leader = self.leader(partition);
+        let (address, mut connection) = self.connect(leader.broker).await?;
+        let (version, wanted) = (connection.version(&FETCH)?, [Wanted { partition, leader, offset }]);
+        let request = |body: &mut _| Fetched::request(body, version, &self.topic, &wanted, PROBE_WAIT);
+        let answer = within(ANSWER_WAIT_MAX, connection.call(&FETCH, version, request, self.bytes_max)).await?;
+        self.idle.lock().unwrap().insert(leader.broker, (address, connection));
+        match Fetched::parse(answer, version, 1)?.remove(&partition).ok_or(Error::Damaged)? {
+            Ok(fetched) => Ok(if fetched.end >= offset { Reach::Reached } else { Reach::Behind }),
+            Err(Error::Refused(OFFSET_OUT_OF_RANGE)) => Ok(Reach::OutOfRange),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn connect(&self, broker: i32) -> Result<(Address, Connection)> {
+        if let Some(idle) = self.idle.lock().unwrap().remove(&broker) {
+            return Ok(idle);
+        }
+        let address = self.address(broker)?;
+        let opened = within(ANSWER_WAIT_MAX, Connection::open(&address, &self.security)).await;
+        let connection = opened.map_err(|error| failure(&address, error))?;
+        Ok((address, connection))
+    }
+}
+
+fn answer_bytes_max(partitions: usize) -> usize {
+    SHORT_ANSWER_BYTES_MAX + partitions * PARTITION_ANSWER_BYTES_MAX
+}
+
+pub(crate) fn failure((host, port): &Address, error: Error) -> Error {
+    Error::Other(format!("{host}:{port}: {error}"))
+}
+
+/// The argument of `ask` says whether it has failed before.
+async fn retried<T, F: Future<Output = Result<T>>>(ask: impl Fn(bool) -> F) -> Result<T> {
+    let (deadline, mut is_retry) = (Instant::now() + RETRY_TIME, false);
+    loop {
+        let outcome = ask(is_retry).await;
+        if outcome.is_ok() || is_retry && Instant::now() > deadline {
+            return outcome;
+        }
+        is_retry = true;
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::wire::Writer;
+
+    /// Offers version 4 of the request for metadata.
+    const VERSIONS: &[u8] = b"\0\0\x02\0\x03\0\x04\0\x04\0";
+
+    /// Asks for metadata from a broker that gives these answers in turn, and then closes the connection.
+    async fn metadata_from(answers: &[&[u8]]) -> Result<Arc<Metadata>> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let settings = [("bootstrap.servers".to_owned(), listener.local_addr().unwrap().to_string())].into();
+        let serve = async {
+            let (mut socket, _) = listener.accept().await?;
+            for answer in answers {
+                let mut request = vec![0; socket.read_u32().await? as usize];
+                socket.read_exact(&mut request).await?;
+                socket.write_all(&[&(answer.len() as u32 + 4).to_be_bytes(), &request[4..8], answer].concat()).await?;
+            }
+            std::io::Result::Ok(())
+        };
+        let client = Client::new("t", &settings, 100 * PARTITION_BYTES).unwrap();
+        tokio::join!(client.refresh(), serve).0
+    }
+
+    fn topic_of(partitions: i32) -> Vec<u8> {
+        let mut answer = Writer::default();
+        answer.int(0).count(0).string("").int(0).count(1).put([0, 0]).string("t").put([0]).int(partitions);
+        (0..partitions).for_each(|partition| _ = answer.put([0, 0]).int(partition).int(1).count(0).count(0));
+        answer.bytes
+    }
+
+    #[tokio::test]
+    async fn kafka_broker_aborts_gateway() {
+        assert!(metadata_from(&[&[0; 16]]).await.is_err());
+        let sound = topic_of(2);
+        for at in 0..sound.len() {
+            assert!(metadata_from(&[VERSIONS, &sound[..at]]).await.is_err());
+            for byte in [0x7f, 0xff] {
+                _ = metadata_from(&[VERSIONS, &[&sound[..at], &[byte], &sound[at + 1..]].concat()]).await;
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn kafka_metadata_outgrows_memory() {
+        assert_eq!(metadata_from(&[VERSIONS, &topic_of(100)]).await.unwrap().partitions.len(), 100);
+        for partitions in [101, 10_000] {
+            let error = metadata_from(&[VERSIONS, &topic_of(partitions)]).await.err().unwrap();
+            assert!(error.to_string().contains("too large"), "{error}");
+        }
+    }
+}
