@@ -93,23 +93,23 @@ pub struct Undo {
 }
 
 /// What a request has written to one table.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Written {
     pub statements: u64,
     /// The columns before this position have kept their values in all rows.
     pub first_changed: usize,
-    /// Whether some of it was computed from stored rows.
-    pub has_copies: bool,
+    /// The tables and views that it was computed from.
+    pub originals: BTreeSet<Relation>,
 }
 
 impl Written {
-    pub const NOTHING: Written = Written { statements: 0, first_changed: usize::MAX, has_copies: false };
+    pub const NOTHING: Written = Written { statements: 0, first_changed: usize::MAX, originals: BTreeSet::new() };
 
     /// Adds one statement.
-    pub fn add(&mut self, first_changed: usize, is_copy: bool) {
+    pub fn add(&mut self, first_changed: usize, originals: impl Iterator<Item = Relation>) {
         self.statements += 1;
         self.first_changed = self.first_changed.min(first_changed);
-        self.has_copies |= is_copy;
+        self.originals.extend(originals);
     }
 }
 

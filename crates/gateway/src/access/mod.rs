@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::jwt::JwtOptions;
 use self::jwt::{Claims, Verifier};
-use crate::sql::Planner;
+use crate::sql::{Planner, QUERIES_MAX};
 use crate::{Destination, Error, Gateway, Kind, Result};
 
 /// Lets a secret that has strayed into a log or a repository be recognized.
@@ -39,6 +39,8 @@ const CONNECTIONS_DEFAULT: u32 = 65_536;
 const QUERIES_DEFAULT: u32 = 64;
 /// For each so many bytes of `--memory`, a subject may have one HTTP request under way. A waiting one takes about 30 kB.
 const MEMORY_PER_REQUEST: usize = 64 << 10;
+/// So many of a subject's PostgreSQL connections may take one of the spare seats.
+const FIRST_SEATS: usize = 4;
 
 type Digest = [u8; 32];
 
@@ -91,6 +93,9 @@ struct Quota {
     connections: Arc<Semaphore>,
     queries: Arc<Semaphore>,
     requests: Arc<Semaphore>,
+    /// Its share of the turns to read from the workers.
+    turns: Arc<Semaphore>,
+    first_seats: Arc<Semaphore>,
 }
 
 /// One of a subject's connections.
@@ -142,6 +147,8 @@ impl Bearer {
             connections: permits(self.rights.max_connections, CONNECTIONS_DEFAULT),
             queries: permits(self.rights.max_queries, QUERIES_DEFAULT),
             requests: Semaphore::new(self.requests_max).into(),
+            turns: Semaphore::new(QUERIES_MAX / 2).into(),
+            first_seats: Semaphore::new(FIRST_SEATS).into(),
         });
         quotas.insert(subject.to_owned(), Arc::downgrade(&quota));
         quota
@@ -380,6 +387,16 @@ impl Grant {
 
     pub(crate) async fn wait_for_query_slot(&self) -> QuerySlot {
         self.seat.as_ref()?.quota.queries.clone().acquire_owned().await.ok()
+    }
+
+    /// Waits until the subject has less than its share of the turns to read from the workers.
+    pub(crate) async fn wait_for_turn(&self) -> Option<OwnedSemaphorePermit> {
+        self.seat.as_ref()?.quota.turns.clone().acquire_owned().await.ok()
+    }
+
+    /// Counts a PostgreSQL connection among the subject's first few, if it is one of them.
+    pub(crate) fn take_first_seat(&self) -> Option<OwnedSemaphorePermit> {
+        self.seat.as_ref()?.quota.first_seats.clone().try_acquire_owned().ok()
     }
 
     fn limited(&self) -> Option<&Bearer> {

@@ -72,7 +72,7 @@ pub fn to_csv(format: &CopyFormat, columns: &[Column], zone: &Zone, mut rest: &[
         return append_binary_rows(columns, rest, &mut csv).map(|()| csv).ok_or_else(malformed);
     }
     let is_end = |rest: &[u8]| matches!(rest, [] | [b'\\', b'.'] | [b'\\', b'.', b'\r' | b'\n', ..]);
-    let mut number = u64::from(!format.header);
+    let (mut number, mut first_newline) = (u64::from(!format.header), None);
     while !is_end(rest) {
         let (start, mut fields, mut ends_row) = (csv.len(), 0, false);
         while !ends_row {
@@ -86,7 +86,18 @@ pub fn to_csv(format: &CopyFormat, columns: &[Column], zone: &Zone, mut rest: &[
                 write_quoted(in_utc.as_deref().unwrap_or(&field), &mut csv);
             }
             ends_row = rest.first() != Some(&format.delimiter);
-            rest = rest.strip_prefix(b"\r\n").or(rest.get(1..)).unwrap_or_default();
+            let separator;
+            (separator, rest) = rest.split_at(if rest.starts_with(b"\r\n") { 2 } else { rest.len().min(1) });
+            // A stray carriage return is part of a value, and must not make two rows of one.
+            if ends_row
+                && !separator.is_empty()
+                && *first_newline.get_or_insert(separator == b"\r") != (separator == b"\r")
+            {
+                return Err(refusal(
+                    "22P04",
+                    format!("row {number} or the one before has a literal carriage return or newline"),
+                ));
+            }
             csv.push(if ends_row { b'\n' } else { b',' });
             fields += 1;
         }
@@ -96,6 +107,10 @@ pub fn to_csv(format: &CopyFormat, columns: &[Column], zone: &Zone, mut rest: &[
             return Err(refusal("22P04", format!("row {number} has {fields} fields for {} columns", columns.len())));
         }
         number += 1;
+    }
+    // A client may add a marker of its own to data that ends with one.
+    if rest.split(u8::is_ascii_whitespace).any(|word| !matches!(word, b"" | b"\\.")) {
+        return Err(refusal("22P04", format!("row {number} is the end-of-data marker \\., but more data follows")));
     }
     Ok(csv)
 }
@@ -156,4 +171,24 @@ fn unescape(rest: &mut &[u8]) -> u8 {
     };
     *rest = &rest[len..];
     byte
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copy_splits_or_skips_rows() {
+        let columns = [Column { name: "a".into(), ty: Type::Text }];
+        for csv in [false, true] {
+            let format = CopyFormat { csv, binary: false, header: false, delimiter: b',', null: String::new() };
+            let convert = |data: &str| to_csv(&format, &columns, &"UTC".parse().unwrap(), data.as_bytes()).ok();
+            for sound in ["x\ny", "x\r\ny\n", "x\ry\r", "x\ny\n\\.\n\n", "x\ny\n\\.\n\\.\n"] {
+                assert_eq!(convert(sound).unwrap(), b"\"a\"\n\"x\"\n\"y\"\n");
+            }
+            for unsound in ["x\ry\nz\n", "x\ny\rz\n", "x\n\\.\ny\n"] {
+                assert_eq!(convert(unsound), None, "{unsound:?}");
+            }
+        }
+    }
 }

@@ -40,6 +40,8 @@ const SEATS_SHARE: usize = 64;
 const SEATS_MIN: usize = 8;
 /// Administrators have this many more, so that no other token can lock them out.
 const ADMINISTRATOR_SEATS: usize = 3;
+/// For each so many seats there is a spare one, for the first few connections of a token. So no token can lock another out.
+const SEATS_PER_SPARE: usize = 4;
 
 fn refusal(sqlstate: &'static str, message: impl Display) -> Error {
     Error { sqlstate, ..Error::new(Kind::Invalid, "protocol_error", message) }
@@ -59,16 +61,19 @@ struct Front {
     cancels: Mutex<HashMap<u64, Weak<Notify>>>,
     seats: Arc<Semaphore>,
     administrator_seats: Arc<Semaphore>,
+    spare_seats: Arc<Semaphore>,
     stopping: CancellationToken,
 }
 
 impl Server {
     pub fn new(gateway: Gateway, listener: Listener, options: &Options) -> Server {
+        let seats = (options.connections_max / SEATS_SHARE).max(SEATS_MIN);
         let front = Front {
             gateway,
             tls: options.tls.clone().map(TlsAcceptor::from),
             cancels: Mutex::default(),
-            seats: Semaphore::new((options.connections_max / SEATS_SHARE).max(SEATS_MIN)).into(),
+            seats: Semaphore::new(seats).into(),
+            spare_seats: Semaphore::new(seats / SEATS_PER_SPARE).into(),
             administrator_seats: Semaphore::new(ADMINISTRATOR_SEATS).into(),
             stopping: CancellationToken::new(),
         };

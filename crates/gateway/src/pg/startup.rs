@@ -8,7 +8,6 @@ use pgwire::messages::startup::{
 };
 use pgwire::messages::{PgWireFrontendMessage as Request, ProtocolVersion, SslNegotiationMetaMessage as Negotiation};
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::wire::{Fault, Result, Wire, violation};
 use super::{Front, refusal};
@@ -21,8 +20,8 @@ pub struct Greeted {
     pub settings: Settings,
 }
 
-/// Runs the startup handshake. `None` if the client was refused, or came only to cancel a statement.
-pub async fn greet(front: &Front, socket: TcpStream, cancel_key: u64) -> Option<(Greeted, OwnedSemaphorePermit)> {
+/// Runs the startup handshake, and gives the connection with its seat. `None` if the client was refused, or came only to cancel a statement.
+pub async fn greet(front: &Front, socket: TcpStream, cancel_key: u64) -> Option<(Greeted, impl Sized + use<>)> {
     let mut wire = Wire::new(socket);
     let greeting = async {
         // An unauthenticated client may send only small messages, and must not use the memory budget of authenticated
@@ -30,7 +29,9 @@ pub async fn greet(front: &Front, socket: TcpStream, cancel_key: u64) -> Option<
         let budget = Budget::new(0);
         let startup = startup(front, &mut wire, &budget).await?;
         let grant = authenticate(front, &mut wire, &startup, &budget).await?;
-        let reserved = grant.may_administer().ok().map(|()| &front.administrator_seats);
+        let first = grant.take_first_seat();
+        let spare = first.as_ref().map(|_| &front.spare_seats);
+        let reserved = grant.may_administer().ok().map(|()| &front.administrator_seats).or(spare);
         let seat = [&front.seats].into_iter().chain(reserved).find_map(|seats| seats.clone().try_acquire_owned().ok());
         let seat = seat.ok_or_else(|| {
             refusal("53300", "this gateway has too many PostgreSQL clients")
@@ -38,7 +39,7 @@ pub async fn greet(front: &Front, socket: TcpStream, cancel_key: u64) -> Option<
         })?;
         let settings = initial_settings(&startup)?;
         welcome(&mut wire, &settings, cancel_key).await?;
-        Ok((grant, seat, settings))
+        Ok((grant, (seat, first), settings))
     };
     match greeting.await {
         Ok((grant, seat, settings)) => Some((Greeted { wire, grant, settings }, seat)),

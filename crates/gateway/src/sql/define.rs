@@ -83,11 +83,12 @@ impl Gateway {
         });
         let before = self.delivery.catalogs().newest().await?;
         let (is_alone, is_step) = (statements.len() == 1, step.is_some());
-        let unwritten = if let Some(Step::End(_, unwritten)) = &step { unwritten.clone() } else { Vec::new() };
+        let unwritten = if let Some(Step::End(_, unwritten, _)) = &step { unwritten.clone() } else { Vec::new() };
         let planned = Arc::new(Mutex::new(Planned::default()));
         let (noted, gateway) = (planned.clone(), self.clone());
         let change = move |catalog: &mut Catalog| {
             Step::check(step.as_ref(), catalog, &statements)?;
+            let step = step.clone().map(|step| step.based_on(catalog)).transpose()?;
             let stops = gateway.stopped(catalog).into_stops();
             let earlier = relations_of(catalog).collect();
             let old_names = matches!(step, Some(Step::End(..)))

@@ -46,7 +46,7 @@ use crate::limits::{Cores, Memory};
 use crate::{Error, Gateway, Grant, Kind, Result};
 
 /// Queries that read from the workers at once. Each may hold a page from every worker.
-const QUERIES_MAX: usize = 64;
+pub(crate) const QUERIES_MAX: usize = 64;
 
 pub(crate) struct Limits {
     queries: Arc<Semaphore>,

@@ -76,7 +76,7 @@ impl Rows {
             && let Some(scan) = &mut self.rest
         {
             // It has a turn only while it reads, or clients who keep their cursors open could hold all turns.
-            let _turn = scan.gateway().take_turn().await?;
+            let _turn = scan.running().take_turn().await?;
             match scan.next().await {
                 Ok(Some(batches)) => self.ready = batches.into(),
                 Ok(None) => self.rest = None,

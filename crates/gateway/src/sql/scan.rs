@@ -23,7 +23,7 @@ use tokio::task::spawn_blocking;
 use super::Running;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
 use super::select::{Input, Stop, source};
-use crate::{Error, Gateway, Result};
+use crate::{Error, Result};
 
 /// Small pages are run together up to this size, since each run is a trip to another thread.
 const RUN_BYTES: usize = 128 * 1024;
@@ -93,8 +93,8 @@ impl Scan {
         }))
     }
 
-    pub fn gateway(&self) -> &Gateway {
-        self.running.gateway()
+    pub fn running(&self) -> &Running {
+        &self.running
     }
 
     /// An empty claim on the budget that its rows belong to.

@@ -82,10 +82,9 @@ impl Session {
         }
         let Progress { running, applied, changes } = progress;
         let (last, mut note) = (script.changes[..applied].last(), String::new());
-        let undo = last.and_then(|change| change.undo.as_ref());
         let mut is_undone = false;
-        if let Some(undo) = undo.filter(|_| !matches!(error.kind, Kind::Unavailable | Kind::PartlyApplied)) {
-            match self.undo(undo, script.since).await {
+        if last.is_some_and(|it| it.undo.is_some()) && !matches!(error.kind, Kind::Unavailable | Kind::PartlyApplied) {
+            match self.undo(applied - 1).await {
                 Ok(undone) => is_undone = undone,
                 Err(why) => error = Error::unavailable(format!("{error}, and its undo is not done yet, since {why}")),
             }
@@ -139,7 +138,7 @@ impl Session {
             outcome = match script.changes.get(progress.applied) {
                 _ if !statement.is_ddl() => self.run(statement, &[]).await?,
                 Some(change) if change.statements.start == index => {
-                    self.apply_change(ddl_of(&statements[change.statements.clone()]), script, progress).await?
+                    self.apply_change(statements, script, progress).await?
                 }
                 _ => Outcome::Done { epoch: self.min_epoch, rows: 0 },
             };
@@ -149,16 +148,18 @@ impl Session {
 
     async fn apply_change(
         &mut self,
-        ddl: Arc<[Statement]>,
+        statements: &[Statement],
         script: &Script,
         progress: &mut Progress,
     ) -> Result<Outcome> {
         let step = match progress.applied {
             _ if script.changes.len() == 1 => None,
-            0 => Some(Step::First(Script { written: self.written.clone(), ..script.clone() }.into())),
+            0 => {
+                Some(Step::First(Script { written: self.written.clone(), ..script.clone() }.into(), statements.into()))
+            }
             _ => Some(Step::Next(script.runner, self.written.clone())),
         };
-        let before = self.changes;
+        let (before, ddl) = (self.changes, ddl_of(&statements[script.changes[progress.applied].statements.clone()]));
         let outcome = self.define(ddl, step).await?;
         progress.applied += 1;
         progress.changes += self.changes - before;
@@ -200,18 +201,15 @@ fn plan(
     settings: &Settings,
 ) -> Result<Vec<ScriptChange>> {
     rehearse(catalog, statements, grant, settings, |_, _, _| Ok(()))?;
-    let Some((last, earlier @ [_, ..])) = changes.split_last_mut() else { return Ok(changes) };
-    let (mut changed, all) = (catalog.clone(), earlier[0].statements.start..last.statements.end);
-    for change in earlier.iter_mut() {
-        let ddl = ddl_of(&statements[change.statements.clone()]);
-        freshet_sql::define(&mut changed, &ddl)?;
-        change.undo = undo::between(catalog, &changed).filter(|_| !ddl.iter().any(Statement::resumes));
-    }
-    if earlier.iter().all(|change| change.undo.is_some()) {
+    if changes.len() <= 1 || plan_undos(catalog, statements, &mut changes)? {
         return Ok(changes);
     }
 
-    freshet_sql::define(&mut changed, &ddl_of(&statements[last.statements.clone()]))?;
+    let last = &changes[changes.len() - 1];
+    let (mut changed, all) = (catalog.clone(), changes[0].statements.start..last.statements.end);
+    for change in &changes {
+        freshet_sql::define(&mut changed, &ddl_of(&statements[change.statements.clone()]))?;
+    }
     let can_be_passed = |position: usize, command: &Command, settings: &Settings| {
         if position < all.start {
             return Ok(());
@@ -229,7 +227,18 @@ fn plan(
     Ok(vec![ScriptChange { statements: all, undo: None }])
 }
 
-fn not_atomic() -> Error {
+/// Gives each change but the last its way back to this catalog, and tells whether they all have one.
+pub(super) fn plan_undos(catalog: &Catalog, statements: &[Statement], changes: &mut [ScriptChange]) -> Result<bool> {
+    let (mut changed, (_, earlier)) = (catalog.clone(), changes.split_last_mut().expect("the script has DDL"));
+    for change in earlier.iter_mut() {
+        let ddl = ddl_of(&statements[change.statements.clone()]);
+        freshet_sql::define(&mut changed, &ddl)?;
+        change.undo = undo::between(catalog, &changed).filter(|_| !ddl.iter().any(Statement::resumes));
+    }
+    Ok(earlier.iter().all(|change| change.undo.is_some()))
+}
+
+pub(super) fn not_atomic() -> Error {
     let message = "the request's DDL can't apply as a whole, since a query or a write stands between two changes";
     Error { sqlstate: "0A000", ..Error::new(Kind::Invalid, "feature_not_supported", message) }
         .hint("No statement was run. Split the request before the DDL that follows the query or the write.")

@@ -70,12 +70,6 @@ impl From<Error> for Stop {
 }
 
 impl Gateway {
-    /// Waits for a turn among the queries that read from the workers.
-    pub(super) async fn take_turn(&self) -> Result<OwnedSemaphorePermit> {
-        let turn = patiently("a turn", self.sql.queries.clone().acquire_owned()).await?;
-        Ok(turn.expect("the semaphore is never closed"))
-    }
-
     /// An epoch from `least` on that these routes have published. A query without any has the epoch of the default pool,
     /// but does not wait for that pool while it is down.
     async fn until_readable(&self, routes: &[Route], least: Epoch) -> Sealed {
@@ -103,6 +97,13 @@ impl Gateway {
 }
 
 impl Running {
+    /// Waits for a turn among the queries that read from the workers. A query may keep it for as long as it computes, so
+    /// no token gets them all.
+    pub(super) async fn take_turn(&self) -> Result<[Option<OwnedSemaphorePermit>; 2]> {
+        let turns = self.gateway().sql.queries.clone();
+        patiently("a turn", async { [self.grant().wait_for_turn().await, turns.acquire_owned().await.ok()] }).await
+    }
+
     /// Reads the `pinned` epoch if there is one and the workers still keep it, and otherwise one from `min_epoch` on.
     pub(super) async fn select(
         &self,
@@ -153,7 +154,7 @@ impl Running {
             let started = match by_lookup.transpose() {
                 Some(started) => started,
                 None => {
-                    let _turn = gateway.take_turn().await?;
+                    let _turn = self.take_turn().await?;
                     at = readable().await?;
                     self.check_policies(version, &inputs, at).await?;
                     match Scan::of(self, &select, &inputs, &routes, at.epoch).await {

@@ -10,15 +10,17 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use freshet_delivery::Version;
-use freshet_live::common_lookup;
+use freshet_live::{EncodedRowFilter, common_lookup};
 use freshet_plan::{Catalog, Op, Plan, Relation};
 use freshet_protocol::gateway::{Keys, Sealed};
 use freshet_protocol::results::{Question, Source};
 use freshet_protocol::{Epoch, TableId, Timestamp};
-use freshet_rows::lookup::IndexLayout;
+use freshet_rows::Changes;
+use freshet_rows::lookup::{IndexLayout, Lookup};
 use freshet_sql::{Select, Snapshot};
 use freshet_uplink::{RetainedSlices, Uplink};
-use futures::future::{join, join_all, try_join_all};
+use futures::future::{OptionFuture, join, join_all, try_join_all};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -201,11 +203,10 @@ impl Session {
         };
         let pinned = kept.sealed.filter(|at| tables.is_disjoint(written) && relations.iter().all(|it| existed(at, it)));
         let least = if tables.is_empty() { min_epoch } else { min_epoch.max(*epoch) };
-        let keys = match relations[..] {
-            [Relation::Table(table)] => keys_read(&version.catalog, &select.plan, Source::Table(table)),
+        let lookup = match relations[..] {
+            [Relation::Table(id)] => Some((Source::Table(id), common_lookup(&select.plan, Source::Table(id), None))),
             _ => None,
         };
-        let read: Vec<_> = tables.into_iter().map(|table| (table, keys.clone().unwrap_or(Keys::Any))).collect();
         let rows = running.select(version, select, least, pinned, Some(&kept.moment)).await?;
         let may_miss_rows = |relation: &Relation| {
             matches!(relation, Relation::Table(id)
@@ -217,11 +218,13 @@ impl Session {
         if rows.epoch != *epoch && follows_clock(&version.catalog, &relations) {
             return Err(conflict("since the snapshot, a view that depends on now() has moved on"));
         }
-        if rows.epoch != *epoch
-            && !read.is_empty()
-            && self.gateway.uplink.last_write_of_others(read, self.writer).await? > *epoch
-        {
-            return Err(out_of_date("written"));
+        if rows.epoch != *epoch && !tables.is_empty() {
+            let keys = OptionFuture::from(lookup.map(|lookup| keys_read(running, version, lookup, rows.epoch))).await;
+            let keys = keys.flatten().unwrap_or(Keys::Any);
+            let read = tables.into_iter().map(|table| (table, keys.clone())).collect();
+            if self.gateway.uplink.last_write_of_others(read, self.writer).await? > *epoch {
+                return Err(out_of_date("written"));
+            }
         }
         Ok(rows)
     }
@@ -242,9 +245,26 @@ fn follows_clock(catalog: &Catalog, relations: &[Relation]) -> bool {
     false
 }
 
-/// The keys of the only rows of a table that matter to the plan, if its conditions list them.
-fn keys_read(catalog: &Catalog, plan: &Plan, table: Source) -> Option<Keys> {
-    let keys = IndexLayout::of(catalog, table)?.keys(&common_lookup(plan, table, None))?;
+/// The keys of the only rows of a table that a lookup can find, if its conditions list them. Under a policy the reader must
+/// see a row for each in this epoch, or a conflict would tell her the key of a hidden row.
+async fn keys_read(
+    running: &Running,
+    version: &Version,
+    (table, lookup): (Source, Lookup),
+    epoch: Epoch,
+) -> Option<Keys> {
+    let keys = IndexLayout::of(&version.catalog, table)?.keys(&lookup)?;
+    if let Some(predicate) = running.grant().row_filter(&version.catalog, table) {
+        let at = running.gateway().uplink.cluster().at_or_after(epoch)?;
+        let found = running.look_up(version, table, &lookup, at).await.ok()??.rows.into_bytes();
+        let types: Vec<_> = version.catalog.describe(table.into()).1.iter().map(|column| column.ty).collect();
+        let count = move || {
+            let (filter, mut visible) = (EncodedRowFilter::new(&types, &predicate), 0);
+            filter.pass(|offer| Changes::read(&found).for_each(|(row, n)| offer(row, n)), |_, n| visible += n);
+            visible
+        };
+        spawn_blocking(count).await.ok().filter(|visible| *visible == keys.len() as i64)?;
+    }
     let mut hashes: Vec<_> = keys.iter().map(|key| hash_key(key)).collect();
     hashes.sort_unstable();
     Some(Keys::Hashes(hashes))

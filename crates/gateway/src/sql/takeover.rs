@@ -5,19 +5,20 @@
 //! a runner of its own and moving the numbers on, after which nothing of the old runner applies. The last number tells
 //! which statements have written. The new runner undoes the DDL if that loses no value, and otherwise runs the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Script, Written};
+use freshet_plan::{Catalog, Relation, Script, Written};
 use freshet_protocol::gateway::{Batch, RunnerId, Sequence, Verdict};
 use freshet_protocol::{CatalogVersion, Epoch, TableId};
 use freshet_sql::{Command, Statement};
 use freshet_uplink::Upload;
 use tokio::time::sleep;
 
-use super::script::Progress;
-use super::select::sources;
+use super::script::{Progress, not_atomic, plan_undos};
+use super::write::relations_read;
 use super::{Planner, Session, in_session};
 use crate::error::OUTCOME_UNKNOWN;
 use crate::{Error, Gateway, Grant, Kind, Result};
@@ -35,11 +36,12 @@ pub(super) const SCRIPT_RUNNING: &str = "script_running";
 /// What a change of the catalog does to the record of its script.
 #[derive(Clone)]
 pub(super) enum Step {
-    First(Box<Script>),
+    /// With all of the script's statements.
+    First(Box<Script>, Arc<[Statement]>),
     /// With what has been written so far.
     Next(RunnerId, BTreeMap<TableId, Written>),
-    /// An undo. It does not apply if one of these tables was written after its epoch.
-    End(RunnerId, Vec<(TableId, Epoch)>),
+    /// An undo. It does not apply if one of these tables was written after its epoch, or one of these relations is gone.
+    End(RunnerId, Vec<(TableId, Epoch)>, BTreeSet<Relation>),
 }
 
 impl Step {
@@ -49,7 +51,10 @@ impl Step {
         let present = catalog.script.as_ref().map(|script| script.runner);
         let is_cure = |it: &Statement| it.tag().starts_with("DROP") || it.tag() == "ALTER POOL" || it.resumes();
         match step {
-            Some(Step::Next(runner, _) | Step::End(runner, _)) if present != Some(*runner) => Err(taken_over()),
+            Some(Step::Next(runner, _) | Step::End(runner, ..)) if present != Some(*runner) => Err(taken_over()),
+            Some(Step::End(.., originals)) if originals.iter().any(|it| catalog.defined_in(*it).is_none()) => {
+                Err(Error::conflict("a DROP came first"))
+            }
             Some(Step::Next(..) | Step::End(..)) => Ok(()),
             None if present.is_none() || statements.iter().all(is_cure) => Ok(()),
             _ if present.is_some() => Err(Error::new(Kind::Overloaded, SCRIPT_RUNNING, "another script is running")),
@@ -57,12 +62,23 @@ impl Step {
         }
     }
 
+    /// The step as it applies to this catalog. The script was checked against an earlier one, and an undo that was planned
+    /// there would drop what others have made since, if the script says `IF NOT EXISTS`.
+    pub fn based_on(mut self, catalog: &Catalog) -> Result<Step> {
+        if let Step::First(script, statements) = &mut self
+            && !plan_undos(catalog, statements, &mut script.changes)?
+        {
+            return Err(not_atomic());
+        }
+        Ok(self)
+    }
+
     /// Records the change that has just been applied to this catalog, or staged in it.
     pub fn record(&self, catalog: &mut Catalog) {
         let version = catalog.version;
         let staged = catalog.pending.as_ref().map(|pending| pending.version).filter(|it| *it == version);
         let script = match (self, catalog.script.take()) {
-            (Step::First(script), _) => Script { began: version, claimed: version, ..(**script).clone() },
+            (Step::First(script, _), _) => Script { began: version, claimed: version, ..(**script).clone() },
             (Step::Next(_, written), Some(script)) => Script { written: written.clone(), ..script },
             _ => return,
         };
@@ -225,8 +241,7 @@ impl Gateway {
         }
         let next = fenced.statement.max(last.statements.start + 1);
         if session.catch_up(&statements[..next], last.statements.start).await?
-            && let Some(undo) = &last.undo
-            && session.undo(undo, script.since).await?
+            && session.undo(script.applied - 1).await?
         {
             return Ok("its DDL was undone");
         }
@@ -261,8 +276,8 @@ impl Session {
             let bind = move || in_session(&grant, settings, |it| Ok(it.bind(&version.catalog, &statement, &[])?));
             match self.start()?.compute(bind).await {
                 Ok((Command::Write(write), _)) => {
-                    let reads = !sources(&write.plan).is_empty();
-                    self.written.entry(write.table).or_insert(Written::NOTHING).add(write.first_changed, reads);
+                    let written = self.written.entry(write.table).or_insert(Written::NOTHING);
+                    written.add(write.first_changed, relations_read(&write));
                 }
                 Ok((_, settings)) => self.settings.take_values(settings),
                 Err(_) => is_known &= position < unrecorded,

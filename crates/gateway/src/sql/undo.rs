@@ -3,11 +3,11 @@
 //! New tables, views, indexes, columns and names can be taken back. That must cost no acknowledged value, so it is not
 //! done once they hold something that exists nowhere else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{Catalog, Relation, Table, Undo, View};
+use freshet_protocol::TableId;
 use freshet_protocol::gateway::Keys;
-use freshet_protocol::{Epoch, TableId};
 use freshet_scalar::text::quote_identifier;
 
 use super::takeover::Step;
@@ -90,12 +90,12 @@ fn means_the_same(old: &Catalog, undone: &Catalog) -> bool {
 }
 
 impl Session {
-    /// Takes back the DDL that this request has applied after the epoch `since`, and tells whether it did. That
+    /// Takes back the DDL of this request's changes, up to the one at this position, and tells whether it did. That
     /// ends its script. An error means that it is to be tried again later.
-    pub(super) async fn undo(&mut self, undo: &Undo, since: Epoch) -> Result<bool> {
+    pub(super) async fn undo(&mut self, change: usize) -> Result<bool> {
         let mut attempts = 1..;
         loop {
-            match self.attempt_undo(undo, since).await {
+            match self.attempt_undo(change).await {
                 Err(error) if error.kind == Kind::Conflict && attempts.next() < Some(ATTEMPTS_MAX) => {}
                 Err(error) if !error.may_pass() => return Ok(false),
                 outcome => return outcome,
@@ -103,21 +103,25 @@ impl Session {
         }
     }
 
-    async fn attempt_undo(&mut self, Undo { sql, widths }: &Undo, since: Epoch) -> Result<bool> {
+    async fn attempt_undo(&mut self, change: usize) -> Result<bool> {
+        let runner = self.runner.expect("only a script of several changes is undone").id;
+        let script = self.gateway.script_of(runner).await?;
+        let Undo { sql, widths } = script.changes[change].undo.as_ref().expect("only the last change has none");
         let version = self.gateway.delivery.catalogs().certain().await?;
-        let (mut has_copied, mut has_overwritten, mut undone) = (false, false, 0);
+        let (mut originals, mut has_overwritten, mut undone) = (BTreeSet::<Relation>::new(), false, 0);
         for (id, written) in &self.written {
             let Some(table) = version.catalog.tables.get(id) else { continue };
             let width = widths.get(&table.name);
-            has_copied |= width.is_some() && written.has_copies;
+            originals.extend(written.originals.iter().filter(|_| width.is_some()));
             if width.is_some_and(|width| written.first_changed >= *width) {
                 undone += written.statements;
             } else {
                 has_overwritten |= table.key.is_some();
             }
         }
-        // The request may have moved values, and not only copied them.
-        if has_copied && has_overwritten {
+        // The request may have moved values, and not only copied them. So may a client who saw the copies, with a `DROP`.
+        let is_gone = |original: &Relation| version.catalog.defined_in(*original).is_none();
+        if originals.iter().any(|original| has_overwritten || is_gone(original)) {
             return Ok(false);
         }
 
@@ -134,16 +138,15 @@ impl Session {
             locks.extend(lock);
             unwritten.push((id, epoch));
             session.follow(epoch);
-            if self.gateway.uplink.last_write_of_others(vec![(id, Keys::Any)], self.writer).await? > since
+            if self.gateway.uplink.last_write_of_others(vec![(id, Keys::Any)], self.writer).await? > script.since
                 && session.may_have_values(&version.catalog.tables[&id], *width).await?
             {
                 return Ok(false);
             }
         }
-        let runner = self.runner.expect("only a script of several changes is undone").id;
         match session.parse(sql.clone()).await? {
             none if none.is_empty() => drop(self.gateway.end_script(runner).await?),
-            statements => drop(session.define(statements.into(), Some(Step::End(runner, unwritten))).await?),
+            statements => drop(session.define(statements.into(), Some(Step::End(runner, unwritten, originals))).await?),
         }
         self.changes = self.changes.saturating_sub(undone);
         Ok(true)

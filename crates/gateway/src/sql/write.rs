@@ -119,7 +119,8 @@ impl Session {
             let conflict = match written {
                 Err(error) if error.kind == Kind::Conflict => error,
                 Ok(written) if written.rows > 0 => {
-                    self.written.entry(write.table).or_insert(Written::NOTHING).add(write.first_changed, reads);
+                    let noted = self.written.entry(write.table).or_insert(Written::NOTHING);
+                    noted.add(write.first_changed, relations_read(&write));
                     return Ok(written);
                 }
                 outcome => return outcome,
@@ -225,8 +226,12 @@ pub(super) fn tables_behind(catalog: &Catalog, relations: impl Iterator<Item = R
     relations_behind(catalog, relations).into_iter().filter_map(table).collect()
 }
 
+pub(super) fn relations_read(write: &Write) -> impl Iterator<Item = Relation> {
+    sources(&write.plan).into_iter().map(|(source, _)| source.into())
+}
+
 fn reads_its_target(catalog: &Catalog, write: &Write) -> bool {
-    tables_behind(catalog, sources(&write.plan).into_iter().map(|(source, _)| source.into())).contains(&write.table)
+    tables_behind(catalog, relations_read(write)).contains(&write.table)
 }
 
 pub(super) fn check_required(table: &Table, operation: Operation, batch: &Batch) -> Result<()> {

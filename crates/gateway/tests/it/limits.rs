@@ -55,6 +55,29 @@ async fn a_statement_ends_at_its_time_limit_wherever_it_spends_the_time() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn long_queries_take_all_turns() {
+    let cluster = Cluster::start("CREATE TABLE t (n INT PRIMARY KEY)").await;
+    let epoch = cluster.sql("INSERT INTO t VALUES (0)").await;
+    assert_eq!(cluster.select("TABLE t", epoch).await, json!([[0]]));
+    let weak = Token { name: "weak".into(), subscribe: vec!["t".into()], ..Token::default() };
+    let token = &cluster.client(0).create_token(&weak).await.unwrap();
+    let small = || cluster.http.post(cluster.url(0, "/v1/sql")).bearer_auth(token).body("SELECT 1");
+
+    let slow = "SELECT count(*) FROM t WHERE btrim(repeat('a', 200000 + n), repeat('é', 100000) || 'a') = ''";
+    let mut sockets = Vec::new();
+    // The token's statements may still be on their way to their turns when it is first refused.
+    for _ in 0..20 {
+        while sockets.len() < 64 || small().send().await.unwrap().status() != 429 {
+            sockets.push(unread(&cluster, 0, "POST /v1/sql", token, slow).await);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(cluster.select("TABLE t", epoch).await, json!([[0]]));
+    }
+    assert!(sockets.iter().any(|socket| socket.try_read(&mut [0]).is_err()), "it has waited for them all");
+    cluster.client(0).revoke_token("weak").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn endless_statements_hold_up_nobody_and_end_with_their_client_or_their_token() {
     let cluster = Cluster::start("CREATE TABLE t (n INT)").await;
     let queries = 2 + std::thread::available_parallelism().unwrap().get().min(40);

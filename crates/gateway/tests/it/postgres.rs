@@ -155,7 +155,17 @@ async fn cursors_take_all_turns() {
     psycopg_passes("cursors_take_all_turns").await;
 }
 
-/// Also `parameters_stall_gateway`.
+#[tokio::test(flavor = "multi_thread")]
+async fn conflict_tells_hidden_key() {
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, owner TEXT); CREATE POLICY own ON t USING (owner = current_user)";
+    let mut cluster = Cluster::start(schema).await;
+    let address = listen(&mut cluster, |options| options.token = Some(ROOT.into())).await;
+    let token = Token { name: "eve".into(), subscribe: vec!["t".into()], ingest: vec!["t".into()], ..Token::default() };
+    let secret = cluster.client(0).create_token(&token).await.unwrap();
+    succeeds(psycopg("conflict_tells_hidden_key", &conninfo(address, &format!("password='{secret}'")))).await;
+}
+
+/// Also `parameters_stall_gateway` and `one_token_takes_all_seats`.
 #[tokio::test(flavor = "multi_thread")]
 async fn revoked_token_keeps_seats() {
     let mut cluster = Cluster::start("CREATE TABLE t (n INT)").await;
@@ -170,6 +180,8 @@ async fn revoked_token_keeps_seats() {
     let mut client = psycopg("revoked_token_keeps_seats", &with(&secret));
     BufReader::new(client.stdout.as_mut().unwrap()).read_line(&mut String::new()).await.unwrap();
     assert!(psql(&with(ROOT), "SELECT 6 * 7").await.contains("42"));
+    let other = root.create_token(&Token { name: "other".into(), ..token }).await.unwrap();
+    assert!(psql(&with(&other), "SELECT 6 * 7").await.contains("42"));
     root.revoke_token("weak").await.unwrap();
     succeeds(client).await;
 }

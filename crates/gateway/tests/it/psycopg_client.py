@@ -376,6 +376,19 @@ def cursors_take_all_turns():
     assert all(holder.execute("FETCH 1 FROM c0").fetchone() for holder in holders)
 
 
+def conflict_tells_hidden_key():
+    """The token is Eve's. She sees the row 1, and another connection writes the row 2, which is hidden from her."""
+    db, other = connect(), connect()
+    db.execute("INSERT INTO t VALUES (1, 'eve')")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    db.execute("TABLE t")
+    other.execute("INSERT INTO t VALUES (2, 'boss')")
+    db.execute("INSERT INTO t VALUES (1, 'eve')")
+    assert db.execute("SELECT id FROM t WHERE id = 1").fetchall() == [(1,)]
+    for keys in ("2", "3", "1, 2", "1, 3"):
+        refused(psycopg.errors.SerializationFailure, db.execute, f"SELECT id FROM t WHERE id IN ({keys})")
+
+
 def revoked_token_keeps_seats():
     """The token may read `t` with one statement at a time. It is revoked once this has printed a line."""
     links = [connect() for _ in range(8)]

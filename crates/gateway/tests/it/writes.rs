@@ -383,6 +383,41 @@ async fn a_drop_beside_a_script_does_not_keep_the_rest_from_being_undone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn drop_beside_script_loses_copies() {
+    let cluster = start("CREATE TABLE old (n INT); INSERT INTO old VALUES (1)").await;
+    // The script goes on until `old` is gone. Each of its writes takes an epoch.
+    let script = format!(
+        "CREATE TABLE new (n INT); INSERT INTO new SELECT n FROM old; {} DROP TABLE old",
+        "INSERT INTO old VALUES (2);".repeat(500)
+    );
+    let request = tokio::spawn(cluster.http.post(cluster.url(0, "/v1/sql")).body(script).send());
+    while run(&cluster, 1, "TABLE new").await.1["rows"][0].is_null() && !request.is_finished() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    assert_eq!(run(&cluster, 1, "DROP TABLE IF EXISTS old").await.0, 200);
+    request.await.unwrap().unwrap();
+    assert_eq!(newest(&cluster, "TABLE new").await, json!([[1]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_migration_undoes_the_first() {
+    let cluster = start("CREATE TABLE old (n INT); CREATE TABLE busy (n INT)").await;
+    // The script is checked before `new` exists, and makes its first change afterwards.
+    let script = format!(
+        "{} CREATE TABLE IF NOT EXISTS new (n INT); CREATE TABLE own (n INT); SELECT 1 / count(*) FROM old; DROP TABLE old",
+        "INSERT INTO busy VALUES (1);".repeat(60)
+    );
+    let request = tokio::spawn(cluster.http.post(cluster.url(0, "/v1/sql")).body(script).send());
+    while run(&cluster, 1, "TABLE busy").await.1["rows"][0].is_null() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    // If this comes late, it waits for the script to be undone.
+    assert_eq!(run(&cluster, 1, "CREATE TABLE new (n INT)").await.0, 200);
+    assert_ne!(request.await.unwrap().unwrap().status(), 200);
+    assert_eq!((run(&cluster, 0, "TABLE new").await.0, run(&cluster, 0, "TABLE own").await.0), (200, 400));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn timed_out_script_loses_moved_rows() {
     let cluster = start("").await;
     // With one of these limits, the `DELETE` is likely to be cancelled after its batch has been sent.
