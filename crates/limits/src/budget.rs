@@ -15,6 +15,8 @@ const STALL_MIN: Duration = Duration::from_millis(1500);
 /// How long [`Claim::resize_patiently`] waits: long enough for stalled readers to be cut off.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// Owners who hold no more than this fraction of a budget may together overdraw it by as much.
+const MODEST_SHARE: usize = 4;
 
 /// A number of bytes from which [`Claim`]s are made. Clones refer to the same budget.
 #[derive(Clone, Debug)]
@@ -32,7 +34,12 @@ struct Account {
 pub struct Claim {
     budget: Budget,
     bytes: usize,
+    owner: Option<Owner>,
 }
+
+/// Counts the claims of one client on one budget. Clones refer to the same count.
+#[derive(Clone, Debug, Default)]
+pub struct Owner(Arc<AtomicUsize>);
 
 /// Why a claim can't grow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +68,12 @@ impl Budget {
 
     /// Starts an empty claim, which [`Claim::resize`] can grow.
     pub fn claim(&self) -> Claim {
-        Claim { budget: self.clone(), bytes: 0 }
+        Claim { budget: self.clone(), bytes: 0, owner: None }
+    }
+
+    /// As [`Budget::claim`], but while the owner holds little, the claim can grow even if another has filled the budget.
+    pub fn claim_for(&self, owner: &Owner) -> Claim {
+        Claim { budget: self.clone(), bytes: 0, owner: Some(owner.clone()) }
     }
 
     /// Asks stalled readers to give their memory back.
@@ -99,11 +111,15 @@ impl Claim {
             return Err(Exhausted::ForGood);
         }
         let more = bytes - self.bytes;
-        if claimed.fetch_update(Relaxed, Relaxed, |all| Some(all + more).filter(|all| all <= capacity)).is_err() {
+        let share = capacity / MODEST_SHARE;
+        let is_modest = self.owner.as_ref().is_some_and(|Owner(held)| held.load(Relaxed) + more <= share);
+        let limit = capacity.saturating_add(if is_modest { share } else { 0 });
+        let before = claimed.fetch_update(Relaxed, Relaxed, |all| Some(all + more).filter(|all| *all <= limit));
+        if !before.is_ok_and(|before| before + more <= *capacity) {
             self.budget.report_shortage();
-            return Err(Exhausted::ForNow);
         }
-        self.bytes = bytes;
+        before.map_err(|_| Exhausted::ForNow)?;
+        self.note_size(bytes);
         Ok(())
     }
 
@@ -130,6 +146,13 @@ impl Claim {
                 self.budget.report_shortage();
             }
         }
+        self.note_size(bytes);
+    }
+
+    fn note_size(&mut self, bytes: usize) {
+        if let Some(Owner(held)) = &self.owner {
+            held.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+        }
         self.bytes = bytes;
     }
 }
@@ -143,6 +166,17 @@ impl Drop for Claim {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_token_takes_statements_memory() {
+        let (budget, greedy, other) = (Budget::new(100), Owner::default(), Owner::default());
+        let mut claims = [&greedy, &greedy, &other, &other].map(|owner| budget.claim_for(owner));
+        assert_eq!((claims[0].resize(100), claims[1].resize(1)), (Ok(()), Err(Exhausted::ForNow)));
+        assert_eq!((claims[2].resize(25), claims[3].resize(1)), (Ok(()), Err(Exhausted::ForNow)));
+        claims[2].force(5);
+        assert_eq!(claims[3].resize(20), Ok(()));
+        assert_eq!(budget.claim_for(&Owner::default()).resize(1), Err(Exhausted::ForNow));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_stalled_holder_makes_way_for_one_who_waits() {

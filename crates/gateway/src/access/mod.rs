@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, SystemTime};
 
 use freshet_delivery::Version;
+use freshet_limits::Owner;
 use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token};
 use freshet_protocol::gateway::TOKEN_PREFIX;
 use freshet_protocol::results::Source;
@@ -96,6 +97,8 @@ struct Quota {
     /// Its share of the turns to read from the workers.
     turns: Arc<Semaphore>,
     first_seats: Arc<Semaphore>,
+    /// Of its claims on the memory for statements.
+    owner: Owner,
 }
 
 /// One of a subject's connections.
@@ -149,6 +152,7 @@ impl Bearer {
             requests: Semaphore::new(self.requests_max).into(),
             turns: Semaphore::new(QUERIES_MAX / 2).into(),
             first_seats: Semaphore::new(FIRST_SEATS).into(),
+            owner: Owner::default(),
         });
         quotas.insert(subject.to_owned(), Arc::downgrade(&quota));
         quota
@@ -392,6 +396,11 @@ impl Grant {
     /// Waits until the subject has less than its share of the turns to read from the workers.
     pub(crate) async fn wait_for_turn(&self) -> Option<OwnedSemaphorePermit> {
         self.seat.as_ref()?.quota.turns.clone().acquire_owned().await.ok()
+    }
+
+    /// Whose the claims of its statements are. `None` for an administrator.
+    pub(crate) fn owner(&self) -> Option<&Owner> {
+        Some(&self.seat.as_ref()?.quota.owner)
     }
 
     /// Counts a PostgreSQL connection among the subject's first few, if it is one of them.

@@ -303,7 +303,7 @@ impl Session {
             Ok(rows.map(|rows| sorted_rows(&template.select, rows.batches(&codec).collect(), at.epoch)))
         };
         let rows = if is_small { finish() } else { running.compute(finish).await };
-        Some(rows.ok()??.claiming(gateway.memory.statements.claim()))
+        Some(rows.ok()??.claiming(running.claim()))
     }
 }
 

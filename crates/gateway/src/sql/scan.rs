@@ -86,7 +86,7 @@ impl Scan {
         Ok(Some(Scan {
             page_filter: of_pages.map(|predicate| EncodedRowFilter::new(&input.types, &predicate).into()),
             running: running.clone(),
-            pages_memory: running.gateway().memory.statements.claim(),
+            pages_memory: running.claim(),
             reader: Reader::open(running.gateway(), input, route, epoch).await?,
             pages: Vec::new(),
             pipeline: Pipeline { select, row_filter, decoder: Decoder::new(input), steps: OnceLock::new() }.into(),
@@ -99,7 +99,7 @@ impl Scan {
 
     /// An empty claim on the budget that its rows belong to.
     pub fn claim(&self) -> Claim {
-        self.running.gateway().memory.statements.claim()
+        self.running.claim()
     }
 
     pub async fn next(&mut self) -> Result<Option<Vec<Batch>>, Stop> {

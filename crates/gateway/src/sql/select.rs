@@ -284,7 +284,7 @@ impl Running {
             Ok(Some(sorted_rows(&select, batches, at.epoch)))
         };
         let rows = if is_quick { run() } else { self.compute(run).await }?;
-        Ok(rows.map(|rows| rows.claiming(self.gateway().memory.statements.claim())))
+        Ok(rows.map(|rows| rows.claiming(self.claim())))
     }
 
     pub(super) async fn look_up(
@@ -306,7 +306,7 @@ impl Running {
         routes: &[Route],
         at: Sealed,
     ) -> Result<Rows, Stop> {
-        let (mut read, mut claim) = (Vec::new(), self.gateway().memory.statements.claim());
+        let (mut read, mut claim) = (Vec::new(), self.claim());
         let mut retained = Vec::new();
         for (position, (input, route)) in inputs.iter().zip(routes).enumerate() {
             if input.row_filter.is_some() && input.keeper == Keeper::Workers {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use freshet_limits::{Budget, Claim, Exhausted, supervise};
+use freshet_limits::{Budget, Claim, Exhausted, Owner, supervise};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -41,6 +41,8 @@ pub(crate) struct StatementThreads {
     long_pieces: Arc<Semaphore>,
     time_limit: Duration,
     memory: Budget,
+    /// The owner of all administrators' claims.
+    administrators: Owner,
 }
 
 impl StatementThreads {
@@ -53,6 +55,7 @@ impl StatementThreads {
             long_pieces: Semaphore::new(LONG_PIECES_MAX).into(),
             time_limit,
             memory,
+            administrators: Owner::default(),
         }
     }
 }
@@ -101,6 +104,12 @@ impl Running {
         &self.0.grant
     }
 
+    /// An empty claim on the memory for statements.
+    pub fn claim(&self) -> Claim {
+        let StatementThreads { memory, administrators, .. } = self.threads();
+        memory.claim_for(self.grant().owner().unwrap_or(administrators))
+    }
+
     /// Runs a piece of the statement's work. Dropping the future interrupts it, and a panic fails only this statement.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         let (statement, abandoned) = (self.clone(), CancellationToken::new());
@@ -131,7 +140,7 @@ struct Supervisor {
 
 impl Supervisor {
     fn new(statement: Running, abandoned: CancellationToken) -> Supervisor {
-        let memory = statement.threads().memory.claim();
+        let memory = statement.claim();
         Supervisor { statement, abandoned, memory, slice_began: Instant::now(), long: None, core: None }
     }
 

@@ -176,7 +176,7 @@ impl Session {
     ) -> Result<Computed> {
         let (table, plan) = (&version.catalog.tables[&write.table], &write.plan);
         let (mut batches, mut bytes, mut epoch) = (Vec::new(), 0, min_epoch);
-        let mut memory = running.gateway().memory.statements.claim();
+        let mut memory = running.claim();
         // Of two rows with one key the later wins, so rows that are written out keep their order.
         if let Op::Values(rows) = &plan.op {
             let rows: Vec<_> = rows.iter().map(|row| (row.clone(), 1)).collect();
