@@ -97,7 +97,8 @@ fn absent_views(lane: &mut Lane, views: &ViewSet, after: Epoch, upto: Epoch) -> 
     absent
 }
 
-/// A pool knows the changes of a view that has moved for exactly the epochs in which it computed it.
+/// A pool knows the changes of a view that has moved for exactly the epochs in which it computed it. So it is with a view
+/// that another pool may have built sooner.
 fn account_for_moves(
     lane: &mut Lane,
     views: &ViewSet,
@@ -108,6 +109,7 @@ fn account_for_moves(
     let (catalog, ledger) = (&lane.catalog, Ledger::open(&mut lane.state, upto));
     absent.retain(|view, failure| !(failure.is_elsewhere() && ledger.was_exact(*view, after, upto)));
     let arrivals = catalog.pools.replicas.keys().copied().filter(|view| catalog.stored_as(*view) != *view);
+    let arrivals = arrivals.chain(catalog.pools.replicated.iter().copied());
     for view in arrivals.filter(|view| views.contains(*view) && !ledger.was_exact(*view, after, upto)) {
         absent.entry(view).or_insert_with(|| Failure::elsewhere(view));
     }

@@ -54,8 +54,6 @@ pub(crate) struct AccessPath {
     pub stored_in: Source,
     pub layout: IndexLayout,
     pub route: Route,
-    /// The version that built it.
-    pub created: CatalogVersion,
 }
 
 impl Version {
@@ -89,21 +87,21 @@ impl Version {
 
 fn access_paths(catalog: &Catalog) -> HashMap<Relation, Vec<AccessPath>> {
     let mut paths = HashMap::<_, Vec<_>>::default();
-    let mut add = |relation, stored_in, created| {
+    let mut add = |relation, stored_in| {
         if let Some(layout) = IndexLayout::of(catalog, stored_in) {
             let route = Route::of(catalog, stored_in);
-            paths.entry(relation).or_default().push(AccessPath { stored_in, layout, route, created });
+            paths.entry(relation).or_default().push(AccessPath { stored_in, layout, route });
         }
     };
     for id in catalog.tables.keys() {
-        add(Relation::Table(*id), Source::Table(*id), CatalogVersion(0));
+        add(Relation::Table(*id), Source::Table(*id));
     }
     for (id, view) in &catalog.views {
         match (&view.index, &view.reads[..]) {
-            (None, _) => add(Relation::View(*id), Source::View(*id), view.created),
+            (None, _) => add(Relation::View(*id), Source::View(*id)),
             // An index has the columns that its table had when it was built.
             (Some(_), [indexed]) if catalog.describe(*indexed).1.len() == view.columns.len() => {
-                add(*indexed, Source::View(*id), view.created);
+                add(*indexed, Source::View(*id));
             }
             (Some(_), _) => {}
         }

@@ -191,7 +191,7 @@ impl Channel {
     ) -> Channel {
         let state = State {
             route,
-            shown,
+            shown: shown.clone(),
             catching_up: Vec::new(),
             late_additions: VecDeque::new(),
             ring: Ring::new(shown.epoch),

@@ -102,7 +102,7 @@ impl Shared {
             let route = Route::of(&routed_by.catalog, source);
             self.note_use_of_pools(&route);
             let visible = self.visible.borrow();
-            let unbuilt = if route.is_default_pool() { visible.default } else { self.nothing };
+            let unbuilt = if route.is_default_pool() { visible.default.clone() } else { self.nothing.clone() };
             let shown = route.readable(&visible).unwrap_or(unbuilt);
             let (name, columns) = version.catalog.describe(source.into());
             let view = version.catalog.views.get(&id);
@@ -201,7 +201,7 @@ pub(crate) async fn run(shared: &Shared, pool: &Name) {
 
 /// Asks for the epochs after the pool's newest published one. `done` is the newest that all its workers have finished.
 async fn next_round<'a>(shared: &Shared, uplink: &Uplink, pool: &'a Name, done: &mut Epoch) -> Round<'a> {
-    let visible = shared.visible.borrow().of(pool).unwrap_or(shared.nothing);
+    let visible = shared.visible.borrow().of(pool).unwrap_or(shared.nothing.clone());
     let views = if visible.epoch == Epoch(0) { ViewSet::default() } else { askable(shared, pool, &visible) };
     let reach = if views.is_empty() { *done } else { Epoch(visible.epoch.0 + ROUND_EPOCHS_MAX).min(*done) };
     let upto = reach.max(visible.epoch.next());
@@ -236,7 +236,7 @@ fn askable(shared: &Shared, pool: &str, visible: &Sealed) -> ViewSet {
 
 /// Brings the pool's rings to the epoch and only then shows it, all under the lock that a new channel needs.
 fn publish(shared: &Shared, round: &mut Round, history: &mut History) {
-    let (now, sealed) = (Instant::now(), round.sealed);
+    let (now, sealed) = (Instant::now(), round.sealed.clone());
     let (old, recent) = history.push(sealed.epoch, now);
     let mut watched = lock(&shared.channels.0);
     let Watched { channels, disagreements, .. } = &mut *watched;
@@ -268,7 +268,7 @@ fn publish(shared: &Shared, round: &mut Round, history: &mut History) {
             state.recent = recent;
             state.arrangements.forget_unused(now);
             state.base.take_if(|(_, read)| now > *read + BASE_AGE_MAX);
-            let shown = if reached == sealed.epoch { sealed } else { state.shown };
+            let shown = if reached == sealed.epoch { sealed.clone() } else { state.shown.clone() };
             state.show(shown);
         }
         is_any_behind |= state.shown.epoch < sealed.epoch;
@@ -294,7 +294,7 @@ fn extend_ring(
     let (after, upto) = (round.after, round.sealed.epoch);
     if !round.asked.contains(channel.id) {
         // A pool that is still building a view which others have served all along has nothing to show of it.
-        let takes_part = server.since == channel.created || server.since <= round.sealed.ready;
+        let takes_part = server.since == channel.created || server.since <= round.sealed.ready_in(round.pool);
         if takes_part && state.ring.head() < upto {
             state.ring.skip_to(upto);
         }

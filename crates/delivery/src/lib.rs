@@ -81,10 +81,10 @@ struct Shared {
 /// Subscribers who would need more than `message_rate` messages a second between them get several epochs in each.
 /// `memory` covers rings, bases and deltas. The deltas of readers who are behind may take a quarter as much again.
 pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Delivery, impl Future<Output = ()> + Send) {
-    let nothing =
-        Sealed { epoch: Epoch(0), time: uplink.now(), catalog: Default::default(), ready: Default::default() };
+    let nothing = Sealed { epoch: Epoch(0), time: uplink.now(), ..Sealed::default() };
     let (recall, wants) = recall::Recall::new();
-    let visible = pools::Visible { default: nothing, others: Default::default(), uses_pools: false, publications: 0 };
+    let visible =
+        pools::Visible { default: nothing.clone(), others: Default::default(), uses_pools: false, publications: 0 };
     let shared = Arc::new(Shared {
         catalogs: Catalogs::new(uplink.clone()),
         uplink,
@@ -143,7 +143,7 @@ impl Delivery {
 
 impl Shared {
     fn visible(&self) -> Sealed {
-        self.visible.borrow().default
+        self.visible.borrow().default.clone()
     }
 
     /// Waits until there is something to pick. `pick` must not lock a channel, since those who hold one may publish.

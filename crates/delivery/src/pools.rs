@@ -38,7 +38,7 @@ pub(crate) struct Visible {
 impl Visible {
     pub fn of(&self, pool: &str) -> Option<Sealed> {
         let sealed = if pool == DEFAULT_POOL { Some(&self.default) } else { self.others.get(pool) };
-        sealed.copied().filter(|sealed| sealed.epoch > Epoch(0))
+        sealed.cloned().filter(|sealed| sealed.epoch > Epoch(0))
     }
 
     pub fn publish(&mut self, pool: &Name, sealed: Sealed) {
@@ -60,6 +60,12 @@ pub(crate) struct Server {
     pub pool: Name,
     /// The version whose build gave the pool the view.
     pub since: CatalogVersion,
+}
+
+impl Server {
+    fn is_built_at(&self, sealed: &Sealed) -> bool {
+        self.since <= sealed.ready_in(&self.pool)
+    }
 }
 
 impl Route {
@@ -97,8 +103,19 @@ impl Route {
 
     /// The newest published epoch at which one of the pools has the view whole.
     pub(crate) fn readable(&self, visible: &Visible) -> Option<Sealed> {
-        let readable = |server: &Server| visible.of(&server.pool).filter(|sealed| sealed.ready >= server.since);
+        let readable = |server: &Server| visible.of(&server.pool).filter(|sealed| server.is_built_at(sealed));
         self.0.iter().filter_map(readable).max_by_key(|sealed| sealed.epoch)
+    }
+
+    /// Whether one of the pools has the view whole at this epoch.
+    pub fn is_built_at(&self, sealed: &Sealed) -> bool {
+        self.0.iter().any(|server| server.is_built_at(sealed))
+    }
+
+    /// The same, but the pool must also have published the epoch.
+    pub(crate) fn is_readable_at(&self, sealed: &Sealed, visible: &Visible) -> bool {
+        let has_published = |server: &Server| visible.of(&server.pool).is_some_and(|it| it.epoch >= sealed.epoch);
+        self.0.iter().any(|server| server.is_built_at(sealed) && has_published(server))
     }
 }
 
@@ -129,7 +146,7 @@ impl Shared {
         let common = |visible: &Visible| {
             let each: Vec<Sealed> = routes.iter().map(|route| route.readable(visible)).collect::<Option<_>>()?;
             let hindmost = each.into_iter().min_by_key(|sealed| sealed.epoch).or(visible.of(DEFAULT_POOL))?;
-            let has_all = |route: &Route| route.0.iter().any(|server| server.since <= hindmost.ready);
+            let has_all = |route: &Route| route.is_readable_at(&hindmost, visible);
             (hindmost.epoch >= least && routes.iter().all(has_all)).then_some(hindmost)
         };
         self.until(common).await

@@ -181,8 +181,8 @@ impl Subscription {
         }
         loop {
             self.note_absence();
-            let shown = self.target.unwrap_or_else(|| self.shown());
-            let recalled = match self.step(shown).await? {
+            let shown = self.target.clone().unwrap_or_else(|| self.shown());
+            let recalled = match self.step(shown.clone()).await? {
                 Step::Say(epoch, body) => return Some(self.say(epoch, body, &shown)),
                 Step::Again => continue,
                 Step::Idle => None,
@@ -216,8 +216,8 @@ impl Subscription {
             self.shared.live.keep_for_poller(live);
         }
         loop {
-            let shown = self.target.unwrap_or_else(|| self.shown());
-            let (wait, recalled) = match self.step(shown).await? {
+            let shown = self.target.clone().unwrap_or_else(|| self.shown());
+            let (wait, recalled) = match self.step(shown.clone()).await? {
                 Step::Say(epoch, body) => match self.say(epoch, body, &shown) {
                     Message { body: Body::Progress, .. } => continue,
                     // It never saw the progress in between.
@@ -246,15 +246,18 @@ impl Subscription {
         let (default, foremost) = {
             let visible = self.shared.visible.borrow();
             if !visible.uses_pools {
-                return visible.default;
+                return visible.default.clone();
             }
             let pools = visible.others.values().chain([&visible.default]);
-            (visible.default, pools.copied().max_by_key(|sealed| sealed.epoch).unwrap_or(visible.default))
+            (
+                visible.default.clone(),
+                pools.cloned().max_by_key(|sealed| sealed.epoch).unwrap_or(visible.default.clone()),
+            )
         };
         // A view that has ended keeps the pace of any pool, so that its subscribers come to its end.
         let each = self.followed.iter().map(|followed| {
             let state = followed.channel.state();
-            if state.ring.end().is_some() { foremost } else { state.shown }
+            if state.ring.end().is_some() { foremost.clone() } else { state.shown.clone() }
         });
         each.min_by_key(|shown| shown.epoch).unwrap_or(default)
     }
@@ -299,7 +302,7 @@ impl Subscription {
         if is_unchecked && let Some(step) = Box::pin(self.renew()).await {
             return Some(step);
         }
-        let step = self.step_as_planned(shown).await?;
+        let step = self.step_as_planned(shown.clone()).await?;
         // Workers may drop a view before the epoch that does so is shown, and something may have taken its place.
         if let (Step::Say(_, Body::End(Reason::ViewDropped)), Some(_)) = (&step, &self.origin) {
             // They may even know of that version before this gateway does.
@@ -333,8 +336,9 @@ impl Subscription {
     /// Whether all that it reads was built, and defined as it is now, at an epoch.
     fn exists_at(&self, sealed: &Sealed) -> bool {
         let defined_in = self.origin.as_ref().map_or(CatalogVersion(0), |origin| origin.defined_in);
-        sealed.catalog.version >= defined_in
-            && self.followed.iter().all(|followed| sealed.ready >= followed.channel.created)
+        // The view may have moved since, so the pools that built it need not be on its route.
+        let is_built = |it: &Channel| sealed.has_built(it.created) || it.state().route.is_built_at(sealed);
+        sealed.catalog.version >= defined_in && self.followed.iter().all(|followed| is_built(&followed.channel))
     }
 
     /// Its queries and filtered views that are in error because they do not fit their relations.

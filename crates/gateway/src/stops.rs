@@ -216,7 +216,7 @@ mod tests {
         fn new(sql: &str) -> Scene {
             let mut catalog = Catalog { version: CatalogVersion(1), ..Catalog::default() };
             freshet_sql::define(&mut catalog, &freshet_sql::parse(sql).unwrap()).unwrap();
-            freshet_sharing::update_pools(&Catalog::default(), &mut catalog, None, |_| Vec::new()).unwrap();
+            freshet_sharing::update_pools(&Catalog::default(), &mut catalog, |_| false, |_| Vec::new()).unwrap();
             let pool =
                 |name: &str| PoolStatus { name: name.into(), state: ClusterState::Healthy, ..Default::default() };
             Scene { catalog, status: Status { pools: ["default", "adhoc"].map(pool).into(), ..Status::default() } }

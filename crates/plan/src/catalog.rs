@@ -11,8 +11,8 @@ use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Column, GivenUp, Graph, PendingSwap, Plan, Policy, Pools, PostgresDatabase, PostgresSource, Script, Statistics,
-    TableSource, Token,
+    Column, GivenUp, Graph, Op, PendingSwap, Plan, Policy, Pools, PostgresDatabase, PostgresSource, Script, Statistics,
+    TableSource, Task, Token,
 };
 
 /// One version of the cluster's tables, views, access rules and dataflow graphs.
@@ -224,6 +224,14 @@ pub struct Build {
     /// own. At the end, each node that is also in [`Catalog::graph`] keeps its state, although its inputs may be
     /// switched to older nodes that by then have the same contents. All other nodes are dropped.
     pub graph: Graph,
+}
+
+impl Build {
+    /// Whether any view reads this table during the backfill.
+    pub fn reads(&self, table: TableId) -> bool {
+        let reads = |task: &Task| matches!(task, Task::Op(Op::Table(read) | Op::Late(read)) if *read == table);
+        self.graph.nodes.values().any(|node| reads(&node.task))
+    }
 }
 
 /// How a text, or each item of an array of texts, was declared.

@@ -28,6 +28,9 @@ pub struct Pools {
     /// After [`Catalog::into_pool`]: the views that only other pools compute.
     #[serde(skip)]
     pub elsewhere: BTreeSet<ViewId>,
+    /// Likewise, the views that several pools compute.
+    #[serde(skip)]
+    pub replicated: BTreeSet<ViewId>,
 }
 
 /// One pool's computation of one view.
@@ -89,6 +92,11 @@ impl Catalog {
         others.chain([&self.build]).flatten().map(|build| build.version).max()
     }
 
+    /// The newest backfill of a pool, which may have ended.
+    pub fn build_in(&self, pool: &str) -> Option<&Build> {
+        if pool == DEFAULT_POOL { self.build.as_ref() } else { self.pools.dataflows.get(pool)?.build.as_ref() }
+    }
+
     /// The catalog as one pool sees it. It has the pool's own `graph` and `build`, and only the materialized views that
     /// the pool computes. Each of those appears to have been created when the pool got it.
     pub fn into_pool(mut self, pool: &str) -> Catalog {
@@ -97,11 +105,12 @@ impl Catalog {
             self.graph = graph;
             self.build = build;
         }
-        let Pools { replicas, dataflows, elsewhere, .. } = &mut self.pools;
+        let Pools { replicas, dataflows, elsewhere, replicated, .. } = &mut self.pools;
         dataflows.clear();
         self.views.retain(|id, view| {
             let is_here = match replicas.get_mut(id) {
                 Some(replicas) => {
+                    replicated.extend((replicas.len() > 1).then_some(*id));
                     replicas.retain(|replica| *replica.pool == *pool);
                     view.created = replicas.first().map_or(view.created, |replica| replica.since);
                     !replicas.is_empty()

@@ -3,6 +3,7 @@
 //! If the connection ends before a request's answer, the outcome is unknown. Only a batch with a [`Sequence`] may then be
 //! sent again, since that keeps it from applying twice.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -152,7 +153,7 @@ pub struct CatalogChange {
     pub extent: Extent,
     /// Every table of the new version.
     pub tables: Vec<TableRules>,
-    pub build: BuildChange,
+    pub builds: BuildChanges,
     /// Every pool that has views or settings in the new version. One that has views must be open, or the verdict is
     /// `Conflict`.
     pub pools: Vec<PoolRules>,
@@ -171,8 +172,6 @@ pub struct PoolRules {
     pub versions: std::collections::BTreeSet<CatalogVersion>,
     /// Whether another pool computes some of them too. Epochs then keep the pace of whichever is ahead.
     pub replicates: bool,
-    /// Whether it takes part in the build that this version starts. Other pools see nothing of that build.
-    pub builds: bool,
     /// What it can't stop without losing acknowledged rows.
     pub irreplaceable: Irreplaceable,
 }
@@ -203,8 +202,8 @@ impl Default for PoolSettings {
 pub enum BuildChange {
     /// A build that is running goes on.
     Keep,
-    /// There are new views, which read these tables, directly or through older views. One build runs at a time: while
-    /// another does, the verdict is `Conflict`.
+    /// There are new views, which read these tables, directly or through older views. A pool runs one build at a time:
+    /// while it has another, the verdict is `Conflict`.
     Start {
         /// The append-only tables whose retained inputs are to be fed again.
         replay: Vec<TableId>,
@@ -213,6 +212,22 @@ pub enum BuildChange {
     },
     /// The views of the running build were all dropped. If it has ended meanwhile, the verdict is `Conflict`.
     Cancel,
+}
+
+/// Each pool has a build of its own, so that one which stalls holds up no other.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BuildChanges {
+    /// It is [`BuildChange::Keep`] for a pool that is not listed.
+    pub by_pool: BTreeMap<Name, BuildChange>,
+    /// The builds that start here end in the same epoch, so that they can be cancelled as a whole until then.
+    pub end_together: bool,
+}
+
+impl BuildChanges {
+    /// The pools in which a build starts.
+    pub fn starting(&self) -> impl Iterator<Item = &Name> {
+        self.by_pool.iter().filter(|(_, change)| matches!(change, BuildChange::Start { .. })).map(|(pool, _)| pool)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -298,11 +313,23 @@ pub struct Problems {
     pub of_store: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sealed {
     pub epoch: Epoch,
     pub time: Timestamp,
     pub catalog: CatalogRef,
-    /// The views of catalog versions up to this one are exact at this epoch; later ones are still being built.
-    pub ready: CatalogVersion,
+    /// The pools whose build goes on after this epoch, each with the version that started it.
+    pub building: BTreeMap<Name, CatalogVersion>,
+}
+
+impl Sealed {
+    /// The pool's views of catalog versions up to this one are exact at this epoch; later ones are still being built.
+    pub fn ready_in(&self, pool: &str) -> CatalogVersion {
+        self.building.get(pool).map_or(self.catalog.version, |build| CatalogVersion(build.0 - 1))
+    }
+
+    /// Whether the views of this version are exact at this epoch, in all their pools.
+    pub fn has_built(&self, version: CatalogVersion) -> bool {
+        version <= self.catalog.version && self.building.values().all(|build| *build != version)
+    }
 }

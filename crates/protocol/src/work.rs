@@ -108,7 +108,8 @@ pub struct Work {
     pub batches: Batches,
     /// No worker has any input in this epoch.
     pub quiet: bool,
-    /// Present in every epoch from a build's first to its last, if need be with nothing to feed.
+    /// Present in every epoch from a build's first to its last, if need be with nothing to feed. Each pool has its own, so the
+    /// log keeps it apart.
     pub build: Option<BuildStep>,
     /// The newest catalog version whose build, if it had one, ended before this epoch. While a build runs, this is the
     /// version before the one that started it.

@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Build, Catalog, Op, Plan, PoolDataflow, Purpose, Relation, Replica, View};
-use freshet_protocol::gateway::{BuildChange, Irreplaceable, PoolRules};
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Name, TableId, ViewId};
+use freshet_plan::{Catalog, Op, Plan, PoolDataflow, Purpose, Relation, Replica, View};
+use freshet_protocol::gateway::{BuildChange, BuildChanges, Irreplaceable, PoolRules};
+use freshet_protocol::{DEFAULT_POOL, Name, TableId, ViewId};
 
 use crate::update;
 
@@ -21,72 +21,41 @@ pub struct WouldLoseRows {
 
 /// Sets the replicas, graphs and builds of `new`, and says what the coordinator must know of them.
 ///
-/// `running` is the version whose build has not ended yet. `stopped` gives the views that are stopped in a pool.
+/// `is_building` tells whether a pool's build has yet to end. `stopped` gives the views that are stopped in a pool.
 pub fn update_pools(
     old: &Catalog,
     new: &mut Catalog,
-    running: Option<CatalogVersion>,
+    is_building: impl Fn(&str) -> bool,
     stopped: impl Fn(&str) -> Vec<ViewId>,
-) -> Result<(BuildChange, Vec<PoolRules>), WouldLoseRows> {
+) -> Result<(BuildChanges, Vec<PoolRules>), WouldLoseRows> {
     place_views(old, new)?;
+    let mut by_pool = BTreeMap::new();
     if old.pools.replicas.is_empty() && new.pools.replicas.is_empty() {
-        let change = update(old, new, running.is_some(), &stopped(DEFAULT_POOL));
-        let rules = rules(new, &change);
-        return Ok((change, rules));
-    }
-
-    let replicas = [old, &*new].into_iter().flat_map(|catalog| catalog.pools.replicas.values().flatten());
-    let pools: BTreeSet<Name> = replicas.map(|replica| replica.pool.clone()).chain([DEFAULT_POOL.into()]).collect();
-    let (mut changes, mut next_node) = (Vec::new(), old.graph.next);
-    for pool in pools {
-        let (mut before, mut after) = (old.clone().into_pool(&pool), new.clone().into_pool(&pool));
-        before.graph.next = next_node;
-        // One build runs at a time. A pool that takes no part in it is planned as if it did, with nothing to build, so
-        // that a DROP does not start another.
-        let bystander = running.filter(|running| before.build.as_ref().is_none_or(|build| build.version != *running));
-        if let Some(version) = bystander {
-            before.build = Some(Build { version, graph: before.graph.clone() });
-        }
-        changes.push(update(&before, &mut after, running.is_some(), &stopped(&pool)));
-        next_node = after.graph.next;
-        let build = after.build.filter(|build| Some(build.version) != bystander);
-        if *pool == *DEFAULT_POOL {
-            new.graph = after.graph;
-            new.build = build;
-        } else if after.graph.nodes.is_empty() {
-            new.pools.dataflows.remove(&pool);
-        } else {
-            new.pools.dataflows.insert(pool, PoolDataflow { graph: after.graph, build });
-        }
-    }
-    new.graph.next = next_node;
-    let change = combine(changes, running.is_some() && new.newest_build() == running);
-    let rules = rules(new, &change);
-    Ok((change, rules))
-}
-
-/// One build serves all pools. `goes_on` tells whether any pool still needs the one that is running.
-fn combine(changes: Vec<BuildChange>, goes_on: bool) -> BuildChange {
-    let (mut starts, mut cancels) = (false, false);
-    let (mut all_replayed, mut all_scanned) = (BTreeSet::new(), BTreeSet::new());
-    for change in changes {
-        match change {
-            BuildChange::Keep => {}
-            BuildChange::Cancel => cancels = true,
-            BuildChange::Start { replay, scan } => {
-                starts = true;
-                all_replayed.extend(replay);
-                all_scanned.extend(scan);
+        by_pool.insert(DEFAULT_POOL.into(), update(old, new, is_building(DEFAULT_POOL), &stopped(DEFAULT_POOL)));
+    } else {
+        let replicas = [old, &*new].into_iter().flat_map(|catalog| catalog.pools.replicas.values().flatten());
+        let pools: BTreeSet<Name> = replicas.map(|replica| replica.pool.clone()).chain([DEFAULT_POOL.into()]).collect();
+        let mut next_node = old.graph.next;
+        for pool in pools {
+            let (mut before, mut after) = (old.clone().into_pool(&pool), new.clone().into_pool(&pool));
+            before.graph.next = next_node;
+            by_pool.insert(pool.clone(), update(&before, &mut after, is_building(&pool), &stopped(&pool)));
+            next_node = after.graph.next;
+            if *pool == *DEFAULT_POOL {
+                new.graph = after.graph;
+                new.build = after.build;
+            } else if after.graph.nodes.is_empty() {
+                new.pools.dataflows.remove(&pool);
+                // It has nothing left to build.
+                let change = if is_building(&pool) { BuildChange::Cancel } else { BuildChange::Keep };
+                by_pool.insert(pool, change);
+            } else {
+                new.pools.dataflows.insert(pool, PoolDataflow { graph: after.graph, build: after.build });
             }
         }
+        new.graph.next = next_node;
     }
-    if starts {
-        BuildChange::Start { replay: Vec::from_iter(all_replayed), scan: Vec::from_iter(all_scanned) }
-    } else if cancels && !goes_on {
-        BuildChange::Cancel
-    } else {
-        BuildChange::Keep
-    }
+    Ok((BuildChanges { by_pool, end_together: new.is_replan(new.version) }, rules(new)))
 }
 
 fn place_views(old: &Catalog, new: &mut Catalog) -> Result<(), WouldLoseRows> {
@@ -169,7 +138,7 @@ fn irreplaceable(catalog: &Catalog, views: impl Iterator<Item = ViewId>) -> Irre
     Irreplaceable { views: views.into_iter().collect(), tables }
 }
 
-fn rules(catalog: &Catalog, change: &BuildChange) -> Vec<PoolRules> {
+fn rules(catalog: &Catalog) -> Vec<PoolRules> {
     // For each pool its views, and whether another pool serves one that it serves too.
     let mut pools: BTreeMap<Name, (Vec<ViewId>, bool)> = BTreeMap::new();
     for pool in catalog.pools.settings.keys().cloned().chain([DEFAULT_POOL.into()]) {
@@ -188,21 +157,13 @@ fn rules(catalog: &Catalog, change: &BuildChange) -> Vec<PoolRules> {
     let forgets = |read: &Relation| matches!(read, Relation::Table(table) if catalog.tables.get(table).is_some_and(|table| table.retention.is_some()));
     let readers = catalog.views.iter().filter(|(_, view)| view.reads.iter().any(forgets));
     let forgetful = catalog.with_readers(&readers.map(|(id, _)| *id).collect::<Vec<_>>());
-    let rules = |(name, (views, replicates)): (Name, (Vec<ViewId>, bool))| {
-        let build = match &*name {
-            DEFAULT_POOL => catalog.build.as_ref(),
-            _ => catalog.pools.dataflows.get(&name).and_then(|dataflow| dataflow.build.as_ref()),
-        };
-        let starts = matches!(change, BuildChange::Start { .. });
-        PoolRules {
-            settings: catalog.pools.settings.get(&name).copied().unwrap_or_default(),
-            irreplaceable: irreplaceable(catalog, views.iter().copied().filter(|view| forgetful.contains(view))),
-            versions: views.iter().map(|view| catalog.views[view].created).collect(),
-            views: views.into_iter().collect(),
-            replicates,
-            builds: starts && build.is_some_and(|build| build.version == catalog.version),
-            name,
-        }
+    let rules = |(name, (views, replicates)): (Name, (Vec<ViewId>, bool))| PoolRules {
+        settings: catalog.pools.settings.get(&name).copied().unwrap_or_default(),
+        irreplaceable: irreplaceable(catalog, views.iter().copied().filter(|view| forgetful.contains(view))),
+        versions: views.iter().map(|view| catalog.views[view].created).collect(),
+        views: views.into_iter().collect(),
+        replicates,
+        name,
     };
     pools.into_iter().map(rules).collect()
 }

@@ -55,14 +55,14 @@ pub struct Batch {
 
 /// An epoch, put together from the shares of all workers in all generations.
 pub struct Seen {
-    /// Without any inputs, and with its build step if any pool has been seen to run that.
+    /// What all pools have in common, without any inputs.
     pub work: Work,
-    /// The same, as each pool ran it.
+    /// The same as each pool ran it, with its build step.
     pub by_pool: BTreeMap<usize, Work>,
     /// By position.
     pub inputs: BTreeMap<u64, (Input, Part)>,
-    /// The old inputs that its build step fed.
-    pub replayed: BTreeMap<Part, Input>,
+    /// The old inputs that each pool's build step fed.
+    pub replayed: BTreeMap<(usize, Part), Input>,
 }
 
 /// A batch's number, and a slice's within it.
@@ -83,24 +83,18 @@ impl History {
         // A stop takes a table's input out of the epochs that are replayed, and a resume puts it into later ones.
         let quiet = work.quiet && catalog.fragile.is_none();
         let bare = Work { inputs: Vec::new(), build, quiet, ..work.clone() };
+        let common = Work { build: None, built: work.catalog.version, quiet: false, ..bare.clone() };
         let fresh = || Seen {
-            work: bare.clone(),
+            work: common.clone(),
             by_pool: BTreeMap::new(),
             inputs: BTreeMap::new(),
             replayed: BTreeMap::new(),
         };
         let seen = self.epochs.entry(work.epoch).or_insert_with(fresh);
         assert_eq!(*seen.by_pool.entry(pool).or_insert_with(|| bare.clone()), bare, "an epoch was decided twice");
-        if seen.work.build.is_some() == bare.build.is_some() {
-            assert_eq!(seen.work, bare, "two pools were given different epochs");
-        } else {
-            let without_build =
-                |work: &Work| Work { build: None, built: work.catalog.version, quiet: false, ..work.clone() };
-            assert_eq!(without_build(&seen.work), without_build(&bare), "two pools were given different epochs");
-            if bare.build.is_some() {
-                seen.work = bare;
-            }
-        }
+        assert_eq!(seen.work, common, "two pools were given different epochs");
+        let mut alike = seen.by_pool.values().filter(|other| other.build.is_none() && bare.build.is_none());
+        assert!(alike.all(|other| *other == bare), "two pools were given different epochs");
         for (index, (&input, slice)) in work.all_inputs().zip(slices).enumerate() {
             let part = (slice.batch, slice.part);
             if input.table == FRAGILE {
@@ -110,7 +104,7 @@ impl History {
                 let before = *seen.inputs.entry(input.position).or_insert((input, part));
                 assert_eq!(before, (input, part), "epoch {} was decided twice", work.epoch);
             } else {
-                seen.replayed.insert(part, input);
+                seen.replayed.insert((pool, part), input);
             }
         }
     }

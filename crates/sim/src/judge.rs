@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_protocol::gateway::Verdict;
 use freshet_protocol::results::Source;
 use freshet_protocol::status::Status;
-use freshet_protocol::work::{Input, Operation};
+use freshet_protocol::work::{Input, Operation, Work};
 use freshet_protocol::{Epoch, TableId, Timestamp, VNODES, ViewId};
 
 use crate::history::{History, Part, Reading};
@@ -41,7 +41,10 @@ impl<'a> Judge<'a> {
         let mut skipped_rows = 0;
         assert!(history.epochs.keys().map(|epoch| epoch.0).take(end.0 as usize).eq(1..=end.0), "an epoch was skipped");
         for (&epoch, seen) in history.epochs.range(..=end) {
-            assert!(seen.inputs.is_empty() || !seen.work.quiet, "epoch {epoch} has input but is called quiet");
+            assert!(
+                seen.inputs.is_empty() || seen.by_pool.values().all(|work| !work.quiet),
+                "epoch {epoch} has input but is called quiet"
+            );
             let mut position = 0;
             for &(input, part) in seen.inputs.values() {
                 // Only whole slices of the fragile table may leave a gap, and each of them only one.
@@ -101,20 +104,39 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// Checks the view's build, and returns the first epoch of its table that it covers.
+    /// Checks the view's builds, and returns the first epoch of its table that it covers.
     fn covered_from(&self, view: View) -> Epoch {
+        let works = self.history.epochs.values().flat_map(|seen| &seen.by_pool);
+        let is_last = |work: &Work| work.build.as_ref().is_some_and(|step| step.version == view.created && step.last);
+        let firsts: Vec<_> =
+            works.filter(|(_, work)| is_last(work)).filter_map(|(pool, _)| self.covered_in(*pool, view)).collect();
+        assert!(firsts.iter().all(|first| *first == firsts[0]), "the pools of {view:?} cover different input");
+        *firsts.first().unwrap_or_else(|| panic!("{view:?} was read, but never built"))
+    }
+
+    /// `None` if the pool has skipped some of the build, as it does when it begins again with its views stopped.
+    fn covered_in(&self, pool: usize, view: View) -> Option<Epoch> {
         let epochs = self.history.epochs.values();
-        let steps = epochs.filter_map(|seen| Some((seen, seen.work.build.as_ref()?)));
+        let steps = epochs.filter_map(|seen| Some((seen, seen.by_pool.get(&pool)?.build.as_ref()?)));
         let steps: Vec<_> = steps.filter(|(_, step)| step.version == view.created).collect();
-        assert!(steps.last().is_some_and(|(_, step)| step.last), "{view:?} was read, but never built");
+        let (start, end) = (&steps[0].0.work, &steps[steps.len() - 1].0.work);
+        let is_whole = start.catalog.version == view.created
+            && start.catalog.since == start.epoch
+            && end.epoch.0 - start.epoch.0 + 1 == steps.len() as u64;
+        if !is_whole {
+            assert!(pool != 0, "the default pool has skipped a step of the build of {view:?}");
+            return None;
+        }
         if view.table == KEYED {
             let vnodes = steps.iter().flat_map(|(_, step)| step.vnodes.clone());
             assert!(vnodes.eq(0..VNODES as u16), "the build of {view:?} does not scan each vnode once");
-            return Epoch(0);
+            return Some(Epoch(0));
         }
-        let start = &steps[0].0.work;
-        let replayed = steps.iter().flat_map(|(seen, _)| &seen.replayed).filter(|(_, input)| input.table == view.table);
-        let epochs = replayed.map(|(part, input)| {
+        let replayed = steps
+            .iter()
+            .flat_map(|(seen, _)| &seen.replayed)
+            .filter(|((of, _), input)| *of == pool && input.table == view.table);
+        let epochs = replayed.map(|((_, part), input)| {
             assert_eq!(*input, self.sealed[part].1, "an input was replayed otherwise than it was sealed");
             self.sealed[part].0
         });
@@ -123,7 +145,7 @@ impl<'a> Judge<'a> {
         let missed =
             self.sealed.values().find(|(at, input)| input.table == view.table && *at < first && is_retained(at));
         assert_eq!(missed, None, "the build of {view:?} leaves out retained input");
-        first
+        Some(first)
     }
 
     /// The table after each epoch up to the last that was seen, counting only input from `first` on.

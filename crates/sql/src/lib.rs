@@ -86,6 +86,11 @@ impl Statement {
     pub fn only_creates(&self) -> bool {
         self.tag.starts_with("CREATE") && !self.replaces
     }
+
+    /// Every word in it that could be a name, spelled as the catalog would have it. Keywords are among them.
+    pub fn words(&self) -> Vec<String> {
+        syntax::words(&self.sql)
+    }
 }
 
 /// Splits a script into its statements.

@@ -42,7 +42,7 @@ pub struct Placement {
 
 impl Cluster {
     pub fn newest(&self) -> Option<Sealed> {
-        self.sealed.values().next_back().copied()
+        self.sealed.values().next_back().cloned()
     }
 
     /// `None` until a coordinator has been heard, and 0 if it has sealed nothing yet.
@@ -58,12 +58,12 @@ impl Cluster {
 
     /// That epoch, or the nearest earlier one that is known.
     pub fn at_or_before(&self, epoch: Epoch) -> Option<Sealed> {
-        self.sealed.range(..=epoch).next_back().map(|(_, sealed)| *sealed)
+        self.sealed.range(..=epoch).next_back().map(|(_, sealed)| sealed.clone())
     }
 
     /// That epoch, or the nearest later one that is known.
     pub fn at_or_after(&self, epoch: Epoch) -> Option<Sealed> {
-        self.sealed.range(epoch..).next().map(|(_, sealed)| *sealed)
+        self.sealed.range(epoch..).next().map(|(_, sealed)| sealed.clone())
     }
 
     /// Whether an epoch's changes are at least this old, in the way that workers count it. No clock of ours enters into it.
@@ -154,7 +154,7 @@ mod tests {
             epoch,
             time: Timestamp(0),
             catalog: Default::default(),
-            ready: Default::default(),
+            building: Default::default(),
         }]);
         assert_eq!(cluster.sealed_epoch_at(Instant::now()), Some(epoch));
     }
@@ -166,7 +166,7 @@ mod tests {
             epoch: Epoch(epoch),
             time: Timestamp(0),
             catalog: Default::default(),
-            ready: Default::default(),
+            building: Default::default(),
         };
         for (computed, oldest) in [(7, 1), (last, last - SEALED_EPOCHS_MAX as u64)] {
             let pools = vec![PoolStatus { computed_epoch: Epoch(computed), ..PoolStatus::default() }];

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{
-    BuildChange, CatalogChange, Keys, Lock, LockId, PoolRules, Problems, Request, RunnerId, TableRules, Ticket,
+    BuildChanges, CatalogChange, Keys, Lock, LockId, PoolRules, Problems, Request, RunnerId, TableRules, Ticket,
     Verdict, Write, WriterId,
 };
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
@@ -168,7 +168,7 @@ impl Uplink {
         base: CatalogVersion,
         catalog: Block,
         tables: Vec<TableRules>,
-        build: BuildChange,
+        builds: BuildChanges,
         pools: Vec<PoolRules>,
         unwritten: Vec<(TableId, Epoch)>,
     ) -> Result<Verdict, Unanswered> {
@@ -180,7 +180,7 @@ impl Uplink {
         };
         let extent = timeout(VERDICT_WAIT_MAX, stored).await.map_err(|_| Unanswered::Unknown)?;
         self.request(move |ticket| {
-            Request::Alter(ticket, CatalogChange { base, extent, tables, build, pools, unwritten })
+            Request::Alter(ticket, CatalogChange { base, extent, tables, builds, pools, unwritten })
         })
         .await
     }

@@ -155,11 +155,11 @@ impl Leader {
     }
 
     pub fn wanted_page(&self) -> Option<Extent> {
-        self.sealer.builder.wanted_page(&self.ledger)
+        self.sealer.builders.wanted_page(&self.ledger)
     }
 
     pub fn page_read(&mut self, extent: Extent, page: Page) {
-        self.sealer.builder.page_read(extent, page);
+        self.sealer.builders.page_read(&self.ledger, extent, page);
     }
 
     pub fn page_written(&mut self, page: PageRef) {
@@ -252,7 +252,7 @@ impl Leader {
                         pool.admission.sealed(now, &work);
                         pool.tracer.sealed(now, self.proposed, &work);
                     }
-                    if seal.work.build.as_ref().is_some_and(|step| step.last) {
+                    if seal.builds.values().any(|(step, _)| step.last) {
                         // So that whoever finds the new views ready can also learn what they cover.
                         self.send_status(now);
                     }
@@ -272,7 +272,7 @@ impl Leader {
 #[cfg(test)]
 mod tests {
     use freshet_protocol::control::{Echo, Fault, Identity, Progress, Report, Vitals};
-    use freshet_protocol::gateway::{BuildChange, CatalogChange, PoolRules};
+    use freshet_protocol::gateway::{CatalogChange, PoolRules};
     use freshet_protocol::status::ClusterState;
     use freshet_protocol::stop::Culprit;
     use freshet_protocol::{Epoch, Kind, ObjectKey, ViewId};
@@ -308,7 +308,6 @@ mod tests {
                     views,
                     versions: Default::default(),
                     replicates: false,
-                    builds: false,
                     irreplaceable,
                 }];
                 let object = ObjectKey { kind: Kind::Catalog, born: leader.ledger.sealed().epoch, nonce: 0 };
@@ -318,7 +317,7 @@ mod tests {
                     extent,
                     tables: Vec::new(),
                     pools,
-                    build: BuildChange::Keep,
+                    builds: Default::default(),
                     unwritten: Vec::new(),
                 };
                 leader.sealer.alter((Peer::Accepted(2), 0), change);
@@ -344,7 +343,6 @@ mod tests {
             views: [ViewId(1)].into_iter().collect(),
             versions: Default::default(),
             replicates: false,
-            builds: false,
             irreplaceable: Default::default(),
         };
         let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };

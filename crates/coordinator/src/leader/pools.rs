@@ -63,25 +63,19 @@ impl Leader {
             let ledger = self.ledger.pool(&pool.name);
             pool.observe(now, &ledger);
             pool.dispatch(&ledger);
+
+            let (builder, admission) = (self.sealer.builders.of(&pool.name), &pool.admission);
+            let paces = ledger.paces_build();
+            builder.observe(now, if paces { admission.computed() } else { ledger.sealed().epoch });
+            if !ledger.is_building() {
+                builder.usual_latency = admission.latency();
+            }
+            builder.workers = if paces { ledger.members.workers.len() as u64 } else { 0 };
+            builder.short_of_memory = paces && (admission.short_of_memory.is_some() || admission.needs_checkpoint());
+            builder.rows_that_fit = paces.then(|| admission.rows_that_fit() as u64);
+            builder.bytes_that_fit = Some(admission.bytes_that_fit());
+            builder.state_bytes = pool.steering.roster.iter().map(|known| known.vitals.state_bytes).sum();
         }
-        let building = || self.pools.values().filter(|pool| self.ledger.pool(&pool.name).paces_build());
-        let built = building().map(|pool| pool.admission.computed()).min();
-        self.sealer.builder.observe(now, built.unwrap_or(self.ledger.sealed().epoch));
-        if self.ledger.build.is_none() {
-            self.sealer.builder.usual_latency = self.pools[DEFAULT_POOL].admission.latency();
-        }
-        let sizes = building().map(|pool| self.ledger.pool(&pool.name).members.workers.len() as u64);
-        self.sealer.builder.workers = sizes.min().unwrap_or(0);
-        let is_short = |pool: &Pool| pool.admission.short_of_memory.is_some() || pool.admission.needs_checkpoint();
-        self.sealer.builder.short_of_memory = building().any(is_short);
-        self.sealer.builder.rows_that_fit = building().map(|pool| pool.admission.rows_that_fit() as u64).min();
-        // A build's first step is made before it is known which pools take part.
-        let sized = || {
-            self.pools.values().filter(|pool| self.ledger.build.is_none() || self.ledger.pool(&pool.name).is_building())
-        };
-        let state_bytes = |pool: &Pool| pool.steering.roster.iter().map(|known| known.vitals.state_bytes).sum();
-        self.sealer.builder.bytes_that_fit = sized().map(|pool| pool.admission.bytes_that_fit()).min();
-        self.sealer.builder.state_bytes = sized().map(state_bytes).max().unwrap_or(0);
 
         let replicates = |pool: &&Pool| self.ledger.rules_of(&pool.name).is_some_and(|rules| rules.replicates);
         let replicas = self.pools.values().filter(replicates);
@@ -203,6 +197,7 @@ impl Leader {
             }
             PoolRecord::Closed => {
                 tracing::info!(pool = %name, "closed a pool");
+                self.sealer.builders.forget(name);
                 self.pools.remove(name)
             }
             _ => {

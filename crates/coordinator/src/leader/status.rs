@@ -21,6 +21,17 @@ const PROBLEMS_MAX: usize = 16;
 const VIEW_COSTS_MAX: usize = 200;
 
 impl Leader {
+    /// The oldest version that is being built, as far as its hindmost pool has come.
+    fn build_status(&self) -> Option<BuildStatus> {
+        let version = self.ledger.builds.values().map(|build| build.version).min()?;
+        let builds = || self.ledger.builds.iter().filter(|(_, build)| build.version == version);
+        let progress = builds().map(|(_, it)| it.fed_rows as f32 / it.total_rows.max(1) as f32).fold(1.0, f32::min);
+        let waits_for_room = builds().any(|(pool, _)| {
+            self.sealer.builders.is_short_of_memory(pool) && self.pools[pool].admission.short_of_memory.is_some()
+        });
+        Some(BuildStatus { version, progress, waits_for_room })
+    }
+
     pub(super) fn status(&self, now: Instant) -> Status {
         let (ledger, default) = (&self.ledger.pool(DEFAULT_POOL), self.default_pool());
         let (mut workers, mut pools) = (Vec::new(), Vec::new());
@@ -54,12 +65,7 @@ impl Leader {
             bottleneck: self.bottleneck(now, &workers),
             workers,
             rebalances: ledger.state.rebalances.iter().cloned().collect(),
-            build: ledger.build.as_ref().map(|build| BuildStatus {
-                version: build.version,
-                progress: (build.fed_rows as f32 / build.total_rows.max(1) as f32).min(1.0),
-                waits_for_room: self.sealer.builder.short_of_memory
-                    && self.pools.values().any(|pool| pool.admission.short_of_memory.is_some()),
-            }),
+            build: self.build_status(),
             coverage: ledger.coverage.clone(),
             problems: problems.into_iter().take(PROBLEMS_MAX).collect(),
             pools,

@@ -275,11 +275,13 @@ impl Ledger {
         // Pages keep their numbers, so only what points beyond them changes.
         let renumber_unpaged = |epoch: Epoch| if epoch >= oldest_unpaged { renumber(epoch) } else { epoch };
 
-        self.recent = [Sealed { epoch: renumber(newest.epoch), ..newest }].into();
+        self.recent = [Sealed { epoch: renumber(newest.epoch), ..newest.clone() }].into();
         for work in &mut self.epochs {
             *work = Arc::new(Work { epoch: renumber(work.epoch), ..Work::clone(work) });
         }
-        if let Some(build) = &mut self.build {
+        self.steps =
+            std::mem::take(&mut self.steps).into_iter().map(|(epoch, steps)| (renumber(epoch), steps)).collect();
+        for build in self.builds.values_mut() {
             build.since = renumber_unpaged(build.since);
             build.cursor.0 = renumber_unpaged(build.cursor.0);
         }

@@ -197,6 +197,8 @@ impl Collector {
         for work in &ledger.epochs {
             live.extend(work.all_inputs().map(|input| input.slice.extent.object));
         }
+        let steps = ledger.steps.values().flat_map(|steps| steps.values());
+        live.extend(steps.flat_map(|step| &step.inputs).map(|input| input.slice.extent.object));
         live.extend(ledger.pools().flat_map(|pool| pool.held.inputs()).map(|input| input.slice.extent.object));
         live.extend(ledger.pages.iter().map(|page| page.extent.object));
         Ok(Live { objects: live, merging_since })

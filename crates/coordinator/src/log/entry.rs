@@ -1,6 +1,6 @@
 //! What a log entry says.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use freshet_protocol::gateway::{PoolRules, Sequence, TableRules, WriterId};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
 use freshet_protocol::stop::{StoppedTable, Trial};
-use freshet_protocol::work::Work;
+use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{
     CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, ObjectKey, Owners, TableId, Term, Timestamp, ViewId,
 };
@@ -90,6 +90,7 @@ pub struct Reach {
 /// An epoch, and what it does to the bookkeeping.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Seal {
+    /// What all pools have in common, which leaves out their builds.
     pub work: Arc<Work>,
     /// Of the batches that it applies.
     pub sequences: Vec<Sequence>,
@@ -100,8 +101,8 @@ pub struct Seal {
     /// If it changes the catalog.
     pub tables: Option<Vec<TableRules>>,
     pub pools: Option<Vec<PoolRules>>,
-    /// How far the build has come after it, if it has a step of one.
-    pub build: Option<Build>,
+    /// The step of each pool that has a build, and how far the build has come after it.
+    pub builds: BTreeMap<Name, (BuildStep, Build)>,
     /// The stopped tables of which it is fed some held input.
     pub resuming: Vec<TableId>,
     /// The rows that admission then allowed to wait. The next leader starts from it.
@@ -138,6 +139,8 @@ pub struct Build {
     pub since: Epoch,
     pub time: Timestamp,
     pub replay: Vec<TableId>,
+    /// Whether it must end in the same epoch as the builds of this version in other pools.
+    pub ends_with_others: bool,
     /// The next old input: its epoch, and its position there.
     pub cursor: (Epoch, u64),
     pub next_vnode: u16,

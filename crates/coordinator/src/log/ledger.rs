@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::{PoolRules, Sealed, TableRules};
 use freshet_protocol::status::Coverage;
-use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Generation, Name, TableId, Term, Timestamp};
+use freshet_protocol::work::{BuildStep, Work};
+use freshet_protocol::{Epoch, Generation, Name, TableId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{Build, Entry, LastWrite, PageRef, PoolState, Reach, Record, Seal};
@@ -42,7 +42,10 @@ pub struct Ledger {
     /// All since the last page, and so all since the oldest checkpoint.
     pub epochs: VecDeque<Arc<Work>>,
     pub pages: Vec<PageRef>,
-    pub build: Option<Build>,
+    /// The builds that are running, by pool.
+    pub builds: BTreeMap<Name, Build>,
+    /// The build steps of `epochs`, by pool.
+    pub steps: BTreeMap<Epoch, BTreeMap<Name, BuildStep>>,
     pub coverage: Vec<Coverage>,
     pub default_pool: PoolState,
     pub other_pools: BTreeMap<Name, PoolState>,
@@ -87,8 +90,7 @@ impl Table {
 impl Ledger {
     /// The newest epoch.
     pub fn sealed(&self) -> Sealed {
-        let (catalog, ready) = (CatalogRef::default(), CatalogVersion(0));
-        self.recent.back().copied().unwrap_or(Sealed { epoch: Epoch(0), time: Timestamp(0), catalog, ready })
+        self.recent.back().cloned().unwrap_or_default()
     }
 
     /// Any since the oldest checkpoint.
@@ -102,7 +104,7 @@ impl Ledger {
 
     /// Whether a view that is being built, or is yet to be made, may need this input.
     pub fn retains(&self, table: TableId, sealed: Timestamp) -> bool {
-        let now = self.build.as_ref().map_or(self.sealed().time, |build| build.time);
+        let now = self.builds.values().map(|build| build.time).min().unwrap_or_else(|| self.sealed().time);
         self.tables.get(&table).is_some_and(|table| table.retains(sealed, now))
     }
 
@@ -128,6 +130,7 @@ impl Ledger {
                 Record::Paged(page) => {
                     assert!(self.is_next_page(page), "pages neither overlap nor leave gaps");
                     self.epochs.retain(|work| work.epoch > page.last);
+                    self.steps.retain(|epoch, _| *epoch > page.last);
                     let mut pages = std::mem::take(&mut self.pages);
                     pages.push(page.clone());
                     pages.retain(|page| page.rows.iter().any(|(table, _)| self.retains(*table, page.time)));
@@ -137,7 +140,7 @@ impl Ledger {
         }
     }
 
-    fn seal(&mut self, Seal { work, sequences, newest, written, tables, pools, build, resuming, window }: &Seal) {
+    fn seal(&mut self, Seal { work, sequences, newest, written, tables, pools, builds, resuming, window }: &Seal) {
         self.window = *window;
         assert_eq!(work.epoch, self.sealed().epoch.next(), "epochs are sealed in order");
         if let Some(tables) = tables {
@@ -164,31 +167,46 @@ impl Ledger {
             self.tables.entry(table).and_modify(|table| table.last_write = last);
         }
         self.producers.extend(sequences.iter().map(|seq| (seq.producer.clone(), (seq.last, work.epoch))));
-        self.build.clone_from(build);
-        if let Some(build) = self.build.take_if(|_| work.build.as_ref().is_some_and(|step| step.last)) {
-            let forgets = |id: &&TableId| self.tables.get(id).is_some_and(|table| table.rules.retention.is_some());
-            self.coverage.extend(build.replay.iter().filter(forgets).map(|&table| {
-                let fed = build.covers.iter().find(|(fed, _)| *fed == table);
-                Coverage { version: build.version, table, since: fed.map_or(build.since, |(_, epoch)| *epoch) }
-            }));
+        self.builds.clear();
+        for (pool, (step, build)) in builds {
+            self.steps.entry(work.epoch).or_default().insert(pool.clone(), step.clone());
+            if step.last {
+                self.note_coverage(build);
+            } else {
+                self.builds.insert(pool.clone(), build.clone());
+            }
         }
-        self.recent.push_back(sealed_of(work));
+        self.recent.push_back(self.sealed_of(work));
         if self.recent.len() > RECENT_EPOCHS_MAX {
             self.recent.pop_front();
         }
         self.epochs.push_back(Arc::clone(work));
     }
 
+    /// Records how far back a finished build has gone. All pools that build a version go back equally far.
+    fn note_coverage(&mut self, build: &Build) {
+        for &table in &build.replay {
+            let forgets = self.tables.get(&table).is_some_and(|table| table.rules.retention.is_some());
+            if forgets && !self.coverage.iter().any(|it| (it.version, it.table) == (build.version, table)) {
+                let fed = build.covers.iter().find(|(fed, _)| *fed == table);
+                let since = fed.map_or(build.since, |(_, epoch)| *epoch);
+                self.coverage.push(Coverage { version: build.version, table, since });
+            }
+        }
+    }
+
     /// What a gateway must know to show any pool: the recent epochs, and all since the oldest checkpoint. Oldest first.
     pub fn known_epochs(&self) -> Vec<Sealed> {
         let first_recent = self.recent.front().map(|sealed| sealed.epoch);
         let older = self.epochs.iter().take_while(|work| Some(work.epoch) < first_recent);
-        older.map(|work| sealed_of(work)).chain(self.recent.iter().copied()).collect()
+        older.map(|work| self.sealed_of(work)).chain(self.recent.iter().cloned()).collect()
     }
-}
 
-fn sealed_of(work: &Work) -> Sealed {
-    Sealed { epoch: work.epoch, time: work.time, catalog: work.catalog, ready: work.ready() }
+    fn sealed_of(&self, work: &Work) -> Sealed {
+        let steps = self.steps.get(&work.epoch).into_iter().flatten();
+        let building = steps.filter(|(_, step)| !step.last).map(|(pool, step)| (pool.clone(), step.version)).collect();
+        Sealed { epoch: work.epoch, time: work.time, catalog: work.catalog, building }
+    }
 }
 
 #[cfg(test)]
@@ -199,7 +217,8 @@ mod tests {
     fn new_gateway_misses_lagging_pool() {
         let (mut ledger, last) = (Ledger::default(), 2 * RECENT_EPOCHS_MAX as u64);
         ledger.epochs = (5..=last).map(|epoch| Work { epoch: Epoch(epoch), ..Work::default() }.into()).collect();
-        ledger.recent = ledger.epochs.iter().rev().take(RECENT_EPOCHS_MAX).rev().map(|work| sealed_of(work)).collect();
+        ledger.recent =
+            ledger.epochs.iter().rev().take(RECENT_EPOCHS_MAX).rev().map(|work| ledger.sealed_of(work)).collect();
         assert!(ledger.known_epochs().iter().map(|sealed| sealed.epoch.0).eq(5..=last));
     }
 }

@@ -19,7 +19,7 @@ use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TableId, ViewI
 use serde::{Deserialize, Serialize};
 
 use super::held::Held;
-use super::{Checkpoint, Ledger, Members, PoolRecord};
+use super::{Build, Checkpoint, Ledger, Members, PoolRecord};
 
 /// Listed in the status, for each pool.
 const REBALANCES_MAX: usize = 64;
@@ -34,8 +34,6 @@ pub struct PoolState {
     pub checkpoint: Arc<Checkpoint>,
     pub members: Arc<Members>,
     pub rebalances: VecDeque<Rebalance>,
-    /// The builds that it takes part in, as far as it may yet run their steps.
-    pub builds: Vec<CatalogVersion>,
     /// The epoch that took away its last view.
     pub emptied: Epoch,
     /// The input of its stopped tables.
@@ -78,13 +76,16 @@ impl<'a> PoolLedger<'a> {
         self.settings_of(self.name)
     }
 
-    /// Whether a build is running that the pool takes part in.
+    pub fn build(&self) -> Option<&'a Build> {
+        self.ledger.builds.get(self.name)
+    }
+
     pub fn is_building(&self) -> bool {
-        self.build.as_ref().is_some_and(|build| self.state.builds.contains(&build.version))
+        self.build().is_some()
     }
 
     /// Whether the running build must keep this pool's pace. It need not once the pool has no members, and all of its views
-    /// are stopped. To wait for such a pool would hold up every later build.
+    /// are stopped. To wait for such a pool would hold up the statement that began the build.
     pub fn paces_build(&self) -> bool {
         let is_given_up = self.name != DEFAULT_POOL && self.members.workers.is_empty() && !self.has_running_views();
         self.is_building() && !is_given_up
@@ -127,17 +128,17 @@ impl<'a> PoolLedger<'a> {
         self.state.dropped.iter().any(|(_, view)| rules.views.contains(*view) && !self.computes(*view))
     }
 
-    /// Leaves out the step of a build that only other pools take part in, and the input of stopped tables and builds.
-    /// Adds the held input of tables that are being resumed.
+    /// Adds the step of the pool's build, and the held input of tables that are being resumed. Leaves out the input of
+    /// stopped tables and builds.
     fn own_part(&self, work: &'a Work) -> Cow<'a, Work> {
-        let mut own = match &work.build {
-            Some(step) if !self.state.builds.contains(&step.version) => Cow::Owned(Work {
-                build: None,
-                built: work.catalog.version,
-                quiet: work.inputs.is_empty(),
+        let mut own = match self.ledger.steps.get(&work.epoch).and_then(|steps| steps.get(self.name)) {
+            Some(step) => Cow::Owned(Work {
+                build: Some(step.clone()),
+                built: CatalogVersion(step.version.0 - 1),
+                quiet: false,
                 ..work.clone()
             }),
-            _ => Cow::Borrowed(work),
+            None => Cow::Borrowed(work),
         };
         if own.build.as_ref().is_some_and(|step| self.members.has_stopped(ViewId::of_replan(step.version))) {
             own.to_mut().build.iter_mut().for_each(|step| step.inputs.clear());
@@ -270,9 +271,6 @@ impl Ledger {
                 self.pool_mut(&old.name).expect("a pool with views is open").emptied = work.epoch;
             }
         }
-        for rules in rules.iter().filter(|rules| rules.builds) {
-            self.pool_mut(&rules.name).expect("a pool that builds is open").builds.push(work.catalog.version);
-        }
     }
 
     pub(super) fn apply_to_pool(&mut self, name: &Name, record: &PoolRecord) {
@@ -300,11 +298,11 @@ impl Ledger {
             }
             PoolRecord::Closed => {
                 self.other_pools.remove(name);
+                self.builds.remove(name);
             }
             PoolRecord::Checkpoint(checkpoint) => {
                 let pool = self.pool_mut(name).expect(OPEN);
                 pool.checkpoint.clone_from(checkpoint);
-                pool.builds.retain(|build| *build > checkpoint.built);
                 pool.held.saved(checkpoint.epoch);
                 pool.dropped.retain(|(epoch, _)| *epoch > checkpoint.epoch);
             }
@@ -348,7 +346,6 @@ mod tests {
                 views,
                 versions: Default::default(),
                 replicates: false,
-                builds: false,
                 irreplaceable: Default::default(),
             };
             ledger.set_pool_rules(&[rules], &Work { epoch: Epoch(epoch), ..Work::default() });
@@ -363,7 +360,6 @@ mod tests {
         let (mut ledger, name) = (Ledger::default(), Name::from("west"));
         ledger.apply_to_pool(&name, &PoolRecord::Opened(Vec::new()));
         let pool = ledger.other_pools.get_mut(&name).unwrap();
-        pool.builds.push(CatalogVersion(0));
         let worker = Identity {
             name: "w".into(),
             address: "w".into(),
@@ -374,7 +370,9 @@ mod tests {
         };
         Arc::make_mut(&mut pool.members).workers.push(worker);
         assert!(!ledger.pool(&name).is_awaited());
-        ledger.build = Some(Builder::default().start(&ledger, Default::default(), Default::default(), &[], &[]));
+        ledger
+            .builds
+            .insert(name.clone(), Builder::default().start(&ledger, Default::default(), Default::default(), &[], &[]));
         assert!(ledger.pool(&name).is_awaited());
         ledger.apply_to_pool(&name, &PoolRecord::Opened(Vec::new()));
         assert!(!ledger.pool(&name).paces_build());
@@ -400,7 +398,6 @@ mod tests {
                 views: Default::default(),
                 versions: Default::default(),
                 replicates: false,
-                builds: false,
             });
             it.apply(PoolRecord::Opened(Vec::new()));
             it.write();

@@ -68,7 +68,17 @@ impl Writer {
         let rules = TableRules { id: TABLE, retention, altered: built, watermark_delay: None, resumed: built };
         let (sequences, newest, resuming) = Default::default();
         let (work, tables) = (Arc::new(work), Some(vec![rules]));
-        Seal { work, sequences, newest, written: Vec::new(), tables, pools: None, build: None, resuming, window: 0 }
+        Seal {
+            work,
+            sequences,
+            newest,
+            written: Vec::new(),
+            tables,
+            pools: None,
+            builds: Default::default(),
+            resuming,
+            window: 0,
+        }
     }
 
     /// Seals so many epochs of one segment each, and logs a checkpoint of the last.
@@ -465,7 +475,6 @@ async fn coverage_outlives_its_views() {
         views: Default::default(),
         versions: [CatalogVersion(2)].into(),
         replicates: false,
-        builds: false,
         irreplaceable: Default::default(),
     };
     let seal = Seal { pools: Some(vec![rules]), ..writer.next_seal(writer.segment(Epoch(1)).await) };

@@ -2,10 +2,13 @@
 //!
 //! The steps are in the log like any other input, so a build survives a crash with no machinery of its own.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_protocol::gateway::{BuildChange, BuildChanges};
 use freshet_protocol::work::{BuildStep, Input};
-use freshet_protocol::{CatalogRef, Epoch, Extent, TableId, Timestamp, VNODES, ViewId};
+use freshet_protocol::{CatalogRef, Epoch, Extent, Name, TableId, Timestamp, VNODES, ViewId};
 use tokio::time::Instant;
 
 use crate::log::{Build, Ledger, Page, PageRef, PastEpoch};
@@ -22,12 +25,87 @@ const STEP_TIME: Duration = Duration::from_millis(350);
 /// Epochs that took longer than this before the build were waiting in a queue, and count as having taken this long.
 const USUAL_LATENCY_MAX: Duration = Duration::from_millis(800);
 
+/// The builder of each pool.
+#[derive(Default)]
+pub struct Builders(BTreeMap<Name, Builder>);
+
+impl Builders {
+    pub fn of(&mut self, pool: &Name) -> &mut Builder {
+        self.0.entry(pool.clone()).or_default()
+    }
+
+    pub fn forget(&mut self, pool: &Name) {
+        self.0.remove(pool);
+    }
+
+    pub fn is_short_of_memory(&self, pool: &Name) -> bool {
+        self.0.get(pool).is_some_and(|builder| builder.short_of_memory)
+    }
+
+    /// A page that some build is waiting for.
+    pub fn wanted_page(&self, ledger: &Ledger) -> Option<Extent> {
+        ledger.builds.iter().find_map(|(pool, build)| self.0.get(pool)?.wanted_page(ledger, build))
+    }
+
+    pub fn page_read(&mut self, ledger: &Ledger, extent: Extent, page: Page) {
+        let page = Arc::new(page);
+        for (pool, build) in &ledger.builds {
+            if self.of(pool).wanted_page(ledger, build) == Some(extent) {
+                self.of(pool).page = Some((extent, Arc::clone(&page)));
+            }
+        }
+    }
+
+    /// The builds that run in the first epoch of this catalog.
+    pub fn change(
+        &mut self,
+        ledger: &Ledger,
+        changes: &BuildChanges,
+        catalog: CatalogRef,
+        time: Timestamp,
+    ) -> BTreeMap<Name, Build> {
+        let mut builds = ledger.builds.clone();
+        for (pool, change) in &changes.by_pool {
+            match change {
+                BuildChange::Keep => {}
+                BuildChange::Cancel => _ = builds.remove(pool),
+                BuildChange::Start { replay, scan } => {
+                    let build = self.of(pool).start(ledger, catalog, time, replay, scan);
+                    builds.insert(pool.clone(), Build { ends_with_others: changes.end_together, ..build });
+                }
+            }
+        }
+        builds
+    }
+
+    /// The next step of each build, and the build after it.
+    pub fn steps(
+        &mut self,
+        now: Instant,
+        ledger: &Ledger,
+        builds: BTreeMap<Name, Build>,
+        may_feed: bool,
+    ) -> BTreeMap<Name, (BuildStep, Build)> {
+        let mut steps = BTreeMap::new();
+        for (pool, mut build) in builds {
+            let step = if may_feed { self.of(&pool).step(now, ledger, &mut build) } else { build.empty_step() };
+            steps.insert(pool, (step, build));
+        }
+        let unfinished: Vec<_> = steps.values().filter(|(step, _)| !step.last).map(|(step, _)| step.version).collect();
+        for (step, build) in steps.values_mut() {
+            step.last &= !(build.ends_with_others && unfinished.contains(&build.version));
+        }
+        steps
+    }
+}
+
+/// Paces the builds of one pool.
 #[derive(Default)]
 pub struct Builder {
     step_rows: u64,
     /// The rows of the replayed tables when the last step was made.
     rows_at_last_step: Option<u64>,
-    /// How many workers the smallest pool has that takes part in the build.
+    /// How many workers the pool has.
     pub workers: u64,
     /// How long epochs took when no build was running.
     pub usual_latency: Duration,
@@ -35,14 +113,14 @@ pub struct Builder {
     feeding: Option<(Epoch, Instant)>,
     /// The newest epoch whose step had any rows, until it has been computed.
     uncomputed: Option<Epoch>,
-    page: Option<(Extent, Page)>,
-    /// Whether a worker of a pool that takes part in the build is near its memory budget.
+    page: Option<(Extent, Arc<Page>)>,
+    /// Whether one of the workers is near its memory budget.
     pub short_of_memory: bool,
-    /// The most rows whose changes such workers have the memory for in one epoch.
+    /// The most rows whose changes they have the memory for in one epoch.
     pub rows_that_fit: Option<u64>,
     /// The same in bytes.
     pub bytes_that_fit: Option<u64>,
-    /// All the state of the largest such pool. The tables and views that a build scans are part of it.
+    /// All the state of the pool. The tables and views that a build scans are part of it.
     pub state_bytes: u64,
 }
 
@@ -120,6 +198,7 @@ impl Builder {
             since: catalog.since,
             time,
             replay: replay.to_vec(),
+            ends_with_others: false,
             cursor: (Epoch(0), 0),
             next_vnode: 0,
             scan_rows,
@@ -130,13 +209,9 @@ impl Builder {
     }
 
     /// The page that the build is waiting for.
-    pub fn wanted_page(&self, ledger: &Ledger) -> Option<Extent> {
-        let extent = ledger.build.as_ref()?.next_page(ledger)?.extent;
+    fn wanted_page(&self, ledger: &Ledger, build: &Build) -> Option<Extent> {
+        let extent = build.next_page(ledger)?.extent;
         self.page.as_ref().is_none_or(|(held, _)| *held != extent).then_some(extent)
-    }
-
-    pub fn page_read(&mut self, extent: Extent, page: Page) {
-        self.page = Some((extent, page));
     }
 
     /// Sizes the next step by how long the last one took.
@@ -241,7 +316,7 @@ mod tests {
             assert!(!builder.step(now, &ledger, &mut build).last);
             if is_stopped {
                 let stop = freshet_protocol::results::Failure::out_of_memory(ViewId::of_replan(build.version));
-                std::sync::Arc::make_mut(&mut ledger.default_pool.members).stopped.push(stop);
+                Arc::make_mut(&mut ledger.default_pool.members).stopped.push(stop);
             }
             builder.observe(now, ledger.sealed().epoch.next());
             assert_eq!(builder.step(now, &ledger, &mut build).last, !is_stopped);

@@ -19,11 +19,13 @@ use freshet_protocol::gateway::{
     Batch, BuildChange, CatalogChange, Keys, Sequence, TableRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::work::{Batches, Input, Work};
-use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, ObjectKey, Peer, TableId, Timestamp};
+use freshet_protocol::{CatalogRef, Epoch, ObjectKey, Peer, TableId, Timestamp};
 use tokio::time::Instant;
 
 pub use admission::{Admission, Restraint};
+#[cfg(test)]
 pub use build::Builder;
+use build::Builders;
 use conflicts::{Locks, Writes};
 use fairness::{Turn, Turns};
 use names::Names;
@@ -78,7 +80,7 @@ pub struct Sealer {
     last: Instant,
     epoch_interval: Duration,
     orphan_epochs: u64,
-    pub builder: Builder,
+    pub builders: Builders,
     /// The newest epoch that any pool with a replicated view has computed. Epochs keep the pace of that pool, or one
     /// frozen worker would make the results of all pools stale.
     pub replica_computed: Epoch,
@@ -148,7 +150,7 @@ impl Sealer {
             last: now,
             epoch_interval: config.epoch_interval,
             orphan_epochs: config.orphan_epochs,
-            builder: Builder::default(),
+            builders: Builders::default(),
             replica_computed: Epoch(0),
             default_computed: Epoch(0),
             is_paused: false,
@@ -207,7 +209,7 @@ impl Sealer {
         let mut table_rooms = TableRooms::new(admission);
         let may_enter = |offer: &Offer| admission.has_memory_for(&offer.batch) && table_rooms.admit(&offer.batch);
         let has_input = !resuming.is_empty() || self.offers.iter().any(may_enter);
-        let wanted = room > 0 && has_input || ledger.build.is_some() && open == 0;
+        let wanted = room > 0 && has_input || !ledger.builds.is_empty() && open == 0;
         let is_full = room > 0 && has_input && has_memory && self.offered_rows() >= room;
         self.is_paused = !wanted && open.min(before.epoch.0 - self.default_computed.0) >= OPEN_EPOCHS_MAX;
         let interval = match (wanted, open) {
@@ -223,42 +225,33 @@ impl Sealer {
         let time = time.max(before.time + (now - self.last).mul_f64(TIME_RATE_MIN));
         self.last = now;
 
-        let (mut catalog, mut build) = (before.catalog, ledger.build.clone());
+        let (mut catalog, mut builds) = (before.catalog, ledger.builds.clone());
         if let Some(change) = &change {
             catalog = CatalogRef { version: change.base.next(), extent: Some(change.extent), since: epoch };
-            match &change.build {
-                BuildChange::Keep => {}
-                BuildChange::Cancel => build = None,
-                BuildChange::Start { replay, scan } => {
-                    build = Some(self.builder.start(ledger, catalog, time, replay, scan));
-                }
-            }
+            builds = self.builders.change(ledger, &change.builds, catalog, time);
         }
         let (tables, pools) = change.map(|change| (change.tables, change.pools)).unzip();
         let intake = self.take_batches(now, ledger, tables.as_deref(), room, admission);
-        let built = build.as_ref().map_or(catalog.version, |build| CatalogVersion(build.version.0 - 1));
         let changes_retention = tables
             .iter()
             .flatten()
             .any(|rules| ledger.tables.get(&rules.id).is_some_and(|table| table.rules.retention != rules.retention));
         // The ledger does not have a new retention yet, and a build must go by one retention throughout.
-        let step = build
-            .as_mut()
-            .map(|build| if changes_retention { build.empty_step() } else { self.builder.step(now, ledger, build) });
+        let builds = self.builders.steps(now, ledger, builds, !changes_retention);
         let work = Work {
             epoch,
             time,
             catalog,
             watermarks: ledger.tables.iter().filter_map(|(&id, table)| Some((id, table.watermark()?))).collect(),
-            quiet: intake.inputs.is_empty() && step.is_none(),
+            quiet: intake.inputs.is_empty(),
             inputs: intake.inputs,
             batches: intake.batches,
-            build: step,
-            built,
+            build: None,
+            built: catalog.version,
         };
         Some(Seal {
             window: admission.window(),
-            build,
+            builds,
             resuming,
             work: Arc::new(work),
             sequences: intake.sequences.into_values().collect(),
@@ -273,12 +266,12 @@ impl Sealer {
     fn next_change(&mut self, ledger: &Ledger, epoch: Epoch) -> Option<CatalogChange> {
         loop {
             let (asker, change) = self.changes.pop_front()?;
-            let crosses_build = match change.build {
+            let crosses_build = change.builds.by_pool.iter().any(|(pool, change)| match change {
                 BuildChange::Keep => false,
-                BuildChange::Start { .. } => ledger.build.is_some(),
+                BuildChange::Start { .. } => ledger.builds.contains_key(pool) || !ledger.is_open(pool),
                 // It would go back to nodes that the end of the build has freed.
-                BuildChange::Cancel => ledger.build.is_none(),
-            };
+                BuildChange::Cancel => !ledger.builds.contains_key(pool),
+            });
             let stale = change.base != ledger.sealed().catalog.version
                 || self.is_too_old(change.extent.object, ledger)
                 || change.unwritten.iter().any(|(table, since)| self.writes.last(*table, &Keys::Any, None) > *since);

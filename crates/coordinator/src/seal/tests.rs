@@ -1,6 +1,6 @@
-use freshet_protocol::gateway::{Lock, LockId, Read};
+use freshet_protocol::gateway::{BuildChanges, Lock, LockId, Read};
 use freshet_protocol::work::{Operation, Slice};
-use freshet_protocol::{Extent, Kind, Term};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Extent, Kind, Term};
 
 use super::*;
 use crate::log::{Entry, Record};
@@ -48,8 +48,11 @@ impl Bench {
     fn define_if(&mut self, tables: Vec<TableRules>, build: BuildChange, unwritten: Vec<(TableId, Epoch)>) -> Verdict {
         let extent = Extent { object: ObjectKey { kind: Kind::Catalog, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let base = self.ledger.sealed().catalog.version;
-        self.sealer
-            .alter((Peer::Accepted(0), 0), CatalogChange { base, extent, tables, pools: Vec::new(), build, unwritten });
+        let builds = BuildChanges { by_pool: [(DEFAULT_POOL.into(), build)].into(), end_together: false };
+        self.sealer.alter(
+            (Peer::Accepted(0), 0),
+            CatalogChange { base, extent, tables, pools: Vec::new(), builds, unwritten },
+        );
         self.seal(Timestamp(0));
         self.sealer.verdicts.pop().expect("it was judged").1
     }
@@ -71,7 +74,7 @@ fn time_goes_on_after_a_leader_whose_clock_was_ahead_and_comes_right() {
 fn a_build_that_has_ended_can_not_be_cancelled() {
     let mut bench = Bench::new();
     assert_eq!(bench.alter(BuildChange::Start { replay: Vec::new(), scan: Vec::new() }), Verdict::Applied(Epoch(1)));
-    assert_eq!(bench.ledger.build, None, "with nothing to feed, its first step is its last");
+    assert!(bench.ledger.builds.is_empty(), "with nothing to feed, its first step is its last");
     assert_eq!(bench.alter(BuildChange::Cancel), Verdict::Conflict);
     assert_eq!(bench.ledger.sealed().catalog.version, CatalogVersion(1));
     assert_eq!(bench.alter(BuildChange::Keep), Verdict::Applied(Epoch(3)));

@@ -361,8 +361,7 @@ fn stop_dropped(ledger: &PoolLedger, stops: &mut Stops) {
         if let Some(step) = &work.build {
             if step.last {
                 unfinished.remove(&step.version);
-            } else if !step.inputs.is_empty() && ledger.build.as_ref().is_none_or(|build| build.version != step.version)
-            {
+            } else if !step.inputs.is_empty() && ledger.build().is_none_or(|build| build.version != step.version) {
                 unfinished.insert(step.version);
             }
         }
@@ -407,7 +406,6 @@ mod tests {
             views,
             versions: Default::default(),
             replicates: false,
-            builds: false,
             irreplaceable: Default::default(),
         };
         let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
@@ -424,15 +422,7 @@ mod tests {
         let (name, views) = (DEFAULT_POOL.into(), [1, 2].map(ViewId).into_iter().collect());
         let irreplaceable = Irreplaceable { views: [ViewId(2)].into_iter().collect(), tables: BTreeSet::new() };
         let settings = Default::default();
-        let rules = PoolRules {
-            name,
-            settings,
-            views,
-            versions: Default::default(),
-            replicates: false,
-            builds: false,
-            irreplaceable,
-        };
+        let rules = PoolRules { name, settings, views, versions: Default::default(), replicates: false, irreplaceable };
         let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
         let ledger = ledger.pool(DEFAULT_POOL);
         let is_killed = |view, evidence, deaths| {

@@ -520,7 +520,8 @@ impl LiveQuery {
             }
             let asked = self.query.for_workers(lookup);
             let find = async {
-                match self.shared.look_up(&version, definition.source, &asked, at, Some(&route), on_error).await {
+                match self.shared.look_up(&version, definition.source, &asked, at.clone(), Some(&route), on_error).await
+                {
                     Some((epoch, Ok(found))) => (epoch, Ok(Box::pin(self.without_hidden_rows(lookup, found)).await)),
                     Some(found) => found,
                     None => self.shared.scan(definition.source, route, &self.query, lookup, at.epoch, on_error).await,

@@ -133,8 +133,7 @@ impl Shared {
     ) -> Option<(Epoch, Result<Collected, Unread>)> {
         let usable = version.access_paths(source).iter().filter(|path| path.layout.keys(lookup).is_some());
         let is_built = |path: &&crate::catalogs::AccessPath| {
-            let readable = path.route.readable(&self.visible.borrow());
-            path.stored_in == source || at.ready >= path.created && readable.is_some_and(|it| it.epoch >= at.epoch)
+            path.stored_in == source || path.route.is_readable_at(&at, &self.visible.borrow())
         };
         // A whole key finds one row, so nothing beats it.
         let best =
@@ -144,8 +143,13 @@ impl Shared {
         let vnodes: Vec<Vnode> = best.layout.keys(lookup)?.iter().map(|key| vnode_of(key)).collect();
         let (epoch, parts) = loop {
             let (reply, parts) = oneshot::channel();
-            let request =
-                KeyRequest { at, follows: follows.cloned(), lookup: encoded.clone(), vnodes: vnodes.clone(), reply };
+            let request = KeyRequest {
+                at: at.clone(),
+                follows: follows.cloned(),
+                lookup: encoded.clone(),
+                vnodes: vnodes.clone(),
+                reply,
+            };
             if self.live.lookups.by_key.push(&place, request, QUESTIONS_IN_FLIGHT_MAX) {
                 tokio::spawn(self.clone().serve_keys(place.clone()));
             }
@@ -176,8 +180,9 @@ impl Shared {
             let visible = self.visible.borrow();
             for KeyRequest { at, follows, .. } in waiting.iter_mut().take(LOOKUPS_A_QUESTION_MAX) {
                 let newest = follows.as_ref().and_then(|route| route.readable(&visible));
-                *at =
-                    newest.filter(|it| it.epoch > at.epoch && it.catalog.version == at.catalog.version).unwrap_or(*at);
+                *at = newest
+                    .filter(|it| it.epoch > at.epoch && it.catalog.version == at.catalog.version)
+                    .unwrap_or(at.clone());
             }
             let epoch = waiting[0].at.epoch;
             waiting.extract_if(.., |request| request.at.epoch == epoch).take(LOOKUPS_A_QUESTION_MAX).collect()

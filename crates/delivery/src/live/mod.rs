@@ -236,7 +236,8 @@ impl LiveQuery {
         }
         let Definition { name, columns, key, .. } = &identity.0;
         let (shape, route) = (Shape::new(name, columns, key.clone()), source.state().route.clone());
-        let output = Channel::new(source.id, source.created, shape, route, shared.nothing, &shared.memory).into();
+        let output =
+            Channel::new(source.id, source.created, shape, route, shared.nothing.clone(), &shared.memory).into();
         let (query, source, slot) = (plan.query.into(), source.clone(), Slot::Unstarted.into());
         let created = Arc::new(LiveQuery {
             shared: shared.clone(),

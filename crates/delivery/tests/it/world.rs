@@ -186,7 +186,7 @@ impl World {
         }
         self.history.push(views);
         self.done = if self.stalled { self.done } else { epoch };
-        let sealed = Sealed { epoch, time: self.clock.now(), catalog: self.catalog, ready: CatalogVersion(1) };
+        let sealed = Sealed { epoch, time: self.clock.now(), catalog: self.catalog, building: Default::default() };
         self.notify(Notice::Sealed(vec![sealed]));
         self.notify(Notice::Status(
             Status { sealed_epoch: epoch, computed_epoch: self.done, ..Status::default() }.into(),

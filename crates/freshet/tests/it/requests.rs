@@ -1,6 +1,6 @@
 //! DDL that takes several versions of the catalog applies whole or not at all, and its reply says which.
 
-use freshet_client::{Client, Error};
+use freshet_client::{Client, Error, Message};
 use freshet_launch::{Cluster, Layout};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -160,6 +160,52 @@ async fn dead_pool_holds_build_only_until_its_max_lag() {
     soon("the reply", request).await.unwrap();
     scene.restore_pool().await;
     assert_eq!(scene.run("ALTER MATERIALIZED VIEW total RESUME; TABLE total").await, json!([[300_100]]));
+}
+
+/// The stalled request is a plain `CREATE`, one in two pools, a replacement, and a script of several changes.
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_pool_holds_up_create_no_more() {
+    let mut scene = Scene::new("CREATE TABLE u (n INT); INSERT INTO u VALUES (7); CREATE TABLE old (n INT)").await;
+    let stalled = [
+        TOTAL,
+        "CREATE MATERIALIZED VIEW twice WITH (pool = 'adhoc,default') AS SELECT count(*) FROM t",
+        "CREATE OR REPLACE MATERIALIZED VIEW total WITH (pool = 'adhoc') AS SELECT max(n) AS count FROM t",
+        "CREATE MATERIALIZED VIEW least WITH (pool = 'adhoc') AS SELECT min(n) FROM t; TABLE old; DROP TABLE old",
+    ];
+    for (round, sql) in stalled.into_iter().enumerate() {
+        let request = scene.begin_in_frozen_pool(sql).await;
+        let create = format!("CREATE MATERIALIZED VIEW IF NOT EXISTS v{round} AS SELECT sum(n) FROM u");
+        for gateway in ["g1", "g2"] {
+            soon(&create, scene.cluster.client_of(gateway).sql(&create)).await.unwrap();
+        }
+        assert_eq!(scene.run(&format!("TABLE v{round}")).await, json!([[7]]));
+        assert!(!request.is_finished(), "{sql}");
+        scene.cluster.resume(&scene.worker).unwrap();
+        assert_eq!(soon("the reply", request).await.unwrap(), 200, "{sql}");
+    }
+    assert_eq!(scene.run("SELECT * FROM total, twice, least").await, json!([[100, 100, 1]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_that_one_pool_has_built_is_served_while_another_still_builds_it() {
+    let mut scene = Scene::new("").await;
+    let twice = "CREATE MATERIALIZED VIEW twice WITH (pool = 'adhoc,default') AS SELECT count(*) FROM t";
+    let request = scene.begin_in_frozen_pool(twice).await;
+    let (views, wait) = (["twice".into()], std::time::Duration::from_secs(60));
+    let first = soon("a snapshot", scene.client.fetch(&views, None, wait)).await.unwrap();
+    assert_eq!(scene.run("INSERT INTO t VALUES (0); TABLE twice").await, json!([[101]]));
+    scene.cluster.resume(&scene.worker).unwrap();
+    assert_eq!(soon("the reply", request).await.unwrap(), 200);
+    scene.cluster.pause("w1").unwrap();
+    assert_eq!(scene.run("TABLE twice").await, json!([[101]]));
+    scene.cluster.resume("w1").unwrap();
+    for gateway in ["g1", "g2"] {
+        let client = scene.cluster.client_of(gateway);
+        let news = soon("a delta", client.fetch(&views, Some(first[0].epoch()), wait)).await.unwrap();
+        assert!(matches!(&news[..], [Message::Delta { views, .. }] if !views["twice"].put.is_empty()), "{news:?}");
+        let problems = client.status().await.unwrap().problems.concat();
+        assert!(!problems.contains("disagree"), "{problems}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use freshet_delivery::Version;
 use freshet_plan::{Catalog, Relation};
-use freshet_protocol::gateway::{BuildChange, PoolRules, TableRules, Verdict};
+use freshet_protocol::gateway::{BuildChanges, PoolRules, Sealed, TableRules, Verdict};
 use freshet_protocol::status::Status;
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use freshet_sql::{Condition, Defined, Statement};
 use freshet_store::Block;
+use tokio::sync::OwnedMutexGuard;
 
 use super::Running;
 use super::replan::Hindrance;
@@ -43,15 +44,20 @@ struct Draft {
     version: CatalogVersion,
     catalog: Block,
     tables: Vec<TableRules>,
-    build: BuildChange,
+    changes: BuildChanges,
     pools: Vec<PoolRules>,
-    changes_retention: bool,
+    /// The pools that must not be building anything when it takes effect.
+    needs_idle: BTreeSet<Name>,
+    /// The pools that get a view.
+    building: Vec<Name>,
 }
 
 /// What a request must wait for once its first version is in effect.
 #[derive(Default)]
 struct Planned {
     defined: Defined,
+    /// The views that it names, if it has changed nothing.
+    found: BTreeSet<ViewId>,
     made: Vec<Relation>,
     /// That version, if it has only staged the request.
     staged: Option<CatalogVersion>,
@@ -60,12 +66,12 @@ struct Planned {
 }
 
 impl Planned {
-    fn of(defined: Defined, earlier: &BTreeSet<Relation>, catalog: &Catalog) -> Planned {
+    fn of(defined: Defined, found: BTreeSet<ViewId>, earlier: &BTreeSet<Relation>, catalog: &Catalog) -> Planned {
         let staged = catalog.pending.as_ref().map(|pending| pending.version).filter(|it| *it == catalog.version);
         let begun_in = |view| catalog.pools.moves.get(view).map(|it| it.version).or(staged);
         let moves = defined.placed.iter().filter_map(|view| Some((*view, begun_in(view)?))).collect();
         let made = relations_of(catalog).filter(|it| !earlier.contains(it)).collect();
-        Planned { defined, made, staged, moves }
+        Planned { defined, found, made, staged, moves }
     }
 }
 
@@ -82,7 +88,7 @@ impl Gateway {
             matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX" | "ALTER MATERIALIZED VIEW")
         });
         let before = self.delivery.catalogs().newest().await?;
-        let (is_alone, is_step) = (statements.len() == 1, step.is_some());
+        let is_alone = statements.len() == 1;
         let unwritten = if let Some(Step::End(_, unwritten, _)) = &step { unwritten.clone() } else { Vec::new() };
         let planned = Arc::new(Mutex::new(Planned::default()));
         let (noted, gateway) = (planned.clone(), self.clone());
@@ -94,6 +100,13 @@ impl Gateway {
             let old_names = matches!(step, Some(Step::End(..)))
                 .then(|| (catalog.former_names.clone(), catalog.vacated_names.clone()));
             let defined = freshet_sql::define_request(catalog, &statements, &stops)?;
+            let mut found = BTreeSet::new();
+            if builds && !defined.has_changed {
+                // `IF NOT EXISTS` found its view, which may be one that is still being built.
+                let names: BTreeSet<_> = statements.iter().flat_map(Statement::words).collect();
+                found =
+                    catalog.views.iter().filter(|(_, view)| names.contains(&view.name)).map(|(id, _)| *id).collect();
+            }
             // A name that an undo takes back must lead nowhere, since a token for it could go on reading under it.
             if let Some((former, vacated)) = old_names {
                 catalog.former_names.retain(|name, _| former.contains_key(name));
@@ -101,7 +114,7 @@ impl Gateway {
             }
             let has_changed = defined.has_changed || step.is_some();
             step.iter().for_each(|step| step.record(catalog));
-            *noted.lock().unwrap() = Planned::of(defined, &earlier, catalog);
+            *noted.lock().unwrap() = Planned::of(defined, found, &earlier, catalog);
             Ok(has_changed)
         };
         let mut epoch = loop {
@@ -111,17 +124,13 @@ impl Gateway {
                 epoch => break epoch?,
             }
         };
-        let Planned { defined, made, staged, moves } = std::mem::take(&mut *planned.lock().unwrap());
-        if builds && is_step && !defined.has_changed {
-            // `IF NOT EXISTS` found its view, which may be one that is still being built.
-            epoch = epoch.max(self.built_in(&[DEFAULT_POOL.into()], before.catalog.version).await);
-        }
+        let Planned { defined, found, made, staged, moves } = std::mem::take(&mut *planned.lock().unwrap());
         if let Some(request) = staged {
             epoch =
                 self.finish_swap(running, request).await.map_err(|error| Error::unavailable(error).hint(UNKNOWN))??;
         }
         let settle = async {
-            let epoch = epoch.max(self.until_placed(&defined.placed, &moves).await?);
+            let epoch = epoch.max(self.until_placed(&(&defined.placed | &found), &moves).await?);
             let epoch = self.wait_for_copies(&before.catalog).await.map_or(epoch, |copied| copied.max(epoch));
             let epoch = self.until_resumed(&defined.resumed, epoch).await?;
             self.resume_indexes(running, &defined.resumed)
@@ -176,19 +185,19 @@ impl Gateway {
         unwritten: &[(TableId, Epoch)],
     ) -> Result<Epoch> {
         let builds = matches!(planner, Planner::Statement { builds: true, .. });
-        let _turn = if builds { Some(self.sql.building.lock().await) } else { None };
+        let mut place_in_queue: Option<(Name, OwnedMutexGuard<()>)> = None;
         for _ in 0..CONFLICTS_MAX {
+            // It is given up before each wait for a pool, which may have stalled.
+            let turn = if builds { Some(self.sql.building.lock().await) } else { None };
             let old = self.delivery.catalogs().certain().await?;
             let (sealed, status) = {
                 let cluster = self.uplink.cluster();
                 (cluster.newest().expect("a catalog came from it"), cluster.status().cloned().unwrap_or_default())
             };
-            let running = old.catalog.newest_build().filter(|build| *build > sealed.ready);
-            let is_replanning = running.is_some_and(|build| old.catalog.is_replan(build));
             let (base, change) = (old.catalog.version, change.clone());
             let work = {
-                let old = old.clone();
-                move || draft(&old, change, running, &status)
+                let (old, sealed) = (old.clone(), sealed.clone());
+                move || draft(&old, change, &sealed, &status)
             };
             let draft = match planner {
                 Planner::Own => self.sql.administration.run(work).await,
@@ -197,32 +206,37 @@ impl Gateway {
             };
             let draft = match draft {
                 Err(error) if error.code == Condition::SWAP_PENDING.code => {
+                    drop((turn, place_in_queue.take()));
                     self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.catalog.version > base)).await;
                     continue;
                 }
                 draft => draft?,
             };
-            let Some(Draft { version, catalog, tables, build, pools, changes_retention }) = draft else {
-                // `IF NOT EXISTS` found its view, which may be one that is still being built.
-                return Ok(if builds { self.built_in(&[DEFAULT_POOL.into()], base).await } else { sealed.epoch });
+            let Some(Draft { version, catalog, tables, changes, pools, needs_idle, building }) = draft else {
+                return Ok(sealed.epoch);
             };
-            let starts = matches!(build, BuildChange::Start { .. });
-            // A build goes by one retention throughout, or it could leave out rows that a view covers.
-            if (starts || changes_retention)
-                && let Some(running) = running
-            {
-                if is_replanning {
+            if let Some((pool, &running)) = sealed.building.iter().find(|(pool, _)| needs_idle.contains(*pool)) {
+                drop(turn);
+                if old.catalog.is_replan(running) {
                     self.cancel_replan(running, Hindrance::Statement).await?;
-                } else {
-                    self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.ready >= running)).await;
+                    continue;
                 }
+                if place_in_queue.as_ref().is_none_or(|(queue, _)| queue != pool) {
+                    drop(place_in_queue.take());
+                    let queue = self.sql.build_queues.lock().unwrap().entry(pool.clone()).or_default().clone();
+                    place_in_queue = Some((pool.clone(), queue.lock_owned().await));
+                }
+                self.uplink
+                    .until(|cluster| cluster.newest().filter(|sealed| !sealed.building.contains_key(pool)))
+                    .await;
                 continue;
             }
-            if self.waited_for_old_stops(&old.catalog, &pools).await? {
+            if let Some(lifted) = self.lifting_of_old_stops(&old.catalog, &pools) {
+                drop((turn, place_in_queue.take()));
+                lifted.await?;
                 continue;
             }
-            let building: Vec<Name> = pools.iter().filter(|pool| pool.builds).map(|pool| pool.name.clone()).collect();
-            let verdict = self.uplink.alter(base, catalog, tables, build, pools, unwritten.to_vec()).await;
+            let verdict = self.uplink.alter(base, catalog, tables, changes, pools.clone(), unwritten.to_vec()).await;
             let Verdict::Applied(epoch) = verdict.map_err(|why| Error::from(why).hint(UNKNOWN))? else {
                 if !unwritten.is_empty() {
                     return Err(Error::conflict("a write or another change of the catalog came first"));
@@ -230,10 +244,10 @@ impl Gateway {
                 tokio::time::sleep(Duration::from_millis(self.uplink.store().nonce() % BACKOFF_MAX_MS)).await;
                 continue;
             };
+            drop((turn, place_in_queue));
             // Until then another gateway may take the old catalog for the newest.
             let leases_run_out = tokio::time::sleep(freshet_delivery::CATALOG_LEASE);
-            let epoch = if starts && builds {
-                // A DROP may start a build too, but nothing waits for that.
+            let epoch = if builds && !building.is_empty() {
                 self.built_in(&building, version).await
             } else {
                 self.uplink.until(|cluster| cluster.at_or_after(epoch)).await.epoch
@@ -246,12 +260,7 @@ impl Gateway {
 }
 
 /// `None` if nothing changes.
-fn draft(
-    old: &Version,
-    change: impl Change,
-    running: Option<CatalogVersion>,
-    status: &Status,
-) -> Result<Option<Draft>> {
+fn draft(old: &Version, change: impl Change, sealed: &Sealed, status: &Status) -> Result<Option<Draft>> {
     let mut new = old.catalog.clone();
     new.version = old.catalog.version.next();
     if !change(&mut new)? {
@@ -260,11 +269,19 @@ fn draft(
     new.note_redefinitions(&old.catalog);
     new.epochs.insert(old.catalog.version, old.since);
     forget_unmentioned_epochs(&mut new);
-    let (build, pools) = super::pools::plan(&old.catalog, &mut new, running, status)?;
-    let changes_retention = new
-        .tables
-        .iter()
-        .any(|(id, table)| old.catalog.tables.get(id).is_some_and(|old| old.retention != table.retention));
+    let (changes, pools) = super::pools::plan(&old.catalog, &mut new, sealed, status)?;
+    let mut needs_idle: BTreeSet<Name> = changes.starting().cloned().collect();
+    let gets_view = |pool: &&Name| {
+        new.views.keys().any(|id| new.replicas(*id).iter().any(|it| it.pool == **pool && it.since == new.version))
+    };
+    let building = changes.starting().filter(gets_view).cloned().collect();
+    // A build goes by one retention throughout, or it could leave out rows that a view covers.
+    for (id, table) in &new.tables {
+        if old.catalog.tables.get(id).is_some_and(|old| old.retention != table.retention) {
+            let reads = |pool: &&Name| old.catalog.build_in(pool).is_some_and(|build| build.reads(*id));
+            needs_idle.extend(sealed.building.keys().filter(reads).cloned());
+        }
+    }
     let rules = new.tables.iter().map(|(id, table)| TableRules {
         id: *id,
         retention: if table.key.is_some() { Some(Duration::ZERO) } else { table.retention },
@@ -276,9 +293,10 @@ fn draft(
         version: new.version,
         tables: rules.collect(),
         catalog: Block::pack(&new.encode()),
-        build,
+        changes,
         pools,
-        changes_retention,
+        needs_idle,
+        building,
     }))
 }
 

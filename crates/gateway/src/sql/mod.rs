@@ -29,7 +29,7 @@ use freshet_dataflow::OneShot;
 use freshet_delivery::Version;
 use freshet_plan::{Plan, Type, Value, Written};
 use freshet_protocol::gateway::{RunnerId, WriterId};
-use freshet_protocol::{Epoch, TableId, Timestamp};
+use freshet_protocol::{Epoch, Name, TableId, Timestamp};
 use freshet_rows::Batch;
 use freshet_sql::{Command, Description, Environment, Explain, Parameter, Settings, Statement};
 use tokio::sync::{Mutex, Semaphore};
@@ -56,8 +56,10 @@ pub(crate) struct Limits {
     administration: Cores,
     /// For planning the views again by new statistics.
     replanning: Cores,
-    /// The cluster builds for one request at a time, so this gateway's others wait here and not in a race.
+    /// The statements that may start a build take turns here, and not in a race.
     building: Mutex<()>,
+    /// Those that have found a pool busy with another build queue up here, by pool.
+    build_queues: std::sync::Mutex<BTreeMap<Name, Arc<Mutex<()>>>>,
     /// The last of this gateway's runners to leave its script with an unknown outcome.
     left_script: std::sync::Mutex<Option<RunnerId>>,
 }
@@ -71,6 +73,7 @@ impl Limits {
             templates: point::Templates::default(),
             replanning: Cores::new(1),
             building: Mutex::default(),
+            build_queues: Default::default(),
             left_script: Default::default(),
         }
     }

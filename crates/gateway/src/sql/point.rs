@@ -289,7 +289,7 @@ impl Session {
             if at.catalog.version > catalog.version {
                 return None;
             }
-            Some((at, gateway.delivery.look_up(version, *source, &lookup, at).await?.ok()?))
+            Some((at.clone(), gateway.delivery.look_up(version, *source, &lookup, at).await?.ok()?))
         };
         let (at, found) = tokio::select! {
             biased;

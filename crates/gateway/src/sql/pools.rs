@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_plan::{Catalog, GivenUp, Move, Outcome, Purpose, Replica, View};
-use freshet_protocol::gateway::{BuildChange, PoolRules};
+use freshet_protocol::gateway::{BuildChanges, PoolRules, Sealed};
 use freshet_protocol::status::{ClusterState, PoolStatus, Status, Usage, WorkerState, WorkerStatus};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, ViewId};
 use freshet_sharing::WouldLoseRows;
 use freshet_uplink::Cluster;
+use futures::TryFutureExt;
 use tokio::time::{sleep, timeout};
 
 use super::Planner;
@@ -33,9 +34,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub(super) fn plan(
     old: &Catalog,
     new: &mut Catalog,
-    running: Option<CatalogVersion>,
+    sealed: &Sealed,
     status: &Status,
-) -> Result<(BuildChange, Vec<PoolRules>)> {
+) -> Result<(BuildChanges, Vec<PoolRules>)> {
     let lacks_workers = |pool: &&Name| {
         let is_up = |worker: &WorkerStatus| worker.pool == **pool && worker.state != WorkerState::Down;
         ***pool != *DEFAULT_POOL && !status.workers.iter().any(is_up)
@@ -49,7 +50,7 @@ pub(super) fn plan(
         let error = Error::new(Kind::Invalid, "undefined_object", format!("the pool \"{pool}\" has no worker"));
         return Err(error.hint(format!("Start one with `freshet worker --pool {pool}`.")));
     }
-    // The statement is right, and may succeed later. To wait for the pool would hold up all other builds.
+    // The statement is right, and may succeed later. To wait for the pool would hold up other DDL.
     if let Some(pool) = inherited.into_iter().find(lacks_workers) {
         return Err(Error::unavailable(format!(
             "a view must be built again in the pool \"{pool}\", which has no worker"
@@ -63,7 +64,8 @@ pub(super) fn plan(
         let narrowings = narrowings.filter(|narrowing| pool.view_stops.iter().any(|stop| stop.view == *narrowing));
         old.stopped_in(pool).into_keys().chain(narrowings).collect()
     };
-    freshet_sharing::update_pools(old, new, running, stopped).map_err(|WouldLoseRows { view, table, pool }| {
+    let is_building = |pool: &str| sealed.building.contains_key(pool);
+    freshet_sharing::update_pools(old, new, is_building, stopped).map_err(|WouldLoseRows { view, table, pool }| {
         let (view, table) = (&new.views[&view].name, &new.tables[&table].name);
         let message = format!(
             "the pool \"{pool}\" would have to build \"{view}\" again, and \"{table}\" has a retention, \
@@ -124,10 +126,10 @@ impl Gateway {
                 let is_given_up = cluster.status().is_some_and(|status| is_given_up(status, pool));
                 cluster
                     .newest()
-                    .filter(|it| cluster.computed_epoch(pool).is_none() || is_given_up && it.ready >= version)
+                    .filter(|it| cluster.computed_epoch(pool).is_none() || is_given_up && it.ready_in(pool) >= version)
             });
             epochs.push(tokio::select! {
-                visible = self.delivery.until_visible_in(pool, |visible| visible.ready >= version) => visible.epoch,
+                visible = self.delivery.until_visible_in(pool, |visible| visible.ready_in(pool) >= version) => visible.epoch,
                 sealed = gone => sealed.epoch,
             });
         }
@@ -135,8 +137,12 @@ impl Gateway {
     }
 
     /// A pool lifts the stop of a view that has left it with its next checkpoint. If the view came back before that, it
-    /// would be stopped for good. So this waits until `pools` bring no such view back, and tells whether it had to.
-    pub(super) async fn waited_for_old_stops(&self, old: &Catalog, pools: &[PoolRules]) -> Result<bool> {
+    /// would be stopped for good. If `pools` bring such a view back, this gives the wait until its stop is lifted.
+    pub(super) fn lifting_of_old_stops(
+        &self,
+        old: &Catalog,
+        pools: &[PoolRules],
+    ) -> Option<impl Future<Output = Result<()>>> {
         let blocked_pool = |cluster: &Cluster| {
             let is_blocked = |pool: &&PoolStatus| {
                 let gets = |view| pools.iter().any(|rules| rules.name == pool.name && rules.views.contains(view));
@@ -145,12 +151,12 @@ impl Gateway {
             };
             cluster.status()?.pools.iter().find(is_blocked).map(|pool| pool.name.clone())
         };
-        let Some(pool) = blocked_pool(&self.uplink.cluster()) else { return Ok(false) };
-        let lifted = self.uplink.until(|cluster| blocked_pool(cluster).is_none().then_some(true));
-        timeout(LIFT_WAIT_MAX, lifted).await.map_err(|_| {
+        let pool = blocked_pool(&self.uplink.cluster())?;
+        let lifted = self.uplink.until(move |cluster| blocked_pool(cluster).is_none().then_some(()));
+        Some(timeout(LIFT_WAIT_MAX, lifted).map_err(move |_| {
             Error::unavailable(format!("the pool \"{pool}\" has yet to let go of a view that it would get back"))
                 .hint("Nothing has changed. Try again when the pool has caught up.")
-        })
+        }))
     }
 
     /// Waits until these moves have ended, and these views are built in all their pools. Gives an epoch at which they are.
@@ -184,7 +190,11 @@ impl Gateway {
         }
         let mut epoch = newest.since;
         for replica in views.iter().flat_map(|view| newest.catalog.serving_replicas(*view)) {
-            if self.delivery.visible_in(&replica.pool).is_some_and(|visible| visible.ready < replica.since) {
+            if self
+                .delivery
+                .visible_in(&replica.pool)
+                .is_some_and(|visible| visible.ready_in(&replica.pool) < replica.since)
+            {
                 epoch = epoch.max(self.built_in(&[replica.pool], replica.since).await);
             }
         }
@@ -256,7 +266,7 @@ impl Gateway {
             for (_, replicas) in &due {
                 let built = replicas.iter().map(|replica| replica.since).max().unwrap_or_default();
                 for old in replicas.iter().filter(|replica| replica.purpose == Purpose::Leaving) {
-                    self.delivery.until_visible_in(&old.pool, |visible| visible.ready >= built).await;
+                    self.delivery.until_visible_in(&old.pool, |visible| visible.ready_in(&old.pool) >= built).await;
                 }
             }
         };
@@ -285,7 +295,9 @@ impl Gateway {
     /// Whether every pool that a view names has built it.
     fn has_arrived(&self, replicas: &[Replica]) -> bool {
         serving(replicas).all(|replica| {
-            self.delivery.visible_in(&replica.pool).is_some_and(|visible| visible.ready >= replica.since)
+            self.delivery
+                .visible_in(&replica.pool)
+                .is_some_and(|visible| visible.ready_in(&replica.pool) >= replica.since)
         })
     }
 }
@@ -327,7 +339,8 @@ mod tests {
                 usage: Usage { cpu_ms, ..Usage::default() },
             };
             let refusal =
-                plan(&old, &mut new, None, &Status { workers: vec![member], ..Status::default() }).unwrap_err();
+                plan(&old, &mut new, &Sealed::default(), &Status { workers: vec![member], ..Status::default() })
+                    .unwrap_err();
             assert_eq!(matches!(refusal.kind, Kind::Invalid), is_denied);
         }
     }

@@ -9,7 +9,7 @@
 //! replays since the last one have cost about as much as a backfill would. A cluster whose dimensions are seldom edited
 //! never pays for one.
 //!
-//! Only one backfill runs at a time, and nobody waits for a replan. So a statement that needs one cancels the replan, which
+//! A pool runs only one backfill at a time, and nobody waits for a replan. So a statement that needs one cancels the replan, which
 //! begins again afterwards. A replan that the workers have no room for is cancelled too, since it would never end.
 //! So is one whose new operators the cluster has stopped, as it would a view that takes too much time or memory.
 
@@ -118,7 +118,7 @@ impl Gateway {
     async fn replan_if_due(&self, examined: &mut Examined, load: &mut Load) -> Result<()> {
         let version = self.delivery.catalogs().newest().await?;
         let catalog = &version.catalog;
-        if let Some(build) = catalog.newest_build().filter(|build| catalog.is_replan(*build))
+        if let Some(Replan::Begun { version: build, .. }) = catalog.replan
             && (self.is_replan_stopped(build) || self.stalls(build).await)
         {
             return self.cancel_replan(build, Hindrance::Cost).await;
@@ -132,7 +132,7 @@ impl Gateway {
             status.timings.compute_ms <= EPOCH_MS_MAX && status.workers.iter().all(|worker| worker.busy <= BUSY_MAX)
         });
         load.observe(&catalog.statistics, samples.replayed_rows, is_quiet);
-        if !self.can_begin_backfill(catalog) {
+        if !self.can_begin_backfill() {
             return Ok(());
         }
         // The rows of a table that was dropped or truncated are no history that a backfill would read.
@@ -180,7 +180,7 @@ impl Gateway {
     pub(super) fn cancel_replan(&self, version: CatalogVersion, hindrance: Hindrance) -> BoxFuture<'_, Result<()>> {
         let gateway = self.clone();
         let restore = move |catalog: &mut Catalog| {
-            let is_running = gateway.uplink.cluster().newest().is_some_and(|sealed| sealed.ready < version);
+            let is_running = gateway.uplink.cluster().newest().is_some_and(|sealed| !sealed.has_built(version));
             let statistics = catalog.statistics.clone();
             if !is_running || !catalog.cancel_replan(version) {
                 return Ok(false);
@@ -220,11 +220,10 @@ impl Gateway {
         false
     }
 
-    /// Only one backfill runs at a time. It needs room for its state, and must not add to a recovery or a rebalance.
-    fn can_begin_backfill(&self, catalog: &Catalog) -> bool {
+    /// A replan takes a backfill in every pool. It needs room for its state, and must not add to a recovery or a rebalance.
+    fn can_begin_backfill(&self) -> bool {
         let cluster = self.uplink.cluster();
-        let is_building =
-            cluster.newest().is_none_or(|sealed| catalog.newest_build().is_some_and(|build| build > sealed.ready));
+        let is_building = cluster.newest().is_none_or(|sealed| !sealed.building.is_empty());
         let has_room = cluster.status().is_some_and(|status| {
             matches!(status.state, ClusterState::Healthy | ClusterState::Overloaded)
                 && status.workers.iter().all(|worker| worker.has_spare_room || worker.state == WorkerState::Down)

@@ -139,16 +139,16 @@ impl Running {
         let mut least = if sources.is_empty() { min_epoch } else { min_epoch.max(version.since) };
         loop {
             let readable = || {
-                let newest = gateway.until_readable(&routes, least);
+                let (newest, pinned) = (gateway.until_readable(&routes, least), pinned.clone());
                 patiently(format!("epoch {least}"), async move {
                     let at = pinned.unwrap_or(newest.await);
                     Sealed { time: moment.map_or(at.time, |moment| moment.now(at.time)), ..at }
                 })
             };
             let mut at = readable().await?;
-            self.check_policies(version, &inputs, at).await?;
+            self.check_policies(version, &inputs, at.clone()).await?;
             let by_lookup = match &query {
-                Some(query) => self.run_by_lookup(version, &select, query, (&inputs[0], &routes[0]), at).await,
+                Some(query) => self.run_by_lookup(version, &select, query, (&inputs[0], &routes[0]), at.clone()).await,
                 None => Ok(None),
             };
             let started = match by_lookup.transpose() {
@@ -156,11 +156,11 @@ impl Running {
                 None => {
                     let _turn = self.take_turn().await?;
                     at = readable().await?;
-                    self.check_policies(version, &inputs, at).await?;
+                    self.check_policies(version, &inputs, at.clone()).await?;
                     match Scan::of(self, &select, &inputs, &routes, at.epoch).await {
                         Err(stop) => Err(stop),
                         Ok(Some(scan)) => Rows::streamed(at.epoch, select.columns.clone(), scan).await,
-                        Ok(None) => self.run_whole(version, select.clone(), &inputs, &routes, at).await,
+                        Ok(None) => self.run_whole(version, select.clone(), &inputs, &routes, at.clone()).await,
                     }
                 }
             };
@@ -261,9 +261,9 @@ impl Running {
     ) -> Result<Option<Rows>, Stop> {
         let found = if input.row_filter.is_some() {
             let (asked, room) = (query.for_workers(&query.lookup), Room::UpTo(VISIBLE_LOOKUP_BYTES_MAX));
-            self.visible_rows(version, (input, route), (&query.lookup, &asked), at, room).await?
+            self.visible_rows(version, (input, route), (&query.lookup, &asked), at.clone(), room).await?
         } else {
-            self.look_up(version, input.source, &query.lookup, at).await?
+            self.look_up(version, input.source, &query.lookup, at.clone()).await?
         };
         let Some(found) = found else { return Ok(None) };
         let is_quick = query.is_light && found.rows.as_bytes().len() <= INLINE_BYTES_MAX;
@@ -311,13 +311,18 @@ impl Running {
         for (position, (input, route)) in inputs.iter().zip(routes).enumerate() {
             if input.row_filter.is_some() && input.keeper == Keeper::Workers {
                 let lookup = common_lookup(&select.plan, input.source, input.row_filter.as_ref());
-                let found =
-                    self.visible_rows(version, (input, route), (&lookup, &lookup), at, Room::Claimed(&mut claim));
+                let found = self.visible_rows(
+                    version,
+                    (input, route),
+                    (&lookup, &lookup),
+                    at.clone(),
+                    Room::Claimed(&mut claim),
+                );
                 read.extend(found.await?.map(|found| (position, vec![Page::from(found.rows.into_bytes())])));
                 continue;
             }
             if let Some(lookup) = &input.lookup
-                && let Some(found) = self.look_up(version, input.source, lookup, at).await?
+                && let Some(found) = self.look_up(version, input.source, lookup, at.clone()).await?
             {
                 claim.force(claim.bytes() + found.rows.as_bytes().len());
                 read.push((position, vec![Page::from(found.rows.into_bytes())]));

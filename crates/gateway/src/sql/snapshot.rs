@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use freshet_delivery::Version;
+use freshet_delivery::{Route, Version};
 use freshet_live::{EncodedRowFilter, common_lookup};
 use freshet_plan::{Catalog, Op, Plan, Relation};
 use freshet_protocol::gateway::{Keys, Sealed};
@@ -199,9 +199,13 @@ impl Session {
         let tables = tables_behind(&version.catalog, relations.iter().copied());
         let existed = |at: &Sealed, relation: &Relation| match relation {
             Relation::Table(_) => version.catalog.defined_in(*relation).is_some_and(|it| it <= at.catalog.version),
-            Relation::View(_) => version.catalog.version <= at.ready,
+            Relation::View(id) => {
+                version.catalog.version <= at.catalog.version
+                    && Route::of(&version.catalog, Source::View(*id)).is_built_at(at)
+            }
         };
-        let pinned = kept.sealed.filter(|at| tables.is_disjoint(written) && relations.iter().all(|it| existed(at, it)));
+        let pinned =
+            kept.sealed.clone().filter(|at| tables.is_disjoint(written) && relations.iter().all(|it| existed(at, it)));
         let least = if tables.is_empty() { min_epoch } else { min_epoch.max(*epoch) };
         let lookup = match relations[..] {
             [Relation::Table(id)] => Some((Source::Table(id), common_lookup(&select.plan, Source::Table(id), None))),

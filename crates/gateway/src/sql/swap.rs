@@ -80,7 +80,7 @@ impl Gateway {
             }
             let built = async {
                 for pool in pools_of(catalog, pending) {
-                    self.delivery.until_visible_in(&pool, |visible| visible.ready >= request).await;
+                    self.delivery.until_visible_in(&pool, |visible| visible.ready_in(&pool) >= request).await;
                 }
             };
             timeout(CHECK_INTERVAL, built).await.ok();
@@ -88,7 +88,8 @@ impl Gateway {
     }
 
     fn is_built(&self, catalog: &Catalog, pending: &PendingSwap) -> bool {
-        let has_built = |pool: &Name| self.delivery.visible_in(pool).is_some_and(|it| it.ready >= pending.version);
+        let has_built =
+            |pool: &Name| self.delivery.visible_in(pool).is_some_and(|it| it.ready_in(pool) >= pending.version);
         pools_of(catalog, pending).iter().all(has_built)
     }
 

@@ -15,9 +15,10 @@ use freshet_protocol::gateway::{Batch, RunnerId, Sequence, Verdict};
 use freshet_protocol::{CatalogVersion, Epoch, TableId};
 use freshet_sql::{Command, Statement};
 use freshet_uplink::Upload;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::script::{Progress, not_atomic, plan_undos};
+use super::snapshot::relations_of;
 use super::write::relations_read;
 use super::{Planner, Session, in_session};
 use crate::error::OUTCOME_UNKNOWN;
@@ -25,6 +26,8 @@ use crate::{Error, Gateway, Grant, Kind, Result};
 
 /// How often a runner tells the coordinator that it lives, and how often the other gateways ask.
 const INTERVAL: Duration = Duration::from_millis(250);
+/// How long other DDL waits for a script that has lost its gateway, and which may be stuck on a pool that is down.
+const TAKEOVER_WAIT_MAX: Duration = Duration::from_secs(30);
 /// There is only one script in the catalog at a time, so all share a producer.
 const PRODUCER: &str = "source:script";
 /// A batch's number is its runner's [`Script::claimed`], followed by so many bits that count the statements that are done.
@@ -45,8 +48,9 @@ pub(super) enum Step {
 }
 
 impl Step {
-    /// Fails unless these statements may change the catalog now. Beside a script only `DROP`, `RESUME` and `ALTER POOL`
-    /// may, which can be the only way to end it. Any other DDL might be the same request sent again, which a late undo would break.
+    /// Fails unless these statements may change the catalog now. Beside a script `DROP`, `RESUME` and `ALTER POOL` may,
+    /// which can be the only way to end it, and so may those that create something apart from it.
+    /// Any other DDL might be the same request sent again, which a late undo would break.
     pub fn check(step: Option<&Step>, catalog: &Catalog, statements: &[Statement]) -> Result<()> {
         let present = catalog.script.as_ref().map(|script| script.runner);
         let is_cure = |it: &Statement| it.tag().starts_with("DROP") || it.tag() == "ALTER POOL" || it.resumes();
@@ -56,7 +60,12 @@ impl Step {
                 Err(Error::conflict("a DROP came first"))
             }
             Some(Step::Next(..) | Step::End(..)) => Ok(()),
-            None if present.is_none() || statements.iter().all(is_cure) => Ok(()),
+            None if present.is_none()
+                || statements.iter().all(is_cure)
+                || is_apart_from_script(catalog, statements) =>
+            {
+                Ok(())
+            }
             _ if present.is_some() => Err(Error::new(Kind::Overloaded, SCRIPT_RUNNING, "another script is running")),
             _ => Ok(()),
         }
@@ -85,6 +94,21 @@ impl Step {
         let script = Script { applied: script.applied + 1, staged, ..script };
         catalog.script = (script.applied < script.changes.len() || staged.is_some()).then_some(script);
     }
+}
+
+/// Whether the statements only create, and name no table or view that the catalog's script names too.
+fn is_apart_from_script(catalog: &Catalog, statements: &[Statement]) -> bool {
+    let mut after = catalog.clone();
+    if !statements.iter().all(Statement::only_creates) || freshet_sql::define_or_stage(&mut after, statements).is_err()
+    {
+        return false;
+    }
+    let words: BTreeSet<_> = statements.iter().flat_map(Statement::words).collect();
+    let names: BTreeSet<_> =
+        relations_of(&after).map(|it| after.describe(it).0).filter(|name| words.contains(*name)).collect();
+    let is_apart = |statement: &Statement| statement.words().iter().all(|word| !names.contains(word.as_str()));
+    let mut script = catalog.script.iter().flat_map(|script| &script.statements);
+    script.all(|sql| freshet_sql::parse(sql).is_ok_and(|parsed| parsed.iter().all(is_apart)))
 }
 
 impl Error {
@@ -146,12 +170,19 @@ impl Gateway {
 
     /// Waits until the catalog has no script.
     pub(super) async fn until_no_script(&self) -> Result<()> {
+        let mut deadline = None;
         loop {
             let catalog = &self.delivery.catalogs().certain().await?.catalog;
-            if catalog.script.is_none() {
-                return Ok(());
+            let Some(script) = &catalog.script else { return Ok(()) };
+            let changed =
+                self.uplink.until(|cluster| cluster.newest().filter(|it| it.catalog.version > catalog.version));
+            if script.claimed == script.began {
+                (deadline, _) = (None, changed.await);
+            } else if timeout_at(*deadline.get_or_insert(Instant::now() + TAKEOVER_WAIT_MAX), changed).await.is_err() {
+                return Err(Error::unavailable("an earlier request's script has lost its gateway, and has yet to end").hint(
+                    "This DDL was not applied. Try again. If that script reads a pool that is down, start the pool or drop its views.",
+                ));
             }
-            self.uplink.until(|cluster| cluster.newest().filter(|it| it.catalog.version > catalog.version)).await;
         }
     }
 

@@ -38,7 +38,7 @@ impl Running {
     ) -> Result<Option<Collected>, Stop> {
         let (gateway, layout) = (self.gateway(), RowLayout::new(&input.types));
         let (mut found, mut reader) = (None, None);
-        match self.look_up(version, input.source, asked, at).await? {
+        match self.look_up(version, input.source, asked, at.clone()).await? {
             Some(rows) => found = Some(vec![Page::from(rows.rows.into_bytes())]),
             None => reader = Some(Reader::open(gateway, input, route, at.epoch).await?),
         }

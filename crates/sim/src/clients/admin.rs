@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_protocol::gateway::{BuildChange, PoolRules, PoolSettings, Sealed, Verdict};
+use freshet_protocol::gateway::{BuildChange, BuildChanges, PoolRules, PoolSettings, Sealed, Verdict};
 use freshet_protocol::{Name, ViewId};
 use freshet_store::Block;
 use freshet_uplink::Uplink;
@@ -45,18 +45,15 @@ async fn insist_on_view(world: &World, greedy: bool, mut dice: Dice) {
         let create = |catalog: &mut Catalog, newest: Sealed| {
             let created = newest.catalog.version.next();
             catalog.views.push(View { id, table: EVENTS, stages: 1, created, greedy, runaway: None, pools: 1 });
-            BuildChange::Start { replay: vec![EVENTS], scan: Vec::new() }
         };
         alter(world, &world.uplink(&mut dice), create).await;
         sleep(Duration::from_secs(1)).await;
     }
 }
 
-fn drop_or_create(world: &World, views: &mut Vec<View>, newest: Sealed, id: ViewId, dice: &mut Dice) -> BuildChange {
+fn drop_or_create(world: &World, views: &mut Vec<View>, newest: Sealed, id: ViewId, dice: &mut Dice) {
     if dice.within(0..VIEWS_MAX) < views.len() {
-        let is_building = |view: &View| view.created > newest.ready;
-        let dropped = views.remove(dice.within(0..views.len()));
-        if is_building(&dropped) && !views.iter().any(is_building) { BuildChange::Cancel } else { BuildChange::Keep }
+        views.remove(dice.within(0..views.len()));
     } else {
         let (table, stages) = (dice.pick(&[EVENTS, RECENT, KEYED]), dice.within(1..=3));
         views.push(View {
@@ -69,21 +66,29 @@ fn drop_or_create(world: &World, views: &mut Vec<View>, newest: Sealed, id: View
                 .then(|| dice.pick(&[Runaway::Spins, Runaway::Hangs, Runaway::Kills])),
             pools: if world.scenario.pools.len() > 1 { dice.within(1..1 << world.scenario.pools.len()) } else { 1 },
         });
-        let (scan, replay) = [table].into_iter().partition(|&table| table == KEYED);
-        BuildChange::Start { replay, scan }
     }
 }
 
-pub(super) async fn alter(
-    world: &World,
-    uplink: &Uplink,
-    change: impl FnOnce(&mut Catalog, Sealed) -> BuildChange,
-) -> Option<()> {
+pub(super) async fn alter(world: &World, uplink: &Uplink, change: impl FnOnce(&mut Catalog, Sealed)) -> Option<()> {
     let newest = uplink.cluster().newest()?;
     let (base, version) = (newest.catalog.version, newest.catalog.version.next());
     let mut catalog = world.recorder.history().catalogs.get(&base)?.clone();
     catalog.fragile = catalog.fragile.or(world.scenario.runaways.then(Default::default));
-    let build = change(&mut catalog, newest);
+    change(&mut catalog, newest.clone());
+    let build_change = |(pool, (name, _)): (usize, &(Name, PoolSettings))| {
+        let made_in = |version| catalog.views.iter().find(|view| view.is_in(pool) && view.created == version);
+        let change = match made_in(version) {
+            Some(view) => {
+                let (scan, replay) = [view.table].into_iter().partition(|&table| table == KEYED);
+                BuildChange::Start { replay, scan }
+            }
+            None if newest.building.get(name).is_some_and(|build| made_in(*build).is_none()) => BuildChange::Cancel,
+            None => BuildChange::Keep,
+        };
+        (name.clone(), change)
+    };
+    let by_pool = world.scenario.pools.iter().enumerate().map(build_change).collect();
+    let build = BuildChanges { by_pool, end_together: version.0 % 4 == 0 };
     let rules = |(pool, (name, settings)): (usize, &(Name, PoolSettings))| {
         let views = || catalog.views.iter().filter(|view| view.is_in(pool));
         PoolRules {
@@ -92,7 +97,6 @@ pub(super) async fn alter(
             views: views().map(|view| view.id).collect(),
             versions: views().map(|view| view.created).collect(),
             replicates: views().any(|view| view.pools.count_ones() > 1),
-            builds: views().any(|view| view.created == version),
             irreplaceable: freshet_protocol::gateway::Irreplaceable {
                 // A greedy view would then hold its producers back for good.
                 views: views().filter(|view| view.id.0 % 2 == 0 && !view.greedy).map(|view| view.id).collect(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_protocol::Epoch;
-use freshet_protocol::gateway::{BuildChange, Sealed, Sequence, Verdict, Write};
+use freshet_protocol::gateway::{Sealed, Sequence, Verdict, Write};
 use freshet_protocol::results::Source;
 use freshet_protocol::stop::TABLE_STOPPED;
 use freshet_protocol::work::Operation;
@@ -88,7 +88,6 @@ async fn resume(world: &World, dice: &mut Dice) {
     sleep(dice.millis(10..=1500)).await;
     let change = |catalog: &mut Catalog, newest: Sealed| {
         catalog.fragile = Some(newest.catalog.version.next());
-        BuildChange::Keep
     };
     timeout(PATIENCE, alter(world, &world.uplink(dice), change)).await.ok();
 }

@@ -76,7 +76,7 @@ impl Reader {
         let ready = history.catalogs[&sealed.catalog.version]
             .views
             .iter()
-            .filter(|view| view.is_in(self.pool) && view.created <= sealed.ready);
+            .filter(|view| view.is_in(self.pool) && view.created <= sealed.ready_in(&self.pools[self.pool]));
         ready.map(|view| view.id).filter(|id| !self.views.contains(id) && !self.failed.contains(id)).collect()
     }
 

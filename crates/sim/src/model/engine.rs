@@ -179,6 +179,11 @@ impl Model {
         views.flat_map(|view| entries().map(move |(key, value)| record(view.id, 1, key, value))).collect()
     }
 
+    fn was_built(&self, id: ViewId, epoch: Epoch) -> bool {
+        let ready = self.recorder.history().ready(epoch, self.pool);
+        self.views().any(|view| view.id == id && Some(view.created) <= ready)
+    }
+
     /// The view's last stage, or why it has no answer.
     fn sink(&self, id: ViewId) -> Result<Relation, Failure> {
         let failure = || self.stop(id).cloned().unwrap_or_else(|| Failure::stopped(id, "view_dropped", ""));
@@ -436,6 +441,8 @@ impl Engine for Model {
                     _ => Ok(Relation::Keyed),
                 };
                 match relation {
+                    // Another of its pools may have built the view by then.
+                    Ok(Relation::Stage(view, _)) if !self.was_built(view, epoch) => Reply::TooOld,
                     Ok(relation) => self.page(relation, epoch, from),
                     Err(failure) => Reply::Contents { rows: Bytes::new(), next: None, failure: Some(failure) },
                 }

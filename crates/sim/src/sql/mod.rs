@@ -147,7 +147,7 @@ impl Client<'_> {
         change(&mut new);
         new.note_redefinitions(&self.catalog);
         new.epochs.insert(self.catalog.version, self.catalog_since);
-        let (build, pools) = freshet_sharing::update_pools(&self.catalog, &mut new, None, |_| Vec::new())
+        let (build, pools) = freshet_sharing::update_pools(&self.catalog, &mut new, |_| false, |_| Vec::new())
             .unwrap_or_else(|_| panic!("no table has a retention"));
         let rules = |(id, table): (&TableId, &freshet_plan::Table)| TableRules {
             id: *id,
@@ -159,7 +159,7 @@ impl Client<'_> {
         loop {
             let uplink = self.world.uplink(&mut self.dice);
             let newest = uplink.cluster().newest();
-            if let Some(newest) = newest.filter(|newest| newest.ready >= new.version) {
+            if let Some(newest) = newest.filter(|newest| newest.has_built(new.version)) {
                 self.acknowledged = self.acknowledged.max(newest.epoch);
                 self.catalog_since = newest.catalog.since;
                 break;

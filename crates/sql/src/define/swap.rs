@@ -34,10 +34,11 @@ pub fn define_or_stage(catalog: &mut Catalog, statements: &[Statement]) -> Resul
 /// As [`crate::define`], but statements that replace a materialized view are staged: they then set [`Catalog::pending`], and
 /// take effect with [`swap`].
 ///
-/// While a swap is pending, only `DROP` and `CREATE TABLE` are applied. Others fail with [`Condition::SWAP_PENDING`].
+/// While a swap is pending, only `DROP` and those that create something which the swap leaves alone are applied. Others
+/// fail with [`Condition::SWAP_PENDING`].
 pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Result<Defined> {
     if catalog.pending.is_some() {
-        return Ok(Defined { has_changed: define_beside_swap(catalog, statements)?, ..Defined::default() });
+        return Ok(Defined { has_changed: define_beside_swap(catalog, statements, stops)?, ..Defined::default() });
     }
     let may_replace = statements.iter().any(|statement| !statement.only_creates() && !is_drop(statement));
     let before = may_replace.then(|| catalog.clone());
@@ -91,14 +92,35 @@ fn changed<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = 
 
 /// Applies the statements that are allowed while a swap is pending. `DROP` is among them because it may be the only way
 /// out of a backfill that never ends. If the swap can't be made after them, it is given up.
-fn define_beside_swap(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
+fn define_beside_swap(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Result<bool> {
     let is_harmless = |statement: &Statement| is_drop(statement) || statement.tag() == "CREATE TABLE";
-    Condition::SWAP_PENDING.unless(statements.iter().all(is_harmless), "another request is replacing views")?;
+    if !statements.iter().all(is_harmless) {
+        let created =
+            statements.iter().all(Statement::only_creates).then(|| create_beside_swap(catalog, statements, stops));
+        return created.flatten().ok_or_else(|| Condition::SWAP_PENDING.error("another request is replacing views"));
+    }
     let has_changed = crate::define(catalog, statements)?;
     if has_changed && let Err(error) = swap(&mut catalog.clone()) {
         abandon_swap(catalog, error.message);
     }
     Ok(has_changed)
+}
+
+/// Applies the statements if they mean the same before and after the pending swap, and tells whether anything changed.
+fn create_beside_swap(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Option<bool> {
+    let (pending, mut after) = (catalog.pending.as_ref().expect("a swap is pending"), catalog.clone());
+    let mut definer = Definer::new(&mut after);
+    definer.stops = stops.clone();
+    let has_changed = definer.apply_all(statements).ok()?;
+    swap(&mut after.clone()).ok()?;
+    let words: BTreeSet<_> = statements.iter().flat_map(Statement::words).collect();
+    let is_named = |it: &Relation| catalog.defined_in(*it).is_some() && words.contains(catalog.describe(*it).0);
+    // A table that is being widened has columns that may be taken back.
+    if !pending.widened.is_empty() || pending.changed.iter().any(is_named) {
+        return None;
+    }
+    *catalog = after;
+    Some(has_changed)
 }
 
 /// Adds to the catalog what is new in `after`, which is the catalog as the statements leave it.
@@ -201,7 +223,7 @@ fn adopt(
             return Err(overtaken());
         }
     }
-    for (id, view) in catalog.views.range_mut(ViewId(pending.first_id)..) {
+    for (id, view) in catalog.views.range_mut(ViewId(pending.first_id)..ViewId(pending.end_id)) {
         let same = |built: &View| (&built.sql, &built.reads, &built.columns) == (&view.sql, &view.reads, &view.columns);
         let built = views.remove(id).filter(same).ok_or_else(overtaken)?;
         view.created = built.created;

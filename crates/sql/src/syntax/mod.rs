@@ -23,6 +23,7 @@ pub use ddl::{CreateIndex, CreateTable, CreateView, DropRelations, RelationKind}
 pub use directive::{CopyFormat, Directive, Subscribe};
 pub use policy::{PolicyAction, PolicyStatement};
 pub use pools::SetOptions;
+pub use tokens::words;
 pub use tokens::{Offsets, tokenize};
 
 use crate::limits::SYNTAX_DEPTH_MAX;

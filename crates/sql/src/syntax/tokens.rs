@@ -35,6 +35,16 @@ pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     Ok(tokens)
 }
 
+/// The words of a statement that has been parsed before, spelled as names are.
+pub fn words(sql: &str) -> Vec<String> {
+    let name = |token: TokenWithSpan| match token.token {
+        Token::Word(word) if word.quote_style.is_none() => Some(word.value.to_ascii_lowercase()),
+        Token::Word(word) => Some(word.value),
+        _ => None,
+    };
+    tokenize(sql).unwrap_or_default().into_iter().filter_map(name).collect()
+}
+
 pub fn is_word(token: Option<&TokenWithSpan>, words: &[&str]) -> bool {
     matches!(token.map(|token| &token.token), Some(Token::Word(word))
         if word.quote_style.is_none() && words.iter().any(|other| word.value.eq_ignore_ascii_case(other)))
