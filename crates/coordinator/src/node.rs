@@ -81,7 +81,7 @@ impl Node {
     async fn live(&mut self) {
         let mut memory = Memory::default();
         loop {
-            let (ledger, nonce) = stand_by(&self.config, &self.log, &mut self.network, memory).await;
+            let (ledger, nonce) = stand_by(&self.config, &self.log, &mut self.network, &self.clock, memory).await;
             tracing::info!(term = %ledger.term, "leading");
             memory = self.lead(Leader::new(self.config.clone(), Instant::now(), ledger, nonce)).await;
             tracing::warn!("deposed; standing by");
@@ -198,6 +198,7 @@ impl Node {
         };
         peers.iter().for_each(|peer| self.network.close(peer));
         memory.ledger = memory.refutation.is_none().then(|| leader.into_ledger());
+        memory.has_seen_growth = memory.ledger.is_some();
         error.iter().for_each(|error| memory.note(error));
         memory
     }

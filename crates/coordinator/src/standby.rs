@@ -6,8 +6,8 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use freshet_net::{Event, Network};
-use freshet_protocol::{Epoch, Message, Peer, Term};
+use freshet_net::{Clock, Event, Network};
+use freshet_protocol::{Epoch, Message, Numbering, Peer, Term};
 use freshet_store::{LeaderHint, Store, StoreError};
 use futures::FutureExt;
 use tokio::sync::watch;
@@ -33,6 +33,8 @@ pub struct Memory {
     interruption: Option<Epoch>,
     /// Whether it has found the log incomplete before it had a ledger. That may have been another store too.
     has_missed_entries: bool,
+    /// Whether it has seen the log grow. Until then, the log may be that of an older copy of the store.
+    pub has_seen_growth: bool,
     pub refutation: Option<Refutation>,
 }
 
@@ -54,12 +56,18 @@ impl Memory {
 }
 
 /// Returns once this coordinator leads, with the ledger and the nonce of its term.
-pub async fn stand_by(config: &Config, log: &Log, network: &mut Network, mut memory: Memory) -> (Ledger, u64) {
+pub async fn stand_by(
+    config: &Config,
+    log: &Log,
+    network: &mut Network,
+    clock: &Clock,
+    mut memory: Memory,
+) -> (Ledger, u64) {
     let (obituary, mut dead) = watch::channel(None);
     let mut vigil = Vigil { watched: None, obituary };
     let elected = async {
         loop {
-            match follow(config, log, &mut memory, &mut dead).await {
+            match follow(config, log, clock, &mut memory, &mut dead).await {
                 Ok(elected) => return elected,
                 Err(error) => {
                     memory.note(&error);
@@ -85,6 +93,7 @@ pub async fn stand_by(config: &Config, log: &Log, network: &mut Network, mut mem
 async fn follow(
     config: &Config,
     log: &Log,
+    clock: &Clock,
     memory: &mut Memory,
     dead: &mut watch::Receiver<Option<Term>>,
 ) -> Result<(Ledger, u64), StoreError> {
@@ -109,7 +118,7 @@ async fn follow(
     loop {
         let asked = Instant::now();
         if log.follow(ledger).await? {
-            (grown, is_vacant) = (Instant::now(), false);
+            (grown, is_vacant, memory.has_seen_growth) = (Instant::now(), false, true);
         }
         let is_dead = *dead.borrow_and_update() == Some(ledger.term);
         let is_faster = ledger.slow_store.is_some_and(|complaint| log.read_latency.beats(complaint));
@@ -117,7 +126,10 @@ async fn follow(
         if is_vacant || is_dead || is_faster || is_offered || asked > grown + TAKEOVER_AFTER {
             let nonce = log.store.nonce();
             let is_interrupted = memory.interruption == Some(ledger.trusted_since);
-            let records = if is_interrupted { vec![Record::Interrupted] } else { Vec::new() };
+            let mut records = if is_interrupted { vec![Record::Interrupted] } else { Vec::new() };
+            if !memory.has_seen_growth && ledger.sealed().epoch > Epoch(0) {
+                records.push(Record::Skipped(Numbering::gap(ledger.sealed().time, clock.now())));
+            }
             let (term, follows) = (ledger.term.next(), ledger.last_nonce);
             let entry = Entry { term, leader: config.name.clone(), nonce, follows, records };
             if log.append(ledger.position(), &entry).await? {
@@ -209,7 +221,7 @@ mod tests {
             assert_eq!(log.append(Ledger::default().position(), &entry).await, Ok(true));
             let (config, (_obituary, mut dead)) = (Config::new("c2".into(), "".into()), watch::channel(None));
             let began = Instant::now();
-            follow(&config, &log, &mut Memory::default(), &mut dead).await.unwrap();
+            follow(&config, &log, &Clock::System, &mut Memory::default(), &mut dead).await.unwrap();
             assert_eq!(began.elapsed() < FOLLOW_INTERVAL, yields);
         }
     }

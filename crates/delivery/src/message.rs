@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use freshet_protocol::results::{Failure, ViewError};
-use freshet_protocol::{Epoch, Name};
+use freshet_protocol::{Name, PublicEpoch};
 use serde_json::json;
 
 use crate::encoded::{DeltaJson, Piecewise};
@@ -16,7 +16,7 @@ use crate::{CutShort, Delta, Shape, Snapshot};
 const PIECE_BYTES_MAX: usize = 32 * 1024;
 
 pub struct Message {
-    pub epoch: Epoch,
+    pub epoch: PublicEpoch,
     /// How long ago the epoch was sealed.
     pub lag: Duration,
     pub body: Body,
@@ -31,7 +31,7 @@ pub enum Body {
     },
     /// Of the views that changed, and of those whose error is new. A view that is in error has no delta.
     Delta {
-        after: Epoch,
+        after: PublicEpoch,
         deltas: Vec<(Name, Arc<Delta>)>,
         errors: Vec<InError>,
     },

@@ -136,8 +136,7 @@ impl Origin {
             return Renewal::Ended(Reason::ViewDropped);
         }
         // She may use former names even if she holds nothing yet.
-        let interest = Interest { after: held.or(Some(version.since)), ..self.interest.clone() };
-        match shared.resolve(interest, &version, true).await {
+        match shared.resolve(self.interest.clone(), held.or(Some(version.since)), &version, true).await {
             Ok(Resolved::Following(followed, origin)) => {
                 *self = origin;
                 Renewal::Replanned(followed)

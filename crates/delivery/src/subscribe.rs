@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_plan::{Dropped, Relation, Type};
 use freshet_protocol::results::{Source, ViewError};
-use freshet_protocol::{CatalogVersion, Epoch, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, PublicEpoch, ViewId};
 
 use crate::delta::Filter;
 use crate::live::LiveQuery;
@@ -18,7 +18,7 @@ use crate::{Delivery, InError, LivePlan, NoCatalog, Planner, Shape, Shared, Subs
 pub struct Interest {
     pub views: Vec<String>,
     /// The epoch that it holds. Without one it starts with a snapshot.
-    pub after: Option<Epoch>,
+    pub after: Option<PublicEpoch>,
     /// The least time between two messages.
     pub every: Duration,
     /// Columns and their values as text. Each applies to those of the views that have the column.
@@ -77,10 +77,10 @@ impl Delivery {
     pub async fn subscribe(&self, mut interest: Interest) -> Result<Subscription, Refusal> {
         let mut named = foldhash::HashSet::default();
         interest.views.retain(|name| named.insert(name.clone()));
-        interest.after = interest.after.filter(|after| *after > Epoch(0));
+        interest.after = interest.after.filter(|after| *after > PublicEpoch(0));
 
         // The client may know more than we do yet: a new name, or an epoch by which an old name has a new meaning.
-        let informed = interest.after <= self.0.uplink.cluster().sealed_epoch();
+        let informed = interest.after.is_none_or(|after| self.0.uplink.cluster().has_reached(after));
         // One with no epoch to tell us may have just given a name a new meaning, through another gateway.
         let mut version = match interest.after {
             Some(_) => self.catalogs().newest().await?,
@@ -89,17 +89,24 @@ impl Delivery {
         if !informed || interest.views.iter().any(|name| version.find(name).is_none()) {
             version = self.catalogs().certain().await?;
         }
-        let mut resolved = self.0.resolve(interest.clone(), &version, false).await;
+        let held = interest.after.map(|after| self.0.uplink.cluster().numbering.epoch(after));
+        let after = held.map(|(Ok(epoch) | Err(epoch))| epoch);
+        let mut resolved = self.0.resolve(interest.clone(), after, &version, false).await;
         if let Err(Refusal::Query { may_pass: false, .. } | Refusal::NoSuchRelation { .. }) = resolved {
             // What looks wrong in a query may be so only in a catalog that is no longer the newest.
             let newer = self.catalogs().confirmed().await?;
             if newer.catalog.version > version.catalog.version {
-                resolved = self.0.resolve(interest.clone(), &newer, false).await;
+                resolved = self.0.resolve(interest.clone(), after, &newer, false).await;
             }
         }
         Ok(match resolved? {
             Resolved::Following(followed, origin) => {
-                Subscription::new(self.0.clone(), followed, Some(origin.into()), interest.after, interest.every)
+                let mut subscription =
+                    Subscription::new(self.0.clone(), followed, Some(origin.into()), after, interest.every);
+                if let (Some(lost), Some(Err(before_gap))) = (interest.after, held) {
+                    subscription.come_from_lost_epoch(lost, before_gap);
+                }
+                subscription
             }
             Resolved::Dropped(last) => Subscription::dropped(self.0.clone(), last),
         })
@@ -109,21 +116,24 @@ impl Delivery {
 impl Shared {
     /// A query or a filter that does not fit its relation is refused, unless it may have fitted an earlier definition.
     /// It is then in error until another one fits it. That is always so if the subscription `is_running`.
+    ///
+    /// `after` is the epoch that she holds by now, whatever the `interest` says.
     pub async fn resolve(
         self: &Arc<Self>,
         interest: Interest,
+        after: Option<Epoch>,
         version: &Arc<Version>,
         is_running: bool,
     ) -> Result<Resolved, Refusal> {
-        let is_altered = |relation: &Relation| interest.after.is_some() && may_have_lost_columns(version, *relation);
-        let dropped = |is_hers: &dyn Fn(&Dropped) -> bool| dropped_since(version, is_hers, interest.after?);
+        let is_altered = |relation: &Relation| after.is_some() && may_have_lost_columns(version, *relation);
+        let dropped = |is_hers: &dyn Fn(&Dropped) -> bool| dropped_since(version, is_hers, after?);
         if let Some(last) = dropped(&|dropped| interest.views.contains(&dropped.name)) {
             return Ok(Resolved::Dropped(last));
         }
-        let named = |name: &String| Ok((name.clone(), find(version, name, interest.after.is_some())?));
+        let named = |name: &String| Ok((name.clone(), find(version, name, after.is_some())?));
         let views = interest.views.iter().map(named).collect::<Result<Vec<_>, Refusal>>()?;
         let plans = match &interest.planner {
-            Some(planner) => planner.plan(version.clone(), views.clone(), interest.after.is_some()).await,
+            Some(planner) => planner.plan(version.clone(), views.clone(), after.is_some()).await,
             None => Ok(Vec::new()),
         };
         if let Err(Refusal::NoSuchRelation { name, .. }) = &plans

@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, ViewError};
-use freshet_protocol::{CatalogVersion, Epoch, Name};
+use freshet_protocol::{CatalogVersion, Epoch, Name, PublicEpoch};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -68,6 +68,8 @@ pub struct Subscription {
     /// `None` if it only has to tell of a drop.
     origin: Option<Box<Origin>>,
     position: Position,
+    /// The client holds this epoch, which is not of this log. She is told of no other before her snapshot.
+    lost: Option<PublicEpoch>,
     /// The epoch that its live queries are being brought to. If it went for the newest whenever it woke, a subscriber who
     /// takes longer than an epoch to get her turn would never find them there.
     target: Option<Sealed>,
@@ -130,6 +132,7 @@ impl Subscription {
             followed,
             origin,
             position,
+            lost: None,
             target: None,
             every,
             spoke: Instant::now(),
@@ -148,8 +151,21 @@ impl Subscription {
         subscription
     }
 
+    /// The client holds an epoch that the store has lost. Its number is in the gap after `before_gap`.
+    pub(crate) fn come_from_lost_epoch(&mut self, lost: PublicEpoch, before_gap: Epoch) {
+        (self.lost, self.position) = (Some(lost), Position::Stranded(before_gap.next()));
+    }
+
     /// The epoch to resume after, unless the client holds nothing.
-    pub fn epoch(&self) -> Option<Epoch> {
+    pub fn held(&self) -> Option<PublicEpoch> {
+        self.epoch().map(|epoch| self.public(epoch))
+    }
+
+    fn public(&self, epoch: Epoch) -> PublicEpoch {
+        self.lost.unwrap_or_else(|| self.shared.uplink.public(epoch))
+    }
+
+    fn epoch(&self) -> Option<Epoch> {
         match self.position {
             Position::Empty | Position::Dropped(_) => None,
             Position::Resuming(epoch)
@@ -211,7 +227,7 @@ impl Subscription {
 
     /// For a poller: the next message that is not `progress`, if there is one within `wait`.
     pub async fn poll(&mut self, wait: Duration) -> Option<Message> {
-        let (start, held) = (Instant::now(), self.epoch());
+        let (start, held) = (Instant::now(), self.held());
         for live in self.followed.iter().filter_map(|followed| followed.live.as_ref()) {
             self.shared.live.keep_for_poller(live);
         }
@@ -293,7 +309,8 @@ impl Subscription {
             _ => Some(self.spoke + self.every),
         };
         let lag = if epoch == shown.epoch { self.shared.since(shown.time) } else { self.shared.age(epoch) };
-        Message { epoch, lag, body }
+        self.lost.take_if(|_| matches!(body, Body::Snapshot { .. }));
+        Message { epoch: self.public(epoch), lag, body }
     }
 
     async fn step(&mut self, shown: Sealed) -> Option<Step> {
@@ -432,6 +449,7 @@ impl Subscription {
             let delta = changes.net(followed.output(), &followed.filter).await;
             deltas.extend(delta.map(|delta| (followed.name.clone(), delta)));
         }
+        let after = self.public(after);
         Step::Say(
             upto,
             if deltas.is_empty() && errors.is_empty() { Body::Progress } else { Body::Delta { after, deltas, errors } },

@@ -28,7 +28,7 @@ pub struct RestoreFlags {
 }
 
 pub async fn back_up(BackupFlags { store, to }: BackupFlags) -> Result<()> {
-    let Copied { epoch, objects, bytes, damaged } = freshet_coordinator::back_up(&store, &to).await?;
+    let Copied { public_epoch: epoch, objects, bytes, damaged, .. } = freshet_coordinator::back_up(&store, &to).await?;
     if damaged > 0 {
         print(format_args!("{damaged} objects of the earlier backup were damaged, and the backup is now sound again"))?;
     }
@@ -36,6 +36,7 @@ pub async fn back_up(BackupFlags { store, to }: BackupFlags) -> Result<()> {
 }
 
 pub async fn restore(RestoreFlags { from, store }: RestoreFlags) -> Result<()> {
-    let Copied { epoch, objects, bytes, .. } = freshet_coordinator::restore(&from, &store, Clock::System.now()).await?;
+    let Copied { public_epoch: epoch, objects, bytes, .. } =
+        freshet_coordinator::restore(&from, &store, Clock::System.now()).await?;
     print(format_args!("restored epoch {epoch} to {store}: {objects} objects, {}", HumanBytes(bytes)))
 }

@@ -49,7 +49,7 @@ pub struct Destination {
     pub sequence: Option<Sequence>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Acknowledgement {
     pub epoch: Epoch,
     pub rows: u64,

@@ -59,12 +59,12 @@ impl Page {
         self.family("cluster_state", "1 for the state that the cluster is in.", ["state"], states);
 
         let epochs = [
-            ("sealed", cluster.sealed_epoch),
-            ("computed", cluster.computed_epoch),
-            ("visible", status.visible_epoch),
-            ("checkpoint", cluster.checkpoint_epoch),
+            ("sealed", cluster.sealed_epoch.0),
+            ("computed", cluster.computed_epoch.0),
+            ("visible", status.visible_epoch.0),
+            ("checkpoint", cluster.checkpoint_epoch.0),
         ];
-        let epochs = epochs.map(|(stage, epoch)| ([stage], epoch.0 as f64));
+        let epochs = epochs.map(|(stage, epoch)| ([stage], epoch as f64));
         self.family("epoch", "The newest epoch at each stage.", ["stage"], epochs);
 
         let Timings { admission_ms, log_ms, compute_ms, checkpoint_ms } = cluster.timings;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_protocol::status::{self, ClusterState, Usage};
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, PublicEpoch};
 
 use crate::Gateway;
 use crate::stops::{Stop, Stopped};
@@ -17,13 +17,14 @@ const STORE_DELAY_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct Status {
+    /// Its epochs have their public numbers.
     #[serde(flatten)]
     pub cluster: status::Status,
     /// The names of the views and tables that are stopped.
     pub stopped_views: Vec<String>,
     /// The same, each with its reason.
     pub stops: Vec<Stop>,
-    pub visible_epoch: Epoch,
+    pub visible_epoch: PublicEpoch,
     /// How long ago `visible_epoch` was sealed.
     pub lag_ms: u64,
     /// As of `visible_epoch`.
@@ -142,12 +143,13 @@ impl Gateway {
         }
         let trouble = self.uplink.store().trouble();
         cluster.problems.extend(trouble.map(|error| format!("gateway {} can't use the store: {error}", self.name)));
+        cluster.epochs_mut().for_each(|epoch| epoch.0 = self.uplink.public(*epoch).0);
         Status {
             cluster,
             stopped_views: stops.iter().map(|stop| stop.name.clone()).collect(),
             stops,
             is_behind_cluster,
-            visible_epoch: visible.epoch,
+            visible_epoch: self.uplink.public(visible.epoch),
             lag_ms: self.uplink.now().since(visible.time).as_millis() as u64,
             catalog_version: visible.catalog.version,
             gateway: self.name.clone(),

@@ -283,7 +283,7 @@ pub enum Notice {
     Verdicts(Vec<(Ticket, Verdict)>),
     /// `None` if there is no such table.
     Retained(Ticket, Option<Arc<Retained>>),
-    /// Consecutive sealed epochs. The first notice on a connection goes back a few minutes, and may be empty.
+    /// Consecutive sealed epochs. The first of these on a connection goes back a few minutes, and may be empty.
     Sealed(Vec<Sealed>),
     /// Whom to ask for a pool's results: on connecting, and for each new generation.
     Members {
@@ -303,6 +303,8 @@ pub enum Notice {
     },
     /// The problems of that gateway. It repeats them for as long as they last.
     Problems(Name, Problems),
+    /// The first notice on a connection. It does not change during a term.
+    Numbering(crate::Numbering),
 }
 
 /// What only one gateway can know, and every gateway's status must show.

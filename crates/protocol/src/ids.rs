@@ -31,6 +31,10 @@ number! {
     Epoch(u64)
 }
 number! {
+    /// An epoch as clients know it. See [`Numbering`](crate::Numbering).
+    PublicEpoch(u64)
+}
+number! {
     /// One coordinator's tenure. It fences all earlier ones.
     Term(u64)
 }

@@ -8,6 +8,7 @@ pub mod engine;
 pub mod gateway;
 mod ids;
 pub mod index;
+mod numbering;
 mod objects;
 pub mod peer;
 pub mod results;
@@ -22,6 +23,7 @@ mod view_set;
 pub mod work;
 
 pub use ids::*;
+pub use numbering::Numbering;
 pub use objects::*;
 pub use time::*;
 pub use view_set::ViewSet;

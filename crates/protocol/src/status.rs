@@ -54,6 +54,21 @@ pub struct Status {
     pub slow_epochs: Vec<SlowEpoch>,
 }
 
+impl Status {
+    /// Every epoch that it names.
+    pub fn epochs_mut(&mut self) -> impl Iterator<Item = &mut Epoch> {
+        let of_pools = self
+            .pools
+            .iter_mut()
+            .flat_map(|pool| [&mut pool.visible_epoch, &mut pool.computed_epoch, &mut pool.checkpoint_epoch]);
+        of_pools
+            .chain([&mut self.sealed_epoch, &mut self.computed_epoch, &mut self.checkpoint_epoch])
+            .chain(self.rebalances.iter_mut().map(|rebalance| &mut rebalance.epoch))
+            .chain(self.coverage.iter_mut().map(|coverage| &mut coverage.since))
+            .chain(self.slow_epochs.iter_mut().map(|slow| &mut slow.epoch))
+    }
+}
+
 /// How far one pool has come.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PoolStatus {

@@ -1,7 +1,7 @@
 //! Remembers, on a coordinator's own disk, how many entries the log has had.
 //!
 //! Nothing in a store shows that it is an older copy which has taken the original's place. Nodes that went on from such a
-//! copy would use the lost epochs' numbers again. The bookmark may be lost or stale at any time, and then only fails to
+//! copy would lack acknowledged batches, which the original may still have. The bookmark may be lost or stale at any time, and then only fails to
 //! prevent that. It is never ahead of the real log.
 
 use std::fs::{DirBuilder, File};

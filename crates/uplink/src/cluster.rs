@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::{Problems, Sealed};
 use freshet_protocol::status::Status;
-use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Owners};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Numbering, Owners, PublicEpoch};
 use tokio::time::Instant;
 
 /// So many are kept before those that any pool has yet to compute. They outlast the deltas that workers retain.
@@ -22,6 +22,7 @@ const PROBLEMS_AGE_MAX: Duration = Duration::from_secs(4);
 pub struct Cluster {
     /// There is a gap wherever this gateway was away for longer than a coordinator remembers.
     sealed: BTreeMap<Epoch, Sealed>,
+    pub numbering: Numbering,
     /// When each of the last epochs became the newest one known.
     heard: VecDeque<(Instant, Epoch)>,
     status: Option<(Arc<Status>, Instant)>,
@@ -48,6 +49,11 @@ impl Cluster {
     /// `None` until a coordinator has been heard, and 0 if it has sealed nothing yet.
     pub fn sealed_epoch(&self) -> Option<Epoch> {
         self.newest().map(|sealed| sealed.epoch).or(self.status().map(|status| status.sealed_epoch))
+    }
+
+    /// Whether the sealed epochs have come as far as this number. Until then, a gap may yet come before it.
+    pub fn has_reached(&self, public: PublicEpoch) -> bool {
+        self.sealed_epoch().is_some_and(|sealed| self.numbering.public(sealed) >= public)
     }
 
     /// The newest epoch that was known at that time. If that was too long ago, it is the oldest that is remembered.

@@ -113,6 +113,11 @@ impl Uplink {
         self.cluster.borrow()
     }
 
+    /// The number by which clients know an epoch.
+    pub fn public(&self, epoch: Epoch) -> freshet_protocol::PublicEpoch {
+        self.cluster().numbering.public(epoch)
+    }
+
     /// Waits until there is something to pick from what the coordinator has said.
     pub async fn until<T>(&self, mut pick: impl FnMut(&Cluster) -> Option<T>) -> T {
         let mut cluster = self.cluster.clone();

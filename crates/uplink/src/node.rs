@@ -151,6 +151,7 @@ impl Node {
                 verdicts.into_iter().for_each(|(ticket, verdict)| self.requests.settle(ticket, verdict));
             }
             Notice::Retained(ticket, retained) => self.requests.settle_retained(ticket, retained),
+            Notice::Numbering(numbering) => self.cluster.send_modify(|cluster| cluster.numbering = numbering),
             Notice::Sealed(epochs) => {
                 epochs.last().into_iter().for_each(|newest| self.clock.heard(newest.time));
                 self.cluster.send_modify(|cluster| cluster.add_sealed(epochs));

@@ -66,6 +66,7 @@ impl Leader {
     }
 
     fn welcome(&mut self, now: Instant, peer: &Peer) {
+        self.notify([peer], &Notice::Numbering(self.ledger.numbering.clone()));
         self.notify([peer], &Notice::Sealed(self.ledger.known_epochs()));
         for pool in self.pools.keys().cloned().collect::<Vec<_>>() {
             self.announce_members(&pool, std::slice::from_ref(peer));

@@ -259,7 +259,11 @@ impl Leader {
                     self.announce_epoch();
                 }
                 Record::Pool(name, record) => self.pool_committed(now, name, record),
-                Record::Paged(_) | Record::Yielding(_) | Record::Interrupted | Record::SlowStore(_) => {}
+                Record::Paged(_)
+                | Record::Yielding(_)
+                | Record::Interrupted
+                | Record::SlowStore(_)
+                | Record::Skipped(_) => {}
             }
         }
         for pool in self.pools.values_mut() {

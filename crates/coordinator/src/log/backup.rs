@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::work::Work;
-use freshet_protocol::{Epoch, Kind, ObjectKey, Timestamp};
+use freshet_protocol::{Epoch, Kind, ObjectKey, PublicEpoch, Timestamp};
 use freshet_store::{ClusterId, Found, Identity, OpenError, Store, StoreError};
 use futures::future::select_all;
 use futures::{StreamExt, stream};
@@ -67,6 +67,7 @@ fn flaw(error: &StoreError) -> String {
 pub struct Copied {
     /// The copy holds every batch up to this epoch of its source, and none after it.
     pub epoch: Epoch,
+    pub public_epoch: PublicEpoch,
     /// Not counting those that the destination had already.
     pub objects: u64,
     pub bytes: u64,
@@ -220,7 +221,8 @@ async fn visit_live_objects(
         };
         if errors.is_empty() {
             let epoch = ledger.sealed().epoch;
-            return Ok((ledger, Copied { epoch, ..copied }));
+            let public_epoch = ledger.numbering.public(epoch);
+            return Ok((ledger, Copied { epoch, public_epoch, ..copied }));
         }
         // The collector deletes only what no later ledger refers to. So an object that two ledgers miss is lost.
         if let Some(lost) = errors.iter().find(|error| vanished.contains(*error)) {

@@ -44,7 +44,11 @@ impl Entry {
                     extents.extend(checkpoint.parts.iter().map(|(_, index)| index));
                 }
                 Record::Paged(page) => extents.push(page.extent),
-                Record::Pool(..) | Record::Yielding(_) | Record::Interrupted | Record::SlowStore(_) => {}
+                Record::Pool(..)
+                | Record::Yielding(_)
+                | Record::Interrupted
+                | Record::SlowStore(_)
+                | Record::Skipped(_) => {}
             }
         }
         extents.iter().map(|extent| extent.object).collect()
@@ -64,6 +68,8 @@ pub enum Record {
     Interrupted,
     /// The leader's reads of the store lately took this long. A standby that does far better is to take over.
     SlowStore(Duration),
+    /// The next epoch's public number leaves out this many. See [`Numbering`](freshet_protocol::Numbering).
+    Skipped(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use freshet_protocol::gateway::{PoolRules, Sealed, TableRules};
 use freshet_protocol::status::Coverage;
 use freshet_protocol::work::{BuildStep, Work};
-use freshet_protocol::{Epoch, Generation, Name, TableId, Term, Timestamp};
+use freshet_protocol::{Epoch, Generation, Name, Numbering, TableId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{Build, Entry, LastWrite, PageRef, PoolState, Reach, Record, Seal};
@@ -38,6 +38,7 @@ pub struct Ledger {
     pub tables: BTreeMap<TableId, Table>,
     /// The last `seq` of each, and its epoch.
     pub producers: BTreeMap<Arc<str>, (u64, Epoch)>,
+    pub numbering: Numbering,
     pub recent: VecDeque<Sealed>,
     /// All since the last page, and so all since the oldest checkpoint.
     pub epochs: VecDeque<Arc<Work>>,
@@ -122,6 +123,7 @@ impl Ledger {
                 Record::Pool(name, record) => self.apply_to_pool(name, record),
                 Record::Yielding(reach) => (self.yielded, self.is_yielding) = (Some(*reach), true),
                 Record::SlowStore(latency) => self.slow_store = Some(*latency),
+                Record::Skipped(numbers) => self.numbering.skip(self.sealed().epoch, *numbers),
                 Record::Interrupted => {
                     self.trusted_since = self.sealed().epoch.next();
                     let workers = self.pools().flat_map(|pool| &pool.members.workers);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use freshet_client::{Message, Replica};
 use freshet_delivery::{Delivery, Interest, Json, Subscription};
-use freshet_protocol::{Epoch, ViewId};
+use freshet_protocol::{PublicEpoch, ViewId};
 use futures::future::{join_all, try_join_all};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -39,7 +39,7 @@ impl Reader {
     async fn leave(self, delivery: &Delivery, time: Duration) -> Reader {
         drop(self.subscription);
         sleep(time).await;
-        let interest = Interest { after: self.replica.epoch().map(Epoch), ..self.interest.clone() };
+        let interest = Interest { after: self.replica.epoch().map(PublicEpoch), ..self.interest.clone() };
         Reader { subscription: delivery.subscribe(interest).await.unwrap(), ..self }
     }
 

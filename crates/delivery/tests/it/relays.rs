@@ -3,7 +3,7 @@
 use freshet_client::Message;
 use freshet_delivery::{Delivery, Interest};
 use freshet_limits::Budget;
-use freshet_protocol::Epoch;
+use freshet_protocol::PublicEpoch;
 use futures::future::join;
 use tokio::time::{sleep, timeout};
 
@@ -37,7 +37,7 @@ async fn slow_reader_cuts_other_relays() {
 #[tokio::test(start_paused = true)]
 async fn no_snapshot_is_begun_while_the_workers_are_silent() {
     let (world, delivery, _) = start().await;
-    let interest = Interest { views: vec!["v0".into()], after: Some(Epoch(1)), ..Interest::default() };
+    let interest = Interest { views: vec!["v0".into()], after: Some(PublicEpoch(1)), ..Interest::default() };
     // She learns that the changes since her epoch are gone.
     drop(delivery.subscribe(interest.clone()).await.unwrap().next().await);
     world.world().is_silent = true;

@@ -7,7 +7,7 @@ use freshet_delivery::{Body, Definition, Delivery, Interest, LivePlan, Planner, 
 use freshet_live::Query;
 use freshet_plan::{Op, Plan, Relation};
 use freshet_protocol::results::{Failure, Question, Reply, Source};
-use freshet_protocol::{Epoch, ViewId};
+use freshet_protocol::{Epoch, PublicEpoch, ViewId};
 use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -108,7 +108,7 @@ async fn resumer_hears_nothing() {
     let (world, delivery) = world::start(1).await;
     sleep(SECOND).await;
     // The view was defined after the epoch that she holds, so she needs a snapshot. The workers do not give one.
-    let held = Epoch(world.world().history.len() as u64 - 1);
+    let held = PublicEpoch(world.world().history.len() as u64 - 1);
     world.world().redefine();
     sleep(SECOND).await;
     world.world().mishaps = 1.0;
@@ -120,7 +120,7 @@ async fn resumer_hears_nothing() {
     }
     let mut poller = reader(&world, &delivery, 1, resuming).await.subscription;
     assert!(poller.poll(SECOND).await.is_none());
-    assert_eq!(poller.epoch(), Some(held));
+    assert_eq!(poller.held(), Some(held));
 }
 
 /// Also resumed_table_stays_failed, since a table's changes come through the same kind of channel.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use freshet_client::{Batch, Format};
+use freshet_client::{Batch, Format, Message, Subscription};
 use freshet_launch::{Cluster, Layout, free_address};
 use object_store::ObjectStoreExt;
 use serde_json::json;
@@ -131,6 +131,40 @@ async fn older_copy_is_taken_for_original_no_more() {
     succeeds(freshet("restore --from store --store restored").current_dir(&directory));
     fs::rename(&store, &older).and_then(|()| fs::rename(&real, &store)).unwrap();
     until_rows(&cluster, "SELECT n FROM t", json!([[1]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whole_disk_snapshot_is_taken_for_original_and_repeats_no_epoch() {
+    let (directory, mut cluster) = cluster(with_own_cache).await;
+    let [store, older] = ["store", "older"].map(|name| directory.path().join(name));
+    let start = |cluster: &mut Cluster| ["c1", "w1", "g1"].iter().for_each(|name| cluster.restart(name).unwrap());
+    let setup = "CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT n FROM t; INSERT INTO t VALUES (1)";
+    let first = cluster.client().sql(setup).await.unwrap().epoch;
+    cluster.kill_all();
+    succeeds(Command::new("cp").arg("-R").args([&store, &older]));
+    start(&mut cluster);
+    until_rows(&cluster, "SELECT n FROM v", json!([[1]])).await;
+    let lost = cluster.client().sql("INSERT INTO t VALUES (2)").await.unwrap().epoch;
+    cluster.kill_all();
+
+    fs::remove_dir_all(&store).and_then(|()| fs::rename(&older, &store)).unwrap();
+    fs::remove_file(bookmark(&cluster)).unwrap();
+    start(&mut cluster);
+    until_rows(&cluster, "SELECT n FROM v", json!([[1]])).await;
+    let client = cluster.client();
+    let new = client.sql("INSERT INTO t VALUES (3)").await.unwrap().epoch;
+    assert!(first < lost && lost < new, "{first}, {lost}, {new}");
+    assert!(client.select("SELECT n FROM v", lost).await.unwrap().epoch > lost);
+    assert_eq!(client.select("SELECT count(*) FROM v", new).await.unwrap().rows, [[json!(2)]]);
+    assert!(client.status().await.unwrap().visible_epoch >= new);
+    let mut resumed = Subscription::new(client.clone(), &["v"]).after(Some(lost));
+    loop {
+        match resumed.next().await.unwrap() {
+            Message::Progress { epoch, .. } => assert_eq!(epoch, lost),
+            Message::Snapshot { epoch, .. } if epoch > lost => break,
+            other => panic!("one who holds a lost epoch got {other:?}"),
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

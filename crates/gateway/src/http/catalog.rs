@@ -20,7 +20,8 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
     let status = gateway.uplink.cluster().status().cloned().unwrap_or_default();
     let views = catalog.views.iter().filter(|(_, view)| view.index.is_none()).map(|(id, view)| {
         let coverage = status.coverage.iter().filter(|coverage| coverage.version == view.created);
-        let covers = coverage.filter_map(|it| Some((catalog.tables.get(&it.table)?.name.clone(), it.since.0)));
+        let covers = coverage
+            .filter_map(|it| Some((catalog.tables.get(&it.table)?.name.clone(), gateway.uplink.public(it.since).0)));
         json!({
             "id": id,
             "name": view.name,

@@ -74,13 +74,13 @@ async fn placement(State(gateway): State<Gateway>, parameters: parameters::Param
     };
     let placement = placement.ok_or_else(|| Error::unavailable("no vnodes have been placed yet"))?;
     let owners: Vec<&str> = placement.owners.iter().map(|rank| &*placement.names[rank.index()]).collect();
-    Ok(Json(json!({"epoch": placement.epoch, "owners": owners})))
+    Ok(Json(json!({"epoch": gateway.uplink.public(placement.epoch), "owners": owners})))
 }
 
 async fn drain(State(gateway): State<Gateway>, name: Result<Path<String>, PathRejection>) -> Result<Json<Value>> {
     let Path(name) = name?;
     match gateway.uplink.drain(name.as_str().into()).await? {
-        Verdict::Applied(epoch) => Ok(Json(json!({"epoch": epoch, "worker": name}))),
+        Verdict::Applied(epoch) => Ok(Json(json!({"epoch": gateway.uplink.public(epoch), "worker": name}))),
         _ => Err(Error::new(Kind::NotFound, "undefined_worker", format!("there is no worker \"{name}\""))),
     }
 }

@@ -29,7 +29,7 @@ pub(super) async fn ingest(
     parameters: Parameters,
     headers: HeaderMap,
     body: Body,
-) -> Result<Json<Acknowledgement>> {
+) -> Result<Json<Receipt>> {
     let upload = Upload::new(&headers, body, BATCH_BYTES_MAX);
     let destination = table.map_err(Error::from).and_then(|table| {
         let mut destination = destination(table.0, &parameters)?;
@@ -55,10 +55,19 @@ pub(super) async fn ingest(
             }
         }
     };
-    match (receive.await, sequence) {
-        (Err(refusal), Some(sequence)) => gateway.unless_duplicate(sequence, refusal).await.map(Json),
-        (outcome, _) => outcome.map(Json),
-    }
+    let Acknowledgement { epoch, rows, duplicate } = match (receive.await, sequence) {
+        (Err(refusal), Some(sequence)) => gateway.unless_duplicate(sequence, refusal).await?,
+        (outcome, _) => outcome?,
+    };
+    Ok(Json(Receipt { epoch: gateway.uplink.public(epoch), rows, duplicate }))
+}
+
+/// An [`Acknowledgement`] as the producer gets it.
+#[derive(serde::Serialize)]
+pub(super) struct Receipt {
+    epoch: freshet_protocol::PublicEpoch,
+    rows: u64,
+    duplicate: bool,
 }
 
 fn destination(table: String, parameters: &Parameters) -> Result<Destination> {

@@ -9,7 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use freshet_formats::JsonRows;
-use freshet_protocol::Epoch;
+use freshet_protocol::PublicEpoch;
 use freshet_sql::Parameter;
 use futures::stream;
 use serde_json::json;
@@ -38,8 +38,8 @@ pub(super) async fn run(
         .read(&gateway, &grant, |bytes| hold_text(&mut claim, bytes))
         .await?;
     let not_text = |_| Error::new(Kind::Invalid, "character_not_in_repertoire", "the SQL is not UTF-8");
-    let mut session =
-        gateway.session(grant.qualify(&client.to_string()), Epoch(parameters.number("min_epoch")?.unwrap_or(0)), grant);
+    let min_epoch = gateway.first_epoch_from(PublicEpoch(parameters.number("min_epoch")?.unwrap_or(0))).await?;
+    let mut session = gateway.session(grant.qualify(&client.to_string()), min_epoch, grant);
     let (sql, values) = (String::from_utf8(sql.into()).map_err(not_text)?, parameters.values("params")?);
     respond(&gateway, &mut session, sql, &values).await.map_err(|error| session.explain_failure(error))
 }
@@ -61,22 +61,27 @@ async fn respond(gateway: &Gateway, session: &mut Session, sql: String, values: 
     let rows = match outcome {
         Outcome::Rows(rows) => rows,
         Outcome::Done { epoch, rows } => {
-            return Ok(Json(json!({"epoch": epoch, "columns": [], "rows": [], "written": rows})).into_response());
+            return Ok(Json(
+                json!({"epoch": gateway.uplink.public(epoch), "columns": [], "rows": [], "written": rows}),
+            )
+            .into_response());
         }
     };
-    let body = match (Reply { rows, begun: false, any: false }).piece().await? {
-        (whole, None) => Body::from(whole),
-        (first, rest) => {
-            let next = |rest: Option<Reply>| async move {
-                futures::future::OptionFuture::from(rest.map(Reply::piece)).await.transpose()
-            };
-            in_pieces(first, stream::try_unfold(rest, next), gateway.memory.statements.clone())
-        }
-    };
+    let body =
+        match (Reply { epoch: gateway.uplink.public(rows.epoch), rows, begun: false, any: false }).piece().await? {
+            (whole, None) => Body::from(whole),
+            (first, rest) => {
+                let next = |rest: Option<Reply>| async move {
+                    futures::future::OptionFuture::from(rest.map(Reply::piece)).await.transpose()
+                };
+                in_pieces(first, stream::try_unfold(rest, next), gateway.memory.statements.clone())
+            }
+        };
     Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
 }
 
 struct Reply {
+    epoch: PublicEpoch,
     rows: Box<Rows>,
     begun: bool,
     any: bool,
@@ -89,7 +94,7 @@ impl Reply {
         let mut out = Vec::new();
         if !std::mem::replace(&mut self.begun, true) {
             let columns = super::catalog::columns(&self.rows.columns);
-            out.extend(format!(r#"{{"epoch":{},"columns":{columns},"rows":["#, self.rows.epoch).bytes());
+            out.extend(format!(r#"{{"epoch":{},"columns":{columns},"rows":["#, self.epoch).bytes());
         }
         while out.len() < PIECE_BYTES {
             let Some(batch) = self.rows.next().await? else {

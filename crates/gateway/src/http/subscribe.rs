@@ -9,7 +9,7 @@ use axum::http::header::*;
 use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use freshet_delivery::{Interest, Json, Reason};
-use freshet_protocol::Epoch;
+use freshet_protocol::PublicEpoch;
 use futures::stream;
 
 use super::reply::in_pieces;
@@ -34,7 +34,7 @@ pub(super) async fn subscribe(
     if let id = header(HeaderName::from_static("last-event-id"))
         && !id.is_empty()
     {
-        interest.after = Some(Epoch(number("Last-Event-ID", id)?));
+        interest.after = Some(PublicEpoch(number("Last-Event-ID", id)?));
     }
     let (framing, mut response) = if header(UPGRADE).eq_ignore_ascii_case("websocket") {
         if header(SEC_WEBSOCKET_KEY).is_empty() || header(SEC_WEBSOCKET_VERSION) != "13" {
@@ -76,7 +76,7 @@ pub(super) async fn fetch(
         () = grant.revoked() => Some(subscription.end(Reason::Unauthorized)),
         message = subscription.poll(wait) => message,
     };
-    let epoch = subscription.epoch().unwrap_or_default();
+    let epoch = subscription.held().unwrap_or_default();
     let mut first = format!(r#"{{"epoch":{epoch},"messages":["#).into_bytes();
     let body = match piece(message.map(Json::from), &mut first).await? {
         None => Body::from(first),
@@ -124,7 +124,7 @@ fn interest(parameters: &Parameters) -> Result<Interest> {
     }
     Ok(Interest {
         views,
-        after: parameters.number("after")?.map(Epoch),
+        after: parameters.number("after")?.map(PublicEpoch),
         every: Duration::from_millis(parameters.number("every_ms")?.unwrap_or(0)).min(EVERY_MAX),
         filters: parameters.with_prefix("filter."),
         planner: None,

@@ -115,5 +115,6 @@ pub(super) async fn revoke(
     State(gateway): State<Gateway>,
     name: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Value>> {
-    Ok(Json(json!({"epoch": gateway.revoke_token(name?.0).await?})))
+    let epoch = gateway.revoke_token(name?.0).await?;
+    Ok(Json(json!({"epoch": gateway.uplink.public(epoch)})))
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use freshet_delivery::{Body, CutShort, DeltaRows, InError, Message, Reason, Snapshot, Subscription};
 use freshet_limits::{Budget, Claim};
 use freshet_plan::{Column, Type, Value};
-use freshet_protocol::Epoch;
+use freshet_protocol::PublicEpoch;
 use freshet_rows::Batch;
 
 use crate::{Error, Kind, Result, Rows};
@@ -41,7 +41,7 @@ enum Source {
 struct Feed {
     subscription: Subscription,
     /// The remaining rows of the message that is being sent.
-    message: Option<(Epoch, MessageRows)>,
+    message: Option<(PublicEpoch, MessageRows)>,
 }
 
 enum MessageRows {
@@ -218,14 +218,14 @@ impl Cursor {
         }
     }
 
-    fn changes(&mut self, epoch: Epoch, rows: Vec<(Row, i64)>) {
+    fn changes(&mut self, epoch: PublicEpoch, rows: Vec<(Row, i64)>) {
         for (row, count) in rows {
             let head = head(epoch, if count < 0 { "delete" } else { "insert" }, None);
             self.ready.push_back((head.into_iter().chain(row).collect(), count.abs()));
         }
     }
 
-    fn mark(&mut self, epoch: Epoch, kind: &str, reason: Option<String>) {
+    fn mark(&mut self, epoch: PublicEpoch, kind: &str, reason: Option<String>) {
         let mut row = head(epoch, kind, reason).to_vec();
         row.resize(self.columns.len(), Value::Null);
         self.ready.push_back((row, 1));
@@ -245,6 +245,6 @@ fn columns_changed() -> Error {
         .hint("Run the SUBSCRIBE again. It begins with a snapshot that has the new columns.")
 }
 
-fn head(epoch: Epoch, kind: &str, reason: Option<String>) -> [Value; 3] {
+fn head(epoch: PublicEpoch, kind: &str, reason: Option<String>) -> [Value; 3] {
     [Value::Int(epoch.0 as i64), Value::Text(kind.into()), reason.map_or(Value::Null, Value::Text)]
 }

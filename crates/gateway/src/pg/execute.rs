@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshet_delivery::Interest;
 use freshet_plan::Column;
-use freshet_protocol::Epoch;
+use freshet_protocol::PublicEpoch;
 use freshet_sql::{Control, Directive, Parameter, Statement};
 use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
 use pgwire::messages::extendedquery::PortalSuspended;
@@ -173,7 +173,7 @@ impl Connection {
         let interest = Interest {
             planner: None,
             views: if queries.is_empty() { vec![subscribe.view.clone()] } else { Vec::new() },
-            after: subscribe.after.map(Epoch),
+            after: subscribe.after.map(PublicEpoch),
             every: Duration::from_millis(subscribe.every_ms.unwrap_or(0)).min(EVERY_MAX),
             filters: subscribe.filters.clone(),
         };

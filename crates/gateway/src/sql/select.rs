@@ -17,7 +17,7 @@ use freshet_plan::{Expr, Op, Plan, Type};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Source;
 use freshet_protocol::status::{WorkerState, WorkerStatus};
-use freshet_protocol::{DEFAULT_POOL, Epoch};
+use freshet_protocol::{DEFAULT_POOL, Epoch, PublicEpoch};
 use freshet_rows::lookup::{Collected, Lookup};
 use freshet_rows::{Batch, Codec};
 use freshet_sql::Select;
@@ -85,12 +85,21 @@ impl Gateway {
         }
     }
 
+    /// The first epoch that has at least this number, once it is sealed.
+    pub(crate) async fn first_epoch_from(&self, public: PublicEpoch) -> Result<Epoch> {
+        if public > PublicEpoch(0) {
+            let reached = self.uplink.until(|cluster| cluster.has_reached(public).then_some(()));
+            patiently(format!("epoch {public}"), reached).await?;
+        }
+        Ok(self.uplink.cluster().numbering.epoch(public).unwrap_or_else(Epoch::next))
+    }
+
     /// One with all DDL up to this epoch, and with all that has been answered anywhere. In an older one a name might
     /// stand for something else without looking wrong.
     pub(super) async fn catalog_since(&self, min_epoch: Epoch) -> Result<Arc<Version>> {
         if min_epoch > Epoch(0) {
             let sealed = self.uplink.until(|cluster| cluster.at_or_after(min_epoch));
-            patiently(format!("epoch {min_epoch}"), sealed).await?;
+            patiently(format!("epoch {}", self.uplink.public(min_epoch)), sealed).await?;
         }
         Ok(self.delivery.catalogs().confirmed().await?)
     }
@@ -140,7 +149,7 @@ impl Running {
         loop {
             let readable = || {
                 let (newest, pinned) = (gateway.until_readable(&routes, least), pinned.clone());
-                patiently(format!("epoch {least}"), async move {
+                patiently(format!("epoch {}", gateway.uplink.public(least)), async move {
                     let at = pinned.unwrap_or(newest.await);
                     Sealed { time: moment.map_or(at.time, |moment| moment.now(at.time)), ..at }
                 })

@@ -8,7 +8,8 @@ use std::time::Duration;
 use freshet_client::{Message, Replica};
 use freshet_delivery::{Delivery, Interest, Json};
 use freshet_limits::Budget;
-use freshet_protocol::Epoch;
+use freshet_protocol::{Epoch, PublicEpoch};
+use freshet_uplink::Uplink;
 use tokio::time::{sleep, timeout};
 
 use super::{Rows, VIEWS};
@@ -29,14 +30,15 @@ pub struct Showing {
 
 /// Returns once `last` is set, and the subscriber has come to that epoch.
 pub async fn follow(world: &World, mut dice: Dice, last: &Cell<Option<Epoch>>) -> Vec<Showing> {
-    let (mut replica, mut showings) = (Replica::default(), Vec::new());
-    while last.get().is_none_or(|last| replica.epoch() < Some(last.0)) {
+    let (mut replica, mut showings) = (Replica::default(), Vec::<Showing>::new());
+    while last.get().is_none_or(|last| showings.last().is_none_or(|shown| shown.epoch < last)) {
         // Each visit finds a gateway that has watched nothing, so the workers must supply all that it has missed.
+        let uplink = world.uplink(&mut dice);
         let (delivery, delivering) =
-            freshet_delivery::start(world.uplink(&mut dice), MESSAGES_A_SECOND, Budget::new(MEMORY_BYTES));
+            freshet_delivery::start(uplink.clone(), MESSAGES_A_SECOND, Budget::new(MEMORY_BYTES));
         tokio::select! {
             biased;
-            _ = timeout(dice.span(VISIT_MAX), visit(&delivery, &mut replica, &mut showings)) => {}
+            _ = timeout(dice.span(VISIT_MAX), visit(&uplink, &delivery, &mut replica, &mut showings)) => {}
             _ = delivering => {}
         }
         sleep(dice.millis(0..=1000)).await;
@@ -44,9 +46,9 @@ pub async fn follow(world: &World, mut dice: Dice, last: &Cell<Option<Epoch>>) -
     showings
 }
 
-async fn visit(delivery: &Delivery, replica: &mut Replica, showings: &mut Vec<Showing>) {
+async fn visit(uplink: &Uplink, delivery: &Delivery, replica: &mut Replica, showings: &mut Vec<Showing>) {
     let views = VIEWS.iter().map(|view| view.name.into()).collect();
-    let interest = Interest { views, after: replica.epoch().map(Epoch), ..Interest::default() };
+    let interest = Interest { views, after: replica.epoch().map(PublicEpoch), ..Interest::default() };
     tracing::info!(after = replica.epoch(), "SUBSCRIBE");
     // A gateway without a leader refuses, and so does one that has not heard of the views yet.
     let Ok(mut subscription) = delivery.subscribe(interest).await else { return };
@@ -64,6 +66,7 @@ async fn visit(delivery: &Delivery, replica: &mut Replica, showings: &mut Vec<Sh
             (name.clone(), rows)
         });
         let is_snapshot = matches!(message, Message::Snapshot { .. });
-        showings.push(Showing { epoch: Epoch(message.epoch()), is_snapshot, views: views.collect() });
+        let epoch = uplink.cluster().numbering.epoch(PublicEpoch(message.epoch())).expect("no epoch is lost");
+        showings.push(Showing { epoch, is_snapshot, views: views.collect() });
     }
 }

@@ -1,0 +1,82 @@
+//! The numbers by which clients know epochs.
+//!
+//! Nothing in a store shows that it is an older copy of itself, as after a whole disk has been put back. The original may
+//! have sealed more epochs, and clients may come back with those. So a coordinator that goes on from a log which it has not
+//! seen grow skips one number for each microsecond since the last epoch. No cluster seals epochs that fast, so all lost ones
+//! fall into the gap. A wrong clock only moves the gap, and epochs take so few of the numbers that they still hardly ever meet.
+//!
+//! Among the nodes, in their logs and in the store, epochs are consecutive. A gateway translates at its edge.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, PublicEpoch, Timestamp};
+
+/// The gap is smaller than this if the clock is behind the last epoch's time, which may be by decades.
+const GAP_MAX_IF_BEHIND: i64 = 1_000_000_000;
+
+/// The gaps in the public numbers, oldest first. It never changes for an epoch that has been sealed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Numbering(Vec<Gap>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Gap {
+    /// The last epoch before it.
+    after: Epoch,
+    /// The numbers in it and in all earlier gaps.
+    skipped: u64,
+}
+
+impl Numbering {
+    /// How many numbers to skip at `now`, after an epoch of this time.
+    pub fn gap(sealed: Timestamp, now: Timestamp) -> u64 {
+        let micros = now.0.saturating_sub(sealed.0);
+        (if micros >= 0 { micros } else { micros.rem_euclid(GAP_MAX_IF_BEHIND) }) as u64
+    }
+
+    /// Leaves a gap after the newest epoch, in place of any that is there already.
+    pub fn skip(&mut self, newest: Epoch, numbers: u64) {
+        self.0.pop_if(|gap| gap.after == newest);
+        self.0.push(Gap { after: newest, skipped: self.skipped_in(self.0.len()) + numbers });
+    }
+
+    fn skipped_in(&self, gaps: usize) -> u64 {
+        self.0[..gaps].last().map_or(0, |gap| gap.skipped)
+    }
+
+    pub fn public(&self, epoch: Epoch) -> PublicEpoch {
+        PublicEpoch(epoch.0.saturating_add(self.skipped_in(self.0.partition_point(|gap| gap.after < epoch))))
+    }
+
+    /// The epoch of this number. For a number in a gap, the error is the last epoch before the gap.
+    pub fn epoch(&self, public: PublicEpoch) -> Result<Epoch, Epoch> {
+        let passed = self.0.partition_point(|gap| gap.after.0 + gap.skipped < public.0);
+        let epoch = Epoch(public.0 - self.skipped_in(passed));
+        match self.0.get(passed) {
+            Some(gap) if gap.after < epoch => Err(gap.after),
+            _ => Ok(epoch),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_is_one_epochs_or_in_a_gap() {
+        let mut numbering = Numbering::default();
+        for (newest, numbers) in [(2, 9), (2, 2), (3, 0), (4, 1)] {
+            numbering.skip(Epoch(newest), numbers);
+        }
+        assert_eq!([0, 1, 2, 3, 4, 5, 6].map(|epoch| numbering.public(Epoch(epoch)).0), [0, 1, 2, 5, 6, 8, 9]);
+        let epochs = [Ok(0), Ok(1), Ok(2), Err(2), Err(2), Ok(3), Ok(4), Err(4), Ok(5), Ok(6)];
+        for (public, epoch) in (0..).zip(epochs) {
+            assert_eq!(numbering.epoch(PublicEpoch(public)), epoch.map(Epoch).map_err(Epoch));
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_far_behind_leaves_a_gap_too() {
+        assert_eq!(Numbering::gap(Timestamp(i64::MAX), Timestamp(0)), 145_224_193);
+    }
+}
