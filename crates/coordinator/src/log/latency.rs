@@ -32,10 +32,13 @@ struct Record {
 }
 
 impl Record {
-    /// The median of the newest window, since a few long requests are a hiccup or the tail of any store.
+    /// The median of the newest window, since a few long requests are a hiccup or the tail of any store. If a third of
+    /// them are slow, the mean counts too.
     fn latest(&self) -> Option<Duration> {
         let mut window: Vec<_> = self.samples.iter().copied().take(WINDOW).collect();
-        (window.len() == WINDOW).then(|| *window.select_nth_unstable(WINDOW / 2).1)
+        let mean = Some(window.iter().sum::<Duration>() / WINDOW as u32);
+        let mean = mean.filter(|_| window.iter().filter(|sample| **sample > SLOW_READ).count() >= WINDOW / 3);
+        (window.len() == WINDOW).then(|| mean.unwrap_or_default().max(*window.select_nth_unstable(WINDOW / 2).1))
     }
 
     /// The highest mean of any window. When a store has been slow for all, a standby sees the end of that before the
@@ -111,6 +114,15 @@ mod tests {
     async fn a_store_with_jitter_or_a_long_tail_changes_no_leader() {
         assert_eq!(changes(|_, _, _, random| 30 + random * 17 / 10).await, 0);
         assert_eq!(changes(|_, _, _, random| if random < 3 { 400 } else { 15 }).await, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_complains_if_a_third_of_its_reads_are_slow() {
+        let latency = Latency::default();
+        for millis in [1000, 10, 10].repeat(WINDOW / 3) {
+            latency.time(tokio::time::sleep(Duration::from_millis(millis))).await;
+        }
+        assert!(latency.complaint().is_some());
     }
 
     #[tokio::test(start_paused = true)]
