@@ -148,7 +148,7 @@ pub struct Vitals {
     pub is_cache_half_full: bool,
     /// As [`crate::engine::Meter::wants_checkpoint`].
     pub wants_checkpoint: bool,
-    /// It has merges of sorted runs that no checkpoint names yet, so checkpoints are of use even without input.
+    /// It has merges of sorted runs that no checkpoint names yet, or waste to free, so checkpoints are of use even without input.
     pub is_merging: bool,
     /// In blocks of sorted runs read a second.
     pub view_misses: Vec<(ViewId, f32)>,
@@ -236,7 +236,8 @@ pub enum Order {
 pub struct SaveOrder {
     /// It is taken once this epoch has finished.
     pub epoch: Epoch,
-    /// Whether chains may be merged and rewritten. Not in a move, whose guests would have to read them again.
+    /// Whether chains may be merged and rewritten. Not in a move, whose guests would have to read them again, nor after
+    /// the store has refused a checkpoint.
     pub compact: bool,
     /// The members upload one after another over this long, so that the epochs' reads do not queue behind a burst.
     pub spread: Duration,

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, ReadDir};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -41,6 +42,18 @@ const RESERVE_BYTES_MAX: u64 = 64 * 1024 * 1024;
 #[derive(Clone, Default)]
 pub(crate) struct Required(pub Vec<String>);
 
+/// An option of a write: the bytes of the files that will follow it, for which there must be room too.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Following(pub u64);
+
+/// The bytes that a directory would take now.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    pub for_batches: u64,
+    /// In one checkpoint, after which there is still room for small ones.
+    pub for_checkpoint: u64,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Directory(Arc<Shared>);
 
@@ -53,6 +66,8 @@ struct Shared {
     /// The folders whose own names this process has synced.
     synced_folders: Mutex<BTreeSet<String>>,
     sync: fn(&File) -> io::Result<()>,
+    room: Mutex<Option<Room>>,
+    is_measuring: AtomicBool,
 }
 
 impl Directory {
@@ -69,13 +84,28 @@ impl Directory {
 
     fn syncing_with(path: PathBuf, sync: fn(&File) -> io::Result<()>) -> io::Result<Directory> {
         let files = LocalFileSystem::new_with_prefix(&path)?;
-        let (identity, synced_folders) = Default::default();
-        Ok(Directory(Arc::new(Shared { path, files, identity, synced_folders, sync })))
+        let (identity, synced_folders, room, is_measuring) = Default::default();
+        Ok(Directory(Arc::new(Shared { path, files, identity, synced_folders, sync, room, is_measuring })))
     }
 
     /// From now on, the directory counts as away unless its identity's file has these bytes.
     pub fn require_identity(&self, bytes: Vec<u8>) {
         self.0.identity.get_or_init(|| bytes);
+    }
+
+    /// Gives the last measurement, and begins the next.
+    pub fn room(&self) -> Option<Room> {
+        if !self.0.is_measuring.swap(true, Relaxed) {
+            let shared = Arc::clone(&self.0);
+            tokio::task::spawn_blocking(move || {
+                // Some file systems do not report their size.
+                let space = File::open(&shared.path).and_then(|root| space(&root)).ok().filter(|[_, total]| *total > 0);
+                *shared.room.lock().expect("bookkeeping can't panic") =
+                    space.map(|[free, total]| Room::of(free, total));
+                shared.is_measuring.store(false, Relaxed);
+            });
+        }
+        *self.0.room.lock().expect("bookkeeping can't panic")
     }
 
     async fn blocking<T: Send + 'static>(
@@ -92,10 +122,30 @@ fn open_in(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
     Ok(openat(folder, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
 }
 
+/// The free bytes of a file system, and all of them.
+fn space(root: &File) -> io::Result<[u64; 2]> {
+    let space = fstatvfs(root)?;
+    Ok([space.f_bavail, space.f_blocks].map(|blocks| blocks.saturating_mul(space.f_frsize)))
+}
+
+fn reserve(total_bytes: u64) -> u64 {
+    RESERVE_BYTES_MAX.min(total_bytes / 4)
+}
+
+impl Room {
+    /// The largest sizes that [`leaves_reserve`] allows, if a sixteenth of the reserve is kept for later checkpoints.
+    fn of(free_bytes: u64, total_bytes: u64) -> Room {
+        let reserve = reserve(total_bytes);
+        let usable = free_bytes.saturating_sub(reserve / 4 + reserve / 16);
+        let for_checkpoint = (usable / 2).max(usable.saturating_sub(reserve / 2));
+        Room { for_batches: free_bytes.saturating_sub(reserve), for_checkpoint }
+    }
+}
+
 /// Checkpoints may use a part of the reserve, and small ones more than large ones. So the log always has room for a
 /// `DROP`, and so has the smaller checkpoint that follows it.
 fn leaves_reserve(kind: Kind, bytes: u64, free_bytes: u64, total_bytes: u64) -> bool {
-    let reserve = RESERVE_BYTES_MAX.min(total_bytes / 4);
+    let reserve = reserve(total_bytes);
     let left = if kind == Kind::State { (reserve / 4 + bytes).min(reserve * 3 / 4) } else { reserve };
     free_bytes.saturating_sub(bytes) >= left
 }
@@ -132,12 +182,11 @@ impl Shared {
     }
 
     /// Returns whether it has written the file. It has not if the file exists, and `replaces` is false.
-    fn write(&self, root: File, path: &str, payload: &PutPayload, replaces: bool) -> io::Result<bool> {
+    fn write(&self, root: File, path: &str, payload: &PutPayload, following: u64, replaces: bool) -> io::Result<bool> {
         let bulky = [(Kind::Segment, "batches"), (Kind::State, "checkpoints")];
         if let Some((kind, what)) = bulky.into_iter().find(|(kind, _)| path.starts_with(kind.folder())) {
-            let space = fstatvfs(&root)?;
-            let [free, total] = [space.f_bavail, space.f_blocks].map(|blocks| blocks.saturating_mul(space.f_frsize));
-            if !leaves_reserve(kind, payload.content_length() as u64, free, total) {
+            let [free, total] = space(&root)?;
+            if !leaves_reserve(kind, payload.content_length() as u64 + following, free, total) {
                 return Err(io::Error::other(format!("No space left on device for {what}")));
             }
         }
@@ -204,6 +253,7 @@ impl ObjectStore for Directory {
     async fn put_opts(&self, path: &Path, payload: PutPayload, mut options: PutOptions) -> Result<PutResult> {
         let (name, replaces) = (path.to_string(), options.mode == PutMode::Overwrite);
         let Required(required) = options.extensions.remove().unwrap_or_default();
+        let Following(following) = options.extensions.remove().unwrap_or_default();
         let write = move |shared: &Shared| {
             let root = shared.root()?;
             for path in required {
@@ -212,7 +262,7 @@ impl ObjectStore for Directory {
                     found => found?,
                 };
             }
-            shared.write(root, &name, &payload, replaces).map(Ok)
+            shared.write(root, &name, &payload, following, replaces).map(Ok)
         };
         if self.blocking(write).await?? {
             Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
@@ -329,6 +379,15 @@ mod tests {
         };
         let free = fill(16 * MB, 64 * MB);
         assert!(leaves_reserve(Kind::State, 4 * MB, free, MB * MB) && fill(4096, free) >= 16 * MB);
+    }
+
+    #[test]
+    fn a_checkpoint_that_takes_all_its_room_is_written_and_so_is_a_small_one_after_it() {
+        for free in (21..200).map(|free| free * MB) {
+            let bytes = Room::of(free, MB * MB).for_checkpoint;
+            assert!(bytes > 0 && leaves_reserve(Kind::State, bytes, free, MB * MB));
+            assert!(leaves_reserve(Kind::State, 2 * MB, free - bytes, MB * MB));
+        }
     }
 
     #[test]

@@ -35,6 +35,7 @@ use rand::{Rng, SeedableRng};
 
 pub use block::Block;
 pub use bookmark::BOOKMARK;
+pub use directory::Room;
 pub use identity::{ClusterId, Identity, Place};
 pub use named::LeaderHint;
 pub use objects::Object;
@@ -94,6 +95,8 @@ struct Shared {
     backend: Arc<dyn ObjectStore>,
     /// Lists objects one page at a time. `None` if the store is a directory.
     pages: Option<listing::Pages>,
+    /// The backend, if it is a directory.
+    directory: OnceLock<directory::Directory>,
     random: Mutex<SmallRng>,
     reads: persist::Lane,
     writes: persist::Lane,
@@ -115,6 +118,7 @@ impl Store {
         Store(Arc::new(Shared {
             backend,
             pages,
+            directory: OnceLock::new(),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
             reads: persist::Lane::new(hedged),
             writes: persist::Lane::new(hedged),
@@ -127,6 +131,11 @@ impl Store {
     /// Whether the store is a directory, where a read costs far less than a write.
     pub fn is_directory(&self) -> bool {
         !self.0.writes.is_hedged()
+    }
+
+    /// What a directory had room for at about the time of the last call. It never waits.
+    pub fn room(&self) -> Option<Room> {
+        self.0.directory.get()?.room()
     }
 
     /// A random 64-bit number, for names that must not collide with those of other processes.

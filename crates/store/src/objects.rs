@@ -11,10 +11,11 @@ use bytes::Bytes;
 use freshet_protocol::{Epoch, Extent, Kind, ObjectKey, version};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStoreExt, PutPayload, PutPayloadMut};
+use object_store::{GetOptions, ObjectStoreExt, PutOptions, PutPayload, PutPayloadMut};
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use crate::directory::Following;
 use crate::{Block, Store, StoreError};
 
 /// Blocks this close are read in one request, since a request costs more than the bytes between them.
@@ -28,6 +29,8 @@ const REQUESTS_MIN: u64 = 16;
 const REQUESTS_MAX: u64 = 64;
 /// The most objects whose existence is checked at once. A checkpoint has one for each worker.
 const CHECKS_MAX: usize = 256;
+/// The most objects of one checkpoint that are written at once.
+const PUTS_MAX: usize = 8;
 /// An object is gathered in chunks, each of which is one write. So a checkpoint's thousands of blocks are not a system
 /// call each, and are never held twice.
 const CHUNK_BYTES: usize = 512 * 1024;
@@ -123,18 +126,36 @@ impl Store {
 
     /// Writes the object, and returns once it is durable.
     pub async fn put(&self, object: Object) {
+        self.put_before(object, Following(0)).await;
+    }
+
+    /// Writes objects that are of use only together. A directory takes none of them until it has room for all.
+    pub async fn put_all(&self, mut objects: Vec<Object>) {
+        let Some(first) = objects.pop() else { return };
+        self.put_before(first, Following(objects.iter().map(Object::size).sum())).await;
+        stream::iter(objects).for_each_concurrent(PUTS_MAX, |object| self.put(object)).await;
+    }
+
+    async fn put_before(&self, object: Object, following: Following) {
         let patience = if object.key.kind == Kind::State { CHECKPOINT_PATIENCE } else { 1 };
         let contents = object.payload.freeze();
         let trailer = Bytes::copy_from_slice(&trailer(object.key, &contents));
-        self.write(&object.key.to_string(), contents.into_iter().chain([trailer]).collect(), patience).await;
+        self.write(&object.key.to_string(), contents.into_iter().chain([trailer]).collect(), patience, following).await;
     }
 
     /// Writes bytes at `path`. The request is allowed `patience` times as long as is usual for its size, before it is
     /// hedged or abandoned.
-    pub(crate) async fn write(&self, path: &str, payload: PutPayload, patience: usize) {
+    pub(crate) async fn write(&self, path: &str, payload: PutPayload, patience: usize, following: Following) {
+        let mut options = PutOptions::default();
+        options.extensions.insert(following);
         let path = Path::from(self.stored_name(path));
         self.0.bytes_written.fetch_add(payload.content_length() as u64, Relaxed);
-        self.0.writes.persist(payload.content_length() * patience, || self.0.backend.put(&path, payload.clone())).await;
+        self.0
+            .writes
+            .persist(payload.content_length() * patience, || {
+                self.0.backend.put_opts(&path, payload.clone(), options.clone())
+            })
+            .await;
     }
 
     /// Reads, verifies and decompresses the blocks at these extents, and returns them in the same order.
@@ -225,7 +246,7 @@ impl Store {
     pub async fn copy_object(&self, key: ObjectKey, to: &Store) -> Result<u64, StoreError> {
         let bytes = self.read_verified(key).await?;
         let size = bytes.len() as u64;
-        to.write(&key.to_string(), bytes.into(), CHECKPOINT_PATIENCE).await;
+        to.write(&key.to_string(), bytes.into(), CHECKPOINT_PATIENCE, Following(0)).await;
         Ok(size)
     }
 

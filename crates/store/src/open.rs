@@ -114,7 +114,9 @@ fn directory(location: &str) -> Result<(Store, Place, Option<Directory>), String
     let files = Directory::open(location).map_err(|error| error.to_string())?;
     let place = Place::of_directory(location.as_ref()).map_err(|error| error.to_string())?;
     // A disk is not hedged, since a second attempt would only queue behind the first.
-    Ok((Store::new(Arc::new(files.clone()), None, rand::random(), false), place, Some(files)))
+    let store = Store::new(Arc::new(files.clone()), None, rand::random(), false);
+    store.0.directory.get_or_init(|| files.clone());
+    Ok((store, place, Some(files)))
 }
 
 /// Removes the permissions of "others" from a directory, because it will hold the cluster's secret and all its data.

@@ -12,7 +12,7 @@ use freshet_protocol::control::{Assignment, Saved, Sources};
 use freshet_protocol::index::Chain;
 use freshet_protocol::{Epoch, Extent, Vnode};
 
-use crate::checkpoint::{Adoption, Part};
+use crate::checkpoint::{Adoption, Part, Sweep};
 
 struct Held {
     chain: Chain,
@@ -35,6 +35,7 @@ pub struct Holdings {
     uncommitted: Option<Part>,
     /// Of our newest part in the log.
     pub changed_bytes: u64,
+    pub sweep: Sweep,
     /// What that part refers to in the store.
     pub stored_bytes: u64,
     /// Of that part, until the engine is given it.
@@ -54,9 +55,9 @@ impl Holdings {
 
     /// The log has named this part. Gives its epoch, unless that is old news.
     pub fn commit(&mut self, index: Extent) -> Option<Epoch> {
-        let Part { saved, chains, changed_bytes, adoption } =
+        let Part { saved, chains, changed_bytes, sweep, adoption } =
             self.uncommitted.take_if(|part| part.saved.index == index)?;
-        self.changed_bytes = changed_bytes;
+        (self.changed_bytes, self.sweep) = (changed_bytes, sweep);
         let extents = chains.values().flat_map(|chain| chain.links.iter().chain(&chain.runs));
         self.stored_bytes = extents.map(|extent| u64::from(extent.len)).sum();
         assert!(self.adoption.replace(adoption).is_none(), "runs are adopted before the next save");

@@ -194,6 +194,14 @@ impl Worker {
         })
     }
 
+    /// As much of the store's room as this worker has of the vnodes.
+    pub(crate) fn room(&self) -> Option<freshet_store::Room> {
+        let (room, assignment) = (self.store.room()?, &self.member.as_ref()?.assignment);
+        let owned = assignment.owners.iter().filter(|owner| **owner == assignment.me).count();
+        let share = |bytes: u64| (bytes as f64 * owned as f64 / freshet_protocol::VNODES as f64) as u64;
+        Some(freshet_store::Room { for_batches: share(room.for_batches), for_checkpoint: share(room.for_checkpoint) })
+    }
+
     fn save(&mut self) -> Option<Task> {
         let links_max = self.config.chain_links_max;
         let member = self.sound_member().filter(|member| member.pipeline.done() >= member.save_ordered)?;
@@ -207,6 +215,9 @@ impl Worker {
             merging_since: member.merging.as_ref().map(|merging| merging.since),
             chains: self.holdings.owned_chains(),
             changed_bytes: self.holdings.changed_bytes,
+            room: self.room(),
+            arrangement: self.arrangement.clone(),
+            sweep: self.holdings.sweep,
         };
         let span = tracing::info_span!("checkpoint", epoch = %save.upto);
         task(move |engine| span.in_scope(|| Outcome::Captured(save.capture(engine))))

@@ -46,6 +46,8 @@ use warden::TableChanges;
 
 /// Without input a checkpoint only shortens the replay of empty epochs.
 const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+/// Workers let go of what was dropped only at the second checkpoint after that. So many idle epochs have room for three.
+const FREEING_EPOCHS: u64 = 10;
 /// A member that is short of memory gets checkpoints this often, since they shorten its journals and flush its tables.
 const PRESSED_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(250);
 /// A checkpoint that the store has refused to a member for this long may not fit into it.
@@ -361,21 +363,27 @@ impl Steering {
         let (uploads, usual) = (UPLOAD_SPACING * ledger.members.workers.len() as u32, self.config.checkpoint_interval);
         let members = || ledger.members.workers.iter().filter_map(|worker| self.roster.process(worker));
         // What was dropped or deleted is freed only by checkpoints, so a member that is full needs them without any input.
-        let has_news =
-            admission.has_unsaved() || members().any(|known| known.vitals.is_merging || known.is_short_of_memory());
+        let changed = ledger.sealed().catalog.since;
+        let may_have_dropped = changed > Epoch(0) && ledger.checkpoint.epoch.0 < changed.0 + FREEING_EPOCHS;
+        let has_news = admission.has_unsaved()
+            || may_have_dropped
+            || members().any(|known| known.vitals.is_merging || known.is_short_of_memory());
         let interval = if has_news { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
         let is_wanted = now - self.last_save >= PRESSED_CHECKPOINT_INTERVAL.max(uploads)
             && members().any(|known| known.vitals.wants_checkpoint);
         let due =
             now - self.last_save >= interval || is_wanted || admission.needs_checkpoint() || self.is_handing_over();
-        // What has been dropped since may be what does not fit, and only a later checkpoint is without it. One that is
-        // merely slow must go on, or frequent changes of the catalog would let none end.
-        let is_superseded =
-            |save: SaveOrder| self.is_save_refused(ledger) && ledger.work(self.dispatched).catalog.since > save.epoch;
+        // What does not fit may be rewrites that can wait, or what has been dropped since, and only a later checkpoint is
+        // without that. One that is merely slow must go on, or frequent changes of the catalog would let none end.
+        let is_superseded = |save: SaveOrder| {
+            self.is_save_refused(ledger)
+                && (save.compact && self.dispatched > save.epoch
+                    || ledger.work(self.dispatched).catalog.since > save.epoch)
+        };
         if self.saving.map_or(due, is_superseded) && self.dispatched > ledger.checkpoint.epoch {
             let save = SaveOrder {
                 epoch: self.dispatched,
-                compact: self.moving.is_none(),
+                compact: self.moving.is_none() && self.saving.is_none(),
                 spread: match self.is_handing_over() || admission.needs_checkpoint() {
                     true => Duration::ZERO,
                     false => uploads.min(interval * 2 / 3),

@@ -179,13 +179,13 @@ fn small_joiner_passes_memory() {
 }
 
 /// Each step is an epoch: since when its catalog holds, the member's wait for the store, and the checkpoint to write.
-fn check_saves(store_refusal: Option<String>, steps: [(u64, u32, u64); 5]) {
+fn check_saves(store_refusal: Option<String>, steps: &[(u64, u32, u64)]) {
     let Bench { now, roster, mut ledger, mut vitals, .. } = Bench::new(1);
     let config = Config::new("c".into(), "c".into());
     let mut steering = Steering { roster, ..Steering::new(&config, now, Term(1), &ledger.pool(DEFAULT_POOL)) };
     let (now, admission) = (now + IDLE_CHECKPOINT_INTERVAL, Admission::new(now, Epoch(0), 0));
     vitals[0].store_refusal = store_refusal;
-    for (epoch, (since, store_wait_ms, saved)) in (1..).map(Epoch).zip(steps) {
+    for (epoch, &(since, store_wait_ms, saved)) in (1..).map(Epoch).zip(steps) {
         let catalog = CatalogRef { since: Epoch(since), ..CatalogRef::default() };
         ledger.epochs.push_back(Arc::new(Work { epoch, catalog, ..Work::default() }));
         (steering.dispatched, vitals[0].store_wait_ms) = (epoch, store_wait_ms);
@@ -197,12 +197,14 @@ fn check_saves(store_refusal: Option<String>, steps: [(u64, u32, u64); 5]) {
 
 #[test]
 fn checkpoint_fills_store_until_its_view_is_dropped() {
-    check_saves(Some("no room".into()), [(1, 0, 1), (1, 60_000, 1), (3, 0, 1), (3, 60_000, 4), (3, 60_000, 4)]);
+    // The second order is the one without rewrites.
+    let steps = [(1, 0, 1), (1, 60_000, 2), (1, 60_000, 2), (4, 0, 2), (4, 60_000, 5), (4, 60_000, 5)];
+    check_saves(Some("no room".into()), &steps);
 }
 
 #[test]
 fn catalog_changes_starve_slow_checkpoints() {
-    check_saves(None, [1, 2, 3, 4, 5].map(|since| (since, 60_000, 1)));
+    check_saves(None, &[1, 2, 3, 4, 5].map(|since| (since, 60_000, 1)));
 }
 
 #[test]

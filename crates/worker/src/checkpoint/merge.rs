@@ -36,14 +36,15 @@ fn oldest_due(layers: &BTreeMap<Epoch, u64>, new_bytes: u64, full: u64) -> Optio
     oldest
 }
 
-/// Takes the links that are due off their chains, and gives what they hold.
-pub async fn take_newest(store: &Store, chains: &mut Chains, new_bytes: u64) -> Vec<(Vnode, Vec<Bytes>)> {
+/// Takes the links that are due off their chains, and gives what they hold, unless that is more than the `room`.
+pub async fn take_newest(store: &Store, chains: &mut Chains, new_bytes: u64, room: u64) -> Vec<(Vnode, Vec<Bytes>)> {
     let mut layers = BTreeMap::new();
     for link in chains.values().flat_map(|chain| &chain.links) {
         *layers.entry(link.object.born).or_default() += u64::from(link.len);
     }
     let full = (layers.values().sum::<u64>() / FULL_SHARE).max(FULL_BYTES_MIN);
-    let Some(oldest) = oldest_due(&layers, new_bytes, full) else { return Vec::new() };
+    let fits = |oldest: &Epoch| layers.range(oldest..).map(|(_, bytes)| bytes).sum::<u64>() <= room;
+    let Some(oldest) = oldest_due(&layers, new_bytes, full).filter(fits) else { return Vec::new() };
     let is_due = |link: &Extent| link.object.born >= oldest;
     let due: Vec<Extent> = chains.values().flat_map(|chain| &chain.links).copied().filter(is_due).collect();
     let mut read = match store.read(&due).await {

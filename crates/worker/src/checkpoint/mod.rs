@@ -1,4 +1,5 @@
-//! Writes this worker's part of a checkpoint: one object, with a link for each vnode that changed, and an index.
+//! Writes this worker's part of a checkpoint: a link for each vnode that changed, and an index. They are one object,
+//! or several in a directory, so that a `sweep` can free them one by one.
 //!
 //! A checkpoint costs in proportion to what changed, however large the state and however often one is taken. Chains
 //! are kept short by `merge`, which only copies stored bytes, and free of waste by `rewrite`, which needs the engine.
@@ -11,6 +12,7 @@ pub mod link;
 mod merge;
 mod rewrite;
 mod runs;
+mod sweep;
 mod waste;
 
 use std::collections::BTreeMap;
@@ -22,11 +24,12 @@ use freshet_protocol::engine::Engine;
 use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::runs::{RunChange, RunError, RunJob};
 use freshet_protocol::{Epoch, Kind, Vnode};
-use freshet_store::Block;
+use freshet_store::{Block, Room};
 
 use crate::node::breathe;
 pub use arrangement::Arrangement;
 pub use runs::Destination;
+pub use sweep::Sweep;
 pub use waste::Waste;
 
 type Chains = BTreeMap<Vnode, Chain>;
@@ -34,6 +37,10 @@ type Chains = BTreeMap<Vnode, Chain>;
 /// An upload takes its turn behind other members', and may first read older links, so these are generous.
 const UPLOAD_ALLOWANCE_MIN: Duration = Duration::from_secs(4);
 const UPLOAD_BYTES_PER_SECOND_MIN: f64 = 2e6;
+/// In a directory, the links are cut into about this many objects, as far as their sizes stay within these limits.
+const OBJECTS: u64 = 32;
+const OBJECT_BYTES_MIN: u64 = 1 << 20;
+const OBJECT_BYTES_MAX: u64 = 8 << 20;
 
 #[derive(Default)]
 pub struct Save {
@@ -50,6 +57,10 @@ pub struct Save {
     pub merged: Vec<RunChange>,
     /// As [`Index::merging_since`].
     pub merging_since: Option<Epoch>,
+    /// This worker's share of the store's room, if that has a limit.
+    pub room: Option<Room>,
+    pub arrangement: Arrangement,
+    pub sweep: Sweep,
 }
 
 /// The engine's half of a save is done.
@@ -69,6 +80,7 @@ pub struct Part {
     pub chains: Chains,
     /// The size of its sections, but for those that are rewrites.
     pub changed_bytes: u64,
+    pub sweep: Sweep,
     pub adoption: Adoption,
 }
 
@@ -83,6 +95,26 @@ pub struct Adoption {
 }
 
 impl Save {
+    /// The room for what need not be written, beside this many bytes that must.
+    fn spare_room(&self, needed_bytes: u64) -> u64 {
+        self.room.map_or(u64::MAX, |room| room.for_checkpoint.saturating_sub(needed_bytes))
+    }
+
+    /// Those of the vnodes that the store has room for, if the changes are as large as the last.
+    fn fitting(&self, mut vnodes: Vec<Vnode>, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
+        let mut room = self.spare_room(self.changed_bytes);
+        vnodes.retain(|vnode| room.checked_sub(size(*vnode)).map(|left| room = left).is_some());
+        vnodes
+    }
+
+    fn choose_rewrites(&mut self, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
+        let Some(links_max) = self.chain_links_max else { return Vec::new() };
+        let mut sweep = self.sweep;
+        let swept = sweep.step(self, &size);
+        self.sweep = sweep;
+        if swept.is_empty() { self.fitting(rewrite::due(self, links_max, &size), &size) } else { swept }
+    }
+
     pub fn capture(mut self, engine: &mut dyn Engine) -> Captured {
         // Every member has the shared vnode, and the owner of vnode 0 saves it. The others let go of their chain for it,
         // so whoever takes over as its writer starts a new one.
@@ -90,8 +122,7 @@ impl Save {
         if !writes_shared {
             self.chains.insert(Vnode::SHARED, Chain::EMPTY);
         }
-        let size = |vnode| engine.size(vnode);
-        let mut whole = self.chain_links_max.map_or_else(Vec::new, |links_max| rewrite::due(&self, links_max, size));
+        let mut whole = self.choose_rewrites(|vnode| engine.size(vnode));
         if writes_shared && self.chains.get(&Vnode::SHARED).is_none_or(|chain| chain.links.is_empty()) {
             whole.push(Vnode::SHARED);
         }
@@ -129,7 +160,10 @@ impl Captured {
 
     /// Compresses here rather than on the engine's thread, which epochs are waiting for.
     pub async fn upload(self, destination: Destination) -> Result<Part, RunError> {
-        let Save { upto, late_rows, mut chains, changed_bytes, chain_links_max, merged, merging_since, .. } = self.save;
+        let section_bytes = self.sections.values().map(|section| section.len() as u64).sum::<u64>();
+        let spare_room = self.save.spare_room(section_bytes + self.flush_bytes);
+        let Save { upto, late_rows, mut chains, changed_bytes, chain_links_max, merged, merging_since, sweep, .. } =
+            self.save;
         let (store, includes_merges) = (destination.store.clone(), !merged.is_empty());
         let changes = [merged, destination.clone().run(self.flushes, upto).await?].concat();
         for change in &changes {
@@ -137,7 +171,7 @@ impl Captured {
             runs.retain(|extent| !change.removed.contains(extent));
             runs.extend(&change.added);
         }
-        let rewritten_bytes = self.sections.values().map(|section| section.len() as u64).sum::<u64>() - changed_bytes;
+        let rewritten_bytes = section_bytes - changed_bytes;
         // What each vnode's new link consists of, in order.
         let mut pieces: BTreeMap<Vnode, Vec<Bytes>> = BTreeMap::new();
         let edits: Vec<_> = changes.iter().map(|change| (change.vnode, change.section.clone())).collect();
@@ -152,13 +186,19 @@ impl Captured {
         }
         if chain_links_max.is_some() {
             let new_bytes = pieces.values().flatten().map(|piece| piece.len() as u64).sum();
-            for (vnode, older) in merge::take_newest(&store, &mut chains, new_bytes).await {
+            for (vnode, older) in merge::take_newest(&store, &mut chains, new_bytes, spare_room).await {
                 pieces.entry(vnode).or_default().splice(..0, older);
             }
         }
         let (mut object, mut pieces) = (store.object(Kind::State, upto), Vec::from_iter(pieces));
         pieces.sort_by_key(|(vnode, _)| destination.arrangement.group_of(*vnode));
+        let link_bytes: u64 = pieces.iter().flat_map(|(_, pieces)| pieces).map(|piece| piece.len() as u64).sum();
+        let (object_bytes, mut objects) =
+            ((link_bytes / OBJECTS).clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX), Vec::new());
         for (vnode, pieces) in pieces {
+            if store.is_directory() && object.size() >= object_bytes {
+                objects.push(std::mem::replace(&mut object, store.object(Kind::State, upto)));
+            }
             let link = object.push(Block::plain(&pieces));
             chains.entry(vnode).or_insert(Chain::EMPTY).links.push(link);
             breathe(link.len as usize).await;
@@ -166,16 +206,19 @@ impl Captured {
         let mut index = Index::new(&chains);
         index.merging_since = merging_since;
         let index = object.push(Block::of(&index));
-        tracing::debug!(epoch = %upto, changed_bytes, rewritten_bytes, flush_bytes = self.flush_bytes, includes_merges, object_bytes = object.size(), "saving");
-        store.put(object).await;
-        // The leader checks that the index is in the real store. A copy may have stood in its place for a run's upload.
-        let runs = changes.iter().flat_map(|change| &change.added).map(|run| run.object).collect();
-        store.check_objects(&runs).await.map_err(|error| RunError(error.to_string()))?;
+        tracing::debug!(epoch = %upto, changed_bytes, rewritten_bytes, flush_bytes = self.flush_bytes, includes_merges, link_bytes, "saving");
+        let runs = changes.iter().flat_map(|change| &change.added).map(|run| run.object);
+        let others = runs.chain(objects.iter().map(|object| object.key())).collect();
+        objects.push(object);
+        store.put_all(objects).await;
+        // The leader checks that the index is in the real store. A copy may have stood in its place for another upload.
+        store.check_objects(&others).await.map_err(|error| RunError(error.to_string()))?;
         let adoption = Adoption { checkpoint: upto, changes, includes_merges, may_compact: chain_links_max.is_some() };
         Ok(Part {
             saved: Saved { epoch: upto, index, late_rows, journal_bytes: self.journal_bytes },
             chains,
             changed_bytes,
+            sweep,
             adoption,
         })
     }
@@ -199,7 +242,7 @@ mod tests {
         captured.upload(destination(store, Arrangement::default())).await.unwrap().chains
     }
 
-    fn destination(store: &Store, arrangement: Arrangement) -> Destination {
+    pub(super) fn destination(store: &Store, arrangement: Arrangement) -> Destination {
         Destination::new(store.clone(), &crate::Config::new("".into(), "".into(), 1, 0), arrangement)
     }
 
