@@ -1,8 +1,9 @@
 //! The control log: numbered objects, each made by a conditional create.
 //!
-//! Deleting an entry would let a stalled writer create it again. So before a block of entries is deleted, a marker that
-//! is never deleted *retires* it, and nobody trusts an entry, read or written, until it has seen that its block was
-//! not retired afterwards. No clock is involved.
+//! Deleting an entry would let a stalled writer create it again. So before a block of entries is deleted, a lasting
+//! marker *retires* it, and nobody trusts an entry, read or written, until it has seen that its block was
+//! not retired afterwards. No clock is involved. In a directory, where each marker takes a file, one marker later takes the
+//! place of those of a whole *era* of blocks.
 //!
 //! Nor does anybody trust an entry unless the store has its cluster's identity, and the entry before it. So a log never
 //! goes on in a store that has been emptied, or replaced by an older copy.
@@ -21,6 +22,8 @@ mod pool;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
+
 use freshet_protocol::Kind;
 use freshet_store::{Store, StoreError};
 use futures::future::join;
@@ -38,6 +41,7 @@ pub use pool::{PoolLedger, PoolState};
 const ENTRIES: &str = "log";
 const SNAPSHOTS: &str = "snapshots";
 const RETIRED: &str = "retired";
+const RETIRED_ERAS: &str = "retired-eras";
 /// Entries read at once by a coordinator that has just started.
 const READ_AHEAD: usize = 32;
 
@@ -77,7 +81,26 @@ impl Log {
 
     /// Blocks are retired in order, so this speaks for all later entries too.
     async fn is_retired(&self, number: u64) -> bool {
-        self.read_latency.time(self.store.get::<()>(&path(RETIRED, number / self.block_entries))).await != Ok(None)
+        let block = number / self.block_entries;
+        // An era's marker is written before its blocks' are deleted, so it must be read after them.
+        self.read_latency.time(self.store.get::<()>(&path(RETIRED, block))).await != Ok(None)
+            || self.store.is_directory()
+                && self.store.get::<()>(&path(RETIRED_ERAS, self.era_of(block))).await != Ok(None)
+    }
+
+    /// An era has as many blocks as a block has entries.
+    fn era_of(&self, block: u64) -> u64 {
+        block / self.block_entries
+    }
+
+    /// Replaces the markers of the eras whose blocks are all before this one.
+    async fn retire_eras(&self, kept_block: u64) {
+        let mut blocks = self.numbers(RETIRED).await;
+        blocks.retain(|block| self.era_of(*block) < self.era_of(kept_block));
+        for era in blocks.iter().map(|block| self.era_of(*block)).collect::<BTreeSet<_>>() {
+            self.store.set(&path(RETIRED_ERAS, era), &()).await;
+        }
+        self.store.delete(blocks.into_iter().map(|block| path(RETIRED, block)).collect()).await;
     }
 
     /// Fails with [`StoreError::Replaced`] unless this is the store in which the log came as far as `position`. Damage
@@ -244,5 +267,8 @@ impl Log {
         }
         let snapshots = snapshots.into_iter().filter(|&number| number < covered).map(|number| path(SNAPSHOTS, number));
         self.store.delete(old.into_iter().map(|number| path(ENTRIES, number)).chain(snapshots).collect()).await;
+        if self.store.is_directory() {
+            self.retire_eras(kept_block).await;
+        }
     }
 }

@@ -481,3 +481,17 @@ async fn coverage_outlives_its_views() {
     writer.append(vec![Record::Seal(seal)]).await.unwrap();
     assert_eq!(writer.ledger.coverage, [coverage(2)]);
 }
+
+#[tokio::test]
+async fn retired_markers_fill_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = Writer::at(directory.path()).await;
+    let (stalled, entry) = (writer.ledger.position(), writer.entry(Vec::new()));
+    for _ in 0..44 {
+        writer.append(Vec::new()).await.unwrap();
+        writer.log.compact(&writer.ledger).await;
+    }
+    assert_eq!([writer.log.numbers(RETIRED_ERAS).await, writer.log.numbers(RETIRED).await], [[0, 1], [8, 9]]);
+    assert_eq!(writer.log.append(stalled, &entry).await, Ok(false));
+    assert_eq!(writer.log.load().await.as_ref(), Ok(&writer.ledger));
+}
