@@ -52,9 +52,8 @@ pub async fn run(flags: Flags) -> Result<()> {
     let join = async {
         let (store, network, address) = flags.node.join().await?;
         store.probe(&flags.node.store).await?;
-        store
-            .keep_bookmark_in(flags.node.cache_root().join(freshet_worker::cache_folder_name(store.cluster_id())))
-            .await;
+        let (root, folder) = (flags.node.cache_root(), freshet_worker::cache_folder_name(store.cluster_id()));
+        store.keep_bookmark_in(|| root().join(folder)).await;
         anyhow::Ok((store, network, address))
     };
     let (store, network, address) = tokio::select! {

@@ -4,17 +4,23 @@ use std::num::NonZeroU16;
 use std::os::unix::process::CommandExt;
 use std::pin::pin;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use freshet_dataflow::Dataflow;
 use freshet_protocol::Name;
+use freshet_store::Store;
 use freshet_worker::{ComputeThread, Config, DiskCache, Exit};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
 use crate::allocator::NO_SWAP_VARIABLE;
 use crate::node::NodeFlags;
 use crate::process::stop_requested;
+
+const DISK_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -61,7 +67,10 @@ pub async fn run(flags: Flags) -> Result<()> {
     let threads = flags.threads.map_or(cores, NonZeroU16::get);
     let memory = flags.memory.map_or_else(|| freshet_net::machine_memory() / 2, |size| size.as_u64());
     let cache_bytes = flags.cache_size.map_or(u64::MAX, |size| size.as_u64());
-    let cache = DiskCache::open(&flags.node.cache_root(), cache_bytes, flags.direct_io, store.clone())?;
+    let cache = tokio::select! {
+        () = &mut stop => return Ok(()),
+        opened = open_cache(&flags, cache_bytes, store.clone()) => opened?,
+    };
     crate::allocator::become_frugal_at(memory)?;
     crate::allocator::swap_beyond(memory, cache.clone(), || _ = afresh().env(NO_SWAP_VARIABLE, "1").exec())?;
     freshet_dataflow::catch_aborts();
@@ -83,6 +92,23 @@ pub async fn run(flags: Flags) -> Result<()> {
             Ok(())
         }
         Exit::EngineLost => Err(afresh().exec()).context("the worker could not start itself afresh"),
+    }
+}
+
+/// A worker whose disk hangs would be given up, so it does not join before the disk answers.
+async fn open_cache(flags: &Flags, bytes_max: u64, store: Store) -> Result<Arc<DiskCache>> {
+    let (root, is_direct, runtime) = (flags.node.cache_root(), flags.direct_io, Handle::current());
+    let (report, mut opened) = oneshot::channel();
+    // The runtime would wait for one of its own threads when the process is told to stop.
+    std::thread::Builder::new().spawn(move || {
+        let _runtime = runtime.enter();
+        _ = report.send(DiskCache::open(&root(), bytes_max, is_direct, store));
+    })?;
+    loop {
+        match tokio::time::timeout(DISK_WARNING_INTERVAL, &mut opened).await {
+            Ok(opened) => return Ok(opened??),
+            Err(_) => tracing::warn!("waiting for the disk of --cache, which does not answer"),
+        }
     }
 }
 

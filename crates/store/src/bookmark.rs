@@ -39,12 +39,13 @@ fn open(folder: &Path) -> io::Result<(File, File, Vec<u8>)> {
 
 impl Store {
     /// Reads the bookmark in `folder`, and keeps it from now on. A thread of its own does that, so the log never waits for
-    /// the local disk.
-    pub async fn keep_bookmark_in(&self, folder: PathBuf) {
+    /// the local disk. Finding the folder may wait for that too.
+    pub async fn keep_bookmark_in(&self, folder: impl FnOnce() -> PathBuf + Send + 'static) {
         // The checksum covers this name, so another cluster's file counts as damaged.
         let name = self.stored_name(BOOKMARK);
         let ((report, found), (updates, updated)) = (oneshot::channel(), sync_channel::<u64>(1));
         std::thread::spawn(move || {
+            let folder = folder();
             let (_lock, file, stored) = match open(&folder) {
                 Ok(opened) => opened,
                 Err(error) => {
@@ -75,5 +76,20 @@ impl Store {
         if let Some(bookmark) = self.0.bookmark.get() {
             _ = bookmark.updates.try_send(entries);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn hung_disk_holds_up_start_of_coordinator() {
+        let store = Store::over(std::sync::Arc::new(object_store::memory::InMemory::new()), 0);
+        let hang = || loop {
+            std::thread::park();
+        };
+        store.keep_bookmark_in(hang).await;
+        assert_eq!(store.bookmark(), 0);
     }
 }

@@ -4,6 +4,7 @@ use std::{
     fs,
     net::{SocketAddr, TcpListener},
     path::Path,
+    process::Command,
 };
 
 use freshet_launch::{Signal, free_address};
@@ -188,4 +189,18 @@ fn waiting_node_ignores_sigterm() {
         node.signal(Signal::TERM);
         assert!(eventually("it exits", || node.exit_status()).success());
     }
+}
+
+#[test]
+fn hung_disk_holds_up_stop_of_worker() {
+    // A worker opens what other clusters have left in the cache, and opening a named pipe never ends.
+    let directory = tempfile::tempdir().unwrap();
+    let log = directory.path().join("log");
+    succeeds(Command::new("mkfifo").arg(directory.path().join("cluster-0000000000000001")));
+    let mut command = freshet("worker --store store --cache . --name w --listen 127.0.0.1:0");
+    command.current_dir(&directory).stderr(fs::File::create(&log).unwrap());
+    let mut node = spawn(command);
+    eventually("it names the disk", || fs::read_to_string(&log).unwrap().contains("--cache").then_some(()));
+    node.signal(Signal::TERM);
+    assert!(eventually("it exits", || node.exit_status()).success());
 }
