@@ -8,7 +8,7 @@ Case: `statements.drop_beside_script_loses_copies`.
 
 **Fix.** A script records the relations that its writes read. It is not undone if one of them is gone, and the undo's own change of the catalog checks that again.
 
-Rows that another client deletes or overwrites in the original do not keep a script from being undone. The coordinator can't tell those from a producer's new rows, beside which a failed script must still be undone.
+[1465](1465-an-undo-dropped-copies-of-deleted-rows.md) does the same for rows that another client deletes or overwrites in the original.
 
 **Test.** `drop_beside_script_loses_copies`, in the gateway's `writes.rs`.
 

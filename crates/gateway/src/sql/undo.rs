@@ -1,21 +1,31 @@
 //! Takes back the DDL of a request whose later DDL will not be applied, since a query or a write before it has failed.
 //!
 //! New tables, views, indexes, columns and names can be taken back. That must cost no acknowledged value, so it is not
-//! done once they hold something that exists nowhere else.
+//! done once they hold something that exists nowhere else. A value may go only if the request wrote it, and if what it was
+//! computed from is still there. The coordinator refuses the undo if any table that this was judged by has been written
+//! since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
 
-use freshet_plan::{Catalog, Relation, Table, Undo, View};
+use freshet_delivery::Version;
+use freshet_plan::{Catalog, Op, Plan, Relation, Table, Undo, View};
 use freshet_protocol::TableId;
 use freshet_protocol::gateway::Keys;
+use freshet_rows::Codec;
 use freshet_scalar::text::quote_identifier;
+use freshet_sql::{Command, Select};
 
 use super::takeover::Step;
-use super::{Outcome, Session};
+use super::write::{relations_read, tables_behind};
+use super::{Outcome, Session, in_session};
 use crate::{Grant, Kind, Result};
 
 /// An undo meets a conflict only if it has lost its locks, or a `DROP` came first.
 const ATTEMPTS_MAX: usize = 5;
+/// Only so many of them compare copies with their originals, since that may be what outlasts the locks.
+const COMPARISONS_MAX: usize = 2;
 
 /// The way back from the `new` catalog, if there is one. It passes over what another client may drop meanwhile.
 pub(super) fn between(old: &Catalog, new: &Catalog) -> Option<Undo> {
@@ -73,6 +83,11 @@ fn added_columns(table: &Table, width: usize) -> impl Iterator<Item = String> {
     added.map(|(_, column)| quote_identifier(&column.name).to_string())
 }
 
+/// Whether a view or the table of late rows may have rows that the table itself does not show.
+fn hides_rows(table: &Table) -> bool {
+    table.watermark.is_some() || table.retention.is_some()
+}
+
 /// Whether the two have the same tables and views, with the same names, columns and settings.
 fn means_the_same(old: &Catalog, undone: &Catalog) -> bool {
     let has_table = |(id, table): (&TableId, &Table)| {
@@ -93,19 +108,19 @@ impl Session {
     /// Takes back the DDL of this request's changes, up to the one at this position, and tells whether it did. That
     /// ends its script. An error means that it is to be tried again later.
     pub(super) async fn undo(&mut self, change: usize) -> Result<bool> {
-        let mut attempts = 1..;
+        let mut attempt = 1;
         loop {
-            match self.attempt_undo(change).await {
-                Err(error) if error.kind == Kind::Conflict && attempts.next() < Some(ATTEMPTS_MAX) => {}
+            match self.attempt_undo(change, attempt <= COMPARISONS_MAX).await {
+                Err(error) if error.kind == Kind::Conflict && attempt < ATTEMPTS_MAX => attempt += 1,
                 Err(error) if !error.may_pass() => return Ok(false),
                 outcome => return outcome,
             }
         }
     }
 
-    async fn attempt_undo(&mut self, change: usize) -> Result<bool> {
-        let runner = self.runner.expect("only a script of several changes is undone").id;
-        let script = self.gateway.script_of(runner).await?;
+    async fn attempt_undo(&mut self, change: usize, may_compare: bool) -> Result<bool> {
+        let runner = self.runner.expect("only a script of several changes is undone");
+        let script = self.gateway.script_of(runner.id).await?;
         let Undo { sql, widths } = script.changes[change].undo.as_ref().expect("only the last change has none");
         let version = self.gateway.delivery.catalogs().certain().await?;
         let (mut originals, mut has_overwritten, mut undone) = (BTreeSet::<Relation>::new(), false, 0);
@@ -127,9 +142,14 @@ impl Session {
 
         // The request may have failed because its token has ended.
         let mut session = self.gateway.session(self.client.clone(), self.min_epoch, Grant::default());
-        let (mut locks, mut unwritten) = (Vec::new(), Vec::new());
-        for (name, width) in widths {
-            let Some(Relation::Table(id)) = version.find(name) else { continue };
+        let tables = &version.catalog.tables;
+        let losing: BTreeMap<_, _> =
+            tables.iter().filter_map(|(id, table)| Some((*id, *widths.get(&table.name)?))).collect();
+        // No write takes anything from an append-only table.
+        let mut keyed_originals = tables_behind(&version.catalog, originals.iter().copied());
+        keyed_originals.retain(|id| tables[id].key.is_some());
+        let (mut locks, mut unwritten, mut written_by_others) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for id in losing.keys().chain(&keyed_originals).copied().collect::<BTreeSet<_>>() {
             // A lock may end at any moment, so the coordinator checks for later writes as it applies the undo.
             let (lock, epoch) = match self.gateway.lock(id, Keys::Any).await {
                 Some((lock, epoch)) => (Some(lock), epoch),
@@ -138,24 +158,93 @@ impl Session {
             locks.extend(lock);
             unwritten.push((id, epoch));
             session.follow(epoch);
-            if self.gateway.uplink.last_write_of_others(vec![(id, Keys::Any)], self.writer).await? > script.since
-                && session.may_have_values(&version.catalog.tables[&id], *width).await?
-            {
+            if self.gateway.uplink.last_write_of_others(vec![(id, Keys::Any)], self.writer).await? > script.since {
+                written_by_others.insert(id);
+            }
+        }
+        for (id, width) in &losing {
+            let has_copies = self.written.get(id).is_some_and(|written| !written.originals.is_empty());
+            let may_be_last_copy = has_copies && !written_by_others.is_disjoint(&keyed_originals);
+            let is_expendable = if may_be_last_copy && may_compare && *width == 0 && !written_by_others.contains(id) {
+                let stays = |read: &Relation| {
+                    originals.contains(read)
+                        && tables_behind(&version.catalog, [*read].into_iter())
+                            .iter()
+                            .all(|it| !losing.contains_key(it))
+                };
+                let queries = self.queries_into(*id, &version, &script.statements[..runner.statement], stays).await?;
+                match session.is_reproduced(*id, &version, queries).await {
+                    Err(error) if error.kind != Kind::Unavailable => false,
+                    outcome => outcome?,
+                }
+            } else {
+                !may_be_last_copy && !written_by_others.contains(id)
+                    || !session.may_have_values(&tables[id], *width).await?
+            };
+            if !is_expendable {
                 return Ok(false);
             }
         }
         match session.parse(sql.clone()).await? {
-            none if none.is_empty() => drop(self.gateway.end_script(runner).await?),
-            statements => drop(session.define(statements.into(), Some(Step::End(runner, unwritten, originals))).await?),
+            none if none.is_empty() => drop(self.gateway.end_script(runner.id).await?),
+            statements => {
+                drop(session.define(statements.into(), Some(Step::End(runner.id, unwritten, originals))).await?)
+            }
         }
         self.changes = self.changes.saturating_sub(undone);
         Ok(true)
     }
 
+    /// The queries of those statements that insert into the table, and read only what `stays`.
+    async fn queries_into(
+        &self,
+        table: TableId,
+        version: &Arc<Version>,
+        statements: &[String],
+        stays: impl Fn(&Relation) -> bool,
+    ) -> Result<Vec<Plan>> {
+        let (version, statements, settings) = (version.clone(), statements.to_vec(), self.settings.clone());
+        let bind = move || {
+            let parsed = statements.iter().flat_map(|sql| freshet_sql::parse(sql).unwrap_or_default());
+            let commands = parsed.filter(|statement| statement.tag() == "INSERT").filter_map(|insert| {
+                in_session(&Grant::default(), settings.clone(), |it| Ok(it.bind(&version.catalog, &insert, &[])?)).ok()
+            });
+            Ok(commands.filter_map(|it| if let (Command::Write(write), _) = it { Some(write) } else { None }).collect())
+        };
+        let mut writes: Vec<_> = self.gateway.start_statement(&Grant::default())?.compute(bind).await?;
+        writes.retain(|write| write.table == table && relations_read(write).all(|read| stays(&read)));
+        Ok(writes.into_iter().map(|write| write.plan).collect())
+    }
+
+    /// Whether these queries still give all rows of the table, as they do if their input has only gained rows.
+    async fn is_reproduced(&mut self, id: TableId, version: &Arc<Version>, queries: Vec<Plan>) -> Result<bool> {
+        let table = &version.catalog.tables[&id];
+        if hides_rows(table) {
+            return Ok(false);
+        }
+        let (running, types) = (self.start()?, Vec::from_iter(table.columns.iter().map(|column| column.ty)));
+        let (codec, hasher, mut memory) = (Codec::rows(&types), RandomState::new(), running.claim());
+        let mut missing = HashMap::<u64, i64>::new();
+        let copies = Plan { op: Op::Table(id), inputs: Vec::new(), types };
+        for (plan, sign) in [(copies, 1)].into_iter().chain(queries.into_iter().map(|query| (query, -1))) {
+            let select = Select { plan, columns: table.columns.clone(), order: Vec::new() };
+            let mut rows = self.query(&running, version, select, self.min_epoch).await?;
+            while let Some(batch) = rows.next().await? {
+                for (row, count) in codec.encode(&batch.columns, batch.len()).iter().zip(&batch.counts) {
+                    let hash = hasher.hash_one(row);
+                    if sign > 0 || missing.contains_key(&hash) {
+                        *missing.entry(hash).or_default() += sign * count;
+                    }
+                }
+                memory.resize_patiently(missing.capacity() * size_of::<(u64, i64)>()).await?;
+            }
+        }
+        Ok(missing.values().all(|count| *count <= 0))
+    }
+
     /// Whether a row may have a value in one of the columns from this position on.
     async fn may_have_values(&mut self, table: &Table, width: usize) -> Result<bool> {
-        // A view or the table of late rows may have rows that the table itself does not show.
-        if width == 0 || table.watermark.is_some() || table.retention.is_some() {
+        if width == 0 || hides_rows(table) {
             return Ok(true);
         }
         let filled: Vec<_> = added_columns(table, width).map(|column| format!("{column} IS NOT NULL")).collect();

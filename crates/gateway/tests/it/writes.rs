@@ -399,6 +399,53 @@ async fn drop_beside_script_loses_copies() {
     assert_eq!(newest(&cluster, "TABLE new").await, json!([[1]]));
 }
 
+/// Has another client send `beside` after a script's `copy`, and before the script fails. Gives the script's status, or
+/// `None` if the script had ended by then.
+async fn fail_beside(cluster: &Cluster, copy: &str, beside: &str) -> Option<u16> {
+    // The script fails at its first query after `go` has a row. Each of its writes takes an epoch.
+    let wait = "INSERT INTO begun VALUES (1); SELECT 1 / (count(*) - 1) FROM go;".repeat(300);
+    let script = format!("{copy}; {wait} SELECT 1 / (count(*) - count(*)) FROM go; DROP TABLE go");
+    let request = tokio::spawn(cluster.http.post(cluster.url(0, "/v1/sql")).body(script).send());
+    while run(cluster, 1, "TABLE begun").await.1["rows"][0].is_null() && !request.is_finished() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    assert_eq!(run(cluster, 1, &format!("{beside}; INSERT INTO go VALUES (1)")).await.0, 200);
+    let status = request.await.unwrap().unwrap().status().as_u16();
+    (newest(cluster, "SELECT count(*) FROM begun").await != json!([[300]])).then_some(status)
+}
+
+const BESIDE_SCRIPT: &str = "CREATE TABLE begun (n INT); CREATE TABLE go (n INT);
+    CREATE TABLE old (id INT PRIMARY KEY, n INT); INSERT INTO old VALUES (1, 7), (2, 7);
+    CREATE MATERIALIZED VIEW v AS SELECT n FROM old; CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2)";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_beside_script_loses_copies() {
+    let copy = "CREATE TABLE new (n INT); INSERT INTO new SELECT n FROM";
+    let chain = "CREATE TABLE step (id INT PRIMARY KEY, n INT); CREATE TABLE new (n INT);
+                 INSERT INTO step SELECT * FROM old; INSERT INTO new SELECT n FROM step; DELETE FROM step";
+    let column = "ALTER TABLE t ADD COLUMN n INT; UPDATE t SET n = (SELECT n FROM old WHERE old.id = t.id)";
+    for (copy, beside, copies) in [
+        (&*format!("{copy} old"), "DELETE FROM old WHERE id = 1", "TABLE new"),
+        (&*format!("{copy} v"), "INSERT INTO old VALUES (1, 8)", "TABLE new"),
+        (chain, "DELETE FROM old", "TABLE new"),
+        (column, "UPDATE old SET n = NULL", "SELECT n FROM t"),
+    ] {
+        let cluster = start(BESIDE_SCRIPT).await;
+        if let Some(status) = fail_beside(&cluster, copy, beside).await {
+            assert_eq!((status, newest(&cluster, copies).await), (409, json!([[7], [7]])), "{copy}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_script_is_undone_if_its_originals_have_only_gained_rows() {
+    let cluster = start(BESIDE_SCRIPT).await;
+    let copy = "CREATE TABLE new (id INT PRIMARY KEY, n TEXT); INSERT INTO new SELECT id, n + 1 FROM old;
+                INSERT INTO new VALUES (0, NULL)";
+    fail_beside(&cluster, copy, "INSERT INTO old VALUES (2, 7), (3, 9)").await;
+    assert_eq!(run(&cluster, 0, "TABLE new").await.0, 400);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn second_migration_undoes_the_first() {
     let cluster = start("CREATE TABLE old (n INT); CREATE TABLE busy (n INT)").await;
