@@ -162,4 +162,6 @@ pub struct Stop {
     pub kind: String,
     pub code: String,
     pub message: String,
+    /// For a view over a retention: the checkpoint and the tables' input that stay in the store for it.
+    pub keeps: Option<serde_json::Value>,
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use foldhash::HashMap;
-use freshet_plan::Catalog;
+use freshet_plan::NodeId;
 use freshet_protocol::results::{ChangeSize, ErrorChange, Failure, OnError, Reply, Source};
 use freshet_protocol::{Epoch, ViewId, ViewSet, Vnode};
 use freshet_rows::Changes;
@@ -149,25 +149,25 @@ pub fn contents(lanes: &mut [Lane], source: Source, epoch: Epoch, from: Vnode, o
     let next = lanes.iter_mut().filter_map(|lane| page_end(lane, source, epoch, from, page_bytes)).min();
     let mut rows = Changes::default();
     for lane in lanes {
-        scan(&mut lane.state, &lane.catalog, source, epoch, from..next.unwrap_or(Vnode::SHARED), &mut rows);
+        scan(
+            &mut lane.state,
+            node_of(&lane.catalog, source),
+            source,
+            epoch,
+            from..next.unwrap_or(Vnode::SHARED),
+            &mut rows,
+        );
     }
     Reply::Contents { rows: rows.into_bytes(), next, failure: None }
 }
 
-/// Adds the rows that some vnodes had at an epoch.
-pub fn scan(
-    state: &mut State,
-    catalog: &Catalog,
-    source: Source,
-    epoch: Epoch,
-    vnodes: Range<Vnode>,
-    rows: &mut Changes,
-) {
+/// Adds the rows that some vnodes had at an epoch. `node` has the relation's state, or a copy of it.
+pub fn scan(state: &mut State, node: NodeId, source: Source, epoch: Epoch, vnodes: Range<Vnode>, rows: &mut Changes) {
     let visit = |_, key: &[u8], value: &[u8]| match source {
         Source::Table(_) => rows.push(value, 1),
         Source::View(_) | Source::Late(_) => rows.push(key, count_of(value)),
     };
-    let (tables, wanted) = (state.tables(node_of(catalog, source), epoch), |vnode| vnodes.contains(&vnode));
+    let (tables, wanted) = (state.tables(node, epoch), |vnode| vnodes.contains(&vnode));
     tables.map(0).scan_at(epoch, wanted, visit);
     // A view with a key has its rows here instead. An index is never scanned, so each entry is just a row.
     tables.index(0).scan_at(epoch, wanted, |_, _, row, count| rows.push(row, count));

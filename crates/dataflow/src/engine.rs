@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{ConcurrentReader, Engine, Halt, Layout, Load, Meter, Step, Watchdog};
+use freshet_protocol::kept::KeptId;
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::samples::Samples;
@@ -195,6 +196,11 @@ fn reading<T>(task: impl FnOnce() -> T) -> Result<T, Halt> {
     })
 }
 
+/// Every lane has a copy of the shared vnode.
+fn is_for_lane(load: &Load, index: usize, lanes: usize) -> bool {
+    load.vnode == Vnode::SHARED || load.vnode.index() % lanes == index
+}
+
 /// Payloads concatenate.
 fn join_steps(steps: Vec<Result<Step, Halt>>) -> Result<Step, Halt> {
     let (mut sends, mut late) = (Vec::new(), 0);
@@ -244,6 +250,15 @@ impl Engine for Dataflow {
         })
     }
 
+    fn restore(&mut self, epoch: Epoch, kept: KeptId, loads: &[Load]) -> Result<(), Halt> {
+        let lanes = self.lanes.len();
+        let outcomes = self.each(|index, lane| {
+            let mut own = loads.iter().filter(|load| is_for_lane(load, index, lanes));
+            reading(|| own.try_for_each(|load| lane.restore(epoch, kept, load)))?
+        });
+        outcomes.into_iter().collect()
+    }
+
     fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt> {
         self.run_level(epoch, payloads.iter().map(Bytes::len).sum(), |_, lane| {
             reading(|| lane.resume(epoch, level.0.into(), &payloads))?
@@ -284,8 +299,7 @@ impl Engine for Dataflow {
     fn load(&mut self, loads: &[Load]) -> Result<(), Halt> {
         let lanes = self.lanes.len();
         let outcomes = self.each(|index, lane| {
-            let mut own =
-                loads.iter().filter(|load| load.vnode == Vnode::SHARED || load.vnode.index() % lanes == index);
+            let mut own = loads.iter().filter(|load| is_for_lane(load, index, lanes));
             own.try_for_each(|load| lane.load(load.vnode, load.fresh, &load.sections))
         });
         outcomes.into_iter().collect()

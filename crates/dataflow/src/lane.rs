@@ -66,8 +66,9 @@ pub struct Lane {
     /// For each level, the mean size of the last payloads.
     payload_bytes: Vec<usize>,
     previous: Option<Previous>,
-    /// The [`Work::built`] that the circuit was made for. `None` if the catalog or the layout has changed since.
-    compiled: Option<CatalogVersion>,
+    /// The [`Work::built`] and [`Work::is_restoring`] that the circuit was made for. `None` if the catalog or the layout has
+    /// changed since.
+    compiled: Option<(CatalogVersion, bool)>,
 }
 
 /// The last epoch that began in this generation.
@@ -128,14 +129,15 @@ impl Lane {
 
     /// Opens an epoch, unless nothing can change in it on any member.
     pub fn open(&mut self, work: &Work) -> Result<bool, Halt> {
-        let first = self.compiled.replace(work.built) != Some(work.built);
+        let wanted = (work.built, work.is_restoring());
+        let first = self.compiled.replace(wanted) != Some(wanted);
         if first {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
             let narrowed = narrowed::read(&mut self.state, work.epoch);
             let stopped = self.left_out();
             let mut samples = self.circuit.samples.take();
             samples.retain(|table| self.catalog.tables.contains_key(&table));
-            self.circuit = Circuit::compile(&self.catalog, work.built, &stopped, &narrowed)?;
+            self.circuit = Circuit::compile(&self.catalog, work.built, &stopped, &narrowed, work.is_restoring())?;
             self.circuit.samples.replace(samples);
             if self.circuit.narrowings != narrowed {
                 narrowed::write(&mut self.state, work.epoch, &self.circuit.narrowings);
@@ -313,13 +315,7 @@ impl Lane {
 
     pub fn load(&mut self, vnode: Vnode, fresh: bool, sections: &[Bytes]) -> Result<(), Halt> {
         let malformed = |reason: &dyn std::fmt::Display| Halt::Malformed(format!("vnode {vnode}: {reason}"));
-        let split = |section: &Bytes| {
-            let (parts, len) = section.split_last_chunk()?;
-            let middle = parts.len().checked_sub(u32::from_le_bytes(*len) as usize)?;
-            Some((section.slice(..middle), section.slice(middle..parts.len())))
-        };
-        let parts: Option<(Vec<_>, Vec<_>)> = sections.iter().map(split).collect();
-        let (state, history) = parts.ok_or_else(|| malformed(&"a section is cut short"))?;
+        let (state, history) = split_sections(vnode, sections)?;
         self.stirred = true;
         self.state.load(vnode, fresh, &state).map_err(|error| malformed(&error))?;
         self.history.load(vnode, fresh, &history).map_err(|error| malformed(&error))
@@ -358,6 +354,17 @@ impl Lane {
     pub fn in_flight(&self) -> u64 {
         self.flights.values().map(Flight::bytes).sum()
     }
+}
+
+/// The state's parts of a lane's sections, and the history's.
+pub fn split_sections(vnode: Vnode, sections: &[Bytes]) -> Result<(Vec<Bytes>, Vec<Bytes>), Halt> {
+    let split = |section: &Bytes| {
+        let (parts, len) = section.split_last_chunk()?;
+        let middle = parts.len().checked_sub(u32::from_le_bytes(*len) as usize)?;
+        Some((section.slice(..middle), section.slice(middle..parts.len())))
+    };
+    let parts: Option<_> = sections.iter().map(split).collect();
+    parts.ok_or_else(|| Halt::Malformed(format!("vnode {vnode}: a section is cut short")))
 }
 
 /// Makes the sections of a job of the state into the lane's.

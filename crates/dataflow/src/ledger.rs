@@ -50,7 +50,7 @@ pub struct Ledger<'a> {
     births: Map<'a>,
     /// Empty but where [`HOME`] is owned.
     pub timelines: Timelines<'a>,
-    sums: Sums<'a>,
+    pub sums: Sums<'a>,
     lapsed: Map<'a>,
     /// For each view that has moved to another pool, its latest [`Stay`]s here.
     stays: Map<'a>,

@@ -24,6 +24,7 @@ pub mod local;
 mod lookup;
 mod meter;
 mod one_shot;
+mod restore;
 mod run;
 mod sampling;
 mod shared_sources;

@@ -88,7 +88,7 @@ impl OneShot {
         let mut rows = Changes::default();
         answer::scan(
             &mut self.lane.state,
-            &self.lane.catalog,
+            crate::circuit::node_of(&self.lane.catalog, Source::View(RESULT)),
             Source::View(RESULT),
             self.epoch,
             Vnode(0)..Vnode::SHARED,

@@ -11,6 +11,7 @@ use freshet_protocol::work::Input;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, decode_slice};
 
 use crate::circuit::{Entrance, Port};
+use crate::gate::LoggedGate;
 use crate::keyed;
 use crate::lane::Stop;
 use crate::run::Run;
@@ -50,7 +51,9 @@ impl Run<'_> {
         while let Some(first @ Reading { input, live, .. }) = readings.next() {
             // A table may be dropped in the very epoch that has input for it.
             let Some(entrance) = self.circuit.entrances.get(&input.table) else { continue };
-            if !live && entrance.gates.is_empty() {
+            let gates_of = |input| entrance.gates.iter().copied().filter(move |gate| !live && gate.wants(input));
+            let gates: Vec<LoggedGate> = gates_of(input).collect();
+            if !live && gates.is_empty() {
                 continue;
             }
             let columns = self.decode(first, entrance)?;
@@ -66,6 +69,7 @@ impl Run<'_> {
                 let (mut pieces, mut rows, mut bytes) = (vec![columns], input.slice.rows as usize, first.bytes.len());
                 while let Some(next) = readings.next_if(|next| {
                     (next.live, next.input.table, next.input.watermark) == (*live, input.table, input.watermark)
+                        && gates_of(&next.input).eq(gates.iter().copied())
                         && rows + next.input.slice.rows as usize <= BATCH_ROWS_MAX
                         && bytes + next.bytes.len() <= MERGED_BYTES_MAX
                 }) {
@@ -75,7 +79,9 @@ impl Run<'_> {
                 }
                 let rows = Batch::inserts(concatenate(&pieces), rows);
                 for rows in rows.chunks() {
-                    self.take_input(&rows, |run, rows| run.append(entrance, rows.clone(), input.watermark, *live))?;
+                    self.take_input(&rows, |run, rows| {
+                        run.append(entrance, rows.clone(), input.watermark, (!live).then_some(&gates))
+                    })?;
                 }
             }
         }
@@ -97,26 +103,34 @@ impl Run<'_> {
         })
     }
 
+    /// Old rows go to their `gates`, and live ones to the table's readers.
     fn append(
         &mut self,
         entrance: &Entrance,
         mut rows: Batch,
         watermark: Option<Timestamp>,
-        live: bool,
+        gates: Option<&[LoggedGate]>,
     ) -> Result<(), OverBudget> {
+        let to_gates = |run: &mut Self, is_late, rows: &Batch| {
+            let mut gates = gates.into_iter().flatten().filter(|gate| gate.is_late == is_late);
+            gates.try_for_each(|gate| run.emit(Port { vertex: gate.vertex, index: 0 }, rows))
+        };
         if let (Some((column, source)), Some(watermark)) = (entrance.late, watermark) {
             let late = behind(&rows, column, watermark);
             if late.count_set_bits() > 0 {
-                // An old input's late rows reach a build from the state that keeps them.
-                if live {
-                    self.flight.late_rows += late.count_set_bits() as u64;
-                    self.emit(Port { vertex: source, index: 0 }, &rows.filter(&late.clone().into()))?;
+                let late_rows = rows.filter(&late.clone().into());
+                if gates.is_none() {
+                    self.flight.late_rows += late_rows.len() as u64;
+                    self.emit(Port { vertex: source, index: 0 }, &late_rows)?;
                 }
+                to_gates(self, true, &late_rows)?;
                 rows = rows.filter(&BooleanArray::from(!&late));
             }
         }
-        let sources = if live { std::slice::from_ref(&entrance.vertex) } else { &entrance.gates };
-        sources.iter().try_for_each(|vertex| self.emit(Port { vertex: *vertex, index: 0 }, &rows))
+        match gates {
+            None => self.emit(Port { vertex: entrance.vertex, index: 0 }, &rows),
+            Some(_) => to_gates(self, false, &rows),
+        }
     }
 }
 

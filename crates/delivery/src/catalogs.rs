@@ -196,12 +196,17 @@ impl Catalogs {
             Ok(held) => return Ok(held),
             Err(wanted) => wanted,
         };
+        let version = Arc::new(self.read(wanted).await?);
+        *lock(&self.held) = version.clone();
+        Ok(version)
+    }
+
+    /// Reads any version that the log still names from the store.
+    pub async fn read(&self, wanted: CatalogRef) -> Result<Version, NoCatalog> {
         let extent = wanted.extent.ok_or(NoCatalog::Unreadable(wanted.version))?;
         let bytes = self.uplink.store().read_one(extent).await?;
         let decode = compute(bytes.len(), move || Some(Version::new(Catalog::decode(&bytes).ok()?, wanted.since)));
-        let version = Arc::new(decode.await.ok_or(NoCatalog::Unreadable(wanted.version))?);
-        *lock(&self.held) = version.clone();
-        Ok(version)
+        decode.await.ok_or(NoCatalog::Unreadable(wanted.version))
     }
 
     async fn held_or_wanted(&self) -> Result<Arc<Version>, CatalogRef> {

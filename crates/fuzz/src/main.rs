@@ -17,6 +17,8 @@ enum Command {
     Dashboards(Seeds),
     /// Scenarios of both those kinds, in which tables are also truncated and dropped, against PostgreSQL.
     Truncations(Seeds),
+    /// Scenarios in which views over a retention are stopped and resumed, against PostgreSQL.
+    Stops(Seeds),
     /// Aggregates and rankings of thousands of rows and groups, on clusters of up to 64 members, against PostgreSQL.
     Large(Seeds),
     /// Scalar functions, against PostgreSQL.
@@ -93,6 +95,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Queries(seeds) => queries::run(&seeds.campaign(), &Server::start()?),
         Command::Dashboards(seeds) => queries::run_dashboards(&seeds.campaign(), &Server::start()?),
         Command::Truncations(seeds) => queries::run_truncations(&seeds.campaign(), &Server::start()?),
+        Command::Stops(seeds) => queries::run_stops(&seeds.campaign(), &Server::start()?),
         Command::Large(seeds) => queries::run_large(&seeds.campaign(), &Server::start()?),
         Command::Sessions(seeds) => expressions::run_in_sessions(&seeds.campaign(), &Server::start()?),
         Command::Expressions(seeds) => expressions::run(&seeds.campaign(), &Server::start()?),

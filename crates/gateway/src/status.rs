@@ -126,7 +126,7 @@ impl Gateway {
         let version = self.delivery.catalogs().held();
         let stopped = Stopped::of(&cluster, &version.catalog);
         cluster.problems.extend(stopped.problems(&version.catalog));
-        let stops = stopped.list(&version.catalog);
+        let stops = stopped.list(&version.catalog, |epoch| self.uplink.public(epoch));
         cluster.problems.extend(self.delivery.disagreements());
         for pool in &mut cluster.pools {
             if let Some(visible) = self.delivery.visible_in(&pool.name) {

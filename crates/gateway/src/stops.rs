@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_plan::{Catalog, Purpose, Stops};
+use freshet_protocol::kept::Kept;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::status::{ClusterState, PoolStatus, Status};
 use freshet_protocol::stop::{DROPPED, StoppedTable, TABLE_STOPPED};
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, PublicEpoch, TableId, ViewId};
+use freshet_sharing::Resumable;
 use tokio::time::{sleep, timeout};
 
 use crate::{Error, Gateway, Kind, Result};
@@ -26,6 +28,17 @@ pub struct Stop {
     /// An error code, such as `out_of_memory`. Neither it nor the message ever shows a row's value.
     pub code: String,
     pub message: String,
+    /// For a view over a retention: what stays in the store until it is resumed, replaced or dropped.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keeps: Option<Keeps>,
+}
+
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct Keeps {
+    /// The last checkpoint that has the view, if any had it.
+    pub checkpoint_epoch: Option<PublicEpoch>,
+    /// The tables whose later batches do not expire.
+    pub tables: Vec<String>,
 }
 
 /// What is stopped, as far as one catalog has it. Each pool stops views and tables for itself.
@@ -40,6 +53,7 @@ pub(crate) struct Stopped {
     in_pools: BTreeMap<Name, BTreeMap<ViewId, Failure>>,
     /// The pools that have no running worker.
     unavailable: BTreeSet<Name>,
+    kept: Vec<Kept>,
 }
 
 impl Stopped {
@@ -59,6 +73,7 @@ impl Stopped {
             served_tables: served.map(|(table, pool)| (table, pool.name.clone())).collect(),
             in_pools: status.pools.iter().map(|pool| (pool.name.clone(), catalog.stopped_in(pool))).collect(),
             unavailable: unavailable.map(|pool| pool.name.clone()).collect(),
+            kept: status.kept.clone(),
         };
         let in_any_pool = stopped.in_pools.values().flatten();
         let unserved = in_any_pool.filter(|(view, _)| stopped.pools_serving(catalog, **view).is_empty());
@@ -104,19 +119,27 @@ impl Stopped {
     }
 
     /// The tables, and then the views, that are not served.
-    pub fn list(self, catalog: &Catalog) -> Vec<Stop> {
+    pub fn list(self, catalog: &Catalog, public: impl Fn(Epoch) -> PublicEpoch) -> Vec<Stop> {
         let tables = self.tables.into_values().filter(|stop| !self.served_tables.contains_key(&stop.table));
         let tables = tables.map(|StoppedTable { table, code, message, .. }| Stop {
             name: catalog.tables[&table].name.clone(),
             kind: "table",
             code,
             message,
+            keeps: None,
         });
+        let keeps = |view| {
+            let kept = self.kept.iter().find(|kept| kept.views.contains_key(&catalog.origin(view)))?;
+            let tables = catalog.logged_tables(view).into_iter().map(|table| &catalog.tables[&table]);
+            let tables = tables.filter(|table| table.retention.is_some()).map(|table| table.name.clone()).collect();
+            Some(Keeps { checkpoint_epoch: kept.state.as_ref().map(|state| public(state.epoch)), tables })
+        };
         let views = self.views.into_values().map(|Failure { view, code, message, .. }| Stop {
             name: catalog.views[&view].name.clone(),
             kind: "view",
             code,
             message,
+            keeps: keeps(view),
         });
         tables.chain(views).collect()
     }
@@ -155,6 +178,20 @@ impl Gateway {
     pub(crate) fn stopped(&self, catalog: &Catalog) -> Stopped {
         let status = self.uplink.cluster().status().cloned().unwrap_or_default();
         Stopped::of(&status, catalog)
+    }
+
+    /// What the log keeps for stopped views, by the coordinator's last word.
+    pub(crate) async fn read_kept(&self) -> Result<Vec<Resumable>> {
+        let all = self.uplink.cluster().status().map(|status| status.kept.clone()).unwrap_or_default();
+        let mut resumables = Vec::new();
+        for kept in all {
+            let catalog = match &kept.state {
+                Some(state) => Some(self.delivery.catalogs().read(state.catalog).await?.catalog.into_pool(&state.pool)),
+                None => None,
+            };
+            resumables.push(Resumable { kept, catalog });
+        }
+        Ok(resumables)
     }
 
     /// Whether a pool that holds producers back has stopped one of these tables, by the coordinator's last word.
@@ -216,7 +253,7 @@ mod tests {
         fn new(sql: &str) -> Scene {
             let mut catalog = Catalog { version: CatalogVersion(1), ..Catalog::default() };
             freshet_sql::define(&mut catalog, &freshet_sql::parse(sql).unwrap()).unwrap();
-            freshet_sharing::update_pools(&Catalog::default(), &mut catalog, |_| false, |_| Vec::new()).unwrap();
+            freshet_sharing::update_pools(&Catalog::default(), &mut catalog, |_| false, |_| Vec::new(), &[]).unwrap();
             let pool =
                 |name: &str| PoolStatus { name: name.into(), state: ClusterState::Healthy, ..Default::default() };
             Scene { catalog, status: Status { pools: ["default", "adhoc"].map(pool).into(), ..Status::default() } }
@@ -246,7 +283,7 @@ mod tests {
         }
 
         fn listed(&self) -> Vec<String> {
-            self.stopped().list(&self.catalog).into_iter().map(|stop| stop.name).collect()
+            self.stopped().list(&self.catalog, |epoch| PublicEpoch(epoch.0)).into_iter().map(|stop| stop.name).collect()
         }
 
         /// Whether `RESUME` would build the view again, or why it is refused.

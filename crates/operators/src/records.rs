@@ -81,6 +81,7 @@ impl Payloads {
 /// Where a sending half writes.
 pub struct Outbox<'a> {
     node: NodeId,
+    placed_as: NodeId,
     owners: &'a [Rank],
     local: Option<Vnode>,
     neighbours: Neighbours<'a>,
@@ -109,7 +110,13 @@ impl<'a> Outbox<'a> {
         payloads: &'a mut Payloads,
         errors: &'a mut dyn Errors,
     ) -> Self {
-        Self { node, owners, local, neighbours: Neighbours::default(), payloads, errors, sent: 0 }
+        Self { node, placed_as: node, owners, local, neighbours: Neighbours::default(), payloads, errors, sent: 0 }
+    }
+
+    /// Has [`Outbox::own_vnode`] place keys as it does for another node.
+    #[must_use]
+    pub fn placed_as(self, placed_as: NodeId) -> Self {
+        Self { placed_as, ..self }
     }
 
     /// Without this, [`Outbox::pooling_vnode`] is always the local one.
@@ -180,7 +187,7 @@ impl<'a> Outbox<'a> {
     /// Places a key differently for each node, so that many nodes with the same few keys still use all workers.
     #[inline]
     pub fn own_vnode(&self, key: &[u8]) -> Vnode {
-        vnode_of_hash(key_hash(key) ^ u64::from(self.node.0).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+        vnode_of_hash(key_hash(key) ^ u64::from(self.placed_as.0).wrapping_mul(0x9e37_79b9_7f4a_7c15))
     }
 
     /// How many workers there are in this generation.

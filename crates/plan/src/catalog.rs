@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use freshet_protocol::kept::KeptId;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::status::PoolStatus;
 use freshet_protocol::stop::{DROPPED, StoppedTable};
 use freshet_protocol::version::{self, Unreadable};
-use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, Timestamp, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Column, GivenUp, Graph, Op, PendingSwap, Plan, Policy, Pools, PostgresDatabase, PostgresSource, Script, Statistics,
-    TableSource, Task, Token,
+    Column, GivenUp, Graph, NodeId, Op, PendingSwap, Plan, Policy, Pools, PostgresDatabase, PostgresSource, Script,
+    Statistics, TableSource, Task, Token,
 };
 
 /// One version of the cluster's tables, views, access rules and dataflow graphs.
@@ -42,6 +43,8 @@ pub struct Catalog {
     /// The views that stayed stopped when a view that they read was resumed, because a backfill would have cost them
     /// rows. They have got new ids with that view, so the pools' own stops no longer name them.
     pub left_stopped: BTreeMap<ViewId, Failure>,
+    /// For each materialized view that `RESUME` has given a new id: the id and the version that it was created with.
+    pub origins: BTreeMap<ViewId, (ViewId, CatalogVersion)>,
     /// The epoch at which each earlier version took effect, for the versions that this catalog still refers to. A
     /// version can't list its own epoch, which is decided only after it has been stored.
     pub epochs: BTreeMap<CatalogVersion, Epoch>,
@@ -224,6 +227,23 @@ pub struct Build {
     /// own. At the end, each node that is also in [`Catalog::graph`] keeps its state, although its inputs may be
     /// switched to older nodes that by then have the same contents. All other nodes are dropped.
     pub graph: Graph,
+    pub seeds: Vec<Seed>,
+}
+
+/// How a backfill continues views that were stopped, from what the log has [kept](freshet_protocol::kept) of them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Seed {
+    /// The checkpoint to copy state from. Without one, only `logs` is set.
+    pub kept: Option<KeptId>,
+    /// The views' nodes in that checkpoint, each with the node that takes over its state and its errors.
+    pub nodes: BTreeMap<NodeId, NodeId>,
+    /// The ids under which the checkpoint stores the views' rows, each with the view's present id.
+    pub views: Vec<(ViewId, ViewId)>,
+    /// The gates of keyed tables and views, each with the name of that relation in the checkpoint. Such a gate gets the old
+    /// rows as its state, and yields only how the present ones differ.
+    pub relations: BTreeMap<NodeId, Source>,
+    /// The gates of append-only tables and of their late rows. Each yields the input that was sealed after this time.
+    pub logs: BTreeMap<NodeId, Timestamp>,
 }
 
 impl Build {
@@ -358,6 +378,40 @@ impl Catalog {
             .iter()
             .filter(move |(_, view)| view.index.is_some() && view.reads == [on])
             .map(|(id, view)| (*id, view))
+    }
+
+    /// The id that a view was created with.
+    pub fn origin(&self, view: ViewId) -> ViewId {
+        self.origins.get(&view).map_or(view, |(origin, _)| *origin)
+    }
+
+    /// The version whose backfill decided what a view covers.
+    pub fn covers_as_of(&self, view: ViewId) -> CatalogVersion {
+        self.origins.get(&view).map_or(self.views[&view].created, |(_, created)| *created)
+    }
+
+    /// Everything that a view reads, directly or not.
+    pub fn sources_of(&self, view: ViewId) -> BTreeSet<Relation> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), self.views[&view].reads.clone());
+        while let Some(source) = unvisited.pop() {
+            if let (true, Relation::View(view)) = (found.insert(source), source) {
+                unvisited.extend(&self.views[&view].reads);
+            }
+        }
+        found
+    }
+
+    /// The append-only tables that a materialized view's own plan reads.
+    pub fn logged_tables(&self, view: ViewId) -> BTreeSet<TableId> {
+        let mut unvisited: Vec<&Plan> = self.views[&view].materialized.iter().map(|view| &view.plan).collect();
+        let mut tables = BTreeSet::new();
+        while let Some(plan) = unvisited.pop() {
+            if let Op::Table(table) | Op::Late(table) = plan.op {
+                tables.extend(self.tables[&table].key.is_none().then_some(table));
+            }
+            unvisited.extend(&plan.inputs);
+        }
+        tables
     }
 
     /// These views, and all views that read them, directly or indirectly.

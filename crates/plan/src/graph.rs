@@ -37,8 +37,18 @@ pub struct Graph {
     pub nodes: BTreeMap<NodeId, Node>,
     /// The fingerprint of each node that later views may share.
     pub contents: BTreeMap<NodeId, Fingerprint>,
+    /// A node's id is a part of the hash that places its keys. Each node that has taken over another's state is listed
+    /// here, with the id that it must go on using for that.
+    pub placed_as: BTreeMap<NodeId, NodeId>,
     /// No node so far has had this id, or a greater one.
     pub next: NodeId,
+}
+
+impl Graph {
+    /// The id by which a node places its keys.
+    pub fn placed_as(&self, node: NodeId) -> NodeId {
+        self.placed_as.get(&node).copied().unwrap_or(node)
+    }
 }
 
 /// One physical operator in a [`Graph`].

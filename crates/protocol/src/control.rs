@@ -282,7 +282,7 @@ pub struct Contact {
 }
 
 /// Where some vnodes are in one checkpoint.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sources {
     pub epoch: Epoch,
     /// Each part's index, and the vnodes to look up in it. Before the first checkpoint there are none.

@@ -5,13 +5,14 @@
 //! - [`Engine::restart`], then [`Engine::load`] for what is missing, then epochs from the checkpoint's successor on.
 //! - Each level sees epochs in order, and each epoch its levels in order. Level 0 of a later epoch may run before
 //!   deeper levels of an earlier one.
-//! - An epoch whose `catalog` or `built` differs from its predecessor's, or that [`Work::builds_on_finished_epochs`],
-//!   begins only when all earlier epochs have finished.
+//! - An epoch whose `catalog`, `built` or [`Work::is_restoring`] differs from its predecessor's, or that
+//!   [`Work::builds_on_finished_epochs`], begins only when all earlier epochs have finished.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
+use crate::kept::KeptId;
 use crate::results::{Failure, Question, Reply};
 use crate::runs::{Capture, RunChange, RunJob};
 use crate::status::FailingView;
@@ -38,6 +39,10 @@ pub trait Engine: Send {
 
     /// Runs level 0. `slices` are the blocks of [`Work::all_inputs`], in that order.
     fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Step, Halt>;
+
+    /// Copies the state of resumed views out of owned vnodes of a kept checkpoint. It is called right after
+    /// [`Engine::begin`], for each of the epoch's [`Work::restores`].
+    fn restore(&mut self, epoch: Epoch, kept: KeptId, loads: &[Load]) -> Result<(), Halt>;
 
     /// Runs a deeper level on what all workers, this one included, sent to it. The payloads come in any order.
     fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt>;

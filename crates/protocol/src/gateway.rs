@@ -174,6 +174,8 @@ pub struct PoolRules {
     pub replicates: bool,
     /// What it can't stop without losing acknowledged rows.
     pub irreplaceable: Irreplaceable,
+    /// Its views that read a table with a retention.
+    pub forgetful: Vec<crate::kept::Forgetful>,
 }
 
 /// The views that can't be built again, because a retention deletes their input, and all that they read.
@@ -209,6 +211,7 @@ pub enum BuildChange {
         replay: Vec<TableId>,
         /// The tables behind the keyed tables and older views that are read. Their size paces the build.
         scan: Vec<TableId>,
+        resumed: crate::kept::Resumed,
     },
     /// The views of the running build were all dropped. If it has ended meanwhile, the verdict is `Conflict`.
     Cancel,

@@ -8,6 +8,7 @@ pub mod engine;
 pub mod gateway;
 mod ids;
 pub mod index;
+pub mod kept;
 mod numbering;
 mod objects;
 pub mod peer;

@@ -40,6 +40,7 @@ pub struct Status {
     pub build: Option<BuildStatus>,
     /// Of the builds that have ended.
     pub coverage: Vec<Coverage>,
+    pub kept: Vec<crate::kept::Kept>,
     /// What holds ingestion back, if anything does.
     pub bottleneck: Option<String>,
     /// What an operator should look at, such as a damaged object by its name.

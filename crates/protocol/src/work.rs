@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::kept::Restore;
 use crate::{CatalogRef, CatalogVersion, Epoch, Extent, TableId, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +41,17 @@ pub struct Input {
     pub position: u64,
     /// The table's watermark in the epoch that sealed it. Rows behind it are late.
     pub watermark: Option<Timestamp>,
+    /// Set if it is an old input that is fed to a build.
+    pub replayed: Option<Replayed>,
+}
+
+/// Tells which of a build's views an old input is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replayed {
+    /// The time of the epoch that sealed it. A resumed view takes only what it has missed.
+    pub sealed: Timestamp,
+    /// Whether the views that are built from nothing take it.
+    pub is_retained: bool,
 }
 
 /// The batches that were sealed into one epoch. A view answers for what one batch costs it, and not for their number.
@@ -80,7 +92,7 @@ impl Batches {
 
 /// One epoch's share of feeding old data to new views. Over the steps of a build, every retained input from before its
 /// catalog version, and every vnode, comes exactly once.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BuildStep {
     /// The catalog version that started the build. Its first epoch has the first step.
     pub version: CatalogVersion,
@@ -90,6 +102,9 @@ pub struct BuildStep {
     pub vnodes: Range<u16>,
     /// About how many rows those have. It is only for admission.
     pub scanned_rows: u64,
+    /// A build that resumes views begins with steps that only copy their state. Those have `Some`, if need be with nothing
+    /// to copy. No live input reaches the build meanwhile, since later steps feed it as old input.
+    pub restores: Option<Vec<Restore>>,
     /// With this step the new views are complete: they are exact at this epoch and from then on.
     pub last: bool,
 }
@@ -98,7 +113,7 @@ pub struct BuildStep {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Work {
     pub epoch: Epoch,
-    /// The value of `now()`. It never decreases.
+    /// The value of `now()`. It increases with each epoch.
     pub time: Timestamp,
     pub catalog: CatalogRef,
     /// Of each table that has one. They come from earlier epochs' rows, and never decrease.
@@ -125,7 +140,16 @@ impl Work {
     /// Whether its build step needs all earlier epochs to have finished: it reads their state, or it completes the views.
     /// Any other step only adds input, and overlaps with earlier epochs as live input does.
     pub fn builds_on_finished_epochs(&self) -> bool {
-        self.build.as_ref().is_some_and(|step| step.last || !step.vnodes.is_empty())
+        self.build.as_ref().is_some_and(|step| step.last || !step.vnodes.is_empty()) || !self.restores().is_empty()
+    }
+
+    /// Whether its build has yet to copy all the state of the views that it resumes.
+    pub fn is_restoring(&self) -> bool {
+        self.build.as_ref().is_some_and(|step| step.restores.is_some())
+    }
+
+    pub fn restores(&self) -> &[Restore] {
+        self.build.as_ref().and_then(|step| step.restores.as_deref()).unwrap_or_default()
     }
 
     /// The live inputs, then the build's.

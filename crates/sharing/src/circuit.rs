@@ -121,7 +121,7 @@ pub fn fuse(circuit: &Circuit, next: &mut NodeId) -> Graph {
     }
     nodes.extend(selects.into_nodes(Task::Select, Selection::types));
     nodes.extend(partials.into_nodes(Task::Partials, |_| Partial::TYPES.to_vec()));
-    Graph { nodes, contents: BTreeMap::new(), next: *next }
+    Graph { nodes, next: *next, ..Graph::default() }
 }
 
 pub fn split(graph: &Graph) -> Circuit {

@@ -22,6 +22,7 @@ pub mod narrowing;
 mod normalize;
 mod pools;
 mod predicates;
+mod resume;
 mod scaffolding;
 mod shared_rankings;
 mod sources;
@@ -32,7 +33,8 @@ use freshet_plan::{Catalog, Graph, NodeId, Plan, Stream};
 
 pub use explain::{Describe, explain, explain_with};
 pub use pools::{WouldLoseRows, update_pools};
-pub use update::{plans, update};
+pub use resume::{Resumable, lacks_kept};
+pub use update::{plans, update, update_resuming};
 
 /// The graph of one query by itself, and the stream of its result. Tables and views stay leaves, for the caller to feed.
 pub fn lower(plan: &Plan) -> (Graph, Stream) {

@@ -1,4 +1,4 @@
-//! Gives each pool its views, and has [`update`] plan each pool's graph by itself.
+//! Gives each pool its views, and has [`update_resuming`] plan each pool's graph by itself.
 //!
 //! A pool computes the views that name it, and all that they read, so it never waits for another pool. A view that is
 //! moved stays in its old pools, as [`Purpose::Leaving`], until a later version takes it out of them.
@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{Catalog, Op, Plan, PoolDataflow, Purpose, Relation, Replica, View};
 use freshet_protocol::gateway::{BuildChange, BuildChanges, Irreplaceable, PoolRules};
+use freshet_protocol::kept::Forgetful;
 use freshet_protocol::{DEFAULT_POOL, Name, TableId, ViewId};
 
-use crate::update;
+use crate::{Resumable, update_resuming};
 
 /// A pool would have to build a view again from a table that may no longer have all that the view covers.
 #[derive(Debug, PartialEq)]
@@ -27,11 +28,15 @@ pub fn update_pools(
     new: &mut Catalog,
     is_building: impl Fn(&str) -> bool,
     stopped: impl Fn(&str) -> Vec<ViewId>,
+    kept: &[Resumable],
 ) -> Result<(BuildChanges, Vec<PoolRules>), WouldLoseRows> {
     place_views(old, new)?;
     let mut by_pool = BTreeMap::new();
     if old.pools.replicas.is_empty() && new.pools.replicas.is_empty() {
-        by_pool.insert(DEFAULT_POOL.into(), update(old, new, is_building(DEFAULT_POOL), &stopped(DEFAULT_POOL)));
+        by_pool.insert(
+            DEFAULT_POOL.into(),
+            update_resuming(old, new, is_building(DEFAULT_POOL), &stopped(DEFAULT_POOL), kept),
+        );
     } else {
         let replicas = [old, &*new].into_iter().flat_map(|catalog| catalog.pools.replicas.values().flatten());
         let pools: BTreeSet<Name> = replicas.map(|replica| replica.pool.clone()).chain([DEFAULT_POOL.into()]).collect();
@@ -39,7 +44,8 @@ pub fn update_pools(
         for pool in pools {
             let (mut before, mut after) = (old.clone().into_pool(&pool), new.clone().into_pool(&pool));
             before.graph.next = next_node;
-            by_pool.insert(pool.clone(), update(&before, &mut after, is_building(&pool), &stopped(&pool)));
+            by_pool
+                .insert(pool.clone(), update_resuming(&before, &mut after, is_building(&pool), &stopped(&pool), kept));
             next_node = after.graph.next;
             if *pool == *DEFAULT_POOL {
                 new.graph = after.graph;
@@ -138,6 +144,34 @@ fn irreplaceable(catalog: &Catalog, views: impl Iterator<Item = ViewId>) -> Irre
     Irreplaceable { views: views.into_iter().collect(), tables }
 }
 
+/// `None` unless the view's own plan reads a table with a retention, and the pool serves it. A copy that is only read by
+/// other views does not keep the view from counting as stopped.
+fn describe_forgetful(catalog: &Catalog, view: ViewId, pool: &Name) -> Option<Forgetful> {
+    forgetful_table(catalog, &catalog.views[&view].materialized.as_ref()?.plan)?;
+    catalog.serving_replicas(view).iter().find(|replica| replica.pool == *pool)?;
+    let since = |view| catalog.replicas(view).iter().find(|replica| replica.pool == *pool).map(|replica| replica.since);
+    let is_view = |source| if let Relation::View(view) = source { since(view).map(|_| view) } else { None };
+    let sources: Vec<ViewId> = catalog.sources_of(view).into_iter().filter_map(is_view).collect();
+    let mut tables = BTreeMap::new();
+    for reader in sources.iter().copied().chain([view]) {
+        for source in catalog.sources_of(reader) {
+            if let (Relation::Table(table), Some(since)) = (source, since(reader)) {
+                tables.entry(table).and_modify(|least| *least = since.min(*least)).or_insert(since);
+            }
+        }
+    }
+    let is_left_stopped = sources.iter().chain([&view]).any(|view| catalog.left_stopped.contains_key(view));
+    Some(Forgetful {
+        view,
+        origin: catalog.origin(view),
+        since: since(view)?,
+        is_left_stopped,
+        sources,
+        tables,
+        logged: catalog.logged_tables(view).into_iter().collect(),
+    })
+}
+
 fn rules(catalog: &Catalog) -> Vec<PoolRules> {
     // For each pool its views, and whether another pool serves one that it serves too.
     let mut pools: BTreeMap<Name, (Vec<ViewId>, bool)> = BTreeMap::new();
@@ -160,7 +194,8 @@ fn rules(catalog: &Catalog) -> Vec<PoolRules> {
     let rules = |(name, (views, replicates)): (Name, (Vec<ViewId>, bool))| PoolRules {
         settings: catalog.pools.settings.get(&name).copied().unwrap_or_default(),
         irreplaceable: irreplaceable(catalog, views.iter().copied().filter(|view| forgetful.contains(view))),
-        versions: views.iter().map(|view| catalog.views[view].created).collect(),
+        versions: views.iter().map(|view| catalog.covers_as_of(*view)).collect(),
+        forgetful: views.iter().filter_map(|view| describe_forgetful(catalog, *view, &name)).collect(),
         views: views.into_iter().collect(),
         replicates,
         name,

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use freshet_plan::{Catalog, Fingerprint, NodeId, Op, Task};
+use freshet_plan::{Catalog, Fingerprint, NodeId, Op, Seed, Task};
 use freshet_protocol::TableId;
 use freshet_protocol::gateway::BuildChange;
+use freshet_protocol::kept::Resumed;
 
 use crate::circuit::{Circuit, Edge, Part, Via, upstream};
 use crate::draft::Draft;
@@ -68,17 +69,18 @@ pub fn without_gates(scaffolding: &Circuit) -> Circuit {
 }
 
 /// Says what the gates need to be fed.
-pub fn start(catalog: &Catalog, scaffolding: &Circuit) -> BuildChange {
+pub fn start(catalog: &Catalog, scaffolding: &Circuit, seeds: &[Seed], resumed: Resumed) -> BuildChange {
     let (mut replay, mut scan) = (BTreeSet::new(), BTreeSet::new());
     let table = |id: &NodeId| -> Option<TableId> {
         if let Task::Op(Op::Table(table) | Op::Late(table)) = scaffolding[id].task { Some(table) } else { None }
     };
-    let gated = scaffolding.values().filter(|part| part.task == Task::Gate).map(|gate| gate.inputs[0].from);
-    for from in gated {
+    let is_resumed = |id| seeds.iter().any(|seed| seed.logs.contains_key(id));
+    let gates = scaffolding.iter().filter(|(id, part)| part.task == Task::Gate && !is_resumed(*id));
+    for from in gates.map(|(_, gate)| gate.inputs[0].from) {
         match table(&from) {
             Some(table) if catalog.tables[&table].key.is_none() => drop(replay.insert(table)),
             _ => scan.extend(upstream([from], scaffolding).iter().filter_map(table)),
         }
     }
-    BuildChange::Start { replay: replay.into_iter().collect(), scan: scan.into_iter().collect() }
+    BuildChange::Start { replay: replay.into_iter().collect(), scan: scan.into_iter().collect(), resumed }
 }

@@ -12,9 +12,10 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use freshet_plan::{Build, Catalog, Fingerprint, Graph, NodeId, Op, Plan, Task};
+use freshet_plan::{Build, Catalog, Fingerprint, Graph, NodeId, Op, Plan, Seed, Task};
 use freshet_protocol::ViewId;
 use freshet_protocol::gateway::BuildChange;
+use freshet_protocol::kept::Resumed;
 
 use crate::circuit::{Circuit, Edge, Part, Via, fuse, prune, split, upstream};
 use crate::crowds::Crowds;
@@ -23,12 +24,25 @@ use crate::draft::{Draft, draft};
 use crate::narrowing::without_narrowed;
 use crate::normalize;
 use crate::predicates::{ALTERNATIVES_MAX, alternatives};
+use crate::resume::{Group, Resumable, Site, groups};
 use crate::scaffolding::{erect, start, without_gates};
 use crate::sources::{Sources, fingerprint};
 use crate::star::Star;
 
-/// Sets `graph` and `build` for the views of `new`. The state of `stopped` views is gone, so nobody shares it.
+/// As [`update_resuming`] where nothing is kept.
 pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped: &[ViewId]) -> BuildChange {
+    update_resuming(old, new, old_build_running, stopped, &[])
+}
+
+/// Sets `graph` and `build` for the views of `new`. The workers have no state of `stopped` views, so nobody shares it.
+/// Resumed views go on from what is `kept` of them.
+pub fn update_resuming(
+    old: &Catalog,
+    new: &mut Catalog,
+    old_build_running: bool,
+    stopped: &[ViewId],
+    kept: &[Resumable],
+) -> BuildChange {
     let unshared = without_narrowed(old, old_build_running, &old.with_readers(stopped));
     let old = unshared.as_ref().unwrap_or(old);
     let fresh: Vec<ViewId> = materialized(new).map(|(id, _)| id).filter(|id| !old.views.contains_key(id)).collect();
@@ -64,26 +78,44 @@ pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped
                 change.circuit = without_gates(&scaffolding);
                 change.contents = build.graph.contents.clone();
             }
-            (Some((build.version, scaffolding)), BuildChange::Keep)
+            (Some((build.version, scaffolding, build.seeds.clone())), BuildChange::Keep)
         }
         _ => {
+            let groups = groups(old, new, kept);
+            let resumed_views: BTreeSet<ViewId> = groups.iter().flat_map(|group| &group.views).copied().collect();
             let scaffolding = if !fresh.is_empty() || new.statistics != old.statistics {
+                change.add_bare_sinks(new, &resumed_views);
+                let fresh: Vec<ViewId> = fresh.iter().copied().filter(|id| !resumed_views.contains(id)).collect();
                 Some(change.replan(new, &fresh, &old.with_readers(stopped)))
             } else if stopped.is_empty() {
                 change.narrow(new, is_live)
             } else {
                 None
             };
-            let verdict = scaffolding.as_ref().map_or(BuildChange::Keep, |scaffolding| start(new, scaffolding));
-            (scaffolding.map(|scaffolding| (new.version, scaffolding)), verdict)
+            scaffolding.map_or((None, BuildChange::Keep), |mut scaffolding| {
+                let (Change { circuit, placed_as, next, .. }, mut resumed) = (&mut change, Resumed::default());
+                let graft = |group: &Group| {
+                    group.graft(Site {
+                        catalog: new,
+                        circuit,
+                        scaffolding: &mut scaffolding,
+                        placed_as,
+                        next,
+                        resumed: &mut resumed,
+                    })
+                };
+                let seeds: Vec<Seed> = groups.iter().map(graft).collect();
+                let verdict = start(new, &scaffolding, &seeds, resumed);
+                (Some((new.version, scaffolding, seeds)), verdict)
+            })
         }
     };
 
     let mut circuit = std::mem::take(&mut change.circuit);
     prune(&mut circuit, |_, task| is_live(task));
-    let build = build.map(|(version, mut scaffolding)| {
+    let build = build.map(|(version, mut scaffolding, seeds)| {
         prune(&mut scaffolding, |id, task| is_live(task) || circuit.contains_key(&id));
-        Build { version, graph: change.graph(&scaffolding) }
+        Build { version, graph: change.graph(&scaffolding), seeds }
     });
     (new.graph, new.build) = (change.graph(&circuit), build);
     verdict
@@ -100,12 +132,29 @@ pub fn plans(catalog: &Catalog) -> Fingerprint {
 struct Change {
     circuit: Circuit,
     contents: BTreeMap<NodeId, Fingerprint>,
+    placed_as: BTreeMap<NodeId, NodeId>,
     next: NodeId,
 }
 
 impl Change {
     fn of(graph: &Graph, next: NodeId, catalog: &Catalog) -> Self {
-        Self { circuit: without_dropped_tables(graph, catalog), contents: graph.contents.clone(), next }
+        Self {
+            circuit: without_dropped_tables(graph, catalog),
+            contents: graph.contents.clone(),
+            placed_as: graph.placed_as.clone(),
+            next,
+        }
+    }
+
+    /// Adds the sinks of resumed views without their inputs, so that their readers are planned as those of older views.
+    fn add_bare_sinks(&mut self, catalog: &Catalog, views: &BTreeSet<ViewId>) {
+        for (contents, part) in draft_of(catalog, &Vec::from_iter(views.iter().copied()), &mut Crowds::default()) {
+            if matches!(part.task, Task::Sink(_)) {
+                let id = self.next.take();
+                self.contents.insert(id, contents);
+                self.circuit.insert(id, Part::new(part.task, Vec::new(), part.outputs));
+            }
+        }
     }
 
     /// Replans the circuit if that frees a quarter of the joins that it replaces, and then returns as [`Self::replan`].
@@ -204,7 +253,12 @@ impl Change {
 
     fn graph(&mut self, circuit: &Circuit) -> Graph {
         let contents = self.contents.iter().filter(|(id, _)| circuit.contains_key(id));
-        Graph { contents: contents.map(|(id, contents)| (*id, *contents)).collect(), ..fuse(circuit, &mut self.next) }
+        let placed_as = self.placed_as.iter().filter(|(id, _)| circuit.contains_key(id));
+        Graph {
+            contents: contents.map(|(id, contents)| (*id, *contents)).collect(),
+            placed_as: placed_as.map(|(id, former)| (*id, *former)).collect(),
+            ..fuse(circuit, &mut self.next)
+        }
     }
 }
 
@@ -242,7 +296,7 @@ fn weight(circuit: &Circuit, id: &NodeId) -> usize {
     columns * part.inputs.iter().map(rows).sum::<usize>()
 }
 
-fn draft_of(catalog: &Catalog, views: &[ViewId], crowds: &mut Crowds) -> Draft {
+pub(crate) fn draft_of(catalog: &Catalog, views: &[ViewId], crowds: &mut Crowds) -> Draft {
     loop {
         let mut sources = Sources::default();
         std::mem::swap(&mut sources.crowds, crowds);
@@ -263,7 +317,7 @@ fn materialized(catalog: &Catalog) -> impl Iterator<Item = (ViewId, &Plan)> {
     catalog.views.iter().filter_map(|(id, view)| Some((*id, &view.materialized.as_ref()?.plan)))
 }
 
-fn forgets(catalog: &Catalog, plan: &Plan) -> bool {
+pub(crate) fn forgets(catalog: &Catalog, plan: &Plan) -> bool {
     match &plan.op {
         Op::Table(table) | Op::Late(table) => catalog.tables[table].retention.is_some(),
         _ => plan.inputs.iter().any(|input| forgets(catalog, input)),

@@ -31,6 +31,8 @@ pub struct History {
     pub published: BTreeMap<(Host, usize), Epoch>,
     /// The views that a reader was told had failed, and why.
     pub failures: BTreeMap<ViewId, String>,
+    /// The real engine that next runs a job hangs, and blames this view.
+    pub doomed: Option<ViewId>,
     /// How many backups were finished and checked.
     pub backups: usize,
     /// The fragile table's rows that were acknowledged. Its batches are not among the others: their producer judges them.

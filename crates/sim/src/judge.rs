@@ -137,7 +137,11 @@ impl<'a> Judge<'a> {
             .flat_map(|(seen, _)| &seen.replayed)
             .filter(|((of, _), input)| *of == pool && input.table == view.table);
         let epochs = replayed.map(|((_, part), input)| {
-            assert_eq!(*input, self.sealed[part].1, "an input was replayed otherwise than it was sealed");
+            assert_eq!(
+                Input { replayed: None, ..*input },
+                self.sealed[part].1,
+                "an input was replayed otherwise than it was sealed"
+            );
             self.sealed[part].0
         });
         let first = epochs.min().unwrap_or(start.epoch);

@@ -106,6 +106,17 @@ pub fn run_with_changes(seed: u64, workers: Option<usize>) -> Result<Changed, St
     simulate_real_engine(scenario, dice, sql::change_views)
 }
 
+/// As [`run_with_changes`], but views over a retention are stopped and resumed, and backups are taken. Gives how many
+/// were resumed.
+pub fn run_with_stops(seed: u64, workers: Option<usize>) -> Result<usize, String> {
+    let mut dice = Dice::new(seed);
+    let workers = Some(workers.unwrap_or(dice.within(2..7)));
+    let scenario = Scenario { spilling: seed % 2 == 1, runaways: true, ..Scenario::with_pools(&mut dice, workers) };
+    simulate_real_engine(scenario, dice, async |world, mut dice| {
+        join(sql::stop_and_resume(world, dice.fork()), clients::back_up(world, dice)).await.0
+    })
+}
+
 fn simulate_real_engine<T>(
     scenario: Scenario,
     mut dice: Dice,

@@ -41,6 +41,9 @@ struct Flags {
     /// Combine pools, runaways and spilling, on workers of unequal memory, some of which can't be dialed
     #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew"])]
     mixed: bool,
+    /// Stop and resume SQL views over a retention, on the real engine
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed"])]
+    stops: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
     workers: Option<usize>,
@@ -69,6 +72,7 @@ fn main() -> ExitCode {
         Flags { drill: true, .. } => drills(&flags),
         Flags { sql: true, .. } => storms_with_sql(&flags),
         Flags { changes: true, .. } => storms_with_changes(&flags),
+        Flags { stops: true, .. } => storms_with_stops(&flags),
         _ => storms(&flags),
     };
     println!("{failed} of {} seeds failed", flags.count);
@@ -115,6 +119,12 @@ fn storms(flags: &Flags) -> usize {
 }
 
 /// Returns how many failed.
+fn storms_with_stops(flags: &Flags) -> usize {
+    let passed = flags.run(freshet_sim::run_with_stops);
+    println!("{} views were resumed", passed.iter().map(|(_, resumed)| resumed).sum::<usize>());
+    flags.count as usize - passed.len()
+}
+
 fn storms_with_sql(flags: &Flags) -> usize {
     let passed = flags.run(freshet_sim::run_with_sql);
     println!("{} checked answers", passed.iter().map(|(_, checked)| checked).sum::<usize>());

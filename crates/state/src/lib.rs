@@ -13,6 +13,7 @@
 mod backlog;
 mod bag;
 mod compaction;
+mod copy;
 mod disk;
 mod entries;
 mod entry;

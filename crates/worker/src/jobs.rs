@@ -229,7 +229,13 @@ impl Worker {
             Runnable::Begin(work, fetched) => task(move |engine| {
                 let _span = tracing::info_span!("stage", epoch = %work.epoch, stage = 0).entered();
                 let ready = fetched.catalog.map_or(Ok(()), |catalog| engine.set_catalog(catalog));
-                Outcome::Ran(work.epoch, Level(0), ready.and_then(|()| engine.begin(&work, fetched.slices)))
+                let step = ready.and_then(|()| engine.begin(&work, fetched.slices)).and_then(|step| {
+                    for (kept, parcel) in fetched.restores {
+                        engine.restore(work.epoch, kept, &parcel.unpack()?)?;
+                    }
+                    Ok(step)
+                });
+                Outcome::Ran(work.epoch, Level(0), step)
             }),
             Runnable::Resume(epoch, level, arrivals) => task(move |engine| {
                 let _span = tracing::info_span!("stage", %epoch, stage = level.0).entered();

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use freshet_protocol::control::Sources;
 use freshet_protocol::engine::{Engine, Halt, Load};
 use freshet_protocol::index::{Chain, Index};
+use freshet_protocol::kept::{KeptId, Restore};
 use freshet_protocol::{Epoch, Extent, Vnode};
 use freshet_store::{Store, StoreError};
 use futures::future::{BoxFuture, try_join_all};
@@ -146,8 +147,24 @@ impl Loader {
 }
 
 impl Parcel {
-    /// Unpacks only now, so that what waits takes less memory, and the engine finds its sections in the cache.
+    /// Reads whole vnodes of a kept checkpoint.
+    pub async fn of_kept(store: &Store, restore: &Restore) -> Result<(KeptId, Parcel), StoreError> {
+        let parts = restore.sources.indexes.iter();
+        let chains = try_join_all(parts.map(|(index, vnodes)| read_chains(store.clone(), *index, vnodes.clone())));
+        let chains = chains.await?.concat();
+        let extents: Vec<Extent> = chains.iter().flat_map(|(_, chain)| &chain.links).copied().collect();
+        let mut links = store.read(&extents).await?.into_iter();
+        let vnodes =
+            chains.iter().map(|(vnode, chain)| (*vnode, None, links.by_ref().take(chain.links.len()).collect()));
+        Ok((restore.kept, Parcel { vnodes: vnodes.collect(), bytes: 0 }))
+    }
+
     pub fn deliver(self, engine: &mut dyn Engine) -> Result<(), Halt> {
+        engine.load(&self.unpack()?)
+    }
+
+    /// It is done last, so that what waits takes less memory, and the engine finds its sections in the cache.
+    pub fn unpack(self) -> Result<Vec<Load>, Halt> {
         let unpack = |(vnode, have, links): (Vnode, Option<Epoch>, Vec<Bytes>)| {
             let mut sections = Vec::new();
             let unpacked =
@@ -155,7 +172,7 @@ impl Parcel {
             unpacked.ok_or_else(|| Halt::Malformed(format!("a link of vnode {vnode} does not unpack")))?;
             Ok(Load { vnode, fresh: have.is_none(), sections })
         };
-        engine.load(&self.vnodes.into_iter().map(unpack).collect::<Result<Vec<_>, _>>()?)
+        self.vnodes.into_iter().map(unpack).collect()
     }
 }
 

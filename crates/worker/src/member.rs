@@ -14,12 +14,13 @@ use freshet_protocol::stop::{Evidence, Suspect};
 use freshet_protocol::{CatalogRef, Epoch};
 use freshet_store::{Store, StoreError};
 use futures::FutureExt;
-use futures::future::{AbortHandle, BoxFuture, try_join};
+use futures::future::{AbortHandle, BoxFuture, try_join_all, try_join3};
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
 use tracing::Instrument;
 
 use crate::checkpoint::Part;
+use crate::loader::Parcel;
 use crate::peers::Peers;
 use crate::pipeline::{Fetch, Fetched, Pipeline};
 use crate::spilling::Merging;
@@ -108,7 +109,12 @@ impl Member {
             suspect: None,
             assignment,
         };
-        let catalog = Fetch { epoch: checkpoint, slices: Vec::new(), catalog: Some(member.assignment.catalog) };
+        let catalog = Fetch {
+            epoch: checkpoint,
+            slices: Vec::new(),
+            catalog: Some(member.assignment.catalog),
+            restores: Vec::new(),
+        };
         member.fetch(store, catalog, Duration::ZERO);
         member
     }
@@ -129,8 +135,9 @@ impl Member {
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
             }
-            match try_join(store.read(&fetch.slices), read_catalog(&store, fetch.catalog)).await {
-                Ok((slices, catalog)) => Io::Fetched(fetch.epoch, Fetched { slices, catalog }),
+            let restores = try_join_all(fetch.restores.iter().map(|restore| Parcel::of_kept(&store, restore)));
+            match try_join3(store.read(&fetch.slices), read_catalog(&store, fetch.catalog), restores).await {
+                Ok((slices, catalog, restores)) => Io::Fetched(fetch.epoch, Fetched { slices, catalog, restores }),
                 Err(error) => Io::Unreadable(fetch, error),
             }
         };

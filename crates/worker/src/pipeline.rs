@@ -9,8 +9,11 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use freshet_exchange::Arrivals;
 use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
+use freshet_protocol::kept::{KeptId, Restore};
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Level, Timestamp};
+
+use crate::loader::Parcel;
 
 /// Epochs whose input is read or being read. A few more than may begin, so that the store's latency is hidden too.
 const FETCHED_EPOCHS_MAX: usize = 12;
@@ -21,15 +24,17 @@ pub struct Fetch {
     pub slices: Vec<Extent>,
     /// If it differs from the last epoch's.
     pub catalog: Option<CatalogRef>,
+    pub restores: Vec<Restore>,
 }
 
 pub struct Fetched {
     pub slices: Vec<Bytes>,
     pub catalog: Option<Bytes>,
+    pub restores: Vec<(KeptId, Parcel)>,
 }
 
 pub enum Runnable {
-    Begin(Work, Fetched),
+    Begin(Box<Work>, Fetched),
     Resume(Epoch, Level, Arrivals),
 }
 
@@ -71,8 +76,8 @@ impl Open {
 pub struct Pipeline {
     done: Epoch,
     open: VecDeque<Open>,
-    /// Of the newest epoch.
-    dataflow: (CatalogVersion, CatalogVersion),
+    /// The newest epoch's catalog, [`Work::built`] and [`Work::is_restoring`].
+    dataflow: (CatalogVersion, CatalogVersion, bool),
     /// The late rows of the generation so far, at each finished epoch that may yet be saved.
     late_rows: VecDeque<(Epoch, u64)>,
     /// The last epoch of the generation's trial. No other epoch runs beside one that is on trial.
@@ -85,7 +90,7 @@ impl Pipeline {
         Pipeline {
             done: checkpoint,
             open: VecDeque::new(),
-            dataflow: (catalog, built),
+            dataflow: (catalog, built, false),
             late_rows: VecDeque::new(),
             trial,
         }
@@ -115,7 +120,7 @@ impl Pipeline {
         if work.epoch.0 != self.done.0 + self.open.len() as u64 + 1 {
             return;
         }
-        let before = std::mem::replace(&mut self.dataflow, (work.catalog.version, work.built));
+        let before = std::mem::replace(&mut self.dataflow, (work.catalog.version, work.built, work.is_restoring()));
         let new_catalog = before.0 != self.dataflow.0;
         let meets_trial = self.trial.is_some_and(|last| work.epoch <= last.next());
         let alone = before != self.dataflow || meets_trial || work.builds_on_finished_epochs();
@@ -129,6 +134,7 @@ impl Pipeline {
             epoch: open.work.epoch,
             slices: open.work.all_inputs().map(|input| input.slice.extent).collect(),
             catalog: open.new_catalog.then_some(open.work.catalog),
+            restores: open.work.restores().to_vec(),
         })
     }
 
@@ -147,7 +153,7 @@ impl Pipeline {
                     let Stage::Fetched(fetched) = open.enter(Stage::Running(Level(0))) else {
                         unreachable!("just matched")
                     };
-                    return Some(Runnable::Begin(open.work.clone(), fetched));
+                    return Some(Runnable::Begin(Box::new(open.work.clone()), fetched));
                 }
                 Stage::Waiting(level) if in_turn(level) => {
                     if let Some(payloads) = take(epoch, level) {

@@ -49,6 +49,10 @@ impl Engine for Filled {
         unreachable!()
     }
 
+    fn restore(&mut self, _: Epoch, _: freshet_protocol::kept::KeptId, _: &[Load]) -> Result<(), Halt> {
+        unreachable!("no epoch runs")
+    }
+
     fn resume(&mut self, _: Epoch, _: Level, _: Vec<Bytes>) -> Result<Step, Halt> {
         unreachable!()
     }

@@ -312,6 +312,7 @@ mod tests {
                     views,
                     versions: Default::default(),
                     replicates: false,
+                    forgetful: Vec::new(),
                     irreplaceable,
                 }];
                 let object = ObjectKey { kind: Kind::Catalog, born: leader.ledger.sealed().epoch, nonce: 0 };
@@ -347,6 +348,7 @@ mod tests {
             views: [ViewId(1)].into_iter().collect(),
             versions: Default::default(),
             replicates: false,
+            forgetful: Vec::new(),
             irreplaceable: Default::default(),
         };
         let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };

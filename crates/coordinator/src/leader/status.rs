@@ -67,6 +67,7 @@ impl Leader {
             rebalances: ledger.state.rebalances.iter().cloned().collect(),
             build: self.build_status(),
             coverage: ledger.coverage.clone(),
+            kept: ledger.keep.iter().cloned().collect(),
             problems: problems.into_iter().take(PROBLEMS_MAX).collect(),
             pools,
             failing_views: self.failing_views(),

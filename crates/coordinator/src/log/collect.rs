@@ -14,7 +14,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use freshet_protocol::index::Index;
 use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
 use freshet_store::StoreError;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::{Ledger, Log, Page, PageRef, Position};
 
@@ -179,26 +179,34 @@ impl Collector {
 
     async fn survey(&self, ledger: &Ledger) -> Result<Live, StoreError> {
         let store = &self.log.store;
-        let parts: Vec<Extent> =
+        let kept = ledger.keep.checkpoints().map(|(_, checkpoint)| checkpoint);
+        let checkpoints: Vec<_> = ledger.pools().map(|pool| &pool.checkpoint).chain(kept).collect();
+        let current: BTreeSet<Extent> =
             ledger.pools().flat_map(|pool| &pool.checkpoint.parts).map(|(_, index)| *index).collect();
+        let steps = || ledger.steps.values().flat_map(|steps| steps.values());
+        let restores = steps().flat_map(|step| step.restores.iter().flatten());
+        let restored = restores.flat_map(|restore| &restore.sources.indexes).map(|(index, _)| *index);
+        let parts: BTreeSet<Extent> =
+            checkpoints.iter().flat_map(|it| &it.parts).map(|(_, index)| *index).chain(restored).collect();
         let mut live: BTreeSet<ObjectKey> = parts.iter().map(|index| index.object).collect();
-        let mut indexes = stream::iter(parts).map(|index| store.read_value::<Index>(index)).buffered(READS_MAX);
+        let read = |extent| store.read_value::<Index>(extent).map_ok(move |index| (extent, index));
+        let mut indexes = stream::iter(parts).map(read).buffered(READS_MAX);
         let mut merging_since = None;
-        while let Some(index) = indexes.try_next().await? {
-            merging_since = merging_since.into_iter().chain(index.merging_since).min();
+        while let Some((extent, index)) = indexes.try_next().await? {
+            // The merges of an older checkpoint have ended.
+            let merging = index.merging_since.filter(|_| current.contains(&extent));
+            merging_since = merging_since.into_iter().chain(merging).min();
             live.extend(index.objects());
         }
 
-        let catalogs =
-            ledger.recent.iter().map(|sealed| sealed.catalog).chain(ledger.pools().map(|pool| pool.checkpoint.catalog));
+        let catalogs = ledger.recent.iter().map(|sealed| sealed.catalog).chain(checkpoints.iter().map(|it| it.catalog));
         let catalogs = catalogs.chain(ledger.epochs.iter().map(|work| work.catalog));
         live.extend(catalogs.filter_map(|catalog| catalog.extent).map(|extent| extent.object));
 
         for work in &ledger.epochs {
             live.extend(work.all_inputs().map(|input| input.slice.extent.object));
         }
-        let steps = ledger.steps.values().flat_map(|steps| steps.values());
-        live.extend(steps.flat_map(|step| &step.inputs).map(|input| input.slice.extent.object));
+        live.extend(steps().flat_map(|step| &step.inputs).map(|input| input.slice.extent.object));
         live.extend(ledger.pools().flat_map(|pool| pool.held.inputs()).map(|input| input.slice.extent.object));
         live.extend(ledger.pages.iter().map(|page| page.extent.object));
         Ok(Live { objects: live, merging_since })

@@ -7,6 +7,7 @@ use std::time::Duration;
 use freshet_exchange::Routing;
 use freshet_protocol::control::{Identity, Topology};
 use freshet_protocol::gateway::{PoolRules, Sequence, TableRules, WriterId};
+use freshet_protocol::kept::{InputAfter, KeptId};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
 use freshet_protocol::stop::{StoppedTable, Trial};
@@ -141,7 +142,7 @@ impl LastWrite {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Build {
     pub version: CatalogVersion,
-    /// Its first epoch, from which the new views get live input, and that epoch's time, at which retention is judged.
+    /// The epoch from which the new views get live input, and the time of its first, at which retention is judged.
     pub since: Epoch,
     pub time: Timestamp,
     pub replay: Vec<TableId>,
@@ -156,6 +157,11 @@ pub struct Build {
     pub fed_rows: u64,
     /// The first epoch that was fed of each table.
     pub covers: Vec<(TableId, Epoch)>,
+    /// The kept checkpoints that resumed views are yet to be copied from, and the next vnode of those.
+    pub restoring: Vec<KeptId>,
+    pub next_restored_vnode: u16,
+    /// What resumed views have missed.
+    pub resumed_input: InputAfter,
 }
 
 /// Objects that together hold every vnode at one epoch.

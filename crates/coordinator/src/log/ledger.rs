@@ -10,6 +10,7 @@ use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{Epoch, Generation, Name, Numbering, TableId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::kept::Keep;
 use super::{Build, Entry, LastWrite, PageRef, PoolState, Reach, Record, Seal};
 
 /// Epochs whose time and catalog a gateway can still learn: longer than any subscriber can resume from.
@@ -48,6 +49,7 @@ pub struct Ledger {
     /// The build steps of `epochs`, by pool.
     pub steps: BTreeMap<Epoch, BTreeMap<Name, BuildStep>>,
     pub coverage: Vec<Coverage>,
+    pub keep: Keep,
     pub default_pool: PoolState,
     pub other_pools: BTreeMap<Name, PoolState>,
     /// Of the newest catalog.
@@ -81,6 +83,11 @@ impl Table {
         Some(sealed) > self.expired && self.rules.retention.is_none_or(|retention| now.since(sealed) < retention)
     }
 
+    /// The time up to which its inputs have expired by `now`.
+    pub fn expired_at(&self, now: Timestamp) -> Option<Timestamp> {
+        self.expired.max(self.rules.retention.map(|retention| now - retention))
+    }
+
     /// The same table under the rules of a catalog that begins at this time.
     fn with_rules(self, rules: TableRules, now: Timestamp) -> Table {
         let replaced = self.rules.retention.filter(|_| rules.retention != self.rules.retention);
@@ -103,10 +110,11 @@ impl Ledger {
         self.epochs.range(self.epochs.partition_point(|work| work.epoch <= epoch)..)
     }
 
-    /// Whether a view that is being built, or is yet to be made, may need this input.
+    /// Whether a view that is being built, or is yet to be made or resumed, may need this input.
     pub fn retains(&self, table: TableId, sealed: Timestamp) -> bool {
         let now = self.builds.values().map(|build| build.time).min().unwrap_or_else(|| self.sealed().time);
-        self.tables.get(&table).is_some_and(|table| table.retains(sealed, now))
+        let mut kept = self.keep.iter().map(|kept| &kept.input).chain(self.builds.values().map(|it| &it.resumed_input));
+        self.tables.get(&table).is_some_and(|it| it.retains(sealed, now) || kept.any(|it| it.includes(table, sealed)))
     }
 
     pub fn apply(&mut self, entry: &Entry) {
@@ -118,6 +126,8 @@ impl Ledger {
         self.term = entry.term;
         self.leader.clone_from(&entry.leader);
         for record in &entry.records {
+            let changes_pools = matches!(record, Record::Pool(..) | Record::Seal(Seal { pools: Some(_), .. }));
+            let saved = changes_pools.then(|| self.saved_views());
             match record {
                 Record::Seal(seal) => self.seal(seal),
                 Record::Pool(name, record) => self.apply_to_pool(name, record),
@@ -139,6 +149,7 @@ impl Ledger {
                     self.pages = pages;
                 }
             }
+            saved.inspect(|saved| self.keep_unsaved_views(saved));
         }
     }
 

@@ -16,6 +16,7 @@ mod collect;
 mod entry;
 mod held;
 mod history;
+mod kept;
 mod latency;
 mod ledger;
 mod pool;

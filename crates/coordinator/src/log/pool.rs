@@ -346,6 +346,7 @@ mod tests {
                 views,
                 versions: Default::default(),
                 replicates: false,
+                forgetful: Vec::new(),
                 irreplaceable: Default::default(),
             };
             ledger.set_pool_rules(&[rules], &Work { epoch: Epoch(epoch), ..Work::default() });
@@ -370,9 +371,10 @@ mod tests {
         };
         Arc::make_mut(&mut pool.members).workers.push(worker);
         assert!(!ledger.pool(&name).is_awaited());
-        ledger
-            .builds
-            .insert(name.clone(), Builder::default().start(&ledger, Default::default(), Default::default(), &[], &[]));
+        ledger.builds.insert(
+            name.clone(),
+            Builder::default().start(&ledger, Default::default(), Default::default(), &[], &[], &Default::default()),
+        );
         assert!(ledger.pool(&name).is_awaited());
         ledger.apply_to_pool(&name, &PoolRecord::Opened(Vec::new()));
         assert!(!ledger.pool(&name).paces_build());
@@ -398,6 +400,7 @@ mod tests {
                 views: Default::default(),
                 versions: Default::default(),
                 replicates: false,
+                forgetful: Vec::new(),
             });
             it.apply(PoolRecord::Opened(Vec::new()));
             it.write();
@@ -427,7 +430,14 @@ mod tests {
             let epoch = Epoch(self.0.epochs.len() as u64 + 1);
             let object = ObjectKey { kind: Kind::Segment, born: epoch, nonce: 0 };
             let slice = Slice { extent: Extent { object, offset: 0, len: 1 }, rows: epoch.0 as u32, bytes: 0 };
-            let input = Input { table: TABLE, operation: Operation::Insert, slice, position: 0, watermark: None };
+            let input = Input {
+                table: TABLE,
+                operation: Operation::Insert,
+                slice,
+                position: 0,
+                watermark: None,
+                replayed: None,
+            };
             let work = Work { epoch, inputs: vec![input], ..Work::default() };
             self.0.feed_held(&self.0.tables_to_feed(), &work);
             self.0.epochs.push_back(work.into());

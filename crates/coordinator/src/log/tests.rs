@@ -6,9 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::{PoolRules, TableRules};
+use freshet_protocol::kept::{Forgetful, Resumed};
+use freshet_protocol::results::Failure;
 use freshet_protocol::status::Coverage;
+use freshet_protocol::stop::StoppedTable;
 use freshet_protocol::work::{Input, Operation, Slice, Work};
-use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Kind, ObjectKey, TableId, Term, Timestamp};
+use freshet_protocol::{
+    CatalogRef, CatalogVersion, DEFAULT_POOL, Epoch, Extent, Generation, Kind, ObjectKey, TableId, Term, Timestamp,
+    ViewId,
+};
 use freshet_store::{Block, Found, Identity, LeaderHint};
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
@@ -17,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::*;
 use crate::Config;
 use crate::leader::Leader;
+use crate::seal::Builder;
 
 const TABLE: TableId = TableId(1);
 const ORPHAN_EPOCHS: u64 = 8;
@@ -61,7 +68,14 @@ impl Writer {
     fn next_seal(&self, extent: Extent) -> Seal {
         let (epoch, catalog) = (self.ledger.sealed().epoch.next(), self.ledger.sealed().catalog);
         let (slice, built) = (Slice { extent, rows: 1, bytes: 0 }, CatalogVersion(0));
-        let inputs = vec![Input { table: TABLE, operation: Operation::Insert, slice, position: 0, watermark: None }];
+        let inputs = vec![Input {
+            table: TABLE,
+            operation: Operation::Insert,
+            slice,
+            position: 0,
+            watermark: None,
+            replayed: None,
+        }];
         let time = Timestamp(0) + Duration::from_secs(epoch.0);
         let work = Work { epoch, time, catalog, inputs, built, ..Work::default() };
         let retention = self.retention;
@@ -90,7 +104,7 @@ impl Writer {
             self.append(vec![Record::Seal(self.next_seal(extent))]).await.unwrap();
         }
         let checkpoint = Checkpoint { epoch: self.ledger.sealed().epoch, ..Checkpoint::default() };
-        let record = Record::Pool(freshet_protocol::DEFAULT_POOL.into(), PoolRecord::Checkpoint(checkpoint.into()));
+        let record = Record::Pool(DEFAULT_POOL.into(), PoolRecord::Checkpoint(checkpoint.into()));
         self.append(vec![record]).await.unwrap();
         keys
     }
@@ -421,7 +435,7 @@ async fn unseen_copy_takes_batch() {
         for record in [
             Record::Seal(writer.next_seal(elsewhere(Kind::Segment))),
             Record::Seal(catalog),
-            Record::Pool(freshet_protocol::DEFAULT_POOL.into(), PoolRecord::Checkpoint(checkpoint.into())),
+            Record::Pool(DEFAULT_POOL.into(), PoolRecord::Checkpoint(checkpoint.into())),
             Record::Paged(PageRef { extent: elsewhere(Kind::History), ..writer.write_page().await }),
         ] {
             assert!(matches!(writer.append(vec![record]).await, Err(StoreError::Replaced(_))));
@@ -475,6 +489,7 @@ async fn coverage_outlives_its_views() {
         views: Default::default(),
         versions: [CatalogVersion(2)].into(),
         replicates: false,
+        forgetful: Vec::new(),
         irreplaceable: Default::default(),
     };
     let seal = Seal { pools: Some(vec![rules]), ..writer.next_seal(writer.segment(Epoch(1)).await) };
@@ -494,4 +509,95 @@ async fn retired_markers_fill_directory() {
     assert_eq!([writer.log.numbers(RETIRED_ERAS).await, writer.log.numbers(RETIRED).await], [[0, 1], [8, 9]]);
     assert_eq!(writer.log.append(stalled, &entry).await, Ok(false));
     assert_eq!(writer.log.load().await.as_ref(), Ok(&writer.ledger));
+}
+
+/// A leader whose default pool has one view over the table, which has a retention of two epochs.
+struct Keeping(Writer);
+
+impl Keeping {
+    const VIEW: ViewId = ViewId(2);
+
+    async fn new() -> Keeping {
+        let mut it = Keeping(Writer { retention: Some(Duration::from_secs(2)), ..Writer::over(in_memory()).await });
+        let tables = [(TABLE, CatalogVersion(0))].into();
+        let view =
+            Forgetful { view: Self::VIEW, origin: Self::VIEW, tables, logged: vec![TABLE], ..Forgetful::default() };
+        it.set_views(vec![Forgetful { sources: vec![ViewId(1)], ..view }]).await;
+        it
+    }
+
+    async fn set_views(&mut self, forgetful: Vec<Forgetful>) {
+        let (name, views) = (DEFAULT_POOL.into(), forgetful.iter().map(|view| view.view).collect());
+        let (settings, versions, irreplaceable) = Default::default();
+        let rules = PoolRules { name, settings, views, versions, replicates: false, irreplaceable, forgetful };
+        let extent = self.0.segment(self.0.ledger.sealed().epoch).await;
+        let seal = Seal { pools: Some(vec![rules]), ..self.0.next_seal(extent) };
+        self.0.append(vec![Record::Seal(seal)]).await.unwrap();
+    }
+
+    async fn record(&mut self, record: PoolRecord) {
+        self.0.append(vec![Record::Pool(DEFAULT_POOL.into(), record)]).await.unwrap();
+    }
+
+    /// Logs a checkpoint of the last epoch that has an object, and gives that.
+    async fn save(&mut self) -> ObjectKey {
+        let epoch = self.0.ledger.sealed().epoch;
+        let mut object = self.0.log.store.object(Kind::State, epoch);
+        let index = object.push(Block::of(&freshet_protocol::index::Index::default()));
+        let (key, parts) = (index.object, vec![("w".into(), index)]);
+        self.0.log.store.put(object).await;
+        self.record(PoolRecord::Checkpoint(Checkpoint { epoch, parts, ..Checkpoint::default() }.into())).await;
+        key
+    }
+
+    /// Lets all input so far pass its retention, and gives what the store must keep then.
+    async fn live_later(&mut self) -> BTreeSet<ObjectKey> {
+        self.0.seal(5).await;
+        self.0.page().await;
+        Collector::new(self.0.log.clone(), ORPHAN_EPOCHS).live(&self.0.ledger).await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_stopped_view_keeps_its_last_checkpoint_and_the_input_since_until_it_is_dropped() {
+    let stop = |view| Members { stopped: vec![Failure::out_of_memory(view)], ..Members::default() };
+    let (code, message, generation, version) = Default::default();
+    let table = StoppedTable { table: TABLE, code, message, generation, version, resumed: Some(version) };
+    for members in [stop(Keeping::VIEW), stop(ViewId(1)), Members { stopped_tables: vec![table], ..Members::default() }]
+    {
+        let mut it = Keeping::new().await;
+        let before = it.0.seal(3).await;
+        let checkpoint = it.save().await;
+        assert_eq!(it.0.ledger.keep.iter().count(), 0);
+        it.record(PoolRecord::Members(Members { generation: Generation(1), ..members }.into())).await;
+        let mut kept = it.0.seal(3).await;
+        kept.insert(checkpoint);
+        let live = it.live_later().await;
+        assert!(live.is_superset(&kept) && live.is_disjoint(&before));
+        it.set_views(Vec::new()).await;
+        assert!(it.live_later().await.is_disjoint(&kept));
+    }
+}
+
+#[tokio::test]
+async fn a_kept_checkpoint_stays_while_any_pool_has_yet_to_copy_from_it() {
+    let mut it = Keeping::new().await;
+    let checkpoint = it.save().await;
+    let stopped = vec![Failure::out_of_memory(Keeping::VIEW)];
+    it.record(PoolRecord::Members(Members { generation: Generation(1), stopped, ..Members::default() }.into())).await;
+    let kept = it.0.ledger.keep.iter().next().unwrap().id;
+    let resumed = Resumed { views: [(Keeping::VIEW, kept)].into(), ..Resumed::default() };
+
+    // The default pool has saved the resumed view, and another pool has not begun.
+    let mut ledger = it.0.ledger.clone();
+    let build = Builder::default().start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[], &resumed);
+    ledger.builds.insert("side".into(), build);
+    ledger.default_pool.checkpoint = Arc::default();
+    ledger.pool_rules[0].forgetful[0].view = ViewId(3);
+    let collector = Collector::new(it.0.log.clone(), ORPHAN_EPOCHS);
+    for is_building in [true, false] {
+        ledger.builds.retain(|_, _| is_building);
+        ledger.keep_unsaved_views(&ledger.saved_views());
+        assert_eq!(collector.live(&ledger).await.unwrap().contains(&checkpoint), is_building);
+    }
 }

@@ -387,7 +387,14 @@ mod tests {
         let now = Instant::now();
         let mut admission = admission_after(&[(3, 0.0, 0.1)], 0.1);
         let version = Default::default();
-        let step = BuildStep { version, inputs: Vec::new(), vnodes: 0..100, scanned_rows: 100_000, last: false };
+        let step = BuildStep {
+            version,
+            inputs: Vec::new(),
+            vnodes: 0..100,
+            scanned_rows: 100_000,
+            restores: None,
+            last: false,
+        };
         admission.sealed(now, &Work { epoch: Epoch(2), build: Some(step), ..Work::default() });
         admission.saved(Epoch(2), 0.1);
         assert!(admission.rows_that_fit() > 100_000.0);

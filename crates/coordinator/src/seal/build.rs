@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::{BuildChange, BuildChanges};
-use freshet_protocol::work::{BuildStep, Input};
-use freshet_protocol::{CatalogRef, Epoch, Extent, Name, TableId, Timestamp, VNODES, ViewId};
+use freshet_protocol::kept::{Restore, Resumed};
+use freshet_protocol::work::{BuildStep, Input, Replayed};
+use freshet_protocol::{CatalogRef, Epoch, Extent, Name, TableId, Timestamp, VNODES, ViewId, Vnode};
 use tokio::time::Instant;
 
 use crate::log::{Build, Ledger, Page, PageRef, PastEpoch};
@@ -24,6 +25,10 @@ const STEP_VNODES_BY_BYTES_MIN: u64 = 64;
 const STEP_TIME: Duration = Duration::from_millis(350);
 /// Epochs that took longer than this before the build were waiting in a queue, and count as having taken this long.
 const USUAL_LATENCY_MAX: Duration = Duration::from_millis(800);
+/// Nothing tells how large a resumed view's state is, so a vnode of it counts as this many rows, and time sizes the steps.
+const RESTORED_VNODE_ROWS: u64 = 500;
+/// A worker reads its part of so many vnodes of a kept checkpoint at once, with the state of all other views in them.
+const RESTORED_VNODES_MAX: u64 = 256;
 
 /// The builder of each pool.
 #[derive(Default)]
@@ -69,8 +74,8 @@ impl Builders {
             match change {
                 BuildChange::Keep => {}
                 BuildChange::Cancel => _ = builds.remove(pool),
-                BuildChange::Start { replay, scan } => {
-                    let build = self.of(pool).start(ledger, catalog, time, replay, scan);
+                BuildChange::Start { replay, scan, resumed } => {
+                    let build = self.of(pool).start(ledger, catalog, time, replay, scan, resumed);
                     builds.insert(pool.clone(), Build { ends_with_others: changes.end_together, ..build });
                 }
             }
@@ -89,6 +94,10 @@ impl Builders {
         let mut steps = BTreeMap::new();
         for (pool, mut build) in builds {
             let step = if may_feed { self.of(&pool).step(now, ledger, &mut build) } else { build.empty_step() };
+            if step.restores.is_some() {
+                // This epoch's input does not reach the build live, so it is fed as old input.
+                build.since = ledger.sealed().epoch.next().next();
+            }
             steps.insert(pool, (step, build));
         }
         let unfinished: Vec<_> = steps.values().filter(|(step, _)| !step.last).map(|(step, _)| step.version).collect();
@@ -144,11 +153,18 @@ impl Build {
             inputs: Vec::new(),
             vnodes: self.next_vnode..self.next_vnode,
             scanned_rows: 0,
+            restores: (!self.restoring.is_empty()).then(Vec::new),
             last: false,
         }
     }
 
     fn needs(&self, ledger: &Ledger, table: TableId, sealed: Timestamp) -> bool {
+        self.retains(ledger, table, sealed)
+            || self.resumed_input.includes(table, sealed) && ledger.tables.contains_key(&table)
+    }
+
+    /// Whether the views that are built from nothing cover this input.
+    fn retains(&self, ledger: &Ledger, table: TableId, sealed: Timestamp) -> bool {
         self.replay.contains(&table) && ledger.tables.get(&table).is_some_and(|table| table.retains(sealed, self.time))
     }
 
@@ -168,10 +184,11 @@ impl Build {
                 return false;
             }
             let rows = u64::from(input.slice.rows);
-            if !self.covers.iter().any(|(table, _)| *table == input.table) {
+            let is_retained = self.retains(ledger, input.table, past.time);
+            if is_retained && !self.covers.iter().any(|(table, _)| *table == input.table) {
                 self.covers.push((input.table, past.epoch));
             }
-            step.push(*input);
+            step.push(Input { replayed: Some(Replayed { sealed: past.time, is_retained }), ..*input });
             (self.cursor, self.fed_rows) = ((past.epoch, input.position + rows), self.fed_rows + rows);
             room.rows = room.rows.saturating_sub(rows);
             room.bytes = room.bytes.saturating_sub(input.slice.bytes.into());
@@ -188,11 +205,13 @@ impl Builder {
         time: Timestamp,
         replay: &[TableId],
         scan: &[TableId],
+        resumed: &Resumed,
     ) -> Build {
         let Builder { short_of_memory, usual_latency, bytes_that_fit, state_bytes, .. } = *self;
         *self = Builder { short_of_memory, usual_latency, bytes_that_fit, state_bytes, ..Builder::default() };
         let rows = |tables: &[TableId]| tables.iter().filter_map(|id| ledger.tables.get(id)).map(|t| t.rows).sum();
         let scan_rows = rows(scan);
+        let kept = ledger.keep.checkpoints().map(|(id, _)| id);
         Build {
             version: catalog.version,
             since: catalog.since,
@@ -205,6 +224,9 @@ impl Builder {
             total_rows: scan_rows + rows(replay),
             fed_rows: 0,
             covers: Vec::new(),
+            restoring: kept.filter(|id| resumed.views.values().any(|wanted| wanted == id)).collect(),
+            next_restored_vnode: 0,
+            resumed_input: resumed.input.clone(),
         }
     }
 
@@ -229,6 +251,9 @@ impl Builder {
     /// A replan that a pool has stopped is fed no more, and never ends: its views would switch to operators without state.
     /// Any step may yet get it stopped, so a build ends only once all its rows have been computed.
     pub fn step(&mut self, now: Instant, ledger: &Ledger, build: &mut Build) -> BuildStep {
+        if !build.restoring.is_empty() {
+            return self.restoring_step(now, ledger, build);
+        }
         let (first_vnode, mut inputs, mut scanned_rows, mut last) = (build.next_vnode, Vec::new(), 0, false);
         let is_stopped = ledger.pools().any(|pool| pool.members.has_stopped(ViewId::of_replan(build.version)));
         if self.feeding.is_none() && !self.short_of_memory && !is_stopped {
@@ -272,7 +297,35 @@ impl Builder {
                 self.feeding = Some((ledger.sealed().epoch.next(), now));
             }
         }
-        BuildStep { version: build.version, inputs, vnodes: first_vnode..build.next_vnode, scanned_rows, last }
+        BuildStep {
+            version: build.version,
+            inputs,
+            vnodes: first_vnode..build.next_vnode,
+            scanned_rows,
+            restores: None,
+            last,
+        }
+    }
+
+    /// Has the next vnodes of the resumed views copied from their kept checkpoints.
+    fn restoring_step(&mut self, now: Instant, ledger: &Ledger, build: &mut Build) -> BuildStep {
+        let step = build.empty_step();
+        if self.feeding.is_some() || self.short_of_memory {
+            return step;
+        }
+        self.step_rows = self.step_rows.clamp(STEP_ROWS_MIN, RESTORED_VNODES_MAX * RESTORED_VNODE_ROWS);
+        self.feeding = Some((ledger.sealed().epoch.next(), now));
+        let first = build.next_restored_vnode;
+        let end = (first + (self.step_rows / RESTORED_VNODE_ROWS) as u16).min(VNODES as u16);
+        let vnodes = (first..end).map(Vnode).chain((first == 0).then_some(Vnode::SHARED));
+        let checkpoints = ledger.keep.checkpoints().filter(|(kept, _)| build.restoring.contains(kept));
+        let restores = checkpoints.map(|(kept, it)| Restore { kept, sources: it.sources(vnodes.clone()) }).collect();
+        build.next_restored_vnode = end;
+        if usize::from(end) == VNODES {
+            build.restoring.clear();
+            self.step_rows = FIRST_STEP_ROWS;
+        }
+        BuildStep { restores: Some(restores), ..step }
     }
 
     /// Whether all of it has been fed.
@@ -309,7 +362,7 @@ mod tests {
     fn a_build_ends_only_once_its_rows_are_computed_and_a_stopped_replan_never() {
         for is_stopped in [false, true] {
             let (now, mut ledger, mut builder) = (Instant::now(), Ledger::default(), Builder::default());
-            let started = builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[]);
+            let started = builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[], &Resumed::default());
             let mut build = Build { scan_rows: 100, ..started };
             let first = builder.step(now, &ledger, &mut build);
             assert_eq!((first.scanned_rows, first.last), (100, false));
@@ -326,8 +379,10 @@ mod tests {
     #[test]
     fn a_new_leader_too_ends_a_build_only_once_its_rows_are_computed() {
         let (now, ledger, mut builder) = (Instant::now(), Ledger::default(), Builder::default());
-        let mut build =
-            Build { scan_rows: 100, ..builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[]) };
+        let mut build = Build {
+            scan_rows: 100,
+            ..builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[], &Resumed::default())
+        };
         builder.step(now, &ledger, &mut build);
         let mut successor = Builder::default();
         assert!(!successor.step(now, &ledger, &mut build).last);
@@ -340,8 +395,10 @@ mod tests {
     fn backfill_stops_view_never_since_its_steps_are_sized_in_bytes() {
         let (now, ledger) = (Instant::now(), Ledger::default());
         let mut builder = Builder { bytes_that_fit: Some(10 << 20), state_bytes: 160 << 20, ..Builder::default() };
-        let mut build =
-            Build { scan_rows: 100, ..builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[]) };
+        let mut build = Build {
+            scan_rows: 100,
+            ..builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[], &Resumed::default())
+        };
         assert_eq!(builder.step(now, &ledger, &mut build).vnodes.len(), VNODES / 16);
     }
 

@@ -222,7 +222,7 @@ impl Sealer {
         if change.is_none() && now - self.last < interval {
             return None;
         }
-        let time = time.max(before.time + (now - self.last).mul_f64(TIME_RATE_MIN));
+        let time = time.max(before.time + (now - self.last).mul_f64(TIME_RATE_MIN).max(Duration::from_micros(1)));
         self.last = now;
 
         let (mut catalog, mut builds) = (before.catalog, ledger.builds.clone());
@@ -268,7 +268,9 @@ impl Sealer {
             let (asker, change) = self.changes.pop_front()?;
             let crosses_build = change.builds.by_pool.iter().any(|(pool, change)| match change {
                 BuildChange::Keep => false,
-                BuildChange::Start { .. } => ledger.builds.contains_key(pool) || !ledger.is_open(pool),
+                BuildChange::Start { resumed, .. } => {
+                    ledger.builds.contains_key(pool) || !ledger.is_open(pool) || !ledger.keep.has(resumed)
+                }
                 // It would go back to nodes that the end of the build has freed.
                 BuildChange::Cancel => !ledger.builds.contains_key(pool),
             });
@@ -441,7 +443,7 @@ impl Intake {
         let watermark = ledger.tables.get(&table).and_then(|table| table.watermark());
         self.batches.add(table, slices.iter().map(|slice| u64::from(slice.rows)).sum());
         for slice in slices {
-            self.inputs.push(Input { table, operation, slice, position: self.rows, watermark });
+            self.inputs.push(Input { table, operation, slice, position: self.rows, watermark, replayed: None });
             self.rows += u64::from(slice.rows);
             self.bytes += u64::from(slice.bytes);
         }

@@ -73,7 +73,10 @@ fn time_goes_on_after_a_leader_whose_clock_was_ahead_and_comes_right() {
 #[test]
 fn a_build_that_has_ended_can_not_be_cancelled() {
     let mut bench = Bench::new();
-    assert_eq!(bench.alter(BuildChange::Start { replay: Vec::new(), scan: Vec::new() }), Verdict::Applied(Epoch(1)));
+    assert_eq!(
+        bench.alter(BuildChange::Start { replay: Vec::new(), scan: Vec::new(), resumed: Default::default() }),
+        Verdict::Applied(Epoch(1))
+    );
     assert!(bench.ledger.builds.is_empty(), "with nothing to feed, its first step is its last");
     assert_eq!(bench.alter(BuildChange::Cancel), Verdict::Conflict);
     assert_eq!(bench.ledger.sealed().catalog.version, CatalogVersion(1));

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use freshet_exchange::Route;
 use freshet_protocol::control::{Assignment, Contact, Sources};
+use freshet_protocol::kept::Restore;
 use freshet_protocol::work::{BuildStep, Input, Work};
-use freshet_protocol::{Rank, Vnode};
+use freshet_protocol::{Owners, Rank, Vnode};
 
 use crate::log::{Checkpoint, Members};
 
@@ -53,6 +54,7 @@ pub fn assignment(members: &Members, checkpoint: &Checkpoint, me: Rank, failure_
 pub struct Shares {
     /// The members lie on a circle, each on an arc as long as its weight. These are the arcs' ends, by rank.
     ends: Vec<u64>,
+    owners: Owners,
 }
 
 impl Shares {
@@ -61,7 +63,7 @@ impl Shares {
             *end += u64::from(weight);
             Some(*end)
         });
-        Shares { ends: ends.collect() }
+        Shares { ends: ends.collect(), owners: members.owners.clone() }
     }
 
     /// Lays the inputs along the circle, so that each reader gets neighbours, which are neighbours in their segments
@@ -86,16 +88,34 @@ impl Shares {
         self.ends.partition_point(|&end| end <= point)
     }
 
+    /// The part that has a member's own vnodes, and the shared one.
+    fn own_part(&self, restore: &Restore, rank: Rank) -> Restore {
+        let mut own = restore.clone();
+        own.sources.indexes.retain_mut(|(_, vnodes)| {
+            vnodes.retain(|vnode| self.owners.get(vnode.index()).is_none_or(|owner| *owner == rank));
+            !vnodes.is_empty()
+        });
+        own
+    }
+
     /// By rank.
     pub fn split(&self, work: &Work) -> Vec<Work> {
         let old = self.deal(work.build.as_ref().map_or(&[], |step| &step.inputs), !work.epoch.0);
-        let share = |(inputs, old)| Work {
+        let share = |((inputs, old), rank)| Work {
             watermarks: work.watermarks.clone(),
             inputs,
             batches: work.batches.clone(),
-            build: work.build.as_ref().map(|step| BuildStep { inputs: old, vnodes: step.vnodes.clone(), ..*step }),
+            build: work.build.as_ref().map(|step| BuildStep {
+                inputs: old,
+                vnodes: step.vnodes.clone(),
+                restores: step
+                    .restores
+                    .as_ref()
+                    .map(|all| all.iter().map(|it| self.own_part(it, Rank(rank))).collect()),
+                ..*step
+            }),
             ..*work
         };
-        self.deal(&work.inputs, work.epoch.0).into_iter().zip(old).map(share).collect()
+        self.deal(&work.inputs, work.epoch.0).into_iter().zip(old).zip(0..).map(share).collect()
     }
 }

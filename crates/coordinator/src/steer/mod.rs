@@ -482,8 +482,14 @@ mod tests {
         ledger.other_pools.get_mut("side").unwrap().members = Arc::new(members);
         let (config, ledger, sealed) = (Config::new("c".into(), "c".into()), ledger.pool("side"), Instant::now());
         let mut admission = Admission::new(sealed, Epoch(0), 0);
-        let build =
-            BuildStep { version: Default::default(), inputs: Vec::new(), vnodes: 0..1, scanned_rows: 1, last: true };
+        let build = BuildStep {
+            version: Default::default(),
+            inputs: Vec::new(),
+            vnodes: 0..1,
+            scanned_rows: 1,
+            restores: None,
+            last: true,
+        };
         admission.sealed(sealed, &Work { epoch: Epoch(1), build: Some(build), ..Work::default() });
         let mut steering = Steering { dispatched: Epoch(64), ..Steering::new(&config, sealed, Term(1), &ledger) };
         let mut joins = |joiner, second| {

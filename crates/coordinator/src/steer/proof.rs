@@ -106,7 +106,15 @@ mod tests {
         let irreplaceable = Irreplaceable { views: [2, 3].map(ViewId).into_iter().collect(), tables: BTreeSet::new() };
         let (name, views) = (DEFAULT_POOL.into(), [1, 2, 3].map(ViewId).into_iter().collect());
         let settings = Default::default();
-        let rules = PoolRules { name, settings, views, versions: Default::default(), replicates: false, irreplaceable };
+        let rules = PoolRules {
+            name,
+            settings,
+            views,
+            versions: Default::default(),
+            replicates: false,
+            forgetful: Vec::new(),
+            irreplaceable,
+        };
         Ledger { pool_rules: vec![rules], ..Ledger::default() }
     }
 

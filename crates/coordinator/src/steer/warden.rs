@@ -406,6 +406,7 @@ mod tests {
             views,
             versions: Default::default(),
             replicates: false,
+            forgetful: Vec::new(),
             irreplaceable: Default::default(),
         };
         let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
@@ -422,7 +423,15 @@ mod tests {
         let (name, views) = (DEFAULT_POOL.into(), [1, 2].map(ViewId).into_iter().collect());
         let irreplaceable = Irreplaceable { views: [ViewId(2)].into_iter().collect(), tables: BTreeSet::new() };
         let settings = Default::default();
-        let rules = PoolRules { name, settings, views, versions: Default::default(), replicates: false, irreplaceable };
+        let rules = PoolRules {
+            name,
+            settings,
+            views,
+            versions: Default::default(),
+            replicates: false,
+            forgetful: Vec::new(),
+            irreplaceable,
+        };
         let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
         let ledger = ledger.pool(DEFAULT_POOL);
         let is_killed = |view, evidence, deaths| {

@@ -224,6 +224,7 @@ impl Bench {
         match epoch {
             1 => {
                 work.build = Some(BuildStep {
+                    restores: None,
                     version: self.catalog.version,
                     inputs: vec![],
                     vnodes: 0..4096,
@@ -251,6 +252,7 @@ impl Bench {
                     Extent { object: ObjectKey { kind: Kind::Segment, born: work.epoch, nonce: 0 }, offset: 0, len: 0 };
                 let slice = Slice { extent, rows: rows as u32, bytes: 0 };
                 work.inputs.push(Input {
+                    replayed: None,
                     table,
                     operation: Operation::Insert,
                     slice,

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::bag::{Bag, Placer};
 use crate::blame::Wiring;
-use crate::gate::Gate;
+use crate::gate::{Gate, LoggedGate};
 use crate::keyed::KeyedTable;
 use crate::late::Retention;
 use crate::meter::Costs;
@@ -34,6 +34,8 @@ struct Compiler<'a> {
     graph: &'a Graph,
     /// The streams that a running node reads.
     read: HashSet<Stream>,
+    /// The nodes whose state the running build copies from a kept checkpoint.
+    restored: BTreeSet<NodeId>,
     /// The nodes that only name a relation, and where its changes appear.
     aliases: HashMap<NodeId, (Source, Port)>,
     /// For the nodes that were planned before their table got more columns: where just their own columns appear.
@@ -47,10 +49,16 @@ impl Circuit {
         built: CatalogVersion,
         stopped: &BTreeSet<ViewId>,
         narrowed: &Narrowings,
+        is_restoring: bool,
     ) -> Result<Circuit, Halt> {
         let (graph, nodes) = select::nodes(catalog, built, stopped);
-        let build = catalog.build.as_ref().filter(|build| build.version > built).map(|build| &build.graph);
-        let narrowings = narrowings(&catalog.graph, build, stopped, &narrowed.keys().copied().collect());
+        let build = catalog.build.as_ref().filter(|build| build.version > built);
+        let seeds = build.iter().flat_map(|build| &build.seeds);
+        let restored: BTreeSet<NodeId> = seeds.flat_map(|seed| seed.nodes.values()).copied().collect();
+        let build = build.map(|build| &build.graph);
+        // A restored join may have been narrowed, and need not serve the views that it was shared with in any case.
+        let narrowings =
+            narrowings(&catalog.graph, build, stopped, &narrowed.keys().chain(&restored).copied().collect());
         let has_missed_rows = |node: &&NodeId| {
             narrowed.get(node).is_some_and(|earlier| !narrowings.get(node).is_some_and(|now| now.is_within(earlier)))
         };
@@ -68,12 +76,20 @@ impl Circuit {
             narrowings,
             catalog: catalog.clone(),
             built,
+            is_restoring,
             stopped: stopped.clone(),
             levels: vec![Operators::default()],
             ..Circuit::default()
         };
-        let mut compiler =
-            Compiler { circuit, catalog, graph, read, aliases: HashMap::default(), trimmed: HashMap::default() };
+        let mut compiler = Compiler {
+            circuit,
+            catalog,
+            graph,
+            read,
+            restored,
+            aliases: HashMap::default(),
+            trimmed: HashMap::default(),
+        };
         catalog.tables.iter().for_each(|(id, table)| compiler.add_table(*id, table));
         for id in nodes {
             // Every worker would meet the same bug, in every generation.
@@ -216,12 +232,15 @@ impl Compiler<'_> {
     fn add_gate(&mut self, id: NodeId, node: &Node) {
         let (source, input) = self.aliases[&node.inputs[0].node];
         let types = self.types(input).to_vec();
+        let after = self.circuit.seeds().iter().find_map(|seed| seed.logs.get(&id)).copied();
         let logged = match source {
             Source::Table(table) => Some(table).filter(|table| !self.circuit.entrances[table].keyed),
-            Source::Late(_) | Source::View(_) => None,
+            // The late rows that a resumed view has missed may have expired.
+            Source::Late(table) => after.map(|_| table),
+            Source::View(_) => None,
         };
         let gate = match logged {
-            Some(_) => Gate::Logged,
+            Some(_) => Gate::Logged { is_open: !self.circuit.is_restoring },
             None => Gate::Stored { source, placer: Placer::new(&types, self.key(source)) },
         };
         let level = self.circuit.vertices[input.vertex].level;
@@ -229,28 +248,34 @@ impl Compiler<'_> {
         self.circuit.vertices[vertex].gated = true;
         self.circuit.vertices[vertex].append_only = self.is_append_only(node.inputs[0]);
         match logged {
-            Some(table) => self.circuit.entrances.get_mut(&table).expect("it was just read").gates.push(vertex),
+            Some(table) => {
+                let gate = LoggedGate { vertex, after, is_late: matches!(source, Source::Late(_)) };
+                self.circuit.entrances.get_mut(&table).expect("it was just read").gates.push(gate);
+            }
             None => self.circuit.gates.push(vertex),
         }
     }
 
     fn add(&mut self, node: NodeId, role: Role, level: usize, inputs: Vec<Port>, outputs: &[Vec<Type>]) -> usize {
-        let Circuit { vertices, levels, by_node, .. } = &mut self.circuit;
-        let vertex = vertices.len();
+        let Circuit { vertices, levels, by_node, is_restoring, .. } = &mut self.circuit;
+        let (vertex, is_restored) = (vertices.len(), self.restored.contains(&node));
         for (index, input) in inputs.iter().enumerate() {
             vertices[input.vertex].outputs[input.index].readers.push(Port { vertex, index });
         }
         levels.resize(levels.len().max(level + 1), Operators::default());
-        if let Role::Stateful(operator) = &role {
+        if let Role::Stateful(operator) = &role
+            && !(is_restored && *is_restoring)
+        {
             levels[level].add(vertex, operator.wake());
         }
         by_node.insert(node, vertex);
         vertices.push(Vertex {
             node,
+            placed_as: self.graph.placed_as(node),
             level,
             outputs: outputs.iter().map(|types| Output { types: types.clone(), readers: Vec::new() }).collect(),
             append_only: matches!(role, Role::Source(_)),
-            gated: inputs.iter().any(|input| vertices[input.vertex].gated),
+            gated: is_restored || inputs.iter().any(|input| vertices[input.vertex].gated),
             inputs,
             view: None,
             table: None,

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use freshet_operators::{Operator, Transform, Wake};
-use freshet_plan::{Catalog, Graph, NodeId, Op, Stream, Task, Type};
+use freshet_plan::{Catalog, Graph, NodeId, Op, Seed, Stream, Task, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::stop::Culprit;
@@ -25,7 +25,7 @@ use self::narrowed::Narrowings;
 pub use self::select::all_dependents;
 use crate::bag::Bag;
 use crate::blame::Wiring;
-use crate::gate::Gate;
+use crate::gate::{Gate, LoggedGate};
 use crate::late::Retention;
 use crate::ledger::Ledger;
 use crate::meter::Costs;
@@ -85,6 +85,8 @@ pub struct Circuit {
     pub catalog: Arc<Catalog>,
     pub built: CatalogVersion,
     pub stopped: BTreeSet<ViewId>,
+    /// As [`freshet_protocol::work::Work::is_restoring`]. The gates are closed, and the resumed views' operators rest.
+    pub is_restoring: bool,
     pub vertices: Vec<Vertex>,
     pub wiring: Arc<Wiring>,
     /// The joins that turn away the rows which only stopped views wanted.
@@ -122,11 +124,13 @@ struct Operators {
 pub struct Vertex {
     /// Names its state and its records.
     pub node: NodeId,
+    /// As [`Graph::placed_as`].
+    pub placed_as: NodeId,
     pub level: usize,
     pub inputs: Vec<Port>,
     pub outputs: Vec<Output>,
     pub append_only: bool,
-    /// It is a gate, or reads one.
+    /// It is a gate or reads one, or it belongs to a view that is being resumed.
     pub gated: bool,
     pub view: Option<ViewId>,
     /// The table whose changes it yields.
@@ -205,13 +209,18 @@ pub struct Entrance {
     /// The column with a watermark, and the source of the rows behind it.
     pub late: Option<(usize, usize)>,
     /// Those that want the old inputs of an append-only table.
-    pub gates: Vec<usize>,
+    pub gates: Vec<LoggedGate>,
 }
 
 /// The name of a relation's state. The graph's own nodes stay below these.
 pub fn node_of(catalog: &Catalog, source: Source) -> NodeId {
+    stored_node(if let Source::View(view) = source { Source::View(catalog.stored_as(view)) } else { source })
+}
+
+/// As [`node_of`], for a view that is given by its [`Catalog::stored_as`].
+pub fn stored_node(source: Source) -> NodeId {
     let (kind, number) = match source {
-        Source::View(view) => (1, catalog.stored_as(view).0),
+        Source::View(view) => (1, view.0),
         Source::Table(table) => (2, table.0),
         Source::Late(table) => (3, table.0),
     };
@@ -230,6 +239,11 @@ impl Circuit {
             .as_ref()
             .filter(|build| build.version > self.built)
             .map_or(&self.catalog.graph, |build| &build.graph)
+    }
+
+    /// Those of the running build.
+    pub fn seeds(&self) -> &[Seed] {
+        self.catalog.build.as_ref().filter(|build| build.version > self.built).map_or(&[], |build| &build.seeds)
     }
 
     /// Whether the graph has this node, and it is not left out.

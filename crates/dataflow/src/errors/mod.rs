@@ -160,6 +160,16 @@ impl Sums<'_> {
         cause != before
     }
 
+    /// Gives each node that has a `successor` here the errors that it had in another checkpoint.
+    pub fn copy(&mut self, former: &Sums, successor: impl Fn(NodeId) -> Option<NodeId>) {
+        former.0.for_each(HOME, |origin, sums| {
+            let (node, output): Origin = decode(origin);
+            if let Some(node) = successor(node) {
+                self.0.put(Key::new(HOME, &encode(&(node, output))), sums);
+            }
+        });
+    }
+
     /// Forgets the errors of the nodes that no longer run.
     pub fn retain_running(&mut self, circuit: &Circuit) {
         let origins = self.0.scan(HOME).map(|(origin, _)| decode::<Origin>(origin));

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Step};
+use freshet_protocol::kept::Restore;
 use freshet_protocol::results::Failure;
 use freshet_protocol::runs::{RunChange, RunJob};
 use freshet_protocol::stop::{Culprit, StoppedSince, Trial};
@@ -16,6 +17,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use super::keep::Keep;
 use super::log::Log;
 use super::transcript::Call;
 use crate::Dataflow;
@@ -29,6 +31,7 @@ pub struct Cluster {
     guests: Vec<BTreeSet<Vnode>>,
     pub stopped: Vec<Failure>,
     stopped_since: StoppedSince,
+    pub keep: Keep,
     /// For the generations to come.
     pub trial: Option<Trial>,
     /// Engines that were given up, and may come back with whatever they held.
@@ -73,6 +76,7 @@ impl Cluster {
             guests,
             stopped,
             stopped_since: StoppedSince::default(),
+            keep: Keep::default(),
             trial: None,
             spares,
             owners,
@@ -110,8 +114,9 @@ impl Cluster {
         let free = |index: &usize| *index == 0 || self.open[index - 1].level > self.open[*index].level;
         let mut choices: Vec<_> = (0..self.open.len()).filter(free).map(Some).collect();
         if let Some([previous, next, ..]) = log.epochs.get(self.begun.0 as usize..) {
-            let waits =
-                next.catalog != previous.catalog || next.built != previous.built || next.builds_on_finished_epochs();
+            let waits = (next.catalog, next.built, next.is_restoring())
+                != (previous.catalog, previous.built, previous.is_restoring())
+                || next.builds_on_finished_epochs();
             choices.extend((self.open.len() < if waits { 1 } else { OPEN_EPOCHS_MAX }).then_some(None));
         }
         let result = match choices.choose(&mut self.rng) {
@@ -137,7 +142,11 @@ impl Cluster {
         self.stopped_since.add(&views, &self.stopped, self.catalog);
         let is_new = views.iter().any(|view| !self.stopped.contains(view));
         assert!(is_new || self.stopped_since != before, "stopping {views:?} does not help");
+        let stopped_before = log.catalog.stopped_views(&self.stopped, &[]);
         self.stopped.extend(views);
+        let stopped = log.catalog.stopped_views(&self.stopped, &[]).into_keys();
+        let new = stopped.filter(|view| !stopped_before.contains_key(view)).collect();
+        self.keep.add(log, &new, self.checkpoint, &self.sections, &self.runs);
         self.crash(log, self.engines.len());
     }
 
@@ -156,7 +165,13 @@ impl Cluster {
             let slices = work.all_inputs().map(|input| log.slices[input.slice.extent.offset as usize].clone());
             let slices: Vec<Bytes> = slices.collect();
             record(&mut self.calls, rank, || Call::Begin(work.clone().into(), slices.clone()));
-            engine.begin(&work, slices)
+            let step = engine.begin(&work, slices)?;
+            for Restore { kept, sources } in work.restores() {
+                let vnodes = sources.indexes.iter().flat_map(|(_, vnodes)| vnodes).copied();
+                let own = vnodes.filter(|vnode| self.owners.get(vnode.index()).is_none_or(|owner| *owner == rank));
+                engine.restore(work.epoch, *kept, &self.keep.loads(*kept, own))?;
+            }
+            Ok(step)
         });
         if let Some(payloads) = exchange(steps.collect::<Result<_, _>>()?, &mut self.rng) {
             self.open.push_back(Open { epoch: self.begun, level: Level(1), payloads });
@@ -227,7 +242,7 @@ impl Cluster {
         }
         if let Some(store) = &self.store {
             let merged = self.merged.values().flatten().flat_map(|change| &change.added);
-            store.collect_garbage(self.runs.iter().chain(merged));
+            store.collect_garbage(self.runs.iter().chain(merged).chain(self.keep.runs()));
         }
         self.checkpoint = upto;
         for (engine, guests) in self.engines.iter_mut().zip(&self.guests) {

@@ -6,12 +6,15 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::TimestampMicrosecondType;
 use bytes::Bytes;
 use freshet_plan::Catalog;
+use freshet_protocol::control::Sources;
 use freshet_protocol::gateway::BuildChange;
-use freshet_protocol::work::{BuildStep, Input, Operation, Slice, Work};
+use freshet_protocol::kept::{InputAfter, KeptId, Restore};
+use freshet_protocol::work::{BuildStep, Input, Operation, Replayed, Slice, Work};
 use freshet_protocol::{
-    CatalogRef, CatalogVersion, Epoch, Extent, Kind, ObjectKey, TableId, Timestamp, VNODES, ViewId,
+    CatalogRef, CatalogVersion, Epoch, Extent, Kind, ObjectKey, TableId, Timestamp, VNODES, ViewId, Vnode,
 };
 use freshet_rows::encode_slice;
+use freshet_sharing::Resumable;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -37,7 +40,13 @@ pub struct Log {
 /// What is left to feed.
 struct Build {
     version: CatalogVersion,
-    inputs: Vec<Input>,
+    /// The kept checkpoints to copy from first, and their vnodes that are left.
+    restoring: Vec<KeptId>,
+    unrestored: Vec<Vnode>,
+    replay: Vec<TableId>,
+    resumed: InputAfter,
+    /// `None` until those have been copied.
+    inputs: Option<Vec<Input>>,
     fed: u16,
 }
 
@@ -64,22 +73,28 @@ impl Log {
         self.build.is_some()
     }
 
-    pub fn alter(&mut self, mut catalog: Catalog, stopped: &[ViewId]) {
+    pub fn alter(&mut self, mut catalog: Catalog, stopped: &[ViewId], kept: &[Resumable]) {
         let is_new = |(id, view): (&ViewId, &freshet_plan::View)| {
             view.materialized.is_some() && !self.catalog.views.contains_key(id)
         };
         if self.is_building() && catalog.views.iter().any(is_new) {
             self.settle();
         }
-        match freshet_sharing::update(&self.catalog, &mut catalog, self.is_building(), stopped) {
+        match freshet_sharing::update_resuming(&self.catalog, &mut catalog, self.is_building(), stopped, kept) {
             BuildChange::Keep => {}
             BuildChange::Cancel => self.build = None,
-            BuildChange::Start { replay, .. } => {
-                let inputs = self.epochs.iter().flat_map(|work| &work.inputs);
-                let mut inputs: Vec<_> = inputs.filter(|input| replay.contains(&input.table)).copied().collect();
-                inputs.shuffle(&mut self.rng);
+            BuildChange::Start { replay, resumed, .. } => {
+                let seeds = catalog.build.iter().flat_map(|build| &build.seeds);
                 self.next.built = self.catalog.version;
-                self.build = Some(Build { version: catalog.version, inputs, fed: 0 });
+                self.build = Some(Build {
+                    version: catalog.version,
+                    restoring: seeds.filter_map(|seed| seed.kept).collect(),
+                    unrestored: Vnode::all().chain([Vnode::SHARED]).collect(),
+                    replay,
+                    resumed: resumed.input,
+                    inputs: None,
+                    fed: 0,
+                });
             }
         }
         self.next.catalog = CatalogRef { version: catalog.version, extent: None, since: self.next.epoch };
@@ -100,7 +115,7 @@ impl Log {
                 bytes: 0,
             };
             let position = self.next.inputs.last().map_or(0, |last| last.position + u64::from(last.slice.rows));
-            self.next.inputs.push(Input { table, operation, slice, position, watermark });
+            self.next.inputs.push(Input { table, operation, slice, position, watermark, replayed: None });
             self.slices
                 .push(encode_slice(&columns.iter().map(|column| column.slice(start, len)).collect::<Vec<_>>()).into());
             start += len;
@@ -136,7 +151,26 @@ impl Log {
     }
 
     fn build_step(&mut self) -> Option<BuildStep> {
-        let Build { version, inputs, fed } = self.build.as_mut()?;
+        let Build { version, restoring, unrestored, replay, resumed, inputs, fed } = self.build.as_mut()?;
+        if !restoring.is_empty() && !unrestored.is_empty() {
+            let left = if self.rng.random_bool(0.5) { 0 } else { self.rng.random_range(0..unrestored.len()) };
+            let object = ObjectKey { kind: Kind::State, born: Epoch(0), nonce: 0 };
+            let indexes = vec![(Extent { object, offset: 0, len: 0 }, unrestored.split_off(left))];
+            let sources = Sources { epoch: Epoch(0), indexes };
+            let restores = restoring.iter().map(|&kept| Restore { kept, sources: sources.clone() }).collect();
+            return Some(BuildStep { version: *version, restores: Some(restores), ..BuildStep::default() });
+        }
+        let inputs = inputs.get_or_insert_with(|| {
+            let all = self.epochs.iter().flat_map(|work| work.inputs.iter().map(|input| (work.epoch, input)));
+            let wanted = all.filter_map(|(epoch, input)| {
+                let (sealed, is_retained) = (Timestamp(epoch.0 as i64), replay.contains(&input.table));
+                let replayed = Some(Replayed { sealed, is_retained });
+                (is_retained || resumed.includes(input.table, sealed)).then_some(Input { replayed, ..*input })
+            });
+            let mut inputs: Vec<_> = wanted.collect();
+            inputs.shuffle(&mut self.rng);
+            inputs
+        });
         let last = self.rng.random_bool(0.4);
         let (left, upto) = if last {
             (0, VNODES as u16)
@@ -145,8 +179,14 @@ impl Log {
             let choices = [*fed, self.rng.random_range(*fed..=VNODES as u16), VNODES as u16];
             (self.rng.random_range(0..=inputs.len()), choices[self.rng.random_range(0..choices.len())])
         };
-        let step =
-            BuildStep { version: *version, inputs: inputs.split_off(left), vnodes: *fed..upto, scanned_rows: 0, last };
+        let step = BuildStep {
+            version: *version,
+            inputs: inputs.split_off(left),
+            vnodes: *fed..upto,
+            scanned_rows: 0,
+            restores: None,
+            last,
+        };
         *fed = upto;
         self.build.take_if(|_| last);
         Some(step)

@@ -9,6 +9,7 @@
 //! ```
 
 mod cluster;
+mod keep;
 mod log;
 mod transcript;
 
@@ -16,12 +17,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arrow::array::ArrayRef;
-use freshet_plan::{Catalog, Op, Plan, Value};
+use freshet_plan::{Catalog, Op, Plan, Stops, Value};
 use freshet_protocol::engine::Engine;
 use freshet_protocol::results::{Failure, OnError, Question, Reply, Source, ViewError};
 use freshet_protocol::stop::{Culprit, Trial};
 use freshet_protocol::work::Operation;
-use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
+use freshet_protocol::{DEFAULT_POOL, Epoch, TableId, Timestamp, ViewId, Vnode};
 use freshet_rows::{Batch, Changes, Codec, array_of};
 use freshet_state::MemoryStore;
 use rand::rngs::SmallRng;
@@ -100,7 +101,8 @@ impl Local {
         let mut catalog = self.log.catalog.clone();
         catalog.version = catalog.version.next();
         let result = change(&mut catalog)?;
-        self.log.alter(catalog, &self.stopped());
+        let stopped: Vec<_> = self.stopped().into_iter().chain(self.catalog().left_stopped.keys().copied()).collect();
+        self.log.alter(catalog, &stopped, &self.cluster.keep.resumables(&self.log));
         Ok(result)
     }
 
@@ -186,6 +188,13 @@ impl Local {
     /// The views that outgrew the budget.
     pub fn stopped(&self) -> Vec<ViewId> {
         self.cluster.stopped.iter().map(|failure| failure.view).collect()
+    }
+
+    /// What is stopped, as the planner of DDL takes it.
+    pub fn stops(&self) -> Stops {
+        let views = self.catalog().stopped_views(&self.cluster.stopped, &[]).into_iter();
+        let views = views.map(|(view, failure)| (view, [(DEFAULT_POOL.into(), failure)].into()));
+        Stops { views: views.collect(), ..Stops::default() }
     }
 
     /// The CPU time that the members of a [`Local::supervised`] cluster have spent on epochs, and on looking for runaways.

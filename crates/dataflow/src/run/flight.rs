@@ -93,7 +93,7 @@ impl Flight {
     pub(super) fn send(
         &mut self,
         layout: &Layout,
-        node: NodeId,
+        (node, placed_as): (NodeId, NodeId),
         input: Option<usize>,
         level: usize,
         write: impl FnOnce(&mut Outbox),
@@ -103,7 +103,9 @@ impl Flight {
         let payloads = payloads.get_or_insert_with(|| Payloads::new(layout.members, *expected_bytes));
         let mut errors = self.raised.by(node, input);
         let neighbours = Neighbours { me: layout.me, vnodes: &self.neighbours, epoch: self.epoch };
-        let mut outbox = Outbox::new(node, &layout.owners, self.local_vnode, payloads, &mut errors).among(neighbours);
+        let mut outbox = Outbox::new(node, &layout.owners, self.local_vnode, payloads, &mut errors)
+            .among(neighbours)
+            .placed_as(placed_as);
         write(&mut outbox);
         let sent = outbox.sent();
         // All views write to the same payloads. Each is charged for the bytes that it writes, and not for the doubling

@@ -156,7 +156,9 @@ impl<'a> Run<'a> {
         self.check_batches()?;
         let raised = std::mem::take(&mut self.flight.raised);
         if !raised.is_empty() {
-            self.flight.send(self.layout, ledger::NODE, None, circuit.depth(), |outbox| raised.send(circuit, outbox));
+            self.flight.send(self.layout, (ledger::NODE, ledger::NODE), None, circuit.depth(), |outbox| {
+                raised.send(circuit, outbox)
+            });
         }
         Ok(())
     }
@@ -278,7 +280,7 @@ impl<'a> Run<'a> {
         write: impl FnOnce(&mut Outbox),
     ) -> Result<(), OverBudget> {
         let this = &self.circuit.vertices[vertex];
-        let sent = self.flight.send(self.layout, this.node, input, this.level, write);
+        let sent = self.flight.send(self.layout, (this.node, this.placed_as), input, this.level, write);
         // What goes to a table is bounded by the epoch's input, and no view's fault.
         if sent > 0 && this.owner.is_none() {
             self.flight.charge(vertex, this.level, sent);

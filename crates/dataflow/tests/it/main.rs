@@ -9,6 +9,7 @@ mod hot_keys;
 mod lookups;
 mod rankings;
 mod results;
+mod resumption;
 mod tables;
 
 use freshet_dataflow::local::Local;

@@ -1,5 +1,6 @@
 //! No row, view or table can keep the cluster from getting past an epoch, and only the culprit is stopped.
 
+mod kept;
 mod proofs;
 
 use std::fmt::Write;
@@ -585,7 +586,7 @@ async fn a_table_that_one_pool_has_stopped_costs_the_other_pools_no_view() {
         sleep(Duration::from_millis(100)).await;
     }
     scene.run("ALTER MATERIALIZED VIEW here RESUME; ALTER MATERIALIZED VIEW there RESUME").await;
-    assert_eq!(scene.run("SELECT * FROM here, there").await, json!([[3, 0]]));
+    assert_eq!(scene.run("SELECT * FROM here, there").await, json!([[3, 3]]));
     assert_eq!(scene.stops().await, [""; 0]);
 }
 

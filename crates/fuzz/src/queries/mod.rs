@@ -37,6 +37,11 @@ pub fn run_truncations(campaign: &Campaign, server: &Server) -> anyhow::Result<R
     run_scenarios(campaign, server, generate::truncations::scenario)
 }
 
+/// Plays scenarios of the other kinds, in which views over a retention are also stopped and resumed.
+pub fn run_stops(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_scenarios(campaign, server, generate::stops::scenario)
+}
+
 /// Plays scenarios with thousands of rows and groups, on clusters of up to 64 members.
 pub fn run_large(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
     run_scenarios(campaign, server, generate::large::scenario)

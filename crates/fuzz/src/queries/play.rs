@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use freshet_dataflow::local::{Local, Unread};
 use freshet_plan::{Catalog, ColumnStatistics, Op, Plan, Relation, Statistics, TableStatistics, Task, Type, Value};
-use freshet_protocol::results::Source;
+use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::{Epoch, ViewId};
 use freshet_rows::Codec;
 use rand::SeedableRng;
@@ -99,6 +99,8 @@ impl Player<'_> {
                 Step::Drop(view) => self.drop(view)?,
                 Step::Truncate(table) => self.truncate(*table)?,
                 Step::DropTable(table) => self.drop_table(*table)?,
+                Step::Stop { views, after_checkpoint } => self.stop(views, *after_checkpoint)?,
+                Step::Resume { together } => self.resume(*together)?,
                 Step::Seal(minutes) => self.seal(*minutes)?,
                 Step::Learn(seed) => self.learn(*seed)?,
                 Step::CancelReplan => self.cancel_replan()?,
@@ -247,12 +249,53 @@ impl Player<'_> {
         Ok(self.oracle.truncate(position)?)
     }
 
+    fn stop(&mut self, names: &[String], after_checkpoint: bool) -> Result<(), Stop> {
+        self.compare()?;
+        if after_checkpoint {
+            self.local.checkpoint();
+        }
+        for name in names {
+            let Some(Relation::View(id)) = self.local.catalog().find(name) else { continue };
+            if self.local.catalog().views[&id].materialized.is_some() && !self.local.stops().views.contains_key(&id) {
+                self.local.stop(Failure::out_of_memory(id));
+            }
+        }
+        Ok(())
+    }
+
+    fn resume(&mut self, together: bool) -> Result<(), Stop> {
+        self.finish_build()?;
+        self.compare()?;
+        let (stops, before) = (self.local.stops(), self.local.catalog().views.clone());
+        let names = stops.views.keys().map(|id| &before[id].name);
+        let mut statements: Vec<_> = names.map(|name| format!("ALTER MATERIALIZED VIEW {name} RESUME;")).collect();
+        let mut resume = |sql: &str| {
+            self.local.alter(|catalog| freshet_sql::define_request(catalog, &freshet_sql::parse(sql)?, &stops))
+        };
+        if statements.is_empty() {
+            return Ok(());
+        } else if together && resume(&statements.concat()).is_ok() {
+            statements.clear();
+        } else {
+            resume(&statements.remove(0))?;
+        }
+        let catalog = self.local.catalog();
+        let seeds = catalog.build.iter().flat_map(|build| &build.seeds);
+        self.tally.add("views that were restored", seeds.map(|seed| seed.views.len() as u64).sum());
+        for (id, view) in before.iter().filter(|(id, _)| !catalog.views.contains_key(id)) {
+            let Some(Relation::View(renewed)) = catalog.find(&view.name) else { unreachable!("it has kept its name") };
+            self.watches.remove(id).and_then(|_| self.watches.insert(renewed, Watch::default()));
+        }
+        if statements.is_empty() { Ok(()) } else { self.resume(together) }
+    }
+
     fn seal(&mut self, minutes: u64) -> Result<(), Stop> {
         self.local.pass_time(Duration::from_secs(60 * minutes));
         let epoch = self.local.seal();
         self.count_plans();
         self.oracle.seal(self.local.time())?;
-        for id in self.watches.keys().copied().collect::<Vec<_>>() {
+        let stopped = self.local.stops().views;
+        for id in self.watches.keys().copied().filter(|id| !stopped.contains_key(id)).collect::<Vec<_>>() {
             let view = &self.local.catalog().views[&id];
             let Some(materialized) = &view.materialized else { continue };
             // A view that is named, but that the plan has no need of, may fail its reader or not.

@@ -22,6 +22,8 @@ pub(super) struct Table {
     pub name: String,
     pub types: Vec<&'static str>,
     pub kind: Kind,
+    /// It is so long that nothing expires, but its views are resumed from kept state.
+    pub has_retention: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,6 +52,15 @@ pub(super) enum Step {
     Truncate(usize),
     /// Drops a table with all that read it, and creates it again.
     DropTable(usize),
+    /// Stops those of these views that run.
+    Stop {
+        views: Vec<String>,
+        after_checkpoint: bool,
+    },
+    /// Resumes all stopped views, in one request or one by one.
+    Resume {
+        together: bool,
+    },
     /// Ends an epoch, so many minutes after the last.
     Seal(u64),
     /// A checkpoint, a move or a crash, in the middle of the sealed epochs.
@@ -90,7 +101,7 @@ impl fmt::Display for Table {
         if let Kind::Watermarked(delay) = self.kind {
             write!(f, ", WATERMARK FOR c{EVENT_TIME} AS c{EVENT_TIME} - INTERVAL '{delay} minutes'")?;
         }
-        write!(f, ")")
+        write!(f, "){}", if self.has_retention { " WITH (retention = '1000 days')" } else { "" })
     }
 }
 
@@ -130,6 +141,8 @@ impl Scenario {
             Step::DropTable(table) => {
                 format!("DROP TABLE {} CASCADE; {};", self.tables[*table].name, self.tables[*table])
             }
+            Step::Stop { views, after_checkpoint } => format!("-- stop {views:?}, checkpoint: {after_checkpoint}"),
+            Step::Resume { together } => format!("-- resume, together: {together}"),
             Step::Seal(minutes) => format!("-- seal, {minutes} minutes later"),
             Step::Learn(seed) => format!("-- learn statistics {seed}"),
             Step::CancelReplan => "-- cancel the replan".to_owned(),

@@ -43,6 +43,15 @@ fn views_equal_postgres_while_tables_are_truncated_and_dropped() -> anyhow::Resu
     Ok(())
 }
 
+#[test]
+fn views_over_a_retention_equal_postgres_after_they_are_resumed() -> anyhow::Result<()> {
+    let report = queries::run_stops(&seeds(24), &Server::start()?)?;
+    let reached =
+        [("views that were restored", 50), ("epochs of star joins", 10), ("answers compared: with rows", 500)];
+    assert_clean(&report, &reached);
+    Ok(())
+}
+
 /// Nodes that a backfill had given part of a dropped table once came to read nodes that had all of it.
 #[test]
 fn a_table_may_be_dropped_during_a_replan() -> anyhow::Result<()> {

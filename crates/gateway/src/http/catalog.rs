@@ -19,7 +19,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
     let tables: Value = catalog.tables.values().map(table).collect();
     let status = gateway.uplink.cluster().status().cloned().unwrap_or_default();
     let views = catalog.views.iter().filter(|(_, view)| view.index.is_none()).map(|(id, view)| {
-        let coverage = status.coverage.iter().filter(|coverage| coverage.version == view.created);
+        let coverage = status.coverage.iter().filter(|coverage| coverage.version == catalog.covers_as_of(*id));
         let covers = coverage
             .filter_map(|it| Some((catalog.tables.get(&it.table)?.name.clone(), gateway.uplink.public(it.since).0)));
         json!({

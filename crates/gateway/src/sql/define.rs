@@ -9,6 +9,7 @@ use freshet_plan::{Catalog, Relation};
 use freshet_protocol::gateway::{BuildChanges, PoolRules, Sealed, TableRules, Verdict};
 use freshet_protocol::status::Status;
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
+use freshet_sharing::Resumable;
 use freshet_sql::{Condition, Defined, Statement};
 use freshet_store::Block;
 use tokio::sync::OwnedMutexGuard;
@@ -25,6 +26,8 @@ const CONFLICTS_MAX: u32 = 200;
 const BACKOFF_MAX_MS: u64 = 50;
 /// The hint for a change whose outcome is unknown.
 const UNKNOWN: &str = "The change may or may not have been made. Look first, or use IF NOT EXISTS and IF EXISTS.";
+/// The code with which a draft asks for what the log has kept of stopped views. No client sees it.
+const LACKS_KEPT: &str = "lacks_kept";
 
 pub(crate) trait Change: Fn(&mut Catalog) -> Result<bool> + Send + 'static {}
 
@@ -186,6 +189,7 @@ impl Gateway {
     ) -> Result<Epoch> {
         let builds = matches!(planner, Planner::Statement { builds: true, .. });
         let mut place_in_queue: Option<(Name, OwnedMutexGuard<()>)> = None;
+        let mut kept = Vec::new();
         for _ in 0..CONFLICTS_MAX {
             // It is given up before each wait for a pool, which may have stalled.
             let turn = if builds { Some(self.sql.building.lock().await) } else { None };
@@ -196,8 +200,8 @@ impl Gateway {
             };
             let (base, change) = (old.catalog.version, change.clone());
             let work = {
-                let (old, sealed) = (old.clone(), sealed.clone());
-                move || draft(&old, change, &sealed, &status)
+                let (old, sealed, kept) = (old.clone(), sealed.clone(), std::mem::take(&mut kept));
+                move || draft(&old, change, &sealed, &status, &kept)
             };
             let draft = match planner {
                 Planner::Own => self.sql.administration.run(work).await,
@@ -208,6 +212,10 @@ impl Gateway {
                 Err(error) if error.code == Condition::SWAP_PENDING.code => {
                     drop((turn, place_in_queue.take()));
                     self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.catalog.version > base)).await;
+                    continue;
+                }
+                Err(error) if error.code == LACKS_KEPT => {
+                    kept = self.read_kept().await?;
                     continue;
                 }
                 draft => draft?,
@@ -260,16 +268,25 @@ impl Gateway {
 }
 
 /// `None` if nothing changes.
-fn draft(old: &Version, change: impl Change, sealed: &Sealed, status: &Status) -> Result<Option<Draft>> {
+fn draft(
+    old: &Version,
+    change: impl Change,
+    sealed: &Sealed,
+    status: &Status,
+    kept: &[Resumable],
+) -> Result<Option<Draft>> {
     let mut new = old.catalog.clone();
     new.version = old.catalog.version.next();
     if !change(&mut new)? {
         return Ok(None);
     }
+    if freshet_sharing::lacks_kept(&old.catalog, &new, kept) {
+        return Err(Error::new(Kind::Unavailable, LACKS_KEPT, "the state of a stopped view has not been found"));
+    }
     new.note_redefinitions(&old.catalog);
     new.epochs.insert(old.catalog.version, old.since);
     forget_unmentioned_epochs(&mut new);
-    let (changes, pools) = super::pools::plan(&old.catalog, &mut new, sealed, status)?;
+    let (changes, pools) = super::pools::plan(&old.catalog, &mut new, sealed, status, kept)?;
     let mut needs_idle: BTreeSet<Name> = changes.starting().cloned().collect();
     let gets_view = |pool: &&Name| {
         new.views.keys().any(|id| new.replicas(*id).iter().any(|it| it.pool == **pool && it.since == new.version))

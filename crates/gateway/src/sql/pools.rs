@@ -11,7 +11,7 @@ use freshet_plan::{Catalog, GivenUp, Move, Outcome, Purpose, Replica, View};
 use freshet_protocol::gateway::{BuildChanges, PoolRules, Sealed};
 use freshet_protocol::status::{ClusterState, PoolStatus, Status, Usage, WorkerState, WorkerStatus};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, ViewId};
-use freshet_sharing::WouldLoseRows;
+use freshet_sharing::{Resumable, WouldLoseRows};
 use freshet_uplink::Cluster;
 use futures::TryFutureExt;
 use tokio::time::{sleep, timeout};
@@ -36,6 +36,7 @@ pub(super) fn plan(
     new: &mut Catalog,
     sealed: &Sealed,
     status: &Status,
+    kept: &[Resumable],
 ) -> Result<(BuildChanges, Vec<PoolRules>)> {
     let lacks_workers = |pool: &&Name| {
         let is_up = |worker: &WorkerStatus| worker.pool == **pool && worker.state != WorkerState::Down;
@@ -65,7 +66,7 @@ pub(super) fn plan(
         old.stopped_in(pool).into_keys().chain(narrowings).collect()
     };
     let is_building = |pool: &str| sealed.building.contains_key(pool);
-    freshet_sharing::update_pools(old, new, is_building, stopped).map_err(|WouldLoseRows { view, table, pool }| {
+    freshet_sharing::update_pools(old, new, is_building, stopped, kept).map_err(|WouldLoseRows { view, table, pool }| {
         let (view, table) = (&new.views[&view].name, &new.tables[&table].name);
         let message = format!(
             "the pool \"{pool}\" would have to build \"{view}\" again, and \"{table}\" has a retention, \
@@ -339,7 +340,7 @@ mod tests {
                 usage: Usage { cpu_ms, ..Usage::default() },
             };
             let refusal =
-                plan(&old, &mut new, &Sealed::default(), &Status { workers: vec![member], ..Status::default() })
+                plan(&old, &mut new, &Sealed::default(), &Status { workers: vec![member], ..Status::default() }, &[])
                     .unwrap_err();
             assert_eq!(matches!(refusal.kind, Kind::Invalid), is_denied);
         }

@@ -80,7 +80,7 @@ pub(super) async fn alter(world: &World, uplink: &Uplink, change: impl FnOnce(&m
         let change = match made_in(version) {
             Some(view) => {
                 let (scan, replay) = [view.table].into_iter().partition(|&table| table == KEYED);
-                BuildChange::Start { replay, scan }
+                BuildChange::Start { replay, scan, resumed: Default::default() }
             }
             None if newest.building.get(name).is_some_and(|build| made_in(*build).is_none()) => BuildChange::Cancel,
             None => BuildChange::Keep,
@@ -97,6 +97,7 @@ pub(super) async fn alter(world: &World, uplink: &Uplink, change: impl FnOnce(&m
             views: views().map(|view| view.id).collect(),
             versions: views().map(|view| view.created).collect(),
             replicates: views().any(|view| view.pools.count_ones() > 1),
+            forgetful: Vec::new(),
             irreplaceable: freshet_protocol::gateway::Irreplaceable {
                 // A greedy view would then hold its producers back for good.
                 views: views().filter(|view| view.id.0 % 2 == 0 && !view.greedy).map(|view| view.id).collect(),

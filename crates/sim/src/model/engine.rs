@@ -321,6 +321,10 @@ impl Engine for Model {
         Ok(self.pass(epoch, Level(0), records).expect("there is always a shuffle"))
     }
 
+    fn restore(&mut self, _: Epoch, _: freshet_protocol::kept::KeptId, _: &[Load]) -> Result<(), Halt> {
+        unreachable!("only runs with the real engine resume views")
+    }
+
     fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt> {
         self.halt.clone().map_or(Ok(()), Err)?;
         let (work, next) = self.open.get(&epoch).expect("only an open epoch resumes").clone();

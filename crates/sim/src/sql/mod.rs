@@ -4,22 +4,25 @@
 //! hold, and computes each answer from that.
 
 mod changes;
+mod stops;
 mod subscriber;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Relation, Type, Value};
+use freshet_plan::{Catalog, Relation, Stops, Type, Value};
 use freshet_protocol::gateway::{Sequence, TableRules, Verdict, Write};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId};
 use freshet_rows::{Changes, Codec, array_of, encode_slice};
+use freshet_sharing::Resumable;
 use freshet_store::Block;
 use freshet_uplink::{Unread, Upload};
 use tokio::time::{sleep, timeout};
 
 pub use self::changes::{Changed, change_views};
+pub use self::stops::stop_and_resume;
 use crate::world::{Dice, World};
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -101,6 +104,8 @@ struct Client<'a> {
     timeline: Vec<(Epoch, Tables)>,
     batches: u64,
     acknowledged: Epoch,
+    /// Whether a view may be stopped when it is read.
+    expects_stops: bool,
 }
 
 /// Returns how many answers it has checked, once the storm is over and it has seen every view right.
@@ -127,7 +132,7 @@ pub async fn use_cluster(world: &World, dice: Dice) -> usize {
 impl Client<'_> {
     fn new(world: &World, dice: Dice) -> Client<'_> {
         let (catalog, catalog_since, tables, timeline, acknowledged) = Default::default();
-        Client { world, dice, catalog, catalog_since, tables, timeline, batches: 0, acknowledged }
+        Client { world, dice, catalog, catalog_since, tables, timeline, batches: 0, acknowledged, expects_stops: false }
     }
 
     async fn pause(&mut self) {
@@ -143,15 +148,29 @@ impl Client<'_> {
 
     /// Returns once the log has the change and all of its build, and gives the first epoch under the new catalog.
     async fn change_catalog(&mut self, change: impl FnOnce(&mut Catalog)) -> Epoch {
+        self.change_catalog_beside(change, &Stops::default(), &[]).await
+    }
+
+    /// As [`Client::change_catalog`], while views are stopped.
+    async fn change_catalog_beside(
+        &mut self,
+        change: impl FnOnce(&mut Catalog),
+        stops: &Stops,
+        kept: &[Resumable],
+    ) -> Epoch {
         let mut new = Catalog { version: self.catalog.version.next(), ..self.catalog.clone() };
         change(&mut new);
         new.note_redefinitions(&self.catalog);
         new.epochs.insert(self.catalog.version, self.catalog_since);
-        let (build, pools) = freshet_sharing::update_pools(&self.catalog, &mut new, |_| false, |_| Vec::new())
-            .unwrap_or_else(|_| panic!("no table has a retention"));
+        assert!(!freshet_sharing::lacks_kept(&self.catalog, &new, kept), "nothing is kept of a stopped view");
+        let stopped = |_: &str| stops.views.keys().copied().collect();
+        let (build, mut pools) = freshet_sharing::update_pools(&self.catalog, &mut new, |_| false, stopped, kept)
+            .unwrap_or_else(|_| panic!("no view over a retention is moved"));
+        // One halt is to stop a view, without a trial.
+        pools.iter_mut().for_each(|pool| pool.irreplaceable = Default::default());
         let rules = |(id, table): (&TableId, &freshet_plan::Table)| TableRules {
             id: *id,
-            retention: table.key.as_ref().map(|_| Duration::ZERO),
+            retention: table.key.as_ref().map(|_| Duration::ZERO).or(table.retention),
             altered: table.alterations.version,
             resumed: Default::default(),
             watermark_delay: None,
@@ -249,6 +268,7 @@ impl Client<'_> {
                 true
             }
             Err(_) | Ok(Err(Unread::TooOld)) => false,
+            Ok(Err(Unread::Failed(_))) if self.expects_stops => false,
             Ok(Err(unread)) => panic!("{} can't be read: {unread:?}", view.name),
         }
     }

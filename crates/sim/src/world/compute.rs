@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::Dice;
+use crate::history::Recorder;
 use crate::model::{Model, Runaway};
 
 /// When a runaway view becomes a suspect, and when it passes the limit on CPU time.
@@ -97,6 +98,7 @@ impl Core {
         mut engine: Box<dyn Simulated>,
         job_cost: Duration,
         slowdown: Slowdown,
+        recorder: Recorder,
         mut dice: Dice,
     ) -> (Core, impl Future<Output = ()>) {
         let (jobs, mut queue) = mpsc::channel::<Job>(1);
@@ -126,6 +128,10 @@ impl Core {
                 {
                     let Some(halt) = watch.run_away(runaway, &mut dice).await else { return };
                     model.halt = Some(halt);
+                }
+                let doomed = recorder.history().doomed.take();
+                if let Some(view) = doomed {
+                    watch.run_away((Epoch(0), view, Runaway::Hangs), &mut dice).await;
                 }
                 job(&mut *engine);
                 watch.signals().interrupted &= engine.as_model().is_some_and(|model| model.runaway.is_some());

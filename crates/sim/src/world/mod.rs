@@ -198,7 +198,13 @@ impl World {
                         }
                         Box::new(model)
                     };
-                    let (core, jobs) = Core::new(engine, self.scenario.job_cost, machine.slowdown.clone(), dice);
+                    let (core, jobs) = Core::new(
+                        engine,
+                        self.scenario.job_cost,
+                        machine.slowdown.clone(),
+                        self.recorder.clone(),
+                        dice,
+                    );
                     machine.may_exit |= self.scenario.runaways;
                     select(freshet_worker::run(config, store, network, core, shutdown).boxed(), jobs.boxed())
                         .map(drop)

@@ -6,7 +6,7 @@ use std::thread::available_parallelism;
 
 use freshet_sim::{
     DRILLS, Drill, for_each_seed, run, run_mixed, run_with_changes, run_with_pools, run_with_runaways, run_with_skew,
-    run_with_spilling, run_with_sql,
+    run_with_spilling, run_with_sql, run_with_stops,
 };
 
 fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
@@ -54,6 +54,11 @@ fn the_real_engine_is_right_through_faults() {
 #[test]
 fn a_subscriber_is_right_while_views_are_moved_and_replaced() {
     assert_all_pass(0..16, |seed| run_with_changes(seed, None));
+}
+
+#[test]
+fn views_over_a_retention_lose_nothing_by_a_stop() {
+    assert_all_pass(0..12, |seed| run_with_stops(seed, None));
 }
 
 #[test]

@@ -108,9 +108,10 @@ impl<'a> Definer<'a> {
     /// Forgets the stops of views that are gone, and each former name that a materialized view has in the end. Subscribers
     /// who use such a name then follow that view. Live queries likewise follow whatever has taken a vacated name.
     fn forget_what_is_gone(&mut self) {
-        let Catalog { views, former_names, vacated_names, left_stopped, .. } = self.catalog;
+        let Catalog { views, former_names, vacated_names, left_stopped, origins, .. } = self.catalog;
         vacated_names.retain(|name, _| !self.names.contains_key(name));
         left_stopped.retain(|view, _| views.contains_key(view));
+        origins.retain(|view, _| views.contains_key(view));
         former_names.retain(|name, _| match self.names.get(name) {
             Some(Relation::View(id)) => views[id].materialized.is_none() || views[id].index.is_some(),
             _ => true,

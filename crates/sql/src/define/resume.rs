@@ -1,5 +1,5 @@
-//! `ALTER .. RESUME`. Backfilling a view again loses the rows that are past its tables' retention. So it is never done to
-//! a view that runs in any pool, nor to a view over a retention that the statement does not name.
+//! `ALTER .. RESUME`. A view over a retention goes on from what the log has [kept](freshet_protocol::kept) of it, and any
+//! other is backfilled again. Neither is done to a view that runs in any pool, nor the first to one that is not named.
 //!
 //! The catalog does not know what is stopped, so the caller says that, by id.
 
@@ -31,6 +31,7 @@ impl Definer<'_> {
             Relation::View(view) if self.is_stopped(view) => {
                 self.check_sources(view)?;
                 self.check_readers(view)?;
+                self.check_rebuilt_sources(view)?;
                 self.renew(view);
             }
             Relation::View(view) => {
@@ -93,24 +94,13 @@ impl Definer<'_> {
         Ok(())
     }
 
-    /// Everything that a view reads, directly or not.
-    fn sources_of(&self, view: ViewId) -> BTreeSet<Relation> {
-        let (mut found, mut unvisited) = (BTreeSet::new(), self.catalog.views[&view].reads.clone());
-        while let Some(source) = unvisited.pop() {
-            if let (true, Relation::View(view)) = (found.insert(source), source) {
-                unvisited.extend(&self.catalog.views[&view].reads);
-            }
-        }
-        found
-    }
-
     /// A view can't be resumed while something that it reads is stopped, be it only in one of the view's own pools.
     fn check_sources(&self, view: ViewId) -> Result<()> {
         let mut pools = self.pools_of(view);
         if view.0 < self.first_id {
             pools.extend(self.catalog.replicas(view).iter().map(|replica| replica.pool.clone()));
         }
-        for source in self.sources_of(view) {
+        for source in self.catalog.sources_of(view) {
             match source {
                 Relation::Table(table) if !self.stops.tables.contains(&table) => {}
                 Relation::View(source) if !self.is_stopped(source) => {
@@ -128,6 +118,25 @@ impl Definer<'_> {
         Ok(())
     }
 
+    /// A view that goes on from its kept state has let go of the rows behind its inputs' watermarks. So it can't follow the
+    /// backfill of a view that has a watermark, in which those rows would come again.
+    fn check_rebuilt_sources(&self, view: ViewId) -> Result<()> {
+        let plan_of = |view| self.catalog.views[&view].materialized.as_ref().map(|view| &view.plan);
+        let forgets = |view| plan_of(view).is_some_and(|plan| self.forgetful_table(plan).is_some());
+        let has_watermark = |relation| match relation {
+            Relation::Table(table) => self.catalog.tables[&table].watermark.is_some(),
+            Relation::View(view) => plan_of(view).is_some_and(reads_clock),
+        };
+        for source in self.catalog.sources_of(view).into_iter().filter(|_| forgets(view)) {
+            let Relation::View(id) = source else { continue };
+            let is_rebuilt = id.0 >= self.first_id && plan_of(id).is_some() && !forgets(id);
+            if is_rebuilt && self.catalog.sources_of(id).into_iter().chain([source]).any(has_watermark) {
+                return Err(self.reads_stopped(view, source));
+            }
+        }
+        Ok(())
+    }
+
     fn reads_stopped(&self, view: ViewId, source: Relation) -> Error {
         let (reader, (name, kind)) = (&self.catalog.views[&view].name, self.describe(source));
         Condition::NOT_IN_PREREQUISITE_STATE
@@ -139,7 +148,7 @@ impl Definer<'_> {
     pub(super) fn check_no_new_view_reads_resumed_table(&self) -> Result<()> {
         let new_views = self.catalog.views.range(ViewId(self.first_id)..).filter(|_| !self.resumed.is_empty());
         for (&view, _) in new_views.filter(|(_, view)| view.materialized.is_some()) {
-            let sources = self.sources_of(view);
+            let sources = self.catalog.sources_of(view);
             if let Some(table) = self.resumed.iter().map(|id| Relation::Table(*id)).find(|it| sources.contains(it)) {
                 return Err(self.reads_stopped(view, table));
             }
@@ -156,7 +165,7 @@ impl Definer<'_> {
     }
 
     /// Gives a view and all its readers new ids, as if they were created now. Views are stopped by id, so the new ones
-    /// run, and are backfilled from scratch. But a reader that would lose rows by that is left stopped, with its readers.
+    /// run. But a reader over a retention is left stopped, with its readers, until it is named itself.
     fn renew(&mut self, named: ViewId) {
         let old_ids = self.catalog.with_readers(&[named]);
         let mut left_stopped = BTreeMap::new();
@@ -169,6 +178,8 @@ impl Definer<'_> {
         let new_ids: BTreeMap<ViewId, ViewId> = old_ids.into_iter().map(|old| (old, ViewId(self.next_id()))).collect();
         for (old, new) in &new_ids {
             let mut view = self.catalog.views.remove(old).expect("it was just listed");
+            let origin = self.catalog.origins.remove(old).or((old.0 < self.first_id).then_some((*old, view.created)));
+            self.catalog.origins.extend(origin.filter(|_| view.materialized.is_some()).map(|origin| (*new, origin)));
             view.created = self.catalog.version;
             for read in &mut view.reads {
                 if let Relation::View(id) = read {
@@ -201,12 +212,15 @@ impl Definer<'_> {
     }
 }
 
-/// Refuses a `RESUME` that would build a running view again. That would end the view's subscriptions, and lose what it
-/// covers beyond its tables' retention.
+/// Refuses a `RESUME` that would build a running view again. That would end the view's subscriptions.
 fn would_interrupt(message: String) -> Error {
     Condition::NOT_IN_PREREQUISITE_STATE
         .error(message)
         .hint("CREATE OR REPLACE builds it again in all its pools from what is retained, and keeps its subscribers.")
+}
+
+fn reads_clock(plan: &Plan) -> bool {
+    plan.op == Op::Now || plan.inputs.iter().any(reads_clock)
 }
 
 fn renumber(plan: &mut Plan, new_ids: &BTreeMap<ViewId, ViewId>) {

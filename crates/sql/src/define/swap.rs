@@ -150,6 +150,7 @@ fn stage(catalog: &mut Catalog, after: Catalog, mut pending: PendingSwap) {
         set_pools(catalog, *view, (&assigned_pools(from) | &assigned_pools(to)).into_iter().collect());
     }
     catalog.left_stopped.extend(after.left_stopped);
+    catalog.origins.extend(after.origins);
     catalog.next_id = after.next_id;
     catalog.pending = Some(pending);
 }
@@ -245,6 +246,7 @@ pub fn abandon_swap(catalog: &mut Catalog, reason: String) {
 
 fn take_staged(catalog: &mut Catalog, pending: &PendingSwap) -> (BTreeMap<TableId, Table>, BTreeMap<ViewId, View>) {
     catalog.left_stopped.retain(|id, _| !pending.staged.contains(&Relation::View(*id)));
+    catalog.origins.retain(|id, _| !pending.staged.contains(&Relation::View(*id)));
     let tables = catalog.tables.extract_if(.., |id, _| pending.staged.contains(&Relation::Table(*id)));
     let views = catalog.views.extract_if(.., |id, _| pending.staged.contains(&Relation::View(*id)));
     (tables.collect(), views.collect())

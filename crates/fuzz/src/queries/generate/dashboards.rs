@@ -132,7 +132,12 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
     let table = |number: usize| {
         let ((name, keys, _), mut types) = (TABLES[number], TYPES.to_vec());
         types[0] = TYPES[key_like(number)];
-        Table { name: name.to_owned(), types, kind: if keys == 0 { Kind::AppendOnly } else { Kind::Keyed(1) } }
+        Table {
+            has_retention: false,
+            name: name.to_owned(),
+            types,
+            kind: if keys == 0 { Kind::AppendOnly } else { Kind::Keyed(1) },
+        }
     };
     // A key becomes hot only after some hundreds of its facts, and is salted only some epochs later.
     let (bulk, epochs) = if rng.random_bool(0.1) { (1500, 20) } else { (12, rng.random_range(6..16)) };

@@ -16,6 +16,7 @@ mod idiom;
 pub(super) mod large;
 mod script;
 mod select;
+pub(super) mod stops;
 mod subquery;
 pub(super) mod truncations;
 

@@ -1,0 +1,71 @@
+//! What the log keeps of stopped views over a retention. No input ever expires here, and an epoch's number is its time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use freshet_plan::Catalog;
+use freshet_protocol::engine::Load;
+use freshet_protocol::kept::{InputAfter, Kept, KeptId, KeptState};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Extent, Timestamp, ViewId, Vnode};
+use freshet_sharing::Resumable;
+
+use super::log::Log;
+
+/// Nothing is ever removed, so a [`KeptId`] is a position.
+#[derive(Default)]
+pub struct Keep(Vec<Item>);
+
+struct Item {
+    kept: Kept,
+    sections: BTreeMap<Vnode, Vec<Bytes>>,
+    runs: Vec<Extent>,
+}
+
+impl Keep {
+    /// These views are about to be stopped at a checkpoint with these sections and sorted runs.
+    pub fn add(
+        &mut self,
+        log: &Log,
+        views: &BTreeSet<ViewId>,
+        checkpoint: Epoch,
+        sections: &BTreeMap<Vnode, Vec<Bytes>>,
+        runs: &[Extent],
+    ) {
+        let (work, catalog) = (&log.epochs[checkpoint.0 as usize], &log.catalog);
+        let state =
+            KeptState { pool: DEFAULT_POOL.into(), epoch: checkpoint, catalog: work.catalog, built: work.ready() };
+        for (state, after) in [(Some(state), Timestamp(checkpoint.0 as i64)), (None, InputAfter::BEGINNING)] {
+            let mut kept = Kept { id: KeptId(self.0.len() as u64), state, ..Kept::default() };
+            for &view in views.iter().filter(|view| catalog.views.contains_key(view)) {
+                let (origin, tables) = (catalog.origin(view), catalog.logged_tables(view));
+                let is_saved =
+                    catalog.views[&view].created <= work.ready() && !catalog.left_stopped.contains_key(&view);
+                let is_kept = self.0.iter().any(|item| item.kept.views.contains_key(&origin));
+                let is_forgetful = tables.iter().any(|table| catalog.tables[table].retention.is_some());
+                if is_forgetful && if kept.state.is_some() { is_saved } else { !is_kept } {
+                    self.0.iter_mut().for_each(|item| _ = item.kept.views.remove(&origin));
+                    kept.views.insert(origin, view);
+                    tables.into_iter().for_each(|table| kept.input.add(table, after));
+                }
+            }
+            if !kept.views.is_empty() {
+                self.0.push(Item { kept, sections: sections.clone(), runs: runs.to_vec() });
+            }
+        }
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = &Extent> {
+        self.0.iter().flat_map(|item| &item.runs)
+    }
+
+    pub fn resumables(&self, log: &Log) -> Vec<Resumable> {
+        let catalog = |state: &KeptState| Catalog::decode(&log.catalogs[state.catalog.version.0 as usize]).ok();
+        let kept = self.0.iter().map(|item| item.kept.clone());
+        kept.map(|kept| Resumable { catalog: kept.state.as_ref().and_then(catalog), kept }).collect()
+    }
+
+    pub fn loads(&self, kept: KeptId, vnodes: impl Iterator<Item = Vnode>) -> Vec<Load> {
+        let sections = &self.0[kept.0 as usize].sections;
+        vnodes.filter_map(|vnode| Some(Load { vnode, fresh: true, sections: sections.get(&vnode)?.clone() })).collect()
+    }
+}

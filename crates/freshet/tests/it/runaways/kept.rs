@@ -1,0 +1,67 @@
+//! A stop costs a view over a retention none of the rows that it covers.
+
+use super::*;
+
+/// `total` is too slow while a port has a large `n`, and `doubled` reads it.
+async fn scene_with_views() -> Scene {
+    let mut scene = Scene::new(2, "1GiB", "300ms").await;
+    scene
+        .run(&format!(
+            "CREATE TABLE ports (id INT PRIMARY KEY, n INT); CREATE TABLE moves (port INT) WITH (retention = '1 second');
+             CREATE MATERIALIZED VIEW total AS SELECT count(*), sum({SLOW}) FROM moves JOIN ports ON id = port;
+             CREATE MATERIALIZED VIEW doubled AS SELECT 2 * count AS twice FROM total"
+        ))
+        .await;
+    scene.run("INSERT INTO ports VALUES (1, 1), (2, 1)").await;
+    scene
+}
+
+impl Scene {
+    /// Adds so many moves for each port, and waits until the table has them no more.
+    async fn add_expired_moves(&mut self, each: u32) {
+        self.run(&format!("INSERT INTO moves SELECT port FROM generate_series(1, 2) port, generate_series(1, {each})"))
+            .await;
+        while self.run("SELECT count(*) FROM moves").await != json!([[0]]) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    async fn stop_total(&mut self) {
+        self.run("INSERT INTO ports VALUES (2, 900000)").await;
+        assert_eq!(self.stops().await, ["total cpu_limit_exceeded", "doubled cpu_limit_exceeded"]);
+    }
+}
+
+#[tokio::test]
+async fn resumed_view_loses_expired_rows_neither_of_before_its_stop_nor_of_during_it() {
+    let mut scene = scene_with_views().await;
+    scene.add_expired_moves(50).await;
+    scene.stop_total().await;
+    assert_eq!(scene.client.status().await.unwrap().stops[0].keeps.as_ref().unwrap()["tables"], json!(["moves"]));
+    scene.add_expired_moves(10).await;
+
+    // The cause is still there, so it is stopped again.
+    scene.run("ALTER MATERIALIZED VIEW total RESUME").await;
+    assert_eq!(scene.stops().await.len(), 2);
+    scene.run("UPDATE ports SET n = 3 WHERE id = 2").await;
+    scene.cluster.kill("w1").unwrap();
+    scene.run("ALTER MATERIALIZED VIEW total RESUME").await;
+    assert_eq!(scene.run("SELECT * FROM total, doubled").await, json!([[120, 240, 240]]));
+
+    // A resumed view can be stopped and resumed in turn. A request that fails later on does not take that back.
+    scene.stop_total().await;
+    scene.run("DELETE FROM ports WHERE id = 2").await;
+    scene.add_expired_moves(1).await;
+    scene.ask("ALTER MATERIALIZED VIEW total RESUME; SELECT 1 / 0").await.unwrap_err();
+    assert_eq!(scene.run("SELECT * FROM total, doubled").await, json!([[61, 61, 122]]));
+}
+
+#[tokio::test]
+async fn replacing_a_stopped_view_begins_again_from_what_is_retained() {
+    let mut scene = scene_with_views().await;
+    scene.add_expired_moves(50).await;
+    scene.stop_total().await;
+    let query = format!("SELECT count(*), sum({SLOW}) FROM moves JOIN ports ON id = port");
+    scene.run(&format!("CREATE OR REPLACE MATERIALIZED VIEW total AS {query}")).await;
+    assert_eq!(scene.run("SELECT twice FROM doubled").await, json!([[0]]));
+}

@@ -1,0 +1,63 @@
+//! Copies nodes out of the sections of another checkpoint, under new names.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_plan::NodeId;
+use freshet_protocol::{Epoch, Vnode};
+
+use crate::backlog::Backlog;
+use crate::disk::Disk;
+use crate::record::Malformed;
+use crate::shard::Shard;
+use crate::table::Kind;
+use crate::{Key, State};
+
+impl State {
+    /// A state of its own with just this vnode, as the sections of any checkpoint describe it. It is only for reading.
+    pub fn load_aside(&self, vnode: Vnode, sections: &[Bytes]) -> Result<State, Malformed> {
+        let mut aside = State::default();
+        aside.vnodes.disk = Disk::new(Arc::clone(&self.vnodes.disk.reader), 0);
+        aside.load(vnode, true, sections)?;
+        Ok(aside)
+    }
+
+    /// Adds what the node `from` of another state has in a vnode to the node `to`, as a change of this epoch.
+    pub fn copy_node(&mut self, other: &mut State, vnode: Vnode, from: NodeId, to: NodeId, epoch: Epoch) {
+        let Some(node) = other.nodes.get(&from) else { return };
+        let names: Vec<_> = node.tables().map(|table| table.name).collect();
+        let (from, to) = (other.tables(from, epoch), self.tables(to, epoch));
+        for name in names {
+            let slot = name.slot();
+            match name.kind() {
+                Kind::Map => {
+                    let mut map = to.map(slot);
+                    from.map(slot).for_each(vnode, |key, value| map.put(Key::new(vnode, key), value));
+                }
+                Kind::Index => {
+                    let mut index = to.index(slot);
+                    for_each_term(&from.index(slot), vnode, |key, row, count| index.append(key, row, count));
+                }
+                Kind::Bag => {
+                    let mut bag = to.bag(slot);
+                    for_each_term(&from.bag(slot).0, vnode, |key, row, count| bag.add(key, row, count));
+                }
+            }
+        }
+    }
+}
+
+/// Visits changes that add up to what an index or a bag has in a vnode. One row may come several times.
+fn for_each_term(index: &crate::Index, vnode: Vnode, mut visit: impl FnMut(Key, &[u8], i64)) {
+    if index.table.is_stored(vnode) {
+        index.vnodes.disk.scan(index.table.name, vnode, &[], |item| {
+            visit(Key::new(vnode, item.key), item.row, item.count);
+            true
+        });
+    }
+    let shard = index.table.shards.get(vnode);
+    let deferred = shard.and_then(Shard::backlog).into_iter().flat_map(Backlog::iter);
+    for (key, row, count) in shard.into_iter().flat_map(Shard::all_rows).chain(deferred) {
+        visit(Key::new(vnode, key), row, count);
+    }
+}
