@@ -1,6 +1,6 @@
 # 1150: A spinner is told by what each row costs
 
-[1302](1302-a-wait-is-better-than-lost-rows.md) has undone this fix.
+[1302](1302-a-wait-is-better-than-lost-rows.md) undid this fix, and [1401](1401-a-spinner-is-stopped-and-can-be-resumed.md) has brought it back.
 
 Cases: `promises.spinner_over_retention_holds_up_all`, with `workers.fan_out_stops_view` still gone.
 

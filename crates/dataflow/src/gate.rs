@@ -73,7 +73,7 @@ impl Run<'_> {
                 }
                 contents.batches(&Codec::rows(&this.outputs[0].types)).try_for_each(|rows| {
                     run.probe.credit.backfill(rows.len());
-                    run.take_input(&rows, |run, rows| run.emit(Port { vertex, index: 0 }, rows))
+                    run.take_old_input(&rows, |run, rows| run.emit(Port { vertex, index: 0 }, rows))
                 })
             })?;
         }

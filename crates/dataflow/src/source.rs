@@ -79,9 +79,10 @@ impl Run<'_> {
                 }
                 let rows = Batch::inserts(concatenate(&pieces), rows);
                 for rows in rows.chunks() {
-                    self.take_input(&rows, |run, rows| {
-                        run.append(entrance, rows.clone(), input.watermark, (!live).then_some(&gates))
-                    })?;
+                    let gates = (!live).then_some(&gates[..]);
+                    let append =
+                        |run: &mut Self, rows: &Batch| run.append(entrance, rows.clone(), input.watermark, gates);
+                    if *live { self.take_input(&rows, append) } else { self.take_old_input(&rows, append) }?;
                 }
             }
         }

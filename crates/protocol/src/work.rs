@@ -60,6 +60,7 @@ pub struct Batches(BTreeMap<TableId, BatchSizes>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchSizes {
+    pub count: u32,
     /// Of all together, and of the largest.
     pub rows: u64,
     pub largest: u64,
@@ -67,8 +68,8 @@ pub struct BatchSizes {
 
 impl BatchSizes {
     fn plus(self, other: BatchSizes) -> BatchSizes {
-        let rows = self.rows + other.rows;
-        BatchSizes { rows, largest: self.largest.max(other.largest) }
+        let (count, rows) = (self.count + other.count, self.rows + other.rows);
+        BatchSizes { count, rows, largest: self.largest.max(other.largest) }
     }
 
     /// The rows that are not of the largest batch.
@@ -80,7 +81,7 @@ impl BatchSizes {
 impl Batches {
     pub fn add(&mut self, table: TableId, rows: u64) {
         let sizes = self.0.entry(table).or_default();
-        *sizes = sizes.plus(BatchSizes { rows, largest: rows });
+        *sizes = sizes.plus(BatchSizes { count: 1, rows, largest: rows });
     }
 
     /// Of the tables that `counts` accepts.

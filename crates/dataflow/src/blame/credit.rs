@@ -48,7 +48,7 @@ const COSTLY_LIMITS_MIN: u64 = 4;
 /// The steps of a trial that add up may take so many times what its rows have earned, which is 0.5 ms a row, and as
 /// many times the limit. A lower limit than this one does not make that proof any weaker.
 pub(super) const TRIAL_FACTOR: u32 = 5;
-const TRIAL_LIMIT_MIN: Duration = Duration::from_secs(2);
+pub(super) const TRIAL_LIMIT_MIN: Duration = Duration::from_secs(2);
 
 /// Views that have taken long in an epoch and have finished it. If they take longer still only because they get more rows,
 /// that is overload.

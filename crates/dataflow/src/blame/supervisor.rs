@@ -18,7 +18,7 @@ use freshet_protocol::{Epoch, ViewId};
 use freshet_scalar::Program;
 
 use super::credit::CostlyViews;
-use super::pace::Texts;
+use super::pace::{self, Texts};
 use super::pairs::{self, Heaviest, PairSample, Use};
 use super::{Credit, Limits, Probe, Site, Wiring, abort, lock, watchdog};
 use crate::circuit::{TOO_SLOW, broken};
@@ -90,9 +90,13 @@ pub struct Account {
     /// Of the running step of a trial. Otherwise the epoch is one step.
     step: Tally,
     step_rows: usize,
+    is_step_of_one_change: bool,
     step_texts: Texts,
     /// Of all steps of a trial.
     all_steps: Tally,
+    /// Of the sites that have spun in a step, and how many such steps there were.
+    spinning: Charges,
+    spinning_steps: u32,
     batches: Batches,
     /// The nanoseconds that reviews have taken, and that the watchdog has yet to hand to the lane.
     rebate: Cell<u64>,
@@ -287,7 +291,16 @@ impl Supervisor {
         self.limits.unearned.fetch_sub(std::mem::take(&mut self.unearned_bytes), Relaxed);
         self.cpu.step_rows = self.probe.new_step_rows.swap(0, Relaxed);
         self.cpu.step_texts = Texts::default();
-        self.cpu.step = Tally::default();
+        let mut spinning = std::mem::take(&mut self.cpu.step).charges;
+        spinning.retain(|_, nanos| Duration::from_nanos(*nanos as u64) > pace::spinning_step_min(self.limits.cpu));
+        let was_of_one_change =
+            std::mem::replace(&mut self.cpu.is_step_of_one_change, self.probe.cause.load(Relaxed) > 0);
+        // The replay for an edit has a bound of its own. A join that reads the same rows over and over is no replay.
+        if spinning.is_empty() || was_of_one_change && lock(&self.probe.details).samples.is_empty() {
+            return;
+        }
+        self.cpu.spinning_steps += 1;
+        spinning.into_iter().for_each(|(site, nanos)| *self.cpu.spinning.entry(site).or_default() += nanos);
     }
 
     #[cold]
@@ -394,13 +407,16 @@ impl Supervisor {
     }
 
     /// The sum of a trial's steps depends on the size of the epoch, so it proves nothing against the views that are on trial.
-    /// It only keeps the others from spinning on every row meanwhile.
+    /// It only keeps the others from spinning on every row meanwhile. The steps in which a view spins count against any.
     fn review_all_steps(&mut self) -> Result<(), Halt> {
         let charges = self.by_cause(&self.cpu.all_steps.charges);
         let on_trial = lock(&self.limits.irreplaceable).clone();
         let is_other = |view: &ViewId| !on_trial.contains(view);
         let mut views = self.too_slow_in_steps(&charges, |views| views.iter().any(is_other));
         views.retain(is_other);
+        if views.is_empty() {
+            views = self.spinners().unwrap_or_default();
+        }
         if !views.is_empty() {
             return Err(broken(views, TOO_SLOW));
         }
@@ -413,6 +429,22 @@ impl Supervisor {
             self.slowest = Some((leader.culprit, took));
         }
         Ok(())
+    }
+
+    /// What to stop for taking milliseconds a row in step after step, if anything. That depends on the size of a batch, so
+    /// `RESUME` is let through it: nothing else gives the view its rows back.
+    fn spinners(&self) -> Option<Vec<ViewId>> {
+        let charges = self.by_cause(&self.cpu.spinning);
+        let counts = |culprit: &Culprit| matches!(culprit, Culprit::Views(views) if !self.wiring.is_resuming(views));
+        let leader = self.leader(&charges, counts)?;
+        let per_step = Duration::from_nanos(leader.amount) / self.cpu.spinning_steps;
+        self.too_slow(&leader, &charges, |leader| {
+            self.probe.credit.cpu_allowance(pace::spinning_allowance(
+                self.limits.cpu,
+                per_step,
+                self.batches_of(leader),
+            ))
+        })
     }
 
     /// The epoch's batches for the tables that it reads.

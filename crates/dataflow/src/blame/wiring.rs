@@ -195,6 +195,13 @@ impl Wiring {
         self.irreplaceable.is_empty() || self.catalog.with_readers(views).is_disjoint(&self.irreplaceable)
     }
 
+    /// Whether the running build resumes one of these views from what was kept of it.
+    pub(super) fn is_resuming(&self, views: &[ViewId]) -> bool {
+        let is_resumed =
+            |view| self.catalog.origins.contains_key(view) && self.catalog.views[view].created > self.built;
+        views.iter().filter(|view| self.irreplaceable.contains(view)).any(is_resumed)
+    }
+
     /// The tables that these views read, themselves or through other views.
     pub(super) fn tables_of(&self, views: &[ViewId]) -> BTreeSet<TableId> {
         let (mut tables, mut unvisited) = (BTreeSet::new(), BTreeSet::from_iter(views.iter().copied()));

@@ -3,8 +3,8 @@
 //! The rows that an operator emits from its records and its state begin new steps, as the input's do, and so do the pairs
 //! that a join tests. Rows that are made out of those stay in their step.
 //!
-//! Steps add up in two cases: for the stored rows that one change makes a join go over, and for a join whose work grows with
-//! the square of one batch.
+//! Steps add up in three cases: for the stored rows that one change makes a join go over, for a join whose work grows with the
+//! square of one batch, and if each of them takes milliseconds for a row.
 
 use std::time::{Duration, Instant};
 
@@ -71,7 +71,7 @@ impl Run<'_> {
         }
     }
 
-    /// Works on rows of the epoch's input or of a backfill, with the credit that they earn.
+    /// Works on rows of the epoch's input, with the credit that they earn.
     pub fn take_input(
         &mut self,
         rows: &Batch,
@@ -80,17 +80,37 @@ impl Run<'_> {
         self.earning(rows.len(), 0, |run| run.in_steps(rows, task))
     }
 
+    /// As [`Run::take_input`], for the rows of a backfill. A resumed view on trial takes them one by one, so that it gets
+    /// past any rows of which each alone is within the limits.
+    pub fn take_old_input(
+        &mut self,
+        rows: &Batch,
+        task: impl FnMut(&mut Self, &Batch) -> Result<(), OverBudget>,
+    ) -> Result<(), OverBudget> {
+        let is_last_chance = !self.circuit.seeds().is_empty() && self.trial().is_some_and(Trial::limits_each_step);
+        self.earning(rows.len(), 0, |run| run.in_steps_of(if is_last_chance { 1 } else { STEP_ROWS }, rows, task))
+    }
+
     /// Works on a batch: all at once, or in a trial a few rows at a time.
     pub(super) fn in_steps(
         &mut self,
+        rows: &Batch,
+        task: impl FnMut(&mut Self, &Batch) -> Result<(), OverBudget>,
+    ) -> Result<(), OverBudget> {
+        self.in_steps_of(STEP_ROWS, rows, task)
+    }
+
+    fn in_steps_of(
+        &mut self,
+        step_rows: usize,
         rows: &Batch,
         mut task: impl FnMut(&mut Self, &Batch) -> Result<(), OverBudget>,
     ) -> Result<(), OverBudget> {
         if self.trial().is_none() {
             return task(self, rows);
         }
-        (0..rows.len()).step_by(STEP_ROWS).try_for_each(|start| {
-            let rows = rows.slice(start..rows.len().min(start + STEP_ROWS));
+        (0..rows.len()).step_by(step_rows).try_for_each(|start| {
+            let rows = rows.slice(start..rows.len().min(start + step_rows));
             self.begin_step(rows.len());
             task(self, &rows)?;
             self.flush_gathered()

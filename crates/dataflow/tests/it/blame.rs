@@ -310,15 +310,44 @@ fn is_stopped_on_trial(per_row: Duration, batches: &[i64]) -> bool {
     let mut local = on_trial(per_row / 2, &format!("{table}; CREATE MATERIALIZED VIEW v AS {HASHES}"));
     batches.iter().for_each(|rows| local.insert("t", &(0..*rows).map(|n| [n]).collect::<Vec<_>>()));
     local.seal();
-    is_too_slow(&mut local, "v")
+    let is_stopped = is_too_slow(&mut local, "v");
+    // It is the sum of up to two threads, and one goes on until the other has stopped the view.
+    assert!(!is_stopped || local.simulated_cpu_time().0 < 2 * 13 * LIMIT, "it has held up the others for long");
+    is_stopped
+}
+
+#[test]
+fn spinner_over_retention_holds_up_all() {
+    assert!(is_stopped_on_trial(Duration::from_millis(5), &[50_000]));
+    assert!(!is_stopped_on_trial(Duration::from_millis(5), &[1000; 50]), "it is a flood");
+    assert!(!is_stopped_on_trial(Duration::from_millis(5), &[8000]), "it is through within a minute");
+    assert!(!is_stopped_on_trial(Duration::from_millis(1), &[100_000]), "it is only slow");
+}
+
+/// A batch of so many rows gets the view stopped on trial. Returns its rows after `RESUME`.
+fn rows_once_resumed(step: Duration, query: &str, rows: i64) -> Vec<Vec<i64>> {
+    let table = "CREATE TABLE t (n INT) WITH (retention = '1 hour')";
+    let mut local = on_trial(step, &format!("{table}; CREATE MATERIALIZED VIEW v AS {query}"));
+    local.insert("t", &(0..rows).map(|n| [n]).collect::<Vec<_>>());
+    local.seal();
+    assert!(is_too_slow(&mut local, "v"));
+    crate::resumption::resume(&mut local, "v");
+    local.seal();
+    local.put_on_trial(local.view("v"));
+    local.settle();
+    local.select("v").unwrap()
 }
 
 #[test]
 fn large_batch_stops_costly_view() {
-    for batches in [&[50_000][..], &[1000; 50], &[8000]] {
-        assert!(!is_stopped_on_trial(Duration::from_millis(5), batches), "{batches:?}");
-    }
-    assert!(!is_stopped_on_trial(Duration::from_millis(1), &[100_000]));
+    assert_eq!(rows_once_resumed(Duration::from_micros(2500), HASHES, 50_000), [[50_000, 32]]);
+}
+
+/// One row is within the limit, and 64 are not.
+#[test]
+fn series_step_stops_view() {
+    let query = "SELECT count(*), max(n # g) FROM t, generate_series(1, 100000 + n * 0) g";
+    assert_eq!(rows_once_resumed(Duration::from_millis(1), query, 100)[0][0], 10_000_000);
 }
 
 #[test]

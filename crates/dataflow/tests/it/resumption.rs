@@ -14,7 +14,7 @@ fn stop(local: &mut Local, view: &str) {
     local.stop(Failure::out_of_memory(local.view(view)));
 }
 
-fn resume(local: &mut Local, view: &str) {
+pub fn resume(local: &mut Local, view: &str) {
     let statements = freshet_sql::parse(&format!("ALTER MATERIALIZED VIEW {view} RESUME")).unwrap();
     let stops = local.stops();
     local.alter(|catalog| freshet_sql::define_request(catalog, &statements, &stops)).unwrap();

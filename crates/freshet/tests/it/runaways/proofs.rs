@@ -97,7 +97,17 @@ async fn a_view_over_a_retention_is_stopped_if_one_row_is_too_much_for_it() {
 
 /// Each step of the trial is within the limit, and all of them would take many minutes.
 #[tokio::test]
-async fn a_view_over_a_retention_is_stopped_if_one_edit_makes_it_spin_on_each_stored_row() {
+async fn spinner_over_retention_holds_up_all_only_until_its_steps_add_up() {
+    let mut scene = Scene::new(1, "1GiB", "2s").await;
+    let hashes = ["a", "b", "c", "d"].map(|salt| format!("md5(repeat(md5('{salt}' || id), n))")).join(" || ");
+    scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT max({hashes}) FROM t")).await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 100000), 20000").await;
+    until_spinner_is_stopped(&mut scene).await;
+    assert_eq!(scene.stops().await, ["v cpu_limit_exceeded"]);
+}
+
+#[tokio::test]
+async fn so_it_is_if_one_edit_makes_it_spin_on_each_stored_row() {
     let mut scene = Scene::new(1, "1GiB", "2s").await;
     let hashes = ["a", "b", "c", "d"].map(|salt| format!("md5(repeat(md5('{salt}' || id), size))")).join(" || ");
     scene
