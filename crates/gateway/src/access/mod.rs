@@ -60,6 +60,8 @@ struct Bearer {
     expires: Option<SystemTime>,
     revoked: CancellationToken,
     requests_max: usize,
+    /// For the open requests of all its subjects, since one client may have JWTs for many. One leaves a third to the others.
+    requests: Arc<Semaphore>,
     /// Of whoever shows the token itself. A JWT has its own.
     row_filters: RowFilters,
     /// By subject: who it is that uses the token. The empty one is whoever shows the token itself.
@@ -189,6 +191,7 @@ impl Access {
                         expires: expires.map(|time| SystemTime::UNIX_EPOCH + time.since(Timestamp(0))),
                         revoked: Default::default(),
                         requests_max: self.requests_max,
+                        requests: Semaphore::new(self.requests_max / 2 * 3).into(),
                         row_filters: RowFilters::default(),
                         quotas: Mutex::default(),
                     }
@@ -301,12 +304,17 @@ impl Gateway {
 }
 
 impl Grant {
-    /// Counts an HTTP request until the permit is dropped. A stream counts only until it begins.
-    pub(crate) fn begin_request(&self) -> Result<Option<OwnedSemaphorePermit>> {
+    /// Counts an HTTP request until the permits are dropped. A stream counts only until it begins.
+    pub(crate) fn begin_request(&self) -> Result<Option<[OwnedSemaphorePermit; 2]>> {
         let (Some(bearer), Some(seat)) = (&self.bearer, &self.seat) else { return Ok(None) };
-        seat.quota.requests.clone().try_acquire_owned().map(Some).map_err(|_| {
-            bearer.over_limit("open requests").hint("Wait until some have ended, or give the gateway more --memory.")
-        })
+        let take = |requests: &Arc<Semaphore>| {
+            requests.clone().try_acquire_owned().map_err(|_| {
+                bearer
+                    .over_limit("open requests")
+                    .hint("Wait until some have ended, or give the gateway more --memory.")
+            })
+        };
+        Ok(Some([take(&seat.quota.requests)?, take(&bearer.requests)?]))
     }
 
     pub fn may_administer(&self) -> Result<()> {
@@ -430,4 +438,29 @@ fn covers(patterns: &[String], name: &str) -> bool {
 
 fn digest(secret: &str) -> Digest {
     Sha256::digest(secret).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_subjects_do_not_multiply_the_open_requests() {
+        let token = Token { digest: digest("role"), rights: Rights::default(), expires: None };
+        let catalog =
+            Catalog { version: CatalogVersion(1), tokens: [("role".into(), token)].into(), ..Catalog::default() };
+        let access = Access::new(None, None, 4 * MEMORY_PER_REQUEST);
+        let mut version = Version::default();
+        version.catalog = catalog;
+        let bearer = access.find(&version, Some(&digest("role"))).unwrap();
+        let open_all = |subject: &str| {
+            let quota = bearer.quota(subject);
+            let _connection = quota.connections.clone().try_acquire_owned().unwrap();
+            let grant =
+                Grant { bearer: Some(bearer.clone()), seat: Some(Seat { quota, _connection }.into()), claims: None };
+            Vec::from_iter(std::iter::from_fn(|| grant.begin_request().ok()))
+        };
+        assert_eq!(["a", "b", "c"].map(open_all).map(|open| open.len()), [4, 2, 0]);
+        assert_eq!(open_all("c").len(), 4);
+    }
 }
