@@ -141,7 +141,14 @@ pub fn refusal(lanes: &mut [Lane], source: Source, epoch: Epoch, on_error: OnErr
     (!exists || epoch < lanes[0].oldest).then_some(Reply::TooOld)
 }
 
-pub fn contents(lanes: &mut [Lane], source: Source, epoch: Epoch, from: Vnode, on_error: OnError) -> Reply {
+pub fn contents(
+    lanes: &mut [Lane],
+    source: Source,
+    epoch: Epoch,
+    from: Vnode,
+    on_error: OnError,
+    bytes_max: u64,
+) -> Reply {
     if let Some(refusal) = refusal(lanes, source, epoch, on_error) {
         return refusal;
     }
@@ -158,7 +165,10 @@ pub fn contents(lanes: &mut [Lane], source: Source, epoch: Epoch, from: Vnode, o
             &mut rows,
         );
     }
-    Reply::Contents { rows: rows.into_bytes(), next, failure: None }
+    match rows.as_bytes().len() as u64 {
+        bytes if bytes > bytes_max => Reply::LargePage(bytes),
+        _ => Reply::Contents { rows: rows.into_bytes(), next, failure: None },
+    }
 }
 
 /// Adds the rows that some vnodes had at an epoch. `node` has the relation's state, or a copy of it.

@@ -325,8 +325,8 @@ impl Engine for Dataflow {
             &Question::ChangesPage { view, after, upto, from, bytes_max } => {
                 answer::changes_page(&mut self.lanes, view, after, upto, from, bytes_max)
             }
-            &Question::Contents { source, epoch, from, on_error } => {
-                answer::contents(&mut self.lanes, source, epoch, from, on_error)
+            &Question::Contents { source, epoch, from, on_error, bytes_max } => {
+                answer::contents(&mut self.lanes, source, epoch, from, on_error, bytes_max)
             }
             Question::Lookups { source, epoch, lookups, on_error } => {
                 self.shared_sources.share(&mut self.lanes, *source);

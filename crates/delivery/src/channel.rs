@@ -55,6 +55,12 @@ impl Memory {
         ((capacity + OVERDRAFT_BYTES) / (DELTA_FACTOR + 2)).min(capacity / 2)
     }
 
+    /// The largest page, and so the widest row, that is taken from a worker. It is half of the gateway's `--memory`, since
+    /// a page is held twice while it arrives.
+    pub fn page_bytes_max(&self) -> usize {
+        self.main.capacity() / 3 * 4
+    }
+
     /// Adds so many bytes to a claim for a view's rows or changes, and returns whether there was room.
     ///
     /// Live queries hold their memory for as long as they run, and may hold all of the budget. So that they can't keep a

@@ -30,8 +30,8 @@ pub(crate) struct Filter {
 #[derive(Debug)]
 pub struct Delta {
     pub shape: Arc<Shape>,
-    /// Each row once.
-    pub changes: Changes,
+    /// Each row once, as [`Changes`] has them.
+    pub changes: Bytes,
     json: OnceCell<DeltaJson>,
     removals: OnceLock<HashMap<Box<[u8]>, i64>>,
     /// Shared by all parts of one net change. A small one has none.
@@ -54,7 +54,7 @@ impl DeltaRows {
 
     /// The next few rows, or `None` after the last.
     pub fn next_batch(&mut self) -> Option<Batch> {
-        let (all, mut rows, mut bytes) = (self.delta.changes.as_bytes(), Vec::new(), 0);
+        let (all, mut rows, mut bytes) = (&self.delta.changes, Vec::new(), 0);
         while bytes < CHUNK_BYTES_MAX {
             let mut rest = &all[self.offset..];
             match varint::take_bytes(&mut rest).zip(varint::take_signed(&mut rest)) {
@@ -135,7 +135,7 @@ impl Deltas {
 impl Delta {
     fn new(shape: &Arc<Shape>, changes: Changes, funds: &Option<Funds>) -> Arc<Delta> {
         let (json, removals) = Default::default();
-        Arc::new(Delta { shape: shape.clone(), changes, json, removals, funds: funds.clone() })
+        Arc::new(Delta { shape: shape.clone(), changes: changes.into_bytes(), json, removals, funds: funds.clone() })
     }
 
     /// Only the first to ask encodes it.
@@ -144,19 +144,17 @@ impl Delta {
             return json;
         }
         let (delta, budget) = (self.clone(), self.funds.as_ref().map(|funds| lock(&funds.claim).budget().clone()));
-        let covered_bytes =
-            (self.funds.as_ref().map_or(DELTA_FACTOR, Funds::factor) - 1) * self.changes.as_bytes().len();
+        let covered_bytes = (self.funds.as_ref().map_or(DELTA_FACTOR, Funds::factor) - 1) * self.changes.len();
         Box::pin(self.json.get_or_init(|| {
-            compute(self.changes.as_bytes().len(), move || {
-                DeltaJson::new(&delta.shape, &delta.changes, covered_bytes, budget)
-            })
+            compute(self.changes.len(), move || DeltaJson::new(&delta.shape, &delta.changes, covered_bytes, budget))
         }))
         .await
     }
 
     /// How many copies of a row it removes.
     pub(crate) fn removes(&self, row: &[u8]) -> i64 {
-        let index = || self.changes.iter().filter(|(_, count)| *count < 0).map(|(row, n)| (row.into(), -n)).collect();
+        let index =
+            || Changes::read(&self.changes).filter(|(_, count)| *count < 0).map(|(row, n)| (row.into(), -n)).collect();
         self.removals.get_or_init(index).get(row).copied().unwrap_or(0)
     }
 }

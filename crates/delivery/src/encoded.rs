@@ -10,13 +10,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_formats::write_value;
+use freshet_formats::{stream_row, write_value};
 use freshet_limits::{Budget, Claim};
 use freshet_rows::{Changes, Field, key_hash, varint};
 
 use crate::snapshot::CHUNK_BYTES_MAX;
-use crate::wide_rows::{JSON_FACTOR_MAX, Turn};
-use crate::{Delta, Shape};
+use crate::{Delta, Shape, WideRow, WideRows, chunks};
+
+/// JSON takes at most about this many bytes for each byte of a row, as in `\u0001`.
+const JSON_FACTOR_MAX: usize = 6;
 
 /// A bag may gain a row a billion times over, in a few bytes. So only this many copies of a row are written out.
 const COPIES_MAX: usize = 16;
@@ -51,7 +53,7 @@ pub(crate) struct Encoded {
 #[derive(Debug)]
 pub(crate) struct Unencoded {
     /// The keys that it deletes, if the view has a key.
-    keys: Option<Changes>,
+    keys: Option<Bytes>,
     budget: Budget,
 }
 
@@ -70,7 +72,7 @@ struct Writer {
 impl DeltaJson {
     /// `changes` has each row once, and `covered_bytes` of its JSON have been claimed for. A small delta has no `budget`,
     /// and is always shared.
-    pub fn new(shape: &Shape, changes: &Changes, covered_bytes: usize, budget: Option<Budget>) -> DeltaJson {
+    pub fn new(shape: &Shape, changes: &[u8], covered_bytes: usize, budget: Option<Budget>) -> DeltaJson {
         let (fields, covered_bytes) = (shape.codec.fields(), 32 + covered_bytes);
         let (text, memory) = (Vec::with_capacity(covered_bytes), budget.as_ref().map(Budget::claim));
         let mut writer = Writer { text, repeats: Vec::new(), covered_bytes, memory };
@@ -79,11 +81,13 @@ impl DeltaJson {
         let written =
             writer.list("put", 1, changes, fields.iter()).and_then(|()| match keys.as_ref().zip(shape.key.as_ref()) {
                 None => writer.list("delete", -1, changes, fields.iter()),
-                Some((keys, key)) => writer.list("delete", -1, keys, key.iter().map(|column| &fields[*column])),
+                Some((keys, key)) => {
+                    writer.list("delete", -1, keys.as_bytes(), key.iter().map(|column| &fields[*column]))
+                }
             });
         if written.is_none() {
             let budget = budget.expect("only a budget can refuse");
-            return DeltaJson::TooLarge(Unencoded { keys, budget }.into());
+            return DeltaJson::TooLarge(Unencoded { keys: keys.map(Changes::into_bytes), budget }.into());
         }
         writer.text.push(b'}');
         if let Some(memory) = &mut writer.memory {
@@ -118,11 +122,11 @@ impl Writer {
         &mut self,
         name: &str,
         sign: i64,
-        changes: &Changes,
+        changes: &[u8],
         fields: impl Iterator<Item = &'a Field> + Clone,
     ) -> Option<()> {
         let mut is_open = false;
-        for (row, count) in changes.iter().filter(|(_, count)| count.signum() == sign) {
+        for (row, count) in Changes::read(changes).filter(|(_, count)| count.signum() == sign) {
             let copies = count.unsigned_abs() as usize;
             self.make_room(row.len() * JSON_FACTOR_MAX * copies.min(COPIES_MAX))?;
             let text = &mut self.text;
@@ -170,6 +174,8 @@ pub(crate) struct Piecewise {
     /// Whether the present list has been opened, and whether any has.
     is_list_open: bool,
     has_lists: bool,
+    /// The row that is being given.
+    wide_row: Option<WideRow>,
 }
 
 impl Piecewise {
@@ -184,16 +190,23 @@ impl Piecewise {
             has_begun: false,
             is_list_open: false,
             has_lists: false,
+            wide_row: None,
         }
     }
 
     /// The next part of the text, or `None` after the last.
     pub async fn next_chunk(&mut self) -> Option<Bytes> {
+        if let Some(row) = &mut self.wide_row
+            && let Some(piece) = row.next().await
+        {
+            return Some(piece);
+        }
+        chunks::wait_for_room(&self.shared.budget).await;
         let (shape, mut text) = (&self.delta.shape, Vec::new());
         text.extend((!std::mem::replace(&mut self.has_begun, true)).then_some(b'{'));
         while self.sign != 0 && text.len() < CHUNK_BYTES_MAX {
             let keys = self.shared.keys.as_ref().zip(shape.key.as_ref()).filter(|_| self.sign < 0);
-            let all = keys.map_or(&self.delta.changes, |(keys, _)| keys).as_bytes();
+            let all = keys.map_or(&self.delta.changes, |(keys, _)| keys);
             let mut rest = &all[self.offset..];
             let Some((row, count)) = varint::take_bytes(&mut rest).zip(varint::take_signed(&mut rest)) else {
                 text.extend(std::mem::take(&mut self.is_list_open).then_some(b']'));
@@ -205,8 +218,6 @@ impl Piecewise {
                 (self.offset, self.given) = (all.len() - rest.len(), 0);
                 continue;
             }
-            let turn = Turn::wait(row.len(), &self.shared.budget).await;
-            turn.reserve(row.len(), &mut text);
             if std::mem::replace(&mut self.is_list_open, true) {
                 text.push(b',');
             } else {
@@ -214,17 +225,32 @@ impl Piecewise {
                 open_list(if self.sign > 0 { "put" } else { "delete" }, is_first, &mut text);
             }
             let fields = shape.codec.fields();
+            self.given += 1;
+            if row.len() > WideRows::NARROW_BYTES_MAX {
+                let before = chunks::hold(text);
+                let fields = keys.map_or(fields.to_vec(), |(_, key)| key.iter().map(|at| fields[*at]).collect());
+                self.wide_row = Some(begin_wide_row(all.slice_ref(row), fields, &self.shared.budget).await);
+                return Some(before);
+            }
             match keys {
                 Some((_, key)) => write_row(row, key.iter().map(|column| &fields[*column]), &mut text),
                 None => write_row(row, fields.iter(), &mut text),
             }
-            self.given += 1;
-            if turn.is_wide() {
-                return Some(turn.hold(text));
-            }
         }
-        (!text.is_empty()).then(|| text.into())
+        (!text.is_empty()).then(|| chunks::hold(text))
     }
+}
+
+/// Starts writing a subscriber's wide row.
+pub(crate) async fn begin_wide_row(row: Bytes, fields: Vec<Field>, budget: &Budget) -> WideRow {
+    static ROOM: WideRows = WideRows::new();
+    let bytes = row.len();
+    let write = move |out: &mut _| {
+        let mut row = &row[..];
+        stream_row(fields.iter().map(|field| (field.take_value(&mut row), field.ty)), out)
+    };
+    // It is boxed to keep the future of every other subscriber small.
+    Box::pin(ROOM.begin(bytes, budget, write)).await
 }
 
 fn open_list(name: &str, is_first: bool, text: &mut Vec<u8>) {
@@ -243,15 +269,15 @@ fn write_row<'a>(mut row: &[u8], fields: impl Iterator<Item = &'a Field>, text: 
 
 /// The keys whose rows are removed and not replaced, with negative counts. They are compared as they are shown, since a
 /// client can't know that `-0` is the key `0`.
-fn deleted_keys(changes: &Changes, fields: &[Field], key: &[usize]) -> Changes {
-    let size = changes.as_bytes().len();
-    let rows = if size > SORTED_ROWS_MAX { changes.iter().count() } else { 0 };
+fn deleted_keys(changes: &[u8], fields: &[Field], key: &[usize]) -> Changes {
+    let size = changes.len();
+    let rows = if size > SORTED_ROWS_MAX { Changes::read(changes).count() } else { 0 };
     let parts = rows.div_ceil(SORTED_ROWS_MAX).max(size.div_ceil(SORTED_BYTES_MAX));
     let (mut deleted, mut values, mut bytes) = (Changes::default(), Vec::new(), Vec::with_capacity(64));
     let in_reach = &fields[..key.iter().max().map_or(0, |last| last + 1)];
     for part in 0..parts {
         let mut keys = Changes::with_capacity(size / parts);
-        for (mut row, count) in changes.iter() {
+        for (mut row, count) in Changes::read(changes) {
             values.clear();
             values.extend(in_reach.iter().map(|field| row.split_off(..field.len(row)).expect("a whole field")));
             bytes.clear();
@@ -277,7 +303,9 @@ mod tests {
         let (types, mut changes) = (vec![Type::Int8], Changes::default());
         let shape = Shape { name: "v".into(), columns: Vec::new(), key: None, codec: Codec::rows(&types), types };
         (0..).zip(counts).for_each(|(n, count)| changes.push(&shape.codec.encode_values(&[Value::Int(n)]), *count));
-        let DeltaJson::Shared(json) = DeltaJson::new(&shape, &changes, 0, None) else { panic!("it has no budget") };
+        let DeltaJson::Shared(json) = DeltaJson::new(&shape, changes.as_bytes(), 0, None) else {
+            panic!("it has no budget")
+        };
         json
     }
 
@@ -323,7 +351,7 @@ mod tests {
         }
         let (key, mut wanted) = (Codec::rows(&[Type::Int8]), Changes::default());
         (1..SORTED_ROWS_MAX as i64).step_by(2).for_each(|id| wanted.push(&key.encode_values(&[Value::Int(id)]), -1));
-        assert!(deleted_keys(&changes, codec.fields(), &[0]).consolidate() == wanted.consolidate());
+        assert!(deleted_keys(changes.as_bytes(), codec.fields(), &[0]).consolidate() == wanted.consolidate());
     }
 
     #[test]

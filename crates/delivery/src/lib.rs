@@ -18,6 +18,7 @@ mod backlog;
 mod catalogs;
 mod changes;
 mod channel;
+mod chunks;
 mod delta;
 mod encoded;
 mod feed;
@@ -57,6 +58,7 @@ pub use relay::CutShort;
 pub use snapshot::Snapshot;
 pub use subscribe::{Interest, Refusal};
 pub use subscription::Subscription;
+pub use wide_rows::{WideRow, WideRows};
 
 #[derive(Clone)]
 pub struct Delivery(Arc<Shared>);
@@ -136,6 +138,11 @@ impl Delivery {
         self.0.live.len()
     }
 
+    /// The largest page of rows that this gateway takes from a worker.
+    pub fn page_bytes_max(&self) -> usize {
+        self.0.memory.page_bytes_max()
+    }
+
     pub fn watched_views(&self) -> usize {
         self.0.channels.len()
     }
@@ -186,7 +193,12 @@ async fn compute<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Sen
     if bytes <= INLINE_BYTES_MAX {
         return work();
     }
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+    joined(tokio::task::spawn_blocking(work).await).await
+}
+
+/// What another thread has computed. Its panic goes on here.
+async fn joined<T>(outcome: Result<T, tokio::task::JoinError>) -> T {
+    match outcome.map_err(|error| error.try_into_panic()) {
         Ok(result) => result,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         Err(Err(_shutting_down)) => std::future::pending().await,

@@ -94,7 +94,7 @@ impl Json {
                 out.extend_from_slice(&self.rest[..len]);
                 self.rest.advance(len);
                 if self.rest.is_empty() {
-                    // This ends a wide row's turn, before the next one is waited for.
+                    // This frees a chunk's room, before the next one is waited for.
                     self.rest = Bytes::new();
                 }
             } else if let Some(piecewise) = &mut self.piecewise {

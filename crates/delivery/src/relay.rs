@@ -94,9 +94,10 @@ pub(crate) struct Relay {
 impl Relay {
     pub fn open(shared: &Arc<Shared>, channel: &Channel, epoch: Epoch, filter: &Filter) -> Relay {
         let route = channel.state().route.clone();
+        let contents = shared.uplink.among(route.pools()).contents(Source::View(channel.id), epoch);
         Relay {
             shared: shared.clone(),
-            contents: shared.uplink.among(route.pools()).contents(Source::View(channel.id), epoch),
+            contents: contents.up_to(shared.memory.page_bytes_max()),
             filter: filter.clone(),
             memory: shared.memory.main.claim(),
             keeper: Keeper::start(&shared.uplink, route, epoch, STALL_MAX),
@@ -113,10 +114,16 @@ impl Relay {
             return Ok(None);
         }
         keeper.extend();
-        let room = async { while !shared.memory.grow_for_view(&mut shared.memory.main.claim(), 1).await {} };
+        let (is_large, mut probe) = (contents.expects_large_page(), shared.memory.main.claim());
+        let room = async {
+            // A large page may take all of the overdraft, so none of that may be in use.
+            while is_large && probe.resize_patiently(1).await.is_err() {}
+            while !shared.memory.grow_for_view(&mut probe, 1).await {}
+        };
         let read = shared.relay_turns.take(keeper.route.pools().collect(), room, async {
             let pages = contents.next().await.map_err(|_| CutShort)?.unwrap_or_default();
             memory.force(pages.iter().map(Bytes::len).sum());
+            contents.note_claimed();
             Ok(pages)
         });
         let mut pages = tokio::select! {

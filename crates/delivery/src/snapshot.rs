@@ -16,11 +16,13 @@ use freshet_rows::{Batch, Changes, varint};
 use tokio::sync::OnceCell;
 
 use crate::delta::Filter;
+use crate::encoded::begin_wide_row;
 use crate::groups::{self, Groups};
 use crate::relay::{CutShort, Relay};
-use crate::wide_rows::Turn;
-use crate::{Delta, Shape, compute, lock};
+use crate::{Delta, Shape, WideRow, WideRows, chunks, compute, lock};
 
+/// So few bytes of rows are encoded without waiting for room.
+const UNCOUNTED_BYTES_MAX: usize = 1024;
 /// Rows encoded at a time: some tens of kilobytes, which is all that a stalled reader holds of its own.
 const CHUNK_ROWS_MAX: i64 = 1024;
 /// Of wide rows, fewer.
@@ -128,6 +130,8 @@ pub struct Snapshot {
     offset: usize,
     /// How many copies of that row have been given already.
     given: i64,
+    /// The row whose JSON is being given.
+    wide_row: Option<WideRow>,
 }
 
 impl Snapshot {
@@ -158,6 +162,7 @@ impl Snapshot {
             pages,
             since,
             relay: None,
+            wide_row: None,
             page: 0,
             offset: 0,
             given: 0,
@@ -175,6 +180,7 @@ impl Snapshot {
             pages: Arc::default(),
             since: None,
             relay: Some(relay.into()),
+            wide_row: None,
             page: 0,
             offset: 0,
             given: 0,
@@ -206,12 +212,12 @@ impl Snapshot {
         Ok(true)
     }
 
-    /// The next rows of the pages at hand, as they are stored. There are none after the last.
+    /// The next rows of the pages at hand, as they are stored. There are none after the last. A wide row comes alone.
     fn next_rows(&mut self) -> Vec<(&[u8], i64)> {
         let (mut rows, mut room, mut taken_bytes) = (Vec::new(), CHUNK_ROWS_MAX, 0);
         while room > 0 && taken_bytes < CHUNK_BYTES_MAX && !self.is_finished() {
             let page = self.pages.get(self.page);
-            let bytes = page.map(|page| &page[..]).or(self.since.as_ref().map(|since| since.changes.as_bytes()));
+            let bytes = page.map(|page| &page[..]).or(self.since.as_ref().map(|since| &since.changes[..]));
             let (bytes, removals) = (bytes.unwrap_or_default(), self.since.as_ref().filter(|_| page.is_some()));
             let mut rest = &bytes[self.offset..];
             let Some((row, count)) = varint::take_bytes(&mut rest).zip(varint::take_signed(&mut rest)) else {
@@ -219,6 +225,9 @@ impl Snapshot {
                 continue;
             };
             let left = count - removals.map_or(0, |since| since.removes(row)) - self.given;
+            if left > 0 && row.len() > WideRows::NARROW_BYTES_MAX && !rows.is_empty() {
+                break;
+            }
             if left > 1 {
                 room = room.min((CHUNK_BYTES_MAX / row.len().max(1)).max(1) as i64);
             }
@@ -247,27 +256,42 @@ impl Snapshot {
     }
 
     async fn json_at_hand(&mut self) -> Option<Bytes> {
+        if let Some(row) = &mut self.wide_row
+            && let Some(piece) = row.next().await
+        {
+            return Some(piece);
+        }
         let shareable = self.is_whole_base && (self.page, self.offset, self.given) == (0, 0, 0);
         if shareable && let Some((_, json)) = lock(&self.base.json).as_ref().filter(|(epoch, _)| *epoch == self.epoch) {
             self.page = usize::MAX;
             return Some(json.clone());
         }
         let (shape, base) = (self.shape.clone(), self.base.clone());
+        let (pages, since) = (self.pages.clone(), self.since.clone());
         let rows = Some(self.next_rows()).filter(|rows| !rows.is_empty())?;
-        let row_bytes = rows.iter().map(|(row, _)| row.len()).sum();
-        let turn = Turn::wait(row_bytes, base.memory.budget()).await;
+        if let [(row, _)] = rows[..]
+            && row.len() > WideRows::NARROW_BYTES_MAX
+        {
+            let mut holders = pages.iter().chain(since.as_ref().map(|since| &since.changes));
+            let holder = holders.find(|it| it.as_ptr_range().contains(&row.as_ptr())).expect("it is from one of them");
+            let (row, fields) = (holder.slice_ref(row), shape.codec.fields().to_vec());
+            self.wide_row = Some(begin_wide_row(row, fields, base.memory.budget()).await);
+            return Some(Bytes::from_static(b","));
+        }
+        if rows.iter().map(|(row, count)| row.len() * *count as usize).sum::<usize>() > UNCOUNTED_BYTES_MAX {
+            chunks::wait_for_room(base.memory.budget()).await;
+        }
         let (batch, mut json) = (shape.codec.batch(rows), Vec::new());
-        turn.reserve(row_bytes, &mut json);
         let rows = JsonRows::new(&batch.columns, &self.shape.types);
         for row in batch.counts.iter().enumerate().flat_map(|(row, count)| std::iter::repeat_n(row, *count as usize)) {
             json.push(b',');
             rows.write_row(row, &mut json);
         }
-        // A wide chunk that was kept for others would keep its turn too.
-        let (is_wide, json) = (turn.is_wide(), turn.hold(json));
-        if shareable && !is_wide && self.is_finished() {
-            *lock(&self.base.json) = Some((self.epoch, json.clone()));
+        if !shareable || !self.is_finished() {
+            return Some(chunks::hold(json));
         }
+        let json = Bytes::from(json);
+        *lock(&self.base.json) = Some((self.epoch, json.clone()));
         Some(json)
     }
 
@@ -279,6 +303,43 @@ impl Snapshot {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn wide_row_outgrows_gateway() {
+        use freshet_plan::{Column, Type, Value};
+        let shape = Arc::new(Shape::new("v", &[Column { name: "s".into(), ty: Type::Text }], None));
+        let (mut page, mut wanted) = (Changes::default(), String::new());
+        for (len, count) in [(1, 1), (200_000, 2), (2, 1), (300_000, 1)] {
+            page.push(&shape.codec.encode_values(&[Value::Text("\u{1}".repeat(len))]), count);
+            wanted += &format!(r#",["{}"]"#, r"\u0001".repeat(len)).repeat(count as usize);
+        }
+        let base = Base::new(Epoch(1), vec![page.into_bytes()], freshet_limits::Budget::new(0).claim());
+        let mut snapshot = Snapshot::new(&shape, Epoch(1), base.into(), None, &Filter::default()).await.unwrap();
+        let mut json = Vec::new();
+        while let Some(piece) = snapshot.next_json().await.unwrap() {
+            assert!(piece.len() <= CHUNK_BYTES_MAX);
+            json.extend_from_slice(&piece);
+        }
+        assert!(json == wanted.as_bytes());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_subscribers_outgrow_gateway() {
+        use freshet_plan::{Column, Type, Value};
+        use futures::FutureExt;
+        let shape = Arc::new(Shape::new("v", &[Column { name: "s".into(), ty: Type::Text }], None));
+        let row = shape.codec.encode_values(&[Value::Text("\u{1}".repeat(100_000))]);
+        let page = Changes::from_iter([(&row[..], 2)]).into_bytes();
+        let base = Arc::new(Base::new(Epoch(1), vec![page], freshet_limits::Budget::new(0).claim()));
+        let first_chunk = async || {
+            let snapshot = Snapshot::new(&shape, Epoch(1), base.clone(), None, &Filter::default()).await;
+            snapshot.unwrap().next_json().await.unwrap().unwrap()
+        };
+        let held: Vec<_> = (0..100).map_while(|_| first_chunk().now_or_never()).collect();
+        assert!(held.iter().map(Bytes::len).sum::<usize>() < 20 << 20);
+        drop(held);
+        first_chunk().await;
+    }
 
     #[test]
     fn filters_outgrow_gateway() {

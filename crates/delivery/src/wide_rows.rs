@@ -1,83 +1,98 @@
-//! Bounds the memory that subscribers hold for rows which are too wide for a chunk.
+//! Gives a client the JSON of a row that is too wide for a chunk, a piece at a time.
 //!
-//! A subscriber that encodes rows for itself holds one chunk of JSON, and a chunk has at least one whole row. So a thousand
-//! subscribers of a view with a row of ten megabytes would hold ten gigabytes. They take turns instead.
+//! A row's JSON may be many times as large as the row. So a thread writes it, and waits whenever the client has not yet
+//! taken the last piece. The thread holds a copy of one value, and clients take turns for the room that those copies need.
 
+use std::io::{self, BufWriter, Write};
 use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_limits::Budget;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::timeout;
 
-/// A chunk of up to this size needs no turn.
-const NARROW_BYTES_MAX: usize = 128 << 10;
-/// The JSON of all wider chunks may take this much. It comes out of what a process may use beyond its `--memory`. A chunk
-/// that needs more than that goes alone.
+use crate::snapshot::CHUNK_BYTES_MAX;
+
+/// The wide rows that are being written may have this size together. It comes out of what a process may use beyond its
+/// `--memory`. A wider row goes alone.
 const ROOM_BYTES: usize = 32 << 20;
-/// JSON takes at most about this many bytes for each byte of a row, as in `\u0001`.
-pub(crate) const JSON_FACTOR_MAX: usize = 6;
-/// How often a subscriber that waits asks stalled ones to make room.
+/// Each counts as at least this large, which bounds the threads.
+const COUNTED_BYTES_MIN: usize = 1 << 20;
+/// How often a client that waits asks stalled ones to make room.
 const REMINDER_INTERVAL: Duration = Duration::from_millis(250);
 
-/// One permit for each byte of [`ROOM_BYTES`].
-static ROOM: Semaphore = Semaphore::const_new(ROOM_BYTES);
+/// The room for the wide rows of the clients who heed one budget's [`Budget::eviction`]. It has a permit for each byte.
+pub struct WideRows(Semaphore);
 
-/// The right to hold one chunk of JSON. Its holder must give that chunk up before it waits for another turn.
-pub(crate) struct Turn(Option<SemaphorePermit<'static>>);
-
-/// A chunk that ends its turn when it is dropped.
-struct Chunk {
-    json: Vec<u8>,
-    _permit: SemaphorePermit<'static>,
+/// The rest of one row's JSON. Dropping it frees its room.
+pub struct WideRow {
+    pieces: mpsc::Receiver<Bytes>,
+    /// `None` once it has been joined.
+    writer: Option<JoinHandle<()>>,
 }
 
-impl AsRef<[u8]> for Chunk {
-    fn as_ref(&self) -> &[u8] {
-        &self.json
+/// Where a wide row is written to. It fails once the client has gone.
+pub type RowWriter = BufWriter<Pieces>;
+
+pub struct Pieces(mpsc::Sender<Bytes>);
+
+impl Write for Pieces {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let piece = &bytes[..bytes.len().min(CHUNK_BYTES_MAX)];
+        self.0.blocking_send(Bytes::copy_from_slice(piece)).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        Ok(piece.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
-impl Turn {
-    /// Waits until rows of this size may be encoded. Meanwhile it has the stalled readers of `budget` cut off.
-    pub async fn wait(row_bytes: usize, budget: &Budget) -> Turn {
-        if row_bytes <= NARROW_BYTES_MAX {
-            return Turn(None);
-        }
-        let wait = async {
-            let mut permit = pin!(ROOM.acquire_many((row_bytes * JSON_FACTOR_MAX).min(ROOM_BYTES) as u32));
-            loop {
-                match timeout(REMINDER_INTERVAL, &mut permit).await {
-                    Ok(permit) => return Turn(Some(permit.expect("the semaphore is never closed"))),
-                    Err(_) => budget.report_shortage(),
-                }
+impl WideRows {
+    /// A row of up to this size is encoded whole.
+    pub const NARROW_BYTES_MAX: usize = 128 << 10;
+
+    #[expect(clippy::new_without_default, reason = "it is for statics")]
+    pub const fn new() -> WideRows {
+        WideRows(Semaphore::const_new(ROOM_BYTES))
+    }
+
+    /// Waits for room for a row of this size, and starts writing it. Meanwhile it has the stalled readers of `budget` cut
+    /// off. A client must have finished one row before it begins another.
+    pub async fn begin(
+        &'static self,
+        row_bytes: usize,
+        budget: &Budget,
+        write: impl FnOnce(&mut RowWriter) -> io::Result<()> + Send + 'static,
+    ) -> WideRow {
+        let mut room = pin!(self.0.acquire_many(row_bytes.clamp(COUNTED_BYTES_MIN, ROOM_BYTES) as u32));
+        let room = loop {
+            match timeout(REMINDER_INTERVAL, &mut room).await {
+                Ok(room) => break room.expect("the semaphore is never closed"),
+                Err(_) => budget.report_shortage(),
             }
         };
-        // It is boxed to keep the future of every other subscriber small.
-        Box::pin(wait).await
+        let (sender, pieces) = mpsc::channel(1);
+        let writer = spawn_blocking(move || {
+            let mut out = BufWriter::with_capacity(CHUNK_BYTES_MAX, Pieces(sender));
+            write(&mut out).and_then(|()| out.flush()).ok();
+            drop(room);
+        });
+        WideRow { pieces, writer: Some(writer) }
     }
+}
 
-    /// Makes room in `json` for wide rows of this size at once. Growing it in steps would hold two copies for a moment.
-    pub fn reserve(&self, row_bytes: usize, json: &mut Vec<u8>) {
-        if self.is_wide() {
-            json.reserve(row_bytes * JSON_FACTOR_MAX + NARROW_BYTES_MAX);
+impl WideRow {
+    /// The next piece, or `None` after the last. It is safe to cancel.
+    pub async fn next(&mut self) -> Option<Bytes> {
+        if let Some(piece) = self.pieces.recv().await {
+            return Some(piece);
         }
-    }
-
-    /// Whether it takes room that others may be waiting for.
-    pub fn is_wide(&self) -> bool {
-        self.0.is_some()
-    }
-
-    /// Keeps as much of the room as the JSON has turned out to need, until the result is dropped.
-    pub fn hold(self, mut json: Vec<u8>) -> Bytes {
-        let Some(mut permit) = self.0 else { return json.into() };
-        // A chunk that has all the room is not copied. The pages that it has not used take no memory.
-        if json.len() < ROOM_BYTES {
-            json.shrink_to_fit();
-        }
-        drop(permit.split(permit.num_permits().saturating_sub(json.len())));
-        Bytes::from_owner(Chunk { json, _permit: permit })
+        // A row whose writer has panicked must not pass for whole.
+        crate::joined(self.writer.as_mut()?.await).await;
+        self.writer = None;
+        None
     }
 }

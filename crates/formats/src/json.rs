@@ -1,6 +1,8 @@
 //! Writes values as JSON. Decimals are written as strings, so that no client rounds them. So are NaN and the
 //! infinities, which JSON has no numbers for.
 
+use std::io;
+
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{
@@ -9,6 +11,7 @@ use arrow::datatypes::{
 };
 use freshet_plan::{Type, Value};
 use freshet_rows::array::List;
+use freshet_rows::jsonb::Jsonb;
 use freshet_rows::value_at;
 use freshet_scalar::{QUOTIENT, print, text};
 use serde::Serialize;
@@ -107,6 +110,41 @@ pub fn write_value(value: &Value, ty: Type, out: &mut Vec<u8>) {
     }
 }
 
+/// Writes a row as a JSON array, in the way of [`write_value`]. It holds one value at a time, and never the text of a long one.
+pub fn stream_row(values: impl Iterator<Item = (Value, Type)>, out: &mut impl io::Write) -> io::Result<()> {
+    out.write_all(b"[")?;
+    for (position, (value, ty)) in values.enumerate() {
+        out.write_all(if position > 0 { b"," } else { b"" })?;
+        stream_value(&value, ty, out)?;
+    }
+    out.write_all(b"]")
+}
+
+fn stream_value(value: &Value, ty: Type, out: &mut impl io::Write) -> io::Result<()> {
+    match (value, ty) {
+        (Value::Text(text), Type::Text) => Ok(serde_json::to_writer(out, text)?),
+        (Value::Bytes(bytes), Type::Json) => {
+            bytes.split(|byte| b"\r\n".contains(byte)).try_for_each(|line| out.write_all(line))
+        }
+        (Value::Bytes(bytes), Type::Jsonb) => text::write_jsonb(Jsonb(bytes), out),
+        (Value::Bytes(bytes), Type::Bytea) => {
+            let digits = |byte: &u8| [byte >> 4, byte & 15].map(|digit| b"0123456789abcdef"[usize::from(digit)]);
+            out.write_all(br#""\\x"#)?;
+            bytes.iter().try_for_each(|byte| out.write_all(&digits(byte)))?;
+            out.write_all(b"\"")
+        }
+        (Value::Bytes(bytes), Type::Array(element)) => {
+            let mut items = List { bytes, element }.values().map(|item| (item, element.ty()));
+            stream_row(&mut items as &mut dyn Iterator<Item = _>, out)
+        }
+        _ => {
+            let mut text = Vec::new();
+            write_value(value, ty, &mut text);
+            out.write_all(&text)
+        }
+    }
+}
+
 fn write_plain(value: impl Serialize, out: &mut Vec<u8>) {
     serde_json::to_writer(out, &value).expect("a vector takes any bytes");
 }
@@ -145,4 +183,31 @@ fn in_quotes(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     out.push(b'"');
     write(out);
     out.push(b'"');
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_plan::Element;
+
+    use super::*;
+
+    #[test]
+    fn a_streamed_row_reads_like_its_values() {
+        let texts = [
+            ("a\"\u{1}é\n", Type::Text),
+            ("{\"a\":\r\n [1,  \"\\n\"]}", Type::Json),
+            (r#"{"a": [1e3, "\u0001", {}, null], "b": true}"#, Type::Jsonb),
+            (r"\x00ff1a", Type::Bytea),
+            (r#"{a,NULL,"\""}"#, Type::Array(Element::Text)),
+            ("2027-01-04 08:00:00", Type::Timestamp),
+        ];
+        for (text, ty) in texts {
+            for value in [freshet_scalar::parse(text, ty).unwrap(), Value::Null] {
+                let (mut whole, mut streamed) = (Vec::new(), Vec::new());
+                write_value(&value, ty, &mut whole);
+                stream_row([(value.clone(), ty), (value, ty)].into_iter(), &mut streamed).unwrap();
+                assert_eq!(streamed, [b"[", &whole[..], b",", &whole[..], b"]"].concat(), "{text}");
+            }
+        }
+    }
 }

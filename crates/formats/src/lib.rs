@@ -20,7 +20,7 @@ pub use freshet_scalar::type_name;
 
 pub use self::csv::CsvRowEnds;
 pub use self::error::RowError;
-pub use self::json::{JsonRows, write_value};
+pub use self::json::{JsonRows, stream_row, write_value};
 pub use self::parquet::ParquetTypes;
 use self::target::Target;
 

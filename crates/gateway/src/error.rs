@@ -130,6 +130,10 @@ impl From<Failure> for Error {
         if failure.code == freshet_protocol::stop::TABLE_STOPPED {
             return Error::table_stopped(failure.message);
         }
+        if failure.code == Failure::ROW_TOO_WIDE {
+            let error = Error::new(Kind::Invalid, Failure::ROW_TOO_WIDE, &failure.message).hint(failure.hint());
+            return Error { sqlstate: "54000", ..error };
+        }
         Error::new(Kind::Invalid, "view_failed", format!("the view has failed ({}): {}", failure.code, failure.message))
             .hint(failure.hint())
     }

@@ -27,8 +27,8 @@ pub enum Question {
     Changes { views: ViewSet, after: Epoch, upto: Epoch, bytes_max: u64 },
     /// A page of about `bytes_max` of one view's changes in `after + 1 ..= upto`. The first page is `from` 0.
     ChangesPage { view: ViewId, after: Epoch, upto: Epoch, from: u64, bytes_max: u64 },
-    /// A page of the rows at `epoch`: whole vnodes, from `from` upwards.
-    Contents { source: Source, epoch: Epoch, from: Vnode, on_error: OnError },
+    /// A page of the rows at `epoch`: whole vnodes, from `from` upwards. If it has over `bytes_max`, only its size is given.
+    Contents { source: Source, epoch: Epoch, from: Vnode, on_error: OnError, bytes_max: u64 },
     /// All rows at `epoch` of those of these views that are small. It saves a question for each.
     SmallViews { views: Vec<ViewId>, epoch: Epoch },
     /// Some rows at `epoch` of a keyed view, an index or a keyed table. Each is a `freshet_rows::lookup::Lookup` that
@@ -41,6 +41,9 @@ pub enum Question {
     /// Keeps `epoch` readable for a while, as the page of a read that has more to come does.
     Keep { epoch: Epoch },
 }
+
+/// A gateway takes a page of up to this size as it comes. It wants to be told first of a larger one, as of a very wide row.
+pub const UNANNOUNCED_PAGE_BYTES_MAX: u64 = 4 << 20;
 
 impl Question {
     /// The epoch that must have finished.
@@ -122,6 +125,8 @@ pub enum Reply {
         next: Option<Vnode>,
         failure: Option<Failure>,
     },
+    /// The page that was asked for has this many bytes, which is more than the question allows.
+    LargePage(u64),
     /// One worker gives this in place of [`Reply::Contents`] if the view is in error at that epoch. The others' rows are
     /// then no answer to the query.
     InError(ViewError),
@@ -174,7 +179,9 @@ impl Reply {
         match self {
             Reply::Changes { failures, .. } => failures.iter().map(of).max().unwrap_or(Shortfall::Nothing),
             Reply::Contents { failure, .. } => failure.as_ref().map_or(Shortfall::Nothing, of),
-            Reply::InError(_) | Reply::Lookups(_) | Reply::SmallViews { .. } => Shortfall::Nothing,
+            Reply::InError(_) | Reply::LargePage(_) | Reply::Lookups(_) | Reply::SmallViews { .. } => {
+                Shortfall::Nothing
+            }
             Reply::ChangesPage { .. } | Reply::Samples(_) | Reply::Profile(_) | Reply::Kept => Shortfall::Nothing,
             Reply::TooOld | Reply::Superseded => Shortfall::TooOld,
         }
@@ -184,8 +191,13 @@ impl Reply {
     pub fn small_views(views: &[ViewId], epoch: Epoch, mut answer: impl FnMut(&Question) -> Reply) -> Reply {
         let (mut small, mut left_out, mut bytes) = (Vec::new(), Vec::new(), 0);
         for &view in views {
-            let first_page =
-                Question::Contents { source: Source::View(view), epoch, from: Vnode(0), on_error: OnError::Refuse };
+            let first_page = Question::Contents {
+                source: Source::View(view),
+                epoch,
+                from: Vnode(0),
+                on_error: OnError::Refuse,
+                bytes_max: UNANNOUNCED_PAGE_BYTES_MAX,
+            };
             let Some(Reply::Contents { rows, next, failure: None }) =
                 (bytes < SMALL_VIEWS_BYTES_MAX).then(|| answer(&first_page))
             else {
@@ -286,10 +298,14 @@ impl Failure {
         Failure::stopped(view, "out_of_memory", "the view, or one that it reads, was stopped for lack of memory")
     }
 
+    pub const ROW_TOO_WIDE: &str = "row_too_wide";
+
     /// What the user can do about it.
     pub fn hint(&self) -> &'static str {
         if self.code == "query_too_costly" {
             "Narrow the live query, or make a materialized view of it. The view that it reads is running."
+        } else if self.code == Failure::ROW_TOO_WIDE {
+            "Delete that row, or use a gateway whose --memory is over twice its size. The view is running."
         } else {
             "Remove the rows that cause it or add workers, and then send ALTER MATERIALIZED VIEW name RESUME."
         }

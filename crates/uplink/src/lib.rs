@@ -86,6 +86,8 @@ pub struct Uplink {
     clock: ClusterClock,
     /// Whom its questions go to.
     pools: Arc<[Name]>,
+    /// See [`Contents`].
+    large_page_turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Nothing happens unless the future runs. It ends when the last handle is dropped.
@@ -95,7 +97,18 @@ pub fn connect(name: Name, store: Store, network: Network, clock: Clock) -> (Upl
     let clock = ClusterClock::new(clock);
     let node = node::Node::new(name, store.clone(), network, clock.clone(), publisher);
     let pools = [DEFAULT_POOL.into()].into();
-    (Uplink { commands, cluster, buffers: room::Buffers::default(), store, clock, pools }, node.run(inbox))
+    (
+        Uplink {
+            commands,
+            cluster,
+            buffers: room::Buffers::default(),
+            store,
+            clock,
+            pools,
+            large_page_turn: Arc::default(),
+        },
+        node.run(inbox),
+    )
 }
 
 impl Uplink {

@@ -263,7 +263,7 @@ impl Worker {
         match (outcome, current) {
             (Outcome::Answered(answers), _) => {
                 for (peer, epoch, answer) in answers {
-                    if let Reply::Contents { next: Some(_), .. } = answer.reply {
+                    if let Reply::Contents { next: Some(_), .. } | Reply::LargePage(_) = answer.reply {
                         self.questions.pin(Instant::now(), epoch);
                     }
                     self.network.send(&peer, Message::Answer(answer));

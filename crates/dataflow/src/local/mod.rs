@@ -265,7 +265,13 @@ impl Local {
         for engine in self.engines() {
             let mut page = Some(Vnode(0));
             while let Some(from) = page.take() {
-                match engine.answer(&Question::Contents { source, epoch, from, on_error: OnError::Refuse }) {
+                match engine.answer(&Question::Contents {
+                    source,
+                    epoch,
+                    from,
+                    on_error: OnError::Refuse,
+                    bytes_max: u64::MAX,
+                }) {
                     Reply::Contents { failure: Some(failure), .. } => return Err(Unread::Failed(failure)),
                     Reply::InError(ViewError { code, message, .. }) => {
                         let Source::View(view) = source else { panic!("{source:?} can't be in error") };

@@ -83,7 +83,13 @@ fn a_page_of_an_older_epoch_is_small_although_its_rows_have_been_deleted_since()
     for source in [Source::View(local.view("copy")), Source::Table(local.table("t"))] {
         assert_eq!(local.contents(source, epoch).unwrap().iter().count(), 200_000);
         for engine in local.engines() {
-            let reply = engine.answer(&Question::Contents { source, epoch, from: Vnode(0), on_error: OnError::Refuse });
+            let reply = engine.answer(&Question::Contents {
+                source,
+                epoch,
+                from: Vnode(0),
+                on_error: OnError::Refuse,
+                bytes_max: u64::MAX,
+            });
             assert!(matches!(reply, Reply::Contents { rows, next: Some(_), .. } if rows.len() < 600 << 10));
         }
     }

@@ -14,7 +14,7 @@ use freshet_protocol::results::{Failure, Found, OnError, Question, Reply, Source
 use freshet_protocol::{Epoch, Name, Vnode};
 use freshet_rows::lookup::{Collected, Collector, Lookup};
 use freshet_rows::{Changes, vnode_of};
-use freshet_uplink::{Unread, Uplink};
+use freshet_uplink::{Contents, Unread};
 use tokio::sync::oneshot;
 
 use super::memory::QueryMemory;
@@ -234,7 +234,9 @@ impl Shared {
         let uplink = self.uplink.among(place.pools.clone());
         while let Some(mut requests) = self.live.lookups.scans.take(&place, std::mem::take) {
             let epoch = requests.iter().map(|request| request.least).max().expect("some wait");
-            let outcome = scan_together(&uplink, &place, epoch, &mut requests).await;
+            let contents = uplink.contents(place.source, epoch).on_error(place.on_error);
+            let outcome =
+                scan_together(contents.up_to(self.memory.page_bytes_max()), place.source, epoch, &mut requests).await;
             let bytes = requests.iter().map(|request| request.collector.bytes()).sum();
             let reply = move || {
                 for ScanRequest { collector, reply, .. } in requests {
@@ -268,12 +270,11 @@ fn gather(replies: impl Iterator<Item = Reply>, lookups: usize) -> Result<Vec<Ve
 
 /// Requests that outgrow their memory are answered and removed on the way.
 async fn scan_together(
-    uplink: &Uplink,
-    &Place { source, on_error, .. }: &Place,
+    mut contents: Contents,
+    source: Source,
     epoch: Epoch,
     requests: &mut Vec<ScanRequest>,
 ) -> Result<(), Unread> {
-    let mut contents = uplink.contents(source, epoch).on_error(on_error);
     while let Some(pages) = contents.next().await? {
         let (mut taken, bytes) = (std::mem::take(requests), pages.iter().map(Bytes::len).sum::<usize>());
         let collected = compute(bytes.saturating_mul(taken.len()), move || {

@@ -101,7 +101,8 @@ impl Reader<'_> {
 
     /// `None` if there is no room for them at the moment.
     async fn read_pages(&self, channel: &Channel, epoch: Epoch) -> Result<Option<Result<Base, Unheld>>, Unread> {
-        let mut contents = self.recaller.uplink.contents(Source::View(channel.id), epoch);
+        let mut contents =
+            self.recaller.uplink.contents(Source::View(channel.id), epoch).up_to(self.shared.memory.page_bytes_max());
         let (mut pages, mut memory) = (Vec::new(), self.shared.memory.main.claim());
         while let Some(more) = contents.next().await? {
             let (bytes, main) = (more.iter().map(Bytes::len).sum::<usize>(), &self.shared.memory.main);

@@ -8,8 +8,11 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use freshet_formats::JsonRows;
+use freshet_delivery::{WideRow, WideRows};
+use freshet_formats::{JsonRows, stream_row};
+use freshet_limits::Budget;
 use freshet_protocol::PublicEpoch;
+use freshet_rows::value_at;
 use freshet_sql::Parameter;
 use futures::stream;
 use serde_json::json;
@@ -24,6 +27,8 @@ use crate::{Error, Gateway, Grant, Kind, Outcome, Result, Rows, Session};
 const SQL_BYTES_MAX: usize = 8 * 1024 * 1024;
 /// A reply is sent in pieces of about this size. One that fits into the first is sent with its length.
 const PIECE_BYTES: usize = 128 * 1024;
+
+static WIDE_ROWS: WideRows = WideRows::new();
 
 pub(super) async fn run(
     State(gateway): State<Gateway>,
@@ -67,16 +72,16 @@ async fn respond(gateway: &Gateway, session: &mut Session, sql: String, values: 
             .into_response());
         }
     };
-    let body =
-        match (Reply { epoch: gateway.uplink.public(rows.epoch), rows, begun: false, any: false }).piece().await? {
-            (whole, None) => Body::from(whole),
-            (first, rest) => {
-                let next = |rest: Option<Reply>| async move {
-                    futures::future::OptionFuture::from(rest.map(Reply::piece)).await.transpose()
-                };
-                in_pieces(first, stream::try_unfold(rest, next), gateway.memory.statements.clone())
-            }
-        };
+    let (epoch, memory) = (gateway.uplink.public(rows.epoch), gateway.memory.statements.clone());
+    let body = match (Reply { epoch, rows, begun: false, any: false, wide_row: None, memory }).piece().await? {
+        (whole, None) => Body::from(whole),
+        (first, rest) => {
+            let next = |rest: Option<Reply>| async move {
+                futures::future::OptionFuture::from(rest.map(Reply::piece)).await.transpose()
+            };
+            in_pieces(first, stream::try_unfold(rest, next), gateway.memory.statements.clone())
+        }
+    };
     Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
 }
 
@@ -85,6 +90,9 @@ struct Reply {
     rows: Box<Rows>,
     begun: bool,
     any: bool,
+    /// The row that is being given.
+    wide_row: Option<WideRow>,
+    memory: Budget,
 }
 
 impl Reply {
@@ -97,6 +105,12 @@ impl Reply {
             out.extend(format!(r#"{{"epoch":{},"columns":{columns},"rows":["#, self.epoch).bytes());
         }
         while out.len() < PIECE_BYTES {
+            if let Some(row) = &mut self.wide_row
+                && let Some(piece) = row.next().await
+            {
+                out.extend_from_slice(&piece);
+                continue;
+            }
             let Some(batch) = self.rows.next().await? else {
                 out.extend(b"]}");
                 return Ok((out, None));
@@ -104,7 +118,15 @@ impl Reply {
             let json = JsonRows::new(&batch.columns, &types);
             for row in 0..batch.len() {
                 out.extend(std::mem::replace(&mut self.any, true).then_some(b','));
-                json.write_row(row, &mut out);
+                let bytes = batch.variable_bytes(row);
+                // A wide row is the last of its batch.
+                if row + 1 == batch.len() && bytes > WideRows::NARROW_BYTES_MAX {
+                    let columns = batch.columns.clone().into_iter().zip(types.clone());
+                    let values = columns.map(move |(column, ty)| (value_at(&column, row), ty));
+                    self.wide_row = Some(WIDE_ROWS.begin(bytes, &self.memory, |out| stream_row(values, out)).await);
+                } else {
+                    json.write_row(row, &mut out);
+                }
             }
         }
         Ok((out, Some(self)))

@@ -7,18 +7,23 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use arrow::array::ArrayRef;
 use freshet_delivery::{Body, CutShort, DeltaRows, InError, Message, Reason, Snapshot, Subscription};
 use freshet_limits::{Budget, Claim};
 use freshet_plan::{Column, Type, Value};
 use freshet_protocol::PublicEpoch;
-use freshet_rows::Batch;
+use freshet_protocol::results::Failure;
+use freshet_rows::{Batch, value_at};
+use freshet_scalar::print;
 
 use crate::{Error, Kind, Result, Rows};
 
 /// The rows that are on their way to a client may take this much without a claim. Only a wide row makes them take more.
 const UNCLAIMED_BYTES_MAX: usize = 512 << 10;
-/// They are held as values, as a message, and in the socket's buffer.
-const COPIES: usize = 3;
+/// They are held as values, and their text as a message and in the socket's buffer.
+const TEXT_COPIES: usize = 2;
+/// A row and its text may together be this many times the size of their budget. All copies then fit into `--memory`.
+const WIDEST_ROW_FACTOR: usize = 2;
 
 pub type Row = Vec<Value>;
 
@@ -163,14 +168,24 @@ impl Cursor {
         if batch.bytes() <= UNCLAIMED_BYTES_MAX {
             return Ok(());
         }
-        if budget.claimed() > budget.capacity() {
+        let columns = self.columns[self.columns.len() - batch.columns.len()..].iter().zip(&batch.columns);
+        let printed = |(column, values): (&Column, &ArrayRef)| {
+            (0..batch.len()).map(|row| print(&value_at(values, row), column.ty).len()).sum::<usize>()
+        };
+        let text_bytes: usize = columns.map(printed).sum();
+        let refusal = if batch.bytes() + text_bytes > WIDEST_ROW_FACTOR * budget.capacity() {
+            let error = Error::new(Kind::TooLarge, Failure::ROW_TOO_WIDE, "a row is too wide for this gateway");
+            error.hint("Subscribe over HTTP, which sends a row in pieces, or give the gateway more --memory.")
+        } else if budget.claimed() > budget.capacity() {
             budget.report_shortage();
-            // These rows are lost to the cursor, so it must give no later ones.
-            self.source = Source::Exhausted;
-            return Err(Error::overloaded("this gateway has no room for a row this wide at the moment"));
-        }
-        self.memory.insert(budget.claim()).force(batch.bytes() * COPIES);
-        Ok(())
+            Error::overloaded("this gateway has no room for a row this wide at the moment")
+        } else {
+            self.memory.insert(budget.claim()).force(batch.bytes() + text_bytes * TEXT_COPIES);
+            return Ok(());
+        };
+        // These rows are lost to the cursor, so it must give no later ones.
+        self.source = Source::Exhausted;
+        Err(refusal)
     }
 
     pub fn has_source(&self) -> bool {

@@ -57,6 +57,7 @@ impl Reader {
     pub async fn open(gateway: &Gateway, input: &Input, route: &Route, epoch: Epoch) -> Result<Reader, Stop> {
         let (Source::Table(table), Keeper::Store { .. }) = (input.source, input.keeper) else {
             let contents = gateway.uplink.among(route.pools()).contents(input.source, epoch);
+            let contents = contents.up_to(gateway.delivery.page_bytes_max());
             return Ok(Reader::Workers { contents, hides_error_values: input.hides_error_values });
         };
         let moment: Option<&Moment> = input.moment.as_deref();
@@ -71,6 +72,13 @@ impl Reader {
             cursors.push(newer);
         }
         Ok(Reader::Store { cursors, is_snapshot: listed.is_some() })
+    }
+
+    /// See [`Contents::note_claimed`].
+    pub fn note_claimed(&mut self) {
+        if let Reader::Workers { contents, .. } = self {
+            contents.note_claimed();
+        }
     }
 
     pub async fn next(&mut self) -> Result<Option<Vec<Page>>, Stop> {

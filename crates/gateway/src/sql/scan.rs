@@ -114,6 +114,7 @@ impl Scan {
             };
             let bytes = size_of_pages(&self.pages).saturating_sub(RUN_BYTES);
             self.pages_memory.resize_patiently(bytes).await.map_err(Error::from)?;
+            self.reader.note_claimed();
         }
         let (pipeline, mut pages, mut bytes) = (self.pipeline.clone(), Vec::new(), 0);
         while let Some(page) = self.pages.pop_if(|_| bytes < RUN_BYTES) {

@@ -191,3 +191,19 @@ async fn a_key_that_comes_to_be_written_differently_is_deleted() {
         assert_holds(&cluster, &held, "true").await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wide_row_comes_in_pieces_unless_the_gateway_can_not_hold_it() {
+    let schema = "CREATE TABLE t (k INT, n INT);
+        CREATE MATERIALIZED VIEW v AS SELECT k, string_agg(repeat(chr(1), n), '') AS s FROM t GROUP BY k";
+    let mut cluster = Cluster::start(schema).await;
+    let epoch = cluster.sql("INSERT INTO t SELECT i % 2, 1000000 FROM generate_series(1, 10) AS s(i)").await;
+    let widths = |rows: &Value| Vec::from_iter(rows.as_array().unwrap().iter().map(|it| it[1].as_str().unwrap().len()));
+    assert_eq!(widths(&cluster.select("TABLE v", epoch).await), [5_000_000; 2]);
+    let (_, fetched) = cluster.get(0, "/v1/fetch?views=v&wait_ms=60000").await;
+    assert_eq!(widths(&fetched["messages"][0]["views"]["v"]["rows"]), [5_000_000; 2]);
+
+    let small = cluster.add_gateway(|options| options.memory_bytes = 8 << 20).await;
+    let (_, fetched) = cluster.get(small, "/v1/fetch?views=v&wait_ms=60000").await;
+    assert_eq!(fetched["messages"][0]["error"]["code"], "row_too_wide");
+}

@@ -3,7 +3,7 @@
 //! `serde_json` checks the syntax and finds where each value ends. Numbers are never converted to floats.
 
 use std::borrow::Cow;
-use std::fmt;
+use std::{fmt, io};
 
 use freshet_plan::{Type, Value};
 use freshet_rows::array::List;
@@ -170,22 +170,42 @@ pub(crate) fn quote(text: &str) -> String {
 
 /// Prints a `jsonb` value as PostgreSQL does, with a space after each comma and colon.
 pub(crate) fn print_jsonb(value: Jsonb) -> String {
-    let mut out = String::with_capacity(value.0.len());
+    struct Announced(Vec<u8>);
+    impl io::Write for Announced {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            announce_growth(self.0.len(), self.0.capacity());
+            self.0.write(bytes)
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+    let mut out = Announced(Vec::with_capacity(value.0.len()));
+    write_jsonb(value, &mut out).expect("a vector takes any bytes");
+    String::from_utf8(out.0).expect("JSON is UTF-8")
+}
+
+/// Writes the text of a `jsonb` value, without ever holding all of it.
+pub fn write_jsonb(value: Jsonb, out: &mut impl io::Write) -> io::Result<()> {
     // The containers around the next token, each with the number of its children that are still to come.
-    let mut open: Vec<(Kind, usize)> = Vec::new();
+    let (mut open, mut number): (Vec<(Kind, usize)>, _) = (Vec::new(), String::new());
     for token in value.tokens() {
-        announce_growth(out.len(), out.capacity());
         if let Some((_, remaining)) = open.last_mut() {
             *remaining -= 1;
         }
         match token.kind() {
-            Kind::Null => out.push_str("null"),
-            Kind::False => out.push_str("false"),
-            Kind::True => out.push_str("true"),
-            Kind::String => out.push_str(&quote(token.as_str().expect("it is a string"))),
-            Kind::Number => write_number(&token.as_number().expect("it is a number"), &mut out),
+            Kind::Null => out.write_all(b"null")?,
+            Kind::False => out.write_all(b"false")?,
+            Kind::True => out.write_all(b"true")?,
+            Kind::String => serde_json::to_writer(&mut *out, token.as_str().expect("it is a string"))?,
+            Kind::Number => {
+                number.clear();
+                write_number(&token.as_number().expect("it is a number"), &mut number);
+                out.write_all(number.as_bytes())?;
+            }
             kind @ (Kind::Array | Kind::Object) => {
-                out.push(if kind == Kind::Array { '[' } else { '{' });
+                out.write_all(if kind == Kind::Array { b"[" } else { b"{" })?;
                 open.push((kind, token.child_count()));
                 if token.child_count() > 0 {
                     continue;
@@ -193,15 +213,15 @@ pub(crate) fn print_jsonb(value: Jsonb) -> String {
             }
         }
         while let Some((kind, _)) = open.pop_if(|(_, remaining)| *remaining == 0) {
-            out.push(if kind == Kind::Array { ']' } else { '}' });
+            out.write_all(if kind == Kind::Array { b"]" } else { b"}" })?;
         }
         match open.last() {
-            Some((Kind::Object, remaining)) if remaining % 2 == 1 => out.push_str(": "),
-            Some(_) => out.push_str(", "),
+            Some((Kind::Object, remaining)) if remaining % 2 == 1 => out.write_all(b": ")?,
+            Some(_) => out.write_all(b", ")?,
             None => {}
         }
     }
-    out
+    Ok(())
 }
 
 /// What `to_json` makes of any value.

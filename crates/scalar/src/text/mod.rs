@@ -15,7 +15,7 @@ use freshet_plan::{Type, Value};
 use freshet_rows::array::List;
 use freshet_rows::jsonb::{Jsonb, Kind};
 pub use interval::{interval, interval_of_fields};
-pub use json::JsonText;
+pub use json::{JsonText, write_jsonb};
 pub use number::{decimal, float4, float8, integer};
 
 pub use self::expression::{expression, literal, operand, symbol};
