@@ -54,6 +54,12 @@ pub fn changes_page(lanes: &mut [Lane], view: ViewId, after: Epoch, upto: Epoch,
     Reply::ChangesPage { changes: Logged::copy_all(&page), next: (position < start).then_some(position) }
 }
 
+pub fn keep_changes(lanes: &mut [Lane], view: ViewId, epoch: Epoch) -> Reply {
+    let is_here =
+        absent_views(&mut lanes[0], &[view].into_iter().collect(), Epoch(epoch.0.saturating_sub(1)), epoch).is_empty();
+    if is_here && lanes.iter_mut().all(|lane| lane.history.keep(view, epoch)) { Reply::Kept } else { Reply::TooOld }
+}
+
 /// The changes in all lanes' logs. `None` if some have been forgotten.
 fn logged_changes<'a>(lanes: &'a mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch) -> Option<Vec<Logged<'a>>> {
     let mut logged = Vec::new();

@@ -339,6 +339,7 @@ impl Engine for Dataflow {
                 Reply::Samples(samples)
             }
             Question::Keep { .. } => Reply::Kept,
+            &Question::KeepChanges { view, epoch } => answer::keep_changes(&mut self.lanes, view, epoch),
             Question::Profile { .. } => Reply::Profile(meter::profile(&self.lanes)),
         })
         .unwrap_or(Reply::TooOld)

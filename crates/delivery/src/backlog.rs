@@ -1,7 +1,7 @@
 //! Brings a ring up to its pool's feed after the workers have left its view out of a round.
 //!
-//! The view's subscribers wait meanwhile, at the last whole epoch, and all other views go on. An epoch whose changes the
-//! gateway can't hold is skipped. Those who needed it get a snapshot.
+//! The view's subscribers wait meanwhile, at the last whole epoch, and all other views go on. Changes for which there is
+//! no room now are left with the workers. An epoch that could never fit is skipped, and those who needed it get a snapshot.
 
 use std::sync::Arc;
 
@@ -122,8 +122,8 @@ impl Backlog {
         }
         let upto = survey.shorten(shared.memory.main.capacity() / STEP_SHARE);
         let mut memory = shared.memory.main.claim();
-        if !shared.memory.grow_for_view(&mut memory, survey.bytes()).await {
-            return Step::NoRoom(upto);
+        if !shared.memory.grow_for_ring(&mut memory, survey.bytes()).await {
+            return Step::Read(upto, survey.leave_unread(), memory);
         }
         match survey.read(uplink, &memory).await {
             Some(run) => Step::Read(upto, run, memory),

@@ -121,6 +121,11 @@ impl Survey {
         self.upto
     }
 
+    /// Leaves the changes with the workers, and only tells which epochs have any.
+    pub fn leave_unread(self) -> Run {
+        Run { unheld: self.sizes.into_keys().collect(), ..self.run }
+    }
+
     /// Reads the changes, for which `memory` has been claimed. `None` if the generation ends, or if the view or its changes
     /// go meanwhile. Another survey then tells which.
     pub async fn read(self, uplink: &Uplink, memory: &Claim) -> Option<Run> {

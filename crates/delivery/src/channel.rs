@@ -1,7 +1,7 @@
 //! All that a gateway holds of one watched view, keyed table or live query, shared by its subscribers.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use bytes::Bytes;
 use freshet_limits::{Budget, Claim};
@@ -13,6 +13,7 @@ use freshet_rows::Codec;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
+use crate::deferred::RemoteEpoch;
 use crate::delta::{Deltas, Filter, Funds};
 use crate::keeper::Keeper;
 use crate::live::Arrangements;
@@ -75,6 +76,15 @@ impl Memory {
         has_room
     }
 
+    /// As [`Memory::grow_for_view`], for changes that can be left with the workers. Large ones neither wait nor overdraw,
+    /// since the rings of a subscriber's views would then push each other's out.
+    pub async fn grow_for_ring(&self, claim: &mut Claim, more: usize) -> bool {
+        if more > (self.main.capacity() / LEAN_SHARE).max(SMALL_BYTES_MAX) {
+            return claim.resize(claim.bytes() + more).is_ok();
+        }
+        self.grow_for_view(claim, more).await
+    }
+
     /// Whether so many more bytes would keep the main budget within its overdraft.
     pub fn can_overdraw_by(&self, bytes: usize) -> bool {
         self.main.claimed() + bytes <= self.main.capacity() + OVERDRAFT_BYTES
@@ -87,6 +97,8 @@ pub(crate) enum Shortage {
     TooLarge(Epoch),
     /// Stalled readers have been asked to make room.
     Full,
+    /// Only this epoch has changes, and they must be read when the message comes to them.
+    Deferred(Epoch),
 }
 
 /// Why the gateway has no base of a view.
@@ -140,6 +152,8 @@ pub(crate) struct State {
     pub unserved_base_bytes: usize,
     /// Has the workers keep an epoch for the subscribers who wait for a relayed snapshot.
     pub keeper: Option<Keeper>,
+    /// The changes that the workers keep for deferred deltas.
+    pub remote_epochs: Vec<Weak<RemoteEpoch>>,
     /// The oldest epoch that a waiting subscriber is at.
     pub changes_wanted: Option<Epoch>,
     /// Recalled changes are old, so they need sparing until their subscribers have had their turn.
@@ -207,6 +221,7 @@ impl Channel {
             base_wanted: false,
             unserved_base_bytes: 0,
             keeper: None,
+            remote_epochs: Vec::new(),
             changes_wanted: None,
             spared_until: Instant::now(),
             arrangements: Arrangements::default(),
@@ -236,18 +251,21 @@ impl State {
     /// Whether the changes since a base's epoch are lost, or are too many to be merged into it.
     pub fn has_overtaken(&self, memory: &Memory, base: Epoch) -> bool {
         match self.ring.coverage(base) {
-            Coverage::Held => {
-                let since = self.ring.between(base, self.ring.head());
-                since.map(|(_, rows)| rows.len()).sum::<usize>() > memory.merged_bytes_max()
-            }
+            Coverage::Held => !self.can_merge(memory, base, self.ring.head()),
             Coverage::Missing => false,
             Coverage::Lost => true,
         }
     }
 
+    /// Whether the changes of `after + 1 ..= upto` are all here, and few enough to be merged into a base.
+    fn can_merge(&self, memory: &Memory, after: Epoch, upto: Epoch) -> bool {
+        let bytes = self.ring.held_between(after, upto).map(|(_, rows)| rows.len()).sum::<usize>();
+        self.ring.first_unheld(after, upto).is_none() && bytes <= memory.merged_bytes_max()
+    }
+
     /// Claims the memory for bringing a base from `after` to `upto`. Unlike a delta, that can't be done in smaller steps.
     pub fn make_room_for_snapshot(&mut self, memory: &Memory, after: Epoch, upto: Epoch, filter: &Filter) -> bool {
-        if self.ring.between(after, upto).map(|(_, rows)| rows.len()).sum::<usize>() > memory.merged_bytes_max() {
+        if !self.can_merge(memory, after, upto) {
             return false;
         }
         let Some((changed, needed)) = self.unclaimed_merge(after, upto, filter) else { return true };
@@ -269,6 +287,25 @@ impl State {
         let bytes = changes.map(|(_, rows)| rows.len()).sum::<usize>();
         (bytes > SMALL_BYTES_MAX && self.find_merge(changed, filter).is_none())
             .then_some((changed, bytes * DELTA_FACTOR))
+    }
+
+    /// Fails if a view's delta of `after + 1 ..= upto` can't be made from the ring. `is_cramped` says that other deltas of
+    /// the message can't, or have had no room. Then no large one is made, since it would take the room that those need.
+    pub fn check_held(&mut self, after: Epoch, upto: Epoch, is_cramped: bool) -> Result<(), Shortage> {
+        if let Some(unheld) = self.ring.first_unheld(after, upto) {
+            return Err(match self.ring.held_between(after, unheld).next_back() {
+                Some((before, _)) => Shortage::TooLarge(*before),
+                None if unheld < upto => Shortage::TooLarge(unheld),
+                None => Shortage::Deferred(unheld),
+            });
+        }
+        if !is_cramped || self.ring.between(after, upto).map(|(_, rows)| rows.len()).sum::<usize>() <= SMALL_BYTES_MAX {
+            return Ok(());
+        }
+        self.merges.clear();
+        let mut epochs = self.ring.between(after, upto).map(|(epoch, _)| *epoch);
+        let first = epochs.next().expect("there are changes");
+        Err(if epochs.next().is_some() { Shortage::TooLarge(first) } else { Shortage::Deferred(first) })
     }
 
     /// Claims the memory for the delta of `after + 1 ..= upto` in advance, unless [`State::take`] needs none for it.

@@ -138,6 +138,12 @@ impl Delta {
         Arc::new(Delta { shape: shape.clone(), changes: changes.into_bytes(), json, removals, funds: funds.clone() })
     }
 
+    /// For rows of one epoch of a view, which `memory` covers.
+    pub(crate) fn lean(shape: &Arc<Shape>, changes: Bytes, memory: Claim) -> Arc<Delta> {
+        let ((json, removals), funds) = (Default::default(), Funds { claim: Arc::new(memory.into()), is_lean: true });
+        Arc::new(Delta { shape: shape.clone(), changes, json, removals, funds: Some(funds) })
+    }
+
     /// Only the first to ask encodes it.
     pub(crate) async fn json(self: &Arc<Self>) -> &DeltaJson {
         if let Some(json) = self.json.get() {

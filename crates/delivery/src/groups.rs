@@ -81,6 +81,15 @@ impl Shape {
         passing
     }
 
+    /// The size of what [`Shape::passing`] gives, but for long rows and large counts.
+    pub(crate) fn bytes_passing<'a>(&self, rows: impl Iterator<Item = (&'a [u8], i64)>, filter: &Filter) -> usize {
+        let mut bytes = 0;
+        self.visit_with_values(rows, &filter.columns, |values, row, _| {
+            bytes += if *values == *filter.values { row.len() + 2 } else { 0 };
+        });
+        bytes
+    }
+
     /// Calls `visit` with each row's values in some columns, encoded as a key, and with the row and its count.
     fn visit_with_values<'a>(
         &self,

@@ -1,10 +1,10 @@
-//! Has the workers keep an epoch readable for a relayed snapshot, and tells whether they do.
+//! Has the workers keep an epoch readable for a relayed snapshot, or its changes for a deferred delta, and tells whether they do.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use freshet_protocol::Epoch;
 use freshet_protocol::results::{Question, Reply};
+use freshet_protocol::{Epoch, ViewId};
 use freshet_uplink::Uplink;
 use futures::future::join;
 use tokio::sync::watch;
@@ -23,7 +23,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 pub(crate) enum Keeping {
     /// Their answer has yet to come, or is overdue.
     Unknown,
-    /// They can read it, and all later epochs.
+    /// They can read it. If they keep its rows, they can read all later epochs too.
     Kept,
     /// They have lost it or are silent, or nobody has wanted it for too long. This is final.
     Lapsed,
@@ -45,6 +45,16 @@ struct Status {
 impl Keeper {
     /// It lapses once [`Keeper::extend`] has not been called for `idle_max`.
     pub fn start(uplink: &Uplink, route: Route, epoch: Epoch, idle_max: Duration) -> Keeper {
+        Keeper::asking(uplink, route, Question::Keep { epoch }, idle_max)
+    }
+
+    /// As [`Keeper::start`], but only for one view's changes in that epoch.
+    pub fn of_changes(uplink: &Uplink, route: Route, view: ViewId, epoch: Epoch, idle_max: Duration) -> Keeper {
+        Keeper::asking(uplink, route, Question::KeepChanges { view, epoch }, idle_max)
+    }
+
+    fn asking(uplink: &Uplink, route: Route, question: Question, idle_max: Duration) -> Keeper {
+        let epoch = question.epoch();
         let status = Arc::new(Mutex::new(Status { keeping: Keeping::Unknown, wanted_at: Instant::now() }));
         let (uplink, shared, (changed, changes)) = (uplink.among(route.pools()), status.clone(), watch::channel(()));
         let task = tokio::spawn(async move {
@@ -53,7 +63,9 @@ impl Keeper {
                     changed.send_replace(());
                 }
             };
-            while lock(&shared).wanted_at.elapsed() < idle_max && ask(&uplink, epoch, || set(Keeping::Unknown)).await {
+            while lock(&shared).wanted_at.elapsed() < idle_max
+                && ask(&uplink, &question, || set(Keeping::Unknown)).await
+            {
                 set(Keeping::Kept);
                 sleep(INTERVAL).await;
             }
@@ -84,8 +96,8 @@ impl Keeper {
 }
 
 /// Returns whether the workers keep the epoch. While one is late, the others are reminded, and `is_late` is called.
-async fn ask(uplink: &Uplink, epoch: Epoch, is_late: impl Fn()) -> bool {
-    let ask = || uplink.ask(Question::Keep { epoch });
+async fn ask(uplink: &Uplink, question: &Question, is_late: impl Fn()) -> bool {
+    let ask = || uplink.ask(question.clone());
     let remind = async {
         sleep(INTERVAL).await;
         loop {

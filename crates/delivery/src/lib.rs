@@ -19,6 +19,7 @@ mod catalogs;
 mod changes;
 mod channel;
 mod chunks;
+mod deferred;
 mod delta;
 mod encoded;
 mod feed;
@@ -50,6 +51,7 @@ use tokio::sync::watch;
 
 pub use catalogs::{CATALOG_LEASE, Catalogs, NoCatalog, Version};
 pub use channel::Shape;
+pub use deferred::Deferred;
 pub use delta::{Delta, DeltaRows};
 pub use live::{Definition, LivePlan, PLAN_BYTES_FREE, Planner, UnfitQuery};
 pub use message::{Body, InError, Json, Message, Reason};

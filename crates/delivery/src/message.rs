@@ -1,5 +1,6 @@
 //! What a subscriber is told, and its JSON.
 
+use std::collections::VecDeque;
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use freshet_protocol::{Name, PublicEpoch};
 use serde_json::json;
 
 use crate::encoded::{DeltaJson, Piecewise};
-use crate::{CutShort, Delta, Shape, Snapshot};
+use crate::{CutShort, Deferred, Delta, Shape, Snapshot};
 
 /// [`Json::fill`] stops at this size, so a large message is never held whole for one client.
 const PIECE_BYTES_MAX: usize = 32 * 1024;
@@ -32,7 +33,9 @@ pub enum Body {
     /// Of the views that changed, and of those whose error is new. A view that is in error has no delta.
     Delta {
         after: PublicEpoch,
-        deltas: Vec<(Name, Arc<Delta>)>,
+        deltas: VecDeque<(Name, Arc<Delta>)>,
+        /// More views, for which there is room only once the others have been let go. There are none without `deltas`.
+        deferred: VecDeque<(Name, Deferred)>,
         errors: Vec<InError>,
     },
     Progress,
@@ -73,11 +76,22 @@ pub struct Json {
     pieces: Option<Box<dyn Iterator<Item = Bytes> + Send>>,
     /// Or the rest of a delta whose JSON is too large to share.
     piecewise: Option<Box<Piecewise>>,
+    /// The delta that those are of, which holds the claim on their memory.
+    written: Option<Arc<Delta>>,
 }
 
 impl From<Message> for Json {
     fn from(message: Message) -> Json {
-        Json { message, begun: false, views: 0, rows: None, rest: Bytes::new(), pieces: None, piecewise: None }
+        Json {
+            message,
+            begun: false,
+            views: 0,
+            rows: None,
+            rest: Bytes::new(),
+            pieces: None,
+            piecewise: None,
+            written: None,
+        }
     }
 }
 
@@ -116,9 +130,14 @@ impl Json {
         let comma: &[u8] = if self.views > 0 || !self.message.body.errors().is_empty() { b"," } else { b"" };
         match (&mut self.message.body, &mut self.rows) {
             (Body::Progress | Body::End(_), _) => return Ok(false),
-            (Body::Delta { deltas, .. }, _) if self.views < deltas.len() => {
+            (Body::Delta { deltas, deferred, .. }, _) if deltas.is_empty() && !deferred.is_empty() => {
+                (self.written, self.pieces, self.rest) = (None, None, Bytes::new());
+                let delta = Box::pin(deferred[0].1.load()).await?;
+                deltas.extend(deferred.pop_front().map(|(name, _)| name).zip(delta));
+            }
+            (Body::Delta { deltas, .. }, _) if !deltas.is_empty() => {
                 out.extend_from_slice(comma);
-                let (name, delta) = &deltas[self.views];
+                let (name, delta) = &deltas[0];
                 write_key(name, out);
                 match delta.json().await {
                     DeltaJson::Shared(json) => match json.whole().filter(|whole| out.len() + whole.len() <= limit) {
@@ -127,7 +146,7 @@ impl Json {
                     },
                     DeltaJson::TooLarge(lists) => self.piecewise = Some(Piecewise::new(delta, lists).into()),
                 }
-                self.views += 1;
+                (self.views, self.written) = (self.views + 1, deltas.pop_front().map(|(_, delta)| delta));
             }
             (Body::Snapshot { snapshots, .. }, Some(any)) => match snapshots[self.views - 1].1.next_json().await? {
                 Some(rows) => self.rest = if std::mem::replace(any, true) { rows } else { rows.slice(1..) },

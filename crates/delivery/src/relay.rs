@@ -28,7 +28,7 @@ const LINGER: Duration = Duration::from_secs(10);
 
 /// The subscriber must lose her connection, so that she resumes from the last message that she got whole.
 #[derive(Debug, thiserror::Error)]
-#[error("the rest of the snapshot can't be had any more")]
+#[error("the rest of the message can't be had any more")]
 pub struct CutShort;
 
 type Turn = tokio::sync::Mutex<()>;

@@ -1,9 +1,10 @@
 //! One view's recent changes. A pure data structure.
 //!
 //! A ring holds every change of the epochs in `floor + 1 ..= head`. It grows at the head as epochs are published, and
-//! at the floor when older changes are recalled from the workers; it never has a gap.
+//! at the floor when older changes are recalled from the workers; it never has a gap. But of an epoch that had no room
+//! it only notes that there are changes, which [`crate::deferred`] gets from the workers.
 
-use std::collections::{BTreeMap, VecDeque, vec_deque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, vec_deque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,6 +17,8 @@ use freshet_rows::{Changes, key_hash};
 pub(crate) struct Run {
     /// By epoch, leaving out those without a change.
     pub changes: Vec<(Epoch, Bytes)>,
+    /// The epochs whose changes are not in `changes`, because the gateway has no room for them.
+    pub unheld: Vec<Epoch>,
     /// The error in force when the range begins, and each change of it, by the epoch from which it holds.
     pub errors: Errors,
     /// The view is stopped or dropped, so that the workers' silence about it does not mean that nothing changed.
@@ -49,6 +52,7 @@ pub(crate) struct Ring {
     floor: Epoch,
     head: Epoch,
     changes: VecDeque<(Epoch, Bytes)>,
+    unheld: BTreeSet<Epoch>,
     bytes: usize,
     errors: Errors,
     /// No reader can start from an epoch before this one.
@@ -65,6 +69,7 @@ impl Ring {
             floor: head,
             head,
             changes: VecDeque::new(),
+            unheld: BTreeSet::new(),
             bytes: 0,
             errors: Errors::new(),
             oldest: Epoch(0),
@@ -97,8 +102,19 @@ impl Ring {
         }
     }
 
-    /// The changes of `after + 1 ..= upto`, which must be held.
+    /// The first epoch of `after + 1 ..= upto` whose changes only the workers have.
+    pub fn first_unheld(&self, after: Epoch, upto: Epoch) -> Option<Epoch> {
+        self.unheld.range(after.next()..).next().copied().filter(|epoch| *epoch <= upto)
+    }
+
+    /// The changes of `after + 1 ..= upto`, which must all be held.
     pub fn between(&self, after: Epoch, upto: Epoch) -> vec_deque::Iter<'_, (Epoch, Bytes)> {
+        assert!(self.first_unheld(after, upto).is_none(), "the changes of {after}..={upto} are not all held");
+        self.held_between(after, upto)
+    }
+
+    /// As [`Ring::between`], but it passes over the epochs that only the workers have.
+    pub fn held_between(&self, after: Epoch, upto: Epoch) -> vec_deque::Iter<'_, (Epoch, Bytes)> {
         assert!(self.floor <= after && upto <= self.head, "{after}..={upto} is outside {}..={}", self.floor, self.head);
         // From the back, since nearly all readers are within a few epochs of the head.
         let index = |bound| self.changes.iter().rposition(|(epoch, _)| *epoch <= bound).map_or(0, |index| index + 1);
@@ -124,7 +140,7 @@ impl Ring {
     /// during an error is never shown to anybody, so it only makes errors barriers.
     pub fn agrees_with(&mut self, run: &Run, after: Epoch, upto: Epoch) -> bool {
         let (after, upto) = (after.max(self.floor), upto.min(self.head));
-        if after >= upto {
+        if after >= upto || self.first_unheld(after, upto).is_some() {
             return true;
         }
         let is_in_error = run.errors.range(..=upto).next_back().is_some_and(|(_, error)| error.is_some());
@@ -150,6 +166,7 @@ impl Ring {
             run.changes.retain(|(epoch, _)| *epoch > self.head);
             self.bytes += run.changes.iter().map(|(_, rows)| rows.len()).sum::<usize>();
             self.changes.extend(run.changes);
+            self.unheld.extend(run.unheld.into_iter().filter(|epoch| *epoch > self.head));
             self.errors.extend(run.errors);
             let old_head = std::mem::replace(&mut self.head, upto);
             if self.errors_are_barriers
@@ -185,6 +202,7 @@ impl Ring {
                 self.bytes += rows.len();
                 self.changes.push_front((epoch, rows));
             }
+            self.unheld.extend(run.unheld.into_iter().filter(|epoch| *epoch <= self.floor));
             self.errors.extend(run.errors);
             self.floor = after;
         }
@@ -204,6 +222,7 @@ impl Ring {
             self.bytes -= rows.len();
             self.floor = self.floor.max(epoch);
         }
+        self.unheld.retain(|epoch| *epoch > self.floor);
         while self.errors.keys().nth(1).is_some_and(|second| *second <= self.floor) {
             self.errors.pop_first();
         }

@@ -3,6 +3,7 @@
 //! Each message takes it from there to the newest epoch shown, in one step and for all views together. The cursor moves
 //! only when a message is handed out, so every future here is safe to cancel.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::channel::{Channel, Found, Shortage, State, Unheld};
+use crate::deferred::{self, Unloaded};
 use crate::delta::Filter;
 use crate::live::{Following, Need};
 use crate::origin::{Origin, Renewal};
@@ -22,7 +24,7 @@ use crate::pacer::{TURN_GAP_MAX, Ticket};
 use crate::recall::SPARING;
 use crate::relay::{self, Readiness, Relay};
 use crate::ring::{Coverage, End};
-use crate::{Body, InError, Message, Reason, Shared, Snapshot};
+use crate::{Body, Deferred, Delta, InError, Message, Reason, Shared, Snapshot};
 
 /// After this long without news, the next turn brings a `progress`: so within a second of the last message.
 const QUIET_MAX: Duration = Duration::from_millis(950).saturating_sub(TURN_GAP_MAX);
@@ -32,9 +34,13 @@ const RECALL_WAIT_MAX: Duration = Duration::from_secs(5);
 const ABSENCE_MIN: Duration = Duration::from_secs(1);
 /// For the coordinator to confirm a drop. The subscriber gets her `progress` in time all the same, and it is asked again.
 const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(100);
-/// A subscriber whose next delta has not fitted for this long gets a snapshot. She may otherwise wait for ever, for memory
-/// that the deltas of her own other views hold.
+/// A subscriber whose next delta has not fitted for this long gets it one view at a time. She may otherwise wait for ever,
+/// for memory that the deltas of her own other views hold.
+const DEFERRAL_DELAY: Duration = Duration::from_secs(2);
+/// If there has been no room for this long, and the workers do not keep the changes either, she gets a snapshot.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(10);
+/// So she does if there has been no room even for one view's changes for this long. Live queries may hold it for good.
+const DEFERRED_WAIT_MAX: Duration = Duration::from_secs(30);
 
 pub(crate) struct Followed {
     /// As the subscriber asked for it.
@@ -85,9 +91,23 @@ pub struct Subscription {
     recalling_until: Instant,
     /// Since when there has been no room for its next delta.
     cramped_since: Option<Instant>,
+    /// Its next delta, if that waits for a deferred part.
+    prepared: Option<Box<Prepared>>,
+    /// Its last delta was such a one. Those have one epoch each, so one who took turns for them would never catch up.
+    was_deferred: bool,
     /// Its views' rows do not fit into the gateway, so its next snapshot is relayed from the workers.
     needs_relay: bool,
     ticket: Ticket,
+}
+
+/// A delta of `after + 1 ..= upto`, as [`Body::Delta`] has it.
+struct Prepared {
+    after: Epoch,
+    upto: Epoch,
+    deltas: VecDeque<(Name, Arc<Delta>)>,
+    deferred: VecDeque<(Name, Deferred)>,
+    errors: Vec<InError>,
+    since: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -140,6 +160,8 @@ impl Subscription {
             looked: Instant::now(),
             recalling_until: Instant::now(),
             cramped_since: None,
+            prepared: None,
+            was_deferred: false,
             needs_relay: false,
             ticket,
         }
@@ -302,8 +324,10 @@ impl Subscription {
         };
         self.spoke = Instant::now();
         let is_up_to_date = epoch >= shown.epoch && !matches!(self.position, Position::Stranded(_));
+        let was_deferred = std::mem::take(&mut self.was_deferred);
         self.resting_until = match body {
             Body::End(_) => None,
+            _ if was_deferred && !is_up_to_date => None,
             // One who rested now would fall further behind with each message.
             Body::Delta { .. } | Body::Progress if !is_up_to_date => Some(self.spoke),
             _ => Some(self.spoke + self.every),
@@ -342,7 +366,7 @@ impl Subscription {
             Renewal::Unchanged => None,
             Renewal::Unknown => Some(Step::Idle),
             Renewal::Replanned(followed) => {
-                self.followed = followed;
+                (self.followed, self.prepared) = (followed, None);
                 self.position = held.map_or(self.position, Position::Stranded);
                 Some(Step::Again)
             }
@@ -369,6 +393,9 @@ impl Subscription {
                 self.position = Position::Stranded(epoch);
                 Step::Again
             }
+            Position::Resumed(_) | Position::Holding(_) if self.prepared.is_some() => {
+                Box::pin(self.begin_prepared()).await
+            }
             Position::Resumed(epoch) | Position::Holding(epoch) => self.advance(epoch, shown.epoch).await,
             Position::Empty => Box::pin(self.snapshot(Epoch(1), shown)).await,
             Position::Stranded(least) => Box::pin(self.snapshot(least, shown)).await,
@@ -387,7 +414,9 @@ impl Subscription {
 
     async fn advance(&mut self, after: Epoch, mut upto: Epoch) -> Step {
         let (mut found, mut lacking, mut rest) = (Vec::new(), None, self.followed.iter());
-        let mut errors = Vec::new();
+        let (mut errors, mut deferred) = (Vec::new(), VecDeque::new());
+        let mut is_cramped =
+            self.cramped_since.is_some_and(|since| (DEFERRAL_DELAY..ROOM_WAIT_MAX).contains(&since.elapsed()));
         while after < upto
             && let Some(followed) = rest.next()
         {
@@ -396,8 +425,20 @@ impl Subscription {
                 continue;
             }
             let mut state = followed.output().state();
-            match self.make_room(followed, &mut state, after, upto) {
-                Ok(()) => {}
+            let taken = match self.make_room(followed, &mut state, after, upto, is_cramped) {
+                Ok(()) => self.take(followed, &mut state, after, upto),
+                Err(Shortage::Deferred(epoch)) if is_cramped => {
+                    if state.ring.error_at(upto).is_none() {
+                        let part = Deferred::new(&self.shared, &followed.channel, &mut state, epoch, &followed.filter);
+                        deferred.push_back((followed.name.clone(), part));
+                    }
+                    Taken::Changes(None)
+                }
+                Err(Shortage::Deferred(_)) => {
+                    is_cramped = true;
+                    (found, errors, lacking, rest) = (Vec::new(), Vec::new(), None, self.followed.iter());
+                    continue;
+                }
                 Err(Shortage::Full) => {
                     if self.cramped_since.get_or_insert_with(Instant::now).elapsed() < ROOM_WAIT_MAX {
                         return Step::Idle;
@@ -407,10 +448,11 @@ impl Subscription {
                 }
                 Err(Shortage::TooLarge(nearer)) => {
                     (upto, found, errors, lacking, rest) = (nearer, Vec::new(), Vec::new(), None, self.followed.iter());
+                    deferred.clear();
                     continue;
                 }
-            }
-            match self.take(followed, &mut state, after, upto) {
+            };
+            match taken {
                 Taken::Changes(changes) => match (state.ring.error_at(after), state.ring.error_at(upto)) {
                     (None, None) => found.extend(changes.map(|changes| (followed, changes))),
                     // She has missed the view's rows while it was in error.
@@ -431,6 +473,7 @@ impl Subscription {
                     upto = end.last;
                     found.clear();
                     errors.clear();
+                    deferred.clear();
                     lacking = None;
                     rest = self.followed.iter();
                 }
@@ -443,17 +486,54 @@ impl Subscription {
         if after >= upto || lacking.is_some() {
             return lacking.map_or(Step::Idle, Step::Lacking);
         }
-        self.cramped_since = None;
-        let mut deltas = Vec::new();
+        let mut deltas = VecDeque::new();
         for (followed, changes) in found {
             let delta = changes.net(followed.output(), &followed.filter).await;
             deltas.extend(delta.map(|delta| (followed.name.clone(), delta)));
         }
-        let after = self.public(after);
-        Step::Say(
-            upto,
-            if deltas.is_empty() && errors.is_empty() { Body::Progress } else { Body::Delta { after, deltas, errors } },
-        )
+        let prepared = Prepared { after, upto, deltas, deferred, errors, since: Instant::now() };
+        if prepared.deferred.is_empty() {
+            return self.begin(prepared);
+        }
+        self.prepared = Some(prepared.into());
+        Step::Again
+    }
+
+    async fn begin_prepared(&mut self) -> Step {
+        let prepared = self.prepared.as_mut().expect("a delta is prepared");
+        match deferred::load_first(&mut prepared.deferred).await {
+            Ok(first) => {
+                let mut prepared = self.prepared.take().expect("it was just there");
+                prepared.deltas.extend(first);
+                self.was_deferred = true;
+                self.begin(*prepared)
+            }
+            Err(Unloaded::Unanswered(answer)) => Step::Lacking(answer),
+            Err(Unloaded::NoRoom) if prepared.since.elapsed() < DEFERRED_WAIT_MAX => Step::Idle,
+            // The workers may only have been silent, or the view may have moved. They are asked afresh.
+            Err(Unloaded::Lost) if prepared.since.elapsed() > DEFERRAL_DELAY => {
+                self.prepared = None;
+                Step::Idle
+            }
+            Err(Unloaded::NoRoom | Unloaded::Lost) => {
+                let after = prepared.after;
+                self.prepared = None;
+                // The rings may have the changes, and room may yet be found for their deltas.
+                if self.cramped_since.is_some_and(|since| since.elapsed() < ROOM_WAIT_MAX) {
+                    return Step::Idle;
+                }
+                (self.position, self.cramped_since) = (Position::Stranded(after), None);
+                Step::Again
+            }
+        }
+    }
+
+    fn begin(&mut self, Prepared { after, upto, deltas, deferred, errors, .. }: Prepared) -> Step {
+        self.cramped_since = None;
+        if deltas.is_empty() && errors.is_empty() {
+            return Step::Say(upto, Body::Progress);
+        }
+        Step::Say(upto, Body::Delta { after: self.public(after), deltas, deferred, errors })
     }
 
     /// A snapshot of the newest epoch shown, or else of an older one that is later than `least`.
@@ -603,9 +683,19 @@ impl Subscription {
         }
     }
 
-    fn make_room(&self, followed: &Followed, state: &mut State, after: Epoch, upto: Epoch) -> Result<(), Shortage> {
+    fn make_room(
+        &self,
+        followed: &Followed,
+        state: &mut State,
+        after: Epoch,
+        upto: Epoch,
+        is_cramped: bool,
+    ) -> Result<(), Shortage> {
         if state.ring.coverage(after) != Coverage::Held || state.ring.end().is_some() {
             return Ok(());
+        }
+        if followed.live.is_none() {
+            state.check_held(after, upto, is_cramped)?;
         }
         let room = state.make_room(&self.shared.memory, after, upto, &followed.filter, followed.live.is_none());
         if room.is_err() {
@@ -621,6 +711,7 @@ impl Subscription {
         }
         match state.ring.coverage(after) {
             _ if after == upto => Taken::Changes(None),
+            Coverage::Held if state.ring.first_unheld(after, upto).is_some() => Taken::Lost,
             Coverage::Held => Taken::Changes(state.take(&followed.output().shape, after, upto, &followed.filter)),
             // Another subscriber has taken the query on since it was provided. This signal is there already.
             Coverage::Missing if followed.live.is_some() => {

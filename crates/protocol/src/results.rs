@@ -40,6 +40,8 @@ pub enum Question {
     Profile { epoch: Epoch },
     /// Keeps `epoch` readable for a while, as the page of a read that has more to come does.
     Keep { epoch: Epoch },
+    /// Has one view's changes in one epoch kept for some seconds more, whatever their age and size.
+    KeepChanges { view: ViewId, epoch: Epoch },
 }
 
 /// A gateway takes a page of up to this size as it comes. It wants to be told first of a larger one, as of a very wide row.
@@ -51,6 +53,7 @@ impl Question {
         match *self {
             Question::Changes { upto, .. } | Question::ChangesPage { upto, .. } => upto,
             Question::Samples { epoch } | Question::Profile { epoch } | Question::Keep { epoch } => epoch,
+            Question::KeepChanges { epoch, .. } => epoch,
             Question::Contents { epoch, .. } | Question::SmallViews { epoch, .. } | Question::Lookups { epoch, .. } => {
                 epoch
             }
@@ -59,7 +62,7 @@ impl Question {
 
     /// Whether it asks about changes, which workers keep for a minute. All else is read from their state.
     pub fn is_about_changes(&self) -> bool {
-        matches!(self, Question::Changes { .. } | Question::ChangesPage { .. })
+        matches!(self, Question::Changes { .. } | Question::ChangesPage { .. } | Question::KeepChanges { .. })
     }
 }
 

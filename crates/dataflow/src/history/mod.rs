@@ -11,7 +11,7 @@ mod sections;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use freshet_protocol::{Epoch, Timestamp, ViewId, ViewSet, Vnode, results};
 use freshet_rows::varint;
 
@@ -24,10 +24,15 @@ const AGE_MIN: Duration = Duration::from_secs(1);
 /// For one view. Its changes may all be in one vnode, so each lane may keep this much. Past it the oldest epochs go early,
 /// though none that is not yet in a checkpoint.
 const VIEW_BYTES_MAX: usize = 64 << 20;
+/// A gateway asks again every second for as long as it needs an epoch's changes.
+const RESERVATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct History {
     views: BTreeMap<ViewId, Log>,
+    /// The runs that gateways have yet to read for messages which they have begun, and when that was last said. They stay
+    /// although their logs move on, but do not follow their vnodes.
+    reserved: BTreeMap<(ViewId, Epoch), (Vec<Bytes>, Timestamp)>,
     floor: Epoch,
     /// Of the epochs that began here and are above the floor. These times advance like the epochs' own, but never jump.
     times: VecDeque<(Epoch, Timestamp)>,
@@ -49,7 +54,7 @@ pub struct History {
 #[derive(Default)]
 struct Log {
     /// Ascending. Each is a run of changes, each after its vnode.
-    epochs: VecDeque<(Epoch, Box<[u8]>)>,
+    epochs: VecDeque<(Epoch, Bytes)>,
     /// None of them is later. Most questions are about the last epoch, and this answers them without a cache miss.
     newest: Epoch,
     bytes: usize,
@@ -112,7 +117,7 @@ fn entries(mut run: &[u8]) -> impl Iterator<Item = (Vnode, &[u8])> {
 }
 
 impl Log {
-    fn between(&self, after: Epoch, upto: Epoch) -> impl Iterator<Item = &(Epoch, Box<[u8]>)> {
+    fn between(&self, after: Epoch, upto: Epoch) -> impl Iterator<Item = &(Epoch, Bytes)> {
         let newer = self.epochs.iter().rev().take_while(|(epoch, _)| *epoch > after).count();
         self.epochs.range(self.epochs.len() - newer..).take_while(move |(epoch, _)| *epoch <= upto)
     }
@@ -144,7 +149,7 @@ impl History {
         if !run.is_empty() {
             let log = self.views.entry(view).or_default();
             (log.newest, log.bytes) = (epoch, log.bytes + run.len());
-            log.epochs.push_back((epoch, run.into()));
+            log.epochs.push_back((epoch, run.into_boxed_slice().into()));
         }
     }
 
@@ -161,6 +166,11 @@ impl History {
     /// finished epochs always give the same bytes in the same order.
     pub fn changes(&mut self, views: &ViewSet, after: Epoch, upto: Epoch) -> Option<Vec<Logged<'_>>> {
         self.merge();
+        let is_asked =
+            |&&(view, epoch): &&(ViewId, Epoch)| (after.next(), upto) == (epoch, epoch) && views.iter().eq([view]);
+        if let Some((&(view, epoch), (runs, _))) = self.reserved.iter().find(|(key, _)| is_asked(key)) {
+            return Some(runs.iter().map(|run| Logged { epoch, view, run }).collect());
+        }
         let mut logged = Vec::new();
         let news = self.views.iter().filter(|(_, log)| log.newest.max(log.floor) > after);
         for (&view, log) in news.filter(|(view, _)| views.contains(**view)) {
@@ -170,6 +180,28 @@ impl History {
             logged.extend(log.between(after, upto).map(|(epoch, run)| Logged { epoch: *epoch, view, run }));
         }
         (after >= self.floor).then_some(logged)
+    }
+
+    /// Has a view's changes in a finished epoch stay for a while. False if they are gone, or too many others stay so.
+    pub fn keep(&mut self, view: ViewId, epoch: Epoch) -> bool {
+        let (after, now) = (Epoch(epoch.0.saturating_sub(1)), self.now());
+        if let Some((_, asked)) = self.reserved.get_mut(&(view, epoch)) {
+            *asked = now;
+            return true;
+        }
+        if self.changes(&[view].into_iter().collect(), after, epoch).is_none() || self.overdue_bytes() > VIEW_BYTES_MAX
+        {
+            return false;
+        }
+        let runs = self.views.get(&view).into_iter().flat_map(|log| log.between(after, epoch));
+        self.reserved.insert((view, epoch), (runs.map(|(_, run)| run.clone()).collect(), now));
+        true
+    }
+
+    /// The size of the reserved runs that have left their logs.
+    fn overdue_bytes(&self) -> usize {
+        let runs = self.reserved.values().flat_map(|(runs, _)| runs);
+        runs.filter(|run| run.is_unique()).map(Bytes::len).sum()
     }
 
     /// Forgets everything. It is for a lane that nobody saves or resumes from.
@@ -182,6 +214,7 @@ impl History {
     pub fn forget(&mut self, before: Epoch) {
         self.merge();
         let now = self.now();
+        self.reserved.retain(|_, (_, asked)| now.since(*asked) <= RESERVATION);
         while let Some((epoch, _)) =
             self.times.pop_front_if(|(epoch, time)| *epoch <= before && now.since(*time) > AGE_MAX)
         {
@@ -228,15 +261,13 @@ impl History {
     }
 
     pub fn footprint(&self) -> u64 {
-        let logs = self.views.values().map(|log| log.bytes + log.epochs.capacity() * size_of::<(Epoch, Box<[u8]>)>());
-        logs.chain(self.loaded.values().flatten().map(Vec::len)).sum::<usize>() as u64
+        let logs = self.views.values().map(|log| log.bytes + log.epochs.capacity() * size_of::<(Epoch, Bytes)>());
+        logs.chain(self.loaded.values().flatten().map(Vec::len)).chain([self.overdue_bytes()]).sum::<usize>() as u64
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
-
     use super::*;
 
     #[test]
@@ -270,6 +301,23 @@ mod tests {
         let (mut owner, views) = (owner_of(Vnode(7), 70), ViewSet::from_iter([ViewId(1)]));
         assert_eq!(owner.changes(&views, Epoch(6), Epoch(70)).unwrap().len(), 64);
         assert!(owner.changes(&views, Epoch(5), Epoch(70)).is_none());
+    }
+
+    #[test]
+    fn reserved_changes_outlast_their_log_for_a_while() {
+        let (mut history, view, row) = (owner_of(Vnode(7), 1), ViewId(1), vec![0; 1 << 20]);
+        let views = ViewSet::from_iter([view]);
+        history.bytes_max = Some(0);
+        for second in 2..=20 {
+            assert!(second > 6 || history.keep(view, Epoch(1)));
+            history.note_time(Epoch(second), Timestamp(0) + Duration::from_secs(second));
+            history.record(view, Epoch(second), &[(Vnode(7), &row[..], 1)]);
+            history.forget(Epoch(second));
+            let runs = history.changes(&views, Epoch(0), Epoch(1)).map(|runs| runs.len());
+            assert_eq!(runs, (second <= 15).then_some(1), "after {second} s");
+            assert_eq!(history.changes(&views, Epoch(0), Epoch(2)).is_some(), second < 4, "after {second} s");
+        }
+        assert!(!history.keep(view, Epoch(1)));
     }
 
     #[test]

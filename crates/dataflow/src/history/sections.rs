@@ -48,6 +48,7 @@ impl<'a> Item<'a> {
 impl History {
     pub fn restart(&mut self, checkpoint: Epoch, keep: &[Vnode], owned: &[bool]) {
         let kept = flags(keep);
+        self.reserved.clear();
         self.loaded.retain(|vnode, _| kept[vnode.index()]);
         self.times.retain(|(epoch, _)| *epoch <= checkpoint);
         self.merge();
@@ -75,7 +76,7 @@ impl History {
                     }
                 }
                 log.bytes -= run.len() - rest.len();
-                log.epochs.extend((!rest.is_empty()).then(|| (epoch, rest.into())));
+                log.epochs.extend((!rest.is_empty()).then(|| (epoch, rest.into_boxed_slice().into())));
             }
         }
     }
@@ -213,7 +214,7 @@ impl History {
             let log = self.views.entry(view).or_default();
             log.bytes += runs.values().map(Vec::len).sum::<usize>();
             log.epochs.drain(..).for_each(|(epoch, run)| runs.entry(epoch).or_default().extend_from_slice(&run));
-            log.epochs.extend(runs.into_iter().map(|(epoch, run)| (epoch, run.into())));
+            log.epochs.extend(runs.into_iter().map(|(epoch, run)| (epoch, run.into_boxed_slice().into())));
             log.newest = log.epochs.back().map_or(Epoch(0), |(epoch, _)| *epoch);
         }
     }

@@ -5,6 +5,7 @@
 //! too, since its rows and its changes both go on without the rows that fail.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -26,8 +27,9 @@ use super::arrangements::SharedArrangement;
 use super::memory::{BLAMELESS_BYTES_MAX, QueryMemory, RETRY_PAUSE, ROOM_WAIT_MAX};
 use super::threads::acquire;
 use super::{LiveQuery, PLAN_BYTES_FREE};
-use crate::compute;
+use crate::delta::Filter;
 use crate::ring::{Coverage, Run};
+use crate::{Deferred, compute};
 
 /// A light query takes this many bytes of rows on the thread that asks, in under a millisecond.
 const INLINE_BYTES_MAX: usize = 32 * 1024;
@@ -78,6 +80,8 @@ struct SourceEpoch {
     epoch: Epoch,
     /// Empty if nothing changed.
     changes: Bytes,
+    /// It stands for them if only the workers have them.
+    deferred: Option<Deferred>,
     arrangement: Option<Arc<SharedArrangement>>,
     error: Option<Arc<ViewError>>,
 }
@@ -343,6 +347,22 @@ impl LiveQuery {
         bound: Option<&[u8]>,
         source: &SourceEpoch,
     ) -> Result<(Changes, Option<QueryMemory>), Halt> {
+        let Some(deferred) = &source.deferred else { return self.select_held(probe, bound, source).await };
+        Box::pin(async {
+            let whole = deferred.load().await.ok().flatten().ok_or(Halt::Lost)?;
+            let changes = whole.changes.clone();
+            let held = SourceEpoch { epoch: source.epoch, changes, deferred: None, arrangement: None, error: None };
+            self.select_held(probe, bound, &held).await
+        })
+        .await
+    }
+
+    async fn select_held(
+        &self,
+        probe: &Arc<Probe>,
+        bound: Option<&[u8]>,
+        source: &SourceEpoch,
+    ) -> Result<(Changes, Option<QueryMemory>), Halt> {
         let few = self.fill(Selection::up_to(UNCLAIMED_BYTES_MAX), probe, bound, source).await;
         if few.bytes <= UNCLAIMED_BYTES_MAX {
             return Ok((few.changes, None));
@@ -472,8 +492,14 @@ impl LiveQuery {
                         Either::Right(self.source.recalled.subscribe())
                     }
                     Coverage::Held => {
+                        let (mut deferred, mut from) = (BTreeMap::new(), after);
+                        while let Some(epoch) = state.ring.first_unheld(from, upto) {
+                            let part = Deferred::new(&self.shared, &self.source, state, epoch, &Filter::default());
+                            deferred.insert(epoch, part);
+                            from = epoch;
+                        }
                         let (ring, arrangements) = (&state.ring, &mut state.arrangements);
-                        let mut changed = ring.between(after, upto).peekable();
+                        let mut changed = ring.held_between(after, upto).peekable();
                         let epochs = (after.0 + 1..=upto.0).map(Epoch).map(|epoch| {
                             let changes = changed.next_if(|(at, _)| *at == epoch).map(|(_, rows)| rows.clone());
                             let (changes, memory) = (changes.unwrap_or_default(), &self.shared.memory.main);
@@ -482,6 +508,7 @@ impl LiveQuery {
                             SourceEpoch {
                                 epoch,
                                 changes,
+                                deferred: deferred.remove(&epoch),
                                 arrangement,
                                 error: ring.error_at(epoch).map(|error| self.shown(error)),
                             }

@@ -86,8 +86,9 @@ async fn recall(recaller: &Recaller<'_>, after: Epoch, channels: Vec<Arc<Channel
             runs.iter().flat_map(|runs| runs.values()).flat_map(|run| &run.changes).map(|(_, rows)| rows.len());
         let (bytes, mut memory) = (recalled.sum::<usize>(), shared.memory.main.claim());
         if !shared.memory.grow_for_view(&mut memory, bytes.saturating_sub(SMALL_RECALL_BYTES)).await {
-            // Those who wanted these changes get a snapshot, which they can share.
-            runs = None;
+            for run in runs.iter_mut().flat_map(|runs| runs.values_mut()) {
+                run.unheld = std::mem::take(&mut run.changes).into_iter().map(|(epoch, _)| epoch).collect();
+            }
         }
         let mut left_out = Vec::new();
         for channel in group {
@@ -108,7 +109,7 @@ async fn recall(recaller: &Recaller<'_>, after: Epoch, channels: Vec<Arc<Channel
     }
 }
 
-/// A view's changes of `after + 1 ..= upto`, and the memory that they take. `None` if they are gone or do not fit.
+/// A view's changes of `after + 1 ..= upto`, and the memory that they take. `None` if they are gone or could never fit.
 async fn read_in_pages(
     shared: &Shared,
     uplink: &Uplink,
@@ -122,8 +123,8 @@ async fn read_in_pages(
             return None;
         }
         let mut memory = shared.memory.main.claim();
-        if !shared.memory.grow_for_view(&mut memory, survey.bytes()).await {
-            return None;
+        if !shared.memory.grow_for_ring(&mut memory, survey.bytes()).await {
+            return Some((survey.leave_unread(), memory));
         }
         if let Some(run) = survey.read(uplink, &memory).await {
             return Some((run, memory));

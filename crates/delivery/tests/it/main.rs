@@ -1,5 +1,6 @@
 //! Delivery on a simulated clock, against a cluster that knows the right answer at every epoch.
 
+mod deferrals;
 mod relays;
 mod streams;
 mod world;

@@ -52,13 +52,13 @@ impl Planner for WholeViews {
     }
 }
 
-async fn reader(world: &Handle, delivery: &Delivery, view: u32, interest: Interest) -> Reader {
+pub async fn reader(world: &Handle, delivery: &Delivery, view: u32, interest: Interest) -> Reader {
     let interest = Interest { views: vec![format!("v{view}")], ..interest };
     let subscription = delivery.subscribe(interest.clone()).await.unwrap();
     Reader { world: world.clone(), interest, subscription, replica: Default::default() }
 }
 
-fn live() -> Interest {
+pub fn live() -> Interest {
     Interest { planner: Some(Arc::new(WholeViews)), ..Interest::default() }
 }
 

@@ -1,6 +1,6 @@
 //! A cluster as a gateway hears it, which knows every view at every epoch and misbehaves on request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -60,6 +60,8 @@ pub struct World {
     pub questions: usize,
     /// The gateway's, once it has connected.
     pub uplink: Option<freshet_uplink::Uplink>,
+    /// The changes that the workers were asked to keep.
+    reserved: Mutex<BTreeSet<(ViewId, Epoch)>>,
     random: SmallRng,
     clock: Clock,
     catalog: CatalogRef,
@@ -110,6 +112,7 @@ pub async fn start_with_memory(seed: u64, memory: Budget) -> (Handle, Delivery) 
         ignores_requests: false,
         questions: 0,
         uplink: None,
+        reserved: Mutex::default(),
         random: SmallRng::seed_from_u64(seed),
         clock,
         catalog: CatalogRef { version: CatalogVersion(1), extent, since: Epoch(1) },
@@ -230,9 +233,13 @@ impl World {
         let net = |rows: Vec<(i64, Vec<u8>, i64)>| {
             Changes::net(rows.iter().map(|(_, row, count)| (&row[..], *count))).into_bytes()
         };
-        let changes = |views: &ViewSet, after: Epoch, upto: Epoch| {
+        let is_retained = |views: &ViewSet, after: Epoch| {
             let retention = if views.contains(ViewId(0)) { RETENTION_OF_VIEW_0 } else { RETENTION };
-            if !views.is_empty() && after.0 + retention < self.done.0 {
+            views.is_empty() || after.0 + retention >= self.done.0
+        };
+        let changes = |views: &ViewSet, after: Epoch, upto: Epoch| {
+            let is_reserved = |view| upto == after.next() && self.reserved.lock().unwrap().contains(&(view, upto));
+            if !is_retained(views, after) && !views.iter().all(is_reserved) {
                 return None;
             }
             let asked = (after.0 + 1..=upto.0).flat_map(|epoch| views.iter().map(move |view| (epoch, view)));
@@ -279,6 +286,13 @@ impl World {
             }
             Question::SmallViews { views, epoch } if epoch.0 + READABLE >= self.done.0 => {
                 Reply::small_views(views, *epoch, |page| self.reply(peer, &Query { question: page.clone(), ..*query }))
+            }
+            &Question::KeepChanges { view, epoch } => {
+                let reserved = &mut self.reserved.lock().unwrap();
+                let is_kept =
+                    reserved.contains(&(view, epoch)) || is_retained(&[view].into_iter().collect(), Epoch(epoch.0 - 1));
+                reserved.extend(is_kept.then_some((view, epoch)));
+                if is_kept { Reply::Kept } else { Reply::TooOld }
             }
             Question::Keep { epoch } if epoch.0 + READABLE >= self.done.0 => Reply::Kept,
             _ => Reply::TooOld,

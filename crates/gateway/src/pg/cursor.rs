@@ -217,7 +217,8 @@ impl Cursor {
             }
             Body::Delta { mut deltas, .. } => {
                 if let Source::Feed(feed) = &mut self.source {
-                    feed.message = deltas.pop().map(|(_, delta)| (epoch, MessageRows::Delta(DeltaRows::new(delta))));
+                    feed.message =
+                        deltas.pop_front().map(|(_, delta)| (epoch, MessageRows::Delta(DeltaRows::new(delta))));
                 }
             }
             Body::Progress => self.mark(epoch, "progress", None),

@@ -431,6 +431,7 @@ impl Engine for Model {
             | Question::Lookups { .. }
             | Question::Samples { .. }
             | Question::Keep { .. }
+            | Question::KeepChanges { .. }
             | Question::Profile { .. } => {
                 unreachable!("no simulated client asks that")
             }
