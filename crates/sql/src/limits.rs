@@ -23,6 +23,9 @@ pub const DEPTH_MAX: usize = 200;
 /// The most operators in a plan, with plain views and CTEs inlined.
 pub const OPERATORS_MAX: usize = 5_000;
 
+/// How many times [`OPERATORS_MAX`] and [`WORK_MAX`] a statement may take if it defers the errors of its subqueries.
+pub const ROOM_FOR_ERRORS: usize = 4;
+
 /// The most grouping sets, which is a `CUBE` of eight columns. Each set is an aggregate of its own.
 pub const GROUPING_SETS_MAX: usize = 256;
 
@@ -59,6 +62,10 @@ pub struct Budget(Cell<usize>);
 impl Budget {
     pub fn new() -> Self {
         Self(Cell::new(WORK_MAX))
+    }
+
+    pub fn with_room_for_errors() -> Self {
+        Self(Cell::new(ROOM_FOR_ERRORS * WORK_MAX))
     }
 
     pub fn spend(&self, nodes: usize) -> Result<()> {

@@ -10,7 +10,7 @@ use sqlparser::ast::{self, BinaryOperator, FunctionArguments, UnaryOperator};
 use super::expr::{chain, compare_rows, comparison, row_fields};
 use super::{Binder, Query, guards};
 use crate::limits::check_depth;
-use crate::optimize::deferral::{Deferral, Deferred, Errors};
+use crate::optimize::deferral::{Deferral, Deferred};
 use crate::optimize::opposite;
 use crate::rel::exprs::replace;
 use crate::rel::exprs::{
@@ -135,30 +135,28 @@ impl Binder<'_> {
     /// for just the outer rows that ask for them, so a subquery with such errors becomes an attachment.
     fn semi_join(&mut self, negated: bool, rel: Rel, on: Vec<Expr>) -> Result<Conjunct> {
         let (outer, read) = (rel.free(), on.iter().flat_map(Expr::columns).collect());
-        if !outer.is_empty() && self.deferral(Errors::BesideTimes, outer).defer(&mut rel.clone(), read, true)?.is_some()
-        {
+        if !outer.is_empty() && self.deferral(false, outer).defer(&mut rel.clone(), read, true)?.is_some() {
             let exists = self.exists(rel.filter(on))?;
             return Ok(Conjunct::Predicate(if negated { not(exists) } else { exists }));
         }
         Ok(Conjunct::Join { kind: if negated { JoinKind::Anti } else { JoinKind::Semi }, rel, on })
     }
 
-    fn deferral(&self, errors: Errors, outer: Ids) -> Deferral<'_> {
+    fn deferral(&self, is_trying: bool, outer: Ids) -> Deferral<'_> {
         let named = self.levels.iter().flat_map(|level| &level.scope.columns).filter(|it| outer.contains(&it.var.id));
         let names = named.map(|column| (column.var.id, column.name.clone())).collect();
-        Deferral { context: self.context, errors, outer, names }
+        Deferral::new(self.context, is_trying, outer, names)
     }
 
     /// Adds a subquery of at most one row as an attachment. Returns its `results`, which fail where it would.
     fn add_subquery(&mut self, mut rel: Rel, results: &[Var]) -> Result<Vec<Expr>> {
         let outer = rel.free();
-        let errors = if self.is_trying { Errors::All } else { Errors::BesideTimes };
         let is_correlated = !outer.is_empty();
         let mut results: Vec<Expr> = results.iter().map(|var| var.expr()).collect();
         let read = results.iter().flat_map(Expr::columns).collect();
-        if let Some(Deferred { witness, raise }) = self.deferral(errors, outer).defer(&mut rel, read, true)? {
+        if let Some(Deferred { witness, raise }) = self.deferral(self.is_trying, outer).defer(&mut rel, read, true)? {
             match witness {
-                Some(witness) if is_correlated => self.add_attachment(witness)?,
+                Some(witness) if is_correlated || self.context.is_frugal() => self.add_attachment(witness)?,
                 // As one row, the two remain a bound that the outer rows can be compared with cheaply.
                 Some(witness) => rel = witness.join(JoinKind::Left, rel, Vec::new()),
                 None => {}

@@ -8,38 +8,39 @@
 //! operator gets a [`Witness`]: a second, correlated relation of only the rows that fail in it.
 //!
 //! An operator's own errors, such as the overflow of a sum, are first turned into those of an expression.
+//!
+//! A witness copies the subqueries below it with their own witnesses, which can double the plan at each level of nesting.
+//! A statement that grows too large that way is planned again, and then each witness is kept only by the relation that
+//! raises its error. See [`Deferring`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{
-    AggregateCall, AggregateFunction, Bound, Comparison, Expr, ExprKind, Frame, Function, JoinKind, Op, Type,
-    WindowCall,
+    AggregateCall, AggregateFunction, Bound, Catalog, Comparison, Expr, ExprKind, Frame, Function, JoinKind, Op,
+    Relation, Type, WindowCall,
 };
 use freshet_scalar::{Code, Error, as_caught, binary, can_fail, can_overflow, fold, is_tame};
 
+use super::check_size;
+use super::differences::separate;
+use super::trim::{JoinOrder, trim};
 use crate::Result;
 use crate::rel::exprs::{
-    aggregate, and, args, bigint, boolean, compare, if_else, is_not_null, is_null, is_over, null, or, or_null,
+    aggregate, and, args, bigint, boolean, compare, if_else, integer, is_not_null, is_null, is_over, null, or, or_null,
     reads_any, replace, text,
 };
-use crate::rel::{Context, Ids, Rel, Var, op_exprs};
-
-/// Which errors are deferred.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Errors {
-    /// The overflows of times are deferred only in the topmost operators, since windows and watermarks rely on the form
-    /// of their bounds.
-    BesideTimes,
-    /// All, as under `TRY`.
-    All,
-}
+use crate::rel::{Context, Deferring, Ids, Rel, Var, ids, op_exprs};
 
 pub struct Deferral<'a> {
-    pub context: &'a Context<'a>,
-    pub errors: Errors,
-    pub outer: Ids,
+    context: &'a Context<'a>,
+    /// Under `TRY` all errors are deferred, also those that [`Self::is_deferred`] would leave in place.
+    is_trying: bool,
+    outer: Ids,
     /// What the errors' messages call each variable.
-    pub names: BTreeMap<usize, String>,
+    names: BTreeMap<usize, String>,
+    /// The columns of `now()`, of uncorrelated scalar subqueries and of tables that hold the time.
+    moving: Ids,
+    reads_watermark: bool,
 }
 
 /// What a subquery needs once its errors are deferred.
@@ -70,11 +71,15 @@ pub fn defer_lateral_errors(context: &Context, mut rel: Rel) -> Result<Rel> {
     while matches!(rows.op, Op::Project(_) | Op::Filter(_)) {
         rows = &mut rows.inputs[0];
     }
-    let blocking = |rel: &Rel| usize::from(matches!(rel.op, Op::Aggregate(_) | Op::TopN(_) | Op::Window(_)));
+    let blocking = |rel: &Rel| match rel.op {
+        Op::Aggregate(_) | Op::TopN(_) | Op::Window(_) | Op::Union => 1,
+        Op::Series { .. } | Op::Unnest(_) => usize::from(!rel.inputs[0].is_unit()),
+        _ => 0,
+    };
     if rows.sum(&blocking) == 0 || rows.free().is_disjoint(&left.ids()) {
         return Ok(rel);
     }
-    let mut deferral = Deferral { context, errors: Errors::BesideTimes, outer, names: BTreeMap::new() };
+    let mut deferral = Deferral::new(context, false, outer, BTreeMap::new());
     deferral.name_columns(left);
     let mut softened = rows.clone();
     softened.settle_ties(context);
@@ -86,24 +91,38 @@ pub fn defer_lateral_errors(context: &Context, mut rel: Rel) -> Result<Rel> {
     Ok(rel)
 }
 
-impl Deferral<'_> {
+impl<'a> Deferral<'a> {
+    pub fn new(context: &'a Context<'a>, is_trying: bool, outer: Ids, names: BTreeMap<usize, String>) -> Self {
+        Self { context, is_trying, outer, names, moving: Ids::new(), reads_watermark: false }
+    }
+
     /// Changes `rel`, of which only the `results` are read. `None` if nothing in it can fail.
     pub fn defer(mut self, rel: &mut Rel, results: Ids, has_one_row: bool) -> Result<Option<Deferred>> {
-        if !self.context.defers_errors {
-            return Ok(None);
+        match self.context.deferring {
+            Deferring::Fully => {}
+            Deferring::Frugally => rel.settle_ties(self.context),
+            Deferring::Never => return Ok(None),
         }
         self.name_columns(rel);
+        let read = rel.all_exprs_mut().into_iter().flat_map(|expr| expr.columns()).chain(results.clone()).collect();
+        self.find_clocks(rel, &read);
         self.express_errors(rel)?;
         let mut errors = Vec::new();
-        let witnesses =
-            if has_one_row { self.add_columns(rel, results, &mut errors)? } else { self.soften(rel, results)? };
+        let witnesses = if has_one_row {
+            self.add_columns(rel, results.clone(), &mut errors)?
+        } else {
+            self.soften(rel, results.clone())?
+        };
+        let trimmed =
+            |rel, needed| if self.context.is_frugal() { trim(self.context, JoinOrder::Open, rel, needed) } else { rel };
+        rel.update(|rel| trimmed(rel, results.into_iter().chain(errors.iter().flat_map(Expr::columns)).collect()));
         let witness = (!witnesses.is_empty()).then(|| {
             let error = self.context.var(Type::Text);
             let rel = Rel::union(vec![error], witnesses.into_iter().map(|it| (it.rel, vec![it.error])).collect());
             let all = self.summarize(Witness { rel, error: error.expr(), known: Ids::new() }, Vec::new());
-            errors.insert(0, all.error);
-            all.rel
+            trimmed(all.rel, errors.insert_mut(0, all.error).columns())
         });
+        [rel as &Rel].into_iter().chain(&witness).try_for_each(|rel| check_size(self.context, rel))?;
         Ok(first_of(errors)
             .map(|error| Deferred { witness, raise: Expr::call(Function::Raise, vec![error], Type::Bool) }))
     }
@@ -120,6 +139,25 @@ impl Deferral<'_> {
             _ => Vec::new(),
         };
         self.names.extend(rel.defines.iter().map(|var| var.id).zip(names));
+    }
+
+    /// `read` are the columns that the subquery reads.
+    fn find_clocks(&mut self, rel: &Rel, read: &Ids) {
+        rel.inputs.iter().for_each(|input| self.find_clocks(input, read));
+        let (catalog, used) = (self.context.catalog, &ids(&rel.defines) & read);
+        let is_clock = match rel.op {
+            Op::Table(id) => {
+                self.reads_watermark |= has_watermark(catalog, Relation::Table(id));
+                // Nothing selects among the rows of such a table, so any outer row asks for all of them.
+                catalog.tables[&id].key.is_some() && used.len() == 1
+            }
+            Op::View(id) => {
+                self.reads_watermark |= has_watermark(catalog, Relation::View(id));
+                false
+            }
+            _ => rel.defines.iter().any(|var| is_time(var.ty)) && rel.has_exactly_one_row() && rel.free().is_empty(),
+        };
+        self.moving.extend(used.into_iter().filter(|_| is_clock));
     }
 
     /// Makes expressions raise the errors that aggregates and series would raise themselves.
@@ -182,16 +220,16 @@ impl Deferral<'_> {
         freshet_scalar::text::expression(expr, &name).chars().take(CHARS_MAX).collect()
     }
 
-    /// What depends on the outer row alone is left to the binder's guards.
+    /// What depends on the outer row alone is left to the binder's guards. A bound such as `now() - '1 hour'` belongs to no
+    /// row, and its witness would store all rows that a sliding window drops.
     fn is_deferred(&self, expr: &Expr, is_topmost: bool) -> bool {
-        let is_time = matches!(expr.ty, Type::Date | Type::Timestamp | Type::TimestampTz | Type::Interval);
-        can_fail(expr)
-            && match self.errors {
-                Errors::All => true,
-                _ if is_over(expr, &self.outer) => false,
-                _ if is_time && !is_topmost && is_tame(&with_single_rows(expr)) => false,
-                Errors::BesideTimes => true,
-            }
+        let is_bound = || !is_topmost && is_over(expr, &self.moving) && is_shifted_time(expr);
+        can_fail(expr) && (self.is_trying || !is_over(expr, &self.outer) && !is_bound())
+    }
+
+    /// The expression, but NULL where it fails.
+    fn softened(&self, expr: &Expr) -> Expr {
+        or_null(if self.context.is_frugal() { without_raises(expr) } else { expr.clone() })
     }
 
     fn catch(&self, expr: &Expr, is_topmost: bool) -> Option<Expr> {
@@ -205,24 +243,41 @@ impl Deferral<'_> {
     /// A conjunct that does not fail, and its error. The sides of a comparison are taken one by one, so that it can still
     /// be a join's key.
     fn split(&self, conjunct: &Expr) -> (Expr, Option<Expr>) {
-        // Such a conjunct is evaluated on every row for any outer row, so its overflow is not worth a witness.
-        let is_correlated = self.errors != Errors::All && reads_any(conjunct, &self.outer);
-        let catch = |part: &Expr| self.catch(part, false).filter(|_| !is_correlated || !is_tame(part));
+        let separated = self.separated(conjunct);
+        let conjunct = separated.as_ref().unwrap_or(conjunct);
         let ExprKind::Call(function @ (Function::Compare(_) | Function::IsNotDistinctFrom), _) = &conjunct.kind else {
-            return catch(conjunct).map_or((conjunct.clone(), None), |error| (or_null(conjunct.clone()), Some(error)));
+            let error = self.catch(conjunct, false);
+            return (if error.is_some() { self.softened(conjunct) } else { conjunct.clone() }, error);
         };
         let (mut sides, mut errors) = (args(conjunct).to_vec(), Vec::new());
-        for side in sides.iter_mut().filter(|side| !is_over(side, &self.outer)) {
-            if let Some(error) = catch(side) {
+        // A join computes its bounds for every row. If a watermark lets it drop those rows, a witness must not keep them.
+        let may_expire = self.reads_watermark && !self.is_trying && sides.iter().all(|side| !side.columns().is_empty());
+        let is_bound = |side: &Expr| may_expire && side.columns().len() == 1 && is_shifted_time(side);
+        for side in sides.iter_mut().filter(|side| !is_over(side, &self.outer) && !is_bound(side)) {
+            if let Some(error) = self.catch(side, false) {
                 errors.push(error);
-                *side = or_null(side.clone());
+                *side = self.softened(side);
             }
         }
         (Expr::call(function.clone(), sides, Type::Bool), first_of(errors))
     }
 
+    /// `now() - at < '1 hour'` as `at > now() - '1 hour'`, as a join would have it. If it can, it shifts a time that is not
+    /// the row's own.
+    fn separated(&self, conjunct: &Expr) -> Option<Expr> {
+        args(conjunct).first().filter(|side| side.ty == Type::Interval && !self.is_trying)?;
+        let columns = conjunct.columns();
+        let shared = &columns & &(&self.moving | &self.outer);
+        let mut shifted = [shared].into_iter().chain(columns.iter().map(|id| Ids::from([*id])));
+        shifted.find_map(|shifted| separate(conjunct, &(&columns - &shifted), &shifted))
+    }
+
     /// True where the conjunct is true or fails.
     fn may_hold(&self, conjunct: &Expr) -> Expr {
+        // PostgreSQL, too, tests a condition with a subquery after the others.
+        if self.context.is_frugal() && without_raises(conjunct) != *conjunct {
+            return boolean(true);
+        }
         let (softened, error) = self.split(conjunct);
         or(error.map(is_not_null).into_iter().chain([softened]).collect())
     }
@@ -232,17 +287,20 @@ impl Deferral<'_> {
     fn soften_exprs(&self, rel: &mut Rel, needed: &mut Ids, is_topmost: bool) -> Option<Expr> {
         let read = evaluated(rel, needed);
         needed.extend(read.iter().flat_map(|(_, expr)| expr.columns()));
-        if matches!(&rel.op, Op::Window(window) if window.calls.iter().any(has_range_offset)) {
-            return None;
-        }
         let catch = |(filter, expr): &(Option<Expr>, Expr)| {
             let error = self.catch(expr, is_topmost)?;
             Some(filter.iter().fold(error, |error, it| if_else(or_null(it.clone()), error, null(Type::Text))))
         };
         let error = first_of(read.iter().filter_map(catch).collect())?;
-        for expr in rel.exprs_mut().into_iter().filter(|expr| self.is_deferred(expr, is_topmost)) {
-            *expr = or_null(expr.clone());
-        }
+        let soften = |expr: &Expr| if self.is_deferred(expr, is_topmost) { self.softened(expr) } else { expr.clone() };
+        // The limits of a frame are NULL exactly where its sort key is.
+        let key =
+            if let Op::Window(window) = &rel.op { window.order.first().map(|key| key.expr.clone()) } else { None };
+        let with_key =
+            |limit: &mut Expr| replace(limit, &mut |part| (Some(part) == key.as_ref()).then(|| soften(part)));
+        let limits: Vec<Expr> = frame_limits(&mut rel.op).into_iter().map(with_key).collect();
+        rel.exprs_mut().into_iter().for_each(|expr| *expr = soften(expr));
+        frame_limits(&mut rel.op).into_iter().zip(limits).for_each(|(limit, softened)| *limit = softened);
         Some(error)
     }
 
@@ -331,7 +389,7 @@ impl Deferral<'_> {
                 && right.free().is_disjoint(&lost)
                 && on.iter().all(|conjunct| !reads_any(conjunct, &lost) && self.split(conjunct).1.is_none());
             match kind {
-                JoinKind::Full => witness.known.clear(),
+                JoinKind::Full => witness = self.pad(witness, &left_ids),
                 JoinKind::Left => {}
                 _ if is_known && is_right_whole => {
                     witness.rel = witness.rel.join(kind, self.context.copy(right)?, on.clone());
@@ -345,7 +403,7 @@ impl Deferral<'_> {
         let mut matched = self.soften_condition(&on, right, &mut softened)?;
         for witness in of_right {
             if kind == JoinKind::Full {
-                all.push(Witness { known: Ids::new(), ..witness });
+                all.push(self.pad(witness, &right_ids));
             } else if kind == JoinKind::Inner && !is_left_whole && witness.rel.free().is_disjoint(&left_ids) {
                 all.push(self.filter(witness, &columns, &on));
             } else {
@@ -353,13 +411,32 @@ impl Deferral<'_> {
             }
         }
         for witness in matched {
-            let Witness { rel, error, mut known } =
-                if kind == JoinKind::Inner { witness } else { self.summarize(witness, Vec::new()) };
-            known.extend(left_ids.iter().filter(|_| kind != JoinKind::Full));
-            all.push(Witness { rel: self.context.copy(left)?.join(JoinKind::Inner, rel, Vec::new()), error, known });
+            let Witness { rel, error, mut known } = if matches!(kind, JoinKind::Inner | JoinKind::Full) {
+                witness
+            } else {
+                self.summarize(witness, Vec::new())
+            };
+            known.extend(&left_ids);
+            let pairs = Witness { rel: self.context.copy(left)?.join(JoinKind::Inner, rel, Vec::new()), error, known };
+            all.push(if kind == JoinKind::Full { self.pad(self.pad(pairs, &left_ids), &right_ids) } else { pairs });
         }
         join.condition = Expr::all(softened);
         Ok(all)
+    }
+
+    /// In a full join, a row that fails also decides whether rows of the other side are padded with NULLs. So it is of no
+    /// consequence only if neither it nor such a row is wanted, and is repeated with NULLs for the columns of its `side`.
+    fn pad(&self, mut witness: Witness, side: &Ids) -> Witness {
+        let copy = self.context.var(Type::Int4);
+        let column = |var: Var| match side.contains(&var.id) {
+            true => (var, if_else(compare(copy.expr(), Comparison::Eq, integer(0)), var.expr(), null(var.ty))),
+            false => (var, var.expr()),
+        };
+        let known =
+            witness.rel.columns().into_iter().filter(|var| witness.known.contains(&var.id)).map(column).collect();
+        witness.rel =
+            witness.rel.then(Op::Series { start: integer(0), stop: integer(1), step: integer(1) }, vec![copy]);
+        self.summarize(witness, known)
     }
 
     /// Applies those conjuncts that read none of the `columns` that the witness does not know.
@@ -423,10 +500,40 @@ fn overflow(ty: Type) -> Error {
     })
 }
 
-/// The expression as if its scalar subqueries had at most one row, as a table that holds the time has.
-fn with_single_rows(expr: &Expr) -> Expr {
-    replace(expr, &mut |part| {
+/// Whether the expression is a time that can only overflow, if its scalar subqueries have at most one row.
+fn is_shifted_time(expr: &Expr) -> bool {
+    let with_single_rows = replace(expr, &mut |part| {
         matches!(&part.kind, ExprKind::Call(Function::Named(name), _) if name == "single_row").then(|| boolean(true))
+    });
+    is_time(expr.ty) && is_tame(&with_single_rows)
+}
+
+fn is_time(ty: Type) -> bool {
+    matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz | Type::Interval)
+}
+
+fn has_watermark(catalog: &Catalog, relation: Relation) -> bool {
+    let (mut unvisited, mut seen) = (vec![relation], BTreeSet::new());
+    while let Some(relation) = unvisited.pop() {
+        match relation {
+            Relation::Table(id) if catalog.tables[&id].watermark.is_some() => return true,
+            Relation::View(id) if seen.insert(id) => unvisited.extend(&catalog.views[&id].reads),
+            _ => {}
+        }
+    }
+    false
+}
+
+/// The expression without the deferred errors of its subqueries, but for those that a `TRY` turns into NULL. Where one
+/// of them would be raised, its value is of no consequence.
+fn without_raises(expr: &Expr) -> Expr {
+    replace(expr, &mut |part| match &part.kind {
+        ExprKind::Call(Function::OrNull | Function::Catch, _) => Some(part.clone()),
+        // A `CASE` is the error of an operator, which must not get the value that it would fail for.
+        ExprKind::Call(Function::Raise, error) if !matches!(error[0].kind, ExprKind::Call(Function::Case, _)) => {
+            Some(null(Type::Bool))
+        }
+        _ => None,
     })
 }
 
@@ -434,12 +541,20 @@ fn first_of(mut errors: Vec<Expr>) -> Option<Expr> {
     if errors.len() > 1 { Some(Expr::call(Function::Coalesce, errors, Type::Text)) } else { errors.pop() }
 }
 
-fn has_range_offset(call: &WindowCall) -> bool {
+/// The values at which a window's frames with an offset begin and end.
+fn frame_limits(op: &mut Op) -> Vec<&mut Expr> {
     use WindowCall::{Aggregate, FirstValue, LastValue, NthValue};
-    let (Aggregate(_, frame) | FirstValue(_, frame) | LastValue(_, frame) | NthValue(_, _, frame)) = call else {
-        return false;
-    };
-    matches!(frame.start, Bound::Range(_)) || matches!(frame.end, Bound::Range(_))
+    let (Op::Window(window), mut limits) = (op, Vec::new()) else { return Vec::new() };
+    for call in &mut window.calls {
+        if let Aggregate(_, frame) | FirstValue(_, frame) | LastValue(_, frame) | NthValue(_, _, frame) = call {
+            for bound in [&mut frame.start, &mut frame.end] {
+                if let Bound::Range(limit) = bound {
+                    limits.push(limit);
+                }
+            }
+        }
+    }
+    limits
 }
 
 /// The expressions that an operator evaluates for the `needed` columns, each with the `FILTER` that guards it.
@@ -449,6 +564,7 @@ fn evaluated(rel: &Rel, needed: &Ids) -> Vec<(Option<Expr>, Expr)> {
         items.retain(|_| vars.next().is_some_and(|var| needed.contains(&var.id)));
     }
     let (mut op, mut calls) = (rel.op.clone(), Vec::new());
+    frame_limits(&mut op).into_iter().for_each(|limit| *limit = null(limit.ty));
     match &mut op {
         Op::Project(exprs) => retain(exprs, &rel.defines, needed),
         Op::Aggregate(aggregate) => {

@@ -31,7 +31,7 @@ use push_down::push_down;
 use trim::JoinOrder;
 
 use crate::Result;
-use crate::limits::{OPERATORS_MAX, check_depth, too_complex};
+use crate::limits::{OPERATORS_MAX, ROOM_FOR_ERRORS, check_depth, too_complex};
 use crate::rel::{Context, Rel, Var, exprs, ids, op_exprs};
 
 /// The result of optimizing one query.
@@ -154,7 +154,11 @@ impl Optimizer<'_, '_> {
         let context = self.context;
         Ok(match pass {
             Pass::CheckSize => {
-                check_size(&rel)?;
+                check_size(context, &rel)?;
+                rel
+            }
+            Pass::SettleTies if context.is_frugal() => {
+                rel.settle_ties(context);
                 rel
             }
             Pass::SettleTies => {
@@ -191,9 +195,10 @@ impl Optimizer<'_, '_> {
     }
 }
 
-fn check_size(rel: &Rel) -> Result<()> {
+fn check_size(context: &Context, rel: &Rel) -> Result<()> {
     check_depth(rel.depth())?;
-    if rel.sum(&|_| 1) > OPERATORS_MAX { Err(too_complex("needs too many operators")) } else { Ok(()) }
+    let operators_max = OPERATORS_MAX * if context.is_frugal() { ROOM_FOR_ERRORS } else { 1 };
+    if rel.sum(&|_| 1) > operators_max { Err(too_complex("needs too many operators")) } else { Ok(()) }
 }
 
 fn check_plan(plan: &Plan, depth: usize) -> Result<()> {

@@ -43,6 +43,16 @@ pub fn ids(vars: &[Var]) -> Ids {
     vars.iter().map(|var| var.id).collect()
 }
 
+/// How the errors of subqueries are deferred.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Deferring {
+    Fully,
+    /// In the way that keeps deep plans small. A condition whose own subquery can fail does not guard the conditions before
+    /// it, and all ties are settled, since copies are trimmed before they could be recognized.
+    Frugally,
+    Never,
+}
+
 /// What all stages of planning one statement share.
 pub struct Context<'a> {
     pub catalog: &'a freshet_plan::Catalog,
@@ -53,8 +63,8 @@ pub struct Context<'a> {
     pub budget: Budget,
     /// The variables whose type is `char(n)` or `varchar`.
     pub declared: RefCell<BTreeMap<usize, freshet_plan::Declared>>,
-    /// Whether subqueries may have their errors deferred, and whether one has.
-    pub defers_errors: bool,
+    pub deferring: Deferring,
+    /// Whether a subquery has had an error deferred.
     pub has_deferred: Cell<bool>,
     next_id: Cell<usize>,
 }
@@ -67,22 +77,34 @@ impl<'a> Context<'a> {
             reader: None,
             budget: Budget::new(),
             declared: RefCell::default(),
-            defers_errors: true,
+            deferring: Deferring::Fully,
             has_deferred: Cell::new(false),
             next_id: Cell::new(0),
         }
     }
 
-    /// Plans in a new context. Deferring errors can double a plan at each level of subqueries, so a statement that is too
-    /// complex with it is planned again without.
+    /// Plans in a new context. Deferring errors makes a plan larger, so a statement that is too complex with it is planned
+    /// again with less of it.
     pub fn planning<T>(catalog: &'a freshet_plan::Catalog, plan: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
         let mut context = Self::new(catalog);
-        match plan(&mut context) {
-            Err(error) if error.condition == Condition::TOO_COMPLEX && context.has_deferred.get() => {
-                plan(&mut Self { defers_errors: false, ..Self::new(catalog) })
+        loop {
+            let planned = plan(&mut context);
+            if !planned.as_ref().is_err_and(|it| it.condition == Condition::TOO_COMPLEX && context.has_deferred.get()) {
+                return planned;
             }
-            planned => planned,
+            context = match context.deferring {
+                Deferring::Fully => Self {
+                    deferring: Deferring::Frugally,
+                    budget: Budget::with_room_for_errors(),
+                    ..Self::new(catalog)
+                },
+                _ => Self { deferring: Deferring::Never, ..Self::new(catalog) },
+            };
         }
+    }
+
+    pub fn is_frugal(&self) -> bool {
+        self.deferring == Deferring::Frugally
     }
 
     pub fn var(&self, ty: Type) -> Var {

@@ -12,9 +12,10 @@ use super::exprs::{ascending, by_spelling, intern, replace};
 use super::{Context, Ids, Rel, Var, ids, op_exprs_mut};
 
 impl Rel {
-    /// Settles the ties of every operator that occurs more than once, whatever its variables are called.
+    /// Settles the ties of every operator that may occur more than once: that sorts rows of the same sources in the
+    /// same way as another.
     pub fn settle_ties_of_copies(&mut self, context: &Context) {
-        // A copy in a subquery may differ in that its errors are deferred.
+        // A copy in a subquery may differ in that its errors are deferred, which also adds operators and calls.
         fn bare(expr: &Expr) -> Expr {
             replace(expr, &mut |part| match &part.kind {
                 ExprKind::Call(Function::OrNull, args) => Some(bare(&args[0])),
@@ -22,12 +23,16 @@ impl Rel {
             })
         }
         // Both walks visit the operators in one order.
+        // Returns a hash of the sources.
         fn shape(rel: &Rel, shapes: &mut Vec<u64>) -> u64 {
             let (mut hasher, mut op) = (DefaultHasher::new(), rel.op.clone());
-            rel.inputs.iter().for_each(|input| shape(input, shapes).hash(&mut hasher));
+            let sources = rel.inputs.iter().map(|input| shape(input, shapes)).reduce(u64::wrapping_add);
+            if let Op::Window(window) = &mut op {
+                window.calls.clear();
+            }
             op_exprs_mut(&mut op).into_iter().for_each(|expr| *expr = bare(expr).remap(&|_| 0));
-            op.hash(&mut hasher);
-            *shapes.push_mut(hasher.finish())
+            (sources, op).hash(&mut hasher);
+            sources.unwrap_or(*shapes.push_mut(hasher.finish()))
         }
         fn settle(context: &Context, rel: &mut Rel, are_copies: &mut impl Iterator<Item = bool>) {
             rel.inputs.iter_mut().for_each(|input| settle(context, input, are_copies));
@@ -76,7 +81,10 @@ impl Rel {
     pub fn identifying_columns(&self, context: &Context) -> Vec<Var> {
         fn given(rel: &Rel) -> Vec<Var> {
             let own = rel.defines.iter().filter(|_| !matches!(rel.op, Op::Project(_)));
-            rel.visible_inputs().iter().flat_map(given).chain(own.copied()).collect()
+            // The one row of a scalar subquery follows from the row that it is joined to.
+            let is_scalar = rel.is_product() && rel.inputs[1].has_exactly_one_row();
+            let inputs = if is_scalar { &rel.inputs[..1] } else { rel.visible_inputs() };
+            inputs.iter().flat_map(given).chain(own.copied()).collect()
         }
         let columns = given(self);
         match self.dependencies(context).key_among(&Vec::from_iter(columns.iter().map(|var| var.id))) {
