@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::compute::concat;
 use foldhash::HashMap;
-use freshet_plan::{Declared, Table, Type};
+use freshet_plan::{Declared, Table, Type, Value};
 use freshet_protocol::work::Operation;
 use freshet_rows::data_type;
 
@@ -230,10 +230,13 @@ impl<'a> Target<'a> {
             let parts: Vec<_> = runs.iter().map(|run| run[column].as_ref()).collect();
             let values =
                 if parts.is_empty() { slot.builder.finish() } else { concat(&parts).expect("a batch fits an array") };
-            if self.table.declared.get(&column).is_some_and(Declared::is_padded) {
-                without_padding(&values, self.table.columns[column].ty)
-            } else {
-                values
+            let ty = self.table.columns[column].ty;
+            match self.table.declared.get(&column) {
+                Some(Declared::Char(_)) => without_padding(&values, ty),
+                Some(Declared::Places(places)) => {
+                    map(&values, ty, |time| freshet_scalar::with_places(time, ty, *places))
+                }
+                _ => values,
             }
         });
         (self.take)(piece.collect());
@@ -249,10 +252,16 @@ impl<'a> Target<'a> {
     }
 }
 
+fn map(values: &ArrayRef, ty: Type, change: impl Fn(Value) -> Value) -> ArrayRef {
+    freshet_rows::array_of(
+        ty,
+        &Vec::from_iter((0..values.len()).map(|row| change(freshet_rows::value_at(values, row)))),
+    )
+}
+
 fn without_padding(texts: &ArrayRef, ty: Type) -> ArrayRef {
     if ty != Type::Text {
-        let arrays = (0..texts.len()).map(|row| freshet_scalar::unpadded(freshet_rows::value_at(texts, row), ty));
-        return freshet_rows::array_of(ty, &arrays.collect::<Vec<_>>());
+        return map(texts, ty, |array| freshet_scalar::unpadded(array, ty));
     }
     let trimmed = texts.as_string::<i32>().iter().map(|text| Some(text?.trim_end_matches(' ')));
     Arc::new(trimmed.collect::<StringArray>())

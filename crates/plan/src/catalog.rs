@@ -254,13 +254,15 @@ impl Build {
     }
 }
 
-/// How a text, or each item of an array of texts, was declared.
+/// What a column's declaration says beyond its [`Type`](crate::Type). For an array of texts, it is about each item.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Declared {
     /// `char(n)`, with its length if it has one. Its trailing spaces are removed when it is written.
     Char(Option<u32>),
     /// `varchar`. Its trailing spaces count, except in a comparison with a `char(n)`.
     Varchar,
+    /// A time or a timestamp whose seconds are rounded to so many decimal places when it is written. There are fewer than 6.
+    Places(u8),
 }
 
 impl Declared {

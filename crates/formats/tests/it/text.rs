@@ -153,3 +153,14 @@ fn column_type_not_kept() {
     let pieces = freshet_formats::decode(Csv, b"id,v\n1, ab  \n", &table, insert).unwrap();
     assert_eq!(freshet_rows::value_at(&pieces[0][1], 0), freshet_plan::Value::Text(" ab".into()));
 }
+
+#[test]
+fn a_timestamp_keeps_only_its_declared_places() {
+    let table = freshet_plan::Table {
+        declared: [(1, freshet_plan::Declared::Places(1))].into(),
+        ..crate::table(Type::Timestamp)
+    };
+    let insert = freshet_protocol::work::Operation::Insert;
+    let pieces = freshet_formats::decode(Csv, b"id,v\n1,1970-01-01 00:00:01.26\n", &table, insert).unwrap();
+    assert_eq!(freshet_rows::value_at(&pieces[0][1], 0), freshet_plan::Value::Int(1_300_000));
+}

@@ -269,6 +269,8 @@ def char_parameter_is_text():
         ("c IN ($1, 'x')", "ab  ", text, True),
         ("nullif(c, $1) IS NULL", "ab  ", 0, True),
         ("5 = $1", "5 ", varchar, True),
+        # char_parameter_loses_its_spaces
+        ("concat($1, 'x') = 'ab  x' AND $1 LIKE 'ab__' AND length(to_json($1)::text) = 6", "ab  ", char, True),
     ]:
         db.pgconn.prepare(b"", f"SELECT v FROM t WHERE {condition}".encode(), [oid])
         db.pgconn.describe_prepared(b"")

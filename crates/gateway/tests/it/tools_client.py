@@ -84,6 +84,8 @@ def settings():
     ]:
         refused(errors.FeatureNotSupported, sql)
     refused(errors.StatementTooComplex, "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r) TABLE r")
+    countdown = "WITH RECURSIVE r (n) AS (SELECT 3 UNION ALL SELECT n - 1 FROM r WHERE n > 1) SELECT array_agg(n) FROM r"
+    assert db.execute(countdown).fetchone() == ([3, 2, 1],)
     assert ("counts", "materialized view") in db.execute("SHOW TABLES").fetchall()
     db.execute("SET statement_timeout = 50")
     refused(errors.QueryCanceled, "SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b WHERE a + b < 0")

@@ -33,6 +33,8 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 
     total "unpadded"(s: Text) -> Text = s.trim_end_matches(' ');
     total "unpadded"(list: TextArray) -> TextArray = unpadded_items(list);
+    partial "padded"(s: Text, length: Int4) -> Text = padded(s, length)?;
+    partial "padded"(list: TextArray, length: Int4) -> TextArray = padded_items(list, length)?;
 
     total "string_to_array"(s: Text, separator: TextArray) -> TextArray = texts(split(s, separator).into_iter().map(Some));
     partial "regexp_split_to_array"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray =
@@ -92,6 +94,19 @@ pub fn unpadded(value: Value, ty: Type) -> Value {
 
 fn unpadded_items(list: List) -> Vec<u8> {
     array::of_values(Element::Text, list.values().map(|item| unpadded(item, Type::Text)))
+}
+
+/// A `char(n)` with its trailing spaces. The length is not enforced, so a longer text stays as it is.
+fn padded(s: &str, length: i32) -> Result<String> {
+    let spaces = (length.max(0) as usize).saturating_sub(s.chars().count());
+    check_growth(spaces)?;
+    Ok(s.to_owned() + &" ".repeat(spaces))
+}
+
+fn padded_items(list: List, length: i32) -> Result<Vec<u8>> {
+    check_growth(list.items().count().saturating_mul(length.max(0) as usize))?;
+    let pad = |item| if let Value::Text(s) = &item { padded(s, length).map(Value::Text) } else { Ok(item) };
+    Ok(array::of_values(Element::Text, list.values().map(pad).collect::<Result<Vec<_>>>()?))
 }
 
 fn integers(integers: impl IntoIterator<Item = i32>) -> Vec<u8> {

@@ -1,5 +1,7 @@
 //! Arithmetic and functions on dates, times, timestamps and intervals.
 
+use freshet_plan::{Type, Value};
+
 use super::{Builtin, Field};
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND};
 use crate::eval::kernel::{Date, Float8, Int4, Interval, Numeric, Parsed, Time, Timestamp};
@@ -44,7 +46,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "date_bin"(stride: Interval, at: Timestamp, origin: Timestamp) -> Timestamp = bin(stride, at, origin)?;
 
     // The precision of a cast, as in `timestamp(3)`. `unit` is in microseconds.
-    partial "round seconds"(at: Timestamp, unit: Int4) -> Timestamp = calendar::timestamp(round(at - YEAR_2000, unit) + YEAR_2000)?;
+    partial "round seconds"(at: Timestamp, unit: Int4) -> Timestamp = round_timestamp(at, unit)?;
     total "round seconds"(time: Time, unit: Int4) -> Time = round(time, unit);
     partial "round seconds"(span: Interval, unit: Int4) -> Interval = Span::new(span.months.into(), span.days.into(), round(span.micros, unit))?;
 
@@ -69,6 +71,20 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 /// PostgreSQL counts timestamps from the year 2000 and rounds halves away from zero, so halves of earlier timestamps
 /// round down. Rounding relative to this instant gives the same results.
 const YEAR_2000: i64 = Civil { year: 2000, month: 1, day: 1 }.days() * DAY;
+
+/// A time or a timestamp with so many decimal places. One that would leave its range that way stays as it is.
+pub fn with_places(value: Value, ty: Type, places: u8) -> Value {
+    let unit = 10_i32.pow(6 - u32::from(places));
+    match (value, ty) {
+        (Value::Int(time), Type::Time) => Value::Int(round(time, unit)),
+        (Value::Int(at), _) => Value::Int(round_timestamp(at, unit).unwrap_or(at)),
+        (null, _) => null,
+    }
+}
+
+fn round_timestamp(at: i64, unit: i32) -> Result<i64> {
+    calendar::timestamp(round(at - YEAR_2000, unit) + YEAR_2000)
+}
 
 /// Rounds to a multiple of the unit, with halves away from zero.
 fn round(micros: i64, unit: i32) -> i64 {

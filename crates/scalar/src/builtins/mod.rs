@@ -56,6 +56,7 @@ use freshet_plan::{Expr, Function, Type};
 
 pub(crate) use self::arithmetic::{Integer, narrow_float};
 pub use self::arrays::unpadded;
+pub use self::datetime::with_places;
 pub(crate) use self::field::Field;
 pub(crate) use self::json::wrong_kind;
 pub use self::zone::Zone;

@@ -162,14 +162,18 @@ impl Binder<'_> {
 
     pub(super) fn formula(&mut self, call: &Call) -> Result<Formula> {
         let name = call.name.as_str();
-        let (filter, order) = self.filter_and_order(call)?;
+        let (filter, mut order) = self.filter_and_order(call)?;
         let mut json_separator = ", ";
         let mut calls = match (name, &call.args[..]) {
             ("array_agg", [arg]) => vec![array_agg(nested::plain(self.expr(arg)?)?, order)?],
             ("json_agg" | "jsonb_agg", [arg]) => {
                 let row = self.row_as_json(arg)?;
                 let is_row = row.is_some();
-                let mut arg = row.map_or_else(|| self.expr(arg), Ok)?;
+                let mut arg = row.map_or_else(|| self.printed(arg), Ok)?;
+                // With `DISTINCT`, the order must be by the argument itself.
+                for key in order.iter_mut().filter(|_| call.distinct) {
+                    key.expr = self.context.printed(key.expr.clone());
+                }
                 if is_row || arg.ty.array().is_none() {
                     arg = resolve(if name == "json_agg" { "to_json" } else { "to_jsonb" }, vec![arg])?;
                     json_separator = ", \n ";
@@ -178,7 +182,7 @@ impl Binder<'_> {
             }
             ("json_object_agg" | "jsonb_object_agg", [key, value]) => {
                 refuse(call.distinct, "DISTINCT in an aggregate of two arguments")?;
-                let (key, value) = (self.expr(key)?, resolve("to_json", vec![self.json_argument(value)?])?);
+                let (key, value) = (self.printed(key)?, resolve("to_json", vec![self.json_argument(value)?])?);
                 // The keys and the values must come in one order, even where the given one has ties.
                 let order = [order, vec![exprs::ascending(key.clone()), exprs::ascending(value.clone())]].concat();
                 vec![array_agg(resolve("to_json", vec![key])?, order.clone())?, array_agg(value, order)?]

@@ -230,7 +230,9 @@ impl Binder<'_> {
     /// A row as a JSON object, or `None` if the expression is not a row.
     pub(super) fn row_as_json(&mut self, written: &ast::Expr) -> Result<Option<Expr>> {
         if let Some(table) = self.table_named(written) {
-            let row = nested::row_to_json(self.wildcard(Some(&table))?)?;
+            let fields =
+                self.wildcard(Some(&table))?.into_iter().map(|(name, field)| (name, self.context.printed(field)));
+            let row = nested::row_to_json(fields.collect())?;
             return Ok(Some(match self.row_marker(&table) {
                 Some(marker) => if_else(is_null(marker), null(Type::Json), row),
                 None => row,
@@ -240,13 +242,17 @@ impl Binder<'_> {
         if matches!(fields[..], [only] if std::ptr::eq(only, written)) {
             return Ok(None);
         }
-        let fields = (1..).zip(fields).map(|(number, field)| Ok((format!("f{number}"), self.expr(field)?)));
+        let fields = (1..).zip(fields).map(|(number, field)| Ok((format!("f{number}"), self.printed(field)?)));
         Ok(Some(nested::row_to_json(fields.collect::<Result<_>>()?)?))
     }
 
     /// An argument of a function that makes JSON, which may be a whole row.
     pub(super) fn json_argument(&mut self, written: &ast::Expr) -> Result<Expr> {
-        self.row_as_json(written)?.map_or_else(|| self.expr(written), Ok)
+        self.row_as_json(written)?.map_or_else(|| self.printed(written), Ok)
+    }
+
+    pub(super) fn printed(&mut self, written: &ast::Expr) -> Result<Expr> {
+        self.expr(written).map(|value| self.context.printed(value))
     }
 
     /// The columns that `jsonb_to_record` and related functions read from an object, as the alias lists them.

@@ -167,6 +167,7 @@ impl Binder<'_> {
         }
         let operand = self.expr_near(operand, ty)?;
         check(operand.ty)?;
+        let operand = if operand.ty != ty && ty == Type::Text { self.context.printed(operand) } else { operand };
         if self.is_trying
             && let Some(Value::Text(constant)) = exprs::as_literal(&operand)
             && scalar::parse(constant, ty).is_err()

@@ -189,7 +189,15 @@ impl Binder<'_> {
     }
 
     pub(super) fn call(&mut self, name: &str, written: &[&ast::Expr]) -> Result<Expr> {
-        let args = written.iter().map(|arg| self.expr(arg)).collect::<Result<_>>()?;
+        let mut args = written.iter().map(|arg| self.expr(arg)).collect::<Result<Vec<_>>>()?;
+        // A separator or a template is converted to `text` first.
+        let printed = match name {
+            "concat" | "octet_length" | "array_to_json" => 0..args.len(),
+            "concat_ws" | "format" => 1..args.len(),
+            "array_to_string" => 0..args.len().min(1),
+            _ => 0..0,
+        };
+        printed.for_each(|at| args[at] = self.context.printed(args[at].clone()));
         self.with_parameters(written, args, |args| scalar::resolve(name, args))
     }
 

@@ -90,6 +90,7 @@ pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
         |expr: Expr, length: u64| scalar::resolve("left", vec![expr, integer(length.try_into().unwrap_or(i32::MAX))]);
     let cast = match *written {
         D::Char(None) | D::Character(None) => first(expr, 1)?,
+        D::Custom(..) if super::declared(written).is_some() => super::padding::with_own_length(expr),
         D::Varchar(length)
         | D::CharacterVarying(length)
         | D::CharVarying(length)
@@ -110,7 +111,7 @@ pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
 }
 
 /// Rounds the seconds of a time, a timestamp or an interval to this many decimal places.
-fn round_seconds(expr: Expr, places: u64) -> Result<Expr> {
+pub(super) fn round_seconds(expr: Expr, places: u64) -> Result<Expr> {
     if places >= 6 {
         return Ok(expr);
     }

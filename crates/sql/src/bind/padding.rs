@@ -2,6 +2,7 @@
 //!
 //! Its values are texts from which those spaces have been removed: when they enter such a column, when they are cast to
 //! the type, and when a constant or a `varchar` takes the type from its context. The same goes for the items of an array.
+//! The few functions that see those spaces in PostgreSQL get the text padded to its declared length again.
 
 use freshet_plan::{
     AggregateCall, AggregateFunction, Declared, Element, Expr, ExprKind, Function, Type, Value, WindowCall,
@@ -20,10 +21,13 @@ const PICKING: &[&str] =
     &["array", "array item", "array slice", "array_cat", "array_replace", "greatest", "least", "nullif"];
 /// The functions that compare their arguments, or the items of those.
 const COMPARING: &[&str] = &["array any", "array contains", "array overlaps", "array_positions"];
-/// The functions that match a pattern. They alone see a `char(n)` with its padding.
+/// The functions that match a pattern, and so see a `char(n)` with its padding.
 const MATCHING: &[&str] = &["like", "ilike", "~", "~*"];
 
 pub fn declared(written: &DataType) -> Option<Declared> {
+    if let DataType::Timestamp(Some(places @ ..6), _) | DataType::Time(Some(places @ ..6), _) = *written {
+        return Some(Declared::Places(places as u8));
+    }
     match super::literal::item_type(written).unwrap_or(written) {
         DataType::Custom(name, _) if builtin_name(name) == "bpchar" => Some(Declared::Char(None)),
         DataType::Char(length) | DataType::Character(length) => Some(Declared::Char(match length {
@@ -40,13 +44,26 @@ pub(super) fn trimmed(value: Expr) -> Expr {
     Expr::call(Function::Named(UNPADDED.to_owned()), vec![value], ty)
 }
 
+fn padded(declared: Option<Declared>, value: Expr) -> Expr {
+    let (Some(Declared::Char(Some(length))), ty) = (declared, value.ty) else { return value };
+    Expr::call(Function::Named("padded".to_owned()), vec![value, integer(length.try_into().unwrap_or(i32::MAX))], ty)
+}
+
 /// A literal that has this type, and does not take one from its context.
 pub(super) fn constant(literal: Expr, declared: Option<Declared>) -> Expr {
     match declared {
-        Some(Declared::Char(_)) => trimmed(retyped(literal)),
+        Some(Declared::Char(_)) => trimmed(with_own_length(retyped(literal))),
         Some(Declared::Varchar) => retyped(retyped(literal)),
-        None => retyped(literal),
+        _ => retyped(literal),
     }
+}
+
+/// A constant of the type `bpchar`, which has no length, is a `char(n)` of the length that it has itself.
+pub(super) fn with_own_length(text: Expr) -> Expr {
+    let constant = freshet_scalar::fold(text.clone());
+    let (Some(Value::Text(value)), Type::Text) = (as_literal(&constant), text.ty) else { return text };
+    let length = integer(value.chars().count().try_into().unwrap_or(i32::MAX));
+    Expr::call(Function::Named("left".to_owned()), vec![text, length], Type::Text)
 }
 
 fn retyped(value: Expr) -> Expr {
@@ -111,6 +128,31 @@ impl Context<'_> {
         typed.map(|value| self.declared(value)).reduce(|first, later| later.and(first))?
     }
 
+    /// As [`Self::declared`], but a `char(n)` has a length only if all values that it can have are of that length.
+    pub fn declared_exactly(&self, expr: &Expr) -> Option<Declared> {
+        self.declared(expr).map(|declared| self.exactly(declared, [expr]))
+    }
+
+    fn exactly<'e>(&self, declared: Declared, values: impl IntoIterator<Item = &'e Expr>) -> Declared {
+        let Declared::Char(Some(length)) = declared else { return declared };
+        let mut unvisited = Vec::from_iter(values.into_iter().filter(|value| is_textual(value.ty)));
+        while let Some(value) = unvisited.pop() {
+            let is_exact = match (as_literal(value), picked(value)) {
+                (Some(Value::Text(text)), _) => text.chars().count() >= length as usize,
+                (Some(constant), _) => *constant == Value::Null,
+                (None, parts) if parts.is_empty() => self.declared(value) == Some(declared),
+                (None, parts) => {
+                    unvisited.extend(parts);
+                    true
+                }
+            };
+            if !is_exact {
+                return Declared::Char(None);
+            }
+        }
+        declared
+    }
+
     /// Gives a text the type `text` or `varchar`. One cast to its own type stands for the first, and two for the second.
     /// Constant folding removes them once all types are settled.
     pub(super) fn redeclared(&self, value: Expr, wanted: Option<Declared>) -> Expr {
@@ -130,7 +172,8 @@ impl Context<'_> {
     /// A variable for values of this type that are taken from `sources`, or are arrays or items of those.
     pub fn var_from<'e>(&self, ty: Type, sources: impl IntoIterator<Item = &'e Expr>) -> Var {
         let var = self.var(ty);
-        let declared = self.common(sources).filter(|_| is_textual(ty));
+        let sources = Vec::from_iter(sources);
+        let declared = self.common(sources.clone()).filter(|_| is_textual(ty)).map(|it| self.exactly(it, sources));
         self.declared.borrow_mut().extend(declared.map(|declared| (var.id, declared)));
         var
     }
@@ -186,13 +229,9 @@ impl Context<'_> {
         }
     }
 
-    fn pad(&self, text: &mut Expr) {
-        let Some(Declared::Char(Some(length))) = self.declared(text) else { return };
-        let call = |name: &str, args, ty| Expr::call(Function::Named(name.to_owned()), args, ty);
-        // The length is not enforced, and a longer text must not be cut.
-        let lengths =
-            vec![call("length", vec![text.clone()], Type::Int4), integer(length.try_into().unwrap_or(i32::MAX))];
-        *text = call("rpad", vec![text.clone(), call("greatest", lengths, Type::Int4), exprs::text(" ")], Type::Text);
+    /// The value as PostgreSQL prints it, which for a `char(n)` is with its padding.
+    pub(super) fn printed(&self, value: Expr) -> Expr {
+        padded(self.declared_exactly(&value), value)
     }
 
     fn trim(&self, expr: &mut Expr) {
@@ -210,7 +249,7 @@ impl Context<'_> {
         match function {
             Compare(_) | In | IsNotDistinctFrom => self.trim_compared(args),
             Named(name) if MATCHING.contains(&name.as_str()) && args.len() == 2 && can_see_padding(name, args) => {
-                self.pad(&mut args[0])
+                args[0] = padded(self.declared(&args[0]), args[0].clone())
             }
             // `array_position` is the first item of `array_positions`.
             Named(name) if name == "array item" && expr.ty == Type::Int4 => self.trim_operands(&mut args[0]),

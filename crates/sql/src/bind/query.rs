@@ -104,6 +104,7 @@ impl Binder<'_> {
                     self.ctes.truncate(defined + 1);
                     self.nested(|binder| binder.recursion(&name, cte))?
                 }
+                query if matches!(*cte.query.body, SetExpr::Values(_)) => self.in_listed_order(query?),
                 query => query?,
             };
             query.rename(&alias_columns(&cte.alias))?;

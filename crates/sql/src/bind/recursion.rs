@@ -50,7 +50,7 @@ impl Binder<'_> {
             // The step is bound at least once, so that its errors and the types of its parameters are found.
             newest = self.step(name, step, &columns, newest)?;
             if newest.iter().all(|row| !keeps_repeats && seen.contains(row)) {
-                return self.source(Op::Values(all), &columns);
+                return Ok(self.in_listed_order(self.source(Op::Values(all), &columns)?));
             }
         }
         let message = format!("the recursion of \"{name}\" has not ended after {RECURSION_STEPS_MAX} steps");

@@ -1,6 +1,6 @@
 //! `INSERT`, `UPDATE` and `DELETE`, each as the query for the batch that it ingests.
 
-use freshet_plan::{Comparison, Expr, JoinKind, Op, Relation, SortKey, Table, TopN};
+use freshet_plan::{Comparison, Declared, Expr, JoinKind, Op, Relation, SortKey, Table, TopN};
 use freshet_protocol::TableId;
 use freshet_scalar as scalar;
 use sqlparser::ast::{
@@ -234,11 +234,11 @@ fn assign(value: Expr, table: &Table, at: usize) -> Result<Expr> {
     let assigned = scalar::assign(value, column.ty).map_err(Error::from);
     let named = |error: Error| Error { message: format!("column \"{}\": {}", column.name, error.message), ..error };
     let assigned = assigned.map_err(named)?;
-    Ok(if table.declared.get(&at).is_some_and(freshet_plan::Declared::is_padded) {
-        super::padding::trimmed(assigned)
-    } else {
-        assigned
-    })
+    match table.declared.get(&at) {
+        Some(Declared::Char(_)) => Ok(super::padding::trimmed(assigned)),
+        Some(Declared::Places(places)) => super::literal::round_seconds(assigned, (*places).into()),
+        _ => Ok(assigned),
+    }
 }
 
 fn positions<'a>(table: &Table, names: impl Iterator<Item = &'a ast::ObjectName>) -> Result<Vec<usize>> {

@@ -231,7 +231,8 @@ impl<'a> Definer<'a> {
         let mentions = std::mem::take(&mut binder.mentions);
         let outer_names = binder.outer_names.take();
         let reads = binder.into_reads();
-        let declared = (0..).zip(&query.outputs).filter_map(|(at, it)| Some((at, context.declared(it)?))).collect();
+        let declared =
+            (0..).zip(&query.outputs).filter_map(|(at, it)| Some((at, context.declared_exactly(it)?))).collect();
         let optimized = plans.then(|| optimize(context, query.rel, query.outputs)).transpose()?;
         Ok(Bound { columns, reads, mentions, outer_names, declared, optimized })
     }
