@@ -1,4 +1,4 @@
-//! `LIKE`, `SIMILAR TO` and regular expressions. Matching takes time linear in the text, whatever the pattern.
+//! `LIKE`, `SIMILAR TO` and regular expressions. Finding a match takes time linear in the text, whatever the pattern.
 
 use std::borrow::Cow;
 use std::str::{Chars, FromStr};
@@ -26,16 +26,14 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "regexp_like"(s: Text, pattern: Parsed<Posix>) -> Bool = pattern.regex().is_match(s);
     partial "regexp_like"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> Bool = pattern.with(flags)?.is_match(s);
     partial "regexp_count"(s: Text, pattern: Parsed<Posix>) -> Int4 = matches(pattern.regex(), s).count() as i32;
-    partial "regexp_substr"(s: Text, pattern: Parsed<Posix>) -> Text = pattern.regex().find(s);
+    partial "regexp_substr"(s: Text, pattern: Parsed<Posix>) -> Text = pattern.regex().find_at(s, 0).map(|span| &s[span]);
     partial "substring"(s: Text, pattern: Parsed<Posix>) -> Text = first_group(pattern.regex(), s);
     partial "regexp_replace"(s: Text, pattern: Parsed<Posix>, with: Text) -> Text = pattern.replace(s, with, Flags::default())?;
     partial "regexp_replace"(s: Text, pattern: Parsed<Posix>, with: Text, flags: Word<Flags>) -> Text = pattern.replace(s, with, flags)?;
 };
 
-/// The largest size of one compiled regular expression. A larger one is refused.
+/// The largest size of an expression that the `regex` crate compiles.
 const REGEX_BYTES_MAX: usize = 1 << 20;
-/// Matching keeps the position of every group for every state, so the groups times the compiled size have a limit too.
-const GROUPS_TIMES_BYTES_MAX: usize = 64 << 20;
 
 /// Compiling can't be interrupted, and the `regex` crate applies its limit only after it has parsed the whole pattern and
 /// spelled out its classes. So a pattern is refused if that alone would take more than some 50 MB or a second.
@@ -61,12 +59,14 @@ fn check_complexity(source: &str, ignore_case: bool) -> Result<()> {
 fn compile(source: &str, ignore_case: bool) -> Result<Regex> {
     check_complexity(source, ignore_case)?;
     freshet_limits::interruption_point();
+    // That crate is asked for no groups, but makes room for each of them in each state.
+    const GROUPS_TIMES_BYTES_MAX: usize = 64 << 20;
     let groups = source.matches('(').count() - source.matches("(?:").count();
     let bytes_max = REGEX_BYTES_MAX.min(GROUPS_TIMES_BYTES_MAX / groups.max(1));
     let mut builder = RegexBuilder::new(source);
     builder.case_insensitive(ignore_case).dot_matches_new_line(true).size_limit(bytes_max);
-    let regex = builder.build().map(|regex| Regex::new(regex, ignore_case));
-    regex.map_err(|_| Code::InvalidRegex.error(format!("invalid regular expression: {}", quoted(source))))
+    let regex = Regex::new(source, ignore_case, builder.build().ok());
+    regex.ok_or_else(|| Code::InvalidRegex.error(format!("invalid regular expression: {}", quoted(source))))
 }
 
 #[derive(Clone)]
@@ -220,6 +220,7 @@ impl FromStr for Flags {
 /// A regular expression in PostgreSQL's syntax.
 #[derive(Clone)]
 pub(super) struct Posix {
+    source: String,
     regex: Regex,
     /// Compiled on first use, since the flags are another argument.
     ignoring_case: OnceLock<Result<Regex>>,
@@ -229,9 +230,28 @@ impl FromStr for Posix {
     type Err = Error;
 
     fn from_str(pattern: &str) -> Result<Self> {
-        Ok(Self { regex: compile(&respell(pattern)?, false)?, ignoring_case: OnceLock::new() })
+        let source = respell(pattern)?;
+        Ok(Self { regex: compile(&source, false)?, source, ignoring_case: OnceLock::new() })
     }
 }
+
+/// The spaces at which a line may break.
+const SPACES: &str = "\t\n\x0b\x0c\r \u{1680}\u{2000}\u{2001}\u{2002}\u{2003}\u{2004}\u{2005}\u{2006}\u{2008}\u{2009}\
+                      \u{200a}\u{2028}\u{2029}\u{205f}\u{3000}";
+
+/// The named classes that have members beyond ASCII, which the `regex` crate would leave out.
+const CLASSES: &[(&str, &str)] = &[
+    (":alpha:]", r"\p{Alphabetic}"),
+    (":alnum:]", r"\d\p{Alphabetic}"),
+    (":word:]", r"\w"),
+    (":upper:]", r"\p{Uppercase}"),
+    (":lower:]", r"\p{Lowercase}"),
+    (":punct:]", r"[^\p{Control}\s\p{Alphabetic}\d]\xa0\u2007\u202f"),
+    (":space:]", SPACES),
+    (":cntrl:]", r"\p{Control}"),
+    (":print:]", r"\P{Control}"),
+    (":graph:]", r"[^\p{Control}\s]"),
+];
 
 /// Translates a pattern from PostgreSQL's syntax to that of the `regex` crate, wherever the two give the same text
 /// different meanings.
@@ -257,11 +277,21 @@ fn respell(pattern: &str) -> Result<String> {
                 Some('Z') => source.push_str(r"\z"),
                 Some('b') => source.push_str(r"\x08"),
                 Some('B') => source.push_str(r"\\"),
+                Some('d') => source.push_str("[0-9]"),
+                Some('D') => source.push_str("[^0-9]"),
+                Some('s') => source.extend(["[", SPACES, "]"]),
+                Some('S') => source.extend(["[^", SPACES, "]"]),
                 Some(escaped) if !escaped.is_ascii_alphanumeric() => {
                     source.push_str(&regex::escape(&escaped.to_string()))
                 }
                 escaped => source.extend([c].into_iter().chain(escaped)),
             },
+            ('[', Some(_))
+                if let Some((name, members)) = CLASSES.iter().find(|it| chars.as_str().starts_with(it.0)) =>
+            {
+                chars = chars.as_str()[name.len()..].chars();
+                source.push_str(members);
+            }
             _ if copy_bracket(c, &mut chars, &mut class, &mut source) => {}
             ('[' | ']' | '&' | '~', Some(_)) => source.extend(['\\', c]),
             ('{', None) if !chars.as_str().starts_with(|c: char| c.is_ascii_digit()) => source.push_str(r"\{"),
@@ -291,7 +321,7 @@ impl Posix {
 
     #[inline]
     fn ignoring_case(&self) -> Result<&Regex> {
-        self.ignoring_case.get_or_init(|| compile(self.regex.as_str(), true)).as_ref().map_err(Error::clone)
+        self.ignoring_case.get_or_init(|| compile(&self.source, true)).as_ref().map_err(Error::clone)
     }
 
     #[inline]
