@@ -9,11 +9,14 @@ A comparison with PostgreSQL showed the same for `k = t.id AND x * 2 > t.y`, for
 In a full join a witness is repeated with NULLs for its side, since the row that fails also decides whether others are padded. The conditions above it then apply as everywhere else.
 A plan that grows too large is made again *frugally*: a subquery's value does not depend on its witness, and only the one witness that raises its error keeps it. The size is then quadratic in the depth, and the limit is 20,000 operators. Eighteen levels take about 1,000 to 1,600.
 
+The conditions of one filter or join share a witness if their errors depend on the same operators. Before, hundreds of conditions over dozens of joins each copied those joins (`unasked_row_of_huge_subquery_fails`).
+
 Copies of a CTE are now recognized by their sources and their sort keys, since deferral changes the operators between those.
 
-**What failed.** A witness still copies the joins below it, and decorrelation copies those again. One of 3,343 fuzzed queries needs 260,000 operators, and under 5,000 without deferral. Such a query works today, so it is still planned without (`unasked_row_of_huge_subquery_fails`).
+**What failed.** A witness still copies the joins below it, and decorrelation copies those again. Nested `IN` subqueries pass the limits between 12 and 16 levels, and others between 20 and 24. Such a query works today if no row fails, so it is still planned without deferral (`unasked_row_of_deep_subquery_fails`).
 Errors that travel as columns through every operator would keep the size linear. We did not build that, since a join on `key = k OR failed` has no key, and a limit that sorts failed rows first is no longer an as-of join.
 
-**Tests.** The records under the first two names in `sql/tests/slt/consistency.slt`, and those after them.
+**Tests.** The records under the first two names in `sql/tests/slt/consistency.slt`, and those after them, and `unasked_row_of_huge_subquery_fails` in `sql/tests/it/limits.rs`.
 
-**Cost.** A correlated condition that can overflow now has a witness, which stores the outer rows once more, and its `EXISTS` is no longer a semi join. None of Courier's 1,200 views has another plan.
+**Cost.** A correlated condition that can overflow now has a witness, which stores the outer rows once more, and its `EXISTS` is no longer a semi join. None of Courier's 1,200 views had another plan before conditions came to share witnesses.
+A deep query is planned up to three times. On a busy machine, twenty levels took 1 to 3 s. Nested `IN` took 5 s for eight levels, nearly a minute for twelve, and longer for 24.

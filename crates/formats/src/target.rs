@@ -232,7 +232,14 @@ impl<'a> Target<'a> {
                 if parts.is_empty() { slot.builder.finish() } else { concat(&parts).expect("a batch fits an array") };
             let ty = self.table.columns[column].ty;
             match self.table.declared.get(&column) {
-                Some(Declared::Char(_)) => without_padding(&values, ty),
+                Some(Declared::Char(_)) if ty == Type::Text => shorten(&values, |text| text.trim_end_matches(' ')),
+                Some(Declared::Char(_)) => map(&values, ty, |array| freshet_scalar::unpadded(array, ty)),
+                Some(&Declared::Varchar(Some(length))) if ty == Type::Text => {
+                    shorten(&values, |text| freshet_scalar::fitted_text(text, length))
+                }
+                Some(&Declared::Varchar(Some(length))) => {
+                    map(&values, ty, |array| freshet_scalar::fitted(array, ty, length))
+                }
                 Some(Declared::Places(places)) => {
                     map(&values, ty, |time| freshet_scalar::with_places(time, ty, *places))
                 }
@@ -259,10 +266,10 @@ fn map(values: &ArrayRef, ty: Type, change: impl Fn(Value) -> Value) -> ArrayRef
     )
 }
 
-fn without_padding(texts: &ArrayRef, ty: Type) -> ArrayRef {
-    if ty != Type::Text {
-        return map(texts, ty, |array| freshet_scalar::unpadded(array, ty));
+fn shorten(values: &ArrayRef, part: impl Fn(&str) -> &str) -> ArrayRef {
+    let texts = values.as_string::<i32>();
+    if texts.iter().flatten().all(|text| part(text).len() == text.len()) {
+        return values.clone();
     }
-    let trimmed = texts.as_string::<i32>().iter().map(|text| Some(text?.trim_end_matches(' ')));
-    Arc::new(trimmed.collect::<StringArray>())
+    Arc::new(texts.iter().map(|text| text.map(&part)).collect::<StringArray>())
 }

@@ -19,7 +19,7 @@ use crate::postgres::{Refusal, Server, Session};
 /// Lines of `name: a ¦ b ¦ c`. Each `{name}` in an alternative stands for any alternative of that name. Braces
 /// that are meant as such are written `⦃` and `⦄`.
 const GRAMMAR: &str = include_str!("expressions.txt");
-const ZONES: [&str; 3] = ["Europe/Oslo", "America/New_York", "Asia/Kolkata"];
+const ZONES: [&str; 3] = ["Europe/Berlin", "America/New_York", "Asia/Kolkata"];
 
 pub(crate) fn query(rng: &mut SmallRng) -> String {
     format!("SELECT {}", expand("call", rng)).replace('⦃', "{").replace('⦄', "}")

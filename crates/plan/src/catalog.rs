@@ -254,13 +254,14 @@ impl Build {
     }
 }
 
-/// What a column's declaration says beyond its [`Type`](crate::Type). For an array of texts, it is about each item.
+/// What a column's declaration says beyond its [`Type`](crate::Type). For an array, it is about each item.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Declared {
     /// `char(n)`, with its length if it has one. Its trailing spaces are removed when it is written.
     Char(Option<u32>),
-    /// `varchar`. Its trailing spaces count, except in a comparison with a `char(n)`.
-    Varchar,
+    /// `varchar`. Its trailing spaces count, except in a comparison with a `char(n)`. Those beyond its length are removed
+    /// when it is written.
+    Varchar(Option<u32>),
     /// A time or a timestamp whose seconds are rounded to so many decimal places when it is written. There are fewer than 6.
     Places(u8),
 }

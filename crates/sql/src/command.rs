@@ -74,7 +74,7 @@ impl Parameter {
             (_, value) if freshet_scalar::unpadded(value.clone(), ty) == value => Parameter::Typed(value, ty),
             (0, Value::Text(text)) => Parameter::Unknown(Some(text)),
             (0, value) => Parameter::Typed(value, ty),
-            (VARCHAR | VARCHAR_ARRAY, value) => Parameter::Declared(value, ty, Some(Declared::Varchar)),
+            (VARCHAR | VARCHAR_ARRAY, value) => Parameter::Declared(value, ty, Some(Declared::Varchar(None))),
             (_, value) => Parameter::Declared(value, ty, None),
         }
     }

@@ -164,3 +164,15 @@ fn a_timestamp_keeps_only_its_declared_places() {
     let pieces = freshet_formats::decode(Csv, b"id,v\n1,1970-01-01 00:00:01.26\n", &table, insert).unwrap();
     assert_eq!(freshet_rows::value_at(&pieces[0][1], 0), freshet_plan::Value::Int(1_300_000));
 }
+
+#[test]
+fn a_varchar_loses_only_the_spaces_beyond_its_length() {
+    let table = freshet_plan::Table {
+        declared: [(1, freshet_plan::Declared::Varchar(Some(2)))].into(),
+        ..crate::table(Type::Text)
+    };
+    let insert = freshet_protocol::work::Operation::Insert;
+    let pieces = freshet_formats::decode(Csv, "id,v\n1,é   \n2,abc \n".as_bytes(), &table, insert).unwrap();
+    let values = [0, 1].map(|row| freshet_rows::value_at(&pieces[0][1], row));
+    assert_eq!(values, ["é ", "abc "].map(|text| freshet_plan::Value::Text(text.into())));
+}

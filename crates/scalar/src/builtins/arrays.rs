@@ -33,6 +33,8 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 
     total "unpadded"(s: Text) -> Text = s.trim_end_matches(' ');
     total "unpadded"(list: TextArray) -> TextArray = unpadded_items(list);
+    total "fitted"(s: Text, length: Int4) -> Text = fitted_text(s, length as u32);
+    total "fitted"(list: TextArray, length: Int4) -> TextArray = fitted_items(list, length as u32);
     partial "padded"(s: Text, length: Int4) -> Text = padded(s, length)?;
     partial "padded"(list: TextArray, length: Int4) -> TextArray = padded_items(list, length)?;
 
@@ -94,6 +96,25 @@ pub fn unpadded(value: Value, ty: Type) -> Value {
 
 fn unpadded_items(list: List) -> Vec<u8> {
     array::of_values(Element::Text, list.values().map(|item| unpadded(item, Type::Text)))
+}
+
+/// A `varchar(n)`, or an array of them, without the spaces beyond its length. A text with more than spaces there stays whole.
+pub fn fitted(value: Value, ty: Type, length: u32) -> Value {
+    match (&value, ty) {
+        (Value::Text(text), _) => Value::Text(fitted_text(text, length).to_owned()),
+        (Value::Bytes(bytes), Type::Array(element)) => Value::Bytes(fitted_items(List { bytes, element }, length)),
+        _ => value,
+    }
+}
+
+/// As [`fitted`], for one text.
+pub fn fitted_text(s: &str, length: u32) -> &str {
+    let end = s.ends_with(' ').then(|| s.char_indices().nth(length as usize)).flatten();
+    end.filter(|(end, _)| s[*end..].bytes().all(|byte| byte == b' ')).map_or(s, |(end, _)| &s[..end])
+}
+
+fn fitted_items(list: List, length: u32) -> Vec<u8> {
+    array::of_values(Element::Text, list.values().map(|item| fitted(item, Type::Text, length)))
 }
 
 /// A `char(n)` with its trailing spaces. The length is not enforced, so a longer text stays as it is.

@@ -1,10 +1,11 @@
 //! Arithmetic and functions on dates, times, timestamps and intervals.
 
 use freshet_plan::{Type, Value};
+use freshet_rows::array::{self, List};
 
 use super::{Builtin, Field};
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND};
-use crate::eval::kernel::{Date, Float8, Int4, Interval, Numeric, Parsed, Time, Timestamp};
+use crate::eval::kernel::{AnyArray, Date, Float8, Int4, Interval, Numeric, Parsed, Time, Timestamp};
 use crate::{Code, Interval as Span, Result};
 
 pub(super) const OPERATORS: &[Builtin] = builtins! {
@@ -47,6 +48,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 
     // The precision of a cast, as in `timestamp(3)`. `unit` is in microseconds.
     partial "round seconds"(at: Timestamp, unit: Int4) -> Timestamp = round_timestamp(at, unit)?;
+    total "items with places"(list: AnyArray, places: Int4) -> AnyArray = items_with_places(list, places as u8);
     total "round seconds"(time: Time, unit: Int4) -> Time = round(time, unit);
     partial "round seconds"(span: Interval, unit: Int4) -> Interval = Span::new(span.months.into(), span.days.into(), round(span.micros, unit))?;
 
@@ -55,7 +57,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "justify_days"(span: Interval) -> Interval = span.justify_days()?;
     partial "justify_interval"(span: Interval) -> Interval = span.justify()?;
 
-    partial "to_timestamp"(seconds: Float8) -> Timestamp = calendar::timestamp(micros(seconds))?;
+    partial "to_timestamp"(seconds: Float8) -> Timestamp = calendar::timestamp(micros(seconds - (YEAR_2000 / SECOND) as f64).saturating_add(YEAR_2000))?;
     partial "make_date"(year: Int4, month: Int4, day: Int4) -> Date = make_date(year, month, day)? as i32;
     partial "make_time"(hour: Int4, minute: Int4, second: Float8) -> Time = make_time(hour, minute, second)?;
     partial "make_timestamp"(year: Int4, month: Int4, day: Int4, hour: Int4, minute: Int4, second: Float8) -> Timestamp =
@@ -72,14 +74,21 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 /// round down. Rounding relative to this instant gives the same results.
 const YEAR_2000: i64 = Civil { year: 2000, month: 1, day: 1 }.days() * DAY;
 
-/// A time or a timestamp with so many decimal places. One that would leave its range that way stays as it is.
+/// A time, a timestamp or an array of them with so many decimal places. One that would leave its range that way stays as it is.
 pub fn with_places(value: Value, ty: Type, places: u8) -> Value {
     let unit = 10_i32.pow(6 - u32::from(places));
     match (value, ty) {
         (Value::Int(time), Type::Time) => Value::Int(round(time, unit)),
         (Value::Int(at), _) => Value::Int(round_timestamp(at, unit).unwrap_or(at)),
+        (Value::Bytes(bytes), Type::Array(element)) => {
+            Value::Bytes(items_with_places(List { bytes: &bytes, element }, places))
+        }
         (null, _) => null,
     }
+}
+
+fn items_with_places(list: List, places: u8) -> Vec<u8> {
+    array::of_values(list.element, list.values().map(|item| with_places(item, list.element.ty(), places)))
 }
 
 fn round_timestamp(at: i64, unit: i32) -> Result<i64> {
@@ -103,8 +112,7 @@ fn bin(stride: Span, at: i64, origin: i64) -> Result<i64> {
 
 /// Converts seconds to microseconds. NaN gives `i64::MAX`, which every caller's range check rejects.
 fn micros(seconds: f64) -> i64 {
-    let fraction = (seconds.fract() * 1e6).round_ties_even() as i64;
-    if seconds.is_nan() { i64::MAX } else { (seconds as i64).saturating_mul(SECOND).saturating_add(fraction) }
+    if seconds.is_nan() { i64::MAX } else { (seconds * 1e6).round_ties_even() as i64 }
 }
 
 pub(super) fn make_date(year: i32, month: i32, day: i32) -> Result<i64> {

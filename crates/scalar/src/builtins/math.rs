@@ -1,10 +1,11 @@
-//! Rounding, powers, logarithms and trigonometry. Roots and logarithms of a `numeric` are computed as floats.
+//! Rounding, powers, logarithms and trigonometry.
 
 use freshet_plan::{Expr, ExprKind, Value};
 use num_bigint::BigInt;
 
 use super::Builtin;
 use super::arithmetic::{Integer, in_range};
+use super::real::Real;
 use crate::decimal::{QUOTIENT_SCALE, overflow, scale_of};
 use crate::eval::kernel::{Bool, Float8, Int4, Int8, Numeric};
 use crate::{Code, Decimal, Error, Result};
@@ -29,12 +30,12 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "exp"(x: Float8) -> Float8 = in_range(x.exp(), [x])?;
     partial "ln"(x: Float8) -> Float8 = positive(x)?.ln();
     partial "log10"(x: Float8) -> Float8 = positive(x)?.log10();
-    partial "sqrt"(x: Numeric) -> Numeric[inexact] = decimal(sqrt(x.to_f64())?)?;
+    partial "sqrt"(x: Numeric) -> Numeric[inexact] = sqrt(x.to_f64()).and_then(|_| Real::new(x).sqrt().decimal())?;
     partial "power"(x: Numeric, y: Numeric) -> Numeric[inexact] = decimal_power(x, y)?;
-    partial "exp"(x: Numeric) -> Numeric[inexact] = decimal(x.to_f64().exp())?;
-    partial "ln"(x: Numeric) -> Numeric[inexact] = decimal(positive(x.to_f64())?.ln())?;
-    partial "log10"(x: Numeric) -> Numeric[inexact] = decimal(positive(x.to_f64())?.log10())?;
-    partial "log"(base: Numeric, x: Numeric) -> Numeric[inexact] = decimal(log(base.to_f64(), x.to_f64())?)?;
+    partial "exp"(x: Numeric) -> Numeric[inexact] = Real::new(x).exp().decimal()?;
+    partial "ln"(x: Numeric) -> Numeric[inexact] = ln(x)?.decimal()?;
+    partial "log10"(x: Numeric) -> Numeric[inexact] = log(Decimal::integer(10), x)?;
+    partial "log"(base: Numeric, x: Numeric) -> Numeric[inexact] = log(base, x)?;
 
     total "pi"() -> Float8 = std::f64::consts::PI;
     partial "degrees"(x: Float8) -> Float8 = in_range(x / RADIANS_IN_DEGREE, [x])?;
@@ -77,35 +78,30 @@ fn inexact(_: &[Expr]) -> u8 {
     QUOTIENT_SCALE
 }
 
-fn decimal(value: f64) -> Result<Decimal> {
-    Decimal::from_float(value, f64::DIGITS, QUOTIENT_SCALE)
-}
-
 fn sqrt(x: f64) -> Result<f64> {
     Code::InvalidPower.unless(x >= 0.0 || x.is_nan(), "cannot take square root of a negative number")?;
     Ok(x.sqrt())
 }
 
-fn power(x: f64, y: f64) -> Result<f64> {
-    if x == 0.0 && y < 0.0 {
-        Err(Code::InvalidPower.error("zero raised to a negative power is undefined"))
-    } else if x < 0.0 && y.fract().abs() > 0.0 {
-        Err(Code::InvalidPower.error("a negative number raised to a non-integer power yields a complex result"))
-    } else {
-        in_range(x.powf(y), [x, y])
-    }
+fn check_power(is_infinite: bool, is_complex: bool) -> Result<()> {
+    Code::InvalidPower.unless(!is_infinite, "zero raised to a negative power is undefined")?;
+    Code::InvalidPower.unless(!is_complex, "a negative number raised to a non-integer power yields a complex result")
 }
 
-/// With a whole exponent, all digits of the result are right. With any other it is computed as a float.
+fn power(x: f64, y: f64) -> Result<f64> {
+    check_power(x == 0.0 && y < 0.0, x < 0.0 && y.fract().abs() > 0.0)?;
+    in_range(x.powf(y), [x, y])
+}
+
+/// Unlike a float, a result that is too small is rounded to zero.
 fn decimal_power(x: Decimal, y: Decimal) -> Result<Decimal> {
     /// So many that the rounding errors of all multiplications stay far below the result's last place.
     const PLACES: u32 = 100;
-    let (float_x, float_y) = (x.to_f64(), y.to_f64());
-    // Unlike a float, a result that is too small is rounded to zero.
-    let estimate = decimal(if float_x.powf(float_y) == 0.0 { 0.0 } else { power(float_x, float_y)? })?;
-    let (Decimal { units: exponent, .. }, Decimal { units: 0, .. }) = y.divide_whole(Decimal::integer(1))? else {
-        return Ok(estimate);
-    };
+    let Decimal { units: exponent, scale: places } = y.trimmed();
+    check_power(x.units == 0 && exponent < 0, x.units < 0 && places > 0)?;
+    if places > 0 && x.units > 0 {
+        return Real::ln(x).times(&Real::new(y)).exp().decimal();
+    }
     let ten_to_the = |places: u32| BigInt::from(10).pow(places);
     let one = ten_to_the(PLACES);
     let mut base = x.units * ten_to_the(PLACES - u32::from(x.scale));
@@ -115,7 +111,6 @@ fn decimal_power(x: Decimal, y: Decimal) -> Result<Decimal> {
     let (mut result, exponent) = (one.clone(), exponent.unsigned_abs());
     let too_large = &one * &one;
     for bit in (0..u128::BITS - exponent.leading_zeros()).rev() {
-        // The estimate takes a base that is very near to 1 for 1, and so does not bound the result.
         if result.bits() > too_large.bits() {
             return Err(overflow());
         }
@@ -135,9 +130,17 @@ fn positive(x: f64) -> Result<f64> {
     Ok(x)
 }
 
-fn log(base: f64, x: f64) -> Result<f64> {
-    let (base, x) = (positive(base)?, positive(x)?);
-    if base == 1.0 { Err(Error::division_by_zero()) } else { Ok(x.log(base)) }
+fn ln(x: Decimal) -> Result<Real> {
+    positive(x.to_f64()).map(|_| Real::ln(x))
+}
+
+fn log(base: Decimal, x: Decimal) -> Result<Decimal> {
+    let (divisor, dividend) = (ln(base)?, ln(x)?);
+    if base.trimmed() == Decimal::integer(1) {
+        Err(Error::division_by_zero())
+    } else {
+        dividend.over(&divisor).decimal()
+    }
 }
 
 fn within(x: f64, bound: f64) -> Result<f64> {

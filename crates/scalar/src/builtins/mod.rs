@@ -43,6 +43,7 @@ mod json;
 mod math;
 mod number_template;
 mod patterns;
+mod real;
 mod search;
 mod strings;
 mod system;
@@ -55,7 +56,7 @@ use foldhash::HashMap;
 use freshet_plan::{Expr, Function, Type};
 
 pub(crate) use self::arithmetic::{Integer, narrow_float};
-pub use self::arrays::unpadded;
+pub use self::arrays::{fitted, fitted_text, unpadded};
 pub use self::datetime::with_places;
 pub(crate) use self::field::Field;
 pub(crate) use self::json::wrong_kind;

@@ -4,14 +4,15 @@ use std::str::FromStr;
 
 use super::Builtin;
 use crate::error::quoted;
-use crate::eval::kernel::{Float8, Int4, Int8, Numeric, Parsed, Text};
+use crate::eval::kernel::{Float4, Float8, Int4, Int8, Numeric, Parsed, Text};
 use crate::{Code, Decimal, Error, Result};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "to_char"(x: Int4, template: Parsed<Template>) -> Text = template.print(Decimal::integer(x))?;
     partial "to_char"(x: Int8, template: Parsed<Template>) -> Text = template.print(Decimal::integer(x))?;
     partial "to_char"(x: Numeric, template: Parsed<Template>) -> Text = template.print(x)?;
-    partial "to_char"(x: Float8, template: Parsed<Template>) -> Text = template.print_float(x)?;
+    partial "to_char"(x: Float4, template: Parsed<Template>) -> Text = template.print_float(x.into(), f32::DIGITS)?;
+    partial "to_char"(x: Float8, template: Parsed<Template>) -> Text = template.print_float(x, f64::DIGITS)?;
 };
 
 #[derive(Clone)]
@@ -61,9 +62,18 @@ impl Template {
         Ok(self.lay_out(&value.rescale(self.places() as u8)?.to_string()))
     }
 
-    fn print_float(&self, value: f64) -> Result<String> {
+    /// Leaves out the places beyond the float's reliable `digits`.
+    fn print_float(&self, value: f64, digits: u32) -> Result<String> {
         Code::NotSupported.unless(value.is_finite(), "to_char needs a finite number")?;
-        Ok(self.lay_out(&format!("{value:.*}", self.places())))
+        let places = (digits as usize).saturating_sub(format!("{:.0}", value.abs()).len());
+        if places >= self.places() {
+            return Ok(self.lay_out(&format!("{value:.*}", self.places())));
+        }
+        let (number, fraction) =
+            (format!("{value:.places$}"), self.fraction.as_ref().map(|it| it[..places].to_owned()));
+        // The point goes with the last place, unless the number does not fit.
+        let fits = number.trim_start_matches('-').len() <= self.whole.replace(',', "").len();
+        Ok(Self { fraction: fraction.filter(|_| !fits || places > 0), ..self.clone() }.lay_out(&number))
     }
 
     /// Formats a number's text, which must already have as many decimal places as the template.

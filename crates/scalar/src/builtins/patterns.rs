@@ -239,11 +239,14 @@ impl FromStr for Posix {
 const SPACES: &str = "\t\n\x0b\x0c\r \u{1680}\u{2000}\u{2001}\u{2002}\u{2003}\u{2004}\u{2005}\u{2006}\u{2008}\u{2009}\
                       \u{200a}\u{2028}\u{2029}\u{205f}\u{3000}";
 
+/// Unlike the `\w` of the `regex` crate, it has no combining marks.
+const WORD: &str = r"\d\p{Alphabetic}_";
+
 /// The named classes that have members beyond ASCII, which the `regex` crate would leave out.
 const CLASSES: &[(&str, &str)] = &[
     (":alpha:]", r"\p{Alphabetic}"),
     (":alnum:]", r"\d\p{Alphabetic}"),
-    (":word:]", r"\w"),
+    (":word:]", WORD),
     (":upper:]", r"\p{Uppercase}"),
     (":lower:]", r"\p{Lowercase}"),
     (":punct:]", r"[^\p{Control}\s\p{Alphabetic}\d]\xa0\u2007\u202f"),
@@ -279,6 +282,14 @@ fn respell(pattern: &str) -> Result<String> {
                 Some('B') => source.push_str(r"\\"),
                 Some('d') => source.push_str("[0-9]"),
                 Some('D') => source.push_str("[^0-9]"),
+                Some('w') => source.extend(["[", WORD, "]"]),
+                Some('W') => source.extend(["[^", WORD, "]"]),
+                Some('x') if chars.as_str().starts_with(|c: char| c.is_ascii_hexdigit()) => {
+                    let rest = chars.as_str();
+                    let (digits, rest) = rest.split_at(rest.bytes().take_while(u8::is_ascii_hexdigit).count());
+                    source.extend([r"\x{", digits, "}"]);
+                    chars = rest.chars();
+                }
                 Some('s') => source.extend(["[", SPACES, "]"]),
                 Some('S') => source.extend(["[^", SPACES, "]"]),
                 Some(escaped) if !escaped.is_ascii_alphanumeric() => {
@@ -294,6 +305,10 @@ fn respell(pattern: &str) -> Result<String> {
             }
             _ if copy_bracket(c, &mut chars, &mut class, &mut source) => {}
             ('[' | ']' | '&' | '~', Some(_)) => source.extend(['\\', c]),
+            // Two hyphens would be a difference of sets, and not a range that begins or ends with one.
+            ('-', Some(start)) if source.len() == start || source.ends_with('-') && !source.ends_with(r"\-") => {
+                source.push_str(r"\-")
+            }
             ('{', None) if !chars.as_str().starts_with(|c: char| c.is_ascii_digit()) => source.push_str(r"\{"),
             _ => source.push(c),
         }

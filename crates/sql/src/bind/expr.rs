@@ -167,7 +167,11 @@ impl Binder<'_> {
         }
         let operand = self.expr_near(operand, ty)?;
         check(operand.ty)?;
-        let operand = if operand.ty != ty && ty == Type::Text { self.context.printed(operand) } else { operand };
+        let operand = if operand.ty != ty && matches!(ty, Type::Text | Type::Bytea) {
+            self.context.printed(operand)
+        } else {
+            operand
+        };
         if self.is_trying
             && let Some(Value::Text(constant)) = exprs::as_literal(&operand)
             && scalar::parse(constant, ty).is_err()

@@ -90,6 +90,7 @@ pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
         |expr: Expr, length: u64| scalar::resolve("left", vec![expr, integer(length.try_into().unwrap_or(i32::MAX))]);
     let cast = match *written {
         D::Char(None) | D::Character(None) => first(expr, 1)?,
+        D::Custom(ref name, _) if builtin_name(name) == "char" => first(expr, 1)?,
         D::Custom(..) if super::declared(written).is_some() => super::padding::with_own_length(expr),
         D::Varchar(length)
         | D::CharacterVarying(length)
@@ -134,6 +135,10 @@ fn value(written: &ast::Value) -> Result<Expr> {
     use ast::Value as V;
     match written {
         V::Number(digits, _) => Ok(scalar::number(digits)?),
+        // Such a constant is a `char(n)`, which only matters if it has trailing spaces.
+        V::NationalStringLiteral(value) if value.ends_with(' ') => {
+            Ok(super::padding::constant(text(value), Some(freshet_plan::Declared::Char(None))))
+        }
         V::SingleQuotedString(value)
         | V::EscapedStringLiteral(value)
         | V::UnicodeStringLiteral(value)

@@ -25,16 +25,21 @@ const COMPARING: &[&str] = &["array any", "array contains", "array overlaps", "a
 const MATCHING: &[&str] = &["like", "ilike", "~", "~*"];
 
 pub fn declared(written: &DataType) -> Option<Declared> {
-    if let DataType::Timestamp(Some(places @ ..6), _) | DataType::Time(Some(places @ ..6), _) = *written {
-        return Some(Declared::Places(places as u8));
-    }
+    let count = |length: &CharacterLength| match length {
+        CharacterLength::IntegerLength { length, .. } => u32::try_from(*length).ok(),
+        CharacterLength::Max => None,
+    };
     match super::literal::item_type(written).unwrap_or(written) {
+        DataType::Timestamp(Some(places @ ..6), _) | DataType::Time(Some(places @ ..6), _) => {
+            Some(Declared::Places(*places as u8))
+        }
         DataType::Custom(name, _) if builtin_name(name) == "bpchar" => Some(Declared::Char(None)),
-        DataType::Char(length) | DataType::Character(length) => Some(Declared::Char(match length {
-            Some(CharacterLength::IntegerLength { length, .. }) => u32::try_from(*length).ok(),
-            _ => Some(1),
-        })),
-        DataType::Varchar(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_) => Some(Declared::Varchar),
+        DataType::Char(length) | DataType::Character(length) => {
+            Some(Declared::Char(length.as_ref().map_or(Some(1), count)))
+        }
+        DataType::Varchar(length) | DataType::CharacterVarying(length) | DataType::CharVarying(length) => {
+            Some(Declared::Varchar(length.as_ref().and_then(count)))
+        }
         _ => None,
     }
 }
@@ -44,16 +49,21 @@ pub(super) fn trimmed(value: Expr) -> Expr {
     Expr::call(Function::Named(UNPADDED.to_owned()), vec![value], ty)
 }
 
+/// Calls one of the functions that take a value and its declared length or places.
+pub(super) fn sized(function: &str, value: Expr, size: u32) -> Expr {
+    let ty = value.ty;
+    Expr::call(Function::Named(function.to_owned()), vec![value, integer(size.try_into().unwrap_or(i32::MAX))], ty)
+}
+
 fn padded(declared: Option<Declared>, value: Expr) -> Expr {
-    let (Some(Declared::Char(Some(length))), ty) = (declared, value.ty) else { return value };
-    Expr::call(Function::Named("padded".to_owned()), vec![value, integer(length.try_into().unwrap_or(i32::MAX))], ty)
+    if let Some(Declared::Char(Some(length))) = declared { sized("padded", value, length) } else { value }
 }
 
 /// A literal that has this type, and does not take one from its context.
 pub(super) fn constant(literal: Expr, declared: Option<Declared>) -> Expr {
     match declared {
         Some(Declared::Char(_)) => trimmed(with_own_length(retyped(literal))),
-        Some(Declared::Varchar) => retyped(retyped(literal)),
+        Some(Declared::Varchar(_)) => retyped(retyped(literal)),
         _ => retyped(literal),
     }
 }
@@ -117,7 +127,7 @@ impl Context<'_> {
             _ if !is_textual(expr.ty) => None,
             ExprKind::Column(id) => self.declared.borrow().get(id).copied(),
             ExprKind::Call(Function::Named(name), args) if name == UNPADDED => Some(Declared::Char(cut_to(&args[0]))),
-            ExprKind::Call(Function::Cast, args) if is_retyped(&args[0]) => Some(Declared::Varchar),
+            ExprKind::Call(Function::Cast, args) if is_retyped(&args[0]) => Some(Declared::Varchar(None)),
             _ => self.common(picked(expr)),
         }
     }
@@ -157,12 +167,14 @@ impl Context<'_> {
     /// Constant folding removes them once all types are settled.
     pub(super) fn redeclared(&self, value: Expr, wanted: Option<Declared>) -> Expr {
         match (self.declared(&value), wanted) {
-            (None, Some(Declared::Varchar)) if is_retyped(&value) && as_literal(&args(&value)[0]).is_some() => {
+            (None, Some(Declared::Varchar(_))) if is_retyped(&value) && as_literal(&args(&value)[0]).is_some() => {
                 retyped(value)
             }
             // The casts would hide that `a` and `a::text` are one grouping key, and only matter beside a `char(n)`.
-            (None | Some(Declared::Varchar), _) if !self.declared.borrow().values().any(Declared::is_padded) => value,
-            (None | Some(Declared::Char(_)), Some(Declared::Varchar)) => retyped(retyped(value)),
+            (None | Some(Declared::Varchar(_)), _) if !self.declared.borrow().values().any(Declared::is_padded) => {
+                value
+            }
+            (None | Some(Declared::Char(_)), Some(Declared::Varchar(_))) => retyped(retyped(value)),
             (Some(_), None) if is_retyped(&value) => self.redeclared(args(&value)[0].clone(), None),
             (Some(_), None) => retyped(value),
             _ => value,
@@ -185,7 +197,9 @@ impl Context<'_> {
     /// The argument of an aggregate that yields one of its values, or an array of them. The least `varchar` is a `text`.
     fn picked_by<'e>(&self, call: &'e AggregateCall) -> Option<&'e Expr> {
         call.arg.as_ref().filter(|arg| match call.function {
-            AggregateFunction::Min | AggregateFunction::Max => self.declared(arg) != Some(Declared::Varchar),
+            AggregateFunction::Min | AggregateFunction::Max => {
+                !matches!(self.declared(arg), Some(Declared::Varchar(_)))
+            }
             AggregateFunction::StringAgg { .. } => false,
             _ => true,
         })
@@ -231,13 +245,22 @@ impl Context<'_> {
 
     /// The value as PostgreSQL prints it, which for a `char(n)` is with its padding.
     pub(super) fn printed(&self, value: Expr) -> Expr {
-        padded(self.declared_exactly(&value), value)
+        let declared = self.declared_exactly(&value);
+        match value.kind {
+            // Its values have several lengths, so each branch is padded to its own.
+            ExprKind::Call(function @ (Function::Case | Function::Coalesce), args)
+                if declared == Some(Declared::Char(None)) =>
+            {
+                Expr::call(function, args.into_iter().map(|arg| self.printed(arg)).collect(), value.ty)
+            }
+            _ => padded(declared, value),
+        }
     }
 
     fn trim(&self, expr: &mut Expr) {
         if let ExprKind::Literal(value) = &mut expr.kind {
             *value = freshet_scalar::unpadded(std::mem::replace(value, Value::Null), expr.ty);
-        } else if self.declared(expr) == Some(Declared::Varchar) {
+        } else if matches!(self.declared(expr), Some(Declared::Varchar(_))) {
             *expr = trimmed(expr.clone());
         }
     }
@@ -249,7 +272,7 @@ impl Context<'_> {
         match function {
             Compare(_) | In | IsNotDistinctFrom => self.trim_compared(args),
             Named(name) if MATCHING.contains(&name.as_str()) && args.len() == 2 && can_see_padding(name, args) => {
-                args[0] = padded(self.declared(&args[0]), args[0].clone())
+                args[0] = self.printed(args[0].clone())
             }
             // `array_position` is the first item of `array_positions`.
             Named(name) if name == "array item" && expr.ty == Type::Int4 => self.trim_operands(&mut args[0]),

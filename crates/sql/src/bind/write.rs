@@ -236,6 +236,10 @@ fn assign(value: Expr, table: &Table, at: usize) -> Result<Expr> {
     let assigned = assigned.map_err(named)?;
     match table.declared.get(&at) {
         Some(Declared::Char(_)) => Ok(super::padding::trimmed(assigned)),
+        Some(Declared::Varchar(Some(length))) => Ok(super::padding::sized("fitted", assigned, *length)),
+        Some(Declared::Places(places)) if matches!(column.ty, freshet_plan::Type::Array(_)) => {
+            Ok(super::padding::sized("items with places", assigned, (*places).into()))
+        }
         Some(Declared::Places(places)) => super::literal::round_seconds(assigned, (*places).into()),
         _ => Ok(assigned),
     }

@@ -352,15 +352,31 @@ impl<'a> Deferral<'a> {
         Ok(all)
     }
 
-    /// Puts the conjuncts into `softened`, and returns a witness among the `rows` for each that can fail.
+    /// Puts the conjuncts into `softened`, and returns witnesses among the `rows` for those that can fail.
+    ///
+    /// Conjuncts share a witness if their errors depend on the same operators, since the rows that fail are then found
+    /// as early as they would be for each alone.
     fn soften_condition(&self, conjuncts: &[Expr], rows: &Rel, softened: &mut Vec<Expr>) -> Result<Vec<Witness>> {
-        let mut witnesses = Vec::new();
+        // Maps each column to the first one of its operator.
+        fn find_origins(rel: &Rel, origins: &mut BTreeMap<usize, usize>) {
+            rel.inputs.iter().for_each(|input| find_origins(input, origins));
+            origins.extend(rel.defines.iter().map(|var| (var.id, rel.defines[0].id)));
+        }
+        let (mut origins, mut groups) = (BTreeMap::new(), BTreeMap::<Ids, Vec<(&Expr, Expr)>>::new());
+        find_origins(rows, &mut origins);
         for conjunct in conjuncts {
             let (conjunct_or_null, error) = self.split(conjunct);
             softened.push(conjunct_or_null);
             let Some(error) = error else { continue };
+            let sources = error.columns().into_iter().map(|id| origins.get(&id).copied().unwrap_or(id)).collect();
+            groups.entry(sources).or_default().push((conjunct, error));
+        }
+        let mut witnesses = Vec::new();
+        for group in groups.into_values() {
             self.context.budget.spend(8 * conjuncts.len())?;
-            let others = conjuncts.iter().filter(|other| *other != conjunct).map(|other| self.may_hold(other));
+            let (failing, errors): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+            let error = first_of(errors).expect("a group has a conjunct");
+            let others = conjuncts.iter().filter(|other| failing != [*other]).map(|other| self.may_hold(other));
             let rel = self.context.copy(rows)?.filter(others.chain([is_not_null(error.clone())]).collect());
             witnesses.push(Witness { rel, error, known: rows.ids() });
         }

@@ -1,7 +1,7 @@
 //! SQL that is made to be deep or huge is refused, on a small stack and without exhausting the memory.
 
 use freshet_plan::Catalog;
-use freshet_sql::{Condition, Result, define, parse};
+use freshet_sql::{Command, Condition, Explain, Result, bind, define, parse};
 
 use crate::plans::catalog;
 
@@ -110,4 +110,16 @@ fn what_generators_write_is_not_too_much() {
         let outcome = create(view(query));
         assert_eq!(outcome, Ok(()), "{beginning}");
     }
+}
+
+#[test]
+fn unasked_row_of_huge_subquery_fails() {
+    let joins = list(50, " ", |n| format!("JOIN users u{n} USING (id)"));
+    let conditions = list(220, " AND ", |n| format!("100 / amount > -{n}"));
+    let query =
+        format!("EXPLAIN SELECT (SELECT count(*) FROM orders {joins} WHERE id = who AND {conditions}) FROM events");
+    let Ok(Command::Explain(Explain::Text(plan))) = bind(&catalog(), &parse(&query).unwrap()[0], &[]) else {
+        panic!("it has no plan")
+    };
+    assert!(plan.contains("raise("), "its errors are not deferred");
 }

@@ -80,21 +80,18 @@ trait Document<'a>: Copy {
     }
 
     fn at_path(self, path: List) -> Result<Option<Self>> {
-        let mut found = self;
-        for step in texts_in(path) {
-            // Each step may read all the rest of the document.
-            freshet_limits::interruption_point();
-            let next = match (step, found.kind()) {
-                (Some(key), Kind::Object) => found.member(&key)?,
-                (Some(index), Kind::Array) => {
-                    index.trim_ascii_start().parse().ok().and_then(|index| found.element(index))
-                }
-                _ => None,
-            };
-            let Some(next) = next else { return Ok(None) };
-            found = next;
-        }
-        Ok(Some(found))
+        texts_in(path)
+            .try_fold(Some(self), |found, step| found.zip(step).map_or(Ok(None), |(found, step)| found.at_step(&step)))
+    }
+
+    fn at_step(self, step: &str) -> Result<Option<Self>> {
+        // Each step may read all the rest of the document.
+        freshet_limits::interruption_point();
+        Ok(match self.kind() {
+            Kind::Object => self.member(step)?,
+            Kind::Array => step.trim_ascii_start().parse().ok().and_then(|index| self.element(index)),
+            _ => None,
+        })
     }
 
     fn as_array(self) -> Result<Vec<Self>> {
@@ -112,6 +109,23 @@ trait Document<'a>: Copy {
 
 impl<'a> Document<'a> for JsonText<'a> {
     const ELEMENT: Element = Element::Json;
+
+    /// An object may repeat a key. The result is the last value at the whole path, under whichever of them.
+    fn at_path(self, path: List) -> Result<Option<Self>> {
+        let mut found = vec![self];
+        for step in texts_in(path) {
+            let Some(step) = step else { return Ok(None) };
+            for parent in std::mem::take(&mut found) {
+                if parent.kind() == Kind::Object {
+                    freshet_limits::interruption_point();
+                    found.extend(parent.members()?.into_iter().filter(|(key, _)| *key == step).map(|(_, value)| value));
+                } else {
+                    found.extend(parent.at_step(&step)?);
+                }
+            }
+        }
+        Ok(found.pop())
+    }
 
     fn bytes(self) -> &'a [u8] {
         self.0.as_bytes()
