@@ -25,6 +25,9 @@ const IS_MARKER: i16 = 0x20;
 const ABORT: [u8; 2] = [0, 0];
 /// Java's Snappy begins with these bytes and eight more, and then has blocks that each begin with their length.
 const SNAPPY_BLOCKS: &[u8] = b"\x82SNAPPY\0";
+/// The header of an LZ4 frame in format 0, whose last byte is a checksum of the wrong bytes, and the header as it should be.
+const OLD_LZ4_HEADER: &[u8] = b"\x04\x22\x4d\x18\x60\x40\x1a";
+const LZ4_HEADER: &[u8] = b"\x04\x22\x4d\x18\x60\x40\x82";
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Record {
@@ -272,14 +275,27 @@ fn decompress(codec: i16, bytes: Bytes, bytes_max: usize) -> Result<Box<dyn BufR
         0 => Box::new(bytes.reader()),
         1 => Box::new(BufReader::new(flate2::bufread::MultiGzDecoder::new(bytes.reader()))),
         2 => Box::new(unsnap(bytes, bytes_max)?.reader()),
+        3 if bytes.starts_with(OLD_LZ4_HEADER) => Box::new(lz4_flex::frame::FrameDecoder::new(
+            Buf::chain(LZ4_HEADER, bytes.slice(LZ4_HEADER.len()..)).reader(),
+        )),
         3 => Box::new(lz4_flex::frame::FrameDecoder::new(bytes.reader())),
-        4 => {
-            let mut decoder = zstd::Decoder::with_buffer(bytes.reader())?;
-            decoder.window_log_max(bytes_max.ilog2().clamp(10, 30))?;
-            Box::new(BufReader::new(decoder))
-        }
+        4 => unzstd(bytes, bytes_max)?,
         _ => return Err(Error::Other(format!("its records have the unknown compression {codec}"))),
     })
+}
+
+/// Reading in pieces takes as much memory as the frame's window. At the highest levels Java's producer declares one of up to
+/// 128 MiB, however small the batch is. Such a batch is unpacked whole, which needs no window.
+fn unzstd(bytes: Bytes, bytes_max: usize) -> Result<Box<dyn BufRead + Send>> {
+    let mut decoder = zstd::Decoder::with_buffer(bytes.clone().reader())?;
+    decoder.window_log_max(bytes_max.ilog2().clamp(10, 30))?;
+    let mut input = BufReader::new(decoder);
+    if input.fill_buf().is_ok() {
+        return Ok(Box::new(input));
+    }
+    let why = "a batch that Zstandard compressed is damaged, or too large for this gateway's --memory";
+    let whole = zstd::bulk::decompress(&bytes, bytes_max).map_err(|error| Error::Other(format!("{why}: {error}")))?;
+    Ok(Box::new(Bytes::from(whole).reader()))
 }
 
 /// Snappy can't be read in pieces, but it expands its input at most about twenty times.

@@ -46,9 +46,10 @@ pub struct Client {
 pub enum Reach {
     /// Its committed records go at least up to there.
     Reached,
-    /// They end sooner. A broker that has just become the leader may only be a moment behind.
+    /// They end sooner. But a broker that has just become the leader may only be a moment behind, and one that is cut off
+    /// from the others may not know that it has been replaced.
     Behind,
-    /// Its log does not have the offset.
+    /// Its log does not have the offset, and no other broker knows of a later leader.
     OutOfRange,
 }
 
@@ -109,14 +110,24 @@ impl Client {
     }
 
     async fn describe(&self, mut connection: Connection, until: Instant) -> Result<Arc<Metadata>> {
+        let metadata = self.ask_for_metadata(&mut connection).await?;
+        Ok(self.adopt(metadata, connection, until))
+    }
+
+    async fn ask_for_metadata(&self, connection: &mut Connection) -> Result<Metadata> {
         let (version, partitions_max) = (connection.version(&METADATA)?, self.bytes_max / PARTITION_BYTES);
         let request = |body: &mut _| Metadata::request(body, version, &self.topic);
         let answer = connection.call(&METADATA, version, request, answer_bytes_max(partitions_max)).await?;
-        let metadata = Arc::new(Metadata::parse(answer, version, partitions_max)?);
+        Metadata::parse(answer, version, partitions_max)
+    }
+
+    /// Goes by this answer, and gives its broker a turn.
+    fn adopt(&self, metadata: Metadata, connection: Connection, until: Instant) -> Arc<Metadata> {
+        let metadata = Arc::new(metadata);
         *self.informant.lock().unwrap() = Some((connection, until));
         *self.metadata.lock().unwrap() = metadata.clone();
         self.idle.lock().unwrap().retain(|id, (address, _)| metadata.brokers.get(id) == Some(address));
-        Ok(metadata)
+        metadata
     }
 
     /// One bound of each of these partitions. It fails if any of them does.
@@ -156,9 +167,31 @@ impl Client {
         self.idle.lock().unwrap().insert(leader.broker, (address, connection));
         match Fetched::parse(answer, version, 1)?.remove(&partition).ok_or(Error::Damaged)? {
             Ok(fetched) => Ok(if fetched.end >= offset { Reach::Reached } else { Reach::Behind }),
-            Err(Error::Refused(OFFSET_OUT_OF_RANGE)) => Ok(Reach::OutOfRange),
+            Err(Error::Refused(OFFSET_OUT_OF_RANGE)) => {
+                Ok(if self.is_undisputed(partition, leader).await { Reach::OutOfRange } else { Reach::Behind })
+            }
             Err(error) => Err(error),
         }
+    }
+
+    /// Whether all other brokers answer, and none knows of a later leader. One that does gets the turn to give metadata.
+    async fn is_undisputed(&self, partition: i32, leader: Leader) -> bool {
+        let (known, mut have_all_answered) = (self.known(), true);
+        let disputes = |theirs: &Leader| *theirs != leader && theirs.epoch >= leader.epoch;
+        for (_, address) in known.brokers.iter().filter(|(id, _)| **id != leader.broker) {
+            let ask = async {
+                let mut connection = Connection::open(address, &self.security).await?;
+                Ok((self.ask_for_metadata(&mut connection).await?, connection))
+            };
+            match within(ANSWER_WAIT_MAX, ask).await {
+                Ok((metadata, connection)) if metadata.partitions.get(&partition).is_some_and(disputes) => {
+                    self.adopt(metadata, connection, Instant::now() + TURN_TIME);
+                    return false;
+                }
+                outcome => have_all_answered &= outcome.is_ok(),
+            }
+        }
+        have_all_answered
     }
 
     async fn connect(&self, broker: i32) -> Result<(Address, Connection)> {
@@ -196,7 +229,7 @@ async fn retried<T, F: Future<Output = Result<T>>>(ask: impl Fn(bool) -> F) -> R
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
     use crate::wire::Writer;
@@ -237,6 +270,53 @@ mod tests {
             for byte in [0x7f, 0xff] {
                 _ = metadata_from(&[VERSIONS, &[&sound[..at], &[byte], &sound[at + 1..]].concat()]).await;
             }
+        }
+    }
+
+    /// Plays one of the brokers at these ports. It names a leader and an epoch for the only partition, and finds every
+    /// fetch out of range.
+    async fn play(listener: TcpListener, ports: [u16; 2], leader: i32, epoch: i32) {
+        let serve = move |mut socket: TcpStream| async move {
+            while let Ok(size) = socket.read_u32().await {
+                let (mut request, mut answer) = (vec![0; size as usize], Writer::default());
+                socket.read_exact(&mut request).await?;
+                answer.put(&request[4..8]);
+                if i16::from(request[1]) == METADATA.key {
+                    answer.int(0).count(ports.len());
+                    for (id, port) in (0..).zip(ports) {
+                        answer.int(id).string("127.0.0.1").int(port.into()).string("");
+                    }
+                    answer.string("").int(0).count(1).put([0, 0]).string("t").put([0]).count(1);
+                    answer.put([0, 0]).int(0).int(leader).int(epoch).count(0).count(0).count(0);
+                } else if i16::from(request[1]) == FETCH.key {
+                    answer.int(0).count(1).string("t").count(1).int(0).put(OFFSET_OUT_OF_RANGE.to_be_bytes());
+                    answer.long(-1).long(-1).count(0).count(0);
+                } else {
+                    answer.put(b"\0\0\x03\0\x01\0\x04\0\x04\0\0\x03\0\x07\0\x07\0");
+                }
+                socket.write_all(&[&(answer.bytes.len() as u32).to_be_bytes(), &answer.bytes[..]].concat()).await?;
+            }
+            std::io::Result::Ok(())
+        };
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(serve(socket));
+        }
+    }
+
+    #[tokio::test]
+    async fn kafka_deposed_leader_stops_partition() {
+        // The first broker takes itself for the leader of epoch 5. These are the second one's views.
+        for (leader, epoch, reach) in [(1, 6, Reach::Behind), (0, 5, Reach::OutOfRange), (1, 4, Reach::OutOfRange)] {
+            let [first, second] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0"));
+            let (first, second) = tokio::try_join!(first, second).unwrap();
+            let ports = [&first, &second].map(|listener| listener.local_addr().unwrap().port());
+            tokio::spawn(play(first, ports, 0, 5));
+            tokio::spawn(play(second, ports, leader, epoch));
+            let settings = [("bootstrap.servers".to_owned(), format!("127.0.0.1:{}", ports[0]))].into();
+            let client = Client::new("t", &settings, 100 * PARTITION_BYTES).unwrap();
+            client.metadata().await.unwrap();
+            assert_eq!(client.reach(0, 20).await.unwrap(), reach);
+            assert_eq!(client.metadata().await.unwrap().partitions[&0].epoch, epoch.max(5));
         }
     }
 

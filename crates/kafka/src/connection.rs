@@ -92,6 +92,18 @@ trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<S: AsyncRead + AsyncWrite + Send + Unpin> Socket for S {}
 
+async fn encrypt<S: Socket>(socket: S, tls: &SslConnector, host: &str) -> Result<SslStream<S>> {
+    // A full name may end with a dot, which a certificate leaves out.
+    let mut stream = SslStream::new(tls.configure()?.into_ssl(host.trim_end_matches('.'))?, socket)?;
+    match Pin::new(&mut stream).connect().await {
+        Ok(()) => Ok(stream),
+        Err(error) => Err(Error::Other(match stream.ssl().verify_result() {
+            X509VerifyResult::OK => format!("TLS has failed: {error}"),
+            why => format!("its certificate is not trusted: {why}"),
+        })),
+    }
+}
+
 /// It must be dropped after an error, and if a call is cancelled. No call has a time limit of its own.
 pub(crate) struct Connection {
     socket: Box<dyn Socket>,
@@ -107,16 +119,7 @@ impl Connection {
         socket.set_nodelay(true)?;
         let socket: Box<dyn Socket> = match &security.tls {
             None => Box::new(socket),
-            Some(tls) => {
-                let mut stream = SslStream::new(tls.configure()?.into_ssl(host)?, socket)?;
-                if let Err(error) = Pin::new(&mut stream).connect().await {
-                    return Err(Error::Other(match stream.ssl().verify_result() {
-                        X509VerifyResult::OK => format!("TLS has failed: {error}"),
-                        why => format!("its certificate is not trusted: {why}"),
-                    }));
-                }
-                Box::new(stream)
-            }
+            Some(tls) => Box::new(encrypt(socket, tls, host).await?),
         };
         let mut connection = Connection { socket, versions: BTreeMap::new(), correlation: 0 };
         match connection.learn_versions(*API_VERSIONS.versions.end()).await {
@@ -207,7 +210,24 @@ impl Connection {
 
 #[cfg(test)]
 mod tests {
+    use openssl::ssl::{Ssl, SslAcceptor};
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_name_that_ends_with_a_dot_matches_its_certificate() {
+        let made = rcgen::generate_simple_self_signed(["kafka.example".to_owned()]).unwrap();
+        let mut broker = SslAcceptor::mozilla_intermediate_v5(SslMethod::tls_server()).unwrap();
+        broker.set_certificate(&X509::from_der(made.cert.der()).unwrap()).unwrap();
+        broker.set_private_key(&PKey::private_key_from_der(&made.signing_key.serialize_der()).unwrap()).unwrap();
+        let (broker, tls) = (broker.build(), tls(&[("ssl.ca.pem".to_owned(), made.cert.pem())].into()).unwrap());
+        for (host, is_trusted) in [("kafka.example", true), ("kafka.example.", true), ("other.example.", false)] {
+            let (near, far) = tokio::io::duplex(SHORT_ANSWER_BYTES_MAX);
+            let mut far = SslStream::new(Ssl::new(broker.context()).unwrap(), far).unwrap();
+            let (stream, _) = tokio::join!(encrypt(near, &tls, host), Pin::new(&mut far).accept());
+            assert_eq!(stream.is_ok(), is_trusted, "{host}");
+        }
+    }
 
     #[test]
     fn brokers_are_listed_in_several_ways() {

@@ -129,6 +129,25 @@ fn old_formats_are_read() {
 }
 
 #[test]
+fn kafka_old_lz4_is_not_read() {
+    let inner = old_message(4, 0, 0, b"x");
+    let mut frame = Writer::default();
+    frame.put(b"\x04\x22\x4d\x18\x60\x40\x1a").put((inner.len() as u32 | 1 << 31).to_le_bytes()).put(inner).int(0);
+    assert_eq!(unpack(old_message(4, 0, 3, &frame.bytes), &[], 0).unwrap(), [record(4, -1, b"x")]);
+}
+
+#[test]
+fn kafka_strong_zstd_is_not_read() {
+    let unpacked_bytes = |length| {
+        let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+        let frame = encoder.window_log(27).and_then(|()| encoder.write_all(&vec![7; length])).and(encoder.finish());
+        Ok::<_, Error>(decompress(4, frame.unwrap().into(), BYTES_MAX)?.read_to_end(&mut Vec::new())?)
+    };
+    assert_eq!(unpacked_bytes(BYTES_MAX).unwrap(), BYTES_MAX);
+    assert!(unpacked_bytes(BYTES_MAX + 1).is_err());
+}
+
+#[test]
 fn kafka_batch_outgrows_memory() {
     let (small, large) = (vec![0; 10_000], vec![0; BYTES_MAX]);
     for codec in [1, 3, 4] {
