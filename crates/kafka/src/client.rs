@@ -5,8 +5,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::try_join_all;
-use tokio::time::{Instant, sleep};
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::{Address, Connection, SHORT_ANSWER_BYTES_MAX, Security, addresses, within};
 use crate::messages::{Bound, FETCH, Fetched, LIST_OFFSETS, Leader, METADATA, Metadata, OFFSET_OUT_OF_RANGE, Wanted};
@@ -21,6 +23,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const PROBE_WAIT: Duration = Duration::from_millis(20);
 /// Brokers take turns of this length to give metadata, since one that is cut off from the others goes on naming old leaders.
 const TURN_TIME: Duration = Duration::from_secs(30);
+/// If a broker has not begun its turn within this time, the next one is asked too. No batch is sealed meanwhile.
+const HEAD_START: Duration = Duration::from_millis(500);
 /// About the most memory that a partition takes, here and in the caller.
 const PARTITION_BYTES: usize = 4096;
 /// The most that an answer may say about one partition, apart from its records.
@@ -93,20 +97,17 @@ impl Client {
         {
             return Ok(metadata);
         }
-        let mut outcome = Err(Error::Other("no broker is named".to_owned()));
         let known = self.known();
         let mut brokers = Vec::from_iter(known.brokers.values());
         let first = self.turns.fetch_add(1, Ordering::Relaxed) % brokers.len().max(1);
         brokers.rotate_left(first);
-        for address in brokers.into_iter().chain(&self.bootstrap) {
-            let until = Instant::now() + TURN_TIME;
-            let ask = async { self.describe(Connection::open(address, &self.security).await?, until).await };
-            outcome = within(ANSWER_WAIT_MAX, ask).await.map_err(|error| failure(address, error));
-            if outcome.is_ok() {
-                break;
-            }
-        }
-        outcome
+        brokers.extend(&self.bootstrap);
+        first_success(brokers.len(), |index| {
+            let (address, until) = (brokers[index], Instant::now() + TURN_TIME);
+            let ask = async move { self.describe(Connection::open(address, &self.security).await?, until).await };
+            async move { within(ANSWER_WAIT_MAX, ask).await.map_err(|error| failure(address, error)) }
+        })
+        .await
     }
 
     async fn describe(&self, mut connection: Connection, until: Instant) -> Result<Arc<Metadata>> {
@@ -213,6 +214,21 @@ pub(crate) fn failure((host, port): &Address, error: Error) -> Error {
     Error::Other(format!("{host}:{port}: {error}"))
 }
 
+/// Asks so many brokers in order, each when the one before has failed or has had its head start.
+async fn first_success<T, F: Future<Output = Result<T>>>(brokers: usize, ask: impl Fn(usize) -> F) -> Result<T> {
+    let (mut unasked, mut running) = (0..brokers, FuturesUnordered::new());
+    let mut error = Error::Other("no broker is named".to_owned());
+    loop {
+        running.extend(unasked.next().map(&ask));
+        match timeout(HEAD_START, running.next()).await {
+            Ok(Some(Ok(answer))) => return Ok(answer),
+            Ok(Some(Err(newest))) => error = newest,
+            Ok(None) => return Err(error),
+            Err(_) => {}
+        }
+    }
+}
+
 /// The argument of `ask` says whether it has failed before.
 async fn retried<T, F: Future<Output = Result<T>>>(ask: impl Fn(bool) -> F) -> Result<T> {
     let (deadline, mut is_retry) = (Instant::now() + RETRY_TIME, false);
@@ -271,6 +287,19 @@ mod tests {
                 _ = metadata_from(&[VERSIONS, &[&sound[..at], &[byte], &sound[at + 1..]].concat()]).await;
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn kafka_silent_broker_delays_records() {
+        // The first broker is silent, the second refuses, and the third answers.
+        let ask = |index| async move {
+            sleep(if index == 0 { ANSWER_WAIT_MAX } else { Duration::ZERO }).await;
+            if index == 2 { Ok(index) } else { Err(Error::Damaged) }
+        };
+        let began = Instant::now();
+        assert_eq!(first_success(3, ask).await.unwrap(), 2);
+        assert!(began.elapsed() < 2 * HEAD_START);
+        assert!(first_success(2, ask).await.is_err());
     }
 
     /// Plays one of the brokers at these ports. It names a leader and an epoch for the only partition, and finds every
