@@ -226,6 +226,8 @@ def snapshots(run, rng):
                  CREATE MATERIALIZED VIEW sliced AS SELECT id % {slices} AS slice, min(seq) AS low, max(seq) AS high FROM stock GROUP BY 1;
                  CREATE MATERIALIZED VIEW lately AS SELECT n FROM brief WHERE at > now() - INTERVAL '3 seconds'""")
     run.must(f"INSERT INTO stock SELECT n, 0, repeat(md5(n::text), 12) FROM generate_series(0, {size - 1}) n; INSERT INTO counter VALUES (0, 0)")
+    for via in cluster.named("g"):  # A new connection may read an epoch from before these rows, until its gateway has shown them.
+        cluster.run("SELECT * FROM sliced, counter", via=via)
     seq_of = lambda key, newest: max(0, newest - (newest - key) % slices)  # Batch s rewrites the slice s % slices.
     numbers = itertools.count()
 
