@@ -1,5 +1,6 @@
 //! A process has one swap file, so each test runs in a process of its own.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io::{IoSlice, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -64,8 +65,12 @@ fn is_pattern(bytes: &[u8]) -> bool {
 }
 
 fn peak_mib() -> usize {
+    status_mib("VmHWM:")
+}
+
+fn status_mib(field: &str) -> usize {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    let kib = status.lines().find_map(|line| line.strip_prefix(field)?.trim().strip_suffix(" kB"));
     kib.unwrap().parse::<usize>().unwrap() >> 10
 }
 
@@ -178,6 +183,38 @@ fn pages_return_to_memory_if_their_disk_space_is_needed() {
             thread::sleep(std::time::Duration::from_millis(10));
         }
         assert!(is_pattern(&bytes));
+    }));
+}
+
+#[test]
+fn limited_address_space_passes_memory_never_since_a_smaller_arena_is_taken() {
+    let limit_address_space = || {
+        let bytes = (status_mib("VmSize:") + 3072) as u64 * MIB as u64;
+        // SAFETY: the call only reads the limit.
+        assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_AS, &libc::rlimit { rlim_cur: bytes, rlim_max: bytes }) }, 0);
+        tempfile::tempfile().unwrap()
+    };
+    assert_passes(&swapping_to(limit_address_space, |_| {
+        assert!(is_pattern(&pattern(2 * LARGE_BYTES)));
+        assert!(peak_mib() < 96, "{} MiB", peak_mib());
+    }));
+}
+
+/// The heap is not allocated from any more, and so has no occasion of its own to give its free pages back.
+#[test]
+fn restart_on_full_disk_passes_memory_never_since_free_pages_are_given_back() {
+    let blocks = Cell::new(Vec::new());
+    let fill_heap = || {
+        blocks.set((0..2000).map(|_| vec![1_u8; 100_000]).collect());
+        tempfile::tempfile().unwrap()
+    };
+    assert_passes(&swapping_to(fill_heap, |_| {
+        drop(blocks.take());
+        let is_given_back = (0..1200).any(|_| {
+            thread::sleep(std::time::Duration::from_millis(50));
+            status_mib("RssAnon:") < 64
+        });
+        assert!(is_given_back, "{} MiB", status_mib("RssAnon:"));
     }));
 }
 

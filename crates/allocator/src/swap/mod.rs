@@ -9,11 +9,13 @@
 
 mod pager;
 mod ranges;
+mod stall;
 #[cfg(all(target_env = "gnu", not(target_feature = "crt-static")))]
 mod system_calls;
 mod thrashing;
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -22,7 +24,7 @@ use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering::Relaxed}
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use self::pager::{ARENA_BYTES, BLOCK_BYTES, PAGE_BYTES, Pager};
+use self::pager::{BLOCK_BYTES, PAGE_BYTES, Pager};
 use self::ranges::Ranges;
 use self::thrashing::Thrashing;
 
@@ -35,6 +37,11 @@ const ALIGNMENT: usize = 128;
 const REVIEW_BYTES: usize = 1 << 20;
 /// So much of the arena may be resident however large the heap is, or no work would get done.
 const RESIDENT_BYTES_MIN: usize = 24 << 20;
+/// Until the next measurement, which may come late on a busy machine, the heap's allocations and the arena may each take one
+/// in so many parts of the free memory. The last part is for the heap's overhead.
+const FREE_MEMORY_PARTS: usize = 3;
+/// [`Swap::tend`] evicts this much more than it must, so that the threads which miss a page seldom have to.
+const EVICTED_AHEAD_BYTES: usize = 6 << 20;
 /// How often [`Swap::tend`] wants to be called while the process is near its limit, and otherwise.
 const BUSY_INTERVAL: Duration = Duration::from_millis(5);
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -53,6 +60,8 @@ static HEAP_BYTES: [Counter; 32] = [const { Counter(AtomicIsize::new(0)) }; 32];
 /// What that sum may be: the limit, less all else that the heap was last seen to take.
 static HEAP_BYTES_MAX: AtomicIsize = AtomicIsize::new(isize::MAX);
 static IS_HEAP_FULL: AtomicBool = AtomicBool::new(false);
+/// How often the threads have been asked to give the heap's free memory back to the kernel.
+static PURGES: AtomicUsize = AtomicUsize::new(0);
 /// Is set once a function of `system_calls` has been called in place of the C library's.
 static ARE_SYSTEM_CALLS_WRAPPED: AtomicBool = AtomicBool::new(false);
 
@@ -76,6 +85,20 @@ fn count_heap_bytes(change: isize) {
     let before = HEAP_BYTES[COUNTER.with(|counter| *counter)].0.fetch_add(change, Relaxed);
     if before.div_euclid(REVIEW_BYTES as isize) != (before + change).div_euclid(REVIEW_BYTES as isize) {
         review_heap();
+        purge_if_asked();
+    }
+}
+
+/// mimalloc gives free memory back only in the course of allocating, and each thread only its own. A full heap is not
+/// allocated from, so without this it would stay full of free pages for good.
+fn purge_if_asked() {
+    thread_local! {
+        static DONE: Cell<usize> = const { Cell::new(0) };
+    }
+    let asked = PURGES.load(Relaxed);
+    if DONE.replace(asked) != asked {
+        // SAFETY: the call has no preconditions.
+        unsafe { libmimalloc_sys::mi_collect(true) };
     }
 }
 
@@ -102,10 +125,11 @@ fn offset_of(pointer: *mut u8) -> Option<usize> {
 
 #[cold]
 fn allocate_in_arena(layout: Layout) -> Option<*mut u8> {
+    purge_if_asked();
     let pager = Pager::get().filter(|_| layout.align() <= ALIGNMENT)?;
     let (mut ranges, bytes) = (ranges(), layout.size().next_multiple_of(ALIGNMENT));
     // SAFETY: the lock is held.
-    let arena = unsafe { pager.map_arena() }?;
+    let arena = unsafe { pager.map_arena(|arena_bytes| ranges.free(0..arena_bytes)) }?;
     let offset = ranges.allocate(bytes)?;
     // SAFETY: the lock is held, and the ranges are within the arena.
     unsafe { pager.extend_to(offset + bytes) };
@@ -244,7 +268,6 @@ impl Swap {
             return Err(io::Error::other("the program must be linked dynamically with the GNU C library"));
         }
         let pager = Pager::install(file, note_time)?;
-        ranges().free(0..ARENA_BYTES);
         let now = Instant::now();
         Ok(Swap {
             pager,
@@ -261,6 +284,12 @@ impl Swap {
     /// misses a page, and other threads make the room for that.
     pub fn favor_this_thread(&self) {
         pager::IS_FAVORED.set(true);
+    }
+
+    /// For how long the swap file has been waited for, and has done next to nothing. Ask several times a second, on a thread
+    /// other than the one that calls [`Swap::tend`], which waits for the file too.
+    pub fn stalled_for() -> Duration {
+        Pager::get().map_or(Duration::ZERO, |pager| pager.disk_calls.stalled_for(Instant::now()))
     }
 
     /// The process's resident memory: all of it, and the part that is of files such as the program.
@@ -300,22 +329,30 @@ impl Swap {
         // Small allocations, stacks, and free pages that the heap has not given back.
         let overhead = (other_bytes.saturating_sub(file_bytes) as isize - heap_bytes()).max(0);
         let heap_bytes_max = self.limits.heap_bytes.min(isize::MAX as u64) as isize - overhead;
-        HEAP_BYTES_MAX.store(if pager.has_disk_room() { heap_bytes_max } else { isize::MAX }, Relaxed);
-        review_heap();
-        // The heap may fill up before the next call, so the arena gets none of what it has to spare.
+        // The arena leaves the heap some of what that has to spare.
         let spare_bytes = heap_bytes_max.saturating_sub(heap_bytes()).clamp(0, NEAR_LIMIT_BYTES as isize) as usize;
         let room = (self.limits.resident_bytes as usize).saturating_sub(other_bytes + spare_bytes);
         let room = room.max(RESIDENT_BYTES_MIN);
+        let growth_bytes = (self.limits.resident_bytes as usize).saturating_sub(all_bytes) / FREE_MEMORY_PARTS;
+        let heap_bytes_max = heap_bytes_max.min(heap_bytes().saturating_add_unsigned(growth_bytes));
+        HEAP_BYTES_MAX.store(if pager.has_disk_room() { heap_bytes_max } else { isize::MAX }, Relaxed);
+        review_heap();
         let usage = thrashing::Usage {
             misses: pager.misses.swap(0, Relaxed),
             new_pages: pager.new_pages.swap(0, Relaxed),
             stored_pages: pager.disk_bytes.load(Relaxed) / PAGE_BYTES,
             excess_bytes: arena_bytes.saturating_sub(room),
         };
-        pager.resident_bytes_max.store(room.saturating_add(self.thrashing.extra_bytes(Instant::now(), usage)), Relaxed);
-        pager.make_room();
+        let extra_bytes = self.thrashing.extra_bytes(Instant::now(), usage);
+        let room = room.min(arena_bytes + growth_bytes.max(RESIDENT_BYTES_MIN));
+        pager.resident_bytes_max.store(room.saturating_add(extra_bytes), Relaxed);
+        pager.make_room(EVICTED_AHEAD_BYTES);
         self.tidy();
         let is_near_limit = (all_bytes + NEAR_LIMIT_BYTES) as u64 > self.limits.resident_bytes;
+        if is_near_limit {
+            PURGES.fetch_add(1, Relaxed);
+            purge_if_asked();
+        }
         Ok(if is_near_limit { BUSY_INTERVAL } else { IDLE_INTERVAL })
     }
 

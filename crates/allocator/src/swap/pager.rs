@@ -23,16 +23,19 @@ use std::{io, mem, ptr, slice};
 
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::stall::DiskCalls;
 use super::thrashing;
 
 /// It has fewer blocks than [`RUNS_MAX`], so that all of it can be resident. Otherwise thrashing might never end.
-pub const ARENA_BYTES: usize = 8 << 30;
+const ARENA_BYTES_MAX: usize = 8 << 30;
+/// Under a limit on the address space, the arena is halved until it leaves as much again for the heap, down to this size.
+const ARENA_BYTES_MIN: usize = 128 << 20;
 pub const PAGE_BYTES: usize = 8 << 10;
 const BLOCK_PAGES: usize = u64::BITS as usize;
 pub const BLOCK_BYTES: usize = BLOCK_PAGES * PAGE_BYTES;
 /// Each run of pages that is brought in can add two mappings, and Linux allows a process 65,530.
 const RUNS_MAX: usize = 20_000;
-const _: () = assert!(ARENA_BYTES / BLOCK_BYTES < RUNS_MAX);
+const _: () = assert!(ARENA_BYTES_MAX / BLOCK_BYTES < RUNS_MAX);
 /// With this much memory to spare, a whole block is brought in at once. That also makes fewer runs, if those are scarce.
 const AMPLE_BYTES: usize = 16 << 20;
 /// A favored thread leaves eviction to the others, unless they are this far behind.
@@ -42,7 +45,7 @@ const SIGNAL_TIME: Duration = Duration::from_micros(10);
 /// A thread that has lost a page ends the process itself, unless somebody else has done so within this many seconds.
 const LOSS_SECONDS: u32 = 5;
 
-/// No pointer is within [`ARENA_BYTES`] of this.
+/// No pointer is within [`ARENA_BYTES_MAX`] of this.
 const UNMAPPED: usize = 1 << 63;
 
 static PAGER: OnceLock<Pager> = OnceLock::new();
@@ -54,8 +57,10 @@ thread_local! {
 
 pub struct Pager {
     file: File,
+    pub disk_calls: DiskCalls,
     /// Its address, which is [`UNMAPPED`] until it is first used. So a limit on the address space matters only then.
     arena: AtomicUsize,
+    arena_bytes: AtomicUsize,
     /// The address of an array with a `Mutex<Block>` for each block, of which the first `block_count` are initialized.
     blocks: AtomicUsize,
     block_count: AtomicUsize,
@@ -177,7 +182,9 @@ impl Pager {
         unsafe { libc::sigaction(libc::SIGSEGV, ptr::null(), &raw mut previous_handler) };
         let pager = Pager {
             file,
+            disk_calls: DiskCalls::default(),
             arena: UNMAPPED.into(),
+            arena_bytes: 0.into(),
             blocks: UNMAPPED.into(),
             block_count: 0.into(),
             clock_hand: 0.into(),
@@ -211,19 +218,25 @@ impl Pager {
         self.arena.load(Acquire)
     }
 
-    /// Returns the arena's address, unless the system refuses the address space.
+    /// Returns the arena's address, unless the system refuses the address space. The call that maps it tells `on_mapped` its size.
     ///
     /// # Safety
     /// No other thread may call it at the same time.
-    pub unsafe fn map_arena(&self) -> Option<usize> {
+    pub unsafe fn map_arena(&self, on_mapped: impl FnOnce(usize)) -> Option<usize> {
         // SAFETY: the kernel chooses addresses that are not in use.
         let reserve = |bytes, access| unsafe { map(0, bytes, access, 0) }.ok();
         if self.blocks.load(Relaxed) == UNMAPPED {
-            let bytes = ARENA_BYTES / BLOCK_BYTES * size_of::<Mutex<Block>>();
+            let bytes = ARENA_BYTES_MAX / BLOCK_BYTES * size_of::<Mutex<Block>>();
             self.blocks.store(reserve(bytes, libc::PROT_READ | libc::PROT_WRITE)?, Relaxed);
         }
         if self.arena() == UNMAPPED {
-            self.arena.store(reserve(ARENA_BYTES, libc::PROT_NONE)?, Release);
+            let mut sizes = (ARENA_BYTES_MIN.ilog2()..=ARENA_BYTES_MAX.ilog2()).rev().map(|bits| 1 << bits);
+            let (arena, bytes) = sizes.find_map(|bytes| Some((reserve(2 * bytes, libc::PROT_NONE)?, bytes)))?;
+            // SAFETY: that half has just been mapped, and is not used.
+            unsafe { libc::munmap((arena + bytes) as *mut c_void, bytes) };
+            self.arena_bytes.store(bytes, Relaxed);
+            self.arena.store(arena, Release);
+            on_mapped(bytes);
         }
         Some(self.arena())
     }
@@ -231,7 +244,7 @@ impl Pager {
     /// Where in the arena an address is, if it is there.
     #[inline]
     pub fn offset_of(&self, address: usize) -> Option<usize> {
-        Some(address.wrapping_sub(self.arena())).filter(|offset| *offset < ARENA_BYTES)
+        Some(address.wrapping_sub(self.arena())).filter(|offset| *offset < self.arena_bytes.load(Relaxed))
     }
 
     pub fn block_count(&self) -> usize {
@@ -272,8 +285,9 @@ impl Pager {
         self.resident_bytes.load(Relaxed) + AMPLE_BYTES <= self.resident_bytes_max.load(Relaxed)
     }
 
-    fn is_over_limits(&self) -> bool {
-        self.resident_bytes.load(Relaxed) > self.resident_bytes_max.load(Relaxed) || self.runs.load(Relaxed) > RUNS_MAX
+    fn is_over_limits(&self, spare_bytes: usize) -> bool {
+        self.resident_bytes.load(Relaxed) + spare_bytes > self.resident_bytes_max.load(Relaxed)
+            || self.runs.load(Relaxed) > RUNS_MAX
     }
 
     /// `others` is the number of other threads that are being served.
@@ -282,7 +296,7 @@ impl Pager {
         let is_favored = IS_FAVORED.get();
         let excess_bytes = self.resident_bytes.load(Relaxed).saturating_sub(self.resident_bytes_max.load(Relaxed));
         let may_leave_eviction = is_favored && excess_bytes < FAVOR_BYTES && self.runs.load(Relaxed) <= RUNS_MAX;
-        let has_room = may_leave_eviction || self.make_room();
+        let has_room = may_leave_eviction || self.make_room(0);
         let earlier_block = (page == 0 && number > 0).then(|| self.lock(number - 1).resident);
         let mut block = self.lock(number);
         if block.resident & (1 << page) != 0 {
@@ -364,7 +378,11 @@ impl Pager {
         let (offset, bytes) = (number * BLOCK_BYTES + pages.start * PAGE_BYTES, pages.len() * PAGE_BYTES);
         let mut done = 0;
         while done < bytes {
-            match unsafe { libc::syscall(call, self.file.as_raw_fd(), address + done, bytes - done, offset + done) } {
+            let file = self.file.as_raw_fd();
+            match self
+                .disk_calls
+                .during(|| unsafe { libc::syscall(call, file, address + done, bytes - done, offset + done) })
+            {
                 count @ 1.. => done += count as usize,
                 -1 if io::Error::last_os_error().raw_os_error() == Some(libc::EINTR) => {}
                 _ => return false,
@@ -379,11 +397,11 @@ impl Pager {
             && !self.has_failed_to_write.load(Relaxed)
     }
 
-    /// Evicts blocks until the resident ones are within the limits, and says whether the disk has allowed that.
-    pub fn make_room(&self) -> bool {
+    /// Evicts blocks until the resident ones are within the limits by so much, and says whether the disk has allowed that.
+    pub fn make_room(&self, spare_bytes: usize) -> bool {
         let count = self.block_count();
         for _ in 0..2 * count {
-            if !self.is_over_limits() {
+            if !self.is_over_limits(spare_bytes) {
                 break;
             } else if !self.has_disk_room() {
                 return false;
@@ -473,7 +491,9 @@ impl Pager {
         self.disk_bytes.fetch_sub(BLOCK_BYTES, Relaxed);
         let (mode, offset) = (libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE, number * BLOCK_BYTES);
         // SAFETY: nothing refers to that part of the file. If the call fails, the space stays taken until it is used again.
-        unsafe { libc::fallocate(self.file.as_raw_fd(), mode, offset as libc::off_t, BLOCK_BYTES as libc::off_t) };
+        self.disk_calls.during(|| unsafe {
+            libc::fallocate(self.file.as_raw_fd(), mode, offset as libc::off_t, BLOCK_BYTES as libc::off_t)
+        });
     }
 }
 
@@ -487,7 +507,7 @@ mod tests {
         let pager = Pager::install(tempfile::tempfile().unwrap(), |_| ()).unwrap();
         // SAFETY: no other test has a pager.
         unsafe {
-            pager.map_arena().unwrap();
+            pager.map_arena(drop).unwrap();
             pager.extend_to(2 * BLOCK_BYTES);
         }
         pager.resident_bytes_max.store(usize::MAX, Relaxed);

@@ -144,6 +144,11 @@ impl DiskCache {
         self.folder.anonymous_file()
     }
 
+    /// Has the disk count as hung also by what `stalled_for` says of such a file.
+    pub fn report_stalls_of(&self, stalled_for: fn() -> Duration) {
+        self.disk_waits.include(stalled_for);
+    }
+
     /// The disk space that is free, and that the cache's size allows beside the sorted runs.
     pub fn room(&self) -> u64 {
         self.folder.room()

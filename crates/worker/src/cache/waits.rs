@@ -15,6 +15,8 @@ pub struct Waits(Mutex<Tally>);
 struct Tally {
     /// When each unfinished call began.
     unfinished: Vec<Instant>,
+    /// Gives the same for the calls that do not pass through here, as an age.
+    other_calls: Option<fn() -> Duration>,
     /// These three fade with time.
     waited_seconds: f32,
     blocks: f32,
@@ -60,6 +62,10 @@ impl Waits {
         call()
     }
 
+    pub fn include(&self, other_calls: fn() -> Duration) {
+        self.tally().other_calls = Some(other_calls);
+    }
+
     pub fn report(&self, now: Instant) -> Report {
         let mut tally = self.tally();
         let elapsed = now - tally.reported.replace(now).unwrap_or(now);
@@ -68,8 +74,9 @@ impl Waits {
         let kept = 0.5_f32.powf(elapsed.div_duration_f32(HALF_LIFE));
         (tally.waited_seconds, tally.blocks) = (waited_seconds * kept, blocks * kept);
         tally.elapsed_seconds *= kept;
+        let ages = tally.unfinished.iter().map(|since| now - *since).chain(tally.other_calls.map(|age| age()));
         Report {
-            longest: tally.unfinished.iter().map(|since| now - *since).max().unwrap_or_default(),
+            longest: ages.max().unwrap_or_default(),
             share: (waited_seconds / elapsed_seconds.max(HALF_LIFE.as_secs_f32())).min(1.0),
             per_block: (blocks >= BLOCKS_MIN).then(|| Duration::from_secs_f32(waited_seconds / blocks)),
         }
@@ -85,5 +92,12 @@ mod tests {
         let (waits, minute) = (Waits::default(), Duration::from_secs(60));
         waits.during(1, || assert!(waits.report(Instant::now() + minute).longest >= minute));
         assert_eq!(waits.report(Instant::now() + minute).longest, Duration::ZERO);
+    }
+
+    #[test]
+    fn hung_swap_file_is_reported() {
+        let waits = Waits::default();
+        waits.include(|| Duration::from_secs(9));
+        assert_eq!(waits.report(Instant::now()).longest, Duration::from_secs(9));
     }
 }
