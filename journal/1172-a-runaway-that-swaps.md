@@ -1,6 +1,6 @@
 # 1172: A runaway that swaps is found late
 
-This bug is open (`swapping_runaway_holds_up_pool`).
+This bug (`swapping_runaway_holds_up_pool`) was fixed in [1481](1481-threads-take-turns-when-memory-is-short.md).
 
 **How it shows.** The runaway of `spread_runaway_passes_memory` is stopped after 12 to 57 s, and its pool waits meanwhile. Without a swap file it is stopped after 4 s, but takes a worker of 256MiB to 1.8 GB.
 

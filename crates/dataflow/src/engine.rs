@@ -146,6 +146,7 @@ impl Dataflow {
             }
             step
         });
+        self.awaited_cpu_time += limits.as_ref().map_or(Duration::ZERO, |limits| limits.take_cpu_time_in_turns());
         // The first halt is the one that is reported, and it must be the cause of the others.
         steps.sort_by_key(|step| matches!(step, Err(Halt::Interrupted)));
         let step = join_steps(steps);

@@ -8,6 +8,7 @@
 //! - [`Credit`] raises the limits for work that is in proportion to the rows that an epoch reads.
 //! - [`pace`] tells a view that is getting through costly rows from one that spins.
 //! - [`pairs`] says which of the views that share a join have caused its cost.
+//! - The lanes take [`turns`] in a level that does not fit in memory.
 //! - [`Wiring`] says which views or which table a site works for.
 
 mod abort;
@@ -15,6 +16,7 @@ mod credit;
 mod pace;
 mod pairs;
 mod supervisor;
+mod turns;
 mod watchdog;
 mod wiring;
 
@@ -77,6 +79,7 @@ pub struct Limits {
     /// The bytes that the lanes together have allocated in the running level, and the part of those that has no credit.
     allocated: AtomicI64,
     unearned: AtomicI64,
+    turns: turns::Turns,
     /// The generation has ended, or a lane has halted, so the running level is of no use.
     pub interrupted: AtomicBool,
     /// Until the watchdog passes it on.

@@ -20,6 +20,7 @@ use freshet_scalar::Program;
 use super::credit::CostlyViews;
 use super::pace::{self, Texts};
 use super::pairs::{self, Heaviest, PairSample, Use};
+use super::turns::Turn;
 use super::{Credit, Limits, Probe, Site, Wiring, abort, lock, watchdog};
 use crate::circuit::{TOO_SLOW, broken};
 
@@ -130,6 +131,7 @@ struct Supervisor {
     reviewed_bytes: i64,
     /// The level has been seen to take more than its room, which brings one review forward.
     has_passed_room: bool,
+    turn: Option<Turn>,
     /// The views that had taken the most CPU time at the last review, if that was long and no exploding join's doing.
     slowest: Option<(Culprit, Duration)>,
     /// For the joins that have been judged, what [`Wiring::wanted_pairs`] and [`Wiring::narrower`] gave.
@@ -182,6 +184,7 @@ pub fn supervise<T>(
         unearned_bytes: 0,
         reviewed_bytes: 0,
         has_passed_room: false,
+        turn: None,
         slowest: None,
         wanted_pairs: RefCell::default(),
         narrower: RefCell::default(),
@@ -221,6 +224,9 @@ impl Supervisor {
         let growth = i64::try_from(allocated).unwrap_or(i64::MAX).min(1 << 50) - self.allocated;
         if growth.abs() >= CHARGE_BYTES_MIN {
             self.charge_memory(growth)?;
+            if growth > 0 && self.turn.is_none() {
+                self.turn = Turn::wait_if_needed(&self.limits)?;
+            }
         }
         if self.probe.uncharged.load(Relaxed) > 0 {
             self.charge_cpu()?;

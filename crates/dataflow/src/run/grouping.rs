@@ -9,6 +9,9 @@ use super::Run;
 
 /// About how large a group is. A table or a sink needs many times this much while it works on one.
 pub const GROUP_BYTES: usize = 4 << 20;
+/// An operator that takes all its records at once gets them group after group if they have more bytes than this. It then
+/// works on the state of a few vnodes at a time, and does not thrash the swap file.
+pub const UNORDERED_BYTES_MAX: usize = 16 << 20;
 /// More groups would make copying into them slow.
 const GROUPS_MAX: usize = 256;
 

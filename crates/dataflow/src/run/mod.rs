@@ -21,7 +21,7 @@ use freshet_scalar::Error;
 use freshet_state::State;
 
 pub use self::flight::Flight;
-use self::grouping::GROUP_BYTES;
+use self::grouping::{GROUP_BYTES, UNORDERED_BYTES_MAX};
 pub use self::limits::Room;
 use self::steps::JoinSteps;
 use crate::blame::Probe;
@@ -116,16 +116,18 @@ impl<'a> Run<'a> {
             let (node, followed_table) = (this.node, this.history.filter(|_| this.owner.is_some()));
             self.is_table_receiving = this.owner.is_some();
             // Any other operator must get all of an epoch's records in one call.
-            let is_grouped = bytes > GROUP_BYTES && (this.owner.is_some() || this.view.is_some());
+            let takes_parts = this.owner.is_some() || this.view.is_some();
             self.timed(vertex, |this| {
-                if !is_grouped {
+                if bytes <= if takes_parts { GROUP_BYTES } else { UNORDERED_BYTES_MAX } {
                     records.clear();
                     runs().try_for_each(|run| this.read_records(run, &mut records))?;
                     this.receive(vertex, &mut records, state, history, &mut watermarks)?;
                 } else {
-                    for group in this.group_by_vnode(&runs().collect::<Vec<_>>())? {
+                    let mut groups = this.group_by_vnode(&runs().collect::<Vec<_>>())?;
+                    while !groups.is_empty() {
+                        let part: Vec<_> = groups.drain(..if takes_parts { 1 } else { groups.len() }).collect();
                         let mut records = Vec::new();
-                        this.read_records(Records::new(&group), &mut records)?;
+                        part.iter().try_for_each(|group| this.read_records(Records::new(group), &mut records))?;
                         this.receive(vertex, &mut records, state, history, &mut watermarks)?;
                     }
                 }

@@ -467,7 +467,7 @@ async fn a_window_whose_results_grow_with_its_frame_is_stopped_before_it_kills_a
 
 /// No thread sees more than a small part of what it allocates.
 #[tokio::test]
-async fn a_runaway_that_is_spread_over_many_threads_is_stopped() {
+async fn a_runaway_that_is_spread_over_many_threads_is_stopped_within_the_budget() {
     let mut scene = Scene::with_threads(1, 32, "256MiB", "4GiB", "1h").await;
     scene
         .run(
@@ -475,8 +475,11 @@ async fn a_runaway_that_is_spread_over_many_threads_is_stopped() {
              CREATE MATERIALIZED VIEW stories AS SELECT string_agg(body, '') OVER (PARTITION BY part ORDER BY id) FROM t",
         )
         .await;
-    scene.run("INSERT INTO t SELECT n % 128, n, repeat('x', 200) FROM generate_series(1, 128000) n").await;
-    assert_eq!(scene.stops().await, ["stories out_of_memory"]);
+    within_budget(scene.cluster.process_id("w1").unwrap(), 256, async {
+        scene.run("INSERT INTO t SELECT n % 128, n, repeat('x', 200) FROM generate_series(1, 128000) n").await;
+        assert_eq!(scene.stops().await, ["stories out_of_memory"]);
+    })
+    .await;
 }
 
 /// The workers believe that they have far more memory than the kernel lets them have.

@@ -33,22 +33,27 @@ pub struct Visits {
 /// Whether the changes to the two sides have [`SQUARE_PAIRS_MIN`] pairs with equal keys among themselves, even without the
 /// [`StepSize::other_rows`], which could have come in another epoch.
 pub fn is_square(left: &[Change], right: &[Change], other_rows: usize) -> bool {
-    let pairs = |counts: &[usize; 2]| counts.iter().map(|count| count.saturating_sub(other_rows)).product::<usize>();
-    count_by_key(left, right).values().map(pairs).sum::<usize>() >= SQUARE_PAIRS_MIN
+    let pairs = |counts: [usize; 2]| counts.iter().map(|count| count.saturating_sub(other_rows)).product::<usize>();
+    left.len() * right.len() >= SQUARE_PAIRS_MIN
+        && count_by_key(left, right).map(pairs).sum::<usize>() >= SQUARE_PAIRS_MIN
 }
 
-/// For each key of the side with fewer changes, how many that side has and how many the other. A table of all the keys of
-/// a large batch would thrash the swap file.
-fn count_by_key<'a>(left: &'a [Change], right: &'a [Change]) -> HashMap<&'a [u8], [usize; 2], FixedState> {
-    let (fewer, more) = if left.len() <= right.len() { (left, right) } else { (right, left) };
-    let mut counts = HashMap::<&[u8], [usize; 2], FixedState>::default();
-    fewer.iter().for_each(|change| counts.entry(change.key.bytes()).or_default()[0] += 1);
-    for change in more {
-        if let Some(counts) = counts.get_mut(change.key.bytes()) {
-            counts[1] += 1;
-        }
-    }
-    counts
+/// For each key that both sides have, how many changes each has. It sorts the keys' hashes, since a hash table of all the keys
+/// of a large batch would thrash the swap file.
+fn count_by_key(left: &[Change], right: &[Change]) -> impl Iterator<Item = [usize; 2]> {
+    let mut sides = [left, right].map(|changes| {
+        let mut hashes: Vec<u64> = changes.iter().map(|change| key_hash(change.key.bytes())).collect();
+        hashes.sort_unstable();
+        hashes.into_iter().peekable()
+    });
+    let next_key = move || {
+        let hash = *sides[0].peek()?;
+        Some(sides.each_mut().map(|hashes| {
+            while hashes.next_if(|other| *other < hash).is_some() {}
+            std::iter::from_fn(|| hashes.next_if_eq(&hash)).count()
+        }))
+    };
+    std::iter::from_fn(next_key).filter(|[_, right]| *right > 0)
 }
 
 /// A change, and a row that the other side has under its key.
@@ -263,7 +268,7 @@ mod tests {
         let many: Vec<_> =
             keys.iter().map(|key| Change { key: Key::new(Vnode::SHARED, key), row: &[], count: 1 }).collect();
         for counts in [count_by_key(&many, &many[..1]), count_by_key(&many[..1], &many)] {
-            assert_eq!(counts.into_values().collect::<Vec<_>>(), [[1, 1]]);
+            assert_eq!(counts.collect::<Vec<_>>(), [[1, 1]]);
         }
     }
 }

@@ -184,6 +184,24 @@ async fn delete_stops_table_at_most_until_it_is_resumed_and_never_under_a_view_o
     assert_eq!(scene.run("SELECT (SELECT count(*) FROM alone), * FROM v").await, json!([[1, 1]]));
 }
 
+#[tokio::test]
+async fn self_joined_batch_passes_memory_never() {
+    let mut scene = Scene::with_disk(1, "48MiB", "4GiB", "1h").await;
+    scene
+        .run(
+            "CREATE TABLE pings (kind INT) WITH (retention = '1 hour'); CREATE TABLE styles (kind INT PRIMARY KEY, size INT);
+             CREATE MATERIALIZED VIEW v AS SELECT count(*), count(p.kind) AS pinged
+             FROM styles s JOIN styles t ON s.kind = t.kind + 1 LEFT JOIN pings p ON p.kind = s.size",
+        )
+        .await;
+    let rows: String = (0..3_000_000).map(|kind| format!("{kind},0\n")).collect();
+    within_budget(scene.cluster.process_id("w1").unwrap(), 48, async {
+        scene.send("styles", format!("kind,size\n{rows}"), WAIT_MAX).await.unwrap();
+        assert_eq!(scene.run("SELECT * FROM v").await, json!([[2_999_999, 0]]));
+    })
+    .await;
+}
+
 /// The view is over a retention, so it could not be built again.
 #[tokio::test]
 async fn a_spoiled_swap_file_changes_no_answer_and_stops_no_view() {

@@ -1,0 +1,98 @@
+//! Lets one lane at a time go on with a level that has outgrown its memory.
+//!
+//! What such a level allocates goes to the swap file. Many lanes would evict each other's pages, and wait for each other in
+//! the kernel. A runaway would also fill the credit of every lane before any of them had proof against it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_protocol::engine::Halt;
+
+use super::{Limits, thread_cpu_time};
+
+/// How often a lane that waits looks whether it may go on.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub struct Turns {
+    is_taken: AtomicBool,
+    cpu_nanos: AtomicU64,
+}
+
+/// A lane keeps it until its run ends. No lane waits for another in any other way, so each gets it in the end.
+pub struct Turn {
+    limits: Arc<Limits>,
+    /// By the thread's CPU clock.
+    began: Duration,
+}
+
+impl Turn {
+    /// Waits for the turn. It gives none if the level fits in its room.
+    pub fn wait_if_needed(limits: &Arc<Limits>) -> Result<Option<Turn>, Halt> {
+        while limits.allocated.load(Relaxed).max(0) as u64 > limits.memory_room.load(Relaxed) {
+            if limits.interrupted.load(Relaxed) {
+                return Err(Halt::Interrupted);
+            } else if !limits.turns.is_taken.swap(true, Relaxed) {
+                return Ok(Some(Turn { limits: limits.clone(), began: thread_cpu_time() }));
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(None)
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let turns = &self.limits.turns;
+        turns.cpu_nanos.fetch_add(thread_cpu_time().saturating_sub(self.began).as_nanos() as u64, Relaxed);
+        turns.is_taken.store(false, Relaxed);
+    }
+}
+
+impl Limits {
+    /// The CPU time of the turns since the last call. Having waited for it is no sign of a slow processor.
+    pub fn take_cpu_time_in_turns(&self) -> Duration {
+        Duration::from_nanos(self.turns.cpu_nanos.swap(0, Relaxed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn swapping_runaway_holds_up_pool_no_longer_since_one_lane_goes_on_at_a_time() {
+        let limits = Arc::new(Limits::new(Duration::ZERO, 32));
+        let gets_turn_after = |event: &mut dyn FnMut()| {
+            limits.allocated.store(101, Relaxed);
+            std::thread::scope(|scope| {
+                let lane = scope.spawn(|| Turn::wait_if_needed(&limits).ok().map(|turn| turn.is_some()));
+                std::thread::sleep(2 * POLL_INTERVAL);
+                assert!(!lane.is_finished());
+                event();
+                lane.join().unwrap()
+            })
+        };
+        limits.begin_level(100, None);
+        assert!(matches!(Turn::wait_if_needed(&limits), Ok(None)));
+        limits.allocated.store(101, Relaxed);
+        let mut first = Turn::wait_if_needed(&limits).ok();
+        assert_eq!(gets_turn_after(&mut || limits.allocated.store(100, Relaxed)), Some(false));
+        assert_eq!(gets_turn_after(&mut || limits.interrupted.store(true, Relaxed)), None);
+        limits.interrupted.store(false, Relaxed);
+        assert_eq!(gets_turn_after(&mut || first = None), Some(true));
+    }
+
+    #[test]
+    fn the_time_of_all_turns_is_added_up() {
+        let (limits, turn_time) = (Arc::new(Limits::new(Duration::ZERO, 2)), Duration::from_millis(1));
+        limits.allocated.store(1, Relaxed);
+        for _ in 0..2 {
+            let (_turn, began) = (Turn::wait_if_needed(&limits), thread_cpu_time());
+            while thread_cpu_time() < began + turn_time {}
+        }
+        assert!(limits.take_cpu_time_in_turns() >= 2 * turn_time);
+        assert_eq!(limits.take_cpu_time_in_turns(), Duration::ZERO);
+    }
+}
