@@ -7,6 +7,7 @@ Cases: `workers.swapping_runaway_holds_up_pool` and `workers.spread_runaway_pass
 **Cause.** The threads evicted each other's pages, until the guard against thrashing raised the limit. And each thread has credit for its own rows, so all of them used that up before one had proof.
 
 **Fix.** Once a stage has passed its room, a thread that allocates more waits for its turn, and keeps that until it has finished the stage. No limit on views has changed.
+The CPU time of the turns counts as the stage's own, so that the leader does not take the waiting for a slow processor.
 The thread that tends the swap file evicts 6 MiB ahead of need. With [1480](1480-a-full-heap-kept-its-free-pages.md), the worker peaks at 433 MiB, where 456 are allowed.
 
 | Threads at a time | The whole case, three runs on four busy cores |

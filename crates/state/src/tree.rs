@@ -12,6 +12,9 @@ use crate::run::{RUN_BYTES_MAX, Run};
 const LEAF_BYTES: usize = RUN_BYTES_MAX + RUN_BYTES_MAX / 4;
 /// About what a leaf costs beyond its rows: its bound, its place in the tree and its spare capacity.
 const LEAF_OVERHEAD_BYTES: usize = 320;
+/// Rows that begin alike have long bounds, each of which is a small allocation that can't go to the swap file. So a leaf is
+/// not split before it is this many times as long as its bound, of which at most [`RUN_BYTES_MAX`] count.
+const LEAF_BYTES_PER_BOUND_BYTE: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Tree {
@@ -56,7 +59,11 @@ impl Tree {
         Run::write(scratch, row, count);
         self.size = self.size + scratch.len() - place.len();
         let len = leaf.len();
-        leaf.resize(len.max(len + scratch.len() - place.len()), 0);
+        let needed = len.max(len + scratch.len() - place.len());
+        if needed > leaf.capacity() {
+            leaf.reserve_exact(needed - len + len / 4);
+        }
+        leaf.resize(needed, 0);
         leaf.copy_within(place.end..len, place.start + scratch.len());
         leaf[place.start..][..scratch.len()].copy_from_slice(scratch);
         leaf.truncate(len + scratch.len() - place.len());
@@ -64,7 +71,7 @@ impl Tree {
         if leaf.is_empty() {
             let bound = bound.clone();
             self.leaves.remove(&bound);
-        } else if Run(leaf).is_too_long() {
+        } else if Run(leaf).is_too_long() && leaf.len() > LEAF_BYTES_PER_BOUND_BYTE * bound.0.len().min(RUN_BYTES_MAX) {
             // Rows often arrive in order. Cutting before a new last row then leaves full leaves behind.
             let near = if is_last { place.start } else { leaf.len() / 2 };
             let (bound, high) = split(leaf, near);
@@ -126,4 +133,22 @@ fn split(leaf: &mut Vec<u8>, near: usize) -> (SortedBuf, Vec<u8>) {
     leaf.truncate(leaf.len() - high.len());
     leaf.shrink_to(LEAF_BYTES);
     (bound, high)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_sort_passes_memory_never_since_long_bounds_are_few() {
+        let row = |number: u32| [&[b'x'; 150][..], &number.to_be_bytes()].concat();
+        for step in [1, 3571] {
+            let (mut tree, mut scratch) = (Tree::default(), Vec::new());
+            (0..10_000).for_each(|number| _ = tree.add(&row(number * step % 10_000), 1, &mut scratch));
+            let rows = tree.runs(Unbounded, Unbounded).flatten().map(|(row, _)| row.to_vec());
+            assert!(rows.eq((0..10_000).map(row)));
+            let bound_bytes: usize = tree.leaves.keys().map(|bound| bound.0.len()).sum();
+            assert!(bound_bytes < tree.size() / 12, "{bound_bytes} of {}", tree.size());
+        }
+    }
 }

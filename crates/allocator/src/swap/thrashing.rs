@@ -1,7 +1,7 @@
 //! Bounds the time that swapping takes.
 //!
 //! Work that goes over its pages in order reads each a few times. Work that jumps about in more pages than fit, such as a
-//! large sort, misses at nearly every step, and would hold up its pool for many minutes. So misses are allowed in proportion
+//! large hash table, misses at nearly every step, and would hold up its pool for many minutes. So misses are allowed in proportion
 //! to the pages that are used. Beyond that, the limit on resident pages rises until the work gets on.
 
 use std::time::{Duration, Instant};

@@ -49,11 +49,15 @@ impl<'a> Meeting<'a> {
         self.visits[LEFT].is_square = true;
     }
 
-    pub fn apply(&mut self, side: usize, mut changes: Vec<Change>, out: &mut dyn Emit) -> Result<(), OverBudget> {
+    pub fn apply(&mut self, side: usize, changes: Vec<Change>, out: &mut dyn Emit) -> Result<(), OverBudget> {
         if changes.is_empty() {
             return Ok(());
         }
-        let shape = self.shape;
+        let (shape, mut copies) = (self.shape, Vec::new());
+        let mut changes = match self.rows[side] {
+            Kept::Ordered(_) => Change::sorted_if_large(changes, &mut copies),
+            Kept::Unordered(_) => changes,
+        };
         let retracts = !shape.sides[side].append_only && changes.iter().any(|change| change.count < 0);
         if retracts {
             // An update of columns that the join does not read cancels here, instead of redoing all its pairs.

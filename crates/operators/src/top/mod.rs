@@ -137,7 +137,8 @@ impl Top {
     }
 
     fn receive_many(&self, mut index: Index, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let mut changes = records.iter().map(Change::read).collect();
+        let mut copies = Vec::new();
+        let mut changes = Change::sorted_if_large(records.iter().map(Change::read).collect(), &mut copies);
         let mut pending = Pending::default();
         for partitions in Change::by_key(&mut changes).chunks(index.prefetch_keys()) {
             index.prefetch(&partitions.iter().map(|changes| changes[0].key).collect::<Vec<Key>>());

@@ -185,7 +185,8 @@ impl Operator for Window {
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let mut indexes = [0, 1].map(|slot| context.tables.index(slot));
-        let mut changes = records.iter().map(Change::read).collect();
+        let mut copies = Vec::new();
+        let mut changes = Change::sorted_if_large(records.iter().map(Change::read).collect(), &mut copies);
         let mut output = Output { rows: Pending::default(), values: vec![Vec::new(); self.calls.len()] };
         let horizon = self.time.as_ref().and_then(|time| watermark_of(time, 0, context.watermarks));
         let horizon =

@@ -179,7 +179,8 @@ impl Operator for Tiles {
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (mut index, mut stored) = (context.tables.index(0), context.tables.map(0));
-        let (mut changes, mut output) = (records.iter().map(Change::read).collect(), Output::default());
+        let (mut copies, mut output) = (Vec::new(), Output::default());
+        let mut changes = Change::sorted_if_large(records.iter().map(Change::read).collect(), &mut copies);
         for partitions in Change::by_key(&mut changes).chunks(index.prefetch_keys()) {
             let keys: Vec<Key> = partitions.iter().map(|changes| changes[0].key).collect();
             index.prefetch(&keys);

@@ -202,6 +202,30 @@ async fn self_joined_batch_passes_memory_never() {
     .await;
 }
 
+/// A percentile, a window and a join each have all rows under one key.
+#[tokio::test]
+async fn large_sort_passes_memory_never() {
+    for query in [
+        "SELECT count(*) + length(percentile_disc(0.5) WITHIN GROUP (ORDER BY body)) - 182 FROM texts",
+        "SELECT count(before) + 1 FROM (SELECT lag(id) OVER (ORDER BY body) AS before FROM texts) lagged",
+        "SELECT count(*) FROM texts JOIN limits ON limits.part = texts.part AND texts.body < limits.body",
+    ] {
+        let mut scene = Scene::with_disk(1, "32MiB", "8GiB", "1h").await;
+        scene
+            .run(&format!(
+                "CREATE TABLE t (id INT); CREATE TABLE limits (part INT, body TEXT); INSERT INTO limits VALUES (0, 'y');
+                 CREATE MATERIALIZED VIEW v AS
+                 WITH texts AS (SELECT id, id * 0 AS part, repeat('x', 150) || md5(id::text) AS body FROM t) {query}"
+            ))
+            .await;
+        within_budget(scene.cluster.process_id("w1").unwrap(), 32, async {
+            scene.run("INSERT INTO t SELECT generate_series(1, 1000000)").await;
+            assert_eq!(scene.run("SELECT * FROM v").await, json!([[1_000_000]]));
+        })
+        .await;
+    }
+}
+
 /// The view is over a retention, so it could not be built again.
 #[tokio::test]
 async fn a_spoiled_swap_file_changes_no_answer_and_stops_no_view() {
