@@ -388,3 +388,39 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1311](1311-three-sound-views-that-are-stopped.md) Three sound views over a retention that are still stopped
 - [1320](1320-a-flushed-state-fits-a-lone-survivor.md) A flushed state fits a lone survivor
 - [1321](1321-a-trial-counts-only-the-keys-of-a-joins-smaller-side.md) A trial counts only the keys of a join's smaller side
+- [1400](1400-a-stop-keeps-the-views-state.md) A stop keeps the view's state
+- [1401](1401-a-spinner-is-stopped-and-can-be-resumed.md) A spinner is stopped, and `RESUME` gets it through
+- [1420](1420-an-understated-end.md) A Kafka partition was taken for truncated when it was not
+- [1421](1421-a-kafka-client-of-our-own.md) A Kafka client of our own
+- [1440](1440-the-remaining-errors-that-nobody-asked-for.md) The remaining errors that nobody asked for
+- [1441](1441-a-regular-expression-takes-the-longest-match.md) A regular expression takes the longest match
+- [1442](1442-declared-lengths-and-places.md) Declared lengths and places
+- [1443](1443-the-last-digits.md) The last digits of roots, logarithms and printed floats
+- [1460](1460-epochs-numbers-are-never-used-twice.md) An older copy of the store used epochs' numbers again
+- [1461](1461-a-full-store-is-swept.md) A DROP left the store full
+- [1462](1462-a-leader-with-some-slow-reads.md) A leader stayed although many of its requests to the store were slow
+- [1463](1463-retired-markers-filled-a-directory.md) The log's markers slowly filled a directory
+- [1464](1464-a-hung-disk-at-the-start.md) A hung disk at a node's start
+- [1465](1465-an-undo-dropped-copies-of-deleted-rows.md) An undo dropped the copies of deleted rows
+- [1480](1480-a-full-heap-kept-its-free-pages.md) A full heap kept its free pages
+- [1481](1481-threads-take-turns-when-memory-is-short.md) Threads take turns when a stage does not fit
+- [1482](1482-a-large-epoch-goes-vnode-by-vnode.md) A large epoch reaches an operator in the order of its vnodes
+- [1483](1483-the-swap-file-on-a-bad-disk.md) The swap file on a bad disk, and under a limit on the address space
+- [1484](1484-a-large-group-is-sorted-in-runs.md) A very large group is sorted in runs
+- [1500](1500-a-query-that-no-longer-fits-is-in-error.md) A filter or a live query that no longer fits its view is in error
+- [1501](1501-a-live-query-that-stood-still.md) A live query that has stood still is loaded again at its subscriber's epoch
+- [1502](1502-a-jump-of-the-clock-forgets-no-error.md) A jump of the leader's clock forgets no recent error or move
+- [1503](1503-a-wide-row-is-sent-in-pieces.md) A wide row is sent in pieces, and stalled subscribers' chunks are counted
+- [1504](1504-many-subjects-of-one-role.md) Many subjects of one role can't multiply its waiting requests
+- [1505](1505-a-delta-one-view-at-a-time.md) A delta that does not fit is read one view at a time
+- [1520](1520-a-backfill-for-each-pool.md) Each pool has a backfill of its own
+- [1540](1540-a-second-migration-undid-the-first.md) A second migration undid the first
+- [1541](1541-an-undo-dropped-the-only-copy.md) An undo dropped the only copy
+- [1542](1542-a-conflict-told-a-hidden-key.md) A conflict told the key of a hidden row
+- [1543](1543-one-token-took-all-turns-and-seats.md) One token took all turns, all seats or all memory
+- [1544](1544-copy-split-and-skipped-rows.md) COPY split and skipped rows
+- [1545](1545-strangers-delay-tls-connections.md) Strangers delay new TLS connections
+- [1560](1560-a-deposed-kafka-leader-stopped-a-partition.md) A deposed Kafka leader stopped a partition for good
+- [1561](1561-three-things-that-the-new-kafka-client-did-not-read.md) Three things that the new Kafka client did not read
+- [1562](1562-a-silent-broker-delayed-records.md) A silent Kafka broker delayed records of the others
+- [1563](1563-a-drop-frees-nothing-without-the-reserve.md) A DROP frees nothing once others have taken the store's reserve
