@@ -30,7 +30,8 @@ pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch, b
     let Some(errors) = error_changes(&mut lanes[0], &running, after, upto) else { return Reply::TooOld };
     let Some(mut logged) = logged_changes(lanes, &running, after, upto) else { return Reply::TooOld };
     let left_out = leave_out_largest(&mut logged, bytes_max);
-    Reply::Changes { changes: Logged::copy_all(&logged), failures: absent.into_values().collect(), errors, left_out }
+    let Some(changes) = Logged::copy_all(&logged) else { return Reply::TooOld };
+    Reply::Changes { changes, failures: absent.into_values().collect(), errors, left_out }
 }
 
 /// `from` counts the logged bytes that earlier pages have covered.
@@ -51,7 +52,8 @@ pub fn changes_page(lanes: &mut [Lane], view: ViewId, after: Epoch, upto: Epoch,
         }
         start = end;
     }
-    Reply::ChangesPage { changes: Logged::copy_all(&page), next: (position < start).then_some(position) }
+    let Some(changes) = Logged::copy_all(&page) else { return Reply::TooOld };
+    Reply::ChangesPage { changes, next: (position < start).then_some(position) }
 }
 
 pub fn keep_changes(lanes: &mut [Lane], view: ViewId, epoch: Epoch) -> Reply {

@@ -38,7 +38,7 @@ const SMALL_WORKER_SLACK_BYTES: u64 = 96 << 20;
 /// A level's input takes from its room as far as it is larger than this, but leaves it the second amount.
 const UNCOUNTED_INPUT_BYTES: u64 = 32 << 20;
 const LEVEL_ROOM_BYTES_MIN: u64 = 32 << 20;
-/// The views' recent changes can't be spilled. They are cut short when they take more than this fraction of the budget.
+/// The views' recent changes may take this fraction of the budget. Older ones go to the local disk, and into no checkpoint.
 const HISTORY_SHARE: u64 = 5;
 const HISTORY_BYTES_MIN: u64 = 1 << 20;
 

@@ -160,7 +160,7 @@ impl Incremental {
         query.close_epoch()?;
         let (epoch, lane) = (query.epoch, &mut query.lane);
         let parts = lane.history.changes(&ViewSet::from_iter([RESULT]), Epoch(epoch.0 - 1), epoch);
-        let parts = Logged::copy_all(&parts.expect("the last epoch's changes are kept"));
+        let parts = parts.and_then(|parts| Logged::copy_all(&parts)).expect("the last epoch's changes are kept");
         let changes = Changes::net(parts.iter().flat_map(|part| Changes::read(&part.rows)));
         lane.history.clear();
         lane.forget(epoch);

@@ -10,6 +10,8 @@
 //!
 //! So an engine only ever reads runs that a committed checkpoint names, and no restart has to undo one.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use crate::{Extent, Vnode};
@@ -30,6 +32,18 @@ pub trait RunReader: Send + Sync {
     fn is_disk_full(&self) -> bool {
         false
     }
+
+    /// Puts bytes that can be done without on the local disk, until the result is dropped. `None` if there is no room,
+    /// or the disk is slow.
+    fn stash(&self, _bytes: &[u8]) -> Option<Arc<dyn Stashed>> {
+        None
+    }
+}
+
+/// Bytes on the local disk, and nowhere else.
+pub trait Stashed: Send + Sync {
+    /// Blocks for a short time at most. The disk may have spoiled them.
+    fn read(&self) -> Option<Vec<u8>>;
 }
 
 /// Takes the bytes of new runs. All are durable by the time the job's result is used.

@@ -6,15 +6,19 @@
 //! A *floor* is an epoch after which nothing is missing. There is one for all views, raised by age, and one for each
 //! view that has overrun its budget. A whole section carries them, so the next owner is as honest as the last.
 
+mod archive;
 mod sections;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use freshet_protocol::runs::RunReader;
 use freshet_protocol::{Epoch, Timestamp, ViewId, ViewSet, Vnode, results};
 use freshet_rows::varint;
 
+use self::archive::{Archive, Piece};
 use crate::bag::Change;
 
 /// The interface promises 60 s. The rest is for a subscriber who reconnects just in time.
@@ -24,15 +28,17 @@ const AGE_MIN: Duration = Duration::from_secs(1);
 /// For one view. Its changes may all be in one vnode, so each lane may keep this much. Past it the oldest epochs go early,
 /// though none that is not yet in a checkpoint.
 const VIEW_BYTES_MAX: usize = 64 << 20;
+/// The archives may take one in so many of the bytes of [`History::bytes_max`], beyond it, to know where their pieces are.
+const ARCHIVES_SHARE: usize = 4;
 /// A gateway asks again every second for as long as it needs an epoch's changes.
 const RESERVATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct History {
     views: BTreeMap<ViewId, Log>,
-    /// The runs that gateways have yet to read for messages which they have begun, and when that was last said. They stay
+    /// The runs that gateways have yet to read for messages which they have begun. They stay
     /// although their logs move on, but do not follow their vnodes.
-    reserved: BTreeMap<(ViewId, Epoch), (Vec<Bytes>, Timestamp)>,
+    reserved: BTreeMap<(ViewId, Epoch), Reservation>,
     floor: Epoch,
     /// Of the epochs that began here and are above the floor. These times advance like the epochs' own, but never jump.
     times: VecDeque<(Epoch, Timestamp)>,
@@ -49,6 +55,14 @@ pub struct History {
     sizes: Vec<usize>,
     /// For all views together. Past it the views with the most lose their oldest epochs, down to [`AGE_MIN`].
     pub bytes_max: Option<usize>,
+    /// Where those epochs go.
+    pub disk: Option<Arc<dyn RunReader>>,
+}
+
+struct Reservation {
+    pieces: Vec<Piece>,
+    runs: Vec<Bytes>,
+    asked: Timestamp,
 }
 
 #[derive(Default)]
@@ -61,6 +75,8 @@ struct Log {
     floor: Epoch,
     /// The newest epoch that was too large to record. A checkpoint that may hold it must have the floor in every vnode.
     skipped: Epoch,
+    /// It is of use only while it reaches the floor.
+    archive: Option<Archive>,
 }
 
 /// Some of one view's changes in one epoch, as a log holds them.
@@ -68,33 +84,58 @@ struct Log {
 pub struct Logged<'a> {
     pub epoch: Epoch,
     pub view: ViewId,
-    run: &'a [u8],
+    run: Run<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Run<'a> {
+    Held(&'a [u8]),
+    /// A piece's changes from this byte on.
+    Archived(&'a Piece, usize),
 }
 
 impl<'a> Logged<'a> {
-    /// Its size in the log, which is a little more than it takes in a reply.
-    pub fn bytes(&self) -> usize {
-        self.run.len()
+    fn held(view: ViewId, epoch: Epoch, run: &'a [u8]) -> Self {
+        Logged { epoch, view, run: Run::Held(run) }
     }
 
-    /// The changes that begin in a range of its bytes. The range must start where a change begins.
+    fn archived(view: ViewId, piece: &'a Piece) -> Self {
+        Logged { epoch: piece.epoch, view, run: Run::Archived(piece, 0) }
+    }
+
+    /// Its size in the log, which is a little more than it takes in a reply.
+    pub fn bytes(&self) -> usize {
+        match self.run {
+            Run::Held(run) => run.len(),
+            Run::Archived(piece, from) => piece.len - from,
+        }
+    }
+
+    /// The changes that begin in a range of its bytes, or a few more. The range must start where a change begins.
     pub fn part(self, from: usize, bytes: usize) -> Logged<'a> {
-        let (rest, mut len) = (&self.run[from..], 0);
+        let (rest, mut len) = match self.run {
+            Run::Held(run) => (&run[from..], 0),
+            Run::Archived(piece, start) => return Logged { run: Run::Archived(piece, start + from), ..self },
+        };
         for (_, change) in entries(rest) {
             if len >= bytes {
                 break;
             }
             len += size_of::<Vnode>() + change.len();
         }
-        Logged { run: &rest[..len], ..self }
+        Logged { run: Run::Held(&rest[..len]), ..self }
     }
 
-    /// Copies changes for a reply, all into one allocation.
-    pub fn copy_all(logged: &[Logged]) -> Vec<results::Change> {
+    /// Copies changes for a reply, all into one allocation. `None` if the disk has lost some.
+    pub fn copy_all(logged: &[Logged]) -> Option<Vec<results::Change>> {
         let mut rows = BytesMut::with_capacity(logged.iter().map(Logged::bytes).sum());
         let copy = |&Logged { epoch, view, run }: &Logged| {
-            entries(run).for_each(|(_, change)| rows.extend_from_slice(change));
-            results::Change { epoch, view, rows: rows.split().freeze() }
+            let mut append = |run: &[u8]| entries(run).for_each(|(_, change)| rows.extend_from_slice(change));
+            match run {
+                Run::Held(run) => append(run),
+                Run::Archived(piece, from) => append(&piece.read()?[from..]),
+            }
+            Some(results::Change { epoch, view, rows: rows.split().freeze() })
         };
         logged.iter().map(copy).collect()
     }
@@ -117,6 +158,11 @@ fn entries(mut run: &[u8]) -> impl Iterator<Item = (Vnode, &[u8])> {
 }
 
 impl Log {
+    /// The archive, if it has all changes from after this epoch up to the floor.
+    fn archive_after(&self, after: Epoch) -> Option<&Archive> {
+        self.archive.as_ref().filter(|archive| archive.floor <= after && archive.reaches(self.floor))
+    }
+
     fn between(&self, after: Epoch, upto: Epoch) -> impl Iterator<Item = &(Epoch, Bytes)> {
         let newer = self.epochs.iter().rev().take_while(|(epoch, _)| *epoch > after).count();
         self.epochs.range(self.epochs.len() - newer..).take_while(move |(epoch, _)| *epoch <= upto)
@@ -168,16 +214,20 @@ impl History {
         self.merge();
         let is_asked =
             |&&(view, epoch): &&(ViewId, Epoch)| (after.next(), upto) == (epoch, epoch) && views.iter().eq([view]);
-        if let Some((&(view, epoch), (runs, _))) = self.reserved.iter().find(|(key, _)| is_asked(key)) {
-            return Some(runs.iter().map(|run| Logged { epoch, view, run }).collect());
+        if let Some((&(view, epoch), Reservation { pieces, runs, .. })) =
+            self.reserved.iter().find(|(key, _)| is_asked(key))
+        {
+            let archived = pieces.iter().map(|piece| Logged::archived(view, piece));
+            return Some(archived.chain(runs.iter().map(|run| Logged::held(view, epoch, run))).collect());
         }
         let mut logged = Vec::new();
         let news = self.views.iter().filter(|(_, log)| log.newest.max(log.floor) > after);
         for (&view, log) in news.filter(|(view, _)| views.contains(**view)) {
             if after < log.floor {
-                return None;
+                logged
+                    .extend(log.archive_after(after)?.between(after, upto).map(|piece| Logged::archived(view, piece)));
             }
-            logged.extend(log.between(after, upto).map(|(epoch, run)| Logged { epoch: *epoch, view, run }));
+            logged.extend(log.between(after.max(log.floor), upto).map(|(epoch, run)| Logged::held(view, *epoch, run)));
         }
         (after >= self.floor).then_some(logged)
     }
@@ -185,22 +235,28 @@ impl History {
     /// Has a view's changes in a finished epoch stay for a while. False if they are gone, or too many others stay so.
     pub fn keep(&mut self, view: ViewId, epoch: Epoch) -> bool {
         let (after, now) = (Epoch(epoch.0.saturating_sub(1)), self.now());
-        if let Some((_, asked)) = self.reserved.get_mut(&(view, epoch)) {
-            *asked = now;
-            return true;
+        if let Some(reservation) = self.reserved.get_mut(&(view, epoch)) {
+            reservation.asked = now;
+            return !reservation.pieces.iter().any(Piece::is_spoiled);
         }
         if self.changes(&[view].into_iter().collect(), after, epoch).is_none() || self.overdue_bytes() > VIEW_BYTES_MAX
         {
             return false;
         }
-        let runs = self.views.get(&view).into_iter().flat_map(|log| log.between(after, epoch));
-        self.reserved.insert((view, epoch), (runs.map(|(_, run)| run.clone()).collect(), now));
+        let mut reservation = Reservation { pieces: Vec::new(), runs: Vec::new(), asked: now };
+        if let Some(log) = self.views.get(&view) {
+            reservation
+                .pieces
+                .extend(log.archive_after(after).into_iter().flat_map(|it| it.between(after, epoch)).cloned());
+            reservation.runs.extend(log.between(after.max(log.floor), epoch).map(|(_, run)| run.clone()));
+        }
+        self.reserved.insert((view, epoch), reservation);
         true
     }
 
     /// The size of the reserved runs that have left their logs.
     fn overdue_bytes(&self) -> usize {
-        let runs = self.reserved.values().flat_map(|(runs, _)| runs);
+        let runs = self.reserved.values().flat_map(|reservation| &reservation.runs);
         runs.filter(|run| run.is_unique()).map(Bytes::len).sum()
     }
 
@@ -214,7 +270,7 @@ impl History {
     pub fn forget(&mut self, before: Epoch) {
         self.merge();
         let now = self.now();
-        self.reserved.retain(|_, (_, asked)| now.since(*asked) <= RESERVATION);
+        self.reserved.retain(|_, reservation| now.since(reservation.asked) <= RESERVATION);
         while let Some((epoch, _)) =
             self.times.pop_front_if(|(epoch, time)| *epoch <= before && now.since(*time) > AGE_MAX)
         {
@@ -222,18 +278,40 @@ impl History {
         }
         let fair_share = self.fair_share();
         let aged = self.times.iter().take_while(|(_, time)| now.since(*time) > AGE_MIN).last().map(|(epoch, _)| *epoch);
+        let disk = self.disk.clone().filter(|disk| !disk.is_disk_full());
+        let has_room = self.archives_footprint() < self.bytes_max.unwrap_or(0) / ARCHIVES_SHARE;
         self.views.retain(|_, log| {
-            let floor = log.floor;
-            let is_over =
-                |epoch, bytes| epoch <= floor || bytes > VIEW_BYTES_MAX || (bytes > fair_share && Some(epoch) <= aged);
-            let spare = |epoch, bytes| epoch <= self.floor || (epoch <= before && is_over(epoch, bytes));
-            while let Some((epoch, run)) = log.epochs.pop_front_if(|(epoch, _)| spare(*epoch, log.bytes)) {
-                entries(&run)
-                    .for_each(|(vnode, change)| self.sizes[vnode.index()] -= size_of::<Vnode>() + change.len());
-                (log.bytes, log.floor) = (log.bytes - run.len(), log.floor.max(epoch));
+            let mut archive = log.archive.take().filter(|archive| archive.reaches(log.floor) && disk.is_some());
+            while let Some(&(epoch, _)) = log.epochs.front() {
+                let is_over =
+                    epoch <= log.floor || log.bytes > VIEW_BYTES_MAX || (log.bytes > fair_share && Some(epoch) <= aged);
+                if epoch > self.floor && !(epoch <= before && is_over) {
+                    break;
+                }
+                let is_promised = epoch > log.floor.max(self.floor) && log.bytes <= VIEW_BYTES_MAX;
+                let disk = disk.as_deref().filter(|_| is_promised && has_room);
+                archive = archive.or_else(|| Some(Archive::after(log.floor)));
+                // An epoch may have several runs. They leave together.
+                while let Some((_, run)) = log.epochs.pop_front_if(|(of, _)| *of == epoch) {
+                    entries(&run)
+                        .for_each(|(vnode, change)| self.sizes[vnode.index()] -= size_of::<Vnode>() + change.len());
+                    log.bytes -= run.len();
+                    archive = archive.zip(disk).and_then(|(archive, disk)| archive.with(disk, epoch, &run));
+                }
+                log.floor = log.floor.max(epoch);
             }
+            log.archive =
+                archive.and_then(|archive| archive.trimmed(self.floor, VIEW_BYTES_MAX.saturating_sub(log.bytes)));
             !log.epochs.is_empty() || log.floor > self.floor
         });
+    }
+
+    fn forget_archives(&mut self) {
+        self.views.values_mut().for_each(|log| log.archive = None);
+    }
+
+    fn archives_footprint(&self) -> usize {
+        self.views.values().flat_map(|log| &log.archive).map(Archive::footprint).sum()
     }
 
     /// The most that each view may keep for all to fit [`History::bytes_max`].
@@ -262,13 +340,95 @@ impl History {
 
     pub fn footprint(&self) -> u64 {
         let logs = self.views.values().map(|log| log.bytes + log.epochs.capacity() * size_of::<(Epoch, Bytes)>());
-        logs.chain(self.loaded.values().flatten().map(Vec::len)).chain([self.overdue_bytes()]).sum::<usize>() as u64
+        logs.chain(self.loaded.values().flatten().map(Vec::len))
+            .chain([self.overdue_bytes(), self.archives_footprint()])
+            .sum::<usize>() as u64
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use freshet_protocol::Extent;
+    use freshet_protocol::runs::{RunError, Stashed};
+    use freshet_rows::Changes;
+
     use super::*;
+
+    /// Whether it has spoiled all that it holds.
+    #[derive(Clone, Default)]
+    struct Disk(Arc<AtomicBool>);
+
+    struct OnDisk(Disk, Vec<u8>);
+
+    impl RunReader for Disk {
+        fn read(&self, _: &[Extent], _: &mut dyn FnMut(usize, &[u8]) -> bool) -> Result<(), RunError> {
+            unreachable!("there are no sorted runs")
+        }
+
+        fn stash(&self, bytes: &[u8]) -> Option<Arc<dyn Stashed>> {
+            Some(Arc::new(OnDisk(self.clone(), bytes.to_vec())))
+        }
+    }
+
+    impl Stashed for OnDisk {
+        fn read(&self) -> Option<Vec<u8>> {
+            Some(if self.0.0.load(Relaxed) { vec![0; self.1.len()] } else { self.1.clone() })
+        }
+    }
+
+    /// The owner of all vnodes, with 4 MiB of memory. In each of so many seconds it has recorded eight rows of 250 kB, in two runs.
+    fn small_worker(disk: &Disk, seconds: u64) -> History {
+        let mut history =
+            History { bytes_max: Some(4 << 20), disk: Some(Arc::new(disk.clone())), ..History::default() };
+        history.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1]);
+        for second in 1..=seconds {
+            let row = vec![second as u8; 250_000];
+            history.note_time(Epoch(second), Timestamp(0) + Duration::from_secs(second));
+            for vnodes in [0..7, 7..8] {
+                history.record(ViewId(1), Epoch(second), &Vec::from_iter(vnodes.map(|n| (Vnode(n), &row[..], 1))));
+            }
+            history.forget(Epoch(second));
+            assert!(history.footprint() < 5 << 20);
+        }
+        history
+    }
+
+    /// The first byte of each row that has changed after an epoch.
+    fn rows_after(history: &mut History, after: u64) -> Option<Vec<u8>> {
+        let logged = history.changes(&ViewSet::from_iter([ViewId(1)]), Epoch(after), Epoch(100))?;
+        Some(Logged::copy_all(&logged)?.iter().flat_map(|it| Changes::read(&it.rows)).map(|(row, _)| row[0]).collect())
+    }
+
+    #[test]
+    fn small_worker_shortens_resuming() {
+        let mut history = small_worker(&Disk::default(), 40);
+        assert_eq!(rows_after(&mut history, 7), Some((8..=40).flat_map(|second| [second; 8]).collect()));
+        assert_eq!(rows_after(&mut history, 6), None);
+    }
+
+    #[test]
+    fn a_spoiled_archive_is_not_offered_again() {
+        let disk = Disk::default();
+        let mut history = small_worker(&disk, 10);
+        assert!(history.keep(ViewId(1), Epoch(3)));
+        disk.0.store(true, Relaxed);
+        assert_eq!(rows_after(&mut history, 0), None);
+        assert!(!history.keep(ViewId(1), Epoch(3)) && !history.keep(ViewId(1), Epoch(4)));
+    }
+
+    #[test]
+    fn archived_changes_are_gone_once_the_vnodes_are_others() {
+        let (disk, all) = (Disk::default(), Vec::from_iter(Vnode::all()));
+        let (mut history, mut owned) = (small_worker(&disk, 10), [true; freshet_protocol::VNODES + 1]);
+        history.restart(Epoch(9), &all, &owned);
+        assert_eq!(rows_after(&mut history, 0).unwrap().len(), 9 * 8);
+        owned[0] = false;
+        history.restart(Epoch(9), &all, &owned);
+        assert_eq!(rows_after(&mut history, 0), None);
+        assert_eq!(rows_after(&mut history, 8), Some(vec![9; 7]));
+    }
 
     #[test]
     fn a_leader_whose_clock_is_ahead_does_not_shorten_the_time_for_resuming() {
@@ -330,7 +490,7 @@ mod tests {
             assert!(heir.footprint() <= 65 << 20);
         }
         let kept = heir.changes(&views, Epoch(24), Epoch(40)).unwrap();
-        assert_eq!(kept.iter().flat_map(|logged| entries(logged.run)).count(), 64);
+        assert_eq!(Logged::copy_all(&kept).unwrap().iter().flat_map(|it| Changes::read(&it.rows)).count(), 64);
         assert!(heir.changes(&views, Epoch(23), Epoch(40)).is_none());
     }
 

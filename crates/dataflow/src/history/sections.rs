@@ -49,6 +49,10 @@ impl History {
     pub fn restart(&mut self, checkpoint: Epoch, keep: &[Vnode], owned: &[bool]) {
         let kept = flags(keep);
         self.reserved.clear();
+        let is_undone = self.views.values().flat_map(|log| &log.archive).any(|archive| archive.upto > checkpoint);
+        if is_undone || self.owned != owned || Vnode::all().any(|vnode| owned[vnode.index()] && !kept[vnode.index()]) {
+            self.forget_archives();
+        }
         self.loaded.retain(|vnode, _| kept[vnode.index()]);
         self.times.retain(|(epoch, _)| *epoch <= checkpoint);
         self.merge();
@@ -126,6 +130,9 @@ impl History {
     }
 
     pub fn load(&mut self, vnode: Vnode, fresh: bool, sections: &[Bytes]) -> Result<(), Malformed> {
+        if self.owned.get(vnode.index()) == Some(&true) {
+            self.forget_archives();
+        }
         if fresh {
             self.loaded.remove(&vnode);
             if self.size(vnode) > 0 {

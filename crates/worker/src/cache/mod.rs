@@ -10,6 +10,7 @@
 mod direct;
 mod folder;
 mod keeper;
+mod stash;
 mod waits;
 
 pub use folder::folder_name as cache_folder_name;
@@ -22,7 +23,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use freshet_protocol::runs::{RunError, RunReader};
+use freshet_protocol::runs::{RunError, RunReader, Stashed};
 use freshet_protocol::{Extent, ObjectKey};
 use freshet_store::Store;
 use tokio::runtime::Handle;
@@ -45,7 +46,7 @@ thread_local! {
 
 /// One worker's copies of sorted runs.
 pub struct DiskCache {
-    folder: Folder,
+    folder: Arc<Folder>,
     store: Store,
     runtime: Handle,
     shared: Mutex<Shared>,
@@ -54,6 +55,7 @@ pub struct DiskCache {
     /// How long the engine's threads have waited for reads, since this was last taken.
     waited_nanos: AtomicU64,
     pub(crate) disk_waits: waits::Waits,
+    stash: stash::Stash,
 }
 
 #[derive(Default)]
@@ -86,14 +88,16 @@ impl DiskCache {
         if is_direct {
             DiskCache::check_direct_io()?;
         }
+        let folder = Arc::new(Folder::open(root, store.cluster_id(), bytes_max, is_direct));
         let cache = Arc::new(DiskCache {
-            folder: Folder::open(root, store.cluster_id(), bytes_max, is_direct),
+            folder: folder.clone(),
             store,
             runtime: Handle::current(),
             shared: Mutex::default(),
             changed: Condvar::new(),
             waited_nanos: AtomicU64::new(0),
             disk_waits: waits::Waits::default(),
+            stash: stash::Stash::start(move || folder.anonymous_file())?,
         });
         let weak = Arc::downgrade(&cache);
         std::thread::Builder::new().name("cache".into()).spawn(move || keeper::run(&weak))?;
@@ -149,9 +153,9 @@ impl DiskCache {
         self.disk_waits.include(stalled_for);
     }
 
-    /// The disk space that is free, and that the cache's size allows beside the sorted runs.
+    /// The disk space that is free, and that the cache's size allows beside the sorted runs and what is stashed.
     pub fn room(&self) -> u64 {
-        self.folder.room()
+        self.folder.room().saturating_sub(self.stash.bytes())
     }
 
     /// Why the disk takes no files, if that is not for lack of room.
@@ -289,5 +293,9 @@ impl RunReader for DiskCache {
 
     fn is_disk_full(&self) -> bool {
         self.is_full()
+    }
+
+    fn stash(&self, bytes: &[u8]) -> Option<Arc<dyn Stashed>> {
+        self.stash.put(bytes, self.folder.room())
     }
 }
