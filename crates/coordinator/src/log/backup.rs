@@ -26,6 +26,9 @@ use crate::Config;
 const COPIES_MAX: usize = 8;
 /// A restored cluster's epochs begin at least this far beyond the backup's, which is years of the original's epochs.
 const EPOCH_GAP_MIN: u64 = 1_000_000_000;
+/// Its public numbers also skip as many as the original would in an outage of 100 days. They stay below 2^53, and so are
+/// exact in JavaScript, for about a thousand restores of one restored cluster from another.
+const PUBLIC_GAP: u64 = 100 * 24 * 3600 * 1_000_000;
 /// The number of a restored cluster's first entry. All restores into a store compete for the snapshot of that number.
 const RESTORED_NEXT_ENTRY: u64 = 1;
 
@@ -265,6 +268,7 @@ impl Ledger {
     /// gets the number of milliseconds since 1970, which no cluster that began earlier will ever reach: each seals far
     /// fewer than 1,000 epochs a second. But the original may have been restored itself, by a clock that was ahead, so
     /// the number is also far beyond the backup's, by a distance that differs between restores. All other epochs are forgotten, and who resumes from one gets a snapshot.
+    /// The original's public numbers also jump when it comes back from an outage, so ours leave room for that.
     ///
     /// To a worker it is as if many empty epochs had come just before its checkpoint. So epochs that are only recalled
     /// as being in the past keep their numbers, as do all that are stored outside the ledger.
@@ -277,6 +281,7 @@ impl Ledger {
         // Pages keep their numbers, so only what points beyond them changes.
         let renumber_unpaged = |epoch: Epoch| if epoch >= oldest_unpaged { renumber(epoch) } else { epoch };
 
+        self.numbering.skip(newest.epoch, PUBLIC_GAP);
         self.recent = [Sealed { epoch: renumber(newest.epoch), ..newest.clone() }].into();
         for work in &mut self.epochs {
             *work = Arc::new(Work { epoch: renumber(work.epoch), ..Work::clone(work) });

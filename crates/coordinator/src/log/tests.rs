@@ -313,6 +313,20 @@ async fn restored_epochs_by_clock() {
 }
 
 #[tokio::test]
+async fn original_overtakes_restored_cluster() {
+    let mut writer = Writer::over(in_memory()).await;
+    writer.seal(1).await;
+    let (now, mut original) = (Timestamp(1_800_000_000_000_000), writer.ledger.clone());
+    original.begin_new_cluster(now);
+    let mut copy = original.clone();
+    copy.begin_new_cluster(now);
+    let skipped = freshet_protocol::Numbering::gap(now, now + Duration::from_secs(10 * 24 * 3600));
+    original.numbering.skip(original.sealed().epoch, skipped);
+    let held = original.numbering.public(original.sealed().epoch.next());
+    assert!(held < copy.numbering.public(copy.sealed().epoch) && copy.numbering.epoch(held).is_err());
+}
+
+#[tokio::test]
 async fn history_outgrows_coordinator() {
     const CANDIDATES: usize = 200;
     let mut writer = Writer::over(in_memory()).await;
