@@ -118,6 +118,10 @@ impl Group<'_> {
         let sinks: BTreeMap<ViewId, NodeId> = sinks.collect();
         let sources: BTreeSet<Relation> = self.views.iter().flat_map(|id| catalog.sources_of(*id)).collect();
         let then = self.kept_catalog();
+        // A source that has been resumed or replaced has another id, but the same place in its readers' plans.
+        let successors: BTreeMap<ViewId, ViewId> = (views.iter())
+            .flat_map(|(old, new)| views_read(then.unwrap_or(catalog), *old).into_iter().zip(views_read(catalog, *new)))
+            .collect();
         let kept = self.resumable.map(|it| &it.kept);
         resumed.views.extend(kept.iter().flat_map(|kept| self.views.iter().map(|id| (catalog.origin(*id), kept.id))));
         let logged: BTreeSet<_> = self.views.iter().flat_map(|id| catalog.logged_tables(*id)).collect();
@@ -142,10 +146,7 @@ impl Group<'_> {
                 },
                 Task::Op(Op::View(view)) => {
                     let then = then.unwrap_or(catalog);
-                    let is_successor = |id: &&ViewId| catalog.origin(**id) == then.origin(view);
-                    let read =
-                        sources.iter().filter_map(|it| if let Relation::View(id) = it { Some(id) } else { None });
-                    let sink = read.filter(is_successor).find_map(|id| sinks.get(id)).copied();
+                    let sink = successors.get(&view).map(|successor| sinks[successor]);
                     (sink, Some(Source::View(then.stored_as(view))))
                 }
                 Task::Sink(view) => {
@@ -186,6 +187,19 @@ impl Group<'_> {
         }
         seed
     }
+}
+
+/// Each view that a view's plan reads, once for each place in which it does.
+fn views_read(catalog: &Catalog, view: ViewId) -> Vec<ViewId> {
+    let mut unvisited = Vec::from_iter(catalog.views[&view].materialized.as_ref().map(|view| &view.plan));
+    let mut views = Vec::new();
+    while let Some(plan) = unvisited.pop() {
+        if let Op::View(view) = plan.op {
+            views.push(view);
+        }
+        unvisited.extend(&plan.inputs);
+    }
+    views
 }
 
 fn is_relation(task: &Task) -> bool {

@@ -47,6 +47,8 @@ pub struct Definer<'a> {
     /// The ids that other requests have taken since this one was staged.
     taken_ids: Range<u32>,
     stops: Stops,
+    /// The views that have been replaced by ones with the same rows, each with its successor.
+    with_same_rows: BTreeMap<ViewId, ViewId>,
     /// As [`freshet_plan::PendingSwap::stopped_before`].
     stopped_before: BTreeMap<ViewId, Vec<Name>>,
     /// As in [`swap::Defined`].
@@ -85,6 +87,7 @@ impl<'a> Definer<'a> {
             renewed: BTreeSet::new(),
             taken_ids: 0..0,
             stops: Stops::default(),
+            with_same_rows: BTreeMap::new(),
             stopped_before: BTreeMap::new(),
             resumed: BTreeSet::new(),
             placed: BTreeSet::new(),

@@ -6,9 +6,11 @@
 use std::collections::BTreeSet;
 
 use freshet_plan::{Definition, FormerName, Op, Plan, Relation, View};
+use freshet_protocol::results::Failure;
 use freshet_protocol::{TableId, ViewId};
 
 use super::Definer;
+use super::resume::renumber;
 use crate::syntax::RelationKind;
 use crate::{Condition, Error, Result};
 
@@ -88,6 +90,11 @@ impl Definer<'_> {
             return Err(invalid(Condition::AMBIGUOUS_COLUMN.error(message)));
         }
         let forgetful = bound.optimized.as_ref().and_then(|optimized| self.forgetful_table(&optimized.plan));
+        let keeps_rows = forgetful.is_some() && self.is_stopped(id) && self.reads_same_rows(&old);
+        if keeps_rows {
+            self.carry_over(id, bound.reads);
+            return Ok(());
+        }
         if let Some(table) = forgetful.filter(|_| self.is_from_before(id)) {
             let (view, table) = (&old.name, &self.catalog.tables[&table].name);
             return Err(Condition::NOT_IN_PREREQUISITE_STATE
@@ -103,6 +110,27 @@ impl Definer<'_> {
         let (columns, reads, created) = (bound.columns, bound.reads, self.catalog.version);
         self.succeed(id, View { definition, columns, reads, created, materialized, ..old });
         Ok(())
+    }
+
+    /// Whether all that a view reads is still there, or has been replaced by a view with the same rows.
+    fn reads_same_rows(&self, view: &View) -> bool {
+        view.reads.iter().all(|read| match read {
+            Relation::Table(table) => self.catalog.tables.contains_key(table),
+            Relation::View(view) => self.catalog.views.contains_key(view) || self.with_same_rows.contains_key(view),
+        })
+    }
+
+    /// Has a stopped view over a retention read the successors of its sources. It stays stopped, and keeps what is kept of it.
+    fn carry_over(&mut self, old: ViewId, reads: Vec<Relation>) {
+        let failure = self.failure(old).expect("it is stopped").clone();
+        let origin = (self.catalog.origin(old), self.catalog.covers_as_of(old));
+        let mut view = View { reads, created: self.catalog.version, ..self.catalog.views[&old].clone() };
+        view.definition.named = self.catalog.version;
+        view.materialized.iter_mut().for_each(|materialized| renumber(&mut materialized.plan, &self.with_same_rows));
+        let new = self.succeed(old, view);
+        self.with_same_rows.insert(old, new);
+        self.catalog.origins.insert(new, origin);
+        self.catalog.left_stopped.insert(new, Failure { view: new, ..failure });
     }
 
     /// Whether the view, or one that it has replaced, existed before the first statement.
@@ -129,10 +157,16 @@ impl Definer<'_> {
     }
 
     /// Replaces an old view with a new one, which takes over its policies and its former names.
-    fn succeed(&mut self, old: ViewId, view: View) {
+    fn succeed(&mut self, old: ViewId, view: View) -> ViewId {
         let has_subscribers = view.materialized.is_some() && self.is_from_before(old);
-        self.catalog.views.remove(&old);
+        let before = self.catalog.views.remove(&old).expect("it is being replaced");
+        let key = |view: &View| view.materialized.as_ref().map(|materialized| materialized.key.clone());
+        let has_same_rows = (&before.sql, &before.columns, key(&before)) == (&view.sql, &view.columns, key(&view))
+            && before.definition.outer_names == view.definition.outer_names
+            && self.reads_same_rows(&before)
+            && view.materialized.as_ref().is_none_or(|view| self.forgetful_table(&view.plan).is_none());
         let id = self.add_view(view);
+        self.with_same_rows.extend(has_same_rows.then_some((old, id)));
         self.pass_policies(Relation::View(old), Relation::View(id));
         self.pass_vacated_names(Relation::View(old), Relation::View(id));
         self.pass_stops(old, id);
@@ -142,5 +176,6 @@ impl Definer<'_> {
         for former in self.catalog.former_names.values_mut().filter(|former| former.view == old) {
             *former = FormerName { view: id, named: self.catalog.version };
         }
+        id
     }
 }

@@ -70,14 +70,14 @@ impl Definer<'_> {
     }
 
     /// Why the view is stopped, if no pool serves it.
-    fn failure(&self, view: ViewId) -> Option<&Failure> {
+    pub(super) fn failure(&self, view: ViewId) -> Option<&Failure> {
         if view.0 >= self.first_id {
             return self.catalog.left_stopped.get(&view);
         }
         self.stops.views.get(&view)?.values().next().filter(|_| self.running_in(view).is_none())
     }
 
-    fn is_stopped(&self, view: ViewId) -> bool {
+    pub(super) fn is_stopped(&self, view: ViewId) -> bool {
         self.failure(view).is_some()
     }
 
@@ -109,7 +109,7 @@ impl Definer<'_> {
                     return Err(Condition::NOT_IN_PREREQUISITE_STATE
                         .error(format!("\"{reader}\" reads \"{name}\", which the pool \"{pool}\" has stopped"))
                         .hint(format!(
-                            "CREATE OR REPLACE of \"{name}\" builds it and its readers again in all their pools."
+                            "CREATE OR REPLACE of \"{name}\" with its present query builds it again in all its pools."
                         )));
                 }
                 _ => return Err(self.reads_stopped(view, source)),
@@ -223,7 +223,7 @@ fn reads_clock(plan: &Plan) -> bool {
     plan.op == Op::Now || plan.inputs.iter().any(reads_clock)
 }
 
-fn renumber(plan: &mut Plan, new_ids: &BTreeMap<ViewId, ViewId>) {
+pub(super) fn renumber(plan: &mut Plan, new_ids: &BTreeMap<ViewId, ViewId>) {
     if let Op::View(id) = &mut plan.op {
         *id = *new_ids.get(id).unwrap_or(id);
     }

@@ -57,6 +57,39 @@ async fn resumed_view_loses_expired_rows_neither_of_before_its_stop_nor_of_durin
 }
 
 #[tokio::test]
+async fn stopped_copy_strands_reader_only_until_it_is_replaced() {
+    let mut scene = Scene::new(1, "1GiB", "1h").await;
+    scene.cluster.add_to_pool("side").unwrap();
+    scene.cluster.settle().await.unwrap();
+    let known = "MATERIALIZED VIEW known AS SELECT id, max(n) AS n FROM ports GROUP BY id";
+    scene
+        .run(&format!(
+            "CREATE TABLE ports (id INT PRIMARY KEY, n INT); CREATE TABLE moves (port INT) WITH (retention = '1 second');
+             CREATE {known};
+             CREATE MATERIALIZED VIEW total WITH (pool = 'side') AS SELECT count(*), sum(n) FROM moves JOIN known ON id = port"
+        ))
+        .await;
+    scene.run("INSERT INTO ports VALUES (1, 1), (2, 1)").await;
+    scene.add_expired_moves(50).await;
+    scene.run("TABLE total; ALTER POOL side SET (max_lag = '1 second')").await;
+    scene.cluster.kill("w2").unwrap();
+    while scene.stops().await.is_empty() {
+        sleep(Duration::from_millis(100)).await;
+    }
+    scene.run("ALTER POOL side SET (max_lag = '1 hour'); UPDATE ports SET n = 2 WHERE id = 2").await;
+    scene.add_expired_moves(10).await;
+    scene.cluster.add_to_pool("side").unwrap();
+    scene.cluster.settle().await.unwrap();
+
+    let refused = "object_not_in_prerequisite_state";
+    assert_eq!(scene.ask("ALTER MATERIALIZED VIEW total RESUME").await.unwrap_err(), refused);
+    assert_eq!(scene.ask(&format!("CREATE OR REPLACE {known} HAVING id > 1")).await.unwrap_err(), refused);
+    scene.run(&format!("CREATE OR REPLACE {known}")).await;
+    scene.run("ALTER MATERIALIZED VIEW total RESUME").await;
+    assert_eq!(scene.run("TABLE total").await, json!([[120, 180]]));
+}
+
+#[tokio::test]
 async fn replacing_a_stopped_view_begins_again_from_what_is_retained() {
     let mut scene = scene_with_views().await;
     scene.add_expired_moves(50).await;
