@@ -154,7 +154,9 @@ impl Lane {
         let before = previous.as_ref().map(|previous| previous.time);
         let follows_time = self.circuit.follows_time()
             || self.circuit.expiring.iter().any(|(_, retention)| retention.is_due(before, work.time));
-        if work.quiet && work.build.is_none() && !first && !watermarks_moved && !follows_time {
+        // No member knows whether another one's disk is full.
+        let may_purge = !self.circuit.purges.is_empty();
+        if work.quiet && work.build.is_none() && !first && !watermarks_moved && !follows_time && !may_purge {
             return Ok(false);
         }
         let mut flight = Flight::new(work, &self.payload_bytes);

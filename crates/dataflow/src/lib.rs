@@ -14,6 +14,7 @@ mod blame;
 mod circuit;
 mod engine;
 mod errors;
+mod full_disk;
 mod gate;
 mod history;
 mod keyed;

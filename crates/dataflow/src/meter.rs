@@ -11,6 +11,7 @@ use freshet_protocol::{Epoch, TableId, ViewId};
 
 use crate::attribution::Attribution;
 use crate::circuit::{Circuit, Entrance, Vertex};
+use crate::full_disk;
 use crate::lane::Lane;
 use crate::ledger::Ledger;
 
@@ -118,7 +119,7 @@ pub fn read(lanes: &mut [Lane]) -> Meter {
         meter.misses = costliest(costs.by_view(misses));
     }
     meter.light_tables = light_tables(&lanes[0].circuit, &bytes, meter.bytes);
-    meter.hogs = hogs(&lanes[0].circuit, bytes, meter.bytes);
+    meter.hogs = hogs(lanes, bytes, meter.bytes);
     meter
 }
 
@@ -152,13 +153,20 @@ pub fn profile(lanes: &[Lane]) -> Vec<OperatorProfile> {
     profiles
 }
 
-/// The view that holds over a third of the state, or else the few views that share an operator which does.
-fn hogs(circuit: &Circuit, mut bytes: Vec<u64>, total: u64) -> Vec<ViewId> {
+/// The view that holds over a third of the state, or else the few views that share an operator which does. If that is a join
+/// and the disk is full, they are those that want its rows.
+fn hogs(lanes: &mut [Lane], mut bytes: Vec<u64>, total: u64) -> Vec<ViewId> {
     let third = total / 3;
-    for (bytes, _) in bytes.iter_mut().zip(&circuit.costs.for_views).filter(|(_, for_views)| !**for_views) {
+    for (bytes, _) in bytes.iter_mut().zip(&lanes[0].circuit.costs.for_views).filter(|(_, for_views)| !**for_views) {
         *bytes = 0;
     }
     let operator = (0..bytes.len()).max_by_key(|vertex| bytes[*vertex]).filter(|vertex| bytes[*vertex] > third);
+    let on_full_disk = operator.filter(|_| lanes[0].state.is_disk_full());
+    if let Some(views) = on_full_disk.and_then(|join| full_disk::culprits(lanes, join)) {
+        let is_too_many = views.iter().filter(|view| !view.is_narrowing()).count() > HOGS_MAX;
+        return if is_too_many { Vec::new() } else { views };
+    }
+    let circuit = &lanes[0].circuit;
     if let Some((view, _)) = circuit.costs.by_view(bytes).max_by_key(|(_, bytes)| *bytes).filter(|it| it.1 > third) {
         return vec![view];
     }

@@ -25,6 +25,7 @@ mod window;
 
 pub use evaluate::{Evaluator, Predicate};
 use freshet_plan::{Node, Op, Task, Type, WindowCall};
+pub use join::StoredInput;
 pub use operator::*;
 pub use records::{Neighbours, Outbox, Payloads, Record, Records};
 pub use watermark::Watermarks;

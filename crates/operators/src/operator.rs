@@ -11,7 +11,7 @@ use freshet_rows::Batch;
 use freshet_scalar::Error;
 use freshet_state::Tables;
 
-use crate::{Outbox, Record, Watermarks};
+use crate::{Outbox, Record, StoredInput, Watermarks};
 
 /// The epoch must be given up: it was interrupted, a view is past its limit of memory or CPU time, or a receiving half has
 /// more rows than it can handle. Pass it up at once. The epoch will be undone, so nothing need be left in order.
@@ -133,6 +133,11 @@ pub trait Operator: Send {
     /// It is also called without records: in the node's first epoch, in a generation's first epoch, when the graph has
     /// changed, and as [`Operator::wake`] says.
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget>;
+
+    /// What it has stored of one input, if it is a join.
+    fn stored_input<'a>(&'a self, _input: usize, _tables: Tables<'a>) -> Option<StoredInput<'a>> {
+        None
+    }
 
     fn wake(&self) -> Wake {
         Wake::OnInput

@@ -3,7 +3,8 @@
 //! A join that several views share keeps the rows that any of them wants. If it explodes on the rows of one view, then
 //! stopping that view is not enough: the join must also turn those rows away. So the workers *narrow* it, by putting a
 //! filter before each input that passes only what the remaining readers want. The join keeps its state, and with it the
-//! remaining views keep what they cover. Rows that it stored earlier stay, and the readers' own filters hide them.
+//! remaining views keep what they cover. Rows that it stored earlier stay until the disk is full, and the readers' own
+//! filters hide them.
 //!
 //! A join may also explode on rows that none of its many readers wants. Then it is narrowed although no view is stopped:
 //! see [`ViewId::narrowing`].
@@ -92,6 +93,22 @@ pub fn input_conditions(graphs: &[&Graph], stopped: &BTreeSet<ViewId>, join: Nod
         all(on(0).chain(on(1)).cloned())
     };
     wants.of(Stream { node: join, output: 0 }).iter().map(|want| (want.clone(), condition(want))).collect()
+}
+
+/// For each reader of a join, the condition under which it wants a row of each input. `None` stands for all rows.
+pub fn conditions_by_input(
+    graphs: &[&Graph],
+    stopped: &BTreeSet<ViewId>,
+    join: NodeId,
+) -> Vec<(Want, [Option<Expr>; 2])> {
+    let mut wants = Wants::new(graphs, stopped, None);
+    let Some((left_width, commutes)) = wants.join(join) else { return Vec::new() };
+    let condition = |want: &Want, side: usize| {
+        let conjuncts = want.conjuncts.iter().filter(|it| commutes[side] && is_on(it, side, left_width));
+        Expr::all(conjuncts.map(|conjunct| conjunct.remap(&|column| column - side * left_width)).collect())
+    };
+    let wants = wants.of(Stream { node: join, output: 0 });
+    wants.iter().map(|want| (want.clone(), [0, 1].map(|side| condition(want, side)))).collect()
 }
 
 /// A copy of the catalog in which no view can come to share a narrowed join. `None` if there is no such join.

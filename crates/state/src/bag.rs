@@ -56,6 +56,22 @@ impl Bag<'_> {
         rows
     }
 
+    /// As [`Index::for_each_term`].
+    pub fn for_each_term(&self, vnode: Vnode, bytes_max: u64, visit: impl FnMut(Key, &[u8], i64)) {
+        self.0.for_each_term(vnode, bytes_max, visit);
+    }
+
+    /// As [`Index::discard`].
+    pub fn discard(&mut self, key: Key, row: &[u8], count: i64) {
+        self.add(key, row, count.wrapping_neg());
+        self.0.note_superseded(key, row);
+    }
+
+    /// As [`Index::size`].
+    pub fn size(&self, vnode: Vnode) -> u64 {
+        self.0.size(vnode)
+    }
+
     /// The owned vnodes that may have any key, in order. [`Vnode::SHARED`] counts as owned.
     pub fn vnodes(&self) -> Vec<Vnode> {
         self.0.vnodes()

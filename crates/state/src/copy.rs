@@ -6,10 +6,8 @@ use bytes::Bytes;
 use freshet_plan::NodeId;
 use freshet_protocol::{Epoch, Vnode};
 
-use crate::backlog::Backlog;
 use crate::disk::Disk;
 use crate::record::Malformed;
-use crate::shard::Shard;
 use crate::table::Kind;
 use crate::{Key, State};
 
@@ -36,28 +34,13 @@ impl State {
                 }
                 Kind::Index => {
                     let mut index = to.index(slot);
-                    for_each_term(&from.index(slot), vnode, |key, row, count| index.append(key, row, count));
+                    from.index(slot).for_each_term(vnode, u64::MAX, |key, row, count| index.append(key, row, count));
                 }
                 Kind::Bag => {
                     let mut bag = to.bag(slot);
-                    for_each_term(&from.bag(slot).0, vnode, |key, row, count| bag.add(key, row, count));
+                    from.bag(slot).for_each_term(vnode, u64::MAX, |key, row, count| bag.add(key, row, count));
                 }
             }
         }
-    }
-}
-
-/// Visits changes that add up to what an index or a bag has in a vnode. One row may come several times.
-fn for_each_term(index: &crate::Index, vnode: Vnode, mut visit: impl FnMut(Key, &[u8], i64)) {
-    if index.table.is_stored(vnode) {
-        index.vnodes.disk.scan(index.table.name, vnode, &[], |item| {
-            visit(Key::new(vnode, item.key), item.row, item.count);
-            true
-        });
-    }
-    let shard = index.table.shards.get(vnode);
-    let deferred = shard.and_then(Shard::backlog).into_iter().flat_map(Backlog::iter);
-    for (key, row, count) in shard.into_iter().flat_map(Shard::all_rows).chain(deferred) {
-        visit(Key::new(vnode, key), row, count);
     }
 }

@@ -6,6 +6,7 @@ use std::ops::Bound::{self, Included, Unbounded};
 
 use freshet_protocol::{Epoch, Vnode};
 
+use crate::backlog::Backlog;
 use crate::disk::{Stored, StoredKey};
 use crate::key::Key;
 use crate::merged::Merged;
@@ -156,6 +157,38 @@ impl<'a> Index<'a> {
         }
         keys.retain(|key| shard.is_none_or(|shard| shard.entries.find(*key).is_none()));
         keys
+    }
+
+    /// Visits changes that add up to what a vnode has, until they have taken `bytes_max`. One row may come several times.
+    pub fn for_each_term(&self, vnode: Vnode, bytes_max: u64, mut visit: impl FnMut(Key, &[u8], i64)) {
+        let mut bytes = 0;
+        let mut visit = |key: &[u8], row: &[u8], count| {
+            if bytes < bytes_max {
+                visit(Key::new(vnode, key), row, count);
+                bytes += (key.len() + row.len() + 2) as u64;
+            }
+            bytes < bytes_max
+        };
+        if self.table.is_stored(vnode) {
+            self.vnodes.disk.scan(self.table.name, vnode, &[], |item| visit(item.key, item.row, item.count));
+        }
+        let shard = self.table.shards.get(vnode);
+        let deferred = shard.and_then(Shard::backlog).into_iter().flat_map(Backlog::iter);
+        let _ =
+            shard.into_iter().flat_map(Shard::all_rows).chain(deferred).all(|(key, row, count)| visit(key, row, count));
+    }
+
+    /// Removes so many copies of a row for the sake of the disk, so that the next checkpoints flush and merge its vnode.
+    pub fn discard(&mut self, key: Key, row: &[u8], count: i64) {
+        self.append(key, row, count.wrapping_neg());
+        self.note_superseded(key, row);
+    }
+
+    pub(crate) fn note_superseded(&self, key: Key, row: &[u8]) {
+        if self.table.is_stored(key.vnode) {
+            let superseded = (key.bytes.len() + row.len() + 2) as u64;
+            self.vnodes.disk.stacks[key.vnode.index()].superseded_bytes.update(|bytes| bytes + superseded);
+        }
     }
 
     /// Visits each change that was made after an epoch, oldest first: the key, the row, and what was added to its count.

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use freshet_plan::NodeId;
 use freshet_protocol::runs::{Capture, RunJob, RunReader};
 use freshet_protocol::{Epoch, VNODES, Vnode};
 
@@ -38,6 +39,8 @@ const FLUSH_PERCENT_MAX: u64 = 20;
 /// Unless it is urgent, a flush waits until it would free this much. However few its vnodes, it visits all shards and
 /// recent changes, and writes an object that every heir must fetch a part of.
 const FLUSH_PERCENT_MIN: u64 = 6;
+/// One node's journals count as long beyond this.
+const LONG_JOURNALS_PERCENT: u64 = 10;
 
 /// A vnode is flushed without need of memory once its newer entries hide this share of its runs, in percent. Only then can
 /// a merge drop what they hide, so this is how deletes give back disk.
@@ -88,6 +91,18 @@ impl State {
     /// Cuts the budget, so that the next checkpoints flush nearly everything, or restores it. Says whether that is a change.
     pub fn spill_most(&mut self, parts: Option<u64>) -> bool {
         std::mem::replace(&mut self.budget_parts, parts) != parts
+    }
+
+    /// Whether producers are waiting for room on the disk.
+    pub fn is_disk_full(&self) -> bool {
+        self.vnodes.disk.reader.is_disk_full()
+    }
+
+    /// Whether a node has so many recent changes in memory that any which can wait for a checkpoint should do so.
+    pub fn has_long_journals(&self, node: NodeId) -> bool {
+        let tables = self.nodes.get(&node).into_iter().flat_map(Node::tables);
+        tables.map(|table| table.journal.footprint() as u64).sum::<u64>()
+            > self.share(LONG_JOURNALS_PERCENT).max(FLUSH_BYTES_MIN)
     }
 
     fn budget_bytes(&self) -> u64 {

@@ -1,11 +1,11 @@
-//! Decides whether a failure is proof enough to stop a view or a table. Every stop that the warden asks for passes here.
+//! Decides whether a failure is proof enough to stop a view or a table. Every stop for a failed epoch passes here.
 //!
-//! A view over a table with a retention is *irreplaceable*: once it is stopped, nothing can bring back the rows that it
-//! covered. So is whatever it reads. For those a first failure only starts a [`Trial`]. They are stopped only if
+//! A view over a table with a retention is *irreplaceable*: it can't be built again, and once it is stopped it must get
+//! through the same input when it is resumed. So is whatever it reads.
+//!
+//! For those a first failure only starts a [`Trial`]. They are stopped only if
 //! - they fail again in that trial, where one small step of one epoch has the limits of a whole epoch on an empty worker,
 //! - and nothing that can be built again is suspected with them.
-//!
-//! A worker that stays full proves nothing about one step, so it never stops them. Their producers wait instead.
 //!
 //! Any other view gets a trial only for lack of memory, since that depends on how many rows are worked on at once.
 
@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use freshet_protocol::control::Progress;
 use freshet_protocol::stop::{Culprit, Trial};
-use freshet_protocol::{Epoch, TableId, ViewId};
+use freshet_protocol::{Epoch, TableId};
 
 use super::Roster;
 use super::warden::{OUT_OF_MEMORY, Stops};
@@ -37,8 +37,8 @@ pub fn failed_epoch(roster: &Roster, members: &Members) -> Option<Epoch> {
 
 /// Keeps the stops that are proven or lose nothing, and asks for a trial of the others.
 ///
-/// `suspects` are blamed for the failure of the epoch `failed`, and `hogs` for keeping a worker full.
-pub fn require(mut suspects: Stops, hogs: Vec<ViewId>, failed: Option<Epoch>, ledger: &PoolLedger) -> Stops {
+/// `suspects` are blamed for the failure of the epoch `failed`.
+pub fn require(mut suspects: Stops, failed: Option<Epoch>, ledger: &PoolLedger) -> Stops {
     let running = ledger.members.trial.as_ref().filter(|trial| failed.is_some_and(|failed| failed <= trial.upto));
     // A stopped table keeps its batches, and `RESUME` is its trial in small steps. That must not fail by mistake.
     let is_resuming = |table: TableId| {
@@ -79,11 +79,6 @@ pub fn require(mut suspects: Stops, hogs: Vec<ViewId>, failed: Option<Epoch>, le
         };
         suspects.trial = Some(Trial { upto, irreplaceable });
     }
-    // They share their state, so stopping only some of them would free nothing.
-    let hogs = Culprit::Views(hogs);
-    if !ledger.is_irreplaceable(&hogs) {
-        suspects.add(&hogs, OUT_OF_MEMORY);
-    }
     suspects
 }
 
@@ -91,8 +86,8 @@ pub fn require(mut suspects: Stops, hogs: Vec<ViewId>, failed: Option<Epoch>, le
 mod tests {
     use std::sync::Arc;
 
-    use freshet_protocol::DEFAULT_POOL;
     use freshet_protocol::gateway::{Irreplaceable, PoolRules};
+    use freshet_protocol::{DEFAULT_POOL, ViewId};
 
     use super::super::warden::Reason;
     use super::*;
@@ -122,7 +117,7 @@ mod tests {
     fn blame(ledger: &mut Ledger, views: &[u32], reason: Reason, is_later: bool) -> Vec<u32> {
         let mut suspects = Stops::default();
         suspects.add(&Culprit::Views(views.iter().copied().map(ViewId).collect()), reason);
-        let stops = require(suspects, Vec::new(), Some(Epoch(is_later.into())), &ledger.pool(DEFAULT_POOL));
+        let stops = require(suspects, Some(Epoch(is_later.into())), &ledger.pool(DEFAULT_POOL));
         assert!(!stops.is_empty(), "the generation must end");
         let members = Arc::make_mut(&mut ledger.default_pool.members);
         members.trial = stops.trial.or(members.trial.take());
@@ -158,12 +153,5 @@ mod tests {
         assert_eq!(upto(&ledger), Epoch(EXTRA_EPOCHS));
         assert!(blame(&mut ledger, &[2], SLOW, false).is_empty());
         assert_eq!(upto(&ledger), Epoch(0), "limits for each step are only for the epochs that are in doubt");
-    }
-
-    #[test]
-    fn a_full_worker_stops_no_irreplaceable_view() {
-        let stops = |hogs: &[ViewId]| require(Stops::default(), hogs.to_vec(), None, &ledger().pool(DEFAULT_POOL));
-        assert!(stops(&[ViewId(2)]).is_empty() && stops(&[ViewId(1), ViewId(2)]).is_empty());
-        assert_eq!(stops(&[ViewId(1)]).views.len(), 1);
     }
 }

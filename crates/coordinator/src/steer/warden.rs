@@ -6,7 +6,7 @@
 //! 3. Something has been dropped, and an older epoch, which still has it, is stuck.
 //! 4. A view keeps a worker's memory or disk full, although its input is held back and checkpoints go on.
 //!
-//! Whichever it is, the stop must then get past [`super::proof`].
+//! But for the last, the stop must then get past [`super::proof`].
 //!
 //! A stop lasts until somebody resumes the view, so a shortage of memory just after workers were lost is first put down to
 //! that. But it is excused for long only where results stay fresh meanwhile.
@@ -252,8 +252,8 @@ impl Warden {
         if standstill > STUCK_AFTER && (suspects.any(may_be_the_cause) || is_blocked) {
             stop_dropped(ledger, &mut stops);
         }
-        let hogs = self.hogs(now, roster, ledger);
-        let mut stops = proof::require(stops, hogs, proof::failed_epoch(roster, members), ledger);
+        let mut stops = proof::require(stops, proof::failed_epoch(roster, members), ledger);
+        stops.add(&Culprit::Views(self.hogs(now, roster, ledger)), OUT_OF_MEMORY);
         let caught_up = |stop: &&StoppedTable| ledger.is_resuming(stop) && ledger.state.held.is_caught_up(stop.table);
         stops.tables.resumed.extend(members.stopped_tables.iter().filter(caught_up).map(|stop| stop.table));
         stops.lifted.extend(members.stopped.iter().map(|stop| stop.view).filter(|view| ledger.has_moved_away(*view)));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use freshet_plan::{Catalog, Expr, NodeId, Relation};
 use freshet_protocol::stop::Culprit;
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
-use freshet_sharing::narrowing::{input_conditions, narrowings};
+use freshet_sharing::narrowing::{conditions_by_input, input_conditions, narrowings};
 
 use super::Site;
 use crate::circuit::narrowed::Narrowings;
@@ -229,9 +229,21 @@ impl Wiring {
         wants.collect()
     }
 
+    /// For each reader of a join, its views, and the condition under which it wants a row of each input. It walks the graph.
+    pub fn wanted_rows(&self, join: usize) -> Vec<(Vec<ViewId>, [Option<Expr>; 2])> {
+        let build = self.catalog.build.as_ref().filter(|build| build.version > self.built);
+        let graph = build.map_or(&self.catalog.graph, |build| &build.graph);
+        let wants = conditions_by_input(&[graph], &self.stopped, self.vertices[join].node).into_iter();
+        let wants = wants.filter_map(|(want, conditions)| {
+            let vertex = self.vertices.iter().position(|wire| wire.node == want.reader)?;
+            Some((self.views_at(&Site { vertex, outputs: want.output.into_iter().collect() }).to_vec(), conditions))
+        });
+        wants.collect()
+    }
+
     /// If a join can be narrowed further without stopping any view: what to stop for that, and the condition under which
     /// it would still make a pair. It walks the graph.
-    pub(super) fn narrower(&self, join: usize) -> Option<(Vec<ViewId>, Expr)> {
+    pub fn narrower(&self, join: usize) -> Option<(Vec<ViewId>, Expr)> {
         let Wire { node, views, left_width, .. } = &self.vertices[join];
         let request: Vec<ViewId> = views.iter().filter(|view| !view.is_replan()).map(|view| view.narrowing()).collect();
         let stopped = self.stopped.iter().chain(&request).copied().collect();

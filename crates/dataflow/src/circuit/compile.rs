@@ -20,6 +20,7 @@ use super::{
 };
 use crate::bag::{Bag, Placer};
 use crate::blame::Wiring;
+use crate::full_disk::Purge;
 use crate::gate::{Gate, LoggedGate};
 use crate::keyed::KeyedTable;
 use crate::late::Retention;
@@ -183,6 +184,8 @@ impl Compiler<'_> {
                 };
                 let inputs = self.narrow(id, inputs, &known);
                 let vertex = self.add(id, role, level, inputs, &node.outputs);
+                let narrowing = self.circuit.narrowings.get(&id).filter(|_| !self.restored.contains(&id));
+                self.circuit.purges.extend(narrowing.map(|narrowing| Purge::new(vertex, narrowing)));
                 self.circuit.vertices[vertex].kind = Kind::of(&node.task);
                 self.circuit.vertices[vertex].append_only = append_only;
                 // Its errors need a deeper level to be added up in, even while it is being built and no sink reads it.

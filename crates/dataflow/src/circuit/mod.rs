@@ -25,6 +25,7 @@ use self::narrowed::Narrowings;
 pub use self::select::all_dependents;
 use crate::bag::Bag;
 use crate::blame::Wiring;
+use crate::full_disk::Purge;
 use crate::gate::{Gate, LoggedGate};
 use crate::late::Retention;
 use crate::ledger::Ledger;
@@ -91,6 +92,8 @@ pub struct Circuit {
     pub wiring: Arc<Wiring>,
     /// The joins that turn away the rows which only stopped views wanted.
     pub narrowings: Narrowings,
+    /// One for each of those.
+    pub purges: Vec<Purge>,
     /// The vertices that keep late rows, each with how long it does.
     pub expiring: Vec<(usize, Retention)>,
     pub costs: Costs,

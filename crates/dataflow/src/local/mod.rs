@@ -178,6 +178,11 @@ impl Local {
         self.cluster.stop(&self.log, vec![failure]);
     }
 
+    /// Has the workers of a [`Local::spilling`] cluster find their disks full from now on.
+    pub fn fill_disks(&mut self) {
+        self.cluster.store.iter().for_each(MemoryStore::fill_disk);
+    }
+
     /// Runs all later epochs in a trial of this view.
     pub fn put_on_trial(&mut self, view: ViewId) {
         self.checkpoint();

@@ -144,6 +144,12 @@ impl<'a> Run<'a> {
                 self.timed(vertex, |_| retention.expire(state.tables(circuit.vertices[vertex].node, epoch), time));
             }
         }
+        for purge in circuit.purges.iter().filter(|purge| circuit.vertices[purge.vertex].level == level) {
+            self.timed(purge.vertex, |run| {
+                let reading = |bytes| run.probe.credit.read(0, bytes as usize);
+                purge.advance(&circuit.vertices[purge.vertex], state, epoch, run.owned, reading);
+            });
+        }
         if level == 0 {
             self.flight.unflushed.append(&mut circuit.unsent.borrow_mut());
         }

@@ -250,6 +250,8 @@ impl Player<'_> {
     }
 
     fn stop(&mut self, names: &[String], after_checkpoint: bool) -> Result<(), Stop> {
+        // So that the joins which are narrowed delete the rows that they no longer want.
+        self.local.fill_disks();
         self.compare()?;
         if after_checkpoint {
             self.local.checkpoint();

@@ -27,6 +27,27 @@ impl Kept<'_> {
         }
     }
 
+    pub fn size(&self, vnode: Vnode) -> u64 {
+        match self {
+            Kept::Ordered(index) => index.size(vnode),
+            Kept::Unordered(bag) => bag.size(vnode),
+        }
+    }
+
+    pub fn for_each_term(&self, vnode: Vnode, bytes_max: u64, visit: impl FnMut(Key, &[u8], i64)) {
+        match self {
+            Kept::Ordered(index) => index.for_each_term(vnode, bytes_max, visit),
+            Kept::Unordered(bag) => bag.for_each_term(vnode, bytes_max, visit),
+        }
+    }
+
+    pub fn discard(&mut self, key: Key, row: &[u8], count: i64) {
+        match self {
+            Kept::Ordered(index) => index.discard(key, row, count),
+            Kept::Unordered(bag) => bag.discard(key, row, count),
+        }
+    }
+
     /// Announces that these keys will be read.
     pub fn prepare<'k>(&mut self, keys: impl Iterator<Item = Key<'k>>) {
         if let Kept::Unordered(bag) = self {

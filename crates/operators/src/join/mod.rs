@@ -16,6 +16,7 @@ mod place;
 mod shape;
 mod side;
 mod stab;
+mod stored;
 mod tag;
 
 use arrow::array::Array;
@@ -30,6 +31,7 @@ use self::meeting::Meeting;
 use self::place::{Dealer, Place};
 use self::shape::Shape;
 use self::side::Alone;
+pub use self::stored::StoredInput;
 use self::tag::{Inbox, Tag};
 use crate::change::Change;
 use crate::layout::Layout;
@@ -158,6 +160,10 @@ impl Operator for Join {
         }
         self.hot.complete_replicas(&self.shape, context);
         Ok(())
+    }
+
+    fn stored_input<'a>(&'a self, side: usize, tables: Tables<'a>) -> Option<StoredInput<'a>> {
+        Some(StoredInput::open(&self.shape, side, tables))
     }
 
     fn wake(&self) -> Wake {
