@@ -110,6 +110,19 @@ pub struct BuildStep {
     pub last: bool,
 }
 
+impl BuildStep {
+    /// Whether it has old input, or a part of a kept checkpoint.
+    pub fn reads_store(&self) -> bool {
+        !self.inputs.is_empty() || self.restores.iter().any(|restores| !restores.is_empty())
+    }
+
+    /// Takes away all that it [reads](BuildStep::reads_store).
+    pub fn read_nothing(&mut self) {
+        self.inputs.clear();
+        self.restores.iter_mut().for_each(Vec::clear);
+    }
+}
+
 /// An epoch. The log holds all its inputs; a worker is sent only those that it is to read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Work {

@@ -14,7 +14,7 @@ use freshet_protocol::gateway::{Irreplaceable, PoolRules, PoolSettings};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
 use freshet_protocol::stop::{Culprit, StoppedTable};
-use freshet_protocol::work::Work;
+use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -141,7 +141,7 @@ impl<'a> PoolLedger<'a> {
             None => Cow::Borrowed(work),
         };
         if own.build.as_ref().is_some_and(|step| self.members.has_stopped(ViewId::of_replan(step.version))) {
-            own.to_mut().build.iter_mut().for_each(|step| step.inputs.clear());
+            own.to_mut().build.iter_mut().for_each(BuildStep::read_nothing);
         }
         if self.members.stopped_tables.iter().any(StoppedTable::is_stopped) {
             let own = own.to_mut();

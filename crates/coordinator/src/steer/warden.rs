@@ -361,7 +361,7 @@ fn stop_dropped(ledger: &PoolLedger, stops: &mut Stops) {
         if let Some(step) = &work.build {
             if step.last {
                 unfinished.remove(&step.version);
-            } else if !step.inputs.is_empty() && ledger.build().is_none_or(|build| build.version != step.version) {
+            } else if step.reads_store() && ledger.build().is_none_or(|build| build.version != step.version) {
                 unfinished.insert(step.version);
             }
         }
@@ -371,8 +371,12 @@ fn stop_dropped(ledger: &PoolLedger, stops: &mut Stops) {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use freshet_protocol::DEFAULT_POOL;
     use freshet_protocol::gateway::{Irreplaceable, PoolRules};
+    use freshet_protocol::kept::{KeptId, Restore};
+    use freshet_protocol::work::{BuildStep, Work};
 
     use super::*;
     use crate::log::Ledger;
@@ -395,6 +399,19 @@ mod tests {
             let (checkpoint, is_building, bytes) = at(*second);
             shortage.is_lasting(since + Duration::from_secs(*second), Epoch(checkpoint), is_building, [bytes; 3])
         })
+    }
+
+    #[test]
+    fn damaged_kept_checkpoint_wedges_pool_only_until_its_view_is_dropped() {
+        let restores = Some(vec![Restore { kept: KeptId(1), sources: Default::default() }]);
+        let mut ledger = Ledger::default();
+        ledger.epochs.push_back(Work { epoch: Epoch(1), ..Work::default() }.into());
+        ledger.steps.insert(Epoch(1), [(DEFAULT_POOL.into(), BuildStep { restores, ..BuildStep::default() })].into());
+        let mut stops = Stops::default();
+        stop_dropped(&ledger.pool(DEFAULT_POOL), &mut stops);
+        Arc::make_mut(&mut ledger.default_pool.members).stopped = stops.views;
+        let work = ledger.pool(DEFAULT_POOL).epochs_after(Epoch(0)).next().unwrap();
+        assert!(work.is_restoring() && work.restores().is_empty());
     }
 
     #[test]
