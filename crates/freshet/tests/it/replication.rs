@@ -4,6 +4,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use freshet_client::{Client, Replica, Subscription, Token};
@@ -740,6 +741,59 @@ async fn slow_link(port: &str) -> u16 {
         }
     });
     own
+}
+
+/// The last bytes of a message, and what replaces them.
+type Damage = (&'static [u8], &'static [u8]);
+
+/// Relays connections to a port, and does each damage once, to the first message of a replication stream that it fits.
+/// Returns its own port.
+async fn damaging_link(port: &str, damages: &[Damage]) -> u16 {
+    let (listener, server) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), format!("127.0.0.1:{port}"));
+    let (own, damages) = (listener.local_addr().unwrap().port(), Arc::new(Mutex::new(damages.to_vec())));
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let ((mut from_client, mut to_client), damages) = (client.into_split(), damages.clone());
+            let (mut from_server, mut to_server) = TcpStream::connect(&server).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_server).await });
+            tokio::spawn(async move {
+                while let Ok(tag) = from_server.read_u8().await {
+                    let mut body = vec![0; from_server.read_u32().await? as usize - 4];
+                    from_server.read_exact(&mut body).await?;
+                    let fits = |(end, _): &mut Damage| tag == b'd' && body.ends_with(end);
+                    let damage = damages.lock().unwrap().extract_if(.., fits).next();
+                    if let Some((end, other)) = damage {
+                        body.splice(body.len() - end.len().., other.iter().copied());
+                    }
+                    to_client.write_all(&[&[tag], &(body.len() as u32 + 4).to_be_bytes()[..], &body].concat()).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    own
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_malformed_change_alters_no_row() {
+    // These are one column too many, a binary value, a length that is too small, and a value that is left out.
+    const DAMAGES: [Damage; 4] = [
+        (b"\x02t\0\0\0\x011t\0\0\0\x02v1", b"\x03t\0\0\0\x019t\0\0\0\x011t\0\0\0\x02v1"),
+        (b"t\0\0\0\x02v2", b"b\0\0\0\x02xx"),
+        (b"\x02v3", b"\x01v3"),
+        (b"t\0\0\0\x02v4", b"u"),
+    ];
+    let postgres = Postgres::start();
+    postgres.sql(&format!("CREATE TABLE t ({ID_AND_V}); INSERT INTO t VALUES (0, 'v0')"));
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let link = format!(":{}/postgres?sslmode=disable", damaging_link(&postgres.port, &DAMAGES).await);
+    let ddl = postgres.follow("t", ID_AND_V).replace(&format!(":{}/postgres", postgres.port), &link);
+    cluster.client().sql(&ddl).await.unwrap();
+    postgres.until_equal(&cluster, "t", "id, v").await;
+    for id in 1..=DAMAGES.len() {
+        postgres.sql(&format!("INSERT INTO t VALUES ({id}, 'v{id}')"));
+        postgres.until_equal(&cluster, "t", "id, v").await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -121,7 +121,7 @@ impl Problems {
     }
 }
 
-/// Leaves out the middle of a long problem, since its advice comes last.
+/// Leaves out the middle of a long problem or error, since its advice comes last.
 fn shortened(problem: &str) -> String {
     if problem.len() <= PROBLEM_BYTES_MAX {
         return problem.to_owned();

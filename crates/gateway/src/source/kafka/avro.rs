@@ -15,6 +15,7 @@ use freshet_plan::{Type, Value};
 use num_bigint::BigInt;
 
 use super::debezium::Hints;
+use super::schema::{Pruned, json_bytes};
 
 /// The largest string or list in one record. The library allocates the size that a record declares before it reads the
 /// data, so this must be bounded. It also bounds a record's size as JSON.
@@ -33,23 +34,42 @@ pub(super) struct WriterSchema {
     /// The schemas that this one refers to, in dependency order, and last this schema itself.
     parts: Vec<Schema>,
     hints: Hints,
+    /// More than it takes of the memory.
+    pub bytes: usize,
 }
+
+/// A schema would take more memory than there is room for.
+#[derive(Debug)]
+pub(super) struct TooLarge;
 
 /// The schemas by their ids. An error says why the records with that id can't be read.
 pub(super) type Schemas = BTreeMap<u32, Result<WriterSchema, String>>;
 
 impl WriterSchema {
-    pub fn parse(text: &str, references: &[String]) -> Result<WriterSchema, String> {
+    /// The inner error says why the schema is not valid.
+    pub fn parse(text: &str, references: &[String], room_bytes: usize) -> Result<Result<Self, String>, TooLarge> {
+        if references.iter().map(String::as_str).chain([text]).any(|text| json_bytes(text) > room_bytes) {
+            return Err(TooLarge);
+        }
+        let Pruned { root, references, heap_bytes, stack_bytes } = match Pruned::new(text, references) {
+            Ok(pruned) if pruned.heap_bytes + pruned.stack_bytes > room_bytes => return Err(TooLarge),
+            Ok(pruned) => pruned,
+            Err(why) => return Ok(Err(why)),
+        };
         apache_avro::util::max_allocation_bytes(ALLOCATION_BYTES_MAX);
-        let (root, mut parts) = Schema::parse_str_with_list(text, references).map_err(|error| error.to_string())?;
-        parts.push(root);
-        Ok(WriterSchema { parts, hints: Hints::of_avro(text) })
+        let parse = || Schema::parse_str_with_list(&root, &references).map_err(|error| error.to_string());
+        Ok(stacker::grow(stack_bytes, parse).map(|(root, mut parts)| {
+            parts.push(root);
+            WriterSchema { parts, hints: Hints::of_avro(text), bytes: heap_bytes + text.len() }
+        }))
     }
 }
 
 /// One datum as JSON, as a Kafka table reads it. It is public for the fuzzer.
 pub fn avro_to_json(schema: &str, datum: &[u8]) -> Result<Vec<u8>, String> {
-    Reader::new(&WriterSchema::parse(schema, &[])?)?.to_json(datum)
+    let schema =
+        WriterSchema::parse(schema, &[], ALLOCATION_BYTES_MAX).map_err(|TooLarge| "the schema is too large")?;
+    Reader::new(&schema?)?.to_json(datum)
 }
 
 /// Reads the datums of one schema.

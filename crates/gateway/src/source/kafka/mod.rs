@@ -18,6 +18,7 @@ mod position;
 mod reader;
 mod records;
 mod registry;
+mod schema;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

@@ -19,6 +19,7 @@ use freshet_rows::Codec;
 
 use super::avro::{self, Schemas};
 use super::debezium::{self, Hints};
+use crate::source::shortened;
 
 /// How many bytes of a bad record are kept in the dead-letter table.
 const KEPT_BYTES_MAX: usize = 64 * 1024;
@@ -86,7 +87,7 @@ fn first_chunk<'a>(translator: &mut Translator, partition: i32, records: &'a [Re
     let mut refuse = |record: &Record, why: String| {
         // Debezium sends a delete event before each tombstone, so nothing is lost if the tombstone's key can't be read.
         if record.value.is_some() || !is_debezium {
-            errors.push(error_row(partition, record, why));
+            errors.push(error_row(partition, record, shortened(&why)));
         }
     };
     let mut groups: Vec<Group> = Vec::new();
@@ -94,7 +95,10 @@ fn first_chunk<'a>(translator: &mut Translator, partition: i32, records: &'a [Re
     while let Some(record) = records.get(count).filter(|_| bytes < CHUNK_BYTES) {
         let line = translator.line(record);
         count += 1;
-        bytes += line.as_ref().map_or(record.size(), |(_, line)| line.len() + table.columns.len() * VALUE_BYTES);
+        bytes += match &line {
+            Ok((_, line)) => line.len() + table.columns.len() * VALUE_BYTES,
+            Err(why) => record.size() + why.len(),
+        };
         match line {
             Err(why) => refuse(record, why),
             Ok((operation, line)) => match groups.iter_mut().find(|group| group.operation == operation) {
@@ -301,7 +305,7 @@ mod tests {
         let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
         let schema = r#"{"type": "record", "name": "Event", "fields": [
             {"name": "id", "type": "int"}, {"name": "unused", "type": {"type": "array", "items": "null"}}]}"#;
-        let schemas = Schemas::from([(1, avro::WriterSchema::parse(schema, &[]))]);
+        let schemas = Schemas::from([(1, avro::WriterSchema::parse(schema, &[], usize::MAX).unwrap())]);
 
         // Schema 1, the id 0, and a list of a million nulls, which takes 5 MB as JSON.
         let record =

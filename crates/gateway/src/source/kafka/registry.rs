@@ -1,7 +1,7 @@
-//! Fetches schemas from a Confluent schema registry. An id never changes its meaning, so each is fetched once.
+//! Fetches schemas from a Confluent schema registry. An id never changes its meaning, so each is kept while there
+//! is room.
 
 use std::collections::BTreeSet;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,8 +10,8 @@ use reqwest::StatusCode;
 use serde::Deserialize;
 use tokio::sync::RwLock;
 
-use super::avro::{Schemas, WriterSchema};
-use crate::source::Context;
+use super::avro::{Schemas, TooLarge, WriterSchema};
+use crate::source::{Context, shortened};
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
 /// The registry's own code for an id that it does not have.
@@ -25,6 +25,8 @@ pub(super) struct Registry {
     url: String,
     login: Option<(String, String)>,
     client: reqwest::Client,
+    /// The most memory that `schemas` may take, and that reading one more may take.
+    room_bytes: usize,
     pub schemas: Arc<RwLock<Schemas>>,
 }
 
@@ -52,7 +54,8 @@ impl Registry {
             None => None,
         };
         let client = reqwest::Client::builder().timeout(ANSWER_WAIT_MAX).build().map_err(|error| error.to_string())?;
-        Ok(Registry { url: registry.url.clone(), login, client, schemas: Arc::default() })
+        let room_bytes = context.gateway.memory.source_message_bytes;
+        Ok(Registry { url: registry.url.clone(), login, client, room_bytes, schemas: Arc::default() })
     }
 
     /// Makes sure that `schemas` has an entry for each of these ids. It fails if the registry does not answer, so that
@@ -61,10 +64,23 @@ impl Registry {
         let mut schemas = self.schemas.write().await;
         // Bad records may have any number of different ids, so failed lookups are not cached.
         schemas.retain(|_, schema| schema.is_ok());
-        for id in ids {
-            if let Entry::Vacant(entry) = schemas.entry(id) {
-                let schema = self.schema(id).await;
-                entry.insert(schema.map_err(|why| format!("the schema registry at {} fails: {why}", self.url))?);
+        let size = |schema: &Result<WriterSchema, String>| schema.as_ref().map_or_else(String::len, |it| it.bytes);
+        let mut bytes: usize = schemas.values().map(size).sum();
+        for id in &ids {
+            if schemas.contains_key(id) {
+                continue;
+            }
+            let schema = self.schema(*id).await;
+            let schema = schema.map_err(|why| format!("the schema registry at {} fails: {why}", self.url))?;
+            let schema = schema.map_err(|why| shortened(&why));
+            bytes += size(&schema);
+            schemas.insert(*id, schema);
+            if bytes > self.room_bytes {
+                schemas.retain(|id, _| ids.contains(id));
+                bytes = schemas.values().map(size).sum();
+                if bytes > self.room_bytes {
+                    return Err("its records have so many schemas that this gateway needs more --memory".to_owned());
+                }
             }
         }
         Ok(())
@@ -89,7 +105,9 @@ impl Registry {
         }
         let mut texts = Vec::new();
         self.gather(answer.references.unwrap_or_default(), &mut BTreeSet::new(), &mut texts, &mut room).await?;
-        Ok(WriterSchema::parse(&answer.schema, &texts).map_err(|why| format!("schema {id} is not valid: {why}")))
+        let too_large = |TooLarge| format!("schema {id} is so large that this gateway needs more --memory");
+        let schema = WriterSchema::parse(&answer.schema, &texts, self.room_bytes).map_err(too_large)?;
+        Ok(schema.map_err(|why| format!("schema {id} is not valid: {why}")))
     }
 
     /// Appends the texts of the referenced schemas, in dependency order.
@@ -137,6 +155,7 @@ impl Registry {
 
 #[cfg(test)]
 mod tests {
+    use serde_json::{Value as Json, json};
     use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
     use tokio::net::TcpListener;
 
@@ -155,7 +174,7 @@ mod tests {
         });
 
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
-        Registry { url, login: None, client, schemas: Arc::default() }
+        Registry { url, login: None, client, room_bytes: 64 << 20, schemas: Arc::default() }
     }
 
     #[tokio::test]
@@ -163,6 +182,56 @@ mod tests {
         let padded = format!(r#"{{"schema": "\"int\""}}{}"#, " ".repeat(SCHEMA_BYTES_MAX));
         let registry = answering(vec![(200, padded.leak())]).await;
         assert!(registry.load([1].into()).await.is_err());
+    }
+
+    fn answer(schema: Json, references: Json) -> (u16, &'static str) {
+        (200, json!({ "schema": schema.to_string(), "references": references }).to_string().leak())
+    }
+
+    fn record(name: impl ToString, types: impl IntoIterator<Item = Json>) -> Json {
+        let fields = types.into_iter().enumerate().map(|(n, ty)| json!({ "name": format!("f{n}"), "type": ty }));
+        json!({ "type": "record", "name": name.to_string(), "fields": Json::from_iter(fields) })
+    }
+
+    #[tokio::test]
+    async fn hostile_schema_aborts_gateway() {
+        // The library begins with any of the references, so each leads to the next, and the last to the first.
+        let link = |n: usize| {
+            let deep =
+                (0..100).fold(json!(format!("R{}", n % 10 + 1)), |items, _| json!({ "type": "array", "items": items }));
+            answer(record(format!("R{n}"), [deep]), json!([{ "subject": "s", "version": n % 10 + 1 }]))
+        };
+        let registry = answering((0..=10).map(link).collect()).await;
+        registry.load([1].into()).await.unwrap();
+
+        let chain = (1..3000).map(|n| record(format!("R{n}"), [json!(format!("R{}", n - 1))]));
+        let mut schema = record("E", [record("R0", [])].into_iter().chain(chain).chain([json!("R2999")]));
+        schema["fields"][3000]["default"] = json!(1);
+        let registry = answering(vec![answer(schema, json!([]))]).await;
+        registry.load([1].into()).await.unwrap();
+        assert!(registry.schemas.read().await[&1].is_ok());
+    }
+
+    #[tokio::test]
+    async fn hostile_schema_fills_memory() {
+        let wide = |name: &str| record(name, vec![json!("int"); 5000]);
+        let nested = (0..35).fold(wide("E"), |inner, n| record(format!("E{n}"), [inner]));
+        let padded = json!({ "type": "int", "padding": vec![json!({}); 200_000] });
+        for schema in [nested, padded, wide(&format!("{}.E", "a".repeat(10_000)))] {
+            let error = answering(vec![answer(schema, json!([]))]).await.load([1].into()).await.unwrap_err();
+            assert!(error.contains("--memory"), "{error}");
+        }
+
+        let registry = answering(vec![answer(wide("E"), json!([])); 20]).await;
+        for id in 0..10 {
+            registry.load([id].into()).await.unwrap();
+        }
+        assert!(registry.schemas.read().await.len() < 10);
+        assert!(registry.load((10..20).collect()).await.unwrap_err().contains("--memory"));
+
+        let registry = answering(vec![answer(json!("x".repeat(100_000)), json!([]))]).await;
+        registry.load([1].into()).await.unwrap();
+        assert!(registry.schemas.read().await[&1].as_ref().is_err_and(|why| why.len() < 10_000));
     }
 
     #[tokio::test]

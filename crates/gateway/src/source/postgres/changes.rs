@@ -17,7 +17,7 @@ use super::values::{check_key, without_padding};
 use super::{Followed, Stop};
 use crate::source::Context;
 
-/// Once the buffered changes exceed this many bytes of messages, they are written to the store before their batch is
+/// Once the buffered changes exceed this many bytes, they are written to the store before their batch is
 /// complete. So a transaction of any size takes little of the gateway's memory.
 pub(super) const HELD_BYTES_MAX: usize = 8 * 1024 * 1024;
 
@@ -31,6 +31,8 @@ pub(super) struct Layout {
     pub is_partition: bool,
     padded: BTreeSet<usize>,
     textual: BTreeSet<usize>,
+    /// How many columns the stream's rows have.
+    width: usize,
     /// Each column's position in the stream's rows, or why those rows can't be used. A dropped column has no position.
     positions: Result<Vec<Option<usize>>, String>,
 }
@@ -56,6 +58,7 @@ impl Layout {
         });
         Layout {
             positions: positions.collect(),
+            width: columns.len(),
             is_partition: upstream.is_partitioned,
             padded: upstream.padded.clone(),
             textual: upstream.textual.clone(),
@@ -67,7 +70,8 @@ impl Layout {
     /// PostgreSQL leaves out ("unchanged TOAST").
     fn value(&self, tuple: &TupleData, column: usize) -> Result<Option<Option<String>>, String> {
         let Some(position) = self.positions.as_ref()?[column] else { return Ok(Some(None)) };
-        let value = tuple.get_column(position).ok_or("a change has too few columns")?;
+        let value = tuple.get_column(position).filter(|value| tuple.column_count() == self.width && !value.is_binary());
+        let value = value.ok_or("a change does not have the table's columns as text")?;
         if value.is_unchanged() || value.is_null() {
             return Ok(value.is_null().then_some(None));
         }
@@ -122,7 +126,7 @@ pub(super) struct Changes {
     /// The earlier writes, which are already in the store.
     pub staged: Vec<Staged>,
     tables: BTreeMap<TableId, TableChanges>,
-    /// The size of the messages that `tables` was built from.
+    /// The size of the messages that `tables` was built from, and of their rows.
     bytes: usize,
 }
 
@@ -157,7 +161,8 @@ impl Changes {
     /// Records one change. `bytes` is the size of its message. Fails if the stream does not have enough to reconstruct
     /// the row.
     pub fn add(&mut self, layout: &Layout, change: RowChange, bytes: usize) -> Result<(), String> {
-        self.bytes += bytes;
+        // A NULL takes one byte of a message, and far more of a row.
+        self.bytes += bytes + layout.followed.table.columns.len() * size_of::<Option<String>>();
         let rows = &mut self.of(&layout.followed).rows;
         let new = change.new.map(|new| layout.new_row(new, change.old)).transpose()?;
         let new = new.map(|(row, kept)| (layout.key(&row), row, kept));

@@ -141,7 +141,9 @@ impl Connection {
                 }
                 self.check_room(length)?;
                 if self.input.len() > length {
-                    let body = self.input.split_to(1 + length).freeze().split_off(5);
+                    // A slice would keep the whole buffer alive, whatever else that holds.
+                    let body = Bytes::copy_from_slice(&self.input[5..=length]);
+                    self.input.advance(1 + length);
                     return if tag == b'E' { Err(describe_error(&body)) } else { Ok((tag, body)) };
                 }
             }
@@ -243,6 +245,12 @@ mod tests {
     fn answering(answer: &[u8]) -> Connection {
         let socket = Box::new(tokio::io::join(std::io::Cursor::new(answer.to_vec()), tokio::io::sink()));
         Connection { socket, input: BytesMut::new(), output: BytesMut::new(), room_bytes: 1 << 20 }
+    }
+
+    #[tokio::test]
+    async fn a_message_does_not_hold_on_to_the_buffer() {
+        let mut connection = answering(b"d\0\0\0\x05xN\0\0\0\x04");
+        assert!(connection.receive().await.unwrap().1.is_unique());
     }
 
     #[tokio::test]

@@ -15,7 +15,7 @@ use std::time::Duration;
 use freshet_protocol::TableId;
 use freshet_protocol::gateway::Batch;
 use freshet_uplink::{UnstoredWrite, Upload};
-use pg_walstream::LogicalReplicationMessage as Change;
+use pg_walstream::{ColumnData, LogicalReplicationMessage as Change};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -70,8 +70,8 @@ pub(super) struct Session {
     /// See [`Sealed::server`].
     server: u64,
     tables: Vec<(Arc<Followed>, Upstream)>,
-    /// The layouts of each PostgreSQL table's rows, by its OID, as the stream last described them.
-    layouts: BTreeMap<u32, Vec<Layout>>,
+    /// The layouts of each followed PostgreSQL table's rows, by its OID, once the stream has described them.
+    layouts: BTreeMap<u32, Option<Vec<Layout>>>,
     sealed: Sealed,
     sealed_at: Instant,
     /// `None` once the stream has reached the sealed position.
@@ -101,8 +101,8 @@ impl Session {
             context,
             slot,
             server,
+            layouts: tables.iter().flat_map(|(_, upstream)| &upstream.leaves).map(|oid| (*oid, None)).collect(),
             tables,
-            layouts: BTreeMap::new(),
             last_commit: sealed.last_commit,
             sealed,
             sealed_at: Instant::now(),
@@ -225,6 +225,9 @@ impl Session {
             }
         };
         let (oid, row) = match &change {
+            Change::Insert { relation_id, tuple } if tuple.columns.iter().any(ColumnData::is_unchanged) => {
+                return self.apply(*relation_id, |_, _| Err("an insert leaves out a value".to_owned()));
+            }
             Change::Insert { relation_id, tuple } => (relation_id, RowChange { old: None, new: Some(tuple) }),
             Change::Delete { relation_id, old_tuple, .. } => {
                 (relation_id, RowChange { old: Some(old_tuple), new: None })
@@ -244,23 +247,23 @@ impl Session {
                 }
                 return Ok(());
             }
-            other => {
-                self.note(other);
-                return Ok(());
-            }
+            other => return Ok(self.note(other)?),
         };
         self.apply(*oid, |changes, layout| changes.add(layout, row, bytes))
     }
 
     /// Handles a message that changes no rows.
-    fn note(&mut self, message: &Change) {
+    fn note(&mut self, message: &Change) -> Result<(), String> {
+        let open = self.transaction.as_ref().map(|transaction| transaction.position);
+        // After the replay, a transaction from before the sealed position would be skipped though it was never read.
+        let is_in_order = |position| self.replay.is_some() || position >= self.sealed.position;
         match message {
-            Change::Begin { final_lsn, xid, .. } => {
+            Change::Begin { final_lsn, xid, .. } if open.is_none() && is_in_order(*final_lsn) => {
                 self.transaction_ids.push(*xid);
                 self.transaction = Some(Transaction { position: *final_lsn, has_changes: false });
                 self.position = self.position.max(*final_lsn);
             }
-            Change::Commit { end_lsn, timestamp, .. } => {
+            Change::Commit { commit_lsn, end_lsn, timestamp, .. } if open == Some(*commit_lsn) => {
                 if let Some(Transaction { position, has_changes: true }) = self.transaction.take() {
                     let commit = Commit { position, time: (*timestamp).max(0) as u64 };
                     match &mut self.replay {
@@ -273,16 +276,19 @@ impl Session {
             Change::Relation { relation_id, columns, .. } => {
                 let tables = self.tables.iter().filter(|(_, upstream)| upstream.leaves.contains(relation_id));
                 let layouts = tables.map(|(followed, upstream)| Layout::new(followed.clone(), upstream, columns));
-                self.layouts.insert(*relation_id, layouts.collect());
+                self.layouts.entry(*relation_id).and_modify(|known| *known = Some(layouts.collect()));
             }
-            _ => {}
+            Change::Type { .. } | Change::Origin { .. } => {}
+            _ => return Err("the server sent a message out of order".to_owned()),
         }
+        Ok(())
     }
 
     /// Calls `change` for each table that follows this OID and has yet to get the current transaction.
     fn apply(&mut self, oid: u32, change: impl Fn(&mut Changes, &Layout) -> Result<(), String>) -> Result<(), Stop> {
         let out_of_order = || "the server sent a change without its transaction or its table".to_owned();
-        let (transaction, layouts) = self.transaction.as_mut().zip(self.layouts.get(&oid)).ok_or_else(out_of_order)?;
+        let layouts = self.layouts.get(&oid).map_or(Some(&[][..]), Option::as_deref);
+        let (transaction, layouts) = self.transaction.as_mut().zip(layouts).ok_or_else(out_of_order)?;
         transaction.has_changes = true;
         let commit = transaction.position;
         // The slot resends transactions that have been sealed but not yet confirmed.

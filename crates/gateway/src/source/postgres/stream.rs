@@ -20,6 +20,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// The most bytes that are read ahead while a batch is being sealed. Beyond that, TCP holds the server back.
 const READ_AHEAD_BYTES_MAX: usize = 16 * 1024 * 1024;
+/// What a message that has been read ahead takes beside its bytes.
+const FRAME_BYTES: usize = 80;
 /// Before each of pgoutput's messages there are a tag, two positions and a time.
 const HEADER_BYTES: usize = 25;
 
@@ -32,7 +34,6 @@ pub(super) enum Message {
 
 pub(super) struct Stream {
     connection: Connection,
-    parser: LogicalReplicationParser,
     unread: VecDeque<Bytes>,
     unread_bytes: usize,
     unread_commits: usize,
@@ -56,7 +57,6 @@ impl Stream {
         }
         Ok(Some(Stream {
             connection,
-            parser: LogicalReplicationParser::with_protocol_version(1),
             unread: VecDeque::new(),
             unread_bytes: 0,
             unread_commits: 0,
@@ -73,22 +73,16 @@ impl Stream {
 
     /// The next message and its size. At least one message comes with each heartbeat.
     pub async fn next(&mut self) -> Result<(Message, usize), String> {
-        let mut frame = loop {
+        let frame = loop {
             match self.unread.pop_front() {
                 Some(frame) => break frame,
                 None => _ = self.step(pin!(std::future::pending::<()>())).await?,
             }
         };
         let bytes = frame.len();
-        self.unread_bytes -= bytes;
+        self.unread_bytes -= bytes + FRAME_BYTES;
         self.unread_commits -= usize::from(is_commit(&frame));
-        let message = if frame.starts_with(b"w") && bytes > HEADER_BYTES {
-            frame.advance(HEADER_BYTES);
-            self.parser.parse_wal_message_bytes(frame).map(|parsed| Message::Change(parsed.message))
-        } else {
-            parse_keepalive_message(&frame).map(|keepalive| Message::Progress(keepalive.wal_end))
-        };
-        Ok((message.map_err(|error| error.to_string())?, bytes))
+        Ok((parse(frame)?, bytes))
     }
 
     /// Waits for `work`, and meanwhile sends heartbeats and reads ahead.
@@ -126,11 +120,12 @@ impl Stream {
             message = self.connection.receive(), if has_room => {
                 let frame = match message? {
                     (b'd', frame) => frame,
-                    (b'c' | b'C' | b'Z', _) => return Err("it has ended the stream".to_owned()),
-                    _ => return Ok(None),
+                    // These are a notice and a changed setting.
+                    (b'N' | b'S', _) => return Ok(None),
+                    _ => return Err("it has ended the stream".to_owned()),
                 };
                 self.heard = Instant::now();
-                self.unread_bytes += frame.len();
+                self.unread_bytes += frame.len() + FRAME_BYTES;
                 self.unread_commits += usize::from(is_commit(&frame));
                 self.unread.push_back(frame);
             }
@@ -140,6 +135,34 @@ impl Stream {
     }
 }
 
+fn parse(mut frame: Bytes) -> Result<Message, String> {
+    if !frame.starts_with(b"w") || frame.len() <= HEADER_BYTES {
+        let keepalive = parse_keepalive_message(&frame).map_err(|error| error.to_string())?;
+        return Ok(Message::Progress(keepalive.wal_end));
+    }
+    frame.advance(HEADER_BYTES);
+    let parse = |bytes| LogicalReplicationParser::with_protocol_version(1).parse_wal_message_bytes(bytes);
+    // The library ignores what follows a message. Bytes are left over if a length or a count is too small.
+    if parse(frame.slice(..frame.len() - 1)).is_ok() {
+        return Err("the server sent a message with bytes after its end".to_owned());
+    }
+    parse(frame).map(|parsed| Message::Change(parsed.message)).map_err(|error| error.to_string())
+}
+
 fn is_commit(frame: &[u8]) -> bool {
     frame.starts_with(b"w") && frame.get(HEADER_BYTES) == Some(&b'C')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_must_fill_its_frame() {
+        let is_read = |message: &[u8]| parse([&[b'w'; HEADER_BYTES], message].concat().into()).is_ok();
+        let origin = b"O\0\0\0\0\0\0\0\x01name\0";
+        for message in [&b"I\0\0\0\x01N\0\x02nt\0\0\0\x03new"[..], b"Y\0\0\0\x01a\0b\0", origin] {
+            assert!(is_read(message) && !is_read(&[message, b"x"].concat()), "{}", message.escape_ascii());
+        }
+    }
 }
