@@ -21,7 +21,7 @@ pub use freshet_scalar::type_name;
 pub use self::csv::CsvRowEnds;
 pub use self::error::RowError;
 pub use self::json::{JsonRows, stream_row, write_value};
-pub use self::parquet::ParquetTypes;
+pub use self::parquet::{ParquetExtent, ParquetTypes};
 use self::target::Target;
 
 /// The most rows in one *piece* of a decoded batch. Each piece is stored as one slice, which one worker reads.

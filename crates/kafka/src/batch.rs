@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Read};
 use std::ops::Range;
 
+use bytes::buf::Reader;
 use bytes::{Buf, Bytes};
 
 use crate::messages::Fetched;
@@ -220,11 +221,21 @@ fn batch(entry: &Entry, bytes_max: usize) -> Result<(i16, i64, Records)> {
             nullable(&mut fields, length)
         };
         let (key, value) = (field()?, field()?.filter(|_| attributes & IS_MARKER == 0));
+        skip_headers(fields)?;
         let time = if attributes & HAS_APPEND_TIME == 0 { time } else { last_time };
         Ok(Some((Record::new(offset, time, key, value), length)))
     };
     let named = move |error| Error::Other(format!("the batch at offset {first} can't be read: {error}"));
     Ok((attributes, producer, Box::new(std::iter::from_fn(move || read().map_err(named).transpose()))))
+}
+
+/// The headers must fill the rest of a record, or its length would hide the records that follow.
+fn skip_headers(mut fields: &[u8]) -> Result<()> {
+    for _name_or_value in 0..zigzag(&mut fields)?.saturating_mul(2) {
+        let length = zigzag(&mut fields)?;
+        nullable(&mut fields, length)?;
+    }
+    if fields.is_empty() { Ok(()) } else { Err(Error::Damaged) }
 }
 
 /// Takes so many bytes, or none if the length is negative.
@@ -267,7 +278,22 @@ fn message(entry: &Entry) -> Result<(i16, Record)> {
         let length = fields.try_get_i32()?;
         nullable(&mut fields, length.into())
     };
-    Ok((attributes, Record::new(entry.offset, timestamp, field()?, field()?)))
+    let record = Record::new(entry.offset, timestamp, field()?, field()?);
+    if fields.is_empty() { Ok((attributes, record)) } else { Err(Error::Damaged) }
+}
+
+/// Reads all frames of LZ4. The library reports an end after each.
+struct Lz4Frames(lz4_flex::frame::FrameDecoder<Reader<Bytes>>);
+
+impl Read for Lz4Frames {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        loop {
+            let read = self.0.read(buffer)?;
+            if read > 0 || buffer.is_empty() || self.0.get_ref().get_ref().is_empty() {
+                return Ok(read);
+            }
+        }
+    }
 }
 
 fn decompress(codec: i16, bytes: Bytes, bytes_max: usize) -> Result<Box<dyn BufRead + Send>> {
@@ -275,10 +301,11 @@ fn decompress(codec: i16, bytes: Bytes, bytes_max: usize) -> Result<Box<dyn BufR
         0 => Box::new(bytes.reader()),
         1 => Box::new(BufReader::new(flate2::bufread::MultiGzDecoder::new(bytes.reader()))),
         2 => Box::new(unsnap(bytes, bytes_max)?.reader()),
-        3 if bytes.starts_with(OLD_LZ4_HEADER) => Box::new(lz4_flex::frame::FrameDecoder::new(
-            Buf::chain(LZ4_HEADER, bytes.slice(LZ4_HEADER.len()..)).reader(),
-        )),
-        3 => Box::new(lz4_flex::frame::FrameDecoder::new(bytes.reader())),
+        3 => {
+            let is_old = bytes.starts_with(OLD_LZ4_HEADER);
+            let bytes = if is_old { [LZ4_HEADER, &bytes[LZ4_HEADER.len()..]].concat().into() } else { bytes };
+            Box::new(BufReader::new(Lz4Frames(lz4_flex::frame::FrameDecoder::new(bytes.reader()))))
+        }
         4 => unzstd(bytes, bytes_max)?,
         _ => return Err(Error::Other(format!("its records have the unknown compression {codec}"))),
     })

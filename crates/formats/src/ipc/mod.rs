@@ -49,7 +49,7 @@ fn read_messages(mut rest: &[u8], target: &mut Target) -> Result<(), RowError> {
     while let Some((message, body)) = next_message(&mut rest)? {
         stream.read(message, body, target)?;
     }
-    if rest.is_empty() { Ok(()) } else { Err(malformed("there are bytes after its end")) }
+    Ok(())
 }
 
 /// A message and its body, or `None` at the end of the stream.
@@ -62,7 +62,7 @@ fn next_message<'a>(rest: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u8]
     let mut take = |length: usize| rest.split_off(..length).ok_or_else(|| malformed("it is cut short"));
     let length = u32::from_le_bytes(take(4)?.try_into().expect("it has four bytes"));
     if length == 0 {
-        return Ok(None);
+        return if rest.is_empty() { Ok(None) } else { Err(malformed("there are bytes after its end")) };
     }
     let message = read_header(take(length as usize)?).ok_or_else(|| malformed("a message's header is corrupt"))?;
     Ok(Some((message, take(message.bodyLength() as usize)?)))

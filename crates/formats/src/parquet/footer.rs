@@ -2,10 +2,12 @@
 
 use ::parquet::arrow::ARROW_SCHEMA_META_KEY;
 use ::parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use ::parquet::file::FOOTER_SIZE;
 use ::parquet::file::metadata::ParquetMetaDataReader;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_rows::varint;
 
+use super::extent::{MAGIC, ParquetExtent};
 use super::malformed;
 use super::stored::{Thrift, skip_struct, take_i32};
 use crate::RowError;
@@ -30,7 +32,7 @@ const SCHEMA_ELEMENT: &[Thrift] = {
 const NAME: usize = 4;
 const CHILDREN: usize = 5;
 
-pub(super) fn read(file: &[u8]) -> Result<ArrowReaderMetadata, RowError> {
+pub(super) fn read(file: &[u8]) -> Result<(ArrowReaderMetadata, ParquetExtent), RowError> {
     let not_parquet = || malformed("it does not end in Parquet's footer");
     let footer = find(file).ok_or_else(not_parquet)?;
     let (fields, elements) = schema(footer).ok_or_else(not_parquet)?;
@@ -48,11 +50,12 @@ pub(super) fn read(file: &[u8]) -> Result<ArrowReaderMetadata, RowError> {
         let header = if bytes.len() > 8 && bytes.starts_with(&[0xff; 4]) { &bytes[8..] } else { &bytes };
         read_header(header).ok_or_else(|| malformed("its Arrow schema is corrupt"))?;
     }
-    ArrowReaderMetadata::try_new(metadata.into(), ArrowReaderOptions::new()).map_err(malformed)
+    let extent = ParquetExtent::new(&metadata, (file.len() - footer.len() - FOOTER_SIZE) as u64);
+    Ok((ArrowReaderMetadata::try_new(metadata.into(), ArrowReaderOptions::new()).map_err(malformed)?, extent))
 }
 
 fn find(file: &[u8]) -> Option<&[u8]> {
-    let (rest, length) = file.strip_suffix(b"PAR1")?.split_last_chunk()?;
+    let (rest, length) = file.strip_suffix(MAGIC)?.split_last_chunk()?;
     rest.get(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..)
 }
 

@@ -4,6 +4,7 @@
 //! That crate trusts the sizes that a file declares, and has no limits of its own. So we check each declaration that it
 //! allocates by: the schema in `footer`, the widths of its fields here, a page's size in `stored`, and its values in `values`.
 
+mod extent;
 mod footer;
 mod stored;
 mod types;
@@ -17,6 +18,7 @@ use ::parquet::errors::ParquetError;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 
+pub use self::extent::ParquetExtent;
 use self::stored::PAGE_BYTES_MAX;
 pub use self::types::ParquetTypes;
 use self::values::{CheckedFile, value_bytes};
@@ -48,7 +50,10 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
 }
 
 fn read_rows(file: Bytes, target: &mut Target) -> Result<(), RowError> {
-    let loaded = footer::read(&file)?;
+    let (loaded, mut extent) = footer::read(&file)?;
+    for piece in file[..extent.head_bytes as usize].chunks(STEP_BYTES_MAX) {
+        extent.check_head(piece).map_err(malformed)?;
+    }
     let types = ParquetTypes::new(&loaded, as_view).map_err(malformed)?;
     let fields = Fields::new(types.metadata.schema(), target)?;
     let schema = types.metadata.parquet_schema();
@@ -63,12 +68,14 @@ fn read_rows(file: Bytes, target: &mut Target) -> Result<(), RowError> {
     let levels = parquet_to_arrow_field_levels(schema, projection, Some(types.metadata.schema().fields()));
     let file = CheckedFile::new(file, types.metadata.metadata().clone());
     let reader = ParquetRecordBatchReader::try_new_with_row_groups(&levels.map_err(malformed)?, &file, step_rows, None);
+    let mut rows = 0;
     for batch in reader.map_err(malformed)? {
         let batch = batch.and_then(|batch| types.finish(batch, fields.positions.iter().copied())).map_err(malformed)?;
         target.reserve_rows(batch.num_rows())?;
         fields.append(&batch, target)?;
+        rows += batch.num_rows() as u64;
     }
-    Ok(())
+    extent.check_rows(rows).map_err(malformed)
 }
 
 /// The type to read a column as. Strings are read as view arrays, so that a string which many rows share is not copied

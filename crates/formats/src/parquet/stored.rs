@@ -17,7 +17,7 @@ use crate::DECODED_BYTES_MAX;
 /// The largest decompressed page that is accepted. Writers aim for 1 MiB, but some put a whole row group into one page.
 pub(super) const PAGE_BYTES_MAX: usize = 128 * 1024 * 1024;
 /// In Thrift's compact protocol, this starts the next field if it is an `i32`.
-const NEXT_I32: u8 = 0x15;
+pub(super) const NEXT_I32: u8 = 0x15;
 
 pub(super) fn take_i32(bytes: &mut &[u8]) -> Option<i64> {
     *bytes = bytes.strip_prefix(&[NEXT_I32])?;

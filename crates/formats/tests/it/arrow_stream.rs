@@ -66,6 +66,15 @@ fn a_value_that_does_not_fit_is_named() {
 }
 
 #[test]
+fn arrow_skips_bytes_after_an_end() {
+    let whole = stream(Int32Array::from(vec![7]), 1, None);
+    let (open, end) = whole.split_at(whole.len() - 8);
+    for first in [&whole, open, end, &[0; 4], b"ARROW1\0\0"] {
+        assert!(read(Arrow, Type::Int4, [first, &whole].concat()).contains("not a valid Arrow stream"));
+    }
+}
+
+#[test]
 fn batches_are_joined_and_decompressed() {
     for compression in [None, Some(CompressionType::LZ4_FRAME), Some(CompressionType::ZSTD)] {
         assert_eq!(read(Arrow, Type::Int4, stream(Int32Array::from(vec![7]), 2, compression)), "[1,7][1,7]");

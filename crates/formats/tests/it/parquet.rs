@@ -68,6 +68,40 @@ fn arrow_file(values: impl Array + 'static, encoding: Encoding, properties: Writ
 }
 
 #[test]
+fn joined_parquet_files_lose_rows() {
+    let of =
+        |texts: &[&str]| arrow_file(StringArray::from(texts.to_vec()), Encoding::PLAIN, WriterProperties::builder());
+    // Older writers put a column's metadata after its pages, also if it has none.
+    let without_pages = [b"PAR1\x26\x00\x1c", &of(&[])[4..]].concat();
+    let files = [of(&["a"]), of(&["b"]), of(&[]), without_pages, of(&["many"; 500])];
+    for last in &files {
+        assert!(!read(Parquet, Type::Text, last).contains("Parquet"));
+        let cut_short = files.iter().flat_map(|file| [1, 4, 7, file.len() - 1, file.len()].map(|end| &file[..end]));
+        for first in cut_short {
+            assert!(read(Parquet, Type::Text, [first, last].concat()).contains("before its start"));
+            assert!(read(Parquet, Type::Text, [last, first].concat()).contains("Parquet"));
+        }
+    }
+
+    // A value may be a file, and a writer may put bytes of its own before the footer.
+    let inner = parquet::data_type::ByteArray::from(files[0].clone());
+    let mut outer = file::<parquet::data_type::ByteArrayType>("required binary v;", inner, None);
+    let length = u32::from_le_bytes(*outer[outer.len() - 8..].first_chunk().unwrap());
+    let footer = outer.len() - 8 - length as usize;
+    outer.splice(footer..footer, [1; 20]);
+    assert!(read(Parquet, Type::Bytea, outer).starts_with("[1,"));
+}
+
+#[test]
+fn parquet_rows_without_pages_are_missed() {
+    let mut file = file::<Int64Type>("required int64 v;", 7, None);
+    // The file's count of one row, and the start of its list of one row group.
+    let count = 1 + file.windows(4).rposition(|bytes| bytes == [0x16, 2, 0x19, 0x1c]).unwrap();
+    file[count] = 4;
+    assert!(read(Parquet, Type::Int8, file).contains("only 1 of its 2 rows"));
+}
+
+#[test]
 fn sound_pages_pass_the_checks() {
     let texts = || (0..700).map(|n| (n % 7 != 0).then(|| format!("{}{n}", "prefix".repeat(n % 40))));
     let lists = || {

@@ -61,20 +61,30 @@ pub async fn run(flags: Flags) -> Result<()> {
     let client = flags.gateways.client()?;
     // A producer waits out any outage, but a wrong address should fail at once.
     client.status().await?;
+    let unnamed = || Producer::new(client.clone(), format!("ingest-{:016x}", rand::random::<u64>()));
     let (named, producer, stored_batches) = match &flags.producer {
         Some(name) => {
-            let (named, producer, stored_batches) = Named::begin(client, name, &flags, &mut files).await?;
+            let (named, producer, stored_batches) = Named::begin(client.clone(), name, &flags, &mut files).await?;
             (Some(named), producer, stored_batches)
         }
-        None => (None, Producer::new(client, format!("ingest-{:016x}", rand::random::<u64>())), 0),
+        None => (None, unnamed(), 0),
     };
     let progress = match files.iter().map(|file| file.bytes).sum() {
         0 => ProgressBar::hidden(),
         bytes => ProgressBar::new(bytes)
             .with_style(ProgressStyle::with_template("{wide_bar} {bytes}/{total_bytes}, {msg} rows, {eta} left")?),
     };
-    let mut load =
-        Load { flags: &flags, named, producer, stored_batches, progress, rows: 0, earlier_rows: 0, epoch: 0 };
+    let mut load = Load {
+        flags: &flags,
+        named,
+        producer,
+        headers: unnamed(),
+        stored_batches,
+        progress,
+        rows: 0,
+        earlier_rows: 0,
+        epoch: 0,
+    };
     if files.is_empty() {
         let format = flags.format.unwrap_or(Format::Ndjson);
         ensure!(format != Format::Parquet, "Parquet can't be read from a pipe; give a file");
@@ -102,6 +112,8 @@ struct Load<'a> {
     flags: &'a Flags,
     named: Option<Named<'a>>,
     producer: Producer,
+    /// Has a gateway check the header of a CSV file without rows. Such a file counts for none of the load's batches.
+    headers: Producer,
     /// How many of the coming batches an earlier run has stored.
     stored_batches: u64,
     /// The progress, in bytes of the files.
@@ -140,10 +152,17 @@ impl Load<'_> {
     }
 
     async fn text(&mut self, mut cutter: Cutter<impl AsyncRead + Unpin>) -> Result<()> {
+        let mut has_rows = false;
         while let Some(body) = cutter.next_batch().await? {
             let bytes = body.len() as u64;
             self.send(cutter.format, body).await?;
             self.progress.inc(bytes);
+            has_rows = true;
+        }
+        // What was taken for the header may be a row, or a file of another format.
+        if !has_rows && !cutter.header.is_empty() {
+            let header = Batch::new(&self.flags.table, cutter.format, cutter.header);
+            self.headers.send(&Batch { delete: self.flags.delete, ..header }).await?;
         }
         Ok(())
     }

@@ -81,3 +81,22 @@ async fn parquet_is_loaded_from_a_request_a_folder_and_s3() {
     ]);
     until_rows(&cluster, "SELECT * FROM v ORDER BY note, port", counts).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ingest_skips_part_of_a_file() {
+    let (directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql("CREATE TABLE t (id INT, note TEXT)").await.unwrap();
+    let ingest = |name: &str, bytes: &[u8]| {
+        let path = directory.path().join(name);
+        std::fs::write(&path, bytes).unwrap();
+        freshet(&format!("ingest t {} --gateway {}", path.display(), cluster.client().gateways()[0]))
+    };
+    for (first, last) in [(0..2, 2..4), (0..100_000, 0..0), (0..0, 0..9)] {
+        let joined = [file(first, "a"), file(last, "a")].concat();
+        assert!(fails(&mut ingest("joined.parquet", &joined)).contains("before its start"));
+    }
+    assert!(fails(&mut ingest("headless.csv", b"1,a\n")).contains("headless.csv"));
+    assert!(succeeds(&mut ingest("empty.csv", b"id,note\n")).starts_with("no new rows"));
+    assert!(succeeds(&mut ingest("empty.parquet", &file(0..0, "a"))).starts_with("no new rows"));
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[0]])).await;
+}

@@ -52,3 +52,19 @@ pub(super) fn datum(rng: &mut SmallRng) -> bool {
     assert!(peak <= PEAK_BYTES_MAX, "it took {peak} bytes");
     json.map(|json| assert!(super::is_json(&json), "a datum is not JSON")).is_ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use freshet_gateway::avro_to_json;
+
+    use super::*;
+
+    #[test]
+    fn a_datum_must_fill_its_record() {
+        for seed in 0..300 {
+            let (schema, datum) = any(seed as usize % 4, &mut SmallRng::seed_from_u64(seed));
+            assert!(avro_to_json(&schema, &[&datum[..], &[0]].concat()).is_err(), "{schema}");
+            assert!((0..datum.len()).all(|end| avro_to_json(&schema, &datum[..end]).is_err()), "{schema}");
+        }
+    }
+}

@@ -62,6 +62,22 @@ async fn the_size_limit_also_holds_once_a_body_is_decompressed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn all_members_of_gzip_are_read_and_nothing_else_may_follow() {
+    let cluster = Cluster::start(TABLE).await;
+    let mut member = GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    member.write_all(b"{\"id\":1}\n").unwrap();
+    let member = member.finish().unwrap();
+    let send = |more: &[u8]| {
+        let request = cluster.http.post(cluster.url(0, "/v1/tables/t/rows")).header("content-type", NDJSON);
+        answer(request.header("content-encoding", "gzip").body([&member, more].concat()))
+    };
+    assert_eq!(send(&member).await.1["rows"], 2);
+    for more in (1..member.len()).map(|end| &member[..end]).chain([&b"\0"[..], b"{\"id\":2}\n"]) {
+        assert_eq!(send(more).await.0, 400, "{}", more.escape_ascii());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_time_far_ahead_makes_no_other_row_late() {
     let cluster = Cluster::start(
         "CREATE TABLE e (at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1' HOUR);

@@ -148,6 +148,36 @@ fn kafka_strong_zstd_is_not_read() {
 }
 
 #[test]
+fn kafka_skips_trailing_bytes() {
+    let whole = batch(0, 0, 0, &[b"a", b"b"]).split_off(21);
+    let (head, records) = whole.split_at(40);
+    let (first, second) = records.split_at(records.len() / 2);
+    let with = |codec: i16, count: i32, records: &[u8]| {
+        unpack(seal(0, &[&codec.to_be_bytes(), &head[2..36], &count.to_be_bytes(), records].concat()), &[], 0)
+    };
+    for codec in [0, 1, 3, 4] {
+        let frames = [compress(codec, first), compress(codec, second)].concat();
+        assert_eq!(with(codec, 2, &frames).unwrap(), [record(0, 100, b"a"), record(1, 101, b"b")], "{codec}");
+        assert!(with(codec, 1, &frames).is_err(), "{codec}");
+    }
+    for codec in 0..=4 {
+        for more in 1..30 {
+            assert!(with(codec, 2, &[compress(codec, records), vec![b'x'; more]].concat()).is_err(), "{codec}, {more}");
+        }
+    }
+    let with_tail = |tail: &[u8]| {
+        let fields = [&first[1..first.len() - 1], tail].concat();
+        with(0, 1, &[&[2 * fields.len() as u8][..], &fields].concat())
+    };
+    // Two headers, of which the second has no value.
+    assert!(with_tail(b"\x04\x02k\x02v\x02k\x01").is_ok());
+    assert!(with_tail(&[&[0], second].concat()).is_err());
+
+    let frames = [0, 1].map(|offset| compress(3, &old_message(offset, 1, 0, b"x"))).concat();
+    assert_eq!(unpack(old_message(1, 1, 3, &frames), &[], 0).unwrap(), [record(0, 7, b"x"), record(1, 7, b"x")]);
+}
+
+#[test]
 fn kafka_batch_outgrows_memory() {
     let (small, large) = (vec![0; 10_000], vec![0; BYTES_MAX]);
     for codec in [1, 3, 4] {
