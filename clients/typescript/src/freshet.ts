@@ -314,8 +314,10 @@ async function refusal(response: Response): Promise<FreshetError> {
 }
 
 function silence(cause: unknown): Unavailable {
-  const refused = (cause as { cause?: { code?: string } }).cause?.code === "ECONNREFUSED";
-  return new Unavailable(refused ? "connection_refused" : "no_answer", `The gateway did not answer: ${cause}.`);
+  // Node's `fetch` says only that it failed. The reason, such as a bad certificate, is one level down.
+  const reason = (cause as { cause?: { code?: string; message?: string } }).cause;
+  const code = reason?.code === "ECONNREFUSED" ? "connection_refused" : "no_answer";
+  return new Unavailable(code, `The gateway did not answer: ${reason?.message || cause}.`);
 }
 
 async function* wholeLines(text: AsyncIterable<string>): AsyncGenerator<string> {
