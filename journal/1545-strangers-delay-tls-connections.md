@@ -1,6 +1,6 @@
 # 1545: Strangers delay new TLS connections
 
-Case: `security.strangers_delay_tls_connections`, which stands.
+Case: `security.strangers_delay_tls_connections`, which [1425](1425-stalled-handshakes-lose-their-time.md) has since fixed.
 
 **How it showed.** Beside 7,000 silent sockets, a new connection to a gateway of 256 MiB waited 18 s with TLS, and 2 s without.
 

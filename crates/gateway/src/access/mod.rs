@@ -13,7 +13,6 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, SystemTime};
 
 use freshet_delivery::Version;
-use freshet_limits::Owner;
 use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token};
 use freshet_protocol::gateway::TOKEN_PREFIX;
 use freshet_protocol::results::Source;
@@ -24,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::jwt::JwtOptions;
 use self::jwt::{Claims, Verifier};
-use crate::sql::{Planner, QUERIES_MAX};
+use crate::sql::{Planner, QUERIES_MAX, Shares};
 use crate::{Destination, Error, Gateway, Kind, Result};
 
 /// Lets a secret that has strayed into a log or a repository be recognized.
@@ -99,8 +98,7 @@ struct Quota {
     /// Its share of the turns to read from the workers.
     turns: Arc<Semaphore>,
     first_seats: Arc<Semaphore>,
-    /// Of its claims on the memory for statements.
-    owner: Owner,
+    shares: Shares,
 }
 
 /// One of a subject's connections.
@@ -154,7 +152,7 @@ impl Bearer {
             requests: Semaphore::new(self.requests_max).into(),
             turns: Semaphore::new(QUERIES_MAX / 2).into(),
             first_seats: Semaphore::new(FIRST_SEATS).into(),
-            owner: Owner::default(),
+            shares: Shares::default(),
         });
         quotas.insert(subject.to_owned(), Arc::downgrade(&quota));
         quota
@@ -406,9 +404,9 @@ impl Grant {
         self.seat.as_ref()?.quota.turns.clone().acquire_owned().await.ok()
     }
 
-    /// Whose the claims of its statements are. `None` for an administrator.
-    pub(crate) fn owner(&self) -> Option<&Owner> {
-        Some(&self.seat.as_ref()?.quota.owner)
+    /// `None` for an administrator.
+    pub(crate) fn shares(&self) -> Option<&Shares> {
+        Some(&self.seat.as_ref()?.quota.shares)
     }
 
     /// Counts a PostgreSQL connection among the subject's first few, if it is one of them.

@@ -30,10 +30,9 @@ use tower::ServiceExt;
 use super::arrival::{Arrivals, Timed};
 use super::head_limit::{HeadLimit, Signals};
 use super::stream::{Takeover, encode_head};
-use crate::listener::{Listener, Place};
+use crate::listener::{HANDSHAKE_MAX, Listener, Place};
 use crate::{Error, Gateway, Options, StartError};
 
-const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
 /// For a request's head, and between two requests.
 const IDLE_MAX: Duration = Duration::from_secs(75);
 /// Closing a socket with unread bytes resets it, and the client may lose our reply. So we first read on for a while.
@@ -95,7 +94,7 @@ impl Server {
     }
 
     /// After `shutdown`, requests that are under way get `grace` to finish.
-    pub async fn run(self, shutdown: impl Future, grace: Duration) {
+    pub async fn run(mut self, shutdown: impl Future, grace: Duration) {
         let (tasks, mut shutdown) = (TaskTracker::new(), pin!(shutdown));
         loop {
             tokio::select! {
@@ -122,9 +121,10 @@ impl Front {
         let socket = Timed::new(socket);
         let arrivals = socket.arrivals.clone();
         let Some(tls) = &self.tls else { return self.serve(socket, arrivals, client, place).await };
-        place.allow_handshake(HANDSHAKE_MAX);
+        place.begin_handshake();
         let handshake = place.evicted.run_until_cancelled(tls.accept(socket)).boxed();
         if let Ok(Some(Ok(socket))) = timeout(HANDSHAKE_MAX, handshake).await {
+            place.end_handshake();
             arrivals.expect_request();
             self.serve(Box::new(socket), arrivals, client, place).await;
         }

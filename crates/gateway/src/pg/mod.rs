@@ -81,7 +81,7 @@ impl Server {
     }
 
     /// Serves clients until `shutdown`. Running statements then get `grace` to finish.
-    pub async fn run(self, shutdown: impl Future, grace: Duration) {
+    pub async fn run(mut self, shutdown: impl Future, grace: Duration) {
         let (tasks, mut shutdown) = (TaskTracker::new(), std::pin::pin!(shutdown));
         loop {
             let (socket, client, place) = tokio::select! {
@@ -102,10 +102,11 @@ impl Front {
     async fn serve(self: Arc<Self>, socket: TcpStream, client: IpAddr, place: Place) {
         let (cancel, key) = (Arc::new(Notify::new()), rand::random());
         if self.tls.is_some() {
-            place.allow_handshake(STARTUP_MAX);
+            place.begin_handshake();
         }
         let greeting = place.evicted.run_until_cancelled(startup::greet(&self, socket, key));
         let Ok(Some(Some((greeted, _seat)))) = timeout(STARTUP_MAX, greeting).await else { return };
+        place.end_handshake();
         place.set_idle(false);
         self.cancels().insert(key, Arc::downgrade(&cancel));
         connection::Connection::new(self.clone(), greeted, client, cancel).run().await;

@@ -3,6 +3,7 @@
 mod define;
 mod explain;
 mod failure;
+mod fair;
 mod order;
 mod point;
 mod pools;
@@ -32,24 +33,27 @@ use freshet_protocol::gateway::{RunnerId, WriterId};
 use freshet_protocol::{Epoch, Name, TableId, Timestamp};
 use freshet_rows::Batch;
 use freshet_sql::{Command, Description, Environment, Explain, Parameter, Settings, Statement};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 
 pub(crate) use define::Planner;
 use failure::Effect;
+use fair::Permits;
 use rights::{permit, refuse_blind_insert};
 pub use rows::Rows;
 use snapshot::KeptSnapshot;
 use takeover::{Runner, Step};
-pub(crate) use threads::{Running, StatementThreads};
+pub(crate) use threads::{Running, Shares, StatementThreads};
 
 use crate::limits::{Cores, Memory};
 use crate::{Error, Gateway, Grant, Kind, Result};
 
 /// Queries that read from the workers at once. Each may hold a page from every worker.
 pub(crate) const QUERIES_MAX: usize = 64;
+/// So many more may read, if they are among the first few of their clients.
+const SPARE_QUERIES: usize = 32;
 
 pub(crate) struct Limits {
-    queries: Arc<Semaphore>,
+    queries: Permits,
     threads: StatementThreads,
     templates: point::Templates,
     /// For the changes of the catalog that are no statements.
@@ -67,7 +71,7 @@ pub(crate) struct Limits {
 impl Limits {
     pub fn new(cores: usize, time_limit: Duration, memory: &Memory) -> Limits {
         Limits {
-            queries: Semaphore::new(QUERIES_MAX).into(),
+            queries: Permits::new(QUERIES_MAX, SPARE_QUERIES),
             threads: StatementThreads::new(cores, time_limit, memory.statements.clone()),
             administration: Cores::new(1),
             templates: point::Templates::default(),

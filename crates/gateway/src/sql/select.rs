@@ -25,6 +25,7 @@ use freshet_uplink::Unread;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::timeout;
 
+use super::fair::Permit;
 use super::order::sort;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
 use super::scan::Scan;
@@ -108,9 +109,9 @@ impl Gateway {
 impl Running {
     /// Waits for a turn among the queries that read from the workers. A query may keep it for as long as it computes, so
     /// no token gets them all.
-    pub(super) async fn take_turn(&self) -> Result<[Option<OwnedSemaphorePermit>; 2]> {
-        let turns = self.gateway().sql.queries.clone();
-        patiently("a turn", async { [self.grant().wait_for_turn().await, turns.acquire_owned().await.ok()] }).await
+    pub(super) async fn take_turn(&self) -> Result<(Option<OwnedSemaphorePermit>, Permit)> {
+        let (turns, share) = (&self.gateway().sql.queries, &self.shares().turns);
+        patiently("a turn", async { (self.grant().wait_for_turn().await, turns.take(share).await) }).await
     }
 
     /// Reads the `pinned` epoch if there is one and the workers still keep it, and otherwise one from `min_epoch` on.

@@ -8,7 +8,7 @@
 //! - that it holds a core, once it has run for a time slice.
 //!
 //! So a short statement starts at once however many long ones there are, and the long ones take turns on half of the
-//! machine's cores.
+//! machine's cores, which go to their clients in rotation.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,16 +16,18 @@ use std::time::{Duration, Instant};
 
 use freshet_limits::{Budget, Claim, Exhausted, Owner, supervise};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
+use super::fair::{Permit, Permits, Share};
 use crate::access::QuerySlot;
 use crate::{Error, Gateway, Grant, Kind, Result};
 
 /// Further pieces queue until one of these ends.
-const THREADS_MAX: usize = 192;
+const THREADS_MAX: usize = 224;
 /// The threads that long pieces may hold, running or waiting for a core. The others are left for short ones.
 const LONG_PIECES_MAX: usize = 128;
+/// They may hold so many more, if they are among the first few of their clients.
+const SPARE_LONG_PIECES: usize = 32;
 /// A piece that runs for longer is long. It then gives up its core this often.
 const TIME_SLICE: Duration = Duration::from_millis(50);
 /// What a piece may allocate without a claim, so that a full budget stops no small statement.
@@ -37,12 +39,22 @@ const MEMORY_RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) struct StatementThreads {
     /// Only its pool of blocking threads is used. `None` while it is being dropped.
     pool: Option<Runtime>,
-    cores: Arc<Semaphore>,
-    long_pieces: Arc<Semaphore>,
+    cores: Permits,
+    long_pieces: Permits,
     time_limit: Duration,
     memory: Budget,
-    /// The owner of all administrators' claims.
-    administrators: Owner,
+    /// All administrators count as one client.
+    administrators: Shares,
+}
+
+/// One client's part in what all statements draw on. A client is a token, or a JWT's subject.
+#[derive(Default)]
+pub(crate) struct Shares {
+    memory: Owner,
+    cores: Share,
+    long_pieces: Share,
+    /// To read from the workers.
+    pub(super) turns: Share,
 }
 
 impl StatementThreads {
@@ -51,11 +63,11 @@ impl StatementThreads {
         pool.thread_name("statement").max_blocking_threads(THREADS_MAX).thread_stack_size(freshet_sql::STACK_BYTES);
         StatementThreads {
             pool: Some(pool.build().expect("a runtime without drivers needs nothing of the system")),
-            cores: Semaphore::new(cores).into(),
-            long_pieces: Semaphore::new(LONG_PIECES_MAX).into(),
+            cores: Permits::new(cores, 0),
+            long_pieces: Permits::new(LONG_PIECES_MAX, SPARE_LONG_PIECES),
             time_limit,
             memory,
-            administrators: Owner::default(),
+            administrators: Shares::default(),
         }
     }
 }
@@ -106,8 +118,11 @@ impl Running {
 
     /// An empty claim on the memory for statements.
     pub fn claim(&self) -> Claim {
-        let StatementThreads { memory, administrators, .. } = self.threads();
-        memory.claim_for(self.grant().owner().unwrap_or(administrators))
+        self.threads().memory.claim_for(&self.shares().memory)
+    }
+
+    pub(super) fn shares(&self) -> &Shares {
+        self.grant().shares().unwrap_or(&self.threads().administrators)
     }
 
     /// Runs a piece of the statement's work. Dropping the future interrupts it, and a panic fails only this statement.
@@ -134,8 +149,8 @@ struct Supervisor {
     memory: Claim,
     /// The time since then has yet to be charged to the statement.
     slice_began: Instant,
-    long: Option<OwnedSemaphorePermit>,
-    core: Option<OwnedSemaphorePermit>,
+    long: Option<Permit>,
+    core: Option<Permit>,
 }
 
 impl Supervisor {
@@ -186,14 +201,14 @@ impl Supervisor {
 
     /// Goes to the back of the queue for a core. The wait does not count against the time limit.
     fn take_turn(&mut self) -> Result<()> {
-        let threads = self.statement.threads();
+        let (threads, shares) = (self.statement.threads(), self.statement.shares());
         if self.long.is_none() {
-            let too_many = |_| Error::overloaded("this gateway is running too many long statements");
-            self.long = Some(threads.long_pieces.clone().try_acquire_owned().map_err(too_many)?);
+            let too_many = || Error::overloaded("this gateway is running too many long statements");
+            self.long = Some(threads.long_pieces.try_take(&shares.long_pieces).ok_or_else(too_many)?);
         }
         self.core = None;
-        let core = self.abandoned.run_until_cancelled(threads.cores.clone().acquire_owned());
-        self.core = futures::executor::block_on(core).and_then(Result::ok);
+        let core = self.abandoned.run_until_cancelled(threads.cores.take(&shares.cores));
+        self.core = futures::executor::block_on(core);
         self.slice_began = Instant::now();
         self.check_wanted()
     }

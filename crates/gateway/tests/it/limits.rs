@@ -79,6 +79,34 @@ async fn long_queries_take_all_turns() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn two_tokens_take_all_turns() {
+    let cluster = Cluster::start("CREATE TABLE t (n INT PRIMARY KEY)").await;
+    let epoch = cluster.sql("INSERT INTO t VALUES (0)").await;
+    let path = format!("/v1/sql?min_epoch={epoch}");
+    let scan = || cluster.post(0, &path, "text/plain", "TABLE t");
+    assert_eq!(scan().await.1["rows"], json!([[0]]));
+
+    let slow = "SELECT count(*) FROM t WHERE btrim(repeat('a', 1000000 + n), repeat('é', 500000) || 'a') = ''";
+    let mut sockets = [Vec::new(), Vec::new()];
+    for (name, sockets) in ["one", "two"].into_iter().zip(&mut sockets) {
+        let weak = Token { name: name.into(), subscribe: vec!["t".into()], ..Token::default() };
+        let token = cluster.client(0).create_token(&weak).await.unwrap();
+        for _ in 0..=64 {
+            sockets.push(unread(&cluster, 0, "POST /v1/sql", &token, slow).await);
+        }
+        // One is refused once all the others run.
+        futures::future::select_all(sockets.iter_mut().map(|socket| Box::pin(status(socket)))).await;
+    }
+    // The statements may still be on their way to their turns at first.
+    for _ in 0..20 {
+        assert_eq!(scan().await.0, 200);
+    }
+    for name in ["one", "two"] {
+        cluster.client(0).revoke_token(name).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn endless_statements_hold_up_nobody_and_end_with_their_client_or_their_token() {
     let cluster = Cluster::start("CREATE TABLE t (n INT)").await;
     let queries = 2 + std::thread::available_parallelism().unwrap().get().min(40);
