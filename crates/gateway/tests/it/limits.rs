@@ -63,7 +63,8 @@ async fn long_queries_take_all_turns() {
     assert_eq!(scan().await.1["rows"], json!([[0]]));
     let weak = Token { name: "weak".into(), subscribe: vec!["t".into()], ..Token::default() };
     let token = &cluster.client(0).create_token(&weak).await.unwrap();
-    let small = || cluster.http.post(cluster.url(0, "/v1/sql")).bearer_auth(token).body("SELECT 1");
+    // It is not valid, since a query would wait for a turn behind the slow ones, until those that wait have given up.
+    let small = || cluster.http.post(cluster.url(0, "/v1/sql")).bearer_auth(token).body("SELECT (");
 
     let slow = "SELECT count(*) FROM t WHERE btrim(repeat('a', 1000000 + n), repeat('é', 500000) || 'a') = ''";
     let mut sockets = Vec::new();
