@@ -2,13 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_protocol::control::Order;
 use freshet_protocol::gateway::{Notice, Request, Verdict};
-use freshet_protocol::{Message, Name, Peer};
+use freshet_protocol::{Epoch, Message, Name, Peer};
 use tokio::time::Instant;
 
 use super::Leader;
+use super::workers::Pool;
+use crate::seal::Asker;
+
+/// A gateway must get its verdict well before it gives up, or a batch's outcome would be unknown to its producer.
+const WITHHELD_MAX: Duration = Duration::from_secs(6);
+
+/// The acknowledgements of a durable epoch that have not been sent yet.
+pub struct Withheld {
+    epoch: Epoch,
+    since: Instant,
+    verdicts: Vec<(Asker, Verdict)>,
+}
 
 impl Leader {
     pub(super) fn request(&mut self, now: Instant, peer: &Peer, request: Request) {
@@ -103,9 +116,33 @@ impl Leader {
         }
     }
 
-    pub(super) fn send_verdicts(&mut self) {
+    /// Takes the acknowledgements of an epoch that has just become durable out of the promised verdicts.
+    pub(super) fn withhold(&mut self, now: Instant, epoch: Epoch) {
+        let verdicts = self.promised.extract_if(.., |(_, verdict)| *verdict == Verdict::Applied(epoch)).collect();
+        self.withheld.push_back(Withheld { epoch, since: now, verdicts });
+    }
+
+    /// Acknowledges each epoch that has no flood before it.
+    ///
+    /// What a row costs is known only once it has been computed, and the workers may get slower at any time. If producers
+    /// were answered at once, they would fill the whole backlog that was sized by the past. This way, those who wait for
+    /// their answers keep two epochs in flight, which is enough to keep the workers busy.
+    pub(super) fn acknowledge(&mut self, now: Instant) {
+        // The backlog of a pool that is catching up after a failure says nothing of its pace.
+        let is_recovering =
+            |pool: &Pool| pool.steering.catch_up.as_ref().is_some_and(|it| it.after_failure && !it.is_for_trial);
+        let holds_up = |pool: &Pool, epoch| !is_recovering(pool) && pool.admission.has_flood_before(epoch);
+        while let Some(Withheld { epoch, since, .. }) = self.withheld.front()
+            && (now - *since >= WITHHELD_MAX || !self.pacing_pools(now).any(|pool| holds_up(pool, *epoch)))
+        {
+            let due = self.withheld.pop_front().expect("it was just looked at");
+            self.send_verdicts(due.verdicts);
+        }
+    }
+
+    pub(super) fn send_verdicts(&mut self, verdicts: Vec<(Asker, Verdict)>) {
         let mut by_gateway: BTreeMap<Peer, Vec<_>> = BTreeMap::new();
-        for ((peer, ticket), verdict) in self.promised.drain(..) {
+        for ((peer, ticket), verdict) in verdicts {
             by_gateway.entry(peer).or_default().push((ticket, verdict));
         }
         by_gateway.into_iter().for_each(|(peer, verdicts)| self.notify([&peer], &Notice::Verdicts(verdicts)));

@@ -11,7 +11,7 @@ mod sizing;
 mod status;
 mod workers;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use freshet_protocol::gateway::Verdict;
@@ -52,6 +52,7 @@ pub struct Leader {
     runners: runners::Runners,
     /// To be sent when the entry in flight is durable.
     promised: Vec<(Asker, Verdict)>,
+    withheld: VecDeque<gateways::Withheld>,
     page: Option<PageRef>,
     leading_since: Instant,
     ticked: Instant,
@@ -95,6 +96,7 @@ impl Leader {
             runners: runners::Runners::default(),
             gateway_heard: now,
             promised: Vec::new(),
+            withheld: VecDeque::new(),
             page: None,
             timings: Timings::default(),
             leading_since: now,
@@ -186,6 +188,7 @@ impl Leader {
             self.outbox.push((peer, Message::Knock(identity.incarnation)));
         }
         self.observe(now);
+        self.acknowledge(now);
         note(&mut self.timings.admission_ms, self.sealer.waited(now));
         note(&mut self.timings.compute_ms, self.pools[DEFAULT_POOL].admission.backlog_age(now));
         let due = now - self.bulletin >= BULLETIN_INTERVAL;
@@ -257,6 +260,9 @@ impl Leader {
                         self.send_status(now);
                     }
                     self.announce_epoch();
+                    if seal.tables.is_none() {
+                        self.withhold(now, seal.work.epoch);
+                    }
                 }
                 Record::Pool(name, record) => self.pool_committed(now, name, record),
                 Record::Paged(_)
@@ -269,19 +275,23 @@ impl Leader {
         for pool in self.pools.values_mut() {
             pool.dispatch(&self.ledger.pool(&pool.name));
         }
-        self.send_verdicts();
+        self.acknowledge(now);
+        let promised = std::mem::take(&mut self.promised);
+        self.send_verdicts(promised);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use freshet_protocol::control::{Echo, Fault, Identity, Progress, Report, Vitals};
-    use freshet_protocol::gateway::{CatalogChange, PoolRules};
+    use freshet_protocol::gateway::{Batch, CatalogChange, Notice, PoolRules, Request, TableRules, Write};
     use freshet_protocol::status::ClusterState;
     use freshet_protocol::stop::Culprit;
-    use freshet_protocol::{Epoch, Kind, ObjectKey, ViewId};
+    use freshet_protocol::work::{Operation, Slice};
+    use freshet_protocol::{Epoch, Kind, ObjectKey, TableId, ViewId};
 
     use super::*;
+    use crate::log::Table;
 
     /// A pool is stuck in an epoch that still has a view which has left it since. The view is sent back just then.
     #[test]
@@ -372,6 +382,56 @@ mod tests {
         }
         assert!(leader.ledger.default_pool.members.trial.is_some());
         assert_eq!(leader.status(now).state, ClusterState::Overloaded);
+    }
+
+    /// Ten producers, each with one batch of 20,000 rows in flight. After 3 s the worker suddenly gets nowhere.
+    #[test]
+    fn costly_rows_outrun_results() {
+        let (mut now, peer, gateway) = (Instant::now(), Peer::Accepted(1), Peer::Accepted(2));
+        let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
+        let worker = Identity { name, address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 40 };
+        let (mut ledger, table, (altered, resumed)) = (Ledger::default(), TableId(1), Default::default());
+        let rules = TableRules { id: table, retention: None, altered, watermark_delay: None, resumed };
+        ledger
+            .tables
+            .insert(table, Table { rules, newest: None, expired: None, rows: 0, last_write: Default::default() });
+        let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), now, ledger, 0);
+        leader.receive(now, &peer, Message::Report(Report::Hello(worker.into(), Progress::default())));
+        leader.receive(now, &Peer::Dialed("host:2".into()), Message::Knock(7));
+        let (mut idle, mut done, mut acknowledged) = (10, Epoch(0), Vec::new());
+        for tick in 0..120 {
+            now += Duration::from_millis(100);
+            let echo = Some(Echo { stamp: 100 * (tick + 1), age_ms: 0 });
+            leader.receive(now, &peer, Message::Report(Report::Heartbeat(Vitals { echo, ..Vitals::default() }.into())));
+            done = if tick < 30 { leader.ledger.sealed().epoch } else { done };
+            let generation = leader.ledger.default_pool.members.generation;
+            let progress = Progress { generation, done: Some(done), ..Progress::default() };
+            leader.receive(now, &peer, Message::Report(Report::Progress(progress)));
+            let object = ObjectKey { kind: Kind::Segment, born: leader.ledger.sealed().epoch, nonce: 0 };
+            let slices = vec![Slice { extent: Extent { object, offset: 0, len: 0 }, rows: 20_000, bytes: 0 }];
+            let writes = vec![Write { table, altered, operation: Operation::Insert, slices, newest: None }];
+            let offers = vec![(0, Batch { writes, ..Batch::default() }); std::mem::take(&mut idle)];
+            leader.receive(now, &gateway, Message::Request(Request::Offer(offers)));
+            leader.tick(now);
+            if let Some(entry) = leader.propose(now, Timestamp(0)) {
+                leader.committed(now, &entry);
+            }
+            for (_, message) in leader.take_messages() {
+                if let Message::Notice(_, Notice::Verdicts(verdicts)) = message {
+                    idle += verdicts.len();
+                    acknowledged
+                        .extend(verdicts.iter().filter(|(_, it)| matches!(it, Verdict::Applied(_))).map(|_| tick));
+                }
+            }
+        }
+        let during = |ticks: std::ops::Range<u64>| acknowledged.iter().filter(|tick| ticks.contains(tick)).count();
+        assert_eq!(during(25..29), 40, "a flood that the worker keeps up with is not slowed");
+        assert!(during(29..70) <= 10 && during(29..120) <= 20, "{acknowledged:?}");
+        assert_eq!(
+            acknowledged.len() as u64 * 20_000,
+            leader.ledger.ingested_rows,
+            "every batch is answered in the end"
+        );
     }
 
     #[test]

@@ -83,19 +83,21 @@ impl Leader {
         self.sealer.default_computed = self.default_pool().admission.computed();
     }
 
-    /// The pool that holds producers back the most, among those that may.
-    pub(super) fn strictest_pool(&self, now: Instant) -> &Pool {
+    /// The pools whose pace producers must keep.
+    pub(super) fn pacing_pools(&self, now: Instant) -> impl Iterator<Item = &Pool> {
         let holds_back =
             |pool: &&Pool| self.ledger.has_views(&pool.name) && self.ledger.settings_of(&pool.name).backpressure;
         let pools = std::iter::once(self.default_pool()).chain(self.pools.values().filter(holds_back));
+        pools.map(move |pool| self.stand_in(now, pool).unwrap_or(pool))
+    }
+
+    /// The pool that holds producers back the most, among those that may.
+    pub(super) fn strictest_pool(&self, now: Instant) -> &Pool {
         let strictness = |pool: &&Pool| {
             let room = pool.admission.room(now);
             (room > 0, pool.admission.short_of_memory.is_none(), room)
         };
-        pools
-            .map(|pool| self.stand_in(now, pool).unwrap_or(pool))
-            .min_by_key(strictness)
-            .expect("there is a default pool")
+        self.pacing_pools(now).min_by_key(strictness).expect("there is a default pool")
     }
 
     /// While a pool with replicated views recovers from the loss of a worker, producers keep the pace of a replica. If they

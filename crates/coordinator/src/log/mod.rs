@@ -37,6 +37,8 @@ pub use freshet_protocol::work::{Page, PastEpoch};
 pub use history::{PageRef, write_page};
 use latency::Latency;
 pub use ledger::Ledger;
+#[cfg(test)]
+pub use ledger::Table;
 pub use pool::{PoolLedger, PoolState};
 
 const ENTRIES: &str = "log";

@@ -126,6 +126,8 @@ pub struct Admission {
     table_rows: BTreeMap<TableId, f64>,
     /// The part of the window that any table may fill.
     table_share_min: f64,
+    /// More new rows than this, waiting for the workers, are a flood.
+    flood_rows: f64,
     /// A worker that is near its memory budget.
     pub short_of_memory: Option<Name>,
     /// While there is one, the tables that feed hardly any of such workers' state.
@@ -156,6 +158,7 @@ impl Admission {
             earlier: Effort { rows: window as f64 * seconds, seconds, elapsed: seconds },
             table_rows: BTreeMap::new(),
             table_share_min: 1.0,
+            flood_rows: f64::INFINITY,
             short_of_memory: None,
             light_tables: BTreeSet::new(),
             furthest: computed,
@@ -269,6 +272,7 @@ impl Admission {
         let proven = self.row_cost.as_ref().map_or(f64::INFINITY, RowCost::rows_per_second);
         self.window = rate.max(proven.clamp(MEMBER_ROWS_MIN * members, self.floor * members));
         self.table_share_min = MEMBER_ROWS_MIN * members / self.window;
+        self.flood_rows = self.epoch_rows().min(MEMBER_ROWS_PRESUMED * members);
     }
 
     /// Adds the epochs up to `computed` to [`Admission::table_rows`].
@@ -335,6 +339,17 @@ impl Admission {
     /// The rows of the epochs that would be finished if `computed` were.
     pub fn rows_upto(&self, computed: Epoch) -> u64 {
         self.backlog().take_while(|admitted| admitted.epoch <= computed).map(|admitted| admitted.rows).sum()
+    }
+
+    /// Whether a flood of new rows must be computed before this epoch.
+    pub fn has_flood_before(&self, epoch: Epoch) -> bool {
+        let earlier = self.backlog().take_while(|admitted| admitted.epoch < epoch);
+        earlier.flat_map(|admitted| admitted.tables.values()).sum::<u64>() as f64 > self.flood_rows
+    }
+
+    /// Whether a flood has got so far ahead of the workers that there will be no room soon.
+    pub fn is_swamped(&self, now: Instant) -> bool {
+        self.backlog_age(now) > BACKLOG_AGE_MAX && self.has_flood_before(Epoch(u64::MAX))
     }
 
     pub fn restraint(&self, now: Instant) -> Option<Restraint> {

@@ -47,6 +47,9 @@ const OPEN_EPOCHS_MAX: u64 = 32;
 const LONG_WAIT: Duration = Duration::from_secs(1);
 /// A batch that has waited this long for room is refused. Gateways' buffers bound how many wait.
 const OFFER_WAIT_MAX: Duration = Duration::from_secs(6);
+/// While the workers are swamped, a numbered batch is refused sooner. Its producer sends it again anyway, and would else
+/// give up waiting before it ever heard of the overload.
+const SWAMPED_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A producer with several batches in flight may have one overtake another. It waits this long for its turn.
 const EARLY_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -193,8 +196,9 @@ impl Sealer {
 
     /// The next epoch, if it is time for one. `admission` is that of the pool that holds producers back the most.
     pub fn seal(&mut self, now: Instant, time: Timestamp, ledger: &Ledger, admission: &Admission) -> Option<Seal> {
-        if self.waited(now) > OFFER_WAIT_MAX {
-            self.refuse_overdue(now);
+        let numbered_wait_max = if admission.is_swamped(now) { SWAMPED_WAIT_MAX } else { OFFER_WAIT_MAX };
+        if self.waited(now) > numbered_wait_max {
+            self.refuse_overdue(now, numbered_wait_max);
         }
         let before = ledger.sealed();
         self.writes.begin_after(ledger);
@@ -399,9 +403,10 @@ impl Sealer {
         self.offers.remove(position)
     }
 
-    fn refuse_overdue(&mut self, now: Instant) {
+    fn refuse_overdue(&mut self, now: Instant, numbered_wait_max: Duration) {
         self.offers.retain(|offer| {
-            let refused = now - offer.since > OFFER_WAIT_MAX;
+            let refused =
+                now - offer.since > if offer.batch.sequence.is_some() { numbered_wait_max } else { OFFER_WAIT_MAX };
             if refused {
                 self.turns.refund(&offer.asker.0, &offer.batch);
                 self.verdicts.push((offer.asker.clone(), Verdict::Overloaded));

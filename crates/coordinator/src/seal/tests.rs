@@ -265,6 +265,33 @@ fn cheap_rows_let_in_costly_ones() {
 }
 
 #[test]
+fn a_swamped_cluster_refuses_numbered_batches_before_their_producers_give_up() {
+    for (backlog_rows, refused) in [(100_000, vec![1]), (10, vec![])] {
+        let (mut bench, extent) = (
+            Bench::new(),
+            Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 },
+        );
+        let mut admission = Admission::new(bench.now, Epoch(0), 0);
+        let slice = Slice { extent, rows: backlog_rows, bytes: 0 };
+        let inputs = vec![Input {
+            table: TABLE,
+            operation: Operation::Insert,
+            slice,
+            position: 0,
+            watermark: None,
+            replayed: None,
+        }];
+        admission.sealed(bench.now, &Work { epoch: Epoch(1), inputs, ..Work::default() });
+        admission.observe(bench.now, Epoch(0), 2, Some(1.0));
+        let sequence = Some(Sequence { producer: "p".into(), first: 1, last: 1 });
+        bench.sealer.offer(bench.now + Duration::from_secs(1), (GATEWAY, 0), Batch::default());
+        bench.sealer.offer(bench.now + Duration::from_secs(1), (GATEWAY, 1), Batch { sequence, ..Batch::default() });
+        bench.sealer.seal(bench.now + Duration::from_secs(4), Timestamp(0), &bench.ledger, &admission);
+        assert_eq!(Vec::from_iter(bench.sealer.verdicts.iter().map(|((_, ticket), _)| *ticket)), refused);
+    }
+}
+
+#[test]
 fn floods_do_not_shut_out_a_batch_that_spans_their_tables() {
     let (mut bench, tables) = (Bench::new(), [1, 2, 3, 4, 5, 6].map(TableId));
     let (altered, resumed) = Default::default();
