@@ -135,6 +135,8 @@ pub struct Work {
     pub inputs: Vec<Input>,
     /// Those that the inputs of all workers have come from.
     pub batches: Batches,
+    /// If its rows are costly: how few of them are worth a reader of their own. It is only for the coordinator.
+    pub reader_rows: Option<u16>,
     /// No worker has any input in this epoch.
     pub quiet: bool,
     /// Present in every epoch from a build's first to its last, if need be with nothing to feed. Each pool has its own, so the

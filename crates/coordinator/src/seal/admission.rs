@@ -50,6 +50,8 @@ const CHECKPOINT_SHARE: f64 = 0.35;
 const BACKLOG_EPOCHS_BY_BYTES: u64 = 2;
 /// A table's share of the backlog may be this many times its share of the rows that were lately computed.
 const TABLE_HEADROOM: f64 = 2.0;
+/// A worker's share of a small epoch should take the costliest view no longer than this, in seconds.
+const READER_SECONDS: f64 = 0.03;
 
 /// Why batches are held back.
 #[derive(Clone, Debug, PartialEq)]
@@ -126,6 +128,8 @@ pub struct Admission {
     table_rows: BTreeMap<TableId, f64>,
     /// The part of the window that any table may fill.
     table_share_min: f64,
+    /// As [`Work::reader_rows`].
+    pub reader_rows: Option<u16>,
     /// More new rows than this, waiting for the workers, are a flood.
     flood_rows: f64,
     /// A worker that is near its memory budget.
@@ -158,6 +162,7 @@ impl Admission {
             earlier: Effort { rows: window as f64 * seconds, seconds, elapsed: seconds },
             table_rows: BTreeMap::new(),
             table_share_min: 1.0,
+            reader_rows: None,
             flood_rows: f64::INFINITY,
             short_of_memory: None,
             light_tables: BTreeSet::new(),
@@ -268,6 +273,8 @@ impl Admission {
             self.floor = if is_at_limit { MEMBER_ROWS_MIN } else { MEMBER_ROWS_PRESUMED.min(self.floor * RELIEF) };
         }
         let rate = self.earlier.rows / self.earlier.seconds.max(SECONDS_MIN);
+        let by_view = self.row_cost.as_ref().and_then(RowCost::measured_rows_per_second);
+        self.reader_rows = by_view.map(|rate| (rate * READER_SECONDS / members.max(1) as f64) as u16);
         let members = members.clamp(2, COUNTED_MEMBERS_MAX) as f64;
         let proven = self.row_cost.as_ref().map_or(f64::INFINITY, RowCost::rows_per_second);
         self.window = rate.max(proven.clamp(MEMBER_ROWS_MIN * members, self.floor * members));

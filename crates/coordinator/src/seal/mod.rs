@@ -250,6 +250,7 @@ impl Sealer {
             quiet: intake.inputs.is_empty(),
             inputs: intake.inputs,
             batches: intake.batches,
+            reader_rows: admission.reader_rows,
             build: None,
             built: catalog.version,
         };

@@ -39,4 +39,9 @@ impl RowCost {
     pub fn rows_per_second(&self) -> f64 {
         self.rows / self.seconds.max(SECONDS_MIN)
     }
+
+    /// The same, once some view has taken long enough to tell.
+    pub fn measured_rows_per_second(&self) -> Option<f64> {
+        (self.seconds > SECONDS_MIN).then(|| self.rows_per_second())
+    }
 }

@@ -12,6 +12,7 @@ use freshet_protocol::{Owners, Rank, Vnode};
 use crate::log::{Checkpoint, Members};
 
 /// A small epoch is read by few workers, since rows that are read together shrink together before the shuffle.
+/// Costly rows are spread further, by [`Work::reader_rows`], or the whole epoch would wait for one worker.
 const READER_ROWS_MIN: u64 = 4096;
 
 impl Checkpoint {
@@ -68,10 +69,10 @@ impl Shares {
 
     /// Lays the inputs along the circle, so that each reader gets neighbours, which are neighbours in their segments
     /// too. A small epoch covers only part of the circle, and each epoch begins with another member.
-    fn deal(&self, inputs: &[Input], epoch: u64) -> Vec<Vec<Input>> {
+    fn deal(&self, inputs: &[Input], epoch: u64, reader_rows: u64) -> Vec<Vec<Input>> {
         let circle = *self.ends.last().expect("there is a member");
         let total: u64 = inputs.iter().map(|input| u64::from(input.slice.rows)).sum();
-        let rows_in_circle = total.max(circle * READER_ROWS_MIN / u64::from(Members::THREAD_WEIGHT)).max(1);
+        let rows_in_circle = total.max(circle * reader_rows / u64::from(Members::THREAD_WEIGHT)).max(1);
         let first_reader = self.owner_of((epoch.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 16) % circle);
         let start = first_reader.checked_sub(1).map_or(0, |before| self.ends[before]);
         let (mut hands, mut before) = (vec![Vec::new(); self.ends.len()], 0);
@@ -100,7 +101,8 @@ impl Shares {
 
     /// By rank.
     pub fn split(&self, work: &Work) -> Vec<Work> {
-        let old = self.deal(work.build.as_ref().map_or(&[], |step| &step.inputs), !work.epoch.0);
+        let reader_rows = work.reader_rows.map_or(u64::MAX, u64::from).min(READER_ROWS_MIN);
+        let old = self.deal(work.build.as_ref().map_or(&[], |step| &step.inputs), !work.epoch.0, reader_rows);
         let share = |((inputs, old), rank)| Work {
             watermarks: work.watermarks.clone(),
             inputs,
@@ -116,6 +118,48 @@ impl Shares {
             }),
             ..*work
         };
-        self.deal(&work.inputs, work.epoch.0).into_iter().zip(old).zip(0..).map(share).collect()
+        self.deal(&work.inputs, work.epoch.0, reader_rows).into_iter().zip(old).zip(0..).map(share).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use freshet_protocol::work::{Operation, Slice};
+    use freshet_protocol::{Epoch, Extent, Kind, ObjectKey, TableId};
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::seal::Admission;
+
+    /// Three workers get 3,000 rows in each 100 ms, of which one view takes this share of their time.
+    #[test]
+    fn slow_worker_is_relieved_late_no_more_since_all_its_heirs_share_each_costly_epoch() {
+        let readers = |share| {
+            let extent =
+                Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
+            let slice = Slice { extent, rows: 1000, bytes: 0 };
+            let input = Input {
+                table: TableId(1),
+                operation: Operation::Insert,
+                slice,
+                position: 0,
+                watermark: None,
+                replayed: None,
+            };
+            let (mut now, mut work) = (Instant::now(), Work { inputs: vec![input; 3], ..Work::default() });
+            let mut admission = Admission::new(now, Epoch(0), 0);
+            for _ in 0..50 {
+                (work.epoch, work.reader_rows) = (work.epoch.next(), admission.reader_rows);
+                admission.sealed(now, &work);
+                now += Duration::from_millis(100);
+                admission.observe_costliest_view(now, work.epoch, share);
+                admission.observe(now, work.epoch, 3, Some(share));
+            }
+            let shares = Shares::new(&Members { weights: vec![Members::THREAD_WEIGHT; 3], ..Members::default() });
+            shares.split(&work).iter().filter(|share| !share.inputs.is_empty()).count()
+        };
+        assert_eq!([0.5, 0.02, 0.0].map(readers), [3, 1, 1]);
     }
 }

@@ -177,7 +177,7 @@ impl Steering {
     ) -> Vec<PoolRecord> {
         // A backlog that a new generation is working off says nothing about who is slow.
         let backlog_age = if self.catch_up.is_some() { Duration::ZERO } else { admission.backlog_age(now) };
-        slow::review(now, &mut self.roster, backlog_age);
+        slow::review(now, &mut self.roster, backlog_age, admission.backlog_age(now));
         self.traffic.review(now, &self.roster, ledger.members);
         let mut records = Vec::new();
         let checkpoint = self
@@ -332,7 +332,13 @@ impl Steering {
         let is_new =
             |worker: &Identity| !ledger.members.workers.contains(worker) && !self.hurried.contains(&worker.name);
         let steps_back = lags && wanted.iter().any(is_new);
-        if (self.catch_up.is_none() || steps_back) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
+        // A slow member draws the catching up out, so it must not be waited for.
+        let is_slow = |worker: &Identity| {
+            !wanted.contains(worker) && self.roster.process(worker).is_some_and(|it| it.speed.is_slow())
+        };
+        let may_begin =
+            self.catch_up.as_ref().is_none_or(|it| !it.after_failure && ledger.members.workers.iter().any(is_slow));
+        if (may_begin || steps_back) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| if known.progress.draining { Cause::Leave } else { Cause::Slow };
             let target = Target::new(ledger.members, wanted, Vec::new(), cause, &self.roster);
             self.begin_move(now, ledger, target, steps_back);

@@ -188,9 +188,15 @@ fn worst_linked(workers: &[&Known]) -> Option<u64> {
     (2 * left.len() <= workers.len()).then_some(worst)
 }
 
-pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
+/// `backlog_age` leaves out a backlog that a new generation is working off, and `any_backlog_age` does not.
+pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_backlog_age: Duration) {
     let reporting = || roster.iter().filter(|known| roster.is_alive(now, known) && known.vitals.pace.effort > 0.0);
-    let Some(usual_effort) = median(reporting().map(|known| known.vitals.pace.effort).collect()) else { return };
+    // A worker that has been relieved has only short jobs, which are never preempted, so it seems faster than it would be.
+    let efforts = || reporting().filter(|known| !known.speed.slow).map(|known| known.vitals.pace.effort).collect();
+    if reporting().next().is_none() {
+        return;
+    }
+    let usual_effort = median(efforts()).unwrap_or(f32::INFINITY);
     let usual_stretch = median(reporting().map(stretch).collect()).unwrap_or(1.0);
     let usual_distance = median(reporting().map(distance).collect()).unwrap_or(1.0);
     let usual_latency = median(reporting().filter_map(disk_latency).collect());
@@ -199,8 +205,7 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
     // Most workers may be slow. If a quarter are punctual, those alone still do better than all together.
     let has_punctual = quantile(reporting().map(stretch).collect(), 4).is_some_and(|stretch| stretch < PUNCTUAL);
     let usual_tightness = quantile(reporting().map(tightness).collect(), 4).unwrap_or(0.0);
-    let efforts = reporting().filter(|known| !known.speed.slow).map(|known| known.vitals.pace.effort);
-    let hindering_effort = (backlog_age > HELD_UP).then(|| hindering_effort(efforts.collect())).flatten();
+    let hindering_effort = (backlog_age > HELD_UP).then(|| hindering_effort(efforts())).flatten();
     let is_idle = reporting().all(|known| known.vitals.pace.busy <= BUSY);
     let is_stalled = backlog_age > STALLED && is_idle;
     let is_waiting = backlog_age > KNOCK_AFTER && is_idle;
@@ -232,7 +237,9 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
                 (slowness < WELL && !is_unfit && !is_outrun, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX)))
             }
             false if is_distant || is_unfit => (true, Duration::ZERO),
-            false if backlog_age > HELD_UP && (stutter > CRAWLING || effort > STUCK) => (true, CRAWLING_FOR),
+            false if any_backlog_age > HELD_UP && stutter > CRAWLING || backlog_age > HELD_UP && effort > STUCK => {
+                (true, CRAWLING_FOR)
+            }
             false => (effort.max(stutter).max(disk) > SLOW || is_outrun, SLOW_FOR),
         };
         if !contradicts {
@@ -289,7 +296,8 @@ mod tests {
                     }
                 }
                 let is_held_up = roster.iter().all(|known| !known.speed.is_slow());
-                review(*now, roster, if is_held_up { STALLED } else { Duration::ZERO });
+                let backlog_age = if is_held_up { STALLED } else { Duration::ZERO };
+                review(*now, roster, backlog_age, backlog_age);
             }
             self.roster.iter().map(|known| known.speed.is_slow()).collect()
         }
@@ -305,7 +313,7 @@ mod tests {
                 for worker in 0..3 {
                     self.roster.heartbeat(self.now, &Peer::Accepted(worker as u64), report(worker, &slow));
                 }
-                review(self.now, &mut self.roster, STALLED);
+                review(self.now, &mut self.roster, STALLED, STALLED);
             }
             self.roster.iter().map(|known| known.speed.was_ever_slow()).collect()
         }
@@ -348,6 +356,32 @@ mod tests {
         assert_eq!(ever_slow([&[1, 2], &[0], &[0]], 0), [true, false, false]);
         assert_eq!(ever_slow([&[1, 2], &[0, 2], &[0, 1]], 0), [false; 3]);
         assert_eq!(ever_slow([&[1], &[0], &[]], 100 << 20), [false; 3]);
+    }
+
+    #[test]
+    fn a_relieved_worker_that_idles_on_a_crowded_machine_makes_no_other_seem_slow() {
+        let ever_slow = Bench::new().ever_slow(|worker, slow| {
+            let pace = match worker {
+                2 if slow[0] && slow[1] => Pace { busy: 0.9, effort: 5.0 },
+                _ => Pace { busy: 0.1, effort: 1.0 },
+            };
+            Vitals { pace, frozen: if worker < 2 { 0.8 } else { 0.0 }, ..Vitals::default() }
+        });
+        assert_eq!(ever_slow, [true, true, false]);
+    }
+
+    #[test]
+    fn a_worker_that_crawls_while_its_generation_catches_up_is_found_as_soon() {
+        let Bench { mut now, mut roster } = Bench::new();
+        for _ in 0..10 {
+            now += TICK;
+            for (worker, frozen) in (0..).zip([0.8, 0.0, 0.0]) {
+                let vitals = Vitals { pace: Pace { busy: 0.5, effort: 1.0 }, frozen, ..Vitals::default() };
+                roster.heartbeat(now, &Peer::Accepted(worker), vitals);
+            }
+            review(now, &mut roster, Duration::ZERO, STALLED);
+        }
+        assert!(roster.iter().map(|known| known.speed.is_slow()).eq([true, false, false]));
     }
 
     #[test]

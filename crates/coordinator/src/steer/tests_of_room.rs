@@ -49,7 +49,7 @@ impl Bench {
                 self.roster.heartbeat(self.now, &Peer::Accepted(number), vitals.clone());
             }
             Arc::make_mut(&mut self.ledger.default_pool.checkpoint).epoch.0 += 1;
-            slow::review(self.now, &mut self.roster, Duration::ZERO);
+            slow::review(self.now, &mut self.roster, Duration::ZERO, Duration::ZERO);
             match self.doctor.examine(self.now, &mut self.roster, &self.ledger.pool(DEFAULT_POOL), Duration::ZERO) {
                 Diagnosis::Restart { workers, stops, .. } => Some((workers.len(), stops.views.len())),
                 _ => None,
