@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use freshet_delivery::Route;
 use freshet_plan::{Catalog, Purpose, Stops};
 use freshet_protocol::kept::Kept;
 use freshet_protocol::results::{Failure, Source};
-use freshet_protocol::status::{ClusterState, PoolStatus, Status};
+use freshet_protocol::status::{ClusterState, PoolStatus, Status, WorkerState, WorkerStatus};
 use freshet_protocol::stop::{DROPPED, StoppedTable, TABLE_STOPPED};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, PublicEpoch, TableId, ViewId};
 use freshet_sharing::Resumable;
@@ -202,6 +203,8 @@ impl Gateway {
     }
 
     /// Waits until one of these sources is a stopped view. Its pool's workers would say so, but it may have none.
+    ///
+    /// Nor can a pool without workers say that a view has left it. That error has the statement bound again.
     pub(crate) async fn until_stopped(&self, catalog: &Catalog, sources: &[Source]) -> Error {
         loop {
             sleep(STOP_CHECK_INTERVAL).await;
@@ -210,7 +213,22 @@ impl Gateway {
             if let Some((_, failure)) = stopped.pop_first() {
                 return failure.into();
             }
+            if let Ok(newest) = self.delivery.catalogs().newest().await
+                && sources.iter().any(|source| self.has_left_dead_pools(*source, catalog, &newest.catalog))
+            {
+                return Error::new(Kind::NotFound, "undefined_table", "a view that the query reads has left its pool");
+            }
         }
+    }
+
+    /// Whether a view has been dropped or moved since the `old` catalog, in which its pools are ones that have no workers.
+    fn has_left_dead_pools(&self, source: Source, old: &Catalog, new: &Catalog) -> bool {
+        let Source::View(view) = source else { return false };
+        let route = Route::of(old, source);
+        let serves =
+            |worker: &WorkerStatus| worker.state != WorkerState::Down && route.pools().any(|pool| pool == worker.pool);
+        (!new.views.contains_key(&view) || Route::of(new, source) != route)
+            && self.uplink.cluster().status().is_some_and(|status| !status.workers.iter().any(serves))
     }
 
     /// Waits until the tables that have just been resumed have caught up. Gives an epoch at which they can be read.

@@ -135,6 +135,21 @@ async fn stopped_view_select_waits_no_more() {
     }
 }
 
+/// It also covers `dropped_view_holds_up_script`, whose script waited in such a query.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_waits_for_a_dead_pool_only_until_its_view_has_left() {
+    let mut scene = Scene::new(&format!("{TOTAL}; {}", TOTAL.replace("total", "moved"))).await;
+    scene.cluster.kill(&scene.worker).unwrap();
+    scene.run("INSERT INTO t VALUES (0)").await;
+    let leave = async {
+        scene.run("INSERT INTO t VALUES (0)").await;
+        scene.run("DROP MATERIALIZED VIEW total").await;
+        scene.run("ALTER MATERIALIZED VIEW moved SET (pool = 'default')").await;
+    };
+    let (dropped, moved, ()) = tokio::join!(scene.ask("TABLE total"), scene.ask("TABLE moved"), leave);
+    assert_eq!((dropped, moved), (Err("undefined_table".to_owned()), Ok(json!([[102]]))));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_snapshot_waits_only_for_the_pools_that_it_reads() {
     let mut scene = Scene::new(TOTAL).await;
