@@ -176,8 +176,10 @@ impl Lane {
         let Some(layout) = &self.layout else { return BTreeSet::new() };
         let stops = layout.stopped.iter().filter(|stop| layout.stopped_since.holds(stop.view, self.catalog.version));
         let stops: Vec<Failure> = stops.cloned().collect();
-        let replan = self.catalog.build.as_ref().map(|build| ViewId::of_replan(build.version));
-        let others = stops.iter().map(|stop| stop.view).filter(|view| Some(*view) == replan || view.is_narrowing());
+        let replan =
+            self.catalog.build.as_ref().map(|it| [ViewId::of_replan(it.version), ViewId::of_ended_replan(it.version)]);
+        let is_other = |view: &ViewId| replan.is_some_and(|ids| ids.contains(view)) || view.is_narrowing();
+        let others = stops.iter().map(|stop| stop.view).filter(is_other);
         self.catalog.stopped_views(&stops, &layout.stopped_tables).into_keys().chain(others).collect()
     }
 

@@ -80,7 +80,13 @@ impl ViewId {
         ViewId(Self::REPLAN_BIT | version.0 as u32)
     }
 
-    /// Whether it comes from [`ViewId::of_replan`].
+    /// Takes the place of [`ViewId::of_replan`] in a stop that comes too late to cancel the replan. Its operators then go
+    /// on, and are blamed on the views that will read them.
+    pub fn of_ended_replan(version: CatalogVersion) -> ViewId {
+        ViewId::of_replan(version).narrowing()
+    }
+
+    /// Whether it stands for a replan.
     pub fn is_replan(self) -> bool {
         self.0 & Self::REPLAN_BIT != 0
     }

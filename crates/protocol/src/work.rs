@@ -6,7 +6,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::kept::Restore;
-use crate::{CatalogRef, CatalogVersion, Epoch, Extent, TableId, Timestamp};
+use crate::results::Failure;
+use crate::{CatalogRef, CatalogVersion, Epoch, Extent, TableId, Timestamp, ViewId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
@@ -120,6 +121,13 @@ impl BuildStep {
     pub fn read_nothing(&mut self) {
         self.inputs.clear();
         self.restores.iter_mut().for_each(Vec::clear);
+    }
+
+    /// If this step ends a replan, a stop of that replan comes too late: its views would switch to operators without state.
+    pub fn spare_ended_replan(&self, stops: &mut [Failure]) {
+        for stop in stops.iter_mut().filter(|stop| self.last && stop.view == ViewId::of_replan(self.version)) {
+            stop.view = ViewId::of_ended_replan(self.version);
+        }
     }
 }
 

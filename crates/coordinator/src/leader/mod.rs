@@ -218,7 +218,7 @@ impl Leader {
             .extend(page.filter(|page| !self.sealer.is_too_old(page.extent.object, &self.ledger)).map(Record::Paged));
         let strictest = &self.pools[&self.strictest_pool(now).name].admission;
         let seal = self.sealer.seal(now, time, &self.ledger, strictest);
-        records.extend(self.steer_pools(now, seal.as_ref().and_then(|seal| seal.pools.as_deref())));
+        records.extend(self.steer_pools(now, seal.as_ref()));
         // First, so that a pool that this entry opens finds the epoch in the ledger, and is not told of it twice.
         records.splice(0..0, seal.map(Record::Seal));
         if records.is_empty() && self.sealer.verdicts.is_empty() && now - self.proposed < ENTRY_INTERVAL_MAX {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_protocol::control::{Order, Report};
-use freshet_protocol::gateway::{PoolRules, PoolSettings};
+use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::results::Failure;
 use freshet_protocol::stop::StoppedTable;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Message, Name, Peer};
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::Leader;
 use super::workers::Pool;
-use crate::log::{Ledger, PoolRecord, Record};
+use crate::log::{Ledger, PoolRecord, Record, Seal};
 
 /// A pool without views is closed after its last worker has been away for this long.
 const CLOSE_AFTER: Duration = Duration::from_secs(10);
@@ -67,6 +67,7 @@ impl Leader {
             let (builder, admission) = (self.sealer.builders.of(&pool.name), &pool.admission);
             let paces = ledger.paces_build();
             builder.observe(now, if paces { admission.computed() } else { ledger.sealed().epoch });
+            builder.note_checkpoint(if paces { ledger.checkpoint.epoch } else { ledger.sealed().epoch });
             if !ledger.is_building() {
                 builder.usual_latency = admission.latency();
             }
@@ -112,8 +113,9 @@ impl Leader {
         self.pools.values().find(|other| replicates(other) && !is_recovering(other) && other.admission.room(now) > 0)
     }
 
-    /// The pools' records for the next entry. `new_rules` are those of the catalog that it brings, if any.
-    pub(super) fn steer_pools(&mut self, now: Instant, new_rules: Option<&[PoolRules]>) -> Vec<Record> {
+    /// The pools' records for the next entry. `seal` is the epoch that it seals, if any.
+    pub(super) fn steer_pools(&mut self, now: Instant, seal: Option<&Seal>) -> Vec<Record> {
+        let new_rules = seal.and_then(|seal| seal.pools.as_deref());
         let opened = std::mem::take(&mut self.unopened).into_iter().filter(|name| !self.ledger.is_open(name));
         let mut records: Vec<_> = opened.map(|name| Record::Pool(name, PoolRecord::Opened(Vec::new()))).collect();
         let mut unused = self.ledger.generation.next();
@@ -123,6 +125,13 @@ impl Leader {
                 .into_iter()
                 .flatten()
                 .any(|rules| rules.name == name && self.ledger.pool(&name).gets_back(rules))
+            {
+                continue;
+            }
+            // Nor may it stop a replan that this entry ends.
+            if seal
+                .and_then(|seal| seal.builds.get(&name))
+                .is_some_and(|(step, build)| step.last && build.ends_with_others)
             {
                 continue;
             }

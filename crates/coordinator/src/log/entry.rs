@@ -146,7 +146,7 @@ pub struct Build {
     pub since: Epoch,
     pub time: Timestamp,
     pub replay: Vec<TableId>,
-    /// Whether it must end in the same epoch as the builds of this version in other pools.
+    /// Whether it must end in the same epoch as the builds of this version in other pools, as a replan must.
     pub ends_with_others: bool,
     /// The next old input: its epoch, and its position there.
     pub cursor: (Epoch, u64),

@@ -122,6 +122,8 @@ pub struct Builder {
     feeding: Option<(Epoch, Instant)>,
     /// The newest epoch whose step had any rows, until it has been computed.
     uncomputed: Option<Epoch>,
+    /// The same until it is in a checkpoint.
+    unsaved: Option<Epoch>,
     page: Option<(Extent, Arc<Page>)>,
     /// Whether one of the workers is near its memory budget.
     pub short_of_memory: bool,
@@ -236,6 +238,10 @@ impl Builder {
         self.page.as_ref().is_none_or(|(held, _)| *held != extent).then_some(extent)
     }
 
+    pub fn note_checkpoint(&mut self, saved: Epoch) {
+        self.unsaved.take_if(|epoch| *epoch <= saved);
+    }
+
     /// Sizes the next step by how long the last one took.
     pub fn observe(&mut self, now: Instant, computed: Epoch) {
         self.uncomputed.take_if(|epoch| *epoch <= computed);
@@ -249,7 +255,8 @@ impl Builder {
     /// Nothing is fed until the last step has been computed, nor to a worker that is short of memory.
     ///
     /// A replan that a pool has stopped is fed no more, and never ends: its views would switch to operators without state.
-    /// Any step may yet get it stopped, so a build ends only once all its rows have been computed.
+    /// Any step may yet get it stopped, so a build ends only once all its rows have been computed. So may the replay of
+    /// a step after a fault, which is why a replan waits for a checkpoint too.
     pub fn step(&mut self, now: Instant, ledger: &Ledger, build: &mut Build) -> BuildStep {
         if !build.restoring.is_empty() {
             return self.restoring_step(now, ledger, build);
@@ -291,7 +298,8 @@ impl Builder {
             if scanned_rows > 0 || !inputs.is_empty() {
                 self.uncomputed = Some(ledger.sealed().epoch.next());
             }
-            last = is_all_fed && self.uncomputed.is_none();
+            self.unsaved = self.unsaved.max(self.uncomputed);
+            last = is_all_fed && self.uncomputed.is_none() && (!build.ends_with_others || self.unsaved.is_none());
             // A step that was cut short by the end of a page says nothing about how large one may be.
             if room.is_used_up() {
                 self.feeding = Some((ledger.sealed().epoch.next(), now));
@@ -374,6 +382,19 @@ mod tests {
             builder.observe(now, ledger.sealed().epoch.next());
             assert_eq!(builder.step(now, &ledger, &mut build).last, !is_stopped);
         }
+    }
+
+    #[test]
+    fn a_replan_ends_only_once_no_fault_can_replay_its_rows() {
+        let (now, ledger, mut builder) = (Instant::now(), Ledger::default(), Builder::default());
+        let started = builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[], &Resumed::default());
+        let (mut build, fed) =
+            (Build { scan_rows: 100, ends_with_others: true, ..started }, ledger.sealed().epoch.next());
+        builder.step(now, &ledger, &mut build);
+        builder.observe(now, fed);
+        assert!(!builder.step(now, &ledger, &mut build).last);
+        builder.note_checkpoint(fed);
+        assert!(builder.step(now, &ledger, &mut build).last);
     }
 
     #[test]

@@ -254,6 +254,7 @@ impl Warden {
         }
         let mut stops = proof::require(stops, proof::failed_epoch(roster, members), ledger);
         stops.add(&Culprit::Views(self.hogs(now, roster, ledger)), OUT_OF_MEMORY);
+        spare_ended_replans(ledger, &mut stops);
         let caught_up = |stop: &&StoppedTable| ledger.is_resuming(stop) && ledger.state.held.is_caught_up(stop.table);
         stops.tables.resumed.extend(members.stopped_tables.iter().filter(caught_up).map(|stop| stop.table));
         stops.lifted.extend(members.stopped.iter().map(|stop| stop.view).filter(|view| ledger.has_moved_away(*view)));
@@ -347,6 +348,14 @@ fn names_dropped(suspect: &Suspect, ledger: &PoolLedger) -> bool {
     }
 }
 
+fn spare_ended_replans(ledger: &PoolLedger, stops: &mut Stops) {
+    if stops.views.iter().any(|stop| stop.view.is_replan()) {
+        for work in ledger.epochs_after(ledger.checkpoint.epoch) {
+            work.build.iter().for_each(|step| step.spare_ended_replan(&mut stops.views));
+        }
+    }
+}
+
 /// Adds the views and tables that have been dropped, and the builds that have been cancelled, but that a replay from the checkpoint would still compute.
 fn stop_dropped(ledger: &PoolLedger, stops: &mut Stops) {
     // A view that was moved away may have been moved back since.
@@ -374,7 +383,7 @@ mod tests {
     use std::sync::Arc;
 
     use freshet_protocol::DEFAULT_POOL;
-    use freshet_protocol::gateway::{Irreplaceable, PoolRules};
+    use freshet_protocol::gateway::{Irreplaceable, PoolRules, Sealed};
     use freshet_protocol::kept::{KeptId, Restore};
     use freshet_protocol::work::{BuildStep, Work};
 
@@ -477,6 +486,26 @@ mod tests {
     #[test]
     fn an_epoch_that_grows_after_the_worker_is_full_may_drain_too() {
         assert_eq!(stopped_at(|second| (second, false, if second < 8 { 100 } else { 1000 - 3 * second })), None);
+    }
+
+    #[test]
+    fn a_replan_that_has_ended_is_not_stopped() {
+        let (mut ledger, version) = (Ledger::default(), freshet_protocol::CatalogVersion(1));
+        for (epoch, last, stopped) in
+            [(1, false, ViewId::of_replan(version)), (2, true, ViewId::of_ended_replan(version))]
+        {
+            let (epoch, step) = (
+                Epoch(epoch),
+                BuildStep { version, inputs: Vec::new(), vnodes: 0..0, scanned_rows: 0, restores: None, last },
+            );
+            ledger.epochs.push_back(Work { epoch, ..Work::default() }.into());
+            ledger.recent.push_back(Sealed { epoch, ..ledger.sealed() });
+            ledger.steps.entry(epoch).or_default().insert(DEFAULT_POOL.into(), step);
+            let mut stops = Stops::default();
+            stops.add(&Culprit::Views(vec![ViewId::of_replan(version)]), OUT_OF_MEMORY);
+            spare_ended_replans(&ledger.pool(DEFAULT_POOL), &mut stops);
+            assert_eq!(stops.views[0].view, stopped);
+        }
     }
 
     #[test]

@@ -74,10 +74,12 @@ pub fn wanting(catalog: &Catalog, built: CatalogVersion, stopped: &BTreeSet<View
     views
 }
 
-/// The views that a build makes and that are not stopped, in order. A replan makes none, and answers for itself.
+/// The views that a build makes and that are not stopped, in order. A replan makes none, and answers for itself
+/// for as long as it can be cancelled.
 pub fn built_for(catalog: &Catalog, build: CatalogVersion, stopped: &BTreeSet<ViewId>) -> Vec<ViewId> {
     let new = catalog.views.iter().filter(|(_, view)| view.created == build && view.materialized.is_some());
-    let replan = catalog.is_replan(build).then(|| ViewId::of_replan(build));
+    let can_be_cancelled = catalog.is_replan(build) && !stopped.contains(&ViewId::of_ended_replan(build));
+    let replan = can_be_cancelled.then(|| ViewId::of_replan(build));
     new.map(|(id, _)| *id).chain(replan).filter(|id| !stopped.contains(id)).collect()
 }
 

@@ -136,7 +136,8 @@ impl Cluster {
         true
     }
 
-    pub fn stop(&mut self, log: &Log, views: Vec<Failure>) {
+    pub fn stop(&mut self, log: &Log, mut views: Vec<Failure>) {
+        log.epochs.iter().filter_map(|work| work.build.as_ref()).for_each(|step| step.spare_ended_replan(&mut views));
         let before = self.stopped_since.clone();
         // The open epochs all have the catalog that was set last.
         self.stopped_since.add(&views, &self.stopped, self.catalog);

@@ -33,6 +33,14 @@ fn begin_replan(local: &mut Local, statistics: Statistics) {
     local.alter(begin).unwrap();
 }
 
+/// For tables of shops and of sales, in turn.
+fn often_edited(local: &Local) -> Statistics {
+    let column = |distinct, edits| ColumnStatistics { distinct, edits };
+    let shops = TableStatistics { rows: 2, columns: vec![column(2, 0), column(2, 1 << 30)] };
+    let sales = TableStatistics { rows: 1 << 20, columns: vec![column(1 << 20, 0), column(2, 0)] };
+    Statistics(local.catalog().tables.keys().copied().zip([shops, sales].into_iter().cycle()).collect())
+}
+
 /// Begins a replan from a plan that sums the sales first to one that joins them all, for which the budget is too small.
 fn begin_costly_replan(seed: u64) -> Local {
     let mut local = Local::with_budget(1, seed, 256 << 10);
@@ -41,10 +49,7 @@ fn begin_costly_replan(seed: u64) -> Local {
          CREATE MATERIALIZED VIEW by_rent AS SELECT rent, count(sale) FROM sales JOIN shops USING (shop) GROUP BY 1",
     );
     local.settle();
-    let column = |distinct, edits| ColumnStatistics { distinct, edits };
-    let shops = TableStatistics { rows: 2, columns: vec![column(2, 0), column(2, 1 << 30)] };
-    let sales = TableStatistics { rows: 1 << 20, columns: vec![column(1 << 20, 0), column(2, 0)] };
-    let often_edited = Statistics(local.catalog().tables.keys().copied().zip([shops, sales]).collect());
+    let often_edited = often_edited(&local);
     begin_replan(&mut local, often_edited);
     local.settle();
     local.insert("shops", &[[0, 5], [1, 5]]);
@@ -65,7 +70,7 @@ fn a_replan_that_costs_too_much_is_stopped_in_place_of_its_views() {
         let version = local.catalog().version;
         local.seal();
         if !local.is_building() {
-            // The coordinator never ends a replan that has been stopped. If it did, the view must not be wrong.
+            // The replan has ended before its rows were computed, so it is too late to cancel it.
             local.seal();
             assert!(local.select("by_rent").is_err());
             continue;
@@ -80,6 +85,32 @@ fn a_replan_that_costs_too_much_is_stopped_in_place_of_its_views() {
         assert_eq!(local.select("by_rent").unwrap(), [[5, 100_000], [6, 1]]);
     }
     assert!(stopped_replans > 0);
+}
+
+/// Both views get a plan that joins all sales, and one of them has too many. The replan's last step is sealed by then.
+#[test]
+fn late_stop_of_replan_stops_its_other_views_no_more() {
+    let mut local = Local::with_budget(1, 0, 256 << 10);
+    for name in ["many", "few"] {
+        local.define(&format!(
+            "CREATE TABLE {name}_shops (shop INT PRIMARY KEY, rent INT); CREATE TABLE {name}_sales (sale INT PRIMARY KEY, shop INT);
+             CREATE MATERIALIZED VIEW {name} AS SELECT rent, count(sale) FROM {name}_sales JOIN {name}_shops USING (shop) GROUP BY 1"
+        ));
+        local.settle();
+    }
+    let often_edited = often_edited(&local);
+    begin_replan(&mut local, often_edited);
+    local.settle();
+    ["many_shops", "few_shops", "few_sales"].into_iter().for_each(|table| local.insert(table, &[[0, 0]]));
+    for batch in 0..200 {
+        local.insert("many_sales", &(0..500).map(|n| [batch * 500 + n, 0]).collect::<Vec<_>>());
+        local.seal();
+    }
+    local.checkpoint();
+    begin_replan(&mut local, Statistics::default());
+    local.settle();
+    assert_eq!(local.select("few").unwrap(), [[0, 1]]);
+    assert_eq!(local.select("many").unwrap_err().code, "out_of_memory");
 }
 
 /// The count of `four` once wrapped around, and was shown as a negative number.
