@@ -32,8 +32,8 @@ mod update;
 use freshet_plan::{Catalog, Graph, NodeId, Plan, Stream};
 
 pub use explain::{Describe, explain, explain_with};
-pub use pools::{WouldLoseRows, update_pools};
-pub use resume::{Resumable, lacks_kept};
+pub use pools::{Unplannable, update_pools};
+pub use resume::{Resumable, lacks_kept, source_behind_reader};
 pub use update::{plans, update, update_resuming};
 
 /// The graph of one query by itself, and the stream of its result. Tables and views stay leaves, for the caller to feed.

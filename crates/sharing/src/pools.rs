@@ -10,14 +10,15 @@ use freshet_protocol::gateway::{BuildChange, BuildChanges, Irreplaceable, PoolRu
 use freshet_protocol::kept::Forgetful;
 use freshet_protocol::{DEFAULT_POOL, Name, TableId, ViewId};
 
-use crate::{Resumable, update_resuming};
+use crate::{Resumable, source_behind_reader, update_resuming};
 
-/// A pool would have to build a view again from a table that may no longer have all that the view covers.
+/// Why a pool can't compute a view rightly.
 #[derive(Debug, PartialEq)]
-pub struct WouldLoseRows {
-    pub view: ViewId,
-    pub table: TableId,
-    pub pool: Name,
+pub enum Unplannable {
+    /// It would have to build the view again from a table that may no longer have all that the view covers.
+    WouldLoseRows { view: ViewId, table: TableId, pool: Name },
+    /// See [`source_behind_reader`].
+    SourceIsBehind { view: ViewId, source: ViewId, pool: Name },
 }
 
 /// Sets the replicas, graphs and builds of `new`, and says what the coordinator must know of them.
@@ -29,14 +30,15 @@ pub fn update_pools(
     is_building: impl Fn(&str) -> bool,
     stopped: impl Fn(&str) -> Vec<ViewId>,
     kept: &[Resumable],
-) -> Result<(BuildChanges, Vec<PoolRules>), WouldLoseRows> {
+) -> Result<(BuildChanges, Vec<PoolRules>), Unplannable> {
     place_views(old, new)?;
+    let update = |old: &Catalog, new: &mut Catalog, pool: &Name| match source_behind_reader(old, new, kept) {
+        Some((view, source)) => Err(Unplannable::SourceIsBehind { view, source, pool: pool.clone() }),
+        None => Ok(update_resuming(old, new, is_building(pool), &stopped(pool), kept)),
+    };
     let mut by_pool = BTreeMap::new();
     if old.pools.replicas.is_empty() && new.pools.replicas.is_empty() {
-        by_pool.insert(
-            DEFAULT_POOL.into(),
-            update_resuming(old, new, is_building(DEFAULT_POOL), &stopped(DEFAULT_POOL), kept),
-        );
+        by_pool.insert(DEFAULT_POOL.into(), update(old, new, &DEFAULT_POOL.into())?);
     } else {
         let replicas = [old, &*new].into_iter().flat_map(|catalog| catalog.pools.replicas.values().flatten());
         let pools: BTreeSet<Name> = replicas.map(|replica| replica.pool.clone()).chain([DEFAULT_POOL.into()]).collect();
@@ -44,8 +46,7 @@ pub fn update_pools(
         for pool in pools {
             let (mut before, mut after) = (old.clone().into_pool(&pool), new.clone().into_pool(&pool));
             before.graph.next = next_node;
-            by_pool
-                .insert(pool.clone(), update_resuming(&before, &mut after, is_building(&pool), &stopped(&pool), kept));
+            by_pool.insert(pool.clone(), update(&before, &mut after, &pool)?);
             next_node = after.graph.next;
             if *pool == *DEFAULT_POOL {
                 new.graph = after.graph;
@@ -64,7 +65,7 @@ pub fn update_pools(
     Ok((BuildChanges { by_pool, end_together: new.is_replan(new.version) }, rules(new)))
 }
 
-fn place_views(old: &Catalog, new: &mut Catalog) -> Result<(), WouldLoseRows> {
+fn place_views(old: &Catalog, new: &mut Catalog) -> Result<(), Unplannable> {
     let drafted = std::mem::take(&mut new.pools.replicas);
     let mut read_in: BTreeMap<ViewId, BTreeSet<Name>> = BTreeMap::new();
     // Youngest first, so that all readers of a view come before it.
@@ -89,7 +90,7 @@ fn place_views(old: &Catalog, new: &mut Catalog) -> Result<(), WouldLoseRows> {
                 } else if before.is_empty() {
                     replicas.push(Replica { pool, since: view.created, stored_as: id, purpose });
                 } else if let Some(table) = forgetful_table(new, &materialized.plan) {
-                    return Err(WouldLoseRows { view: id, table, pool });
+                    return Err(Unplannable::WouldLoseRows { view: id, table, pool });
                 } else {
                     replicas.push(Replica { pool, since: new.version, stored_as: ViewId(new.next_id), purpose });
                     new.next_id += 1;

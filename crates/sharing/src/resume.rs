@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Catalog, Graph, NodeId, Op, Relation, Seed, Task};
+use freshet_plan::{Catalog, Graph, NodeId, Op, Plan, Relation, Seed, Task};
 use freshet_protocol::kept::{InputAfter, Kept, Resumed};
 use freshet_protocol::results::Source;
 use freshet_protocol::{Timestamp, ViewId};
@@ -38,6 +38,38 @@ pub fn lacks_kept(old: &Catalog, new: &Catalog, resumables: &[Resumable]) -> boo
         new.logged_tables(id).into_iter().any(was_forgetful)
             && !resumables.iter().any(|it| it.kept.views.contains_key(&new.origin(id)))
     })
+}
+
+/// A resumed view, and a view that it reads and that the same build would take through rows which it has already seen.
+///
+/// The kept state has let go of the rows behind its inputs' watermarks, so those must not change again. They would if the
+/// source began from nothing, or from an older checkpoint. The catalogs are as one pool sees them.
+pub fn source_behind_reader(old: &Catalog, new: &Catalog, resumables: &[Resumable]) -> Option<(ViewId, ViewId)> {
+    let kept_epoch = |view| {
+        let resumable = resumables.iter().find(|it| it.kept.views.contains_key(&new.origin(view)))?;
+        resumable.kept.state.as_ref().map(|state| state.epoch)
+    };
+    let plan_of = |view| new.views.get(&view)?.materialized.as_ref().map(|view| &view.plan);
+    let has_watermark = |relation| match relation {
+        Relation::Table(table) => new.tables[&table].watermark.is_some(),
+        Relation::View(view) => plan_of(view).is_some_and(reads_clock),
+    };
+    resumed_views(old, new).find_map(|reader| {
+        let epoch = kept_epoch(reader)?;
+        let is_behind = |source: &ViewId| {
+            plan_of(*source).is_some()
+                && !old.views.contains_key(source)
+                && kept_epoch(*source) < Some(epoch)
+                && new.sources_of(*source).into_iter().chain([Relation::View(*source)]).any(has_watermark)
+        };
+        let sources = new.sources_of(reader).into_iter();
+        let mut sources = sources.filter_map(|it| if let Relation::View(id) = it { Some(id) } else { None });
+        sources.find(is_behind).map(|source| (reader, source))
+    })
+}
+
+fn reads_clock(plan: &Plan) -> bool {
+    plan.op == Op::Now || plan.inputs.iter().any(reads_clock)
 }
 
 /// The resumed views that have one [`Resumable`]. They go on sharing what they shared.

@@ -106,6 +106,13 @@ impl Local {
         Ok(result)
     }
 
+    /// Whether [`Local::alter`] may be given this change, which resumes views.
+    pub fn can_resume<T, E>(&self, change: impl FnOnce(&mut Catalog) -> Result<T, E>) -> bool {
+        let (old, kept) = (self.catalog(), self.cluster.keep.resumables(&self.log));
+        let mut new = Catalog { version: old.version.next(), ..old.clone() };
+        change(&mut new).is_ok() && freshet_sharing::source_behind_reader(old, &new, &kept).is_none()
+    }
+
     /// Adds a batch to the next epoch. A delete has all columns too.
     pub fn write(&mut self, table: TableId, operation: Operation, rows: &[Vec<Value>]) {
         let columns = self.log.catalog.tables[&table].columns.iter().enumerate();

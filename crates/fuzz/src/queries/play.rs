@@ -271,16 +271,14 @@ impl Player<'_> {
         let (stops, before) = (self.local.stops(), self.local.catalog().views.clone());
         let names = stops.views.keys().map(|id| &before[id].name);
         let mut statements: Vec<_> = names.map(|name| format!("ALTER MATERIALIZED VIEW {name} RESUME;")).collect();
-        let mut resume = |sql: &str| {
-            self.local.alter(|catalog| freshet_sql::define_request(catalog, &freshet_sql::parse(sql)?, &stops))
-        };
         if statements.is_empty() {
             return Ok(());
-        } else if together && resume(&statements.concat()).is_ok() {
-            statements.clear();
-        } else {
-            resume(&statements.remove(0))?;
         }
+        let define =
+            |catalog: &mut _, sql: &str| freshet_sql::define_request(catalog, &freshet_sql::parse(sql)?, &stops);
+        let is_all = together && self.local.can_resume(|catalog| define(catalog, &statements.concat()));
+        let sql: String = statements.drain(..if is_all { statements.len() } else { 1 }).collect();
+        self.local.alter(|catalog| define(catalog, &sql))?;
         let catalog = self.local.catalog();
         let seeds = catalog.build.iter().flat_map(|build| &build.seeds);
         self.tally.add("views that were restored", seeds.map(|seed| seed.views.len() as u64).sum());

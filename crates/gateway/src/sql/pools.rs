@@ -11,7 +11,7 @@ use freshet_plan::{Catalog, GivenUp, Move, Outcome, Purpose, Replica, View};
 use freshet_protocol::gateway::{BuildChanges, PoolRules, Sealed};
 use freshet_protocol::status::{ClusterState, PoolStatus, Status, Usage, WorkerState, WorkerStatus};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, ViewId};
-use freshet_sharing::{Resumable, WouldLoseRows};
+use freshet_sharing::{Resumable, Unplannable};
 use freshet_uplink::Cluster;
 use futures::TryFutureExt;
 use tokio::time::{sleep, timeout};
@@ -66,16 +66,31 @@ pub(super) fn plan(
         old.stopped_in(pool).into_keys().chain(narrowings).collect()
     };
     let is_building = |pool: &str| sealed.building.contains_key(pool);
-    freshet_sharing::update_pools(old, new, is_building, stopped, kept).map_err(|WouldLoseRows { view, table, pool }| {
-        let (view, table) = (&new.views[&view].name, &new.tables[&table].name);
-        let message = format!(
-            "the pool \"{pool}\" would have to build \"{view}\" again, and \"{table}\" has a retention, \
-             so it may no longer have all the rows that the view covers"
-        );
-        let hint =
-            "Name all of such a view's pools when you create it. CREATE OR REPLACE begins again from what is retained.";
-        Error::new(Kind::Invalid, "object_not_in_prerequisite_state", message).hint(hint)
-    })
+    freshet_sharing::update_pools(old, new, is_building, stopped, kept).map_err(|reason| refusal(new, reason))
+}
+
+fn refusal(catalog: &Catalog, reason: Unplannable) -> Error {
+    let name = |view| freshet_sql::name_after_swap(catalog, view);
+    let (message, hint) = match reason {
+        Unplannable::WouldLoseRows { view, table, pool } => (
+            format!(
+                "the pool \"{pool}\" would have to build \"{}\" again, and \"{}\" has a retention, \
+                 so it may no longer have all the rows that the view covers",
+                name(view),
+                catalog.tables[&table].name
+            ),
+            "Name all of such a view's pools when you create it. CREATE OR REPLACE begins again from what is retained.",
+        ),
+        Unplannable::SourceIsBehind { view, source, pool } => (
+            format!(
+                "\"{}\" can't be resumed while the pool \"{pool}\" builds \"{}\", which it reads and which has a watermark",
+                name(view),
+                name(source)
+            ),
+            "First resume the view that it reads, or add that pool to it, in a request of its own.",
+        ),
+    };
+    Error::new(Kind::Invalid, "object_not_in_prerequisite_state", message).hint(hint)
 }
 
 /// Whether the pool has members that have reported nothing to this leader, as all have just after it has taken over.

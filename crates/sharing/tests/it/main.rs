@@ -3,5 +3,6 @@ mod graphs;
 mod harness;
 mod joins;
 mod queries;
+mod resumptions;
 mod stars;
 mod unshared;

@@ -31,7 +31,6 @@ impl Definer<'_> {
             Relation::View(view) if self.is_stopped(view) => {
                 self.check_sources(view)?;
                 self.check_readers(view)?;
-                self.check_rebuilt_sources(view)?;
                 self.renew(view);
             }
             Relation::View(view) => {
@@ -118,25 +117,6 @@ impl Definer<'_> {
         Ok(())
     }
 
-    /// A view that goes on from its kept state has let go of the rows behind its inputs' watermarks. So it can't follow the
-    /// backfill of a view that has a watermark, in which those rows would come again.
-    fn check_rebuilt_sources(&self, view: ViewId) -> Result<()> {
-        let plan_of = |view| self.catalog.views[&view].materialized.as_ref().map(|view| &view.plan);
-        let forgets = |view| plan_of(view).is_some_and(|plan| self.forgetful_table(plan).is_some());
-        let has_watermark = |relation| match relation {
-            Relation::Table(table) => self.catalog.tables[&table].watermark.is_some(),
-            Relation::View(view) => plan_of(view).is_some_and(reads_clock),
-        };
-        for source in self.catalog.sources_of(view).into_iter().filter(|_| forgets(view)) {
-            let Relation::View(id) = source else { continue };
-            let is_rebuilt = id.0 >= self.first_id && plan_of(id).is_some() && !forgets(id);
-            if is_rebuilt && self.catalog.sources_of(id).into_iter().chain([source]).any(has_watermark) {
-                return Err(self.reads_stopped(view, source));
-            }
-        }
-        Ok(())
-    }
-
     fn reads_stopped(&self, view: ViewId, source: Relation) -> Error {
         let (reader, (name, kind)) = (&self.catalog.views[&view].name, self.describe(source));
         Condition::NOT_IN_PREREQUISITE_STATE
@@ -217,10 +197,6 @@ fn would_interrupt(message: String) -> Error {
     Condition::NOT_IN_PREREQUISITE_STATE
         .error(message)
         .hint("CREATE OR REPLACE builds it again in all its pools from what is retained, and keeps its subscribers.")
-}
-
-fn reads_clock(plan: &Plan) -> bool {
-    plan.op == Op::Now || plan.inputs.iter().any(reads_clock)
 }
 
 pub(super) fn renumber(plan: &mut Plan, new_ids: &BTreeMap<ViewId, ViewId>) {
