@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use freshet_net::{Clock, Event, Network};
-use freshet_protocol::{Epoch, Message, Numbering, Peer, Term};
+use freshet_protocol::{Epoch, Message, Peer, Term};
 use freshet_store::{LeaderHint, Store, StoreError};
 use futures::FutureExt;
 use tokio::sync::watch;
@@ -127,8 +127,8 @@ async fn follow(
             let nonce = log.store.nonce();
             let is_interrupted = memory.interruption == Some(ledger.trusted_since);
             let mut records = if is_interrupted { vec![Record::Interrupted] } else { Vec::new() };
-            if !memory.has_seen_growth && ledger.sealed().epoch > Epoch(0) {
-                records.push(Record::Skipped(Numbering::gap(ledger.sealed().time, clock.now())));
+            if !memory.has_seen_growth {
+                records.extend(ledger.skip(clock.now()));
             }
             let (term, follows) = (ledger.term.next(), ledger.last_nonce);
             let entry = Entry { term, leader: config.name.clone(), nonce, follows, records };

@@ -2,8 +2,9 @@
 //!
 //! Nothing in a store shows that it is an older copy of itself, as after a whole disk has been put back. The original may
 //! have sealed more epochs, and clients may come back with those. So a coordinator that goes on from a log which it has not
-//! seen grow skips one number for each microsecond since the last epoch. No cluster seals epochs that fast, so all lost ones
-//! fall into the gap. A wrong clock only moves the gap, and epochs take so few of the numbers that they still hardly ever meet.
+//! seen grow skips to the cluster's age in microseconds. No cluster seals epochs that fast, so the gap takes in those of
+//! every other copy that has run before. A wrong clock only moves the gap, and epochs take so few of the numbers that
+//! they still hardly ever meet.
 //!
 //! Among the nodes, in their logs and in the store, epochs are consecutive. A gateway translates at its edge.
 
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, PublicEpoch, Timestamp};
 
-/// The gap is smaller than this if the clock is behind the last epoch's time, which may be by decades.
+/// The gap is smaller than this if the clock is behind the last epoch's number, which may be by decades.
 const GAP_MAX_IF_BEHIND: i64 = 1_000_000_000;
 
 /// The gaps in the public numbers, oldest first. It never changes for an epoch that has been sealed.
@@ -27,9 +28,9 @@ struct Gap {
 }
 
 impl Numbering {
-    /// How many numbers to skip at `now`, after an epoch of this time.
-    pub fn gap(sealed: Timestamp, now: Timestamp) -> u64 {
-        let micros = now.0.saturating_sub(sealed.0);
+    /// How many numbers to skip at `now`, after the `newest` epoch, if the numbers count microseconds from `origin`.
+    pub fn gap(&self, newest: Epoch, origin: Timestamp, now: Timestamp) -> u64 {
+        let micros = now.0.saturating_sub(origin.0).saturating_sub_unsigned(self.public(newest).0);
         (if micros >= 0 { micros } else { micros.rem_euclid(GAP_MAX_IF_BEHIND) }) as u64
     }
 
@@ -77,6 +78,6 @@ mod tests {
 
     #[test]
     fn a_clock_that_is_far_behind_leaves_a_gap_too() {
-        assert_eq!(Numbering::gap(Timestamp(i64::MAX), Timestamp(0)), 145_224_193);
+        assert_eq!(Numbering::default().gap(Epoch(0), Timestamp(i64::MAX), Timestamp(0)), 145_224_193);
     }
 }

@@ -282,6 +282,7 @@ impl Ledger {
         let renumber_unpaged = |epoch: Epoch| if epoch >= oldest_unpaged { renumber(epoch) } else { epoch };
 
         self.numbering.skip(newest.epoch, PUBLIC_GAP);
+        self.numbered_from = self.numbered_from.map(|origin| origin - Duration::from_micros(PUBLIC_GAP));
         self.recent = [Sealed { epoch: renumber(newest.epoch), ..newest.clone() }].into();
         for work in &mut self.epochs {
             *work = Arc::new(Work { epoch: renumber(work.epoch), ..Work::clone(work) });

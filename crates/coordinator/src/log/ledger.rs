@@ -40,6 +40,9 @@ pub struct Ledger {
     /// The last `seq` of each, and its epoch.
     pub producers: BTreeMap<Arc<str>, (u64, Epoch)>,
     pub numbering: Numbering,
+    /// The latest time from which at least as many microseconds had passed at each epoch as its public number says.
+    /// That is about the time of the first epoch, unless the cluster was restored or a clock was wrong.
+    pub numbered_from: Option<Timestamp>,
     pub recent: VecDeque<Sealed>,
     /// All since the last page, and so all since the oldest checkpoint.
     pub epochs: VecDeque<Arc<Work>>,
@@ -101,6 +104,11 @@ impl Ledger {
         self.recent.back().cloned().unwrap_or_default()
     }
 
+    /// What a coordinator records that takes over at `now`, and has not seen the log grow.
+    pub fn skip(&self, now: Timestamp) -> Option<Record> {
+        Some(Record::Skipped(self.numbering.gap(self.sealed().epoch, self.numbered_from?, now)))
+    }
+
     /// Any since the oldest checkpoint.
     pub fn work(&self, epoch: Epoch) -> &Arc<Work> {
         &self.epochs[(epoch.0 - self.epochs[0].epoch.0) as usize]
@@ -156,6 +164,8 @@ impl Ledger {
     fn seal(&mut self, Seal { work, sequences, newest, written, tables, pools, builds, resuming, window }: &Seal) {
         self.window = *window;
         assert_eq!(work.epoch, self.sealed().epoch.next(), "epochs are sealed in order");
+        let origin = work.time - Duration::from_micros(self.numbering.public(work.epoch).0);
+        self.numbered_from = Some(self.numbered_from.map_or(origin, |earlier| earlier.min(origin)));
         if let Some(tables) = tables {
             let table = |&rules: &TableRules| {
                 let fresh = Table { rules, newest: None, expired: None, rows: 0, last_write: LastWrite::default() };

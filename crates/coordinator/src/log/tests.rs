@@ -320,10 +320,11 @@ async fn original_overtakes_restored_cluster() {
     original.begin_new_cluster(now);
     let mut copy = original.clone();
     copy.begin_new_cluster(now);
-    let skipped = freshet_protocol::Numbering::gap(now, now + Duration::from_secs(10 * 24 * 3600));
-    original.numbering.skip(original.sealed().epoch, skipped);
+    for (ledger, start) in [(&mut copy, now), (&mut original, now + Duration::from_secs(10 * 24 * 3600))] {
+        ledger.apply(&writer.entry(ledger.skip(start).into_iter().collect()));
+    }
     let held = original.numbering.public(original.sealed().epoch.next());
-    assert!(held < copy.numbering.public(copy.sealed().epoch) && copy.numbering.epoch(held).is_err());
+    assert!(held < copy.numbering.public(copy.sealed().epoch.next()) && copy.numbering.epoch(held).is_err());
 }
 
 #[tokio::test]
@@ -614,4 +615,24 @@ async fn a_kept_checkpoint_stays_while_any_pool_has_yet_to_copy_from_it() {
         ledger.keep_unsaved_views(&ledger.saved_views());
         assert_eq!(collector.live(&ledger).await.unwrap().contains(&checkpoint), is_building);
     }
+}
+
+#[tokio::test]
+async fn newer_snapshot_after_older_one_strands_readers() {
+    let mut writer = Writer::over(in_memory()).await;
+    let extent = writer.segment(Epoch(1)).await;
+    let mut snapshots = Vec::new();
+    for _ in 0..100 {
+        writer.append(vec![Record::Seal(writer.next_seal(extent))]).await.unwrap();
+        snapshots.push(writer.ledger.clone());
+    }
+    // The snapshots are put back one after another, a second apart.
+    let (mut now, mut numbers) = (writer.ledger.sealed().time, Vec::new());
+    for at in [50, 0, 99, 50] {
+        now = now + Duration::from_secs(1);
+        let mut ledger = snapshots[at].clone();
+        ledger.apply(&writer.entry(ledger.skip(now).into_iter().collect()));
+        numbers.push(ledger.numbering.public(ledger.sealed().epoch.next()).0);
+    }
+    assert!(numbers.is_sorted_by(|earlier, later| earlier + 1000 < *later), "{numbers:?}");
 }

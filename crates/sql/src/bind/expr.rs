@@ -269,8 +269,15 @@ impl Binder<'_> {
         let rows = list.iter().map(|item| self.row_near(item, &left)).collect::<Result<Vec<_>>>()?;
         if left.len() == 1 {
             let mut items = rows.concat();
-            self.context.convert_listed(&left[0], &mut items);
-            return Ok(scalar::in_list(left.remove(0), items)?);
+            let (value, mut alternatives) = (left.remove(0), Vec::new());
+            for item in self.context.take_unlisted(&value, &mut items) {
+                alternatives.push(self.charge(binary("=", value.clone(), item)?)?);
+            }
+            if !items.is_empty() || alternatives.is_empty() {
+                self.context.convert_listed(&value, &mut items);
+                alternatives.push(scalar::in_list(value, items)?);
+            }
+            return Ok(or(alternatives));
         }
         let equal = |row| self.charge(compare_rows(left.clone(), Comparison::Eq, row)?);
         Ok(or(rows.into_iter().map(equal).collect::<Result<_>>()?))

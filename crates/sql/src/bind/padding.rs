@@ -152,7 +152,9 @@ impl Context<'_> {
                 (Some(constant), _) => *constant == Value::Null,
                 (None, parts) if parts.is_empty() => self.declared(value) == Some(declared),
                 (None, parts) => {
-                    unvisited.extend(parts);
+                    // The second argument of `nullif` has a say in its type, but is never its value.
+                    let is_nullif = matches!(&value.kind, ExprKind::Call(Function::Named(name), _) if name == "nullif");
+                    unvisited.extend(parts.into_iter().take(if is_nullif { 1 } else { usize::MAX }));
                     true
                 }
             };
@@ -223,6 +225,14 @@ impl Context<'_> {
         }
     }
 
+    /// Takes the items out of an `IN` list that must be compared one by one. Those are all but its constants, if a
+    /// `char(n)` is among the values, since each pair then decides for itself whether trailing spaces count.
+    pub(super) fn take_unlisted(&self, value: &Expr, items: &mut Vec<Expr>) -> Vec<Expr> {
+        let is_padded = |value: &Expr| self.declared(value).is_some_and(|declared| declared.is_padded());
+        let has_padded = is_padded(value) || items.iter().any(is_padded);
+        items.extract_if(.., |item| has_padded && !exprs::reads_only(item, &Ids::new())).collect()
+    }
+
     /// Gives the constants of an `IN` list the type of the value that is looked for, if there are several.
     pub(super) fn convert_listed(&self, value: &Expr, items: &mut [Expr]) {
         let is_constant = |item: &Expr| item.ty == Type::Text && exprs::reads_only(item, &Ids::new());
@@ -252,6 +262,12 @@ impl Context<'_> {
                 if declared == Some(Declared::Char(None)) =>
             {
                 Expr::call(function, args.into_iter().map(|arg| self.printed(arg)).collect(), value.ty)
+            }
+            // A cast to `bpchar` keeps the spaces that its operand has.
+            ExprKind::Call(Function::Named(name), mut args)
+                if name == UNPADDED && declared == Some(Declared::Char(None)) =>
+            {
+                self.printed(args.remove(0))
             }
             _ => padded(declared, value),
         }
