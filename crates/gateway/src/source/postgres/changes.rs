@@ -79,7 +79,7 @@ impl Layout {
         let here = &self.followed.table.columns[column];
         let text = if self.padded.contains(&column) { without_padding(text, here.ty) } else { text.to_owned() };
         if self.followed.key().contains(&column) {
-            check_key(&text, here, self.textual.contains(&column))?;
+            check_key(&text, here, self.followed.table.declared.get(&column), self.textual.contains(&column))?;
         }
         Ok(Some(Some(text)))
     }

@@ -136,7 +136,9 @@ async fn stage(
             return Ok(Err(Stop::CopyFailed(*id, "the server sent a malformed row".to_owned())));
         }
         let check = |row: &Row, column: usize| match row.values().nth(column).flatten() {
-            Some(text) => check_key(text, &table.columns[column], textual.contains(&column)),
+            Some(text) => {
+                check_key(text, &table.columns[column], table.declared.get(&column), textual.contains(&column))
+            }
             None => Ok(()),
         };
         if let Err(why) = rows.iter().try_for_each(|row| followed.key().iter().try_for_each(|at| check(row, *at))) {

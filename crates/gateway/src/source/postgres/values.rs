@@ -1,6 +1,7 @@
 //! Where a value's text in PostgreSQL does not mean the same here.
 
-use freshet_plan::{Column, Type};
+use freshet_plan::{Column, Declared, Element, Type, Value};
+use freshet_rows::array::List;
 
 /// Removes the padding of a `char(n)`, or of the items of an array of them. PostgreSQL ignores it when it compares, and
 /// drops it in a cast to `text`.
@@ -20,28 +21,54 @@ pub(super) fn without_padding(text: &str, ty: Type) -> String {
     trimmed
 }
 
-/// Fails if the type of a key's column would round or cut this value. Two rows could then become one.
+/// Fails if the type of a key's column, or what is `declared` beyond it, would round or cut this value. Two rows could
+/// then become one.
 ///
 /// If the key `is_textual` in PostgreSQL, `1.0` and `1.00` are two keys there. So only the form that is printed here passes.
-pub(super) fn check_key(text: &str, column: &Column, is_textual: bool) -> Result<(), String> {
-    let is_same: fn(&str, &str) -> bool = match column.ty {
-        Type::Text => return Ok(()),
-        _ if is_textual => |there, here| there == here,
-        Type::Int2 | Type::Int4 | Type::Int8 | Type::Time => |there, here| there == here,
-        Type::Numeric { .. } | Type::Float4 | Type::Float8 => |there, here| significand(there) == significand(here),
-        Type::Date => |there, _| there.split([' ', 'T']).nth(1).is_none_or(is_midnight),
-        _ => return Ok(()),
-    };
-    // A value that can't be read at all is refused when its row is decoded.
-    let Ok(value) = freshet_scalar::parse(text, column.ty) else { return Ok(()) };
-    let here = freshet_scalar::print(&value, column.ty);
-    if is_same(text, &here) {
-        return Ok(());
-    }
+pub(super) fn check_key(
+    text: &str,
+    column: &Column,
+    declared: Option<&Declared>,
+    is_textual: bool,
+) -> Result<(), String> {
+    let Some(here) = altered(text, column.ty, declared, is_textual) else { return Ok(()) };
     Err(format!(
         "column \"{}\": the key \"{text}\" would become {here}, which another row may have; give the column a type that holds it",
         column.name
     ))
+}
+
+/// What the value would become, unless that is the same key.
+fn altered(text: &str, ty: Type, declared: Option<&Declared>, is_textual: bool) -> Option<String> {
+    if ty == Type::Text && (declared.is_none() || !text.ends_with(' ')) {
+        return None;
+    }
+    // A value that can't be read at all is refused when its row is decoded.
+    let value = freshet_scalar::parse(text, ty).ok()?;
+    let stored = match declared {
+        Some(Declared::Char(_)) => freshet_scalar::unpadded(value.clone(), ty),
+        Some(Declared::Varchar(Some(length))) => freshet_scalar::fitted(value.clone(), ty, *length),
+        Some(Declared::Places(places)) => freshet_scalar::with_places(value.clone(), ty, *places),
+        _ => value.clone(),
+    };
+    let here = freshet_scalar::print(&stored, ty);
+    let is_same = match ty {
+        _ if stored != value => false,
+        _ if is_textual => text == here,
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Time => text == here,
+        Type::Numeric { .. } | Type::Float4 | Type::Float8 => significand(text) == significand(&here),
+        Type::Date => text.split([' ', 'T']).nth(1).is_none_or(is_midnight),
+        Type::Array(element) => {
+            let Value::Bytes(bytes) = freshet_scalar::parse(text, Type::Array(Element::Text)).ok()? else {
+                return None;
+            };
+            let is_altered =
+                |item| matches!(item, Value::Text(item) if altered(&item, element.ty(), None, false).is_some());
+            !List { bytes: &bytes, element: Element::Text }.values().any(is_altered)
+        }
+        _ => true,
+    };
+    (!is_same).then_some(here)
 }
 
 /// A number's digits, without the zeros at either end. Rounding a number always changes them.
@@ -76,7 +103,24 @@ mod tests {
             (Type::Date, "2024-02-03 00:00:00+00", "2024-02-03 04:00:00"),
             (Type::Time, "04:00:00.5", "04:00:00.5+02"),
         ] {
-            let check = |text| check_key(text, &Column { name: "id".to_owned(), ty }, false);
+            let check = |text| check_key(text, &Column { name: "id".to_owned(), ty }, None, false);
+            assert!(check(exact).is_ok() && check(inexact).is_err(), "{exact} and {inexact} as {ty:?}");
+        }
+    }
+
+    #[test]
+    fn pg_keys_merge_by_declaration() {
+        let array = |ty: Type| ty.array().unwrap();
+        for (ty, declared, exact, inexact) in [
+            (Type::Timestamp, Some(Declared::Places(0)), "2024-02-03 04:00:00+00", "2024-02-03 04:00:00.1+00"),
+            (Type::Time, Some(Declared::Places(1)), "04:00:00.5", "04:00:00.51"),
+            (Type::Text, Some(Declared::Varchar(Some(2))), "a ", "a  "),
+            (Type::Text, Some(Declared::Char(Some(2))), "a", "a "),
+            (array(Type::Text), Some(Declared::Char(Some(2))), "{a,NULL}", r#"{"a "}"#),
+            (array(Type::Numeric { precision: 9, scale: 2 }), None, "{1.5,NULL}", "{1,1.504}"),
+            (array(Type::Date), None, r#"{"2024-02-03 00:00:00"}"#, r#"{"2024-02-03 04:00:00"}"#),
+        ] {
+            let check = |text| check_key(text, &Column { name: "id".to_owned(), ty }, declared.as_ref(), false);
             assert!(check(exact).is_ok() && check(inexact).is_err(), "{exact} and {inexact} as {ty:?}");
         }
     }
@@ -92,7 +136,7 @@ mod tests {
             (Type::Bytea, r"\x41", "A"),
             (Type::Int4.array().unwrap(), "{7}", "{07}"),
         ] {
-            let check = |text| check_key(text, &Column { name: "id".to_owned(), ty }, true);
+            let check = |text| check_key(text, &Column { name: "id".to_owned(), ty }, None, true);
             assert!(check(printed).is_ok() && check(other).is_err(), "{printed} and {other} as {ty:?}");
         }
     }
