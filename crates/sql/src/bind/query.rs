@@ -9,7 +9,6 @@ use sqlparser::ast::{self, LimitClause, OrderByKind, OrderBySort, SetExpr};
 use super::scope::Scope;
 use super::{Binder, Query};
 use crate::error::refuse;
-use crate::limits::check_depth;
 use crate::rel::exprs::{as_literal, ascending, bigint, compare, integer, null};
 use crate::rel::{Rel, Var};
 use crate::syntax::identifier;
@@ -68,7 +67,7 @@ impl Binder<'_> {
             binder.limit(body, query)
         })?;
         self.ctes.truncate(outer_ctes);
-        check_depth(bound.rel.depth())?;
+        self.context.check_depth(bound.rel.depth())?;
         Ok(bound)
     }
 
