@@ -28,6 +28,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// Returns once both gateways show what `ddl` has made and written.
     pub async fn start(ddl: &str) -> Cluster {
         let mut cluster = Cluster {
             backend: Arc::default(),
@@ -60,7 +61,12 @@ impl Cluster {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         }
-        cluster.sql(ddl).await;
+        let made = cluster.sql(ddl).await;
+        for gateway in 0..2 {
+            while cluster.client(gateway).status().await.unwrap().visible_epoch < made {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        }
         cluster
     }
 
