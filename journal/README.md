@@ -390,18 +390,30 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1321](1321-a-trial-counts-only-the-keys-of-a-joins-smaller-side.md) A trial counts only the keys of a join's smaller side
 - [1400](1400-a-stop-keeps-the-views-state.md) A stop keeps the view's state
 - [1401](1401-a-spinner-is-stopped-and-can-be-resumed.md) A spinner is stopped, and `RESUME` gets it through
+- [1402](1402-a-stopped-copy-stranded-its-reader.md) A stopped copy stranded its reader
+- [1403](1403-a-shared-join-gives-back-its-disk.md) A shared join gives back its disk
+- [1404](1404-a-damaged-kept-checkpoint.md) A damaged kept checkpoint held up its pool for good
+- [1405](1405-a-view-that-only-some-pools-have-stopped.md) A view that only some pools have stopped
 - [1420](1420-an-understated-end.md) A Kafka partition was taken for truncated when it was not
 - [1421](1421-a-kafka-client-of-our-own.md) A Kafka client of our own
+- [1422](1422-a-damaged-replication-stream.md) A damaged replication stream
+- [1423](1423-hostile-avro-schemas.md) Hostile Avro schemas
+- [1424](1424-bytes-that-were-skipped.md) Bytes before, after or between inputs were skipped
+- [1425](1425-stalled-handshakes-lose-their-time.md) Stalled handshakes lose their time, and addresses take turns
+- [1426](1426-two-tokens-took-all-turns.md) Two tokens took all turns
 - [1440](1440-the-remaining-errors-that-nobody-asked-for.md) The remaining errors that nobody asked for
 - [1441](1441-a-regular-expression-takes-the-longest-match.md) A regular expression takes the longest match
 - [1442](1442-declared-lengths-and-places.md) Declared lengths and places
 - [1443](1443-the-last-digits.md) The last digits of roots, logarithms and printed floats
+- [1444](1444-deep-subqueries-have-room-for-their-errors.md) Deep subqueries have room for their errors
+- [1445](1445-orders-and-lists-that-differed.md) Orders and lists that differed from PostgreSQL's
 - [1460](1460-epochs-numbers-are-never-used-twice.md) An older copy of the store used epochs' numbers again
 - [1461](1461-a-full-store-is-swept.md) A DROP left the store full
 - [1462](1462-a-leader-with-some-slow-reads.md) A leader stayed although many of its requests to the store were slow
 - [1463](1463-retired-markers-filled-a-directory.md) The log's markers slowly filled a directory
 - [1464](1464-a-hung-disk-at-the-start.md) A hung disk at a node's start
 - [1465](1465-an-undo-dropped-copies-of-deleted-rows.md) An undo dropped the copies of deleted rows
+- [1466](1466-a-resumed-view-met-old-rows.md) A resumed view met rows that it had let go of
 - [1480](1480-a-full-heap-kept-its-free-pages.md) A full heap kept its free pages
 - [1481](1481-threads-take-turns-when-memory-is-short.md) Threads take turns when a stage does not fit
 - [1482](1482-a-large-epoch-goes-vnode-by-vnode.md) A large epoch reaches an operator in the order of its vnodes
@@ -413,14 +425,24 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1503](1503-a-wide-row-is-sent-in-pieces.md) A wide row is sent in pieces, and stalled subscribers' chunks are counted
 - [1504](1504-many-subjects-of-one-role.md) Many subjects of one role can't multiply its waiting requests
 - [1505](1505-a-delta-one-view-at-a-time.md) A delta that does not fit is read one view at a time
+- [1506](1506-recent-changes-on-a-small-workers-disk.md) A small worker keeps recent changes on its disk
 - [1520](1520-a-backfill-for-each-pool.md) Each pool has a backfill of its own
+- [1521](1521-acknowledgements-keep-the-workers-pace.md) In a flood, acknowledgements keep the workers' pace
+- [1522](1522-a-slow-workers-heirs-share-each-epoch.md) A slow worker's heirs share each costly epoch
+- [1523](1523-a-query-waited-for-a-pool-that-its-view-had-left.md) A query waited for a dead pool that its view had left
+- [1524](1524-a-replan-that-is-stopped-too-late.md) A replan that was stopped too late took all its views with it
 - [1540](1540-a-second-migration-undid-the-first.md) A second migration undid the first
 - [1541](1541-an-undo-dropped-the-only-copy.md) An undo dropped the only copy
 - [1542](1542-a-conflict-told-a-hidden-key.md) A conflict told the key of a hidden row
 - [1543](1543-one-token-took-all-turns-and-seats.md) One token took all turns, all seats or all memory
 - [1544](1544-copy-split-and-skipped-rows.md) COPY split and skipped rows
 - [1545](1545-strangers-delay-tls-connections.md) Strangers delay new TLS connections
+- [1546](1546-numbers-went-back-with-a-newer-snapshot.md) Epochs' numbers went back with a newer snapshot
+- [1547](1547-a-char-among-other-texts.md) A `char(n)` among other texts
+- [1548](1548-declared-places-merged-keys.md) Declared places and lengths merged PostgreSQL's keys
 - [1560](1560-a-deposed-kafka-leader-stopped-a-partition.md) A deposed Kafka leader stopped a partition for good
 - [1561](1561-three-things-that-the-new-kafka-client-did-not-read.md) Three things that the new Kafka client did not read
 - [1562](1562-a-silent-broker-delayed-records.md) A silent Kafka broker delayed records of the others
 - [1563](1563-a-drop-frees-nothing-without-the-reserve.md) A DROP frees nothing once others have taken the store's reserve
+- [1564](1564-an-original-overtook-its-restored-copy.md) An original's epochs overtook those of its restored copy
+- [1600](1600-a-test-subscribed-before-its-rows-were-visible.md) A test subscribed before its rows were visible
