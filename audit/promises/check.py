@@ -18,9 +18,9 @@ HERE = Path(__file__).resolve().parent
 sys.dont_write_bytecode = True
 sys.path.append(str(HERE.parent / "cases"))
 
-import corners  # noqa: F401 (it adds its scenarios, and those of edges.py)
 import judge
 import record
+import recoveries  # noqa: F401 (it adds its scenarios, and those of edges.py and corners.py)
 import rig
 from scenarios import SCENARIOS
 
