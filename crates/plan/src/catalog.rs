@@ -315,12 +315,30 @@ impl Catalog {
         self.pending.as_ref().is_some_and(|pending| pending.staged.contains(&relation))
     }
 
-    /// Whether the relation has a row policy, or is computed from one that has. Its error messages could then quote a
+    /// Whether all but administrators see only the rows that the relation's own policies pass.
+    ///
+    /// A Kafka table's bad records may be anybody's rows. So its policies protect their table too, and pass none of them.
+    pub fn is_protected(&self, relation: Relation) -> bool {
+        self.policies.contains_key(&relation)
+            || self.sources.keys().any(|table| {
+                let table = Relation::Table(*table);
+                self.policies.contains_key(&table) && self.errors_table(table) == Some(relation)
+            })
+    }
+
+    /// The table of a relation's bad records, if it is fed from Kafka.
+    pub fn errors_table(&self, relation: Relation) -> Option<Relation> {
+        let Relation::Table(id) = relation else { return None };
+        let TableSource::Kafka(source) = self.sources.get(&id)? else { return None };
+        Some(Relation::Table(source.errors))
+    }
+
+    /// Whether the relation is protected, or is computed from one that is. Its error messages could then quote a
     /// row that the reader must not see.
     pub fn derives_from_protected(&self, relation: Relation) -> bool {
         let (mut seen, mut unvisited) = (BTreeSet::new(), vec![relation]);
         while let Some(relation) = unvisited.pop() {
-            if self.policies.contains_key(&relation) {
+            if self.is_protected(relation) {
                 return true;
             }
             if let Relation::View(id) = relation

@@ -112,8 +112,8 @@ pub fn define(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
 /// the relation's columns by position. The caller must treat an error in evaluating it as false, since the error could
 /// reveal a hidden row.
 pub fn row_filter(catalog: &Catalog, relation: Relation, reader: Reader) -> Option<Expr> {
-    let policies = catalog.policies.get(&relation)?.values();
-    Some(on_large_stack(|| bind::any_policy(catalog, relation, policies, reader)))
+    let policies = catalog.policies.get(&relation).into_iter().flat_map(|policies| policies.values());
+    catalog.is_protected(relation).then(|| on_large_stack(|| bind::any_policy(catalog, relation, policies, reader)))
 }
 
 /// [`Environment::bind`], in a new session.

@@ -33,6 +33,9 @@ const NAME_BYTES_MAX: usize = 64;
 const TOKENS_MAX: usize = 10_000;
 /// Between attempts to read a catalog that may revoke a token.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A client is cut off this long after its token was revoked or expired. Until then it is refused every request, and can
+/// read the rest of a message, and why its subscriptions have ended.
+const REVOKED_GRACE: Duration = Duration::from_secs(10);
 
 /// A token's limits on one gateway, unless it was made with others.
 const CONNECTIONS_DEFAULT: u32 = 65_536;
@@ -329,7 +332,7 @@ impl Grant {
 
     /// Whether she may see only some rows of a view or table, so that [`Grant::row_filter`] is worth asking. It is quick.
     pub(crate) fn has_row_filter(&self, catalog: &Catalog, source: Source) -> bool {
-        self.reader().is_some() && catalog.policies.contains_key(&source.into())
+        self.reader().is_some() && catalog.is_protected(source.into())
     }
 
     /// Whether the offending value in a view's error must be kept from her, because it may come from a hidden row.
@@ -377,6 +380,12 @@ impl Grant {
             }
         }
         bearer.revoked.cancelled().await;
+    }
+
+    /// Resolves when nothing more may be sent to the client, not even the rest of a message.
+    pub(crate) async fn cut_off(&self) {
+        self.revoked().await;
+        Box::pin(tokio::time::sleep(REVOKED_GRACE)).await;
     }
 
     /// Until the token or the JWT expires, if either does.

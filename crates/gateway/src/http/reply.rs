@@ -5,21 +5,22 @@ use freshet_limits::Budget;
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::mpsc;
 
-use crate::{Error, Result};
+use crate::{Error, Grant, Result};
 
 /// Makes each piece when the client has taken the one before. `memory` is the budget that `rest` has claims on.
 ///
 /// The HTTP library does not poll a body while its socket is full, so the pieces are made by a task of their own, which
-/// can let go of them when others need the memory. The reply is then cut short, as it is by an error in `rest`: its
-/// connection closes in the middle of JSON that no client takes for whole.
+/// can let go of them when others need the memory, or the `grant` has ended. The reply is then cut short, as it is by an
+/// error in `rest`: its connection closes in the middle of JSON that no client takes for whole.
 pub(super) fn in_pieces(
     first: Vec<u8>,
     rest: impl Stream<Item = Result<Vec<u8>>> + Send + 'static,
     memory: Budget,
+    grant: Grant,
 ) -> Body {
     // `None` marks the end.
     let (pieces, receiver) = mpsc::channel::<Option<Vec<u8>>>(1);
-    tokio::spawn(async move {
+    let make = async move {
         let mut rest = std::pin::pin!(rest);
         loop {
             let place = tokio::select! {
@@ -38,6 +39,12 @@ pub(super) fn in_pieces(
                 return;
             }
             tokio::task::yield_now().await;
+        }
+    };
+    tokio::spawn(async move {
+        tokio::select! {
+            () = make => {}
+            () = grant.cut_off() => {}
         }
     });
     let rest = stream::try_unfold(receiver, |mut receiver| async move {

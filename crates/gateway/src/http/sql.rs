@@ -44,12 +44,18 @@ pub(super) async fn run(
         .await?;
     let not_text = |_| Error::new(Kind::Invalid, "character_not_in_repertoire", "the SQL is not UTF-8");
     let min_epoch = gateway.first_epoch_from(PublicEpoch(parameters.number("min_epoch")?.unwrap_or(0))).await?;
-    let mut session = gateway.session(grant.qualify(&client.to_string()), min_epoch, grant);
+    let mut session = gateway.session(grant.qualify(&client.to_string()), min_epoch, grant.clone());
     let (sql, values) = (String::from_utf8(sql.into()).map_err(not_text)?, parameters.values("params")?);
-    respond(&gateway, &mut session, sql, &values).await.map_err(|error| session.explain_failure(error))
+    respond(&gateway, grant, &mut session, sql, &values).await.map_err(|error| session.explain_failure(error))
 }
 
-async fn respond(gateway: &Gateway, session: &mut Session, sql: String, values: &[Parameter]) -> Result<Response> {
+async fn respond(
+    gateway: &Gateway,
+    grant: Grant,
+    session: &mut Session,
+    sql: String,
+    values: &[Parameter],
+) -> Result<Response> {
     let outcome = match session.point_query(&sql, values).await {
         Some(rows) => Outcome::Rows(rows.into()),
         None => match session.parse(sql).await? {
@@ -79,7 +85,7 @@ async fn respond(gateway: &Gateway, session: &mut Session, sql: String, values: 
             let next = |rest: Option<Reply>| async move {
                 futures::future::OptionFuture::from(rest.map(Reply::piece)).await.transpose()
             };
-            in_pieces(first, stream::try_unfold(rest, next), gateway.memory.statements.clone())
+            in_pieces(first, stream::try_unfold(rest, next), gateway.memory.statements.clone(), grant)
         }
     };
     Ok(([(CONTENT_TYPE, "application/json")], body).into_response())

@@ -69,8 +69,17 @@ pub(super) fn encode_head(head: &Parts) -> Vec<u8> {
 }
 
 impl Stream {
-    /// Returns after the `end`, or when the client leaves.
+    /// Returns after the `end`, or when the client leaves or is cut off.
     pub async fn run(&mut self, socket: &mut (impl AsyncRead + AsyncWrite + Unpin), head: Vec<u8>) -> io::Result<()> {
+        let grant = self.grant.clone();
+        tokio::select! {
+            biased;
+            ended = self.converse(socket, head) => ended,
+            () = grant.cut_off() => Err(io::ErrorKind::TimedOut.into()),
+        }
+    }
+
+    async fn converse(&mut self, socket: &mut (impl AsyncRead + AsyncWrite + Unpin), head: Vec<u8>) -> io::Result<()> {
         write(socket, &{ head }).await?;
         let (mut inbound, mut filled) = ([0; INBOUND_BYTES_MAX], 0);
         let mut revoked = std::pin::pin!(self.grant.revoked());

@@ -87,7 +87,7 @@ pub(super) async fn fetch(
                 let rest = piece(Some(rest), &mut out).await?;
                 Ok(Some((out, rest)))
             });
-            in_pieces(first, rest, gateway.memory.delivery.clone())
+            in_pieces(first, rest, gateway.memory.delivery.clone(), grant)
         }
     };
     Ok(([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], body).into_response())

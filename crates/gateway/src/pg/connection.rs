@@ -11,7 +11,6 @@ use std::time::Duration;
 use freshet_limits::Claim;
 use freshet_protocol::Epoch;
 use freshet_sql::Statement;
-use futures::FutureExt;
 use futures::future::select;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
@@ -31,9 +30,6 @@ use crate::{Error, Grant, Session};
 /// statements.
 const IDLE_QUERY_MAX: Duration = Duration::from_secs(60);
 
-/// A connection is closed this long after its token was revoked or expired. Until then it is refused every statement, and
-/// can read why its subscriptions have ended.
-const REVOKED_GRACE: Duration = Duration::from_secs(10);
 /// How long a client has to take the error that ends its connection.
 const FAREWELL_MAX: Duration = Duration::from_secs(10);
 
@@ -72,7 +68,7 @@ impl Connection {
         let grant = self.grant.clone();
         let ended = tokio::select! {
             ended = self.converse() => ended,
-            () = grant.revoked().then(|()| sleep(REVOKED_GRACE)) => grant.is_valid().map_err(Fault::Fatal),
+            () = grant.cut_off() => grant.is_valid().map_err(Fault::Fatal),
         };
         if let Err(Fault::Fatal(error) | Fault::Refused(error)) = ended {
             let farewell = async {

@@ -85,3 +85,31 @@ async fn hidden_rows_end_live_query() {
         assert_eq!(reply["messages"][0]["views"]["q"]["rows"], json!([[0]]), "{query}: {reply}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bad_records_escape_policy() {
+    let ddl = "CREATE TABLE pay (id INT PRIMARY KEY) WITH (kafka_brokers = '127.0.0.1:1', kafka_topic = 'pay')";
+    let cluster = Cluster::start(ddl).await;
+    let epoch = cluster.sql("INSERT INTO pay_errors VALUES (0, 0, 'no id', 'secret')").await;
+    let token = Token { name: "eve".into(), subscribe: vec!["pay*".into()], ..Token::default() };
+    let secret = cluster.client(0).create_token(&token).await.unwrap();
+    let eve = Client::new(&[cluster.gateways[0].to_string()], Some(secret.clone())).unwrap();
+    let mut after = String::new();
+    for (ddl, rows) in [
+        ("CREATE TABLE other (n INT)", json!([["secret"]])),
+        ("CREATE POLICY own ON pay USING (id = 1)", json!([])),
+        ("CREATE POLICY support ON pay_errors TO eve USING (true)", json!([["secret"]])),
+        ("DROP POLICY support ON pay_errors; TRUNCATE pay", json!([])),
+        ("DROP POLICY own ON pay", json!([["secret"]])),
+    ] {
+        let epoch = cluster.sql(ddl).await.max(epoch);
+        for filter in ["", "WHERE \"partition\" = 0 AND \"offset\" = 0"] {
+            let answer = eve.select(&format!("SELECT value FROM pay_errors {filter}"), epoch).await.unwrap();
+            assert_eq!(json!(answer.rows), rows, "{ddl}");
+        }
+        let path = format!("/v1/fetch?wait_ms=60000&query.q=SELECT+value+FROM+pay_errors{after}");
+        let reply = answer(cluster.http.get(cluster.url(0, &path)).bearer_auth(&secret)).await.1;
+        assert_eq!(reply["messages"][0]["views"]["q"]["rows"], rows, "{ddl}: {reply}");
+        after = format!("&after={}", reply["epoch"]);
+    }
+}

@@ -131,6 +131,30 @@ async fn endless_statements_hold_up_nobody_and_end_with_their_client_or_their_to
     assert!([401, 429].contains(&status(&mut socket).await));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn revoked_token_keeps_reading() {
+    let ddl = "CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT a.n FROM t a, t b, t c, t d";
+    let cluster = Cluster::start(ddl).await;
+    let epoch = cluster.sql("INSERT INTO t SELECT 1 FROM generate_series(1, 1000)").await;
+    cluster.select("SELECT 1 FROM v WHERE n = 0", epoch).await;
+    let weak = Token { name: "weak".into(), subscribe: vec!["v".into()], ..Token::default() };
+    let token = cluster.client(0).create_token(&weak).await.unwrap();
+    let mut sockets = Vec::new();
+    for line in ["GET /v1/subscribe?views=v", "GET /v1/fetch?views=v"] {
+        assert_eq!(status(sockets.push_mut(unread(&cluster, 0, line, &token, "").await)).await, 200);
+    }
+    cluster.client(0).revoke_token("weak").await.unwrap();
+
+    // The view has a trillion rows, so neither reply ends by itself.
+    let read_all = |mut socket: TcpStream| async move {
+        while let Ok(1..) = socket.read(&mut [0; 4096]).await {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let ends = futures::future::join_all(sockets.into_iter().map(read_all));
+    tokio::time::timeout(Duration::from_secs(120), ends).await.expect("a revoked token still reads");
+}
+
 /// This gateway has room for 256 requests of a token. These wait for their bodies.
 #[tokio::test(flavor = "multi_thread")]
 async fn waiting_requests_fill_memory() {

@@ -43,7 +43,9 @@ impl Definer<'_> {
             None => policies.remove(name),
         };
         self.catalog.policies.retain(|_, policies| !policies.is_empty());
-        self.catalog.redefined.insert(relation, self.catalog.version);
+        for relation in self.catalog.errors_table(relation).into_iter().chain([relation]) {
+            self.catalog.redefined.insert(relation, self.catalog.version);
+        }
         Ok(true)
     }
 
