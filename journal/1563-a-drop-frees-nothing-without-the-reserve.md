@@ -8,3 +8,5 @@ Case: `durability.drop_frees_nothing_without_reserve`, which stands.
 Freshet's batches stop well before that, but other programs need not.
 
 **Not fixed, and no fix was tried.** A lower floor would only move the limit. A file that holds the reserve, and is given up for a sweep, would protect it until the other program writes again.
+
+[1549](1549-own-checkpoints-took-the-room-for-a-sweep.md) has since moved that limit, and the case now leaves 5 MiB.

@@ -350,6 +350,10 @@ impl Engine for Dataflow {
         self.lanes[self.lane_of(vnode)].size(vnode)
     }
 
+    fn dropped_bytes(&self) -> u64 {
+        self.lanes.iter().map(Lane::dropped_bytes).sum()
+    }
+
     fn take_hotspot(&mut self) -> Option<Hotspot> {
         self.lanes.iter().filter_map(|lane| lane.circuit.take_hotspot()).max_by_key(|hotspot| hotspot.micros)
     }

@@ -337,6 +337,10 @@ impl Lane {
         self.state.size(vnode) + self.history.size(vnode)
     }
 
+    pub fn dropped_bytes(&self) -> u64 {
+        self.state.dropped_bytes()
+    }
+
     /// What each owned vnode has cost since the last call.
     pub fn take_loads(&self) -> Vec<VnodeLoad> {
         let nanos = self.circuit.costs.attribution.take_vnode_nanos();

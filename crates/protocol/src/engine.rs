@@ -83,6 +83,11 @@ pub trait Engine: Send {
     /// About how many bytes [`Engine::save`] would give for the whole vnode.
     fn size(&self, vnode: Vnode) -> u64;
 
+    /// About how much of all vnodes' sizes has been dropped, and is held only until [`Engine::forget`] has passed it.
+    fn dropped_bytes(&self) -> u64 {
+        0
+    }
+
     /// Called a few times a second.
     fn meter(&mut self) -> Meter;
 

@@ -181,6 +181,12 @@ impl State {
         (self.vnodes.sizes[vnode.index()].get() + descriptions) as u64
     }
 
+    /// The memory of the nodes that have been dropped, and not yet forgotten.
+    pub fn dropped_bytes(&self) -> u64 {
+        let tables = self.nodes.values().filter(|node| node.dropped.is_some()).flat_map(Node::tables);
+        tables.map(|table| table.footprint() as u64).sum()
+    }
+
     /// The size of a vnode's sorted runs, before compression.
     pub fn stored_bytes(&self, vnode: Vnode) -> u64 {
         self.vnodes.disk.runs(vnode).iter().map(|run| run.bytes).sum()

@@ -42,9 +42,14 @@ const RESERVE_BYTES_MAX: u64 = 64 * 1024 * 1024;
 #[derive(Clone, Default)]
 pub(crate) struct Required(pub Vec<String>);
 
-/// An option of a write: the bytes of the files that will follow it, for which there must be room too.
+/// An option of a write: what decides whether there is room for it, beside its size.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Following(pub u64);
+pub(crate) struct Demand {
+    /// The bytes of the files that will follow it, for which there must be room too.
+    pub following: u64,
+    /// Whether it belongs to a checkpoint that leads to more being deleted than it takes.
+    pub frees_room: bool,
+}
 
 /// The bytes that a directory would take now.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +57,8 @@ pub struct Room {
     pub for_batches: u64,
     /// In one checkpoint, after which there is still room for small ones.
     pub for_checkpoint: u64,
+    /// The same, for a checkpoint that frees room.
+    pub for_freeing: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -136,17 +143,24 @@ impl Room {
     /// The largest sizes that [`leaves_reserve`] allows, if a sixteenth of the reserve is kept for later checkpoints.
     fn of(free_bytes: u64, total_bytes: u64) -> Room {
         let reserve = reserve(total_bytes);
-        let usable = free_bytes.saturating_sub(reserve / 4 + reserve / 16);
-        let for_checkpoint = (usable / 2).max(usable.saturating_sub(reserve / 2));
-        Room { for_batches: free_bytes.saturating_sub(reserve), for_checkpoint }
+        let [for_checkpoint, for_freeing] = [false, true].map(|frees_room| {
+            let usable = free_bytes.saturating_sub(floor(reserve, frees_room) + reserve / 16);
+            (usable / 2).max(usable.saturating_sub(reserve / 2))
+        });
+        Room { for_batches: free_bytes.saturating_sub(reserve), for_checkpoint, for_freeing }
     }
+}
+
+/// What even the smallest checkpoint leaves free. Those that free room have some that no number of others can take.
+fn floor(reserve: u64, frees_room: bool) -> u64 {
+    reserve / if frees_room { 16 } else { 4 }
 }
 
 /// Checkpoints may use a part of the reserve, and small ones more than large ones. So the log always has room for a
 /// `DROP`, and so has the smaller checkpoint that follows it.
-fn leaves_reserve(kind: Kind, bytes: u64, free_bytes: u64, total_bytes: u64) -> bool {
+fn leaves_reserve(kind: Kind, frees_room: bool, bytes: u64, free_bytes: u64, total_bytes: u64) -> bool {
     let reserve = reserve(total_bytes);
-    let left = if kind == Kind::State { (reserve / 4 + bytes).min(reserve * 3 / 4) } else { reserve };
+    let left = if kind == Kind::State { floor(reserve, frees_room) + bytes.min(reserve / 2) } else { reserve };
     free_bytes.saturating_sub(bytes) >= left
 }
 
@@ -182,11 +196,12 @@ impl Shared {
     }
 
     /// Returns whether it has written the file. It has not if the file exists, and `replaces` is false.
-    fn write(&self, root: File, path: &str, payload: &PutPayload, following: u64, replaces: bool) -> io::Result<bool> {
+    fn write(&self, root: File, path: &str, payload: &PutPayload, demand: Demand, replaces: bool) -> io::Result<bool> {
         let bulky = [(Kind::Segment, "batches"), (Kind::State, "checkpoints")];
         if let Some((kind, what)) = bulky.into_iter().find(|(kind, _)| path.starts_with(kind.folder())) {
             let [free, total] = space(&root)?;
-            if !leaves_reserve(kind, payload.content_length() as u64 + following, free, total) {
+            if !leaves_reserve(kind, demand.frees_room, payload.content_length() as u64 + demand.following, free, total)
+            {
                 return Err(io::Error::other(format!("No space left on device for {what}")));
             }
         }
@@ -253,7 +268,7 @@ impl ObjectStore for Directory {
     async fn put_opts(&self, path: &Path, payload: PutPayload, mut options: PutOptions) -> Result<PutResult> {
         let (name, replaces) = (path.to_string(), options.mode == PutMode::Overwrite);
         let Required(required) = options.extensions.remove().unwrap_or_default();
-        let Following(following) = options.extensions.remove().unwrap_or_default();
+        let demand = options.extensions.remove().unwrap_or_default();
         let write = move |shared: &Shared| {
             let root = shared.root()?;
             for path in required {
@@ -262,7 +277,7 @@ impl ObjectStore for Directory {
                     found => found?,
                 };
             }
-            shared.write(root, &name, &payload, following, replaces).map(Ok)
+            shared.write(root, &name, &payload, demand, replaces).map(Ok)
         };
         if self.blocking(write).await?? {
             Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
@@ -372,27 +387,37 @@ mod tests {
     fn checkpoint_fills_store() {
         // It gives what is free once no more objects of this size fit.
         let fill = |bytes, mut free| {
-            while leaves_reserve(Kind::State, bytes, free, MB * MB) {
+            while leaves_reserve(Kind::State, false, bytes, free, MB * MB) {
                 free -= bytes;
             }
             free
         };
         let free = fill(16 * MB, 64 * MB);
-        assert!(leaves_reserve(Kind::State, 4 * MB, free, MB * MB) && fill(4096, free) >= 16 * MB);
+        assert!(leaves_reserve(Kind::State, false, 4 * MB, free, MB * MB) && fill(4096, free) >= 16 * MB);
     }
 
     #[test]
     fn a_checkpoint_that_takes_all_its_room_is_written_and_so_is_a_small_one_after_it() {
         for free in (21..200).map(|free| free * MB) {
             let bytes = Room::of(free, MB * MB).for_checkpoint;
-            assert!(bytes > 0 && leaves_reserve(Kind::State, bytes, free, MB * MB));
-            assert!(leaves_reserve(Kind::State, 2 * MB, free - bytes, MB * MB));
+            assert!(bytes > 0 && leaves_reserve(Kind::State, false, bytes, free, MB * MB));
+            assert!(leaves_reserve(Kind::State, false, 2 * MB, free - bytes, MB * MB));
         }
     }
 
     #[test]
+    fn own_checkpoints_take_the_room_for_a_sweep() {
+        let mut free = 64 * MB;
+        while leaves_reserve(Kind::State, false, 4096, free, MB * MB) {
+            free -= 4096;
+        }
+        let step = Room::of(free, MB * MB).for_freeing;
+        assert!(step >= 4 * MB && leaves_reserve(Kind::State, true, step, free, MB * MB));
+    }
+
+    #[test]
     fn batches_leave_room_for_what_frees_space() {
-        let leaves_reserve = |bytes, free, total| leaves_reserve(Kind::Segment, bytes, free, total);
+        let leaves_reserve = |bytes, free, total| leaves_reserve(Kind::Segment, false, bytes, free, total);
         assert!(leaves_reserve(MB, 5 * MB, 16 * MB) && !leaves_reserve(2 * MB, 5 * MB, 16 * MB));
         assert!(leaves_reserve(MB, 100 * MB, MB * MB) && !leaves_reserve(MB, 60 * MB, MB * MB));
         // Some file systems do not report their size.

@@ -13,7 +13,7 @@ use object_store::{ObjectStoreExt, PutMode, PutOptions, PutPayload};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{Following, Required};
+use crate::directory::{Demand, Required};
 use crate::{Block, Store, StoreError};
 
 const LEADER: &str = "leader";
@@ -69,7 +69,7 @@ impl Store {
 
     /// Writes the value at `path`, replacing any earlier one, and returns once it is durable.
     pub async fn set(&self, path: &str, value: &impl Serialize) {
-        self.write(path, encode(path, value).into(), 1, Following(0)).await;
+        self.write(path, encode(path, value).into(), 1, Demand::default()).await;
     }
 
     /// Creates the object unless it exists, and returns whether it now holds this value.

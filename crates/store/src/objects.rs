@@ -15,7 +15,7 @@ use object_store::{GetOptions, ObjectStoreExt, PutOptions, PutPayload, PutPayloa
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::directory::Following;
+use crate::directory::Demand;
 use crate::{Block, Store, StoreError};
 
 /// Blocks this close are read in one request, since a request costs more than the bytes between them.
@@ -126,28 +126,30 @@ impl Store {
 
     /// Writes the object, and returns once it is durable.
     pub async fn put(&self, object: Object) {
-        self.put_before(object, Following(0)).await;
+        self.put_with(object, Demand::default()).await;
     }
 
-    /// Writes objects that are of use only together. A directory takes none of them until it has room for all.
-    pub async fn put_all(&self, mut objects: Vec<Object>) {
+    /// Writes objects that are of use only together. A directory takes none of them until it has room for all. It has
+    /// more for a checkpoint that `frees_room`: see [`Room`](crate::Room).
+    pub async fn put_all(&self, mut objects: Vec<Object>, frees_room: bool) {
         let Some(first) = objects.pop() else { return };
-        self.put_before(first, Following(objects.iter().map(Object::size).sum())).await;
-        stream::iter(objects).for_each_concurrent(PUTS_MAX, |object| self.put(object)).await;
+        self.put_with(first, Demand { following: objects.iter().map(Object::size).sum(), frees_room }).await;
+        let put = |object| self.put_with(object, Demand { following: 0, frees_room });
+        stream::iter(objects).for_each_concurrent(PUTS_MAX, put).await;
     }
 
-    async fn put_before(&self, object: Object, following: Following) {
+    async fn put_with(&self, object: Object, demand: Demand) {
         let patience = if object.key.kind == Kind::State { CHECKPOINT_PATIENCE } else { 1 };
         let contents = object.payload.freeze();
         let trailer = Bytes::copy_from_slice(&trailer(object.key, &contents));
-        self.write(&object.key.to_string(), contents.into_iter().chain([trailer]).collect(), patience, following).await;
+        self.write(&object.key.to_string(), contents.into_iter().chain([trailer]).collect(), patience, demand).await;
     }
 
     /// Writes bytes at `path`. The request is allowed `patience` times as long as is usual for its size, before it is
     /// hedged or abandoned.
-    pub(crate) async fn write(&self, path: &str, payload: PutPayload, patience: usize, following: Following) {
+    pub(crate) async fn write(&self, path: &str, payload: PutPayload, patience: usize, demand: Demand) {
         let mut options = PutOptions::default();
-        options.extensions.insert(following);
+        options.extensions.insert(demand);
         let path = Path::from(self.stored_name(path));
         self.0.bytes_written.fetch_add(payload.content_length() as u64, Relaxed);
         self.0
@@ -246,7 +248,7 @@ impl Store {
     pub async fn copy_object(&self, key: ObjectKey, to: &Store) -> Result<u64, StoreError> {
         let bytes = self.read_verified(key).await?;
         let size = bytes.len() as u64;
-        to.write(&key.to_string(), bytes.into(), CHECKPOINT_PATIENCE, Following(0)).await;
+        to.write(&key.to_string(), bytes.into(), CHECKPOINT_PATIENCE, Demand::default()).await;
         Ok(size)
     }
 

@@ -199,7 +199,9 @@ impl Worker {
         let (room, assignment) = (self.store.room()?, &self.member.as_ref()?.assignment);
         let owned = assignment.owners.iter().filter(|owner| **owner == assignment.me).count();
         let share = |bytes: u64| (bytes as f64 * owned as f64 / freshet_protocol::VNODES as f64) as u64;
-        Some(freshet_store::Room { for_batches: share(room.for_batches), for_checkpoint: share(room.for_checkpoint) })
+        let [for_batches, for_checkpoint, for_freeing] =
+            [room.for_batches, room.for_checkpoint, room.for_freeing].map(share);
+        Some(freshet_store::Room { for_batches, for_checkpoint, for_freeing })
     }
 
     fn save(&mut self) -> Option<Task> {
@@ -218,6 +220,7 @@ impl Worker {
             room: self.room(),
             arrangement: self.arrangement.clone(),
             sweep: self.holdings.sweep,
+            frees_room: false,
         };
         let span = tracing::info_span!("checkpoint", epoch = %save.upto);
         task(move |engine| span.in_scope(|| Outcome::Captured(save.capture(engine))))

@@ -149,7 +149,7 @@ impl Worker {
     }
 
     pub(crate) fn note_cache(&mut self) {
-        let is_sweeping = self.room().is_some_and(|room| self.holdings.sweep.can_advance(room.for_checkpoint));
+        let is_sweeping = self.room().is_some_and(|room| self.holdings.sweep.can_advance(room.for_freeing));
         self.vitals.is_merging = is_sweeping || self.member.as_ref().is_some_and(|member| member.merging.is_some());
         self.vitals.stored_bytes = self.holdings.stored_bytes;
         let Some(cache) = self.config.cache.clone() else { return };

@@ -61,6 +61,8 @@ pub struct Save {
     pub room: Option<Room>,
     pub arrangement: Arrangement,
     pub sweep: Sweep,
+    /// Whether it is a step of a sweep, or leads to one. The store keeps some room for those alone.
+    pub frees_room: bool,
 }
 
 /// The engine's half of a save is done.
@@ -97,7 +99,8 @@ pub struct Adoption {
 impl Save {
     /// The room for what need not be written, beside this many bytes that must.
     fn spare_room(&self, needed_bytes: u64) -> u64 {
-        self.room.map_or(u64::MAX, |room| room.for_checkpoint.saturating_sub(needed_bytes))
+        let bytes = |room: Room| if self.frees_room { room.for_freeing } else { room.for_checkpoint };
+        self.room.map_or(u64::MAX, |room| bytes(room).saturating_sub(needed_bytes))
     }
 
     /// Those of the vnodes that the store has room for, if the changes are as large as the last.
@@ -107,7 +110,8 @@ impl Save {
         vnodes
     }
 
-    fn choose_rewrites(&mut self, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
+    fn choose_rewrites(&mut self, size: impl Fn(Vnode) -> u64, dropped_bytes: u64) -> Vec<Vnode> {
+        self.frees_room = self.sweep.is_ahead(self, &size, dropped_bytes);
         let Some(links_max) = self.chain_links_max else { return Vec::new() };
         let mut sweep = self.sweep;
         let swept = sweep.step(self, &size);
@@ -122,7 +126,7 @@ impl Save {
         if !writes_shared {
             self.chains.insert(Vnode::SHARED, Chain::EMPTY);
         }
-        let mut whole = self.choose_rewrites(|vnode| engine.size(vnode));
+        let mut whole = self.choose_rewrites(|vnode| engine.size(vnode), engine.dropped_bytes());
         if writes_shared && self.chains.get(&Vnode::SHARED).is_none_or(|chain| chain.links.is_empty()) {
             whole.push(Vnode::SHARED);
         }
@@ -161,7 +165,7 @@ impl Captured {
     /// Compresses here rather than on the engine's thread, which epochs are waiting for.
     pub async fn upload(self, destination: Destination) -> Result<Part, RunError> {
         let section_bytes = self.sections.values().map(|section| section.len() as u64).sum::<u64>();
-        let spare_room = self.save.spare_room(section_bytes + self.flush_bytes);
+        let (spare_room, frees_room) = (self.save.spare_room(section_bytes + self.flush_bytes), self.save.frees_room);
         let Save { upto, late_rows, mut chains, changed_bytes, chain_links_max, merged, merging_since, sweep, .. } =
             self.save;
         let (store, includes_merges) = (destination.store.clone(), !merged.is_empty());
@@ -210,7 +214,7 @@ impl Captured {
         let runs = changes.iter().flat_map(|change| &change.added).map(|run| run.object);
         let others = runs.chain(objects.iter().map(|object| object.key())).collect();
         objects.push(object);
-        store.put_all(objects).await;
+        store.put_all(objects, frees_room).await;
         // The leader checks that the index is in the real store. A copy may have stood in its place for another upload.
         store.check_objects(&others).await.map_err(|error| RunError(error.to_string()))?;
         let adoption = Adoption { checkpoint: upto, changes, includes_merges, may_compact: chain_links_max.is_some() };

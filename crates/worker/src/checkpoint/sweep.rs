@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use freshet_protocol::{Epoch, Vnode};
+use freshet_store::Room;
 
 use super::Save;
 
@@ -47,12 +48,24 @@ impl Sweep {
         self.needed_bytes.is_some_and(|needed| needed <= room)
     }
 
-    /// The vnodes to save whole. A sweep begins once the waste is more than the room that is left for batches.
+    /// A sweep begins once the waste is more than the room that is left for batches.
+    fn is_due(&self, room: Room, stored: u64, wasted: u64) -> bool {
+        wasted > room.for_batches && wasted.saturating_sub(self.residue) > WASTE_BYTES_MIN.max(stored / WASTE_SHARE_MIN)
+    }
+
+    /// Whether one is running, or will be once the engine has let go of its `dropped_bytes`, which takes checkpoints too.
+    pub fn is_ahead(&self, save: &Save, size: impl Fn(Vnode) -> u64, dropped_bytes: u64) -> bool {
+        let Some(room) = save.room else { return false };
+        let (stored, wasted) = stored_and_wasted(save, size);
+        self.since.is_some() || self.is_due(room, stored, stored.min(wasted + dropped_bytes))
+    }
+
+    /// The vnodes to save whole.
     pub fn step(&mut self, save: &Save, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
         let Some(room) = save.room else { return Vec::new() };
         let (stored, wasted) = stored_and_wasted(save, &size);
         self.residue = self.residue.min(wasted);
-        if wasted > room.for_batches && wasted - self.residue > WASTE_BYTES_MIN.max(stored / WASTE_SHARE_MIN) {
+        if self.is_due(room, stored, wasted) {
             self.since.get_or_insert(save.upto);
         }
         let Some(since) = self.since else { return Vec::new() };
@@ -78,7 +91,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use freshet_protocol::ObjectKey;
-    use freshet_store::{Room, Store};
+    use freshet_store::Store;
 
     use super::super::tests::destination;
     use super::super::{Arrangement, Captured, Chains};
@@ -110,12 +123,32 @@ mod tests {
         // A DROP leaves 2 MiB of the 8, and there is room for a quarter of that.
         let (capacity, size, mut sweep) = (stored(&chains) + 512 * KIB, |_| 16 * KIB, Sweep::default());
         for epoch in 2..8 {
-            let room = Room { for_batches: 0, for_checkpoint: capacity - stored(&chains) };
+            let room = Room { for_batches: 0, for_checkpoint: capacity - stored(&chains), for_freeing: 0 };
             let save = Save { upto: Epoch(epoch), chains, room: Some(room), ..Save::default() };
             let whole = sweep.step(&save, size);
             assert!(whole.len() as u64 * 16 * KIB <= room.for_checkpoint);
             chains = rewrite(&store, save, &whole, 16 * KIB).await;
         }
         assert!(stored(&chains) < 2100 * KIB && !sweep.can_advance(u64::MAX), "{}", stored(&chains));
+    }
+
+    #[tokio::test]
+    async fn own_checkpoints_take_the_room_for_a_sweep() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = freshet_store::Found::at(directory.path().to_str().unwrap()).await.unwrap().store;
+        let vnodes = Vec::from_iter((0..32).map(Vnode));
+        let chains = rewrite(&store, Save { upto: Epoch(1), ..Save::default() }, &vnodes, 64 * KIB).await;
+        let room = Room { for_batches: 0, for_checkpoint: 0, for_freeing: 64 * KIB };
+        let plan = |size, dropped_bytes| {
+            let (chains, chain_links_max) = (chains.clone(), Some(64));
+            let mut save = Save { upto: Epoch(2), chains, chain_links_max, room: Some(room), ..Save::default() };
+            let whole = save.choose_rewrites(|_| size, dropped_bytes);
+            (save.frees_room, whole.len())
+        };
+        // Before a DROP, while the engine still holds what was dropped, and afterwards.
+        assert_eq!(
+            [plan(64 * KIB, 0), plan(64 * KIB, 1536 * KIB), plan(16 * KIB, 0)],
+            [(false, 0), (true, 0), (true, 4)]
+        );
     }
 }
