@@ -187,9 +187,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().watch_jwt_keys());
             tasks.spawn(gateway.clone().sample_lag());
             tasks.spawn(gateway.clone().finish_moves());
-            if replans {
-                tasks.spawn(gateway.clone().replan_views());
-            }
+            tasks.spawn(gateway.clone().replan_views(replans));
             tasks.spawn(gateway.clone().watch_swaps());
             tasks.spawn(gateway.clone().watch_scripts());
             tasks.spawn(gateway.clone().watch_complaints());

@@ -1,4 +1,4 @@
-//! Gives each pool its views, and has [`update_resuming`] plan each pool's graph by itself.
+//! Gives each pool its views, and has [`update_pool`] plan each pool's graph by itself.
 //!
 //! A pool computes the views that name it, and all that they read, so it never waits for another pool. A view that is
 //! moved stays in its old pools, as [`Purpose::Leaving`], until a later version takes it out of them.
@@ -10,7 +10,8 @@ use freshet_protocol::gateway::{BuildChange, BuildChanges, Irreplaceable, PoolRu
 use freshet_protocol::kept::Forgetful;
 use freshet_protocol::{DEFAULT_POOL, Name, TableId, ViewId};
 
-use crate::{Resumable, source_behind_reader, update_resuming};
+use crate::update::update_pool;
+use crate::{Resumable, source_behind_reader};
 
 /// Why a pool can't compute a view rightly.
 #[derive(Debug, PartialEq)]
@@ -32,22 +33,26 @@ pub fn update_pools(
     kept: &[Resumable],
 ) -> Result<(BuildChanges, Vec<PoolRules>), Unplannable> {
     place_views(old, new)?;
-    let update = |old: &Catalog, new: &mut Catalog, pool: &Name| match source_behind_reader(old, new, kept) {
+    let update = |old: &Catalog, new: &mut Catalog, pool: &Name, may_replan| match source_behind_reader(old, new, kept)
+    {
         Some((view, source)) => Err(Unplannable::SourceIsBehind { view, source, pool: pool.clone() }),
-        None => Ok(update_resuming(old, new, is_building(pool), &stopped(pool), kept)),
+        None => Ok(update_pool(old, new, is_building(pool), &stopped(pool), kept, may_replan)),
     };
     let mut by_pool = BTreeMap::new();
     if old.pools.replicas.is_empty() && new.pools.replicas.is_empty() {
-        by_pool.insert(DEFAULT_POOL.into(), update(old, new, &DEFAULT_POOL.into())?);
+        by_pool.insert(DEFAULT_POOL.into(), update(old, new, &DEFAULT_POOL.into(), true)?);
     } else {
         let replicas = [old, &*new].into_iter().flat_map(|catalog| catalog.pools.replicas.values().flatten());
         let pools: BTreeSet<Name> = replicas.map(|replica| replica.pool.clone()).chain([DEFAULT_POOL.into()]).collect();
+        // A replan is cancelled in all pools at once, so no other build may have begun before it or with it.
+        let is_new = |id: &ViewId| new.replicas(*id).iter().any(|replica| replica.since == new.version);
+        let may_replan = !new.views.keys().any(is_new) && !pools.iter().any(|pool| is_building(pool));
         let mut next_node = old.graph.next;
         for pool in pools {
             let (mut before, mut after) = (old.clone().into_pool(&pool), new.clone().into_pool(&pool));
             before.graph.next = next_node;
-            by_pool.insert(pool.clone(), update(&before, &mut after, &pool)?);
-            next_node = after.graph.next;
+            by_pool.insert(pool.clone(), update(&before, &mut after, &pool, may_replan)?);
+            (next_node, new.replan) = (after.graph.next, after.replan);
             if *pool == *DEFAULT_POOL {
                 new.graph = after.graph;
                 new.build = after.build;

@@ -7,7 +7,7 @@
 //! New statistics have all views planned afresh in the same way. Going back to the earlier ones cancels that build.
 //!
 //! A DROP removes the nodes that no view reads any more. If the joins that are left keep much that only the dropped
-//! views wanted, narrower ones are built in their place.
+//! views wanted, narrower ones are built in their place. No view needs that, so it is a replan too, and can be cancelled.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -43,6 +43,18 @@ pub fn update_resuming(
     stopped: &[ViewId],
     kept: &[Resumable],
 ) -> BuildChange {
+    update_pool(old, new, old_build_running, stopped, kept, true)
+}
+
+/// As [`update_resuming`]. `may_replan` tells whether the other pools allow a replan to begin.
+pub(crate) fn update_pool(
+    old: &Catalog,
+    new: &mut Catalog,
+    old_build_running: bool,
+    stopped: &[ViewId],
+    kept: &[Resumable],
+    may_replan: bool,
+) -> BuildChange {
     let unshared = without_narrowed(old, old_build_running, &old.with_readers(stopped));
     let old = unshared.as_ref().unwrap_or(old);
     let fresh: Vec<ViewId> = materialized(new).map(|(id, _)| id).filter(|id| !old.views.contains_key(id)).collect();
@@ -54,11 +66,11 @@ pub fn update_resuming(
         if builds_views(old, build.version) {
             !builds_views(new, build.version)
         } else {
-            new.statistics != old.statistics
+            new.statistics != old.statistics || old.is_replan(build.version) && !new.is_replan(build.version)
         }
     };
 
-    let mut change = Change::of(&old.graph, old.graph.next, new);
+    let (mut change, mut narrows) = (Change::of(&old.graph, old.graph.next, new), false);
     let (build, verdict) = match running {
         Some(build) if fresh.is_empty() && is_unwanted(build) => {
             change = Change::of(&build.graph, old.graph.next, new);
@@ -87,8 +99,8 @@ pub fn update_resuming(
                 change.add_bare_sinks(new, &resumed_views);
                 let fresh: Vec<ViewId> = fresh.iter().copied().filter(|id| !resumed_views.contains(id)).collect();
                 Some(change.replan(new, &fresh, &old.with_readers(stopped)))
-            } else if stopped.is_empty() {
-                change.narrow(new, is_live)
+            } else if stopped.is_empty() && may_replan {
+                change.narrow(new, is_live).inspect(|_| narrows = true)
             } else {
                 None
             };
@@ -118,6 +130,9 @@ pub fn update_resuming(
         Build { version, graph: change.graph(&scaffolding), seeds }
     });
     (new.graph, new.build) = (change.graph(&circuit), build);
+    if narrows {
+        new.begin_replan(new.statistics.clone());
+    }
     verdict
 }
 

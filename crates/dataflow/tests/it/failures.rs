@@ -87,6 +87,43 @@ fn a_replan_that_costs_too_much_is_stopped_in_place_of_its_views() {
     assert!(stopped_replans > 0);
 }
 
+/// Also `drop_fills_disk_of_sharer`. The rows came a few at a time, and the narrower join's backfill gets them all at once.
+#[test]
+fn drop_stops_costly_sharer() {
+    let mut cancelled = 0;
+    for seed in 0..6 {
+        let mut local = Local::with_budget(1, seed, 256 << 10);
+        local.define("CREATE TABLE shops (shop INT, rent INT); CREATE TABLE sales (sale INT, shop INT, item INT)");
+        let query = "SELECT count(*), max(sale * rent) FROM sales JOIN shops USING (shop)";
+        let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS {query} WHERE item = {n};");
+        local.define(&(0..6).map(view).collect::<String>());
+        local.settle();
+        local.insert("shops", &[[0, 1]]);
+        for batch in 0..200 {
+            local.insert("sales", &(0..500).map(|n| [batch * 500 + n, 0, 0]).collect::<Vec<_>>());
+            local.seal();
+        }
+        local.checkpoint();
+        local.define("DROP MATERIALIZED VIEW v1, v2, v3, v4, v5");
+        let version = local.catalog().version;
+        local.seal();
+        if !local.is_building() {
+            // Unlike the coordinator, this log may end a build before its rows have been computed.
+            continue;
+        }
+        local.checkpoint();
+        assert_eq!(local.select("v0").unwrap(), [[100_000, 99_999]]);
+        cancelled += usize::from(local.stopped() == [ViewId::of_replan(version)]);
+        assert_eq!(local.alter(|catalog| Ok::<_, ()>(catalog.cancel_replan(version))), Ok(true));
+        assert!(!local.is_building());
+        local.insert("shops", &[[1, 2]]);
+        local.insert("sales", &[[100_000, 1, 0]]);
+        local.settle();
+        assert_eq!(local.select("v0").unwrap(), [[100_001, 200_000]]);
+    }
+    assert!(cancelled > 0);
+}
+
 /// Both views get a plan that joins all sales, and one of them has too many. The replan's last step is sealed by then.
 #[test]
 fn late_stop_of_replan_stops_its_other_views_no_more() {

@@ -102,20 +102,20 @@ impl Load {
 }
 
 impl Gateway {
-    /// Runs for as long as the gateway does.
-    pub(crate) async fn replan_views(self) {
+    /// Runs for as long as the gateway does. Even one that `begins` no replans cancels them, since a `DROP` may begin one.
+    pub(crate) async fn replan_views(self, begins: bool) {
         let (mut examined, mut load) = (Examined::default(), Load::default());
         loop {
             let workers = self.uplink.cluster().status().map_or(0, |status| status.workers.len());
             let pause = SAMPLING_PAUSE + PAUSE_FOR_EACH_WORKER * workers as u32;
             sleep(pause + pause.mul_f64((self.uplink.store().nonce() % 1000) as f64 / 1000.0)).await;
-            if let Err(error) = self.replan_if_due(&mut examined, &mut load).await {
+            if let Err(error) = self.replan_if_due(begins, &mut examined, &mut load).await {
                 tracing::warn!(?error, "the views could not be planned again");
             }
         }
     }
 
-    async fn replan_if_due(&self, examined: &mut Examined, load: &mut Load) -> Result<()> {
+    async fn replan_if_due(&self, begins: bool, examined: &mut Examined, load: &mut Load) -> Result<()> {
         let version = self.delivery.catalogs().newest().await?;
         let catalog = &version.catalog;
         if let Some(Replan::Begun { version: build, .. }) = catalog.replan
@@ -123,7 +123,7 @@ impl Gateway {
         {
             return self.cancel_replan(build, Hindrance::Cost).await;
         }
-        if catalog.views.values().all(|view| view.materialized.is_none()) {
+        if !begins || catalog.views.values().all(|view| view.materialized.is_none()) {
             return Ok(());
         }
         let samples = self.collect_samples().await;

@@ -1,7 +1,8 @@
 //! What is shared, and what is kept from one catalog version to the next.
 
-use freshet_plan::{Op, Task};
+use freshet_plan::{Catalog, Op, Task};
 use freshet_protocol::work::Operation::{Delete, Insert};
+use freshet_sharing::update_pools;
 
 use crate::harness::Cluster;
 
@@ -250,4 +251,28 @@ fn an_error_in_a_shared_ranking_fails_only_its_own_ranking() {
     assert_eq!(cluster.count(|task| matches!(task, Task::Totals(_))), 1);
     cluster.write("t", Insert, "1,1e308; 1,1e308; 2,0");
     assert_eq!([cluster.read("large"), cluster.read("small")], ["numeric_value_out_of_range", "2,2"]);
+}
+
+#[test]
+fn a_narrower_join_is_a_replan_and_begins_only_while_no_pool_builds_a_view() {
+    let change = |old: &Catalog, sql: &str, building: &str| {
+        let mut new = Catalog { version: old.version.next(), ..old.clone() };
+        freshet_sql::define(&mut new, &freshet_sql::parse(sql).unwrap()).unwrap();
+        let (changes, _) = update_pools(old, &mut new, |pool| pool == building, |_| Vec::new(), &[]).unwrap();
+        let starting = Vec::from_iter(changes.starting().map(|pool| pool.to_string()));
+        (starting.join(","), new.is_replan(new.version), new)
+    };
+    let query = "SELECT city FROM sales JOIN shops USING (shop)";
+    let view = |n| format!("CREATE MATERIALIZED VIEW v{n} WITH (pool = 'east') AS {query} WHERE item = {n};");
+    let (.., old) = change(&Catalog::default(), &(TABLES.to_owned() + &(0..6).map(view).collect::<String>()), "");
+    let (drop, create) =
+        ("DROP MATERIALIZED VIEW v1, v2, v3, v4, v5;", "CREATE MATERIALIZED VIEW w AS SELECT max(size) FROM shops");
+    for (sql, building, expected) in [
+        (drop, "", ("east", true)),
+        (drop, "default", ("", false)),
+        (&(drop.to_owned() + create), "", ("default", false)),
+    ] {
+        let (starting, is_replan, _) = change(&old, sql, building);
+        assert_eq!((&*starting, is_replan), expected, "{sql}");
+    }
 }
