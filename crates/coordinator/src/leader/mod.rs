@@ -435,6 +435,35 @@ mod tests {
     }
 
     #[test]
+    fn a_move_is_reported_once_even_if_its_leader_dies_before_it_has_caught_up() {
+        let (mut now, peer) = (Instant::now(), Peer::Accepted(1));
+        let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
+        let worker = Identity { name, address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
+        let config = || Config::new("c".into(), "host:1".into());
+        let mut leader = Leader::new(config(), now, Ledger::default(), 0);
+        leader.receive(now, &peer, Message::Report(Report::Hello(worker.into(), Progress::default())));
+        leader.receive(now, &Peer::Dialed("host:2".into()), Message::Knock(7));
+        for (catches_up, ticks) in [(false, 0..20), (true, 20..40)] {
+            for tick in ticks {
+                now += Duration::from_millis(100);
+                let vitals = Vitals { echo: Some(Echo { stamp: 100 * (tick + 1), age_ms: 0 }), ..Vitals::default() };
+                leader.receive(now, &peer, Message::Report(Report::Heartbeat(vitals.into())));
+                let generation = leader.ledger.default_pool.members.generation;
+                let done = catches_up.then(|| leader.ledger.sealed().epoch);
+                let progress = Progress { generation, done, ..Progress::default() };
+                leader.receive(now, &peer, Message::Report(Report::Progress(progress)));
+                leader.tick(now);
+                if let Some(entry) = leader.propose(now, Timestamp(0)) {
+                    leader.committed(now, &entry);
+                }
+            }
+            assert_eq!(leader.status(now).rebalances.len(), usize::from(catches_up));
+            let listed = Leader::new(config(), now, leader.ledger.clone(), 0).status(now).rebalances;
+            assert_eq!(Vec::from_iter(listed.iter().map(|it| it.duration_ms > 0)), [catches_up]);
+        }
+    }
+
+    #[test]
     fn a_worker_that_advertises_the_leaders_address_is_not_reached() {
         let (now, name, address) = (Instant::now(), Name::from("w1"), "host:1".into());
         let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), now, Ledger::default(), 0);

@@ -64,7 +64,7 @@ impl Leader {
             coordinator_usage: self.usage,
             bottleneck: self.bottleneck(now, &workers),
             workers,
-            rebalances: ledger.state.rebalances.iter().cloned().collect(),
+            rebalances: default.steering.rebalances(ledger),
             build: self.build_status(),
             coverage: ledger.coverage.clone(),
             kept: ledger.keep.iter().cloned().collect(),
@@ -111,7 +111,7 @@ impl Leader {
             view_stops: ledger.members.stopped.clone(),
             table_stops: ledger.members.stopped_tables.clone(),
             full_tables: stopped_tables.filter(|table| ledger.state.held.is_full(*table)).collect(),
-            rebalances: if is_default { Vec::new() } else { ledger.state.rebalances.iter().cloned().collect() },
+            rebalances: if is_default { Vec::new() } else { pool.steering.rebalances(&ledger) },
         }
     }
 

@@ -316,6 +316,10 @@ impl Ledger {
             }
             PoolRecord::Rebalanced(rebalances) => {
                 let listed = &mut self.pool_mut(name).expect(OPEN).rebalances;
+                // Each replaces what was logged as it began.
+                let begun = rebalances.iter().map(|it| Rebalance { bytes_moved: 0, duration_ms: 0, ..it.clone() });
+                let begun: Vec<_> = begun.collect();
+                listed.retain(|it| !begun.contains(it));
                 listed.extend(rebalances.iter().cloned());
                 listed.drain(..listed.len().saturating_sub(REBALANCES_MAX));
             }

@@ -242,7 +242,9 @@ impl Doctor {
             });
             let is_gathering = now - roster.changed < GATHER && now - since < GATHER_MAX;
             if workers.is_empty() || is_gathering || self.shortage.is_some() {
-                roster.dismiss(members, roster.wanted(now).is_empty());
+                // Results stand still with or without a leaver, and its replacement may start only once it has gone.
+                let is_stuck = self.shortage.is_some() && now - since > LEAVE_PATIENCE;
+                roster.dismiss(members, is_stuck || roster.wanted(now).is_empty());
                 return Diagnosis::Unclear;
             }
         }

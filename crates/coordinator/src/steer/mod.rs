@@ -89,6 +89,8 @@ pub struct Steering {
     /// Since when the members have differed from what they should be.
     unbalanced: Option<Instant>,
     pub catch_up: Option<CatchUp>,
+    /// The moves whose catching up an earlier leader did not see to its end. Their bytes and duration stay unknown.
+    inherited: Vec<Rebalance>,
     /// The checkpoint that the members were told to write.
     saving: Option<SaveOrder>,
     pub last_save: Instant,
@@ -114,6 +116,7 @@ impl Steering {
             moving: None,
             unbalanced: None,
             catch_up: None,
+            inherited: ledger.state.rebalances.iter().filter(|it| it.duration_ms == 0).cloned().collect(),
             saving: None,
             save_took: Duration::ZERO,
             // One is due at once, or leaders that keep dying young would never get to order any.
@@ -135,6 +138,11 @@ impl Steering {
         let is_heard = |known: &Known| known.peer.is_some() && !self.roster.is_fading(now, known, SUSPECT_SHARE);
         self.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure)
             || !ledger.members.workers.iter().all(|worker| self.roster.process(worker).is_some_and(is_heard))
+    }
+
+    /// The moves for the status. Each is logged as it begins, and once more, with its duration, when it has caught up.
+    pub fn rebalances(&self, ledger: &PoolLedger) -> Vec<Rebalance> {
+        ledger.state.rebalances.iter().filter(|it| it.duration_ms > 0 || self.inherited.contains(it)).cloned().collect()
     }
 
     pub fn is_handing_over(&self) -> bool {
@@ -245,6 +253,7 @@ impl Steering {
             "new generation"
         );
         let is_first = ledger.members.workers.is_empty();
+        records.push(PoolRecord::Rebalanced(rebalances.clone()));
         self.catch_up = Some(CatchUp {
             after_failure,
             is_for_trial,
@@ -271,7 +280,7 @@ impl Steering {
         let vnodes: u64 = rebalances.iter().map(|rebalance| u64::from(rebalance.vnodes_moved)).sum();
         for rebalance in &mut rebalances {
             rebalance.bytes_moved = bytes * u64::from(rebalance.vnodes_moved) / vnodes.max(1);
-            rebalance.duration_ms = (now - began).as_millis() as u64;
+            rebalance.duration_ms = ((now - began).as_millis() as u64).max(1);
         }
         Some(PoolRecord::Rebalanced(rebalances))
     }

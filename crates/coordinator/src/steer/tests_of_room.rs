@@ -161,6 +161,19 @@ fn leaves_overfill_survivor_never_since_they_wait_until_the_state_fits() {
 }
 
 #[test]
+fn shortage_keeps_leaver_only_while_the_lost_worker_may_soon_return() {
+    let mut bench = Bench::new(3);
+    bench.vitals.iter_mut().for_each(|vitals| vitals.essential_bytes = MEMORY);
+    bench.run(5);
+    bench.roster.closed(&Peer::Accepted(2));
+    bench.roster.iter_mut().take(1).for_each(|known| known.progress.draining = true);
+    assert_eq!((bench.run(10), bench.doctor.shortage.is_some(), bench.roster.outbox.len()), (None, true, 0));
+    assert_eq!(bench.run(10), None);
+    bench.roster.outbox.dedup();
+    assert_eq!(bench.roster.outbox, [(Peer::Accepted(0), Order::Exit)]);
+}
+
+#[test]
 fn small_joiner_passes_memory() {
     let mut bench = Bench::new(2);
     let joiner = bench.ledger.default_pool.members.workers[1].clone();
