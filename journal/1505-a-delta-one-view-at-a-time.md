@@ -14,4 +14,4 @@ A message can't be taken back. So it begins only when the workers have agreed to
 **Cost.** Such a delta has one epoch, and takes a few more round trips for each view. Subscribers who are not in step each read it again. A worker holds the changes for 10 s after they were last asked for, and refuses more once a thread has 64 MiB that its logs have dropped.
 If the members change in the middle of such a message, and the logs no longer have its epoch, the connection is closed.
 
-**What still stands.** A live query takes all that it selects from an epoch in one step, so it starts afresh if that is over 4 MiB of a large epoch (`big_epoch_restarts_live_query`). Letting it try would risk ending it, or other queries, for lack of memory. Feeding it in parts has not been tried.
+**What still stands.** A live query takes all that it selects from an epoch in one step, so it starts afresh if that is over 4 MiB of a large epoch (`big_epoch_restarts_live_query`). Letting it try would risk ending it, or other queries, for lack of memory. [1507](1507-a-live-query-takes-a-large-epoch-in-parts.md) feeds it in parts.

@@ -35,7 +35,7 @@ const PROMISED_BYTES: usize = 72 << 20;
 /// The delta of one epoch can't be divided, so it may take the main budget this far past its capacity.
 const OVERDRAFT_BYTES: usize = 64 << 20;
 /// The part of the overdraft that a view's rows and changes must leave to the deltas.
-const OVERDRAFT_FOR_DELTAS_BYTES: usize = OVERDRAFT_BYTES / 2;
+pub(crate) const OVERDRAFT_FOR_DELTAS_BYTES: usize = OVERDRAFT_BYTES / 2;
 
 /// What delivery may hold.
 pub(crate) struct Memory {
@@ -50,7 +50,7 @@ impl Memory {
         self.merged_bytes_max().max(PROMISED_BYTES.min(self.main.capacity() / 4 * 3))
     }
 
-    /// The most changes that are merged into a snapshot or a live query. They and their delta leave a fifth for all else.
+    /// The most changes that are merged into a snapshot. They and their delta leave a fifth for all else.
     pub fn merged_bytes_max(&self) -> usize {
         let capacity = self.main.capacity();
         ((capacity + OVERDRAFT_BYTES) / (DELTA_FACTOR + 2)).min(capacity / 2)
@@ -309,15 +309,7 @@ impl State {
     }
 
     /// Claims the memory for the delta of `after + 1 ..= upto` in advance, unless [`State::take`] needs none for it.
-    /// `is_view` says that it is not a live query, whose changes in one epoch may name a row twice.
-    pub fn make_room(
-        &mut self,
-        memory: &Memory,
-        after: Epoch,
-        upto: Epoch,
-        filter: &Filter,
-        is_view: bool,
-    ) -> Result<(), Shortage> {
+    pub fn make_room(&mut self, memory: &Memory, after: Epoch, upto: Epoch, filter: &Filter) -> Result<(), Shortage> {
         if self.usual.as_ref().is_some_and(|usual| usual.asked == (after, upto) && filter.columns.is_empty()) {
             return Ok(());
         }
@@ -334,7 +326,7 @@ impl State {
                 return Err(Shortage::TooLarge(changes.clone().nth(changes.len() / 2 - 1).expect("it has two").0));
             }
             let bytes = needed / DELTA_FACTOR;
-            is_lean = is_view && bytes > memory.main.capacity() / LEAN_SHARE;
+            is_lean = bytes > memory.main.capacity() / LEAN_SHARE;
             let needed = if is_lean { bytes } else { needed };
             // An epoch can't be divided. All who are up to date share its delta, and the others go one at a time.
             // A merge that has been made stays for as long as its readers hold it, and need not be kept for more.

@@ -77,7 +77,7 @@ impl DeltaRows {
 #[derive(Clone, Debug)]
 pub(crate) struct Funds {
     pub claim: Arc<Mutex<Claim>>,
-    /// The change is that of one epoch of a view, which is net already, and the claim covers only one copy of it. Its JSON
+    /// The change is that of one epoch, which is net already, and the claim covers only one copy of it. Its JSON
     /// is shared only as far as the budget has room.
     pub is_lean: bool,
 }

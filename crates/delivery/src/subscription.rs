@@ -697,7 +697,7 @@ impl Subscription {
         if followed.live.is_none() {
             state.check_held(after, upto, is_cramped)?;
         }
-        let room = state.make_room(&self.shared.memory, after, upto, &followed.filter, followed.live.is_none());
+        let room = state.make_room(&self.shared.memory, after, upto, &followed.filter);
         if room.is_err() {
             // It will be back for the rest.
             state.spared_until = Instant::now() + SPARING;

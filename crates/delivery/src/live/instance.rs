@@ -25,11 +25,12 @@ use tokio::time::Instant;
 
 use super::arrangements::SharedArrangement;
 use super::memory::{BLAMELESS_BYTES_MAX, QueryMemory, RETRY_PAUSE, ROOM_WAIT_MAX};
+use super::parts::{Parts, WholeEpoch};
 use super::threads::acquire;
 use super::{LiveQuery, PLAN_BYTES_FREE};
 use crate::delta::Filter;
 use crate::ring::{Coverage, Run};
-use crate::{Deferred, compute};
+use crate::{Deferred, Delta, compute};
 
 /// A light query takes this many bytes of rows on the thread that asks, in under a millisecond.
 const INLINE_BYTES_MAX: usize = 32 * 1024;
@@ -86,6 +87,19 @@ struct SourceEpoch {
     error: Option<Arc<ViewError>>,
 }
 
+impl SourceEpoch {
+    fn of(epoch: Epoch, changes: Bytes) -> SourceEpoch {
+        SourceEpoch { epoch, changes, deferred: None, arrangement: None, error: None }
+    }
+}
+
+/// What a query needs of one epoch's changes.
+enum Selected {
+    All(Changes, Option<QueryMemory>),
+    /// The query could be ended for the memory that they take at once. They must be selected part by part.
+    TooMany(WholeEpoch),
+}
+
 impl Instance {
     pub async fn load(live: &LiveQuery, epoch: Epoch) -> Result<Instance, Halt> {
         let mut instance = Instance {
@@ -121,9 +135,13 @@ impl Instance {
                 }
                 (Ok(found), None) => found,
             };
-            for later in &since {
-                let (changes, _memory) = live.select(&instance.probe, bound.as_deref(), later).await?;
-                rows.extend(changes.iter().map(|(row, count)| (row, -count)));
+            for later in since.iter().rev() {
+                match live.select(&instance.probe, bound.as_deref(), later).await? {
+                    Selected::All(changes, _memory) => rows.extend(changes.iter().map(|(row, count)| (row, -count))),
+                    Selected::TooMany(whole) => {
+                        rows = Box::pin(instance.take_back_in_parts(live, rows, bound.as_deref(), whole)).await?;
+                    }
+                }
                 if instance.memory.resize(rows.as_bytes().len(), ROOM_WAIT_MAX).await.is_err() {
                     return Err(live.out_of_memory());
                 }
@@ -191,7 +209,17 @@ impl Instance {
                 Box::pin(self.reload(live, source.epoch)).await
             };
         };
-        let (changes, _memory) = live.select(&self.probe, evaluator.bound(), source).await?;
+        let (changes, _memory) = match live.select(&self.probe, evaluator.bound(), source).await? {
+            Selected::All(changes, memory) => (changes, memory),
+            Selected::TooMany(whole) => {
+                let is_huge = whole.changes.len() > live.shared.memory.merged_bytes_max();
+                return match Box::pin(self.apply_in_parts(live, source.epoch, whole)).await {
+                    // Starting afresh costs less than being ended for so large an epoch.
+                    Err(Halt::Ended(_)) if is_huge => Err(Halt::Lost),
+                    outcome => outcome,
+                };
+            }
+        };
         if changes.is_empty() && !live.query.follows_time {
             return Ok(changes);
         }
@@ -204,6 +232,63 @@ impl Instance {
             Err(Stall::WindowTooShort) => Box::pin(self.reload(live, source.epoch)).await,
             Err(Stall::Failed(error)) => Err(live.too_costly(&error.message)),
         }
+    }
+
+    /// As [`Instance::apply`], a few changes at a time. The removals come first, so that no key is ever there twice.
+    async fn apply_in_parts(&mut self, live: &LiveQuery, epoch: Epoch, whole: WholeEpoch) -> Result<Changes, Halt> {
+        let (mut parts, time) = (Parts::new(whole, -1), live.time_of(epoch));
+        let (mut output, mut output_memory) = (Changes::default(), live.shared.memory.main.claim());
+        let mut evaluator = self.evaluator.take().expect("it has rows");
+        let mut is_too_short = false;
+        while !is_too_short && let Some((part, _memory)) = parts.next(&live.shared).await? {
+            let changes = live.select_part(&self.probe, evaluator.bound(), epoch, part).await;
+            let applied = self.run(live, changes.as_bytes().len(), move || (evaluator.apply(changes, time), evaluator));
+            let outcome;
+            (outcome, evaluator) = applied.await?;
+            match outcome {
+                Ok(changes) => output.append(&changes),
+                Err(Stall::WindowTooShort) => is_too_short = true,
+                Err(Stall::Failed(error)) => return Err(live.too_costly(&error.message)),
+            }
+            self.follow_bound(live, &evaluator);
+            self.memory.force(evaluator.bytes());
+            output_memory.force(output.as_bytes().len());
+            if self.memory.bytes() > self.memory.bytes_max() {
+                return Err(live.out_of_memory());
+            }
+        }
+        drop(parts);
+        self.put_back(live, evaluator).await?;
+        if is_too_short {
+            output.append(&Box::pin(self.reload(live, epoch)).await?);
+        }
+        Ok(compute(output.as_bytes().len(), move || output.consolidate()).await)
+    }
+
+    /// Takes an epoch's changes back from the rows that are being loaded. The additions go first, so that the rows are never
+    /// more than before or after that epoch.
+    async fn take_back_in_parts(
+        &mut self,
+        live: &LiveQuery,
+        mut rows: Changes,
+        bound: Option<&[u8]>,
+        whole: WholeEpoch,
+    ) -> Result<Changes, Halt> {
+        let (mut parts, mut net_bytes) = (Parts::new(whole, 1), rows.as_bytes().len());
+        let consolidate = |rows: Changes| compute(rows.as_bytes().len(), move || rows.consolidate());
+        while let Some((part, _memory)) = parts.next(&live.shared).await? {
+            let changes = live.select_part(&self.probe, bound, self.epoch, part).await;
+            rows.extend(changes.iter().map(|(row, count)| (row, -count)));
+            if rows.as_bytes().len() > net_bytes + BLAMELESS_BYTES_MAX {
+                rows = consolidate(rows).await;
+                net_bytes = rows.as_bytes().len();
+            }
+            self.memory.force(rows.as_bytes().len());
+            if net_bytes > self.memory.bytes_max() {
+                return Err(Halt::Lost);
+            }
+        }
+        Ok(consolidate(rows).await)
     }
 
     /// Puts a new instance at the next epoch in its place, and returns the difference between their results.
@@ -228,12 +313,16 @@ impl Instance {
     async fn put_back(&mut self, live: &LiveQuery, mut evaluator: Box<Evaluator>) -> Result<(), Halt> {
         let bytes = live.query.bytes.clamp(QUERY_BYTES, PLAN_BYTES_FREE) + evaluator.bytes();
         self.memory.resize(bytes, ROOM_WAIT_MAX).await.map_err(|_| live.out_of_memory())?;
-        if evaluator.bound().is_some() != self.probe.has_bound() {
-            self.probe = Probe::new(&live.query.lookup, evaluator.bound().is_some()).into();
-        }
+        self.follow_bound(live, &evaluator);
         self.own_error = evaluator.error().map(Arc::new);
         self.evaluator = Some(evaluator);
         Ok(())
+    }
+
+    fn follow_bound(&mut self, live: &LiveQuery, evaluator: &Evaluator) {
+        if evaluator.bound().is_some() != self.probe.has_bound() {
+            self.probe = Probe::new(&live.query.lookup, evaluator.bound().is_some()).into();
+        }
     }
 
     /// Runs the reader's expressions on so many bytes of rows. A panic ends only this query.
@@ -341,41 +430,39 @@ impl Selection {
 impl LiveQuery {
     /// An epoch's changes of the visible rows that pass the query's lookup and are within a bound. If they are many, their
     /// memory is claimed before they are copied, since thousands of queries may want the same large epoch.
-    async fn select(
-        &self,
-        probe: &Arc<Probe>,
-        bound: Option<&[u8]>,
-        source: &SourceEpoch,
-    ) -> Result<(Changes, Option<QueryMemory>), Halt> {
-        let Some(deferred) = &source.deferred else { return self.select_held(probe, bound, source).await };
+    async fn select(&self, probe: &Arc<Probe>, bound: Option<&[u8]>, source: &SourceEpoch) -> Result<Selected, Halt> {
+        let Some(deferred) = &source.deferred else { return self.select_held(probe, bound, source, None).await };
         Box::pin(async {
             let whole = deferred.load().await.ok().flatten().ok_or(Halt::Lost)?;
-            let changes = whole.changes.clone();
-            let held = SourceEpoch { epoch: source.epoch, changes, deferred: None, arrangement: None, error: None };
-            self.select_held(probe, bound, &held).await
+            self.select_held(probe, bound, &SourceEpoch::of(source.epoch, whole.changes.clone()), Some(whole)).await
         })
         .await
     }
 
+    async fn select_part(&self, probe: &Arc<Probe>, bound: Option<&[u8]>, epoch: Epoch, part: Bytes) -> Changes {
+        self.fill(Selection::up_to(usize::MAX), probe, bound, &SourceEpoch::of(epoch, part)).await.changes
+    }
+
+    /// `loaded` has the claim for the changes, if the ring does not.
     async fn select_held(
         &self,
         probe: &Arc<Probe>,
         bound: Option<&[u8]>,
         source: &SourceEpoch,
-    ) -> Result<(Changes, Option<QueryMemory>), Halt> {
+        loaded: Option<Arc<Delta>>,
+    ) -> Result<Selected, Halt> {
         let few = self.fill(Selection::up_to(UNCLAIMED_BYTES_MAX), probe, bound, source).await;
         if few.bytes <= UNCLAIMED_BYTES_MAX {
-            return Ok((few.changes, None));
+            return Ok(Selected::All(few.changes, None));
         }
-        // Starting afresh costs less than being ended for so large an epoch.
-        if few.bytes > BLAMELESS_BYTES_MAX && source.changes.len() > self.shared.memory.merged_bytes_max() {
-            return Err(Halt::Lost);
+        if few.bytes > BLAMELESS_BYTES_MAX {
+            return Ok(Selected::TooMany(WholeEpoch { changes: source.changes.clone(), _loaded: loaded }));
         }
         let (bytes, mut memory) = (few.bytes, QueryMemory::new(&self.shared));
         drop(few);
         Box::pin(memory.resize(bytes, ROOM_WAIT_MAX)).await.map_err(|_| self.out_of_memory())?;
         let all = Selection { changes: Changes::with_capacity(bytes), ..Selection::up_to(usize::MAX) };
-        Ok((Box::pin(self.fill(all, probe, bound, source)).await.changes, Some(memory)))
+        Ok(Selected::All(Box::pin(self.fill(all, probe, bound, source)).await.changes, Some(memory)))
     }
 
     async fn fill(

@@ -14,6 +14,7 @@ mod arrangements;
 mod instance;
 mod lookups;
 mod memory;
+mod parts;
 mod threads;
 
 use std::fmt::Debug;
@@ -119,12 +120,15 @@ pub(crate) struct LiveQueries {
     threads: Threads,
     /// Only counts what they hold or are waiting for.
     wanted_memory: Budget,
+    /// Only counts the parts of large epochs that they are working on.
+    parts_memory: Budget,
 }
 
 impl Default for LiveQueries {
     fn default() -> LiveQueries {
         let (by_identity, lingering, lookups, threads) = Default::default();
-        LiveQueries { by_identity, lingering, lookups, threads, wanted_memory: Budget::new(usize::MAX) }
+        let [wanted_memory, parts_memory] = [usize::MAX; 2].map(Budget::new);
+        LiveQueries { by_identity, lingering, lookups, threads, wanted_memory, parts_memory }
     }
 }
 

@@ -183,6 +183,35 @@ async fn big_epoch_forces_snapshot() {
     assert_kept_to_memory(&mut cluster, "g1");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn big_epoch_restarts_live_query() {
+    let small_gateway = |layout| Layout { gateways: 1, gateway_flags: vec!["--memory=256MiB".into()], ..layout };
+    let (_directory, mut cluster) = cluster(small_gateway).await;
+    let client = cluster.client();
+    let ddl = format!(
+        "CREATE TABLE t (id INT PRIMARY KEY, width INT);
+         CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', width) AS filler FROM t;
+         INSERT INTO t SELECT i, 1 FROM generate_series(1, {ROWS}) AS s(i)"
+    );
+    let loaded = client.sql(&ddl).await.unwrap().epoch;
+    let subscribe = || {
+        Subscription::new(client.clone(), &[""; 0])
+            .query("wide", "SELECT id, filler FROM v WHERE id <= 5000")
+            .query("page", "SELECT id, length(filler) FROM v ORDER BY length(filler), id DESC LIMIT 1")
+            .query("total", "SELECT sum(length(filler)) FROM v")
+    };
+    let mut reader = Reader::new(subscribe());
+    reader.reach(loaded).await.unwrap();
+
+    // Each of these changes the view by 36 MB or more.
+    for width in [1800, 100] {
+        reader.reach(set_width(&client, width).await).await.unwrap();
+        assert_eq!((reader.rows_of_width(width), reader.snapshots), (5000, 1));
+        assert_eq!([reader.rows("page"), reader.rows("total")], [json!([[ROWS, width]]), json!([[ROWS * width]])]);
+    }
+    assert_kept_to_memory(&mut cluster, "g1");
+}
+
 /// Connects to the first gateway, and sends these bytes as far as it takes them.
 async fn send_raw(cluster: &Cluster, request: &str) -> TcpStream {
     let url = cluster.client().gateways()[0].to_string();
