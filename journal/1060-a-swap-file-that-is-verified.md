@@ -46,3 +46,6 @@ Every allocation of 512 bytes or more is counted with an atomic addition again.
 
 And we failed to bound work that jumps about in more pages than fit (`large_sort_passes_memory`). A percentile over a million new texts of 180 bytes missed at nearly every comparison, at 40 µs each, and had not finished after two minutes.
 So `thrashing.rs` allows 200,000 misses, and 6 more for each page that is used, and then raises the limit until the work gets on. Allocations of under 512 bytes, such as the leaves of a large key's tree, are never swapped.
+
+**A later look at `full_swap_passes_memory`** measured its batch, which adds 180 MB to a view. The swap file has 620 MiB when the epoch is computed and 980 MiB during its checkpoint, where the case allows 384. So even a checkpoint that copied nothing would not fit.
+Compressing the pages should pass that case, whose rows are mostly spaces, but not the same case with random rows. Paging to the store would have the signal handler wait for threads that can themselves miss a page. Neither was built.

@@ -20,3 +20,5 @@ One of the two promises has to name this case, which is a change of the interfac
 
 **A second look** found nothing else. The interface does give `progress` to a subscriber who waits for pools that are far apart, and the Python and TypeScript clients skip a `progress` that comes before the first snapshot.
 But `progress` says that nothing has changed up to its epoch, which means nothing to one who holds no rows, and an epoch is positive. The Rust client and `audit/promises` both count such a stream as broken, and so would any client that is written from the interface.
+
+**A third look** compared the case with the acceptance tests. They fail any stream without `after` whose first message is not a `snapshot`, and the case demands a message while no node can make one. No build can keep both promises.

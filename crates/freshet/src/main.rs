@@ -11,6 +11,7 @@ mod files;
 mod gateway;
 mod gateways;
 mod ingest;
+mod log_writer;
 mod node;
 mod process;
 mod slow_epochs;

@@ -1,12 +1,16 @@
 //! What every command needs of its process: logs, limits, a runtime, signals and standard output.
 
+use std::fs::File;
 use std::io::{self, IsTerminal, Write};
+use std::os::fd::AsFd;
 
 use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+
+use crate::log_writer::LogWriter;
 
 /// The most blocking threads of a single-threaded node, which needs them if its store is a directory. Further requests
 /// wait. Each thread keeps memory of its own, and without a limit one restore would start hundreds, which take turns
@@ -27,8 +31,13 @@ pub struct LogFlags {
 /// Sets up logging and the runtime, and runs a command. If `threads` is `None`, there is one for each core.
 pub fn run(logs: &LogFlags, threads: Option<usize>, command: impl Future<Output = Result<()>>) -> Result<()> {
     let filter = EnvFilter::try_new(&logs.log).context("--log is not a filter")?;
-    // A line that can't be written is dropped. The logger would report that on standard error too, and panic.
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
+    // It has a descriptor of its own, so that it never holds the lock of standard error.
+    let log = LogWriter::start(File::from(io::stderr().as_fd().try_clone_to_owned()?))?;
+    let writer = log.clone();
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(move || writer.clone())
+        .log_internal_errors(false);
     match logs.log_json {
         true => logger.json().flatten_event(true).init(),
         false => logger.with_ansi(io::stderr().is_terminal()).init(),
@@ -42,9 +51,14 @@ pub fn run(logs: &LogFlags, threads: Option<usize>, command: impl Future<Output 
         runtime.max_blocking_threads(FILE_THREADS_MAX);
     }
     let runtime = runtime.enable_all().build()?;
-    let outcome = runtime.block_on(command);
+    let outcome = runtime.block_on(async {
+        // A write beyond a limit on the size of files, such as `ulimit -f`, then fails and does not kill the process.
+        let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
+        command.await
+    });
     // A blocked read of standard input, or a long computation, must not hold up the exit.
     runtime.shutdown_background();
+    log.finish();
     outcome
 }
 

@@ -34,6 +34,8 @@ struct Tally {
     waited: Duration,
     /// When the running job began, or was last tallied.
     running: Option<Instant>,
+    /// When the next job was submitted, until the thread takes it up.
+    submitted: Option<Instant>,
     busy: Duration,
     /// The CPU time that the last probe took.
     probe: Duration,
@@ -41,6 +43,19 @@ struct Tally {
     stopped_share: f32,
     /// For a processor, between the last two probes.
     queued: Duration,
+}
+
+impl Tally {
+    fn begin(&mut self, now: Instant) {
+        (self.running, self.submitted) = (Some(now), None);
+    }
+
+    /// For how long a job has been unfinished since the last call, which was at `last`. A thread may also be stuck between
+    /// two jobs, so one that it has left waiting all that time counts too.
+    fn take_running(&mut self, last: Instant, now: Instant) -> Option<Duration> {
+        let running = self.running.as_mut().map(|since| now - std::mem::replace(since, now));
+        running.or(self.submitted.filter(|since| *since <= last).map(|_| now - last))
+    }
 }
 
 pub struct ComputeThread {
@@ -95,7 +110,7 @@ impl ComputeThread {
                     Err(RecvTimeoutError::Disconnected) => return,
                 };
                 let (wall, cpu) = (Instant::now(), thread_cpu_time());
-                tally().running = Some(wall);
+                tally().begin(wall);
                 job(&mut engine);
                 let mut tally = tally();
                 let untallied = tally.running.take().map(|since| since.elapsed());
@@ -123,6 +138,7 @@ impl ComputeThread {
 
 impl Compute for ComputeThread {
     fn submit(&mut self, job: Job) {
+        self.tally.lock().expect("tallying can't panic").submitted = Some(Instant::now());
         self.jobs.send(job).expect("the engine's thread outlives the worker");
     }
 
@@ -133,7 +149,7 @@ impl Compute for ComputeThread {
     fn pace(&mut self) -> Pace {
         let now = Instant::now();
         let mut tally = self.tally.lock().expect("tallying can't panic");
-        let running = tally.running.as_mut().map(|since| now - std::mem::replace(since, now));
+        let running = tally.take_running(self.since, now);
         let busy = std::mem::take(&mut tally.busy) + running.unwrap_or_default();
         tally.waited += self.cache.as_ref().map(|cache| cache.take_waited()).unwrap_or_default();
         let (wall, cpu) = (std::mem::take(&mut tally.wall), std::mem::take(&mut tally.cpu));
@@ -181,5 +197,21 @@ impl Compute for ComputeThread {
 
     fn usage(&self, store: &Store) -> Usage {
         process_usage(store)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stuck_engine_is_kept_no_longer_since_a_job_that_it_leaves_waiting_counts() {
+        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let mut tally = Tally { submitted: Some(start + second / 2), ..Tally::default() };
+        assert_eq!(tally.take_running(start, start + second), None);
+        assert_eq!(tally.take_running(start + second, start + 2 * second), Some(second));
+        tally.begin(start + 2 * second);
+        tally.running = None;
+        assert_eq!(tally.take_running(start + 2 * second, start + 3 * second), None);
     }
 }

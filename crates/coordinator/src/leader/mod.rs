@@ -31,6 +31,8 @@ pub const TICK: Duration = Duration::from_millis(10);
 const ENTRY_INTERVAL_MAX: Duration = Duration::from_millis(450);
 /// A leader that has not got an entry written for this long may have been deposed, and says so.
 const DOUBT_AFTER: Duration = Duration::from_millis(1000);
+/// After this long without an entry, workers that are leaving may just go. No hand-over can end, and the store has it all.
+const DISMISS_AFTER: Duration = Duration::from_secs(15);
 /// Workers and gateways hear from the leader at least this often.
 const BULLETIN_INTERVAL: Duration = Duration::from_millis(250);
 /// A gap between two ticks that is longer than this was the leader's own pause.
@@ -198,6 +200,9 @@ impl Leader {
             for pool in self.pools.values_mut() {
                 pool.steering.roster.forget_departed(now, self.ledger.pool(&pool.name).members);
                 pool.steering.roster.tick_all(now, sure);
+                if now - self.committed > DISMISS_AFTER {
+                    pool.steering.roster.dismiss(self.ledger.pool(&pool.name).members, true);
+                }
             }
             self.send_status(now);
             self.timings = Timings::default();
@@ -283,7 +288,7 @@ impl Leader {
 
 #[cfg(test)]
 mod tests {
-    use freshet_protocol::control::{Echo, Fault, Identity, Progress, Report, Vitals};
+    use freshet_protocol::control::{Echo, Fault, Identity, Order, Progress, Report, Vitals};
     use freshet_protocol::gateway::{Batch, CatalogChange, Notice, PoolRules, Request, TableRules, Write};
     use freshet_protocol::status::ClusterState;
     use freshet_protocol::stop::Culprit;
@@ -461,6 +466,23 @@ mod tests {
             let listed = Leader::new(config(), now, leader.ledger.clone(), 0).status(now).rebalances;
             assert_eq!(Vec::from_iter(listed.iter().map(|it| it.duration_ms > 0)), [catches_up]);
         }
+    }
+
+    #[test]
+    fn leave_without_store_never_ends() {
+        let (began, peer) = (Instant::now(), Peer::Accepted(1));
+        let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), began, Ledger::default(), 0);
+        let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
+        let worker = Identity { name, address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
+        let leaving = Progress { draining: true, ..Progress::default() };
+        leader.receive(began, &peer, Message::Report(Report::Hello(worker.into(), leaving)));
+        let dismissed = (1..60).find(|second| {
+            let now = began + Duration::from_secs(*second);
+            leader.receive(now, &peer, Message::Report(Report::Heartbeat(Vitals::default().into())));
+            leader.tick(now);
+            leader.take_messages().into_iter().any(|(_, message)| matches!(message, Message::Order(_, Order::Exit)))
+        });
+        assert_eq!(dismissed, Some(16));
     }
 
     #[test]

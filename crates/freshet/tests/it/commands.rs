@@ -177,6 +177,18 @@ fn full_log_disk_kills_nodes() {
 }
 
 #[test]
+fn file_size_limit_kills_nodes() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), free_address().unwrap());
+    let mut command = freshet(&format!("coordinator --store store --cache cache --name c --listen {address}"));
+    command.current_dir(&directory);
+    let mut node = spawn(command);
+    eventually("it leads", || directory.path().join("store/log").exists().then_some(()));
+    node.signal(Signal::XFSZ);
+    node.signal(Signal::TERM);
+    assert!(eventually("it exits", || node.exit_status()).success());
+}
+
+#[test]
 fn waiting_node_ignores_sigterm() {
     for role in ["coordinator", "worker"] {
         let store = TcpListener::bind("127.0.0.1:0").unwrap();
