@@ -7,6 +7,6 @@ The gateway tried to bring them forward from there, found that those changes wer
 
 **Fix.** If a query that is behind its subscriber can't be brought forward, it is first loaded at her epoch.
 
-**Test.** `live_query_gets_needless_snapshot` in `crates/delivery/tests/it/streams.rs`.
+**Test.** `live_query_gets_needless_snapshot` in `crates/delivery/tests/it/streams.rs`. With this and [1506](1506-recent-changes-on-a-small-workers-disk.md), `busy_backups` passed with each of the seeds 30517 to 30522, two of which had failed.
 
 **Cost.** None.
