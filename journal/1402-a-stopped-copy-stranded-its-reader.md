@@ -10,4 +10,4 @@ That finds each source's successor by its place in the reader's plan, and no lon
 
 **Test.** `stopped_copy_strands_reader_only_until_it_is_replaced`, in `freshet/tests/it/runaways/kept.rs`.
 
-**Cost.** It takes two statements. It does not help if the source is itself over a retention, which needs the two views to have been created in one request: replacing that one would lose its own rows.
+**Cost.** It takes two statements. It does not help if the source is itself over a retention, which needs the two views to have been created in one request: replacing that one would lose its own rows. [1405](1405-a-view-that-only-some-pools-have-stopped.md) covers that.

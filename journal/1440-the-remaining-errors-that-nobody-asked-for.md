@@ -13,7 +13,7 @@ The conditions of one filter or join share a witness if their errors depend on t
 
 Copies of a CTE are now recognized by their sources and their sort keys, since deferral changes the operators between those.
 
-**What failed.** A witness still copies the joins below it, and decorrelation copies those again. Nested `IN` subqueries pass the limits between 12 and 16 levels, and others between 20 and 24. Such a query works today if no row fails, so it is still planned without deferral (`unasked_row_of_deep_subquery_fails`).
+**What failed.** A witness still copies the joins below it, and decorrelation copies those again. Nested `IN` subqueries pass the limits between 12 and 16 levels, and others between 20 and 24. Such a query works today if no row fails, so it is still planned without deferral (`unasked_row_of_deep_subquery_fails`). [Journal 1444](1444-deep-subqueries-have-room-for-their-errors.md) has what became of that.
 Errors that travel as columns through every operator would keep the size linear. We did not build that, since a join on `key = k OR failed` has no key, and a limit that sorts failed rows first is no longer an as-of join.
 
 **Tests.** The records under the first two names in `sql/tests/slt/consistency.slt`, and those after them, and `unasked_row_of_huge_subquery_fails` in `sql/tests/it/limits.rs`.

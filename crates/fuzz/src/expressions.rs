@@ -41,22 +41,50 @@ pub fn run(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
 pub fn run_in_sessions(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
     run_calls(campaign, server, |rng| {
         let sql = if rng.random_bool(0.3) { format!("SELECT {}", expand("mixed", rng)) } else { query(rng) };
-        let quotes: Vec<usize> = sql.match_indices('\'').map(|(at, _)| at).collect();
-        let is_bare = |literal: &Range<usize>| {
-            !sql[..literal.start].trim_end().ends_with(|c: char| c.is_alphanumeric() || "')".contains(c))
-                && !sql[literal.end..].starts_with('\'')
+        let (sql, parameter) = match (rng.random_range(0..4), number(&sql, rng)) {
+            (0 | 1, Some(number)) => (sql, Some(number)),
+            // Many drivers send a number as a text of unknown type. After a minus it would be a malformed date.
+            (2, Some(Range { start, end })) if !sql[start..end].contains('.') && !sql[..start].ends_with("- ") => {
+                (format!("{}'{}'{}", &sql[..start], &sql[start..end], &sql[end..]), Some(start..end + 2))
+            }
+            _ => (sql.clone(), quoted_literal(&sql, rng)),
         };
-        let parameter = quotes.chunks_exact(2).map(|ends| ends[0]..ends[1] + 1).filter(is_bare).choose(rng);
         // Editions of the time zone database differ about the years before 1970.
         let is_old = ["1066", "1900"].iter().any(|year| sql.contains(year));
         Call { zone: if is_old { "UTC" } else { ZONES.choose(rng).expect("there are zones") }, parameter, sql }
     })
 }
 
+/// One of the quoted literals that have no type written before them.
+fn quoted_literal(sql: &str, rng: &mut SmallRng) -> Option<Range<usize>> {
+    let quotes: Vec<usize> = sql.match_indices('\'').map(|(at, _)| at).collect();
+    let is_bare = |literal: &Range<usize>| {
+        !sql[..literal.start].trim_end().ends_with(|c: char| c.is_alphanumeric() || "')".contains(c))
+            && !sql[literal.end..].starts_with('\'')
+    };
+    quotes.chunks_exact(2).map(|ends| ends[0]..ends[1] + 1).filter(is_bare).choose(rng)
+}
+
+/// One of the numbers in whose place a parameter can stand.
+fn number(sql: &str, rng: &mut SmallRng) -> Option<Range<usize>> {
+    let digits = |(at, _): (usize, &str)| {
+        at + 1..at + 1 + sql[at + 1..].bytes().take_while(|byte| byte.is_ascii_digit() || *byte == b'.').count()
+    };
+    let is_operand = |number: &Range<usize>| {
+        let (before, after) = (&sql[..number.start], &sql[number.end..]);
+        !number.is_empty()
+            && before.matches('\'').count() % 2 == 0
+            && (after.is_empty() || after.starts_with([' ', ',', ')']))
+            && !after.starts_with(") '")
+            && freshet_sql::parse(&format!("{before}$1{after}")).is_ok()
+    };
+    sql.match_indices([' ', '(']).map(digits).filter(is_operand).choose(rng)
+}
+
 struct Call {
     sql: String,
     zone: &'static str,
-    /// The quoted literal that Freshet is given as a parameter of unknown type, which must come to the same.
+    /// The literal that Freshet is given as a parameter, which must come to the same. A quoted one is of unknown type.
     parameter: Option<Range<usize>>,
 }
 
@@ -122,7 +150,10 @@ fn ours(call: &Call) -> Result<(Option<String>, Type), Refusal> {
     environment.settings.borrow_mut().start_with("timezone", call.zone).expect("it is a zone");
     let parameters = Vec::from_iter(call.parameter.clone().map(|literal| {
         sql.replace_range(literal.clone(), "$1");
-        Parameter::Unknown(Some(call.sql[literal.start + 1..literal.end - 1].to_owned()))
+        match &call.sql[literal] {
+            quoted if quoted.starts_with('\'') => Parameter::Unknown(Some(quoted[1..quoted.len() - 1].to_owned())),
+            number => Parameter::Literal(number.to_owned()),
+        }
     }));
     let command = freshet_sql::parse(&sql)
         .and_then(|statements| environment.bind(&Catalog::default(), &statements[0], &parameters));

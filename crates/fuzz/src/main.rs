@@ -19,6 +19,8 @@ enum Command {
     Truncations(Seeds),
     /// Scenarios in which views over a retention are stopped and resumed, against PostgreSQL.
     Stops(Seeds),
+    /// Standing queries of the shapes that the planner has rules for, such as ties in a relation that is read twice, against PostgreSQL.
+    Idioms(Seeds),
     /// Aggregates and rankings of thousands of rows and groups, on clusters of up to 64 members, against PostgreSQL.
     Large(Seeds),
     /// Scalar functions, against PostgreSQL.
@@ -96,6 +98,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Dashboards(seeds) => queries::run_dashboards(&seeds.campaign(), &Server::start()?),
         Command::Truncations(seeds) => queries::run_truncations(&seeds.campaign(), &Server::start()?),
         Command::Stops(seeds) => queries::run_stops(&seeds.campaign(), &Server::start()?),
+        Command::Idioms(seeds) => queries::run_idioms(&seeds.campaign(), &Server::start()?),
         Command::Large(seeds) => queries::run_large(&seeds.campaign(), &Server::start()?),
         Command::Sessions(seeds) => expressions::run_in_sessions(&seeds.campaign(), &Server::start()?),
         Command::Expressions(seeds) => expressions::run(&seeds.campaign(), &Server::start()?),

@@ -379,6 +379,22 @@ mod tests {
     }
 
     #[test]
+    fn resume_cascade_stops_a_view_everywhere_only_if_some_pool_has_stopped_it() {
+        let reader = "CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT * FROM here";
+        for (pool, listed) in
+            [(None, &[][..]), (Some("default"), &["here", "reader"]), (Some("adhoc"), &["here", "reader"])]
+        {
+            let mut scene = Scene::new(&format!("{VIEWS}; {reader}"));
+            pool.inspect(|pool| scene.stop(pool, "here", "out_of_memory"));
+            let statements = freshet_sql::parse("ALTER MATERIALIZED VIEW here RESUME CASCADE").unwrap();
+            let stops = scene.stopped().into_stops();
+            let defined = freshet_sql::define_request(&mut scene.catalog, &statements, &stops).unwrap();
+            assert_eq!(scene.listed(), listed);
+            assert_eq!(defined.to_resume.len(), 1, "the reader is resumed with it");
+        }
+    }
+
+    #[test]
     fn stopped_view_passes_for_served_no_more_where_another_pool_only_reads_it() {
         let reader = "CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT * FROM here";
         let mut scene = Scene::new(&format!("{VIEWS}; {reader}"));

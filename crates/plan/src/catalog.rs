@@ -41,7 +41,8 @@ pub struct Catalog {
     /// The latest replacements and moves that were given up, by the versions in which they began.
     pub given_up: BTreeMap<CatalogVersion, GivenUp>,
     /// The views that stayed stopped when a view that they read was resumed, because a backfill would have cost them
-    /// rows. They have got new ids with that view, so the pools' own stops no longer name them.
+    /// rows. They have got new ids with that view, so the pools' own stops no longer name them. `RESUME CASCADE`
+    /// also stops a view in all pools by putting it here.
     pub left_stopped: BTreeMap<ViewId, Failure>,
     /// For each materialized view that `RESUME` has given a new id: the id and the version that it was created with.
     pub origins: BTreeMap<ViewId, (ViewId, CatalogVersion)>,

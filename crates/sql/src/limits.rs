@@ -26,6 +26,10 @@ pub const OPERATORS_MAX: usize = 5_000;
 /// How many times [`OPERATORS_MAX`] and [`WORK_MAX`] a statement may take if it defers the errors of its subqueries.
 pub const ROOM_FOR_ERRORS: usize = 4;
 
+/// How many times [`DEPTH_MAX`] the operators of such a statement may be deep. With its expressions, that must stay below
+/// the 1,000 levels that a plan's decoder accepts.
+pub const DEPTH_ROOM_FOR_ERRORS: usize = 3;
+
 /// The most grouping sets, which is a `CUBE` of eight columns. Each set is an aggregate of its own.
 pub const GROUPING_SETS_MAX: usize = 256;
 

@@ -68,7 +68,10 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         Syntax::SetViewOptions(_) | Syntax::AlterPool(_) | Syntax::Resume(..) => Ok(Command::Define),
         Syntax::Alter(_) | Syntax::Truncate(_) => Ok(Command::Define),
         Syntax::Policy(_) => Ok(Command::Define),
-        Syntax::Query(query) => select(context, binder.query(query)?).map(Command::Select),
+        Syntax::Query(query) => {
+            let query = binder.query(query)?;
+            select(context, binder.in_listed_order(query)).map(Command::Select)
+        }
         Syntax::Insert(insert) => write(binder.insert(insert)?, Operation::Insert),
         Syntax::Update(update) => write(binder.update(update)?, Operation::Insert),
         Syntax::Delete(delete) => write(binder.delete(delete)?, Operation::Delete),

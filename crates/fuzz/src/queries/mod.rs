@@ -27,12 +27,17 @@ pub fn run(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
     run_scenarios(campaign, server, generate::scenario)
 }
 
+/// Plays scenarios whose views have the shapes that the planner has rules for.
+pub fn run_idioms(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_scenarios(campaign, server, generate::idioms)
+}
+
 /// Plays scenarios with many views that share their joins, as dashboards do.
 pub fn run_dashboards(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
     run_scenarios(campaign, server, generate::dashboards::scenario)
 }
 
-/// Plays scenarios of the first two kinds, in which tables are also truncated and dropped.
+/// Plays scenarios of `run` and `run_dashboards`, in which tables are also truncated and dropped.
 pub fn run_truncations(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
     run_scenarios(campaign, server, generate::truncations::scenario)
 }

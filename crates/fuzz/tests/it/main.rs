@@ -79,6 +79,13 @@ fn views_equal_postgres_at_every_epoch() -> anyhow::Result<()> {
 }
 
 #[test]
+fn idioms_equal_postgres() -> anyhow::Result<()> {
+    let report = queries::run_idioms(&seeds(40), &Server::start()?)?;
+    assert_clean(&report, &[("queries", 500), ("answers compared: with rows", 2000)]);
+    Ok(())
+}
+
+#[test]
 fn large_aggregates_equal_postgres_on_clusters_of_any_size() -> anyhow::Result<()> {
     let report = queries::run_large(&seeds(8), &Server::start()?)?;
     let plans = ["shared rankings", "distinct values that are only counted", "star joins"];

@@ -136,6 +136,7 @@ impl Gateway {
             let epoch = epoch.max(self.until_placed(&(&defined.placed | &found), &moves).await?);
             let epoch = self.wait_for_copies(&before.catalog).await.map_or(epoch, |copied| copied.max(epoch));
             let epoch = self.until_resumed(&defined.resumed, epoch).await?;
+            let epoch = epoch.max(self.resume_each(running, &defined.to_resume).await?);
             self.resume_indexes(running, &defined.resumed)
                 .await
                 .map(|built| built.map_or(epoch, |built| built.max(epoch)))
@@ -149,6 +150,30 @@ impl Gateway {
             let (message, hint) =
                 (format!("the DDL was applied, but then {error}"), "Send only the statement that failed again.");
             Error { kind, message, ..error }.hint(hint)
+        })
+    }
+
+    /// Resumes those of the views with these origins that are stopped. One that can't be resumed holds up only its readers.
+    async fn resume_each(&self, running: &Running, origins: &[ViewId]) -> Result<Epoch> {
+        let mut outcome = Ok(Epoch(0));
+        for &origin in origins {
+            let gateway = self.clone();
+            let change = move |catalog: &mut Catalog| {
+                let stopped = gateway.stopped(catalog);
+                let Some(view) = stopped.views.keys().find(|view| catalog.origin(**view) == origin) else {
+                    return Ok(false);
+                };
+                let sql =
+                    format!("ALTER MATERIALIZED VIEW \"{}\" RESUME", catalog.views[view].name.replace('"', "\"\""));
+                Ok(freshet_sql::define_request(catalog, &freshet_sql::parse(&sql)?, &stopped.into_stops())?.has_changed)
+            };
+            outcome = outcome.and(self.change_catalog(Planner::Statement { running, builds: true }, change).await);
+        }
+        outcome.map_err(|error| {
+            let kind = if error.kind == Kind::Invalid { Kind::PartlyApplied } else { Kind::Unavailable };
+            let message = format!("some views are still stopped, and keep their rows, because {error}");
+            let error = Error { kind, message, ..error };
+            if kind == Kind::PartlyApplied { error } else { error.hint("Send the statement again.") }
         })
     }
 
@@ -216,6 +241,8 @@ impl Gateway {
                 }
                 Err(error) if error.code == LACKS_KEPT => {
                     kept = self.read_kept().await?;
+                    // The status may have yet to tell of a view that has only just been stopped.
+                    tokio::time::sleep(Duration::from_millis(BACKOFF_MAX_MS)).await;
                     continue;
                 }
                 draft => draft?,

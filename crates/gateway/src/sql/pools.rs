@@ -122,6 +122,10 @@ fn pools_of_new_views<'a>(old: &Catalog, new: &'a Catalog) -> (BTreeSet<&'a Name
             }
         }
     }
+    // A running view must not be stopped by a `RESUME CASCADE` that could not go on to resume it.
+    let stopped = new.left_stopped.keys().filter(|id| old.views.contains_key(id) && !old.left_stopped.contains_key(id));
+    let readers = new.with_readers(&stopped.copied().collect::<Vec<_>>());
+    inherited.extend(readers.iter().flat_map(|id| &new.views[id].materialized).flat_map(|view| &view.pools));
     (named, inherited)
 }
 

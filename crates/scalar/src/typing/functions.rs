@@ -3,7 +3,7 @@
 
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
-use super::coerce::{cast, coerce, common_type, comparable, exactly_as, unify};
+use super::coerce::{cast, coerce, common_type, comparable, exactly_as, is_unknown, unify, width};
 use super::nested::{array_function, json_function, plain};
 use super::operators::binary;
 use super::overload;
@@ -94,11 +94,30 @@ pub fn case(branches: Vec<(Expr, Expr)>, otherwise: Option<Expr>) -> Result<Expr
 }
 
 /// `expr IN (list)`.
-pub fn in_list(expr: Expr, mut list: Vec<Expr>) -> Result<Expr> {
+pub fn in_list(expr: Expr, list: Vec<Expr>) -> Result<Expr> {
+    // PostgreSQL converts the constants to their common type with the value, if there are several. That only matters where
+    // it rounds them to a `real`.
+    let is_constant = |item: &Expr| item.columns().is_empty();
+    let constants: Vec<Expr> = list.iter().filter(|item| is_constant(item)).cloned().collect();
+    let rounds = constants.len() > 1 && common_type(&[vec![expr.clone()], constants].concat()) == Ok(Type::Float4);
+    let convert = |item: Expr| if rounds && is_constant(&item) { coerce(item, Type::Float4) } else { Ok(item) };
+    equals_any(expr, list.into_iter().map(convert).collect::<Result<_>>()?)
+}
+
+/// Whether `expr = item` holds for any item.
+pub(super) fn equals_any(expr: Expr, mut list: Vec<Expr>) -> Result<Expr> {
     if list.len() == 1 {
         return binary("=", expr, list.remove(0));
     }
-    let (expr, list) = (plain(expr)?, list.into_iter().map(plain).collect::<Result<Vec<_>>>()?);
+    let (mut expr, mut list) = (plain(expr)?, list.into_iter().map(plain).collect::<Result<Vec<_>>>()?);
+    // A `real` is compared with any other number in `double precision`.
+    let has = |is_wanted: fn(Type) -> bool| list.iter().chain([&expr]).any(|it| is_wanted(it.ty));
+    if has(|ty| ty == Type::Float4) && has(|ty| ty != Type::Float4 && width(ty).is_some()) {
+        let is_real = expr.ty == Type::Float4;
+        let read = |item: Expr| if is_real && is_unknown(&item) { coerce(item, Type::Float4) } else { Ok(item) };
+        list = list.into_iter().map(read).collect::<Result<_>>()?;
+        expr = coerce(expr, Type::Float8)?;
+    }
     let narrowed = list.into_iter().map(|item| exactly_as(&item, expr.ty).unwrap_or(item)).collect();
     Ok(Expr::call(Function::In, unify([vec![expr], narrowed].concat())?, Type::Bool))
 }

@@ -4,7 +4,7 @@ use freshet_plan::{Element, Expr, ExprKind, Function, Type, Value};
 use freshet_rows::array::List;
 
 use super::coerce::{assign, cast, coerce, common_type, comparable, is_unknown, unify};
-use super::functions::{case, in_list, integer, resolve, text};
+use super::functions::{case, equals_any, integer, resolve, text};
 use super::operators::{binary, unary};
 use super::overload::{self, undefined};
 use super::zoned::zone_argument;
@@ -233,10 +233,12 @@ pub fn quantified(value: Expr, op: &str, list: Expr, all: bool) -> Result<Expr> 
 /// Like [`quantified`], for a list of expressions that is known. The result is an `IN`, `AND` or `OR`, which the
 /// planner can analyze.
 pub fn quantified_over(value: Expr, op: &str, items: Vec<Expr>, all: bool) -> Result<Expr> {
+    // An array that has a `real` rounds its other items.
+    let items = if items.iter().any(|item| item.ty == Type::Float4) { unify(items)? } else { items };
     match (op, all) {
         _ if items.is_empty() => Ok(Expr::literal(Value::Bool(all), Type::Bool)),
-        ("=", false) => in_list(value, items),
-        ("<>", true) => unary("not", in_list(value, items)?),
+        ("=", false) => equals_any(value, items),
+        ("<>", true) => unary("not", equals_any(value, items)?),
         _ => {
             let each = items.into_iter().map(|item| coerce(binary(op, value.clone(), item)?, Type::Bool));
             Ok(Expr::call(if all { Function::And } else { Function::Or }, each.collect::<Result<_>>()?, Type::Bool))

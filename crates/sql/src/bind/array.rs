@@ -4,8 +4,9 @@ use freshet_plan::{AggregateFunction, Element, Expr, Op, SortKey, Type, Value};
 use freshet_scalar::{self as scalar, binary, nested, resolve};
 use sqlparser::ast::{self, AccessExpr, Subscript};
 
-use super::expr::row_fields;
+use super::expr::{is_row, row_fields};
 use super::function::Call;
+use super::table_function::series_order;
 use super::{Binder, Clause, Query};
 use crate::error::refuse;
 use crate::rel::exprs::{self, as_literal, ascending, bigint, coalesce, if_else, integer, is_null, null, text};
@@ -137,15 +138,11 @@ impl Binder<'_> {
         let own = match &rel.op {
             Op::Project(_) | Op::Filter(_) => return self.yielding_order(&rel.inputs[0]),
             Op::Unnest(_) => vec![ascending(rel.defines[1].expr())],
-            Op::Series { step, .. } => {
-                let (value, falls) = (rel.defines[0].expr(), scalar::binary("<", step.clone(), text("0"))?);
-                let when_falling = scalar::fold(if_else(falls, value.clone(), null(value.ty)));
-                vec![SortKey { descending: true, ..ascending(when_falling) }, ascending(value)]
-            }
+            Op::Series { .. } => series_order(rel.defines[0], &rel.op)?,
             _ => return Ok(Vec::new()),
         };
         let rows = rel.inputs[0].identifying_columns(self.context).into_iter().map(|var| ascending(var.expr()));
-        Ok(rows.chain(own).filter(|key| as_literal(&key.expr).is_none()).collect())
+        Ok(rows.chain(own).collect())
     }
 
     /// `root[..]..`, where `root` may be a column that is named with its table.
@@ -238,11 +235,11 @@ impl Binder<'_> {
                 None => row,
             }));
         }
-        let fields = row_fields(written);
-        if matches!(fields[..], [only] if std::ptr::eq(only, written)) {
+        if !is_row(written) {
             return Ok(None);
         }
-        let fields = (1..).zip(fields).map(|(number, field)| Ok((format!("f{number}"), self.printed(field)?)));
+        let fields =
+            (1..).zip(row_fields(written)).map(|(number, field)| Ok((format!("f{number}"), self.printed(field)?)));
         Ok(Some(nested::row_to_json(fields.collect::<Result<_>>()?)?))
     }
 

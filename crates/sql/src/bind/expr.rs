@@ -365,6 +365,10 @@ pub fn row_fields(expr: &ast::Expr) -> Vec<&ast::Expr> {
     }
 }
 
+pub fn is_row(expr: &ast::Expr) -> bool {
+    !matches!(row_fields(expr)[..], [only] if std::ptr::eq(only, expr))
+}
+
 pub fn comparison(op: &BinaryOperator) -> Option<Comparison> {
     match op {
         BinaryOperator::Eq => Some(Comparison::Eq),

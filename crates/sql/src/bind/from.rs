@@ -8,7 +8,6 @@ use super::expr::chain;
 use super::query::alias_columns;
 use super::scope::{Named, Scope};
 use super::{Binder, Mention, Parameters, Query, find_late_rows};
-use crate::limits::check_depth;
 use crate::rel::exprs::{boolean, coalesce, reads_any};
 use crate::rel::{Rel, Var};
 use crate::syntax::{identifier, name_parts, parse_query, relation_name};
@@ -23,7 +22,7 @@ impl Binder<'_> {
             let (right, columns) = self.joins(item, &scope)?;
             rel = if at == 0 { right } else { rel.join(JoinKind::Inner, right, Vec::new()) };
             scope = scope.beside(columns)?;
-            check_depth(rel.depth())?;
+            self.context.check_depth(rel.depth())?;
         }
         Ok((rel, scope))
     }
@@ -39,7 +38,7 @@ impl Binder<'_> {
             };
             let right = self.factor(&join.relation, &visible)?;
             left = self.join(left, right, &join.join_operator)?;
-            check_depth(left.0.depth())?;
+            self.context.check_depth(left.0.depth())?;
         }
         Ok(left)
     }

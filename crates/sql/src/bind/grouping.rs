@@ -53,7 +53,7 @@ impl Binder<'_> {
     }
 
     /// Unlike in `ORDER BY`, an input column hides an output of the same name.
-    fn is_input_column(&mut self, item: &ast::Expr) -> Result<bool> {
+    pub(super) fn is_input_column(&mut self, item: &ast::Expr) -> Result<bool> {
         let ast::Expr::Identifier(name) = item else { return Ok(false) };
         Ok(self.level().scope.find(None, &identifier(name))?.is_some())
     }

@@ -6,10 +6,10 @@ use freshet_plan::{Comparison, Expr, Function, Op, SortKey, TopN, Type, Value, W
 use freshet_scalar as scalar;
 use sqlparser::ast::{self, LimitClause, OrderByKind, OrderBySort, SetExpr};
 
+use super::expr::row_fields;
 use super::scope::Scope;
 use super::{Binder, Query};
 use crate::error::refuse;
-use crate::limits::check_depth;
 use crate::rel::exprs::{as_literal, ascending, bigint, compare, integer, null};
 use crate::rel::{Rel, Var};
 use crate::syntax::identifier;
@@ -46,8 +46,17 @@ pub fn unsupported_recursion(name: &str) -> Error {
 /// row's number.
 const NUMBERED_ROWS_MAX: usize = 64;
 
-impl Binder<'_> {
-    pub fn query(&mut self, query: &ast::Query) -> Result<Query> {
+/// The clauses that follow a query's body.
+#[derive(Clone, Copy)]
+struct Clauses<'a> {
+    order_by: &'a [ast::OrderByExpr],
+    limit: Option<&'a ast::Expr>,
+    offset: Option<&'a ast::Expr>,
+    fetch: Option<&'a ast::Fetch>,
+}
+
+impl<'a> Clauses<'a> {
+    fn of(query: &'a ast::Query) -> Result<Self> {
         refuse(!query.locks.is_empty(), "locking rows")?;
         let is_foreign = query.for_clause.is_some() || query.settings.is_some() || query.format_clause.is_some();
         refuse(is_foreign || !query.pipe_operators.is_empty(), "this clause of another dialect")?;
@@ -56,19 +65,69 @@ impl Binder<'_> {
             Some(OrderByKind::All(_)) => return Err(Error::unsupported("ORDER BY ALL")),
             None => &[],
         };
-        let outer_ctes = self.ctes.len();
+        let (limit, offset) = match &query.limit_clause {
+            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
+            }
+            Some(other) => return Err(Error::unsupported(other.to_string().trim())),
+            None => (None, None),
+        };
+        Ok(Self { order_by, limit, offset, fetch: query.fetch.as_ref() })
+    }
+
+    fn has_limit(&self) -> bool {
+        self.limit.is_some() || self.fetch.is_some()
+    }
+
+    /// These clauses together with those of their body, which is a query in parentheses. As in PostgreSQL,
+    /// `(.. LIMIT 3) OFFSET 1` means `.. LIMIT 3 OFFSET 1`. `None` if that makes no difference, or if both have one clause.
+    fn merged(self, body: &'a ast::Query) -> Result<Option<Self>> {
+        let inner = Self::of(body)?;
+        let matters = inner.has_limit() || inner.offset.is_some() || matches!(*body.body, SetExpr::Query(_));
+        let is_repeated = !self.order_by.is_empty() && !inner.order_by.is_empty()
+            || self.has_limit() && inner.has_limit()
+            || self.offset.is_some() && inner.offset.is_some();
+        Ok((matters && !is_repeated).then(|| Self {
+            order_by: if self.order_by.is_empty() { inner.order_by } else { self.order_by },
+            limit: self.limit.or(inner.limit),
+            offset: self.offset.or(inner.offset),
+            fetch: self.fetch.or(inner.fetch),
+        }))
+    }
+
+    /// How many sort keys are written for this `body`, if any.
+    fn sort_keys(&self, body: &SetExpr) -> Option<usize> {
+        match (self.order_by, body) {
+            ([], SetExpr::Query(inner)) => Clauses::of(inner).ok()?.sort_keys(&inner.body),
+            ([], _) => None,
+            (keys, _) => Some(keys.iter().map(|key| row_fields(&key.expr).len()).sum()),
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub fn query(&mut self, query: &ast::Query) -> Result<Query> {
+        let (mut body, mut clauses, outer_ctes) = (&*query.body, Clauses::of(query)?, self.ctes.len());
         let bound = self.nested(|binder| {
             if let Some(with) = &query.with {
                 binder.with(with)?;
             }
-            let body = match &*query.body {
-                SetExpr::Select(select) => binder.select(select, order_by)?,
-                body => binder.body(body).and_then(|body| binder.order_outputs(body, order_by))?,
+            while let SetExpr::Query(inner) = body
+                && let Some(merged) = clauses.merged(inner)?
+            {
+                if let Some(with) = &inner.with {
+                    binder.with(with)?;
+                }
+                (body, clauses) = (&inner.body, merged);
+            }
+            let rows = match body {
+                SetExpr::Select(select) => binder.select(select, clauses.order_by)?,
+                body => binder.body(body).and_then(|body| binder.order_outputs(body, clauses.order_by))?,
             };
-            binder.limit(body, query)
+            binder.limit(rows, clauses, clauses.sort_keys(body))
         })?;
         self.ctes.truncate(outer_ctes);
-        check_depth(bound.rel.depth())?;
+        self.context.check_depth(bound.rel.depth())?;
         Ok(bound)
     }
 
@@ -158,31 +217,32 @@ impl Binder<'_> {
         })
     }
 
-    fn limit(&mut self, mut query: Query, written: &ast::Query) -> Result<Query> {
-        let (limit, offset) = match &written.limit_clause {
-            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
-                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
-            }
-            Some(other) => return Err(Error::unsupported(other.to_string().trim())),
-            None => (None, None),
-        };
-        let offset = self.row_count(offset, "OFFSET")?.unwrap_or(0);
-        let limit = match &written.fetch {
-            Some(fetch) if fetch.percent || limit.is_some() => return Err(Error::unsupported(fetch)),
+    fn limit(&mut self, mut query: Query, written: Clauses, written_keys: Option<usize>) -> Result<Query> {
+        let offset = self.row_count(written.offset, "OFFSET")?.unwrap_or(0);
+        let limit = match written.fetch {
+            Some(fetch) if fetch.percent || written.limit.is_some() => return Err(Error::unsupported(fetch)),
             Some(ast::Fetch { quantity: None, .. }) => Some(1),
             Some(fetch) => self.row_count(fetch.quantity.as_ref(), "FETCH")?,
-            None => self.row_count(limit, "LIMIT")?,
+            None => self.row_count(written.limit, "LIMIT")?,
         };
+        if offset > 0 || limit.is_some() {
+            query = self.in_listed_order(query);
+        }
         let mut top = TopN { offset, limit, ..TopN::first(Vec::new(), query.order.clone()) };
-        let with_ties = written.fetch.as_ref().is_some_and(|fetch| fetch.with_ties);
+        let with_ties = written.fetch.is_some_and(|fetch| fetch.with_ties);
         if with_ties && let Some(limit @ 1..) = limit {
             // A filter on the rank takes the place of the limit, so that the last row's peers are kept.
             top.limit = None;
             Condition::SYNTAX.unless(!top.order.is_empty(), "WITH TIES cannot be specified without ORDER BY clause")?;
+            // Peers agree on the keys that are written. Those after them only keep the items of one row in order.
+            let peers = top.order.iter().take(written_keys.unwrap_or(usize::MAX)).cloned().collect();
             let rank = self.context.var(Type::Int8);
             let last = bigint((offset + limit).try_into().unwrap_or(i64::MAX));
-            query.rel = (query.rel.window(Vec::new(), top.order.clone(), vec![(rank, WindowCall::Rank)]))
-                .filter(vec![compare(rank.expr(), Comparison::LtEq, last)]);
+            query.rel = (query.rel.window(Vec::new(), peers, vec![(rank, WindowCall::Rank)])).filter(vec![compare(
+                rank.expr(),
+                Comparison::LtEq,
+                last,
+            )]);
         }
         if top.offset > 0 || top.limit.is_some() {
             query.rel = query.rel.then(Op::TopN(top), Vec::new());
@@ -237,7 +297,7 @@ impl Binder<'_> {
 
     /// Makes the rows of a `VALUES` list come out in the order in which they are written. SQL does not promise that,
     /// but tools rely on it.
-    pub(super) fn in_listed_order(&self, mut query: Query) -> Query {
+    pub(crate) fn in_listed_order(&self, mut query: Query) -> Query {
         if let Op::Values(rows) = &mut query.rel.op
             && rows.len() > 1
             && query.order.is_empty()

@@ -4,11 +4,12 @@
 use freshet_plan::{Expr, Op, SortKey, TopN};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 
-use super::expr::row_fields;
+use super::expr::{is_row, row_fields};
 use super::guards::readers_of;
 use super::names::column_name;
 use super::query::sort_key;
 use super::subquery::Conjunct;
+use super::table_function::series_order;
 use super::{Binder, Clause, Query};
 use crate::error::refuse;
 use crate::limits::{COLUMNS_MAX, too_complex};
@@ -46,14 +47,15 @@ impl Binder<'_> {
         self.separate_keys(&mut rel, &select.group_by, &names, &mut outputs)?;
         let mut order = Vec::new();
         for key in order_by {
-            for field in row_fields(&key.expr) {
-                order.push(sort_key(self.output_or_expr(field, &names, &outputs)?, key)?);
+            for field in self.key_fields(&key.expr, &names, &outputs)? {
+                let field = sort_key(field, key)?;
+                // `NULLS FIRST` is about a row as a whole. Within it, NULL is always the greatest value.
+                order.push(if is_row(&key.expr) { SortKey { nulls_first: field.descending, ..field } } else { field });
             }
         }
         let distinct_on = if let Some(Distinct::On(exprs)) = &select.distinct { &exprs[..] } else { &[] };
-        let distinct_on =
-            distinct_on.iter().flat_map(row_fields).map(|expr| self.output_or_expr(expr, &names, &outputs));
-        let mut distinct_on = distinct_on.collect::<Result<Vec<_>>>()?;
+        let distinct_on = distinct_on.iter().map(|expr| self.key_fields(expr, &names, &outputs));
+        let mut distinct_on = distinct_on.collect::<Result<Vec<_>>>()?.concat();
         self.level().clause = Clause::Having;
         let mut having = self.conjuncts(select.having.as_ref())?;
         self.level().clause = Clause::Other;
@@ -83,8 +85,13 @@ impl Binder<'_> {
         let (series, unnesting) = (self.level().series.take(), self.level().unnesting.take());
         refuse(series.is_some() && unnesting.is_some(), "generate_series beside another function that yields rows")?;
         let mut yielded = Ids::new();
+        // One row's items stay in their order.
+        let keeps_order = select.distinct.is_none() && (select.from.is_empty() || !order.is_empty());
         if let Some((var, series)) = series {
             yielded.insert(var.id);
+            if keeps_order {
+                order.extend(series_order(var, &series)?);
+            }
             self.attach(&mut rel, op_exprs(&series))?;
             rel = rel.then(series, vec![var]);
         }
@@ -92,8 +99,7 @@ impl Binder<'_> {
             yielded.extend(unnesting.arrays.iter().map(|(item, _)| item.id));
             self.attach(&mut rel, unnesting.arrays.iter().map(|(_, array)| array))?;
             rel = unnesting.apply(rel)?;
-            // One row's items stay in their order.
-            if select.distinct.is_none() && (select.from.is_empty() || !order.is_empty()) {
+            if keeps_order {
                 order.push(ascending(unnesting.position.expr()));
             }
         }
@@ -141,6 +147,16 @@ impl Binder<'_> {
             Some(at) => self.charge(outputs[at].clone()),
             None => self.expr(written),
         }
+    }
+
+    /// As [`Self::output_or_expr`], for an item that may be a row. In its fields a number is no position, and an input's
+    /// name comes before an output's.
+    fn key_fields(&mut self, written: &ast::Expr, names: &[String], outputs: &[Expr]) -> Result<Vec<Expr>> {
+        let field = |field: &ast::Expr| {
+            let is_plain = is_row(written) && (matches!(field, ast::Expr::Value(_)) || self.is_input_column(field)?);
+            if is_plain { self.expr(field) } else { self.output_or_expr(field, names, outputs) }
+        };
+        row_fields(written).into_iter().map(field).collect()
     }
 
     fn distinct(&self, mut query: Query) -> Result<Query> {

@@ -9,7 +9,6 @@ use sqlparser::ast::{self, BinaryOperator, FunctionArguments, UnaryOperator};
 
 use super::expr::{chain, compare_rows, comparison, row_fields};
 use super::{Binder, Query, guards};
-use crate::limits::check_depth;
 use crate::optimize::deferral::{Deferral, Deferred};
 use crate::optimize::opposite;
 use crate::rel::exprs::replace;
@@ -206,7 +205,7 @@ impl Binder<'_> {
                     rel.join(kind, right, on)
                 }
             };
-            check_depth(rel.depth())?;
+            self.context.check_depth(rel.depth())?;
         }
         self.level().later_readers.truncate(earlier_readers);
         Ok(rel)
@@ -236,7 +235,7 @@ impl Binder<'_> {
                 wanted.push(context.copy(attachment)?);
             }
         }
-        check_depth(rel.depth() + wanted.len())?;
+        context.check_depth(rel.depth() + wanted.len())?;
         for attachment in wanted.into_iter().rev() {
             let kind = if attachment.has_exactly_one_row() { JoinKind::Inner } else { JoinKind::Left };
             rel.update(|rel| rel.join(kind, attachment, Vec::new()));

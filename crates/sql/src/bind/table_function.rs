@@ -46,6 +46,17 @@ impl<'a> Call<'a> {
     }
 }
 
+/// The order in which a series yields its values.
+pub fn series_order(var: Var, series: &Op) -> Result<Vec<SortKey>> {
+    let Op::Series { step, .. } = series else { unreachable!("it is a series") };
+    let falls = scalar::fold(binary("<", step.clone(), text("0"))?);
+    if as_literal(&falls).is_some() {
+        return Ok(vec![SortKey { descending: falls == boolean(true), ..ascending(var.expr()) }]);
+    }
+    let when_falling = if_else(falls, var.expr(), null(var.ty));
+    Ok(vec![SortKey { descending: true, ..ascending(when_falling) }, ascending(var.expr())])
+}
+
 impl Binder<'_> {
     /// The one row that a scalar function yields in `FROM`, with its ordinality.
     fn one_row(&mut self, value: Expr, column: String) -> Result<Query> {
@@ -147,8 +158,7 @@ impl Binder<'_> {
             let distance = binary("-", scalar::cast(var.expr(), Type::Int8)?, start.clone())?;
             ordinality = binary("+", binary("/", distance, step.clone())?, integer(1))?;
         }
-        let descending = scalar::fold(binary("<", step.clone(), text("0"))?) == boolean(true);
-        let order = vec![SortKey { descending, ..ascending(var.expr()) }];
+        let order = series_order(var, &series)?;
         let mut rel = Rel::unit();
         self.attach(&mut rel, op_exprs(&series))?;
         Ok(Query {

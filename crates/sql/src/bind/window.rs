@@ -326,7 +326,7 @@ impl Binder<'_> {
             )?;
             let (defines, calls) = calls.into_iter().unzip();
             rel = rel.then(Op::Window(Window { partition, order, ties, calls }), defines);
-            check_depth(rel.depth())?;
+            self.context.check_depth(rel.depth())?;
         }
         Ok(rel)
     }

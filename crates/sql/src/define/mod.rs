@@ -54,6 +54,7 @@ pub struct Definer<'a> {
     /// As in [`swap::Defined`].
     resumed: BTreeSet<TableId>,
     placed: BTreeSet<ViewId>,
+    to_resume: Vec<ViewId>,
 }
 
 /// A view's query after binding, and after planning if that was asked for.
@@ -91,6 +92,7 @@ impl<'a> Definer<'a> {
             stopped_before: BTreeMap::new(),
             resumed: BTreeSet::new(),
             placed: BTreeSet::new(),
+            to_resume: Vec::new(),
         }
     }
 
@@ -101,6 +103,10 @@ impl<'a> Definer<'a> {
             for statement in statements {
                 has_changed |= self.apply(statement)?;
             }
+            Condition::NOT_IN_PREREQUISITE_STATE.unless(
+                self.to_resume.is_empty() || statements.len() == 1,
+                "RESUME CASCADE can't be sent with other DDL",
+            )?;
             policy::check_policies(self.catalog)?;
             self.check_no_new_view_reads_resumed_table()?;
             self.forget_what_is_gone();
@@ -135,7 +141,7 @@ impl<'a> Definer<'a> {
             Syntax::AlterPool(set) => self.alter_pool(&set),
             Syntax::Alter(alter) => self.alter(&alter),
             Syntax::Truncate(names) => self.truncate(&names),
-            Syntax::Resume(kind, name) => self.resume(kind, &name),
+            Syntax::Resume(kind, name, cascades) => self.resume(kind, &name, cascades),
             _ => Ok(false),
         }
     }

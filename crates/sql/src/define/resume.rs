@@ -14,7 +14,7 @@ use crate::syntax::RelationKind;
 use crate::{Condition, Error, Result};
 
 impl Definer<'_> {
-    pub(super) fn resume(&mut self, kind: RelationKind, name: &str) -> Result<bool> {
+    pub(super) fn resume(&mut self, kind: RelationKind, name: &str, cascades: bool) -> Result<bool> {
         let Some(&relation) = self.names.get(name) else {
             return Err(Condition::UNDEFINED_TABLE.error(format!("{} \"{name}\" does not exist", kind.name())));
         };
@@ -28,6 +28,7 @@ impl Definer<'_> {
                 self.resumed.insert(table);
             }
             Relation::Table(table) => return Ok(self.renew_indexes(table)),
+            Relation::View(view) if cascades => return self.stop_everywhere(view),
             Relation::View(view) if self.is_stopped(view) => {
                 self.check_sources(view)?;
                 self.check_readers(view)?;
@@ -35,14 +36,29 @@ impl Definer<'_> {
             }
             Relation::View(view) => {
                 return match self.pools_of(view).into_iter().find(|pool| self.is_stopped_in(view, pool)) {
-                    Some(pool) => Err(would_interrupt(format!(
-                        "the pool \"{pool}\" has stopped \"{name}\", which another pool still serves"
-                    ))),
+                    Some(pool) => Err(would_interrupt(
+                        name,
+                        format!("the pool \"{pool}\" has stopped \"{name}\", which another pool still serves"),
+                    )),
                     None => Ok(false),
                 };
             }
         }
         Ok(true)
+    }
+
+    /// The first step of `RESUME CASCADE`. If any pool has stopped the view, all do, and so they stop its readers. The log
+    /// then keeps those that are over a retention, and none of them runs any more when it is resumed.
+    fn stop_everywhere(&mut self, view: ViewId) -> Result<bool> {
+        self.check_sources(view)?;
+        let catalog = &*self.catalog;
+        let plan_of = |view: &ViewId| catalog.views[view].materialized.as_ref().map(|view| &view.plan);
+        let must_be_named =
+            |id: &ViewId| *id == view || plan_of(id).is_some_and(|plan| self.forgetful_table(plan).is_some());
+        let readers = catalog.with_readers(&[view]);
+        self.to_resume = readers.iter().filter(|id| must_be_named(id)).map(|id| catalog.origin(*id)).collect();
+        let failure = self.stops.views.get(&view).and_then(|pools| pools.values().next());
+        Ok(failure.is_some_and(|failure| self.catalog.left_stopped.insert(view, failure.clone()).is_none()))
     }
 
     /// Builds the stopped indexes of a running table again, and tells whether there were any.
@@ -85,9 +101,10 @@ impl Definer<'_> {
         for reader in self.catalog.with_readers(&[view]) {
             if let Some(pool) = self.running_in(reader) {
                 let (name, reader) = (&self.catalog.views[&view].name, &self.catalog.views[&reader].name);
-                return Err(would_interrupt(format!(
-                    "\"{name}\" is read by \"{reader}\", which the pool \"{pool}\" still serves"
-                )));
+                return Err(would_interrupt(
+                    name,
+                    format!("\"{name}\" is read by \"{reader}\", which the pool \"{pool}\" still serves"),
+                ));
             }
         }
         Ok(())
@@ -107,9 +124,7 @@ impl Definer<'_> {
                     let (reader, name) = (&self.catalog.views[&view].name, &self.catalog.views[&source].name);
                     return Err(Condition::NOT_IN_PREREQUISITE_STATE
                         .error(format!("\"{reader}\" reads \"{name}\", which the pool \"{pool}\" has stopped"))
-                        .hint(format!(
-                            "CREATE OR REPLACE of \"{name}\" with its present query builds it again in all its pools."
-                        )));
+                        .hint(cascade_hint(name)));
                 }
                 _ => return Err(self.reads_stopped(view, source)),
             }
@@ -193,10 +208,15 @@ impl Definer<'_> {
 }
 
 /// Refuses a `RESUME` that would build a running view again. That would end the view's subscriptions.
-fn would_interrupt(message: String) -> Error {
-    Condition::NOT_IN_PREREQUISITE_STATE
-        .error(message)
-        .hint("CREATE OR REPLACE builds it again in all its pools from what is retained, and keeps its subscribers.")
+fn would_interrupt(view: &str, message: String) -> Error {
+    Condition::NOT_IN_PREREQUISITE_STATE.error(message).hint(cascade_hint(view))
+}
+
+fn cascade_hint(view: &str) -> String {
+    format!(
+        "ALTER MATERIALIZED VIEW {view} RESUME CASCADE stops that view and its readers in all pools, and resumes them. \
+         They lose no rows, but their subscriptions end."
+    )
 }
 
 pub(super) fn renumber(plan: &mut Plan, new_ids: &BTreeMap<ViewId, ViewId>) {

@@ -24,6 +24,8 @@ pub struct Defined {
     pub resumed: BTreeSet<TableId>,
     /// The views whose pools it sets, even to what they were.
     pub placed: BTreeSet<ViewId>,
+    /// The origins of the views that `RESUME CASCADE` leaves to the caller, to be resumed one by one in this order.
+    pub to_resume: Vec<ViewId>,
 }
 
 /// As [`define_request`] where nothing is stopped. Returns whether anything changed.
@@ -45,7 +47,7 @@ pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &S
     let mut definer = Definer::new(catalog);
     definer.stops = stops.clone();
     let has_changed = definer.apply_all(statements)?;
-    let Definer { successors, stopped_before, resumed, placed, .. } = definer;
+    let Definer { successors, stopped_before, resumed, placed, to_resume, .. } = definer;
     if let Some(before) = before {
         let moves = moves(&before, catalog, &placed);
         let may_fail_alone = statements.len() > 1
@@ -69,7 +71,7 @@ pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &S
             stage(catalog, after, pending);
         }
     }
-    Ok(Defined { has_changed, resumed, placed })
+    Ok(Defined { has_changed, resumed, placed, to_resume })
 }
 
 fn is_drop(statement: &Statement) -> bool {

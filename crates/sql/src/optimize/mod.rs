@@ -24,7 +24,7 @@ mod spans;
 mod trim;
 mod unnest;
 
-use freshet_plan::{Expr, Plan};
+use freshet_plan::{Expr, Op, Plan};
 
 pub use predicates::opposite;
 use push_down::push_down;
@@ -136,7 +136,7 @@ pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optim
     for pass in PLAN_PASSES {
         plan = pass(plan);
     }
-    check_plan(&plan, 1)?;
+    check_plan(context, &plan, 1, 0)?;
     Ok(Optimized { plan, key: optimizer.key })
 }
 
@@ -196,16 +196,21 @@ impl Optimizer<'_, '_> {
 }
 
 fn check_size(context: &Context, rel: &Rel) -> Result<()> {
-    check_depth(rel.depth())?;
+    context.check_depth(rel.depth())?;
     let operators_max = OPERATORS_MAX * if context.is_frugal() { ROOM_FOR_ERRORS } else { 1 };
     if rel.sum(&|_| 1) > operators_max { Err(too_complex("needs too many operators")) } else { Ok(()) }
 }
 
-fn check_plan(plan: &Plan, depth: usize) -> Result<()> {
-    check_depth(depth)?;
+/// `stages` counts the operators with state above this one. They get no more room for errors, since each follows a shuffle,
+/// and a view can have only 254 of those.
+fn check_plan(context: &Context, plan: &Plan, depth: usize, stages: usize) -> Result<()> {
+    let has_state = matches!(plan.op, Op::Join(_) | Op::Aggregate(_) | Op::TopN(_) | Op::Window(_));
+    let stages = stages + usize::from(has_state);
+    context.check_depth(depth)?;
+    check_depth(stages)?;
     for expr in op_exprs(&plan.op) {
         check_depth(exprs::depth(expr))?;
         freshet_scalar::check_constants(expr)?;
     }
-    plan.inputs.iter().try_for_each(|input| check_plan(input, depth + 1))
+    plan.inputs.iter().try_for_each(|input| check_plan(context, input, depth + 1, stages))
 }

@@ -75,9 +75,9 @@ pub fn trim(context: &Context, order: JoinOrder, mut rel: Rel, mut needed: Ids) 
     needed.extend(rel.reads());
     // From the right, because the right side of a join may read the left one's columns.
     let is_join = rel.join_kind().is_some();
-    for input in rel.inputs.iter_mut().rev() {
+    for (side, input) in rel.inputs.iter_mut().enumerate().rev() {
         input.update(|input| trim(context, order, input, needed.clone()));
-        if is_join {
+        if is_join && side == 1 {
             needed.extend(input.free());
         }
     }
@@ -89,9 +89,11 @@ pub fn trim(context: &Context, order: JoinOrder, mut rel: Rel, mut needed: Ids) 
 fn settle_null_tests(context: &Context, rel: &mut Rel) {
     let inputs = &rel.inputs;
     let present = LazyCell::new(|| inputs.iter().flat_map(|input| input.present(context)).collect());
+    // Finding the columns that are present visits all operators below, which most tests do not need.
+    let is_present = |tested: &Expr| never_null(tested, &tested.columns()) && never_null(tested, &present);
     for expr in op_exprs_mut(&mut rel.op) {
         let settled = exprs::replace(expr, &mut |part| match &part.kind {
-            ExprKind::Call(Function::IsNull, args) if never_null(&args[0], &present) => Some(exprs::boolean(false)),
+            ExprKind::Call(Function::IsNull, args) if is_present(&args[0]) => Some(exprs::boolean(false)),
             _ => None,
         });
         if settled != *expr {

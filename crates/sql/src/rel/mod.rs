@@ -22,7 +22,7 @@ use freshet_plan::{Aggregate, AggregateCall, Counting, Expr, Join, JoinKind, Op,
 pub use nulls::{is_null_with, is_null_without_row, never_null, rejects_nulls};
 pub use visit::{op_exprs, op_exprs_mut};
 
-use crate::limits::Budget;
+use crate::limits::{Budget, DEPTH_ROOM_FOR_ERRORS, check_depth};
 use crate::{Condition, Result};
 
 pub type Ids = BTreeSet<usize>;
@@ -105,6 +105,11 @@ impl<'a> Context<'a> {
 
     pub fn is_frugal(&self) -> bool {
         self.deferring == Deferring::Frugally
+    }
+
+    /// Refuses a relation or a plan with so many operators on top of each other.
+    pub fn check_depth(&self, depth: usize) -> Result<()> {
+        check_depth(if self.is_frugal() { depth.div_ceil(DEPTH_ROOM_FOR_ERRORS) } else { depth })
     }
 
     pub fn var(&self, ty: Type) -> Var {
@@ -255,7 +260,13 @@ impl Rel {
     }
 
     pub fn columns(&self) -> Vec<Var> {
-        self.visible_inputs().iter().flat_map(Rel::columns).chain(self.defines.iter().copied()).collect()
+        fn collect(rel: &Rel, columns: &mut Vec<Var>) {
+            rel.visible_inputs().iter().for_each(|input| collect(input, columns));
+            columns.extend(&rel.defines);
+        }
+        let mut columns = Vec::new();
+        collect(self, &mut columns);
+        columns
     }
 
     pub fn ids(&self) -> Ids {
@@ -269,14 +280,29 @@ impl Rel {
     }
 
     pub fn free(&self) -> Ids {
-        let mut free = self.reads();
-        free.extend(self.inputs.iter().flat_map(Rel::free));
-        if !free.is_empty() {
-            for var in self.inputs.iter().flat_map(Rel::columns) {
-                free.remove(&var.id);
-            }
-        }
+        let mut free = Ids::new();
+        self.find_free(&mut free, &mut Vec::new());
         free
+    }
+
+    /// Adds the free variables to `free`, and the columns to `visible`, in one walk.
+    fn find_free(&self, free: &mut Ids, visible: &mut Vec<Var>) {
+        fn find_reads(expr: &Expr, reads: &mut Ids) {
+            reads.extend(expr.as_column());
+            exprs::args(expr).iter().for_each(|arg| find_reads(arg, reads));
+        }
+        let (mut own, mut ends) = (Ids::new(), vec![visible.len()]);
+        self.exprs().into_iter().for_each(|expr| find_reads(expr, &mut own));
+        for input in &self.inputs {
+            input.find_free(&mut own, visible);
+            ends.push(visible.len());
+        }
+        for var in &visible[ends[0]..] {
+            own.remove(&var.id);
+        }
+        free.extend(own);
+        visible.truncate(ends[self.visible_inputs().len()]);
+        visible.extend(&self.defines);
     }
 
     /// Whether the relation's rows come from an aggregate or a view, and so may change all the time.

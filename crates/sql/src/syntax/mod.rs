@@ -38,8 +38,8 @@ pub enum Syntax {
     AlterPool(SetOptions),
     Alter(Alter),
     Truncate(Vec<String>),
-    /// `ALTER .. RESUME` of the table or materialized view with this name.
-    Resume(RelationKind, String),
+    /// `ALTER .. RESUME` of the table or materialized view with this name, and whether it has `CASCADE`.
+    Resume(RelationKind, String, bool),
     Policy(PolicyStatement),
     Query(Box<ast::Query>),
     Insert(Box<ast::Insert>),
@@ -77,7 +77,7 @@ impl Syntax {
                 RelationKind::Index => "ALTER INDEX",
             },
             Self::Truncate(_) => "TRUNCATE TABLE",
-            Self::Resume(RelationKind::Table, _) => "ALTER TABLE",
+            Self::Resume(RelationKind::Table, ..) => "ALTER TABLE",
             Self::Resume(..) => "ALTER MATERIALIZED VIEW",
             Self::Policy(statement) => statement.tag(),
             Self::Query(_) => "SELECT",

@@ -1,4 +1,4 @@
-//! The grammar of `ALTER TABLE t RESUME` and `ALTER MATERIALIZED VIEW v RESUME`.
+//! The grammar of `ALTER TABLE t RESUME` and `ALTER MATERIALIZED VIEW v RESUME [CASCADE]`.
 
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
@@ -19,9 +19,11 @@ pub fn alter(parser: &mut Parser) -> Result<Option<Syntax>> {
         };
         let name = parser.parse_object_name(false)?;
         match parser.next_token().token {
-            Token::Word(word) if word.value.eq_ignore_ascii_case("resume") => Ok((kind, name)),
+            Token::Word(word) if word.value.eq_ignore_ascii_case("resume") => {
+                Ok((kind, name, kind != RelationKind::Table && parser.parse_keyword(Keyword::CASCADE)))
+            }
             _ => Err(ParserError::ParserError("not RESUME".into())),
         }
     })?;
-    parsed.map(|(kind, name)| Ok(Syntax::Resume(kind, relation_name(&name)?))).transpose()
+    parsed.map(|(kind, name, cascades)| Ok(Syntax::Resume(kind, relation_name(&name)?, cascades))).transpose()
 }

@@ -123,3 +123,14 @@ fn unasked_row_of_huge_subquery_fails() {
     };
     assert!(plan.contains("raise("), "its errors are not deferred");
 }
+
+#[test]
+fn unasked_row_of_deep_subquery_fails() {
+    let level =
+        |n: usize| format!("(SELECT sum(100 / o{0}.amount) FROM orders o{0} WHERE o{0}.id = o{n}.id AND", n + 1);
+    let query = format!("SELECT id FROM orders o0 WHERE {} true{}", list(36, " ", level), ") > 0".repeat(36));
+    let statement = &parse(&format!("EXPLAIN {query}")).unwrap()[0];
+    let Ok(Command::Explain(Explain::Text(plan))) = bind(&catalog(), statement, &[]) else { panic!("it has no plan") };
+    assert!(plan.contains("raise("), "its errors are not deferred");
+    assert_eq!(create(view(query)), Ok(()));
+}

@@ -26,6 +26,21 @@ impl Scene {
         }
     }
 
+    /// Leaves the pool `side` without a worker until it has passed its `max_lag`.
+    async fn stop_side(&mut self) {
+        self.run("TABLE total; ALTER POOL side SET (max_lag = '1 second')").await;
+        self.cluster.kill("w2").unwrap();
+        while self.stops().await.is_empty() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        self.run("ALTER POOL side SET (max_lag = '1 hour')").await;
+    }
+
+    async fn add_to_side(&mut self) {
+        self.cluster.add_to_pool("side").unwrap();
+        self.cluster.settle().await.unwrap();
+    }
+
     async fn stop_total(&mut self) {
         self.run("INSERT INTO ports VALUES (2, 900000)").await;
         assert_eq!(self.stops().await, ["total cpu_limit_exceeded", "doubled cpu_limit_exceeded"]);
@@ -59,8 +74,7 @@ async fn resumed_view_loses_expired_rows_neither_of_before_its_stop_nor_of_durin
 #[tokio::test]
 async fn stopped_copy_strands_reader_only_until_it_is_replaced() {
     let mut scene = Scene::new(1, "1GiB", "1h").await;
-    scene.cluster.add_to_pool("side").unwrap();
-    scene.cluster.settle().await.unwrap();
+    scene.add_to_side().await;
     let known = "MATERIALIZED VIEW known AS SELECT id, max(n) AS n FROM ports GROUP BY id";
     scene
         .run(&format!(
@@ -71,15 +85,10 @@ async fn stopped_copy_strands_reader_only_until_it_is_replaced() {
         .await;
     scene.run("INSERT INTO ports VALUES (1, 1), (2, 1)").await;
     scene.add_expired_moves(50).await;
-    scene.run("TABLE total; ALTER POOL side SET (max_lag = '1 second')").await;
-    scene.cluster.kill("w2").unwrap();
-    while scene.stops().await.is_empty() {
-        sleep(Duration::from_millis(100)).await;
-    }
-    scene.run("ALTER POOL side SET (max_lag = '1 hour'); UPDATE ports SET n = 2 WHERE id = 2").await;
+    scene.stop_side().await;
+    scene.run("UPDATE ports SET n = 2 WHERE id = 2").await;
     scene.add_expired_moves(10).await;
-    scene.cluster.add_to_pool("side").unwrap();
-    scene.cluster.settle().await.unwrap();
+    scene.add_to_side().await;
 
     let refused = "object_not_in_prerequisite_state";
     assert_eq!(scene.ask("ALTER MATERIALIZED VIEW total RESUME").await.unwrap_err(), refused);
@@ -87,6 +96,33 @@ async fn stopped_copy_strands_reader_only_until_it_is_replaced() {
     scene.run(&format!("CREATE OR REPLACE {known}")).await;
     scene.run("ALTER MATERIALIZED VIEW total RESUME").await;
     assert_eq!(scene.run("TABLE total").await, json!([[120, 180]]));
+}
+
+#[tokio::test]
+async fn stopped_copy_over_retention_strands_reader_only_until_it_is_resumed_in_all_pools() {
+    let mut scene = Scene::new(1, "1GiB", "1h").await;
+    scene.add_to_side().await;
+    scene
+        .run(
+            "CREATE TABLE moves (port INT) WITH (retention = '1 second');
+             CREATE MATERIALIZED VIEW known AS SELECT port, count(*) AS n FROM moves GROUP BY port;
+             CREATE MATERIALIZED VIEW total WITH (pool = 'side') AS SELECT count(*), sum(n) FROM moves JOIN known USING (port);
+             CREATE MATERIALIZED VIEW running AS SELECT count(*), max(n) FROM moves JOIN known USING (port)",
+        )
+        .await;
+    scene.add_expired_moves(50).await;
+    scene.stop_side().await;
+    scene.add_expired_moves(10).await;
+
+    // While it could not be resumed, nothing is stopped for it.
+    let cascade = "ALTER MATERIALIZED VIEW known RESUME CASCADE";
+    assert!(scene.client.sql(cascade).await.unwrap_err().to_string().contains("has no worker"));
+    assert_eq!(scene.stops().await, ["total pool_too_far_behind"]);
+    scene.add_to_side().await;
+    let refusal = scene.client.sql("ALTER MATERIALIZED VIEW total RESUME").await.unwrap_err().to_string();
+    assert!(refusal.contains("\"known\", which the pool \"side\" has stopped"), "{refusal}");
+    scene.run(cascade).await;
+    assert_eq!(scene.run("SELECT * FROM total, running").await, json!([[120, "7200", 120, 60]]));
 }
 
 #[tokio::test]

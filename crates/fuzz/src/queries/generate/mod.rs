@@ -23,7 +23,7 @@ pub(super) mod truncations;
 use rand::prelude::*;
 
 pub(super) use self::class::Class;
-pub(super) use self::script::scenario;
+pub(super) use self::script::{idioms, scenario};
 
 /// How many rows a scenario has. The more, the tamer its joins, since PostgreSQL recomputes them in every epoch.
 #[derive(Clone, Copy, PartialEq)]
@@ -61,6 +61,7 @@ struct Generator {
     /// The positions of those whose key is their first column.
     dimensions: Vec<usize>,
     scale: Scale,
+    only_idioms: bool,
     aliases: usize,
     /// How many more subqueries there may be.
     subqueries: usize,

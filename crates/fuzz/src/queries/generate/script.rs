@@ -10,15 +10,24 @@ use crate::queries::scenario::{Kind, Scenario, Step, View};
 const READABLE_GROWTH_MAX: f64 = 4.0;
 
 pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
+    scenario_of(seed, false)
+}
+
+/// Each of its views is an idiom, whose answer no query around it can hide.
+pub(in crate::queries) fn idioms(seed: u64) -> Scenario {
+    scenario_of(seed, true)
+}
+
+fn scenario_of(seed: u64, only_idioms: bool) -> Scenario {
     let mut rng = SmallRng::seed_from_u64(seed);
     let scale = match rng.random_range(0..100) {
-        0..2 => Scale::Large,
+        0..2 if !only_idioms => Scale::Large,
         2..12 => Scale::Medium,
         _ => Scale::Small,
     };
     let tables = rng.random_range(if scale == Scale::Large { 2..=3 } else { 1..=4 });
     let sources: Vec<_> = (0..tables).map(|position| Source::new(position, scale, &mut rng)).collect();
-    let mut views = Views::new(&sources, scale, &mut rng);
+    let mut views = Views::new(&sources, scale, only_idioms, &mut rng);
     let (shaking, comparing) = (*[0.0, 0.2, 0.7].choose(&mut rng).unwrap(), rng.random_range(0.2..1.0));
 
     let (mut steps, mut minute) = (Vec::new(), 0);
@@ -61,7 +70,7 @@ struct Views {
 }
 
 impl Views {
-    fn new(sources: &[Source], scale: Scale, rng: &mut SmallRng) -> Self {
+    fn new(sources: &[Source], scale: Scale, only_idioms: bool, rng: &mut SmallRng) -> Self {
         let watermarked = sources.iter().find(|source| matches!(source.table.kind, Kind::Watermarked(_)));
         let late = watermarked
             .map(|Source { relation, .. }| Relation { sql: format!("{}_late", relation.sql), ..relation.clone() });
@@ -74,6 +83,7 @@ impl Views {
             tables: sources.len(),
             dimensions: (0..sources.len()).filter(|&table| sources[table].table.kind == Kind::Keyed(1)).collect(),
             scale,
+            only_idioms,
             aliases: 0,
             subqueries: 0,
         };

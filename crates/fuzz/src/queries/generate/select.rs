@@ -19,7 +19,7 @@ impl Generator {
     pub(super) fn view(&mut self, is_materialized: bool) -> Relation {
         if is_materialized && self.chance(0.03) {
             self.hazardous_filter()
-        } else if self.is_family() && self.scale != Scale::Large && self.chance(0.5) {
+        } else if self.only_idioms || self.is_family() && self.scale != Scale::Large && self.chance(0.5) {
             self.idiom()
         } else if self.chance(0.5) {
             self.select(Request { classes: None, outer: &[], is_whole: is_materialized })
