@@ -14,5 +14,7 @@ We kept the trial of [0521](0521-a-stop-needs-proof.md). It is what gives a resu
 **Tests.** `spinner_over_retention_holds_up_all` in `dataflow` and `spinner_over_retention_holds_up_all_only_until_its_steps_add_up` in `freshet` are back as they were before 1302.
 `large_batch_stops_costly_view` and `series_step_stops_view` in `dataflow/tests/it/blame.rs` stop such a view, resume it, and count its rows.
 The two cases of those names forbade any stop, because it lost rows. They now allow one, since the view does pass the limit of CPU time, and demand every row after `RESUME`.
+An independent review noted that they are thus less strict about the stop. A second one found that the old demand was wrong: each of these batches takes its view many seconds of CPU time in one epoch,
+for which the contract has a view stopped, and `spinner_over_retention_holds_up_all` demands a stop for the same load. No rule can satisfy both.
 
 **Cost.** Such a view needs a `RESUME` where its pool used to wait. During that its pool does wait, for a few thousand rows at a time. An epoch again says how many batches it has for each table.
