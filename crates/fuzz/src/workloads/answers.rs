@@ -44,8 +44,10 @@ pub fn compare(workload: &Workload, scale: Scale, cluster: &str, server: &Server
             ours.query(&views.iter().skip(half).step_by(2).map(|(.., create)| create.as_str()).collect::<String>())?;
         }
         let end = now - ROUND * (scale.rounds - number) as u32;
-        for write in workload.writes(Round { number, events: scale.events, end, length: ROUND }, scale.seed)? {
-            let sql = statements(&catalog.tables[&write.table], &write);
+        let writes = workload.writes(Round { number, events: scale.events, end, length: ROUND }, scale.seed)?;
+        // A round's rows are not in the order of their times, so those of a second statement would be late.
+        for writes in writes.chunk_by(|a, b| a.table == b.table && catalog.tables[&a.table].watermark.is_some()) {
+            let sql = statements(&catalog.tables[&writes[0].table], writes);
             [&mut ours, &mut theirs].into_iter().try_for_each(|session| session.query(&sql).map(drop))?;
         }
     }
@@ -77,9 +79,10 @@ fn check(ours: &mut Session, theirs: &mut Session, name: &str, sql: &str, types:
 }
 
 /// SQL that means the same to both.
-fn statements(table: &Table, write: &Write) -> String {
+fn statements(table: &Table, writes: &[Write]) -> String {
     let types: Vec<Type> = table.columns.iter().map(|column| column.ty).collect();
-    let mut rows: Vec<Row> = write.rows.to_values().iter().map(|(row, _)| printed(row, &types)).collect();
+    let mut rows: Vec<Row> =
+        writes.iter().flat_map(|write| write.rows.to_values()).map(|(row, _)| printed(&row, &types)).collect();
     let mut sql = String::new();
     if let Some(key) = &table.key {
         let key_of = |row: &Row| literals(&key.iter().map(|at| row[*at].clone()).collect::<Row>());
@@ -96,7 +99,7 @@ fn statements(table: &Table, write: &Write) -> String {
             keys.join(", ")
         );
     }
-    if write.operation == Operation::Insert {
+    if writes[0].operation == Operation::Insert {
         let rows: Vec<String> = rows.iter().map(|row| literals(row)).collect();
         sql += &format!("INSERT INTO {} VALUES {}", table.name, rows.join(", "));
     }
