@@ -1,6 +1,6 @@
 # 1445: Orders and lists that differed from PostgreSQL's
 
-**How it showed.** About 340 statements that were written by hand, around what the fuzzer does not generate, were compared with PostgreSQL. Four kinds gave other rows.
+**How it showed.** About 330 statements that were written by hand, around what the fuzzer does not generate, were compared with PostgreSQL. Four kinds gave other rows.
 
 | Case | What happened | Cause | Fix |
 | --- | --- | --- | --- |
