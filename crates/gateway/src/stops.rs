@@ -11,7 +11,7 @@ use freshet_protocol::status::{ClusterState, PoolStatus, Status, WorkerState, Wo
 use freshet_protocol::stop::{DROPPED, StoppedTable, TABLE_STOPPED};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, PublicEpoch, TableId, ViewId};
 use freshet_sharing::Resumable;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Error, Gateway, Kind, Result};
 
@@ -19,6 +19,8 @@ use crate::{Error, Gateway, Kind, Result};
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(120);
 /// How often a query that waits for its pools checks whether they have stopped what it reads.
 const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A query waits this long for a pool to come to the epoch at which its view has left.
+const DEPARTURE_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A stopped view or table, as the status shows it.
 #[derive(Clone, Debug, serde::Serialize)]
@@ -174,6 +176,12 @@ impl Error {
     }
 }
 
+/// Whether a view has been dropped or moved between two catalogs.
+fn has_left(source: Source, old: &Catalog, new: &Catalog) -> bool {
+    let Source::View(view) = source else { return false };
+    !new.views.contains_key(&view) || Route::of(new, source) != Route::of(old, source)
+}
+
 impl Gateway {
     /// What is stopped, by the coordinator's last word.
     pub(crate) fn stopped(&self, catalog: &Catalog) -> Stopped {
@@ -204,8 +212,9 @@ impl Gateway {
 
     /// Waits until one of these sources is a stopped view. Its pool's workers would say so, but it may have none.
     ///
-    /// Nor can a pool without workers say that a view has left it. That error has the statement bound again.
+    /// Nor can a pool that is dead or stuck say that a view has left it. That error has the statement bound again.
     pub(crate) async fn until_stopped(&self, catalog: &Catalog, sources: &[Source]) -> Error {
+        let mut departures = vec![None; sources.len()];
         loop {
             sleep(STOP_CHECK_INTERVAL).await;
             let mut stopped = self.stopped(catalog).views;
@@ -213,22 +222,27 @@ impl Gateway {
             if let Some((_, failure)) = stopped.pop_first() {
                 return failure.into();
             }
-            if let Ok(newest) = self.delivery.catalogs().newest().await
-                && sources.iter().any(|source| self.has_left_dead_pools(*source, catalog, &newest.catalog))
-            {
-                return Error::new(Kind::NotFound, "undefined_table", "a view that the query reads has left its pool");
+            let Ok(newest) = self.delivery.catalogs().newest().await else { continue };
+            for (source, left) in sources.iter().zip(&mut departures) {
+                if has_left(*source, catalog, &newest.catalog) {
+                    let (epoch, seen) = *left.get_or_insert((newest.since, Instant::now()));
+                    let awaited = (seen.elapsed() > DEPARTURE_WAIT_MAX).then_some(epoch);
+                    if self.are_silent(&Route::of(catalog, *source), awaited) {
+                        let message = "a view that the query reads has left its pool";
+                        return Error::new(Kind::NotFound, "undefined_table", message);
+                    }
+                }
             }
         }
     }
 
-    /// Whether a view has been dropped or moved since the `old` catalog, in which its pools are ones that have no workers.
-    fn has_left_dead_pools(&self, source: Source, old: &Catalog, new: &Catalog) -> bool {
-        let Source::View(view) = source else { return false };
-        let route = Route::of(old, source);
+    /// Whether these pools have no workers, or none of them has computed the `awaited` epoch.
+    fn are_silent(&self, route: &Route, awaited: Option<Epoch>) -> bool {
         let serves =
             |worker: &WorkerStatus| worker.state != WorkerState::Down && route.pools().any(|pool| pool == worker.pool);
-        (!new.views.contains_key(&view) || Route::of(new, source) != route)
-            && self.uplink.cluster().status().is_some_and(|status| !status.workers.iter().any(serves))
+        let cluster = self.uplink.cluster();
+        cluster.status().is_some_and(|status| !status.workers.iter().any(serves))
+            || route.pools().all(|pool| cluster.computed_epoch(&pool) < awaited)
     }
 
     /// Waits until the tables that have just been resumed have caught up. Gives an epoch at which they can be read.

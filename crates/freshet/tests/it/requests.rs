@@ -151,6 +151,22 @@ async fn a_query_waits_for_a_dead_pool_only_until_its_view_has_left() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn query_waits_for_stuck_pool() {
+    let mut scene = Scene::new(TOTAL).await;
+    scene.cluster.pause(&scene.worker).unwrap();
+    scene.run("INSERT INTO t VALUES (0)").await;
+    let leave = async {
+        scene.run("INSERT INTO t VALUES (0)").await;
+        scene.run("ALTER MATERIALIZED VIEW total SET (pool = 'default')").await;
+    };
+    assert_eq!(tokio::join!(scene.ask("TABLE total"), leave).0, Ok(json!([[102]])));
+    assert_ne!(
+        scene.client.status().await.unwrap().workers.iter().find(|it| it.name == scene.worker).unwrap().state,
+        "down"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_snapshot_waits_only_for_the_pools_that_it_reads() {
     let mut scene = Scene::new(TOTAL).await;
     scene.cluster.kill("w1").unwrap();
