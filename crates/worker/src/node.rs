@@ -354,6 +354,7 @@ impl Worker {
             self.store_served = now;
         }
         self.watch_engine(now);
+        self.questions.watch_reads(now);
         let Some(member) = &mut self.member else { return };
         member.peers.excuse(frozen);
         let waiting_for = if member.pipeline.is_idle() { Vec::new() } else { member.exchange.waiting_for() };

@@ -12,6 +12,8 @@ use tokio::time::Instant;
 
 /// Over all gateways, each of which has only a few open. Beyond it the oldest is turned away, and asked again.
 const WAITING_MAX: usize = 4096;
+/// If the thread for lookups has answered none for this long, the engine answers those that wait.
+const READ_WAIT_MAX: Duration = Duration::from_secs(3);
 /// A reader has this long to ask for its next page.
 const PIN_IDLE: Duration = Duration::from_secs(20);
 /// But only this long while the worker's memory is full. A worker can't tell a reader who has finished from one who will
@@ -34,6 +36,8 @@ pub struct Questions {
     /// The lookups that are being answered beside the engine's jobs, in the order of their replies. The queue of the
     /// thread that answers them bounds them.
     being_read: VecDeque<(Peer, Query, oneshot::Receiver<Reply>)>,
+    /// Since when the first of them has been seen waiting.
+    first_read_since: Option<Instant>,
     pins: BTreeMap<Epoch, Pin>,
 }
 
@@ -52,7 +56,16 @@ impl Questions {
         let Some((_, _, reply)) = self.being_read.front_mut() else { return Poll::Pending };
         let reply = ready!(reply.poll_unpin(cx)).ok();
         let (peer, query, _) = self.being_read.pop_front().expect("it was just there");
+        self.first_read_since = None;
         Poll::Ready((peer, query, reply))
+    }
+
+    /// Has the engine answer the lookups whose thread is stuck. Call it at each tick.
+    pub fn watch_reads(&mut self, now: Instant) {
+        if !self.being_read.is_empty() && now - *self.first_read_since.get_or_insert(now) > READ_WAIT_MAX {
+            self.waiting.extend(self.being_read.drain(..).map(|(peer, query, _)| (peer, query)));
+            self.first_read_since = None;
+        }
     }
 
     pub fn closed(&mut self, peer: &Peer) {
@@ -128,5 +141,17 @@ mod tests {
         }
         assert_eq!(questions.next_due(generation, Rank(0), Epoch(1), false).unwrap().1.id, 0);
         assert_eq!(questions.next_superseded(generation, Some(Rank(0))).unwrap().1.id, 1);
+    }
+
+    #[test]
+    fn stuck_lookups_are_never_answered() {
+        let (mut questions, now, generation) = (Questions::default(), Instant::now(), Generation(1));
+        let question = Question::Keep { epoch: Epoch(1) };
+        let (_stuck, reply) = oneshot::channel();
+        questions.await_read(Peer::Accepted(1), Query { id: 0, generation, to: Rank(0), question }, reply);
+        for (waited, is_due) in [(Duration::ZERO, false), (READ_WAIT_MAX, false), (2 * READ_WAIT_MAX, true)] {
+            questions.watch_reads(now + waited);
+            assert_eq!(questions.next_due(generation, Rank(0), Epoch(1), false).is_some(), is_due);
+        }
     }
 }
