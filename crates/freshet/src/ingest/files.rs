@@ -4,13 +4,12 @@ use std::{io::Read, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, buffered::BufReader};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use tempfile::NamedTempFile;
 use tokio::io::{AsyncRead, AsyncSeek};
 use xxhash_rust::xxh3::Xxh3;
 
-/// The size of one read from S3.
-const READ_BYTES: usize = 8 * 1024 * 1024;
+use super::object::ObjectReader;
 
 pub trait Contents: AsyncRead + AsyncSeek + Send + Unpin {}
 
@@ -28,7 +27,7 @@ pub struct File {
 impl File {
     pub async fn open(&self) -> Result<Box<dyn Contents>> {
         Ok(match &self.object {
-            Some((bucket, object)) => Box::new(BufReader::with_capacity(bucket.clone(), object, READ_BYTES)),
+            Some((bucket, object)) => Box::new(ObjectReader::new(bucket.clone(), object.clone())),
             None => Box::new(tokio::fs::File::open(self.local_path()).await?),
         })
     }
@@ -109,4 +108,26 @@ async fn find_objects(location: &str, files: &mut Vec<File>) -> Result<()> {
         files.push(File { name, bytes: object.size, object: Some((bucket.clone(), object)), copy: None });
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn ingest_splices_replaced_object() {
+        let (bucket, key, bytes) = (Arc::new(InMemory::new()), "rows.csv".into(), 9 << 20);
+        bucket.put(&key, vec![1; bytes].into()).await.unwrap();
+        let object = Some((bucket.clone() as _, bucket.head(&key).await.unwrap()));
+        let file = File { name: String::new(), bytes: bytes as u64, object, copy: None };
+        assert_eq!(file.open().await.unwrap().read_to_end(&mut Vec::new()).await.unwrap(), bytes);
+
+        let mut contents = file.open().await.unwrap();
+        assert_eq!(contents.read_u8().await.unwrap(), 1);
+        bucket.put(&key, vec![2; bytes].into()).await.unwrap();
+        assert!(contents.read_to_end(&mut Vec::new()).await.is_err());
+    }
 }

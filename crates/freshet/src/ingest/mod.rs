@@ -2,6 +2,7 @@
 
 mod files;
 mod naming;
+mod object;
 mod parquet;
 
 use std::{path::Path, time::Duration};
