@@ -93,11 +93,11 @@ pub fn case(branches: Vec<(Expr, Expr)>, otherwise: Option<Expr>) -> Result<Expr
     Ok(Expr::call(Function::Case, args, ty))
 }
 
-/// `expr IN (list)`.
-pub fn in_list(expr: Expr, list: Vec<Expr>) -> Result<Expr> {
+/// `expr IN (list)`. An item is a constant here if all columns that it reads are the same for all rows, as `is_fixed` says.
+pub fn in_list(expr: Expr, list: Vec<Expr>, is_fixed: impl Fn(usize) -> bool) -> Result<Expr> {
     // PostgreSQL converts the constants to their common type with the value, if there are several. That only matters where
     // it rounds them to a `real`.
-    let is_constant = |item: &Expr| item.columns().is_empty();
+    let is_constant = |item: &Expr| item.columns().into_iter().all(&is_fixed);
     let constants: Vec<Expr> = list.iter().filter(|item| is_constant(item)).cloned().collect();
     let rounds = constants.len() > 1 && common_type(&[vec![expr.clone()], constants].concat()) == Ok(Type::Float4);
     let convert = |item: Expr| if rounds && is_constant(&item) { coerce(item, Type::Float4) } else { Ok(item) };

@@ -81,8 +81,10 @@ impl Binder<'_> {
                     Some(ast::JsonPredicateType::Object) => "{object}",
                 };
                 let kinds = nested::listed_items(&exprs::text(kinds))?.unwrap_or_default();
-                let holds =
-                    coalesce(scalar::in_list(scalar::resolve("json_typeof", vec![json])?, kinds)?, boolean(false));
+                let holds = coalesce(
+                    scalar::in_list(scalar::resolve("json_typeof", vec![json])?, kinds, |_| false)?,
+                    boolean(false),
+                );
                 negate(*negated, exprs::if_else(is_null(value), exprs::null(Type::Bool), holds))
             }
             E::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
@@ -275,12 +277,20 @@ impl Binder<'_> {
             }
             if !items.is_empty() || alternatives.is_empty() {
                 self.context.convert_listed(&value, &mut items);
-                alternatives.push(scalar::in_list(value, items)?);
+                alternatives.push(scalar::in_list(value, items, |id| self.is_fixed(id))?);
             }
             return Ok(or(alternatives));
         }
         let equal = |row| self.charge(compare_rows(left.clone(), Comparison::Eq, row)?);
         Ok(or(rows.into_iter().map(equal).collect::<Result<_>>()?))
+    }
+
+    /// Whether a column is an outer query's, or the result of a subquery that reads nothing of this query's rows.
+    fn is_fixed(&self, id: usize) -> bool {
+        let Some((own, outer)) = self.levels.split_last() else { return false };
+        let is_outer = |id: usize| outer.iter().any(|level| level.scope.has(id));
+        is_outer(id)
+            || own.attachments.iter().any(|rel| rel.ids().contains(&id) && rel.free().into_iter().all(is_outer))
     }
 
     fn like(

@@ -83,7 +83,10 @@ impl<'a> Clauses<'a> {
     /// `(.. LIMIT 3) OFFSET 1` means `.. LIMIT 3 OFFSET 1`. `None` if that makes no difference, or if both have one clause.
     fn merged(self, body: &'a ast::Query) -> Result<Option<Self>> {
         let inner = Self::of(body)?;
-        let matters = inner.has_limit() || inner.offset.is_some() || matches!(*body.body, SetExpr::Query(_));
+        let picks_rows =
+            matches!(&*body.body, SetExpr::Select(it) if matches!(it.distinct, Some(ast::Distinct::On(_))));
+        let matters =
+            inner.has_limit() || inner.offset.is_some() || picks_rows || matches!(*body.body, SetExpr::Query(_));
         let is_repeated = !self.order_by.is_empty() && !inner.order_by.is_empty()
             || self.has_limit() && inner.has_limit()
             || self.offset.is_some() && inner.offset.is_some();
