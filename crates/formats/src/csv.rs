@@ -16,7 +16,10 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
     }
     // Blank lines before the header are skipped. The spaces that begin it may belong to a name, unless a quote follows.
     let line_start = blank.iter().rposition(|byte| b"\r\n".contains(byte)).map_or(0, |end| end + 1);
-    let mut reader = Reader { rest: &body[if body[blank.len()] == b'"' { blank.len() } else { line_start }..] };
+    let mut reader = Reader {
+        rest: &body[if body[blank.len()] == b'"' { blank.len() } else { line_start }..],
+        line_breaks: CsvLineBreaks::default(),
+    };
     let names = reader.header().map_err(|reason| RowError::batch(format!("in the header: {reason}")))?;
     // Spaces around a name are ignored, unless a column's name has them.
     let names = names.iter().map(|name| if target.column(name).is_some() { name } else { name.trim() });
@@ -80,8 +83,32 @@ impl CsvRowEnds {
     }
 }
 
+/// Makes sure that the rows of a text do not end in a bare CR here and in LF there. Such a CR is part of a value, and
+/// would make two rows of one.
+#[derive(Default)]
+pub struct CsvLineBreaks {
+    are_returns: Option<bool>,
+}
+
+impl CsvLineBreaks {
+    /// Takes the two bytes that follow a row. A CR at the end of the text or before another says nothing.
+    #[inline]
+    pub fn check(&mut self, following: &[u8]) -> Result<(), &'static str> {
+        let is_return = match following {
+            [b'\n', ..] | [b'\r', b'\n', ..] => false,
+            [b'\r', next, ..] if *next != b'\r' => true,
+            _ => return Ok(()),
+        };
+        if *self.are_returns.get_or_insert(is_return) == is_return {
+            return Ok(());
+        }
+        Err("some rows end in a carriage return and others in a line feed; quote the values that have either")
+    }
+}
+
 struct Reader<'a> {
     rest: &'a [u8],
+    line_breaks: CsvLineBreaks,
 }
 
 struct Field<'a> {
@@ -115,8 +142,10 @@ impl<'a> Reader<'a> {
         let text = if self.rest.starts_with(b"\"") { Some(self.quoted()?) } else { self.bare()?.map(Cow::Borrowed) };
         if let Some(rest) = self.rest.strip_prefix(b",") {
             self.rest = rest;
-            Ok(Field { text, ends_row: false })
-        } else if self.line_break() || self.rest.is_empty() {
+            return Ok(Field { text, ends_row: false });
+        }
+        self.line_breaks.check(self.rest)?;
+        if self.line_break() || self.rest.is_empty() {
             Ok(Field { text, ends_row: true })
         } else {
             Err("there is text after the closing quote")

@@ -18,7 +18,7 @@ use freshet_plan::Table;
 use freshet_protocol::work::Operation;
 pub use freshet_scalar::type_name;
 
-pub use self::csv::CsvRowEnds;
+pub use self::csv::{CsvLineBreaks, CsvRowEnds};
 pub use self::error::RowError;
 pub use self::json::{JsonRows, stream_row, write_value};
 pub use self::parquet::{ParquetExtent, ParquetTypes};

@@ -78,6 +78,16 @@ fn csv_tells_null_from_empty() {
 }
 
 #[test]
+fn csv_splits_a_row_at_a_stray_return() {
+    for sound in ["id\r1\r2\r", "id\r\n1\n2\r", "id,v\r\r\n1,\r\r\n2,\r\r\n"] {
+        assert_eq!(read(Csv, Type::Text, sound), "[1,null][2,null]");
+    }
+    for mixed in ["id\n1\r2\n", "id\r1\n2\r", "id,v\r\n1,a\r2,b\r\n"] {
+        assert!(read(Csv, Type::Text, mixed).contains("carriage return"), "{mixed:?}");
+    }
+}
+
+#[test]
 fn a_bad_csv_row_is_named() {
     for (body, error) in [
         (&b"id,v\n1,1\n2,12345\n"[..], r#"row 2, column "v": numeric field overflow"#),

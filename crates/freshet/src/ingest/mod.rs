@@ -9,7 +9,7 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use freshet_client::{Batch, Epoch, Format, Producer};
-use freshet_formats::CsvRowEnds;
+use freshet_formats::{CsvLineBreaks, CsvRowEnds};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader},
@@ -202,14 +202,17 @@ struct Cutter<R> {
     /// The start of a row whose end has not arrived yet.
     partial: Vec<u8>,
     row_ends: CsvRowEnds,
+    line_breaks: CsvLineBreaks,
     /// The last row ended in CR, so an LF that comes next is part of its line break.
     follows_return: bool,
 }
 
 impl<R: AsyncRead + Unpin> Cutter<R> {
     async fn new(input: R, format: Format, is_pipe: bool) -> Result<Self> {
-        let (input, (header, partial, row_ends)) = (BufReader::with_capacity(256 * 1024, input), Default::default());
-        let mut cutter = Cutter { input, format, is_pipe, header, partial, row_ends, follows_return: false };
+        let (input, (header, partial, row_ends, line_breaks)) =
+            (BufReader::with_capacity(256 * 1024, input), Default::default());
+        let mut cutter =
+            Cutter { input, format, is_pipe, header, partial, row_ends, line_breaks, follows_return: false };
         if format == Format::Csv {
             if cutter.input.fill_buf().await?.starts_with(BYTE_ORDER_MARK) {
                 cutter.input.consume(BYTE_ORDER_MARK.len());
@@ -251,9 +254,12 @@ impl<R: AsyncRead + Unpin> Cutter<R> {
     /// Completes `partial`. It ends the row with LF, whichever line break the row had.
     async fn read_csv_row(&mut self) -> Result<()> {
         while let bytes @ [first, ..] = self.input.fill_buf().await? {
-            if std::mem::take(&mut self.follows_return) && *first == b'\n' {
-                self.input.consume(1);
-                continue;
+            if std::mem::take(&mut self.follows_return) {
+                self.line_breaks.check(&[b'\r', *first]).map_err(anyhow::Error::msg)?;
+                if *first == b'\n' {
+                    self.input.consume(1);
+                    continue;
+                }
             }
             let Some(end) = self.row_ends.find(bytes) else {
                 let length = bytes.len();
@@ -264,6 +270,7 @@ impl<R: AsyncRead + Unpin> Cutter<R> {
             };
             self.partial.extend_from_slice(&bytes[..end]);
             self.partial.push(b'\n');
+            self.line_breaks.check(&bytes[end..=end]).map_err(anyhow::Error::msg)?;
             self.follows_return = bytes[end] == b'\r';
             self.input.consume(end + 1);
             break;
@@ -296,6 +303,14 @@ mod tests {
             assert_eq!(cut("id,in \"\n1,5\n", step).await.unwrap(), ["id,in \"\n", "1,5\n"]);
             assert_eq!(cut("\u{feff}\n\"a\rb\"\n1\n", step).await.unwrap(), ["\n\"a\rb\"\n", "1\n"]);
             assert!(cut("id,\"v\n1,5\n", step).await.is_err());
+        }
+    }
+
+    #[tokio::test]
+    async fn csv_splits_a_row_at_a_stray_return() {
+        for step in [3, 4, 1000] {
+            assert!(cut("v\nx\ry\nz\n", step).await.is_err() && cut("v\rx\r\ny\r", step).await.is_err());
+            assert_eq!(cut("v\r\nx\ny\r", step).await.unwrap(), ["v\n", "x\n", "y\n"]);
         }
     }
 
