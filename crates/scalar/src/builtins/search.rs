@@ -19,6 +19,8 @@ const STATES_MAX: usize = 1 << 18;
 const STEPS_MAX: usize = 1 << 25;
 /// A search has an interruption point after about so many steps.
 const STEPS_PER_CHECK: usize = 1 << 12;
+/// A longer text is not tested for being ASCII, since that would be done again for each match in it.
+const ASCII_BYTES_MAX: usize = 1 << 14;
 
 #[derive(Clone)]
 pub(super) struct Regex {
@@ -26,6 +28,8 @@ pub(super) struct Regex {
     quick: Option<regex::Regex>,
     whole: Arc<Part>,
     groups: usize,
+    /// Whether it looks for the edges of words, on which that crate agrees with PostgreSQL only in ASCII.
+    has_word_edges: bool,
 }
 
 /// One match.
@@ -55,17 +59,19 @@ impl Regex {
     pub fn new(source: &str, ignores_case: bool, quick: Option<regex::Regex>) -> Option<Self> {
         let mut compiler = Compiler { source, ignores_case, flags: Vec::new(), groups: 1 };
         let whole = compiler.compile(&ast::parse::Parser::new().parse(source).ok()?)?;
-        Some(Self { quick, whole: whole.into(), groups: compiler.groups })
+        let is_word_edge = |state: &State| matches!(state, State::Look(look) if word_edge(*look).is_some());
+        let has_word_edges = whole.states.iter().any(is_word_edge);
+        Some(Self { quick, whole: whole.into(), groups: compiler.groups, has_word_edges })
     }
 
     #[inline]
     pub fn is_match(&self, s: &str) -> bool {
-        self.quick(s.len()).map_or_else(|| self.leftmost(s, 0).is_some(), |quick| quick.is_match(s))
+        self.quick(s, 0).map_or_else(|| self.leftmost(s, 0).is_some(), |quick| quick.is_match(s))
     }
 
     /// The first match that begins at `from` or later.
     pub fn find_at(&self, s: &str, from: usize) -> Option<Range<usize>> {
-        let start = match self.quick(s.len() - from) {
+        let start = match self.quick(s, from) {
             Some(quick) => quick.find_at(s, from)?.start(),
             None => self.leftmost(s, from)?,
         };
@@ -87,15 +93,16 @@ impl Regex {
         Some(groups)
     }
 
-    /// The other engine, unless a search through so many bytes may take it too long.
+    /// The other engine, unless a search from this position may take it too long, or give another result.
     #[inline]
-    fn quick(&self, bytes: usize) -> Option<&regex::Regex> {
-        let steps = bytes * self.whole.states.len();
+    fn quick(&self, s: &str, from: usize) -> Option<&regex::Regex> {
+        let steps = (s.len() - from) * self.whole.states.len();
         // The searches of a batch add up, too.
         if steps > STEPS_PER_CHECK {
             freshet_limits::interruption_point();
         }
-        self.quick.as_ref().filter(|_| steps <= STEPS_MAX)
+        let agrees = !self.has_word_edges || s.len() <= ASCII_BYTES_MAX && s.is_ascii();
+        self.quick.as_ref().filter(|_| agrees && steps <= STEPS_MAX)
     }
 
     fn leftmost(&self, s: &str, from: usize) -> Option<usize> {
@@ -122,6 +129,24 @@ enum State {
     /// Goes on to the next state, and also jumps.
     Fork(isize),
     Jump(isize),
+}
+
+/// For a test of a word's edge, whether it holds, given whether the characters before and after it are in words.
+fn word_edge(look: Look) -> Option<fn(bool, bool) -> bool> {
+    Some(match look {
+        Look::WordUnicode => |before, after| before != after,
+        Look::WordUnicodeNegate => |before, after| before == after,
+        Look::WordStartUnicode => |before, after| !before && after,
+        Look::WordEndUnicode => |before, after| before && !after,
+        _ => return None,
+    })
+}
+
+/// Words are made of what `\w` matches, and so have no combining marks.
+fn holds(look: Look, s: &str, at: usize) -> bool {
+    let Some(edge) = word_edge(look) else { return LookMatcher::new().matches(look, s.as_bytes(), at) };
+    let is_word = |c: char| c == '_' || c.is_alphabetic() || c.is_numeric() && regex_syntax::is_word_character(c);
+    edge(s[..at].ends_with(is_word), s[at..].starts_with(is_word))
 }
 
 /// A part of an expression.
@@ -358,7 +383,7 @@ impl<'a> Search<'a> {
             match self.states.get(state) {
                 None => self.matched = Some(begun),
                 Some(State::Read(_)) => self.live.push((state, begun)),
-                Some(State::Look(look)) if LookMatcher::new().matches(*look, self.s.as_bytes(), self.at) => go(1),
+                Some(State::Look(look)) if holds(*look, self.s, self.at) => go(1),
                 Some(State::Look(_)) => {}
                 Some(State::Fork(offset)) => [1, *offset].into_iter().for_each(go),
                 Some(State::Jump(offset)) => go(*offset),

@@ -67,7 +67,7 @@ fn a_decisive_operand_excuses_the_others_in_any_order() {
 fn a_null_in_a_list_makes_a_miss_unknown() {
     for other in ["7", "70000"] {
         let list = vec![number("5").unwrap(), number(other).unwrap(), Expr::literal(Value::Null, Type::Text)];
-        assert_eq!(evaluate(in_list(x(), list)), ["NULL", "t", "NULL"]);
+        assert_eq!(evaluate(in_list(x(), list, |_| false)), ["NULL", "t", "NULL"]);
     }
 }
 
