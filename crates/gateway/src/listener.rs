@@ -116,10 +116,19 @@ impl Connections {
         self.idle.lock().expect("bookkeeping can't panic")
     }
 
+    fn are_places_scarce(&self) -> bool {
+        self.places.available_permits() < self.places_reserved
+    }
+
+    /// How many connections may be idle now. They must not fill the last places either.
+    fn idle_limit(&self) -> usize {
+        if self.are_places_scarce() { self.idle_max.min(self.places_reserved) } else { self.idle_max }
+    }
+
     /// Evicts the connections that have been idle longest. Returns whether there is room for another then.
     fn make_room(&self) -> bool {
         let mut idle = self.idle();
-        while idle.len() >= self.idle_max {
+        while idle.len() >= self.idle_limit() {
             let now = Instant::now();
             let overdue = idle.shaking_hands.keys().next().filter(|turn| turn.0 - IDLE_MIN + HANDSHAKE_MAX <= now);
             let Some(&oldest) = overdue.or(idle.by_turn.keys().next().filter(|turn| turn.0 <= now)) else {
@@ -265,7 +274,7 @@ impl Listener {
                 return Some(queued);
             }
         }
-        if self.connections.places.available_permits() < self.connections.places_reserved
+        if self.connections.are_places_scarce()
             && let Some((longest, _)) = self.queues.iter().max_by_key(|(_, queue)| queue.len())
         {
             self.pop(*longest, VecDeque::pop_back);
@@ -347,6 +356,14 @@ mod tests {
         tokio::time::advance(IDLE_MIN).await;
         connections.make_room();
         assert!(connections.make_room() && slow.evicted.is_cancelled());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn strangers_take_all_places() {
+        let connections = Connections::new(128, 1000 * MEMORY_PER_IDLE_CONNECTION);
+        let places = [(); 128].map(|()| idle_place(&connections));
+        tokio::time::advance(IDLE_MIN).await;
+        assert!(connections.make_room() && places[0].evicted.is_cancelled());
     }
 
     /// Puts a new socket into its queue, as if it came from this client. Returns the client's end.

@@ -35,9 +35,9 @@ fn main() -> Result<()> {
         ("s = 'loaded'", binary("=", s(), text("loaded"))?),
         (
             "n IN (5 values)",
-            in_list(n(), ["3", "17", "40", "77", "120"].into_iter().map(number).collect::<Result<_>>()?)?,
+            in_list(n(), ["3", "17", "40", "77", "120"].into_iter().map(number).collect::<Result<_>>()?, |_| false)?,
         ),
-        ("s IN (2 values)", in_list(s(), vec![text("booked"), text("delivered")])?),
+        ("s IN (2 values)", in_list(s(), vec![text("booked"), text("delivered")], |_| false)?),
         ("s LIKE '%ed'", binary("~~", s(), text("%ed"))?),
         ("CASE of 3 texts", case(bands, Some(text("fast")))?),
         ("CASE guarding a division", case(vec![(is_zero.clone(), n())], Some(binary("/", number("1000")?, n())?))?),

@@ -3,21 +3,9 @@
 use serde_json::Value as Json;
 
 /// All that reading a datum needs of a schema. A writer's defaults, above all, are never used, and the library would
-/// follow any chain of types to check them.
-const KEYWORDS: &[&str] = &[
-    "aliases",
-    "fields",
-    "items",
-    "logicalType",
-    "name",
-    "namespace",
-    "precision",
-    "scale",
-    "size",
-    "symbols",
-    "type",
-    "values",
-];
+/// follow any chain of types to check them. Nor are its aliases, for each of which the library would copy the type.
+const KEYWORDS: &[&str] =
+    &["fields", "items", "logicalType", "name", "namespace", "precision", "scale", "size", "symbols", "type", "values"];
 /// About what a JSON object takes in memory, and what any other value does.
 const OBJECT_BYTES: usize = 700;
 const VALUE_BYTES: usize = 64;
@@ -80,4 +68,15 @@ fn prune(value: &mut Json, mut objects: usize, mut namespace_bytes: usize) -> (u
     };
     let children = children.into_iter().map(|child| prune(child, objects, namespace_bytes));
     children.fold((copies * bytes, 1), |(bytes, levels), (more, below)| (bytes + more, levels.max(below + 1)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn avro_aliases_abort_gateway() {
+        let schema = r#"{"type": "record", "name": "E", "aliases": ["a", "b"], "fields": []}"#;
+        assert!(!Pruned::new(schema, &[]).unwrap().root.contains("aliases"));
+    }
 }
