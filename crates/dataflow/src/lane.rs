@@ -95,7 +95,7 @@ impl Lane {
         self.history.restart(layout.checkpoint, keep, &owned);
         let has_new_stop = self.layout.as_ref().is_some_and(|old| layout.stopped.len() > old.stopped.len());
         if has_new_stop && let (Some(limits), Some(newest)) = (&self.limits, self.flights.keys().next_back()) {
-            limits.note_delayed(*newest);
+            limits.note_delayed(*newest, layout.stopped.len());
         }
         self.flights.clear();
         self.stirred = true;

@@ -42,6 +42,9 @@ pub use self::wiring::Wiring;
 const ALL_OUTPUTS: u32 = u32::MAX;
 const LISTED_OUTPUTS: u32 = u32::MAX - 1;
 
+/// No more stops than these lower the limit of one epoch. See [`Limits::cpu_limit`].
+const DELAYS_MAX: usize = 3;
+
 /// A vertex, and the outputs that some work is for. None stands for all.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Site {
@@ -86,8 +89,9 @@ pub struct Limits {
     suspect: Mutex<Option<Suspect>>,
     /// From the last stage that took long.
     costly: Mutex<Option<credit::CostlyViews>>,
-    /// The newest epoch that was open when a view was stopped, and so is late already.
-    delayed_upto: AtomicU64,
+    /// For the latest stops, the newest epoch that was open then, and so is late already. Each is filed under the number of
+    /// views that were stopped after it, since every lane tells of it.
+    delays: Mutex<BTreeMap<usize, Epoch>>,
     /// The views that have taken long in some stage, and have finished it.
     slow_views: Mutex<BTreeSet<ViewId>>,
 }
@@ -140,15 +144,20 @@ impl Limits {
         Limits { simulated_step: Some(step), ..self }
     }
 
-    /// A view has been stopped while this epoch was open.
-    pub fn note_delayed(&self, epoch: Epoch) {
-        self.delayed_upto.fetch_max(epoch.0, Relaxed);
+    /// A view has been stopped while this epoch was open, which makes so many `stopped` views.
+    pub fn note_delayed(&self, epoch: Epoch, stopped: usize) {
+        let mut delays = lock(&self.delays);
+        delays.retain(|number, _| *number <= stopped);
+        delays.entry(stopped).and_modify(|newest| *newest = epoch.max(*newest)).or_insert(epoch);
+        if delays.len() > DELAYS_MAX {
+            delays.pop_first();
+        }
     }
 
     /// The CPU time that a culprit may take in an epoch, besides the credit for the epoch's rows.
     ///
-    /// The runaways of one epoch are found one after another, and the other views wait for them all. So those after the
-    /// first get half of the limit. A view that is known to be slow and yet to finish keeps all of it.
+    /// The runaways of one epoch are found one after another, and the other views wait for them all. So the limit is halved
+    /// once two have been found, and again after the third. A view that is known to be slow and yet to finish keeps all of it.
     fn cpu_limit(&self, epoch: Epoch, culprit: &Culprit) -> Duration {
         if self.limits_each_step.load(Relaxed) {
             return self.cpu;
@@ -157,7 +166,8 @@ impl Limits {
             Culprit::Views(views) => views.iter().any(|view| lock(&self.slow_views).contains(view)),
             Culprit::Table(_) => false,
         };
-        if epoch.0 <= self.delayed_upto.load(Relaxed) && !is_known_slow() { self.cpu / 2 } else { self.cpu }
+        let delays = lock(&self.delays).values().filter(|newest| epoch <= **newest).count();
+        if delays > 1 && !is_known_slow() { self.cpu / (1 << (delays - 1)) } else { self.cpu }
     }
 
     /// Lets a level that is merely large take so many bytes more than are left.
@@ -295,18 +305,26 @@ mod tests {
         let limits = Limits::new(Duration::from_secs(2), 1);
         let find = |view| {
             let took = limits.cpu_limit(Epoch(7), &Culprit::Views(vec![ViewId(view)]));
-            limits.note_delayed(Epoch(7));
+            limits.note_delayed(Epoch(7), view as usize);
             took
         };
         assert_eq!((1..=5).map(find).sum::<Duration>(), Duration::from_secs(6));
     }
 
     #[test]
-    fn only_an_epoch_that_a_stop_has_delayed_has_a_lower_limit_and_not_for_views_known_to_be_slow() {
+    fn runaway_stops_slow_neighbour() {
+        let limits = Limits::new(Duration::from_secs(2), 2);
+        limits.note_delayed(Epoch(3), 1);
+        (0..2).for_each(|_lane| limits.note_delayed(Epoch(7), 2));
+        assert_eq!(limits.cpu_limit(Epoch(7), &Culprit::Views(vec![ViewId(1)])), Duration::from_secs(2));
+    }
+
+    #[test]
+    fn only_an_epoch_that_two_stops_have_delayed_has_a_lower_limit_and_not_for_views_known_to_be_slow() {
         let limits = Limits::new(Duration::from_secs(2), 1);
         let seconds = |epoch, view| limits.cpu_limit(Epoch(epoch), &Culprit::Views(vec![ViewId(view)])).as_secs();
         assert_eq!(seconds(7, 1), 2);
-        limits.note_delayed(Epoch(7));
+        (1..=2).for_each(|stopped| limits.note_delayed(Epoch(7), stopped));
         lock(&limits.slow_views).insert(ViewId(2));
         assert_eq!([seconds(7, 1), seconds(7, 2), seconds(8, 1)], [1, 2, 2]);
     }
