@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Relation, Script, Written};
+use freshet_plan::{Catalog, Relation, Script, TableSource, Written};
 use freshet_protocol::gateway::{Batch, RunnerId, Sequence, Verdict};
 use freshet_protocol::{CatalogVersion, Epoch, TableId};
 use freshet_sql::{Command, Statement};
@@ -62,7 +62,10 @@ impl Step {
             Some(Step::Next(..) | Step::End(..)) => Ok(()),
             None if present.is_none()
                 || statements.iter().all(is_cure)
-                || is_apart_from_script(catalog, statements) =>
+                || catalog
+                    .script
+                    .iter()
+                    .all(|script| is_apart_from_script(catalog, &script.statements, statements)) =>
             {
                 Ok(())
             }
@@ -96,19 +99,25 @@ impl Step {
     }
 }
 
-/// Whether the statements only create, and name no table or view that the catalog's script names too.
-fn is_apart_from_script(catalog: &Catalog, statements: &[Statement]) -> bool {
+/// Whether the statements only create, and neither name nor read a table or view that the script names.
+fn is_apart_from_script(catalog: &Catalog, script: &[String], statements: &[Statement]) -> bool {
     let mut after = catalog.clone();
     if !statements.iter().all(Statement::only_creates) || freshet_sql::define_or_stage(&mut after, statements).is_err()
     {
         return false;
     }
     let words: BTreeSet<_> = statements.iter().flat_map(Statement::words).collect();
-    let names: BTreeSet<_> =
-        relations_of(&after).map(|it| after.describe(it).0).filter(|name| words.contains(*name)).collect();
+    let mut used: BTreeSet<_> = relations_of(&after).filter(|it| words.contains(after.describe(*it).0)).collect();
+    used.extend(after.views.keys().filter(|id| !catalog.views.contains_key(id)).flat_map(|id| after.sources_of(*id)));
+    // A table of bad records comes and goes with its source.
+    for (table, source) in &after.sources {
+        if matches!(source, TableSource::Kafka(kafka) if used.contains(&Relation::Table(kafka.errors))) {
+            used.insert(Relation::Table(*table));
+        }
+    }
+    let names: BTreeSet<_> = used.into_iter().map(|it| after.describe(it).0).collect();
     let is_apart = |statement: &Statement| statement.words().iter().all(|word| !names.contains(word.as_str()));
-    let mut script = catalog.script.iter().flat_map(|script| &script.statements);
-    script.all(|sql| freshet_sql::parse(sql).is_ok_and(|parsed| parsed.iter().all(is_apart)))
+    script.iter().all(|sql| freshet_sql::parse(sql).is_ok_and(|parsed| parsed.iter().all(is_apart)))
 }
 
 impl Error {
@@ -315,5 +324,23 @@ impl Session {
             }
         }
         Ok(is_known)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn view_of_late_rows_halves_script_no_more_since_it_waits_for_the_script() {
+        let (mut catalog, parse) = (Catalog::default(), |sql: &str| freshet_sql::parse(sql).unwrap());
+        let tables = "CREATE TABLE x (at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 second');
+            CREATE VIEW of_x AS TABLE x; CREATE TABLE other (n INT)";
+        freshet_sql::define(&mut catalog, &parse(tables)).unwrap();
+        let is_apart = |read| {
+            let create = format!("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM {read}");
+            is_apart_from_script(&catalog, &["DROP TABLE x".to_owned()], &parse(&create))
+        };
+        assert_eq!(["x", "x_late", "of_x", "other"].map(is_apart), [false, false, false, true]);
     }
 }
