@@ -12,5 +12,5 @@
 | P68 | The promise. A stalled pool still holds up a second replacement or script ([1520](1520-a-backfill-for-each-pool.md)). |
 | P76 | A copy elsewhere is refused. One in the original's place is accepted if it lacks nothing, or if nothing is left to tell that it does ([1460](1460-epochs-numbers-are-never-used-twice.md)). |
 
-The exception to P57 is a bug, and is now the known issue `runaway_stops_slow_neighbour`. We did not try to fix it. Giving every view the whole limit would, but three runaways in one epoch would then make the others over 6 s late.
+The exception to P57 is a bug, and is now the known issue `runaway_stops_slow_neighbour`. We did not try to fix it. Giving every view the whole limit would, but three runaways in one epoch would then make the others over 6 s late. [1406](1406-one-runaway-costs-no-neighbour.md) has since fixed it for one runaway.
 To keep both promises, a view that is caught by the halved limit must be tried again with the whole one, once the others have caught up.

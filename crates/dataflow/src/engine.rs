@@ -54,6 +54,7 @@ pub struct Dataflow {
     shared_sources: SharedSources,
     /// As [`Engine::take_awaited_cpu_time`].
     awaited_cpu_time: Duration,
+    is_swapping: fn() -> bool,
 }
 
 impl Dataflow {
@@ -70,7 +71,14 @@ impl Dataflow {
             memory_budget,
             shared_sources: SharedSources::default(),
             awaited_cpu_time: Duration::ZERO,
+            is_swapping: || false,
         }
+    }
+
+    /// Tells it how to find out whether some of its memory is in a swap file.
+    #[must_use]
+    pub fn swapping_if(self, is_swapping: fn() -> bool) -> Self {
+        Self { is_swapping, ..self }
     }
 
     /// Has it compute this pool's views in place of the default pool's.
@@ -139,7 +147,7 @@ impl Dataflow {
             let input_bytes = if trial.is_some() { 0 } else { input_bytes as u64 };
             limits.begin_level(room_beside_input(room, input_bytes), trial);
         }
-        let mut steps = self.each(|index, lane| {
+        let mut steps = self.each_at_once(|index, lane| {
             let step = task(index, lane);
             if let (Err(_), Some(limits)) = (&step, &limits) {
                 limits.interrupted.store(true, Relaxed);
@@ -162,8 +170,17 @@ impl Dataflow {
         vnode.index() % self.lanes.len()
     }
 
-    /// Runs the first lane on this thread, and the others on the pool.
+    /// Runs a task other than a level on every lane. While memory is swapped they go one after another, since they would
+    /// otherwise evict each other's pages. In a level they take turns by themselves.
     fn each<T: Send>(&mut self, task: impl Fn(usize, &mut Lane) -> T + Sync) -> Vec<T> {
+        if (self.is_swapping)() {
+            return self.lanes.iter_mut().enumerate().map(|(index, lane)| task(index, lane)).collect();
+        }
+        self.each_at_once(task)
+    }
+
+    /// Runs the first lane on this thread, and the others on the pool.
+    fn each_at_once<T: Send>(&mut self, task: impl Fn(usize, &mut Lane) -> T + Sync) -> Vec<T> {
         let (first, others) = self.lanes.split_first_mut().expect("there is a lane");
         let Some(pool) = &self.pool else { return vec![task(0, first)] };
         let timed = |index, lane: &mut Lane| {
@@ -404,6 +421,16 @@ mod tests {
         };
         assert!(awaited_with_hot_lane(2) > WORK / 2);
         assert_eq!(awaited_with_hot_lane(0), Duration::ZERO);
+    }
+
+    #[test]
+    fn threaded_flush_passes_memory_never_since_swapping_lanes_go_one_after_another() {
+        let here = std::thread::current().id();
+        let lanes_here = |is_swapping: fn() -> bool| {
+            let threads = Dataflow::new(4, u64::MAX).swapping_if(is_swapping).each(|_, _| std::thread::current().id());
+            threads.into_iter().filter(|thread| *thread == here).count()
+        };
+        assert_eq!([lanes_here(|| false), lanes_here(|| true)], [1, 4]);
     }
 
     #[test]

@@ -76,8 +76,10 @@ pub async fn run(flags: Flags) -> Result<()> {
     freshet_dataflow::catch_aborts();
     // What an epoch makes must end up on the disk, and the machine has other work too.
     let overdraft = cache_bytes.min(freshet_net::machine_memory().saturating_sub(memory) / 2);
-    let mut engine =
-        Dataflow::new(threads.into(), memory).in_pool(flags.pool.clone()).supervised(flags.view_cpu_limit, overdraft);
+    let mut engine = Dataflow::new(threads.into(), memory)
+        .in_pool(flags.pool.clone())
+        .supervised(flags.view_cpu_limit, overdraft)
+        .swapping_if(freshet_allocator::Swap::is_in_use);
     engine.spill_beyond(flags.spill_beyond.map_or(memory, |size| size.as_u64()), cache.clone());
     let compute = ComputeThread::spawn(engine, Some(cache.clone()))?;
     tracing::info!(%address, threads, memory = %ByteSize(memory), "looking for the leader");

@@ -292,6 +292,11 @@ impl Swap {
         Pager::get().map_or(Duration::ZERO, |pager| pager.disk_calls.stalled_for(Instant::now()))
     }
 
+    /// Whether the swap file has any pages.
+    pub fn is_in_use() -> bool {
+        Pager::get().is_some_and(|pager| pager.disk_bytes.load(Relaxed) > 0)
+    }
+
     /// The process's resident memory: all of it, and the part that is of files such as the program.
     fn resident_bytes(&self) -> Option<(usize, usize)> {
         let mut text = [0; 256];
