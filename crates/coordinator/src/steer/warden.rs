@@ -34,6 +34,8 @@ const EXCUSED_BYTES_MAX: u64 = 32 << 20;
 const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
 /// And so many checkpoints must have come meanwhile. The second frees what was dropped, and the third what merges left out.
 const CHECKPOINTS_WITHOUT_RELIEF: u32 = 3;
+/// After the last of those, the worker has this long to free what they allow, and to report that.
+const REPORT_WAIT: Duration = Duration::from_secs(6);
 /// It counts as relief if the memory, the state or the stored bytes fall by one part in so many.
 const RELIEF_PARTS: u64 = 100;
 /// The spell also begins anew if the memory or the state passes its peak by one part in so many, as it does while a very large epoch
@@ -152,6 +154,8 @@ struct Shortage {
     /// The newest checkpoint, and how many have come in this spell.
     checkpoint: Epoch,
     checkpoints: u32,
+    /// When they were last too few.
+    lacked_checkpoints: Instant,
     /// The lowest that each of [`Known::sizes`] has been on the fullest worker, to within [`RELIEF_PARTS`].
     sizes: [u64; 3],
     /// The highest, to within [`GROWTH_PARTS`]. The lowest is counted from then on.
@@ -167,6 +171,7 @@ impl Shortage {
             is_building: ledger.is_building(),
             checkpoint,
             checkpoints: 0,
+            lacked_checkpoints: now,
             sizes,
             peaks: sizes,
         }
@@ -192,7 +197,10 @@ impl Shortage {
             (self.since, self.checkpoints) = (now, 0);
         }
         let patience = if is_building { 2 * MEMORY_PATIENCE } else { MEMORY_PATIENCE };
-        now - self.since > patience && self.checkpoints >= CHECKPOINTS_WITHOUT_RELIEF
+        if self.checkpoints < CHECKPOINTS_WITHOUT_RELIEF {
+            self.lacked_checkpoints = now;
+        }
+        now - self.since > patience && now - self.lacked_checkpoints > REPORT_WAIT
     }
 }
 
@@ -401,6 +409,7 @@ mod tests {
             is_building,
             checkpoint,
             checkpoints: 0,
+            lacked_checkpoints: since,
             sizes: [bytes; 3],
             peaks: [bytes; 3],
         };
@@ -481,6 +490,12 @@ mod tests {
     fn no_view_is_stopped_while_a_large_epoch_drains_or_the_store_takes_no_checkpoint() {
         assert_eq!(stopped_at(|second| (second, false, 1000 - 3 * second)), None);
         assert_eq!(stopped_at(|second| (second.min(2), false, 1000)), None);
+    }
+
+    #[test]
+    fn slow_flush_stops_view_never_since_its_relief_is_waited_for() {
+        let checkpoint = |second: u64| second.saturating_sub(20).min(3);
+        assert_eq!(stopped_at(|second| (checkpoint(second), false, 1000 - 3 * second.saturating_sub(24))), None);
     }
 
     #[test]
