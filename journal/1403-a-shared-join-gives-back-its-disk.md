@@ -13,7 +13,8 @@ A narrowed join on a full disk makes one pass over its vnodes, about 1 MiB in ea
 A view over a retention was never stopped for a full disk, and held its producers back for good. Since [1400](1400-a-stop-keeps-the-views-state.md) a stop costs it no rows, so that exception is gone.
 
 **Tests.** `full_disk_stops_sharer`, in `dataflow/tests/it/full_disk.rs`. The fuzzer's `stops` now has full disks from its first stop on, and so compares purged joins with PostgreSQL.
-`a_full_worker_stops_no_irreplaceable_view` has gone with the exception.
+`a_full_worker_stops_no_irreplaceable_view` has gone with the exception. It guarded that a full worker costs such a view no rows, and an independent review added two tests that do:
+`a_full_worker_stops_an_irreplaceable_view_only_with_its_checkpoint_and_input_kept` in `coordinator`, and `a_full_worker_costs_a_view_over_a_retention_no_rows` in `dataflow`.
 
 **Cost.** A pool with a narrowed join computes its empty epochs too, as one with `now()` does. A vnode in which one side has over 64 MiB is not purged.
 Star joins and other shared operators are still divided equally.

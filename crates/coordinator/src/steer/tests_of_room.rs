@@ -1,11 +1,13 @@
 //! What is done about workers whose memory or disk is full, or whose disk fails.
 
 use freshet_protocol::control::{Identity, Pace, Progress, Vitals};
+use freshet_protocol::gateway::{Irreplaceable, PoolRules};
+use freshet_protocol::kept::Forgetful;
 use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogRef, DEFAULT_POOL, Peer, Rank, VNODES, ViewId};
+use freshet_protocol::{CatalogRef, DEFAULT_POOL, Generation, Peer, Rank, TableId, VNODES, ViewId};
 
 use super::*;
-use crate::log::{Ledger, Members};
+use crate::log::{Entry, Ledger, Members, PoolRecord, Record};
 
 const MEMORY: u64 = 256 << 20;
 const TICK: Duration = Duration::from_millis(200);
@@ -43,6 +45,10 @@ impl Bench {
 
     /// The first restart within so many seconds: how many workers it keeps, and how many views it stops.
     fn run(&mut self, seconds: u32) -> Option<(usize, usize)> {
+        self.first_restart(seconds).map(|(workers, stops)| (workers, stops.views.len()))
+    }
+
+    fn first_restart(&mut self, seconds: u32) -> Option<(usize, warden::Stops)> {
         (0..seconds * 5).find_map(|_| {
             self.now += TICK;
             for (vitals, number) in self.vitals.iter().zip(0..) {
@@ -51,7 +57,7 @@ impl Bench {
             Arc::make_mut(&mut self.ledger.default_pool.checkpoint).epoch.0 += 1;
             slow::review(self.now, &mut self.roster, Duration::ZERO, Duration::ZERO);
             match self.doctor.examine(self.now, &mut self.roster, &self.ledger.pool(DEFAULT_POOL), Duration::ZERO) {
-                Diagnosis::Restart { workers, stops, .. } => Some((workers.len(), stops.views.len())),
+                Diagnosis::Restart { workers, stops, .. } => Some((workers.len(), stops)),
                 _ => None,
             }
         })
@@ -144,6 +150,32 @@ fn no_view_is_stopped_while_a_merge_may_yet_free_the_disk() {
     assert_eq!(bench.run(100), None);
     bench.vitals[0].is_merging = false;
     assert_eq!(bench.run(20), Some((1, 1)));
+}
+
+#[test]
+fn a_full_worker_stops_an_irreplaceable_view_only_with_its_checkpoint_and_input_kept() {
+    let (mut bench, view, table) = (Bench::new(1), ViewId(1), TableId(1));
+    let views = || [view].into_iter().collect();
+    bench.ledger.pool_rules = vec![PoolRules {
+        name: DEFAULT_POOL.into(),
+        settings: Default::default(),
+        views: views(),
+        versions: Default::default(),
+        replicates: false,
+        forgetful: vec![Forgetful { view, origin: view, logged: vec![table], ..Forgetful::default() }],
+        irreplaceable: Irreplaceable { views: views(), tables: [table].into() },
+    }];
+    bench.fill_first_disk();
+    let (_, stops) = bench.first_restart(20).unwrap();
+    let Bench { mut ledger, .. } = bench;
+    let checkpoint = Arc::clone(&ledger.default_pool.checkpoint);
+    let members = Members { generation: Generation(1), stopped: stops.views, ..Members::default() };
+    let records = vec![Record::Pool(DEFAULT_POOL.into(), PoolRecord::Members(members.into()))];
+    ledger.apply(&Entry { term: ledger.term, leader: "c".into(), nonce: 0, follows: ledger.last_nonce, records });
+    assert!(ledger.default_pool.members.has_stopped(view));
+    let kept = ledger.keep.iter().next().unwrap();
+    assert!(kept.views.contains_key(&view) && kept.input.0.contains_key(&table));
+    assert_eq!(Vec::from_iter(ledger.keep.checkpoints()), [(kept.id, &checkpoint)]);
 }
 
 #[test]

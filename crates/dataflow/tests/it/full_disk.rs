@@ -4,15 +4,22 @@ use freshet_dataflow::local::Local;
 use freshet_plan::Value;
 use freshet_protocol::ViewId;
 use freshet_protocol::engine::Engine;
+use freshet_protocol::kept::InputAfter;
 use freshet_protocol::results::Failure;
 use freshet_protocol::work::Operation;
 
 use crate::Sql;
+use crate::resumption::resume;
 
 /// The views `first` and `second` share a join of 10,000 rows, and have these conditions.
 fn sharing(join: &str, conditions: [&str; 2]) -> Local {
+    sharing_tables_with("", join, conditions)
+}
+
+fn sharing_tables_with(options: &str, join: &str, conditions: [&str; 2]) -> Local {
     let mut local = Local::spilling(1, 0);
-    local.define("CREATE TABLE a (id BIGINT, x BIGINT, body TEXT); CREATE TABLE b (id BIGINT, y BIGINT)");
+    local.define(&format!("CREATE TABLE a (id BIGINT, x BIGINT, body TEXT) {options}"));
+    local.define(&format!("CREATE TABLE b (id BIGINT, y BIGINT) {options}"));
     let view = |name, condition| {
         format!(
             "CREATE MATERIALIZED VIEW {name} AS SELECT count(y), max(x), count(body || (x + y)) AS n FROM a {join} WHERE {condition}"
@@ -57,5 +64,36 @@ fn full_disk_stops_sharer() {
             local.seal();
             assert_eq!(local.select(small).unwrap(), [[2, 9, 2]]);
         }
+    }
+}
+
+/// The join's rows are purged while the view is stopped, so only its kept checkpoint still has them.
+#[test]
+fn a_full_worker_costs_a_view_over_a_retention_no_rows() {
+    for join in ["JOIN b USING (id)", "LEFT JOIN b ON a.id = b.id AND x >= y"] {
+        let mut local = sharing_tables_with("WITH (retention = '1 second')", join, ["true", "x < 10"]);
+        let (hogs, before) = meter(&mut local);
+        assert_eq!(hogs, [local.view("first")]);
+        local.stop(Failure::out_of_memory(hogs[0]));
+        local.insert("b", &Vec::from_iter((2..5000).map(|id| [id, 0])));
+        for _ in 0..40 {
+            local.seal();
+            local.checkpoint();
+        }
+        assert!(meter(&mut local).1 < before / 2, "the join was not purged");
+
+        resume(&mut local, "first");
+        let seed = &local.catalog().build.as_ref().unwrap().seeds[0];
+        assert!(seed.kept.is_some() && seed.logs.values().all(|after| *after > InputAfter::BEGINNING));
+        local.settle();
+        // The disk is still full, which must not get the restored join purged too.
+        for _ in 0..10 {
+            local.seal();
+            local.checkpoint();
+        }
+        local.insert("b", &Vec::from_iter((5000..10_000).chain([0]).map(|id| [id, 0])));
+        local.seal();
+        assert_eq!(local.select("first").unwrap(), [[10_000, 9999, 10_000]], "{join}");
+        assert_eq!(local.select("second").unwrap(), [[10, 9, 10]], "{join}");
     }
 }
