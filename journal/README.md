@@ -394,6 +394,10 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1403](1403-a-shared-join-gives-back-its-disk.md) A shared join gives back its disk
 - [1404](1404-a-damaged-kept-checkpoint.md) A damaged kept checkpoint held up its pool for good
 - [1405](1405-a-view-that-only-some-pools-have-stopped.md) A view that only some pools have stopped
+- [1406](1406-one-runaway-costs-no-neighbour.md) One runaway costs no neighbour
+- [1407](1407-a-view-of-late-rows-halved-a-script.md) A view of late rows halved a script
+- [1408](1408-threads-that-flush-while-they-swap.md) Threads that flush while they swap
+- [1409](1409-a-view-was-stopped-just-before-its-relief.md) A view was stopped just before its relief
 - [1420](1420-an-understated-end.md) A Kafka partition was taken for truncated when it was not
 - [1421](1421-a-kafka-client-of-our-own.md) A Kafka client of our own
 - [1422](1422-a-damaged-replication-stream.md) A damaged replication stream
@@ -401,12 +405,16 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1424](1424-bytes-that-were-skipped.md) Bytes before, after or between inputs were skipped
 - [1425](1425-stalled-handshakes-lose-their-time.md) Stalled handshakes lose their time, and addresses take turns
 - [1426](1426-two-tokens-took-all-turns.md) Two tokens took all turns
+- [1427](1427-a-revoked-token-kept-reading.md) A revoked token kept reading
+- [1428](1428-bad-records-escaped-a-policy.md) Bad records escaped their table's policy
+- [1429](1429-an-object-was-replaced-during-a-load.md) An object was replaced during a load
 - [1440](1440-the-remaining-errors-that-nobody-asked-for.md) The remaining errors that nobody asked for
 - [1441](1441-a-regular-expression-takes-the-longest-match.md) A regular expression takes the longest match
 - [1442](1442-declared-lengths-and-places.md) Declared lengths and places
 - [1443](1443-the-last-digits.md) The last digits of roots, logarithms and printed floats
 - [1444](1444-deep-subqueries-have-room-for-their-errors.md) Deep subqueries have room for their errors
 - [1445](1445-orders-and-lists-that-differed.md) Orders and lists that differed from PostgreSQL's
+- [1446](1446-a-numeric-still-has-18-places.md) A `numeric` still has 18 places
 - [1460](1460-epochs-numbers-are-never-used-twice.md) An older copy of the store used epochs' numbers again
 - [1461](1461-a-full-store-is-swept.md) A DROP left the store full
 - [1462](1462-a-leader-with-some-slow-reads.md) A leader stayed although many of its requests to the store were slow
@@ -414,6 +422,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1464](1464-a-hung-disk-at-the-start.md) A hung disk at a node's start
 - [1465](1465-an-undo-dropped-copies-of-deleted-rows.md) An undo dropped the copies of deleted rows
 - [1466](1466-a-resumed-view-met-old-rows.md) A resumed view met rows that it had let go of
+- [1467](1467-an-upgrade-trusted-a-stale-status.md) An upgrade trusted a stale status
+- [1468](1468-a-damaged-batch-outlasts-its-view.md) A damaged batch outlasts the view that needed it
 - [1480](1480-a-full-heap-kept-its-free-pages.md) A full heap kept its free pages
 - [1481](1481-threads-take-turns-when-memory-is-short.md) Threads take turns when a stage does not fit
 - [1482](1482-a-large-epoch-goes-vnode-by-vnode.md) A large epoch reaches an operator in the order of its vnodes
@@ -426,11 +436,20 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1504](1504-many-subjects-of-one-role.md) Many subjects of one role can't multiply its waiting requests
 - [1505](1505-a-delta-one-view-at-a-time.md) A delta that does not fit is read one view at a time
 - [1506](1506-recent-changes-on-a-small-workers-disk.md) A small worker keeps recent changes on its disk
+- [1507](1507-a-live-query-takes-a-large-epoch-in-parts.md) A live query takes in a large epoch part by part
+- [1508](1508-an-engine-that-is-stuck-between-jobs.md) An engine that was stuck between two jobs stopped all results
+- [1509](1509-a-blocked-log-and-a-limit-on-files.md) A blocked log stopped a node, and a limit on the size of files killed it
+- [1510](1510-a-leave-without-the-store.md) A worker never left while the store was away
+- [1511](1511-a-query-waited-for-a-stuck-pool.md) A query waited for a stuck pool that its view had left
+- [1512](1512-a-stuck-thread-for-lookups.md) A stuck thread for lookups left queries by key unanswered
 - [1520](1520-a-backfill-for-each-pool.md) Each pool has a backfill of its own
 - [1521](1521-acknowledgements-keep-the-workers-pace.md) In a flood, acknowledgements keep the workers' pace
 - [1522](1522-a-slow-workers-heirs-share-each-epoch.md) A slow worker's heirs share each costly epoch
 - [1523](1523-a-query-waited-for-a-pool-that-its-view-had-left.md) A query waited for a dead pool that its view had left
 - [1524](1524-a-replan-that-is-stopped-too-late.md) A replan that was stopped too late took all its views with it
+- [1525](1525-a-drop-stopped-the-view-that-was-left.md) A DROP stopped the view that was left
+- [1526](1526-a-leaver-in-a-shortage-and-a-move-that-was-not-reported.md) A leaver in a shortage, and a move that was not reported
+- [1527](1527-the-weakened-promises-in-the-documents.md) The promises that the documents had weakened
 - [1540](1540-a-second-migration-undid-the-first.md) A second migration undid the first
 - [1541](1541-an-undo-dropped-the-only-copy.md) An undo dropped the only copy
 - [1542](1542-a-conflict-told-a-hidden-key.md) A conflict told the key of a hidden row
@@ -440,9 +459,17 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1546](1546-numbers-went-back-with-a-newer-snapshot.md) Epochs' numbers went back with a newer snapshot
 - [1547](1547-a-char-among-other-texts.md) A `char(n)` among other texts
 - [1548](1548-declared-places-merged-keys.md) Declared places and lengths merged PostgreSQL's keys
+- [1549](1549-own-checkpoints-took-the-room-for-a-sweep.md) The cluster's own checkpoints took the room for a sweep
+- [1550](1550-two-more-lists-and-orders.md) `DISTINCT ON` before a parenthesis, and subqueries in a list
+- [1551](1551-a-stray-return-split-a-csv-row.md) A stray carriage return split a row of CSV
+- [1552](1552-a-word-went-on-after-a-mark.md) A word went on after a combining mark
+- [1553](1553-aliases-of-an-avro-type.md) The aliases of an Avro type aborted a gateway
+- [1554](1554-strangers-took-all-places.md) Strangers took all places below the limit on idle connections
 - [1560](1560-a-deposed-kafka-leader-stopped-a-partition.md) A deposed Kafka leader stopped a partition for good
 - [1561](1561-three-things-that-the-new-kafka-client-did-not-read.md) Three things that the new Kafka client did not read
 - [1562](1562-a-silent-broker-delayed-records.md) A silent Kafka broker delayed records of the others
 - [1563](1563-a-drop-frees-nothing-without-the-reserve.md) A DROP frees nothing once others have taken the store's reserve
 - [1564](1564-an-original-overtook-its-restored-copy.md) An original's epochs overtook those of its restored copy
+- [1565](1565-a-drop-restarts-a-slow-epoch.md) A DROP restarts a slow epoch
 - [1600](1600-a-test-subscribed-before-its-rows-were-visible.md) A test subscribed before its rows were visible
+- [1601](1601-a-long-name-and-an-empty-array.md) A long `name` and an empty `jsonb` array
