@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_limits::Claim;
 use tokio::time::{Instant, sleep};
 
-use crate::Shared;
+use crate::{Shared, lock};
 
 /// One query may hold one in so many of the budget's bytes.
 const MEMORY_SHARE: usize = 2;
@@ -22,10 +22,19 @@ pub(super) const BLAMELESS_BYTES_MAX: usize = 4 << 20;
 const RESERVE_BYTES: usize = 8 << 20;
 /// Long enough for stalled readers to be cut off.
 pub(super) const ROOM_WAIT_MAX: Duration = Duration::from_secs(3);
+/// A query that is not to blame waits this long if even the overdraft is full.
+const OVERDRAFT_WAIT_MAX: Duration = Duration::from_secs(30);
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// The query needs more memory than it may have.
 pub(super) struct TooCostly;
+
+/// A lack of memory that a query has waited for in vain. Those that come soon after it need not wait again.
+#[derive(Clone, Copy)]
+pub(super) struct Shortage {
+    began: Instant,
+    overdrawn: Instant,
+}
 
 /// A live query's claim on the gateway's memory.
 pub(super) struct QueryMemory {
@@ -55,13 +64,14 @@ impl QueryMemory {
         self.wanted.force(bytes);
     }
 
-    /// Waits for room. A query that is to blame for the shortage waits only for `patience`.
+    /// Waits for room. A query that is to blame for the shortage waits only for `patience`. Any other overdraws the budget in
+    /// the end, since that may be full of results and changes which are let go only when the waiting queries have gone on.
     pub async fn resize(&mut self, bytes: usize, patience: Duration) -> Result<(), TooCostly> {
         if bytes > self.bytes_max() {
             return Err(TooCostly);
         }
         self.wanted.force(bytes);
-        let mut blamed_since = None;
+        let (mut began, mut blamed_since) = (None, None);
         while self.held.resize(bytes).is_err() {
             let main = self.held.budget();
             let is_slight = main.claimed() + bytes - self.bytes() <= main.capacity() + RESERVE_BYTES;
@@ -71,6 +81,15 @@ impl QueryMemory {
             }
             if !self.is_to_blame() {
                 blamed_since = None;
+                let fits_overdraft = self.shared.memory.can_overdraw_by(bytes - self.bytes());
+                let mut shortage = lock(&self.shared.live.shortage);
+                let ongoing = shortage.filter(|it| it.overdrawn.elapsed() < ROOM_WAIT_MAX);
+                let began = *began.get_or_insert(ongoing.map_or_else(Instant::now, |it| it.began));
+                if began.elapsed() >= if fits_overdraft { ROOM_WAIT_MAX } else { OVERDRAFT_WAIT_MAX } {
+                    *shortage = Some(Shortage { began, overdrawn: Instant::now() });
+                    self.held.force(bytes);
+                    break;
+                }
             } else if blamed_since.get_or_insert_with(Instant::now).elapsed() >= patience {
                 return Err(TooCostly);
             }

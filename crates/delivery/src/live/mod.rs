@@ -122,13 +122,14 @@ pub(crate) struct LiveQueries {
     wanted_memory: Budget,
     /// Only counts the parts of large epochs that they are working on.
     parts_memory: Budget,
+    shortage: Mutex<Option<memory::Shortage>>,
 }
 
 impl Default for LiveQueries {
     fn default() -> LiveQueries {
-        let (by_identity, lingering, lookups, threads) = Default::default();
+        let (by_identity, lingering, lookups, threads, shortage) = Default::default();
         let [wanted_memory, parts_memory] = [usize::MAX; 2].map(Budget::new);
-        LiveQueries { by_identity, lingering, lookups, threads, wanted_memory, parts_memory }
+        LiveQueries { by_identity, lingering, lookups, threads, wanted_memory, parts_memory, shortage }
     }
 }
 

@@ -14,9 +14,9 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::world::{self, Handle};
 use crate::{Reader, SECOND};
 
-/// Reads each view through a live query, as a reader with a row policy does.
+/// Reads each view through a live query, as a reader with a row policy does. Planners with different numbers share no query.
 #[derive(Debug)]
-struct WholeViews;
+struct WholeViews(u32);
 
 impl Planner for WholeViews {
     fn obeys_policies(&self) -> bool {
@@ -38,6 +38,7 @@ impl Planner for WholeViews {
             let plan = Plan { op: Op::View(id), inputs: Vec::new(), types: columns.iter().map(|it| it.ty).collect() };
             let query = Query::new(&plan, source, &columns, None);
             let key = version.catalog.views[&id].materialized.as_ref().unwrap().key.clone();
+            let plan = Plan { op: Op::View(ViewId(id.0 + self.0)), ..plan };
             let definition = Definition { name, columns, key, plan, source, row_filter: None };
             LivePlan {
                 definition,
@@ -59,7 +60,7 @@ pub async fn reader(world: &Handle, delivery: &Delivery, view: u32, interest: In
 }
 
 pub fn live() -> Interest {
-    Interest { planner: Some(Arc::new(WholeViews)), ..Interest::default() }
+    Interest { planner: Some(Arc::new(WholeViews(0))), ..Interest::default() }
 }
 
 /// The ring reaches back 15 s, so each of these messages needs a recall.
@@ -168,6 +169,27 @@ async fn small_live_query_is_ended() {
     for _ in 0..100 {
         assert!(!matches!(standing.next().await, Message::End { .. }));
         assert!(!matches!(newcomer.next().await, Message::End { .. }));
+    }
+}
+
+/// So many queries need more than their reserve. The memory that they wait for is never let go.
+#[tokio::test(start_paused = true)]
+async fn live_queries_wait_for_memory() {
+    for excess in [16 << 20, 1 << 30] {
+        let (world, delivery) = world::start(1).await;
+        sleep(10 * SECOND).await;
+        let mut others = reader(&world, &delivery, 1, Interest::default()).await.subscription.memory().claim();
+        others.force(others.budget().capacity() + excess);
+        let (world, delivery) = (&world, &delivery);
+        let subscribe = |number| async move {
+            let interest = Interest { planner: Some(Arc::new(WholeViews(number))), ..Interest::default() };
+            let mut reader = reader(world, delivery, 1, interest).await;
+            assert!(matches!(reader.next().await, Message::Snapshot { .. }));
+            reader
+        };
+        timeout(100 * SECOND, futures::future::join_all((0..2100).map(subscribe)))
+            .await
+            .unwrap_or_else(|_| panic!("they stand still with {excess} bytes too many"));
     }
 }
 
