@@ -110,8 +110,10 @@ impl Questions {
         let idle_max = if is_memory_full { PIN_IDLE_WHEN_FULL } else { PIN_IDLE };
         let age_max = |pin: &Pin| if pin.is_snapshot && !is_memory_full { SNAPSHOT_MAX } else { PIN_MAX };
         self.pins.retain(|_, pin| now - pin.last < idle_max && now - pin.first < age_max(pin));
-        let reads = self.waiting.iter().filter(|(_, query)| !query.question.is_about_changes());
-        reads.map(|(_, query)| query.question.epoch()).chain(self.pins.keys().next().copied()).min()
+        let queries =
+            self.waiting.iter().map(|(_, query)| query).chain(self.being_read.iter().map(|(_, query, _)| query));
+        let reads = queries.filter(|query| !query.question.is_about_changes());
+        reads.map(|query| query.question.epoch()).chain(self.pins.keys().next().copied()).min()
     }
 }
 
@@ -153,5 +155,14 @@ mod tests {
             questions.watch_reads(now + waited);
             assert_eq!(questions.next_due(generation, Rank(0), Epoch(1), false).is_some(), is_due);
         }
+    }
+
+    #[test]
+    fn stuck_lookups_lose_their_epoch() {
+        let (mut questions, question) = (Questions::default(), Question::Keep { epoch: Epoch(1) });
+        let (_stuck, reply) = oneshot::channel();
+        let query = Query { id: 0, generation: Generation(1), to: Rank(0), question };
+        questions.await_read(Peer::Accepted(1), query, reply);
+        assert_eq!(questions.oldest_needed(Instant::now(), false), Some(Epoch(1)));
     }
 }
