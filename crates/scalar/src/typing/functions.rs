@@ -113,6 +113,11 @@ pub(super) fn equals_any(expr: Expr, mut list: Vec<Expr>) -> Result<Expr> {
     // A `real` is compared with any other number in `double precision`.
     let has = |is_wanted: fn(Type) -> bool| list.iter().chain([&expr]).any(|it| is_wanted(it.ty));
     if has(|ty| ty == Type::Float4) && has(|ty| ty != Type::Float4 && width(ty).is_some()) {
+        if is_unknown(&expr) {
+            // It takes the type of each item in turn.
+            let each = list.into_iter().map(|item| binary("=", expr.clone(), item));
+            return Ok(Expr::call(Function::Or, each.collect::<Result<_>>()?, Type::Bool));
+        }
         let is_real = expr.ty == Type::Float4;
         let read = |item: Expr| if is_real && is_unknown(&item) { coerce(item, Type::Float4) } else { Ok(item) };
         list = list.into_iter().map(read).collect::<Result<_>>()?;

@@ -3,7 +3,7 @@
 use freshet_plan::{Element, Expr, ExprKind, Function, Type, Value};
 use freshet_rows::array::List;
 
-use super::coerce::{assign, cast, coerce, common_type, comparable, is_unknown, unify};
+use super::coerce::{assign, cast, coerce, common_type, comparable, is_unknown, unify, width};
 use super::functions::{case, equals_any, integer, resolve, text};
 use super::operators::{binary, unary};
 use super::overload::{self, undefined};
@@ -233,8 +233,9 @@ pub fn quantified(value: Expr, op: &str, list: Expr, all: bool) -> Result<Expr> 
 /// Like [`quantified`], for a list of expressions that is known. The result is an `IN`, `AND` or `OR`, which the
 /// planner can analyze.
 pub fn quantified_over(value: Expr, op: &str, items: Vec<Expr>, all: bool) -> Result<Expr> {
-    // An array that has a `real` rounds its other items.
-    let items = if items.iter().any(|item| item.ty == Type::Float4) { unify(items)? } else { items };
+    // An array that has a `real` rounds its other items, and a quoted item takes the type of the numbers beside it.
+    let is_mixed = items.iter().any(is_unknown) && items.iter().any(|item| width(item.ty).is_some());
+    let items = if is_mixed || items.iter().any(|item| item.ty == Type::Float4) { unify(items)? } else { items };
     match (op, all) {
         _ if items.is_empty() => Ok(Expr::literal(Value::Bool(all), Type::Bool)),
         ("=", false) => equals_any(value, items),

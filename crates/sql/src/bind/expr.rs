@@ -285,12 +285,16 @@ impl Binder<'_> {
         Ok(or(rows.into_iter().map(equal).collect::<Result<_>>()?))
     }
 
-    /// Whether a column is an outer query's, or the result of a subquery that reads nothing of this query's rows.
+    /// Whether a column is an outer query's, or the result of a subquery or aggregate that reads nothing of this query's rows.
     fn is_fixed(&self, id: usize) -> bool {
         let Some((own, outer)) = self.levels.split_last() else { return false };
         let is_outer = |id: usize| outer.iter().any(|level| level.scope.has(id));
         is_outer(id)
             || own.attachments.iter().any(|rel| rel.ids().contains(&id) && rel.free().into_iter().all(is_outer))
+            || own
+                .aggregates
+                .iter()
+                .any(|(var, call)| var.id == id && call.exprs().flat_map(Expr::columns).all(is_outer))
     }
 
     fn like(
