@@ -144,7 +144,10 @@ impl<'a> Reader<'a> {
             self.rest = rest;
             return Ok(Field { text, ends_row: false });
         }
-        self.line_breaks.check(self.rest)?;
+        // The last line break splits no row, and an editor or `echo` may have added it.
+        if !matches!(self.rest, b"\n" | b"\r\n") {
+            self.line_breaks.check(self.rest)?;
+        }
         if self.line_break() || self.rest.is_empty() {
             Ok(Field { text, ends_row: true })
         } else {

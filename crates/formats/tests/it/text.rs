@@ -88,6 +88,13 @@ fn csv_splits_a_row_at_a_stray_return() {
 }
 
 #[test]
+fn csv_line_breaks_that_split_no_row_may_differ() {
+    for sound in ["id\r1\r2\n", "id\r1\r2\r\n", "id,v\n\r1,\n\r2,\n\r"] {
+        assert_eq!(read(Csv, Type::Text, sound), "[1,null][2,null]");
+    }
+}
+
+#[test]
 fn a_bad_csv_row_is_named() {
     for (body, error) in [
         (&b"id,v\n1,1\n2,12345\n"[..], r#"row 2, column "v": numeric field overflow"#),

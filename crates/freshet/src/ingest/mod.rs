@@ -203,16 +203,18 @@ struct Cutter<R> {
     partial: Vec<u8>,
     row_ends: CsvRowEnds,
     line_breaks: CsvLineBreaks,
+    /// The last row's line break, until a further byte shows that it is not the text's last.
+    unchecked: Option<u8>,
     /// The last row ended in CR, so an LF that comes next is part of its line break.
     follows_return: bool,
 }
 
 impl<R: AsyncRead + Unpin> Cutter<R> {
     async fn new(input: R, format: Format, is_pipe: bool) -> Result<Self> {
-        let (input, (header, partial, row_ends, line_breaks)) =
+        let (input, (header, partial, row_ends, line_breaks, unchecked)) =
             (BufReader::with_capacity(256 * 1024, input), Default::default());
         let mut cutter =
-            Cutter { input, format, is_pipe, header, partial, row_ends, line_breaks, follows_return: false };
+            Cutter { input, format, is_pipe, header, partial, row_ends, line_breaks, unchecked, follows_return: false };
         if format == Format::Csv {
             if cutter.input.fill_buf().await?.starts_with(BYTE_ORDER_MARK) {
                 cutter.input.consume(BYTE_ORDER_MARK.len());
@@ -254,12 +256,13 @@ impl<R: AsyncRead + Unpin> Cutter<R> {
     /// Completes `partial`. It ends the row with LF, whichever line break the row had.
     async fn read_csv_row(&mut self) -> Result<()> {
         while let bytes @ [first, ..] = self.input.fill_buf().await? {
-            if std::mem::take(&mut self.follows_return) {
-                self.line_breaks.check(&[b'\r', *first]).map_err(anyhow::Error::msg)?;
-                if *first == b'\n' {
-                    self.input.consume(1);
-                    continue;
-                }
+            if std::mem::take(&mut self.follows_return) && *first == b'\n' {
+                self.unchecked = self.unchecked.and(Some(b'\n'));
+                self.input.consume(1);
+                continue;
+            }
+            if let Some(line_break) = self.unchecked.take() {
+                self.line_breaks.check(&[line_break, *first]).map_err(anyhow::Error::msg)?;
             }
             let Some(end) = self.row_ends.find(bytes) else {
                 let length = bytes.len();
@@ -269,8 +272,10 @@ impl<R: AsyncRead + Unpin> Cutter<R> {
                 continue;
             };
             self.partial.extend_from_slice(&bytes[..end]);
+            // A blank line is no row if there are several columns.
+            let is_row = !self.partial.is_empty() || !self.header.contains(&b',');
+            self.unchecked = is_row.then_some(bytes[end]);
             self.partial.push(b'\n');
-            self.line_breaks.check(&bytes[end..=end]).map_err(anyhow::Error::msg)?;
             self.follows_return = bytes[end] == b'\r';
             self.input.consume(end + 1);
             break;
@@ -311,6 +316,15 @@ mod tests {
         for step in [3, 4, 1000] {
             assert!(cut("v\nx\ry\nz\n", step).await.is_err() && cut("v\rx\r\ny\r", step).await.is_err());
             assert_eq!(cut("v\r\nx\ny\r", step).await.unwrap(), ["v\n", "x\n", "y\n"]);
+        }
+    }
+
+    #[tokio::test]
+    async fn csv_line_breaks_that_split_no_row_may_differ() {
+        for step in [3, 4, 1000] {
+            for sound in ["v\rx\ry\n", "v\rx\ry\r\n", "v,w\n\rx,\n\ry,\n\r"] {
+                assert!(cut(sound, step).await.is_ok(), "{sound:?}");
+            }
         }
     }
 

@@ -272,12 +272,13 @@ impl Binder<'_> {
         if left.len() == 1 {
             let mut items = rows.concat();
             let (value, mut alternatives) = (left.remove(0), Vec::new());
-            for item in self.context.take_unlisted(&value, &mut items) {
+            let fixed = items.iter().flat_map(Expr::columns).filter(|id| self.is_fixed(*id)).collect();
+            for item in self.context.take_unlisted(&value, &mut items, &fixed) {
                 alternatives.push(self.charge(binary("=", value.clone(), item)?)?);
             }
             if !items.is_empty() || alternatives.is_empty() {
-                self.context.convert_listed(&value, &mut items);
-                alternatives.push(scalar::in_list(value, items, |id| self.is_fixed(id))?);
+                self.context.convert_listed(&value, &mut items, &fixed);
+                alternatives.push(scalar::in_list(value, items, |id| fixed.contains(&id))?);
             }
             return Ok(or(alternatives));
         }

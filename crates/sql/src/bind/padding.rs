@@ -227,15 +227,16 @@ impl Context<'_> {
 
     /// Takes the items out of an `IN` list that must be compared one by one. Those are all but its constants, if a
     /// `char(n)` is among the values, since each pair then decides for itself whether trailing spaces count.
-    pub(super) fn take_unlisted(&self, value: &Expr, items: &mut Vec<Expr>) -> Vec<Expr> {
+    /// A constant reads only the `fixed` columns.
+    pub(super) fn take_unlisted(&self, value: &Expr, items: &mut Vec<Expr>, fixed: &Ids) -> Vec<Expr> {
         let is_padded = |value: &Expr| self.declared(value).is_some_and(|declared| declared.is_padded());
         let has_padded = is_padded(value) || items.iter().any(is_padded);
-        items.extract_if(.., |item| has_padded && !exprs::reads_only(item, &Ids::new())).collect()
+        items.extract_if(.., |item| has_padded && !exprs::reads_only(item, fixed)).collect()
     }
 
     /// Gives the constants of an `IN` list the type of the value that is looked for, if there are several.
-    pub(super) fn convert_listed(&self, value: &Expr, items: &mut [Expr]) {
-        let is_constant = |item: &Expr| item.ty == Type::Text && exprs::reads_only(item, &Ids::new());
+    pub(super) fn convert_listed(&self, value: &Expr, items: &mut [Expr], fixed: &Ids) {
+        let is_constant = |item: &Expr| item.ty == Type::Text && exprs::reads_only(item, fixed);
         let Some(wanted) = self.declared(value).filter(|_| items.iter().filter(|it| is_constant(it)).count() > 1)
         else {
             return;

@@ -10,13 +10,14 @@ use std::collections::BTreeMap;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use freshet_formats::write_value;
-use freshet_plan::{Table, Type, Value};
+use freshet_plan::{Column, Declared, Table, Type, Value};
 use freshet_protocol::work::Operation;
 use serde::Deserialize;
 use serde_json::Value as Json;
 use serde_json::value::RawValue;
 
 use super::avro::{decimal_text, temporal};
+use crate::source::postgres::values;
 
 /// Debezium's placeholder for a large (TOASTed) value that an update did not change.
 const UNAVAILABLE: &str = "__debezium_unavailable_value";
@@ -150,7 +151,11 @@ fn row(fields: &Fields, hints: &Hints, table: &Table, only_key: bool) -> Result<
         let (none, mut converted) = (Hint::default(), Vec::new());
         let is_kept = is_unavailable(json, column.ty);
         if !is_kept {
-            write(json, column.ty, hints.0.get(&column.name).unwrap_or(&none), &mut converted).map_err(in_column)?;
+            let hint = hints.0.get(&column.name).unwrap_or(&none);
+            write(json, column.ty, hint, &mut converted).map_err(in_column)?;
+            if is_key {
+                check_key(json, column, table.declared.get(&index), hint)?;
+            }
         }
         if is_kept {
             if is_key || index >= 64 {
@@ -203,6 +208,37 @@ fn write(json: &str, ty: Type, hint: &Hint, out: &mut Vec<u8>) -> Result<(), Str
         None => out.extend(json.bytes()),
     }
     Ok(())
+}
+
+/// Fails if the column would round or cut this value of a key. Two rows of the source could then become one.
+fn check_key(json: &str, column: &Column, declared: Option<&Declared>, hint: &Hint) -> Result<(), String> {
+    let Column { name, ty } = column;
+    if let Type::Array(element) = ty
+        && let Ok(items) = serde_json::from_str::<Vec<&RawValue>>(json)
+    {
+        let (column, none) = (Column { name: name.clone(), ty: element.ty() }, Hint::default());
+        let hint = hint.items.as_deref().unwrap_or(&none);
+        return items.iter().try_for_each(|item| check_key(item.get(), &column, declared, hint));
+    }
+    let text = match convert(json, *ty, hint)? {
+        Some((_, Type::Time | Type::Timestamp | Type::TimestampTz))
+            if hint.name.contains(".Nano") && json != "0" && !json.ends_with("000") =>
+        {
+            return Err(format!("column \"{name}\": the key {json} would lose its nanoseconds; declare it as BIGINT"));
+        }
+        Some((value, ty)) => freshet_scalar::print(&value, ty),
+        None if json == "null" => return Ok(()),
+        None => serde_json::from_str(json).unwrap_or_else(|_| json.to_owned()),
+    };
+    let text = match (ty, declared) {
+        // Debezium sends a `char(n)` with its padding, and nothing tells that from spaces that count.
+        (_, Some(Declared::Char(_))) => return Ok(()),
+        // It also writes a time as `04:00:00.500Z`.
+        (Type::Time, _) if text.contains('.') => text.trim_end_matches(['Z', '0']).trim_end_matches('.'),
+        (Type::Time, _) => text.trim_end_matches('Z'),
+        _ => &text,
+    };
+    values::check_key(text, column, declared, false)
 }
 
 /// Converts a value from Debezium's encoding. `None` if Freshet can read the JSON as it is.
@@ -260,5 +296,41 @@ fn bytes(text: &str) -> Result<Vec<u8>, String> {
         freshet_scalar::text::bytea(text).map_err(|error| error.to_string())
     } else {
         BASE64_STANDARD.decode(text).map_err(|_| "it is not base 64".to_owned())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_plan::Catalog;
+
+    use super::*;
+
+    #[test]
+    fn debezium_keys_merge_by_declaration() {
+        for (ty, name, exact, inexact) in [
+            ("timestamp(0)", "", "1799049600000000", "1799049600100000"),
+            ("timestamptz(1)", "", r#""2027-01-04T08:00:00.500000Z""#, r#""2027-01-04T08:00:00.510000Z""#),
+            ("timestamp", "io.debezium.time.NanoTimestamp", "1799049600000001000", "1799049600000001100"),
+            ("time(1)", "", r#""04:00:10.000Z""#, r#""04:00:10.010Z""#),
+            ("date", "", "20000", r#""2027-01-04T08:00:00Z""#),
+            ("varchar(2)", "", r#""a ""#, r#""a  ""#),
+            ("numeric(9, 1)", "", r#""1.50""#, r#"{"scale": 2, "value": "ZQ=="}"#),
+            ("numeric(9, 1)[]", "", "[1.5, null]", "[1.5, 1.51]"),
+            ("real", "", "1.0E-4", "16777217"),
+        ] {
+            let mut catalog = Catalog::default();
+            let statements = freshet_sql::parse(&format!("CREATE TABLE t (id {ty} PRIMARY KEY, v {ty})")).unwrap();
+            freshet_sql::define(&mut catalog, &statements).unwrap();
+            let table = catalog.tables.values().next().unwrap();
+            let hints = Hints([("id".to_owned(), Hint { name: name.to_owned(), ..Hint::default() })].into());
+            for (op, part) in [("c", "after"), ("d", "before")] {
+                let read = |id| {
+                    let event = format!(r#"{{"op": "{op}", "{part}": {{"id": {id}, "v": {inexact}}}}}"#);
+                    Reader::default().event(event.as_bytes(), Some(&hints), table).map(drop)
+                };
+                assert_eq!(read(exact), Ok(()), "{ty}");
+                assert!(read(inexact).is_err_and(|why| why.contains("the key")), "{inexact} as {ty}");
+            }
+        }
     }
 }

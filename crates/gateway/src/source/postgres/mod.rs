@@ -20,7 +20,7 @@ mod slot;
 mod staged;
 mod stream;
 mod tls;
-mod values;
+pub(super) mod values;
 mod wait;
 
 use std::collections::BTreeMap;

@@ -25,7 +25,7 @@ pub(super) fn without_padding(text: &str, ty: Type) -> String {
 /// then become one.
 ///
 /// If the key `is_textual` in PostgreSQL, `1.0` and `1.00` are two keys there. So only the form that is printed here passes.
-pub(super) fn check_key(
+pub(in crate::source) fn check_key(
     text: &str,
     column: &Column,
     declared: Option<&Declared>,
