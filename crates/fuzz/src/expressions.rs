@@ -19,7 +19,7 @@ use crate::postgres::{Refusal, Server, Session};
 /// Lines of `name: a ¦ b ¦ c`. Each `{name}` in an alternative stands for any alternative of that name. Braces
 /// that are meant as such are written `⦃` and `⦄`.
 const GRAMMAR: &str = include_str!("expressions.txt");
-const ZONES: [&str; 3] = ["Europe/Berlin", "America/New_York", "Asia/Kolkata"];
+const ZONES: [&str; 3] = ["Europe/Oslo", "America/New_York", "Asia/Kolkata"];
 
 pub(crate) fn query(rng: &mut SmallRng) -> String {
     format!("SELECT {}", expand("call", rng)).replace('⦃', "{").replace('⦄', "}")
@@ -49,9 +49,7 @@ pub fn run_in_sessions(campaign: &Campaign, server: &Server) -> anyhow::Result<R
             }
             _ => (sql.clone(), quoted_literal(&sql, rng)),
         };
-        // Editions of the time zone database differ about the years before 1970.
-        let is_old = ["1066", "1900"].iter().any(|year| sql.contains(year));
-        Call { zone: if is_old { "UTC" } else { ZONES.choose(rng).expect("there are zones") }, parameter, sql }
+        Call { zone: ZONES.choose(rng).expect("there are zones"), parameter, sql }
     })
 }
 
@@ -88,12 +86,18 @@ struct Call {
     parameter: Option<Range<usize>>,
 }
 
+/// Among the zones that come with PostgreSQL, as among ours, Oslo is a link to Berlin. Debian's server uses the system's
+/// zones instead, which give Oslo a history of its own before 1970.
+fn as_postgres_bundles_it(zone: &str) -> &str {
+    if zone == "Europe/Oslo" { "Europe/Berlin" } else { zone }
+}
+
 fn run_calls(campaign: &Campaign, server: &Server, generate: fn(&mut SmallRng) -> Call) -> anyhow::Result<Report> {
     campaign.run(|| {
         let mut session = server.connect()?;
         Ok(move |seed, tally: &mut Tally| {
             let call = generate(&mut SmallRng::seed_from_u64(seed));
-            session.query(&format!("SET timezone = '{}'", call.zone))?;
+            session.query(&format!("SET timezone = '{}'", as_postgres_bundles_it(call.zone)))?;
             tally.add("calls with a parameter", call.parameter.is_some().into());
             let difference = catch(|| compare(&call, &mut session, tally)).unwrap_or_else(Some);
             let Call { sql, zone, parameter } = call;

@@ -54,46 +54,65 @@ async fn a_statement_ends_at_its_time_limit_wherever_it_spends_the_time() {
     }
 }
 
+/// On it, a slow query does not make room for others by running out of time.
+async fn add_gateway_without_time_limit(cluster: &mut Cluster) -> usize {
+    cluster.add_gateway(|options| options.statement_timeout = Duration::from_secs(86_400)).await
+}
+
+/// Some of these queries are unanswered. Any others were refused, or gave up before they had a turn.
+fn assert_none_has_left_its_turn(sockets: &[TcpStream]) {
+    let status = |socket: &TcpStream| {
+        let mut line = [0; 12];
+        socket.try_read(&mut line).ok().map(|_| String::from_utf8_lossy(&line[9..]).into_owned())
+    };
+    let statuses = Vec::from_iter(sockets.iter().map(status));
+    assert!(statuses.contains(&None), "the scan has waited for them all");
+    assert!(statuses.iter().flatten().all(|status| status == "429" || status == "503"), "one has ended: {statuses:?}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn long_queries_take_all_turns() {
-    let cluster = Cluster::start("CREATE TABLE t (n INT PRIMARY KEY)").await;
+    let mut cluster = Cluster::start("CREATE TABLE t (n INT PRIMARY KEY)").await;
+    let gateway = add_gateway_without_time_limit(&mut cluster).await;
     let epoch = cluster.sql("INSERT INTO t VALUES (0)").await;
     let path = format!("/v1/sql?min_epoch={epoch}");
-    let scan = || cluster.post(0, &path, "text/plain", "TABLE t");
+    let scan = || cluster.post(gateway, &path, "text/plain", "TABLE t");
     assert_eq!(scan().await.1["rows"], json!([[0]]));
     let weak = Token { name: "weak".into(), subscribe: vec!["t".into()], ..Token::default() };
-    let token = &cluster.client(0).create_token(&weak).await.unwrap();
+    let token = &cluster.client(gateway).create_token(&weak).await.unwrap();
     // It is not valid, since a query would wait for a turn behind the slow ones, until those that wait have given up.
-    let small = || cluster.http.post(cluster.url(0, "/v1/sql")).bearer_auth(token).body("SELECT (");
+    let small = || cluster.http.post(cluster.url(gateway, "/v1/sql")).bearer_auth(token).body("SELECT (");
 
     let slow = "SELECT count(*) FROM t WHERE btrim(repeat('a', 1000000 + n), repeat('é', 500000) || 'a') = ''";
     let mut sockets = Vec::new();
     // The token's statements may still be on their way to their turns when it is first refused.
     for _ in 0..20 {
         while sockets.len() < 64 || small().send().await.unwrap().status() != 429 {
-            sockets.push(unread(&cluster, 0, "POST /v1/sql", token, slow).await);
+            sockets.push(unread(&cluster, gateway, "POST /v1/sql", token, slow).await);
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         assert_eq!(scan().await.0, 200);
     }
-    cluster.client(0).revoke_token("weak").await.unwrap();
+    assert_none_has_left_its_turn(&sockets);
+    cluster.client(gateway).revoke_token("weak").await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn two_tokens_take_all_turns() {
-    let cluster = Cluster::start("CREATE TABLE t (n INT PRIMARY KEY)").await;
+    let mut cluster = Cluster::start("CREATE TABLE t (n INT PRIMARY KEY)").await;
+    let gateway = add_gateway_without_time_limit(&mut cluster).await;
     let epoch = cluster.sql("INSERT INTO t VALUES (0)").await;
     let path = format!("/v1/sql?min_epoch={epoch}");
-    let scan = || cluster.post(0, &path, "text/plain", "TABLE t");
+    let scan = || cluster.post(gateway, &path, "text/plain", "TABLE t");
     assert_eq!(scan().await.1["rows"], json!([[0]]));
 
     let slow = "SELECT count(*) FROM t WHERE btrim(repeat('a', 1000000 + n), repeat('é', 500000) || 'a') = ''";
     let mut sockets = [Vec::new(), Vec::new()];
     for (name, sockets) in ["one", "two"].into_iter().zip(&mut sockets) {
         let weak = Token { name: name.into(), subscribe: vec!["t".into()], ..Token::default() };
-        let token = cluster.client(0).create_token(&weak).await.unwrap();
+        let token = cluster.client(gateway).create_token(&weak).await.unwrap();
         for _ in 0..=64 {
-            sockets.push(unread(&cluster, 0, "POST /v1/sql", &token, slow).await);
+            sockets.push(unread(&cluster, gateway, "POST /v1/sql", &token, slow).await);
         }
         // One is refused once all the others run.
         futures::future::select_all(sockets.iter_mut().map(|socket| Box::pin(status(socket)))).await;
@@ -103,7 +122,7 @@ async fn two_tokens_take_all_turns() {
         assert_eq!(scan().await.0, 200);
     }
     for name in ["one", "two"] {
-        cluster.client(0).revoke_token(name).await.unwrap();
+        cluster.client(gateway).revoke_token(name).await.unwrap();
     }
 }
 
