@@ -62,10 +62,7 @@ impl Step {
             Some(Step::Next(..) | Step::End(..)) => Ok(()),
             None if present.is_none()
                 || statements.iter().all(is_cure)
-                || catalog
-                    .script
-                    .iter()
-                    .all(|script| is_apart_from_script(catalog, &script.statements, statements)) =>
+                || catalog.script.iter().all(|script| is_apart_from_script(catalog, script, statements)) =>
             {
                 Ok(())
             }
@@ -99,11 +96,20 @@ impl Step {
     }
 }
 
-/// Whether the statements only create, and neither name nor read a table or view that the script names.
-fn is_apart_from_script(catalog: &Catalog, script: &[String], statements: &[Statement]) -> bool {
+/// Whether the statements only create, neither name nor read a table or view that the script names, and leave it its way back.
+fn is_apart_from_script(catalog: &Catalog, script: &Script, statements: &[Statement]) -> bool {
     let mut after = catalog.clone();
     if !statements.iter().all(Statement::only_creates) || freshet_sql::define_or_stage(&mut after, statements).is_err()
     {
+        return false;
+    }
+    // They may take a name that they do not spell, such as an index's, and that the undo must give back.
+    let undo = script.changes[..script.applied].last().and_then(|change| change.undo.as_ref());
+    let can_undo = |catalog: &Catalog| {
+        let define = |sql| freshet_sql::define(&mut catalog.clone(), &freshet_sql::parse(sql)?);
+        undo.is_none_or(|undo| define(&undo.sql).is_ok())
+    };
+    if !can_undo(&after) && can_undo(catalog) {
         return false;
     }
     let words: BTreeSet<_> = statements.iter().flat_map(Statement::words).collect();
@@ -117,7 +123,7 @@ fn is_apart_from_script(catalog: &Catalog, script: &[String], statements: &[Stat
     }
     let names: BTreeSet<_> = used.into_iter().map(|it| after.describe(it).0).collect();
     let is_apart = |statement: &Statement| statement.words().iter().all(|word| !names.contains(word.as_str()));
-    script.iter().all(|sql| freshet_sql::parse(sql).is_ok_and(|parsed| parsed.iter().all(is_apart)))
+    script.statements.iter().all(|sql| freshet_sql::parse(sql).is_ok_and(|parsed| parsed.iter().all(is_apart)))
 }
 
 impl Error {
@@ -339,8 +345,31 @@ mod tests {
         freshet_sql::define(&mut catalog, &parse(tables)).unwrap();
         let is_apart = |read| {
             let create = format!("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM {read}");
-            is_apart_from_script(&catalog, &["DROP TABLE x".to_owned()], &parse(&create))
+            let script = Script { statements: vec!["DROP TABLE x".to_owned()], ..Script::default() };
+            is_apart_from_script(&catalog, &script, &parse(&create))
         };
         assert_eq!(["x", "x_late", "of_x", "other"].map(is_apart), [false, false, false, true]);
+    }
+
+    #[test]
+    fn implied_name_halves_script_no_more_since_its_taker_waits_for_the_script() {
+        let parse = |sql: &str| freshet_sql::parse(sql).unwrap();
+        let watermarked = "CREATE TABLE x (at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 second')";
+        for (setup, renamed, create, is_apart) in [
+            (watermarked, "x", "CREATE TABLE x_late (n INT)", false),
+            ("CREATE TABLE x_late (n INT)", "x_late", watermarked, false),
+            ("CREATE TABLE u_b_idx (n INT)", "u_b_idx", "CREATE INDEX ON u (b)", false),
+            (watermarked, "x", "CREATE INDEX ON u (b)", true),
+        ] {
+            let mut before = Catalog::default();
+            freshet_sql::define(&mut before, &parse(&format!("CREATE TABLE u (a INT PRIMARY KEY, b INT); {setup}")))
+                .unwrap();
+            let (mut catalog, rename) = (before.clone(), format!("ALTER TABLE {renamed} RENAME TO y"));
+            freshet_sql::define(&mut catalog, &parse(&rename)).unwrap();
+            let undo = super::super::undo::between(&before, &catalog);
+            let changes = vec![freshet_plan::ScriptChange { statements: 0..1, undo }];
+            let script = Script { statements: vec![rename], changes, applied: 1, ..Script::default() };
+            assert_eq!(is_apart_from_script(&catalog, &script, &parse(create)), is_apart, "{renamed}, {create}");
+        }
     }
 }
