@@ -14,7 +14,7 @@ use freshet_plan::Catalog;
 use freshet_protocol::engine::{Halt, Layout, Step};
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
-use freshet_protocol::stop::{Culprit, StoppedTable, Trial};
+use freshet_protocol::stop::{Culprit, DROPPED, StoppedTable, Trial};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, ObjectKey, TableId, Timestamp, ViewId, ViewSet, Vnode};
@@ -93,9 +93,10 @@ impl Lane {
         self.first_vnodes = first_vnodes.into();
         self.state.restart(layout.checkpoint, keep, |vnode| owned[vnode.index()]);
         self.history.restart(layout.checkpoint, keep, &owned);
-        let has_new_stop = self.layout.as_ref().is_some_and(|old| layout.stopped.len() > old.stopped.len());
+        let stopped = culprits_among(&layout.stopped);
+        let has_new_stop = self.layout.as_ref().is_some_and(|old| stopped > culprits_among(&old.stopped));
         if has_new_stop && let (Some(limits), Some(newest)) = (&self.limits, self.flights.keys().next_back()) {
-            limits.note_delayed(*newest, layout.stopped.len());
+            limits.note_delayed(*newest, stopped);
         }
         self.flights.clear();
         self.stirred = true;
@@ -385,6 +386,11 @@ fn without_history(job: RunJob) -> RunJob {
     })
 }
 
+/// How many of these views were stopped for what they did. One that was only dropped has used up nobody's patience.
+fn culprits_among(stopped: &[Failure]) -> usize {
+    stopped.iter().filter(|stop| stop.code != DROPPED).count()
+}
+
 /// The bytes that an epoch may take, beside those that are held already.
 pub fn room_beside(held: u64, budget: u64) -> u64 {
     budget.saturating_sub(held).max(budget / OPEN_SHARE_MIN)
@@ -406,5 +412,16 @@ impl From<OverBudget> for Stop {
 impl From<freshet_rows::Malformed> for Stop {
     fn from(error: freshet_rows::Malformed) -> Self {
         Stop::Malformed(error.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runaway_and_drop_stop_slow_neighbour_no_more_since_a_dropped_view_is_no_culprit() {
+        let stopped = [Failure::out_of_memory(ViewId(1)), Failure::stopped(ViewId(2), DROPPED, "it was dropped")];
+        assert_eq!(culprits_among(&stopped), 1);
     }
 }
