@@ -328,6 +328,19 @@ async fn original_overtakes_restored_cluster() {
 }
 
 #[tokio::test]
+async fn a_restore_leaves_a_gap_before_any_coordinator_starts() {
+    let mut writer = Writer::over(in_memory()).await;
+    writer.seal(1).await;
+    let (now, mut original) = (writer.ledger.sealed().time, writer.ledger.clone());
+    original.begin_new_cluster(now);
+    let mut copy = original.clone();
+    copy.begin_new_cluster(now);
+    original.apply(&writer.entry(vec![original.skip(now + Duration::from_secs(10 * 24 * 3600)).unwrap()]));
+    let held = original.numbering.public(original.sealed().epoch.next());
+    assert!(held < copy.numbering.public(copy.sealed().epoch) && copy.numbering.epoch(held).is_err());
+}
+
+#[tokio::test]
 async fn history_outgrows_coordinator() {
     const CANDIDATES: usize = 200;
     let mut writer = Writer::over(in_memory()).await;
