@@ -13,3 +13,4 @@ The gateway's test of [1543](1543-one-token-took-all-turns-and-seats.md) had los
 The slow queries now have no time limit that could make room for the scan, and neither have those of `two_tokens_take_all_turns`.
 
 **What still stands.** With a token's share of the turns and the spare turns both taken out, this test still passed, in 3 s. So it does not guard the fix, and we have not found out why.
+The unit test `long_queries_take_all_turns_never_since_a_token_gets_half` in `gateway/src/access/mod.rs` guards the share itself.

@@ -470,4 +470,18 @@ mod tests {
         assert_eq!(["a", "b", "c"].map(open_all).map(|open| open.len()), [4, 2, 0]);
         assert_eq!(open_all("c").len(), 4);
     }
+
+    #[test]
+    fn long_queries_take_all_turns_never_since_a_token_gets_half() {
+        let token = Token { digest: digest("role"), rights: Rights::default(), expires: None };
+        let mut version = Version::default();
+        version.catalog =
+            Catalog { version: CatalogVersion(1), tokens: [("role".into(), token)].into(), ..Catalog::default() };
+        let bearer = Access::new(None, None, 1 << 30).find(&version, Some(&digest("role"))).unwrap();
+        let quota = bearer.quota("a");
+        let _connection = quota.connections.clone().try_acquire_owned().unwrap();
+        let grant = Grant { bearer: Some(bearer), seat: Some(Seat { quota, _connection }.into()), claims: None };
+        let turns = (0..QUERIES_MAX).map_while(|_| futures::FutureExt::now_or_never(grant.wait_for_turn()));
+        assert_eq!(Vec::from_iter(turns).len(), QUERIES_MAX / 2);
+    }
 }
