@@ -398,6 +398,9 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1407](1407-a-view-of-late-rows-halved-a-script.md) A view of late rows halved a script
 - [1408](1408-threads-that-flush-while-they-swap.md) Threads that flush while they swap
 - [1409](1409-a-view-was-stopped-just-before-its-relief.md) A view was stopped just before its relief
+- [1410](1410-an-implied-name-halved-a-script.md) A name that nobody spelled halved a script
+- [1411](1411-a-drop-counted-as-a-runaway.md) A dropped view counted as a second runaway
+- [1412](1412-a-drop-in-a-replay-stopped-a-sharer.md) A DROP during a replay stops a newer view
 - [1420](1420-an-understated-end.md) A Kafka partition was taken for truncated when it was not
 - [1421](1421-a-kafka-client-of-our-own.md) A Kafka client of our own
 - [1422](1422-a-damaged-replication-stream.md) A damaged replication stream
@@ -408,6 +411,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1427](1427-a-revoked-token-kept-reading.md) A revoked token kept reading
 - [1428](1428-bad-records-escaped-a-policy.md) Bad records escaped their table's policy
 - [1429](1429-an-object-was-replaced-during-a-load.md) An object was replaced during a load
+- [1430](1430-live-queries-wait-for-memory.md) Live queries waited for memory that only they could free
 - [1440](1440-the-remaining-errors-that-nobody-asked-for.md) The remaining errors that nobody asked for
 - [1441](1441-a-regular-expression-takes-the-longest-match.md) A regular expression takes the longest match
 - [1442](1442-declared-lengths-and-places.md) Declared lengths and places
@@ -442,6 +446,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1510](1510-a-leave-without-the-store.md) A worker never left while the store was away
 - [1511](1511-a-query-waited-for-a-stuck-pool.md) A query waited for a stuck pool that its view had left
 - [1512](1512-a-stuck-thread-for-lookups.md) A stuck thread for lookups left queries by key unanswered
+- [1513](1513-more-lists-with-a-real.md) More lists with a `real`
+- [1514](1514-a-stuck-lookup-lost-its-epoch.md) A lookup that waited for a stuck thread lost its epoch
 - [1520](1520-a-backfill-for-each-pool.md) Each pool has a backfill of its own
 - [1521](1521-acknowledgements-keep-the-workers-pace.md) In a flood, acknowledgements keep the workers' pace
 - [1522](1522-a-slow-workers-heirs-share-each-epoch.md) A slow worker's heirs share each costly epoch
@@ -471,5 +477,10 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1563](1563-a-drop-frees-nothing-without-the-reserve.md) A DROP frees nothing once others have taken the store's reserve
 - [1564](1564-an-original-overtook-its-restored-copy.md) An original's epochs overtook those of its restored copy
 - [1565](1565-a-drop-restarts-a-slow-epoch.md) A DROP restarts a slow epoch
+- [1566](1566-two-tests-that-had-become-less-strict.md) Two tests that had become less strict
+- [1580](1580-declared-places-merged-debeziums-keys.md) Narrow types merged Debezium's keys
+- [1581](1581-harmless-line-breaks-were-refused.md) Harmless line breaks were refused in CSV
+- [1582](1582-a-char-missed-a-listed-subquery.md) A `char(n)` missed a subquery in a list
 - [1600](1600-a-test-subscribed-before-its-rows-were-visible.md) A test subscribed before its rows were visible
 - [1601](1601-a-long-name-and-an-empty-array.md) A long `name` and an empty `jsonb` array
+- [1602](1602-a-test-wrote-to-a-busy-pool.md) A test wrote to a pool that was still busy with its set-up

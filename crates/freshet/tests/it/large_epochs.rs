@@ -274,6 +274,10 @@ async fn relay_beside_lagging_pool_is_cut() {
     let made = client.sql(ddl).await.unwrap().epoch;
     let mut beside = Reader::new(Subscription::new(client.clone(), &["beside"]));
     beside.reach(made).await.unwrap();
+    // Writes may be refused for as long as the default pool is busy with the wide rows.
+    while client.status().await.unwrap().checkpoint_epoch < made {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 
     // The default pool can read only the epochs since its checkpoint before last.
     cluster.pause(&lagging).unwrap();
