@@ -2,14 +2,16 @@
 """Bugs that take a real company's number of views: Courier's 1,200. Needs numpy and pyarrow, for its generator."""
 
 import io
+import json
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
 import pyarrow.parquet
 
-from rig import Cluster, bug, main, spawn, until
+from rig import Cluster, bug, main, options, spawn, until
 
 COURIER = Path(__file__).resolve().parents[2] / "workloads" / "courier"
 EDITS = [f"UPDATE {table} SET {column} = md5({column})"
@@ -104,6 +106,18 @@ def replan_wedges():
 def edit_during_replan_wedges():
     """Edits of the cities during an automatic replan stop all results of a two-worker cluster."""
     return replanned(2, rounds=5)
+
+
+@bug
+def small_worker_falls_behind(memory="64MiB"):  # Control: "4GiB".
+    """P36. A worker whose state is far larger than its memory shows results seconds late, at a rate that takes half a core otherwise."""
+    with tempfile.TemporaryDirectory() as folder:
+        courier("generate.py", "--seed=52711", "--events=150000", f"--out={folder}")
+        report = Path(folder) / "report.json"
+        flags = f"--spawn --workers=1 --worker-memory={memory} --rate=5000 --subscribers=10 --verify-views=0"
+        subprocess.run([options.bin, "bench", *flags.split(), f"--workload={folder}", f"--json={report}"], capture_output=True)
+        lag_ms = json.loads(report.read_text())["freshness"]["p99"]
+        return lag_ms > 2000, f"99% of the results took up to {lag_ms} ms"
 
 
 if __name__ == "__main__":
