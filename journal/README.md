@@ -485,3 +485,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1601](1601-a-long-name-and-an-empty-array.md) A long `name` and an empty `jsonb` array
 - [1602](1602-a-test-wrote-to-a-busy-pool.md) A test wrote to a pool that was still busy with its set-up
 - [1603](1603-a-small-worker-falls-behind.md) A small worker falls behind
+- [1604](1604-a-resent-create-did-not-wait.md) A `CREATE` that was sent again did not wait for its backfill

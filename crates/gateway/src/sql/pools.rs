@@ -210,11 +210,12 @@ impl Gateway {
         }
         let mut epoch = newest.since;
         for replica in views.iter().flat_map(|view| newest.catalog.serving_replicas(*view)) {
-            if self
-                .delivery
-                .visible_in(&replica.pool)
-                .is_some_and(|visible| visible.ready_in(&replica.pool) < replica.since)
-            {
+            // A gateway that has just started has no visible epoch yet, so it goes by what the pool has computed.
+            let reached = self.delivery.visible_in(&replica.pool).or_else(|| {
+                let cluster = self.uplink.cluster();
+                cluster.at_or_after(cluster.computed_epoch(&replica.pool)?)
+            });
+            if reached.is_some_and(|reached| reached.ready_in(&replica.pool) < replica.since) {
                 epoch = epoch.max(self.built_in(&[replica.pool], replica.since).await);
             }
         }

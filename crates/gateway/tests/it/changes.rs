@@ -314,3 +314,19 @@ async fn undone_rename_leaves_its_name_no_more() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resent_create_waits_for_its_backfill_on_a_new_gateway() {
+    let ddl = "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100000)";
+    let mut cluster = Cluster::start(ddl).await;
+    cluster.workers.iter().for_each(|worker| worker.abort());
+    let create = "CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT sum(k) FROM t";
+    let first = cluster.client(0);
+    tokio::spawn(async move { first.sql(create).await });
+    while cluster.get(0, "/v1/catalog").await.1["views"][0].is_null() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    cluster.add_gateway(|_| {}).await;
+    let again = tokio::time::timeout(Duration::from_secs(2), cluster.post(2, "/v1/sql", "text/plain", create)).await;
+    assert!(!matches!(again, Ok((200, _))), "no worker can have built the view: {again:?}");
+}
