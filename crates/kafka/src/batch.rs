@@ -35,7 +35,6 @@ pub struct Record {
     pub offset: u64,
     /// The time that Kafka keeps with the record, in milliseconds.
     pub timestamp: i64,
-    /// The key, which is kept only if there is no value.
     pub key: Option<Vec<u8>>,
     /// A record without a value is a tombstone, which deletes the row of its key.
     pub value: Option<Vec<u8>>,
@@ -43,8 +42,7 @@ pub struct Record {
 
 impl Record {
     fn new(offset: u64, timestamp: i64, key: Option<&[u8]>, value: Option<&[u8]>) -> Record {
-        let key = key.filter(|_| value.is_none()).map(<[u8]>::to_vec);
-        Record { offset, timestamp, key, value: value.map(<[u8]>::to_vec) }
+        Record { offset, timestamp, key: key.map(<[u8]>::to_vec), value: value.map(<[u8]>::to_vec) }
     }
 
     /// The value, or else the key.
@@ -54,7 +52,7 @@ impl Record {
 
     /// The memory that it takes.
     pub fn size(&self) -> usize {
-        size_of::<Record>() + self.bytes().map_or(0, <[u8]>::len)
+        size_of::<Record>() + self.key.iter().chain(&self.value).map(Vec::len).sum::<usize>()
     }
 }
 

@@ -58,6 +58,9 @@ pub struct KafkaSource {
     pub registry: Option<SchemaRegistry>,
     /// Whether each value is a Debezium change event rather than a row.
     pub debezium: bool,
+    /// For Debezium's events, the position of a `bigint` column without a name. Each row records in it how its key is
+    /// spelled in the source, so that two rows there can't become one here.
+    pub spelling: Option<usize>,
     /// The dead-letter table, for records that can't be decoded as rows. See [`KafkaSource::errors_table`].
     pub errors: TableId,
 }

@@ -149,3 +149,39 @@ async fn debezium_arrays_not_converted() {
     let rows = json!([["{\"1970-01-01 00:00:01.5\",NULL}", "1", "{-12.34}", "{2024-02-03}", "\\x00ff"]]);
     until_debezium_gives(columns, &[event], query, rows).await;
 }
+
+/// The rows themselves must remember their spellings, since other batches and other gateways meet the second one.
+#[tokio::test(flavor = "multi_thread")]
+async fn debezium_keys_merge_by_spelling() {
+    // The first key can be looked up, and the second can only be scanned for.
+    let kinds = [("padded", "CHAR(3)", ["1", "1  "]), ("scanned", "JSONB", ["1.0", "1"])];
+    let brokers = kinds.map(|_| Mock::start(2));
+    let (_directory, mut cluster) = cluster(|layout| layout).await;
+    let send = async |at: usize, events: &[(i32, &str, usize, i32)]| {
+        let record = |&(partition, op, spelling, n): &(i32, &str, usize, i32)| {
+            let row = json!({"shop": 7, "id": kinds[at].2[spelling], "n": n});
+            (partition, String::new(), Some(json!({"op": op, "before": row, "after": row}).to_string()))
+        };
+        Producer::new(brokers[at].address(), &[]).send(events.iter().map(record)).await;
+    };
+    for (at, (table, ty, _)) in kinds.iter().enumerate() {
+        let options =
+            format!("kafka_brokers = '{}', kafka_topic = 'events', envelope = 'debezium'", brokers[at].address());
+        let columns = format!("shop INT, id {ty}, n INT, PRIMARY KEY (shop, id)");
+        cluster.client().sql(&format!("CREATE TABLE {table} ({columns}) WITH ({options})")).await.unwrap();
+        send(at, &[(0, "c", 0, 1)]).await;
+        until_rows(&cluster, &format!("SELECT n FROM {table}"), json!([[1]])).await;
+        cluster.client().sql(&format!("UPDATE {table} SET n = 2")).await.unwrap();
+    }
+    cluster.kill("g1").unwrap();
+    cluster.restart("g1").unwrap();
+    for (at, (table, ..)) in kinds.iter().enumerate() {
+        let query = format!("SELECT n, (SELECT count(*) FROM {table}_errors) FROM {table}");
+        send(at, &[(1, "c", 1, 3), (1, "d", 1, 3)]).await;
+        until_rows(&cluster, &query, json!([[2, 2]])).await;
+        send(at, &[(0, "u", 0, 4)]).await;
+        until_rows(&cluster, &query, json!([[4, 2]])).await;
+        send(at, &[(0, "d", 0, 4), (0, "c", 1, 5)]).await;
+        until_rows(&cluster, &query, json!([[5, 2]])).await;
+    }
+}

@@ -77,6 +77,11 @@ fn unpack(batches: Vec<u8>, aborted: &[(i64, i64)], from: u64) -> Result<Vec<Ite
 }
 
 fn record(offset: u64, timestamp: i64, value: &[u8]) -> Item {
+    Item::Record(Record::new(offset, timestamp, Some(value), Some(value)))
+}
+
+/// A record of [`old_message`], which has no key.
+fn keyless(offset: u64, timestamp: i64, value: &[u8]) -> Item {
     Item::Record(Record::new(offset, timestamp, None, Some(value)))
 }
 
@@ -124,7 +129,7 @@ fn old_formats_are_read() {
     let batches = [old_message(1, 0, 0, b"a"), wrapped(3, 0, [2, 3]), wrapped(8, 1, [0, 2])].concat();
     assert_eq!(
         unpack(batches, &[], 1).unwrap(),
-        [record(1, -1, b"a"), record(2, -1, b"x"), record(3, -1, b"y"), record(6, 7, b"x"), record(8, 7, b"y")]
+        [keyless(1, -1, b"a"), keyless(2, -1, b"x"), keyless(3, -1, b"y"), keyless(6, 7, b"x"), keyless(8, 7, b"y")]
     );
 }
 
@@ -133,7 +138,7 @@ fn kafka_old_lz4_is_not_read() {
     let inner = old_message(4, 0, 0, b"x");
     let mut frame = Writer::default();
     frame.put(b"\x04\x22\x4d\x18\x60\x40\x1a").put((inner.len() as u32 | 1 << 31).to_le_bytes()).put(inner).int(0);
-    assert_eq!(unpack(old_message(4, 0, 3, &frame.bytes), &[], 0).unwrap(), [record(4, -1, b"x")]);
+    assert_eq!(unpack(old_message(4, 0, 3, &frame.bytes), &[], 0).unwrap(), [keyless(4, -1, b"x")]);
 }
 
 #[test]
@@ -174,7 +179,7 @@ fn kafka_skips_trailing_bytes() {
     assert!(with_tail(&[&[0], second].concat()).is_err());
 
     let frames = [0, 1].map(|offset| compress(3, &old_message(offset, 1, 0, b"x"))).concat();
-    assert_eq!(unpack(old_message(1, 1, 3, &frames), &[], 0).unwrap(), [record(0, 7, b"x"), record(1, 7, b"x")]);
+    assert_eq!(unpack(old_message(1, 1, 3, &frames), &[], 0).unwrap(), [keyless(0, 7, b"x"), keyless(1, 7, b"x")]);
 }
 
 #[test]

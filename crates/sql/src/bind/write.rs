@@ -1,6 +1,8 @@
 //! `INSERT`, `UPDATE` and `DELETE`, each as the query for the batch that it ingests.
 
-use freshet_plan::{Comparison, Declared, Expr, JoinKind, Op, Relation, SortKey, Table, TopN};
+use freshet_plan::{
+    Comparison, Declared, Expr, JoinKind, KafkaSource, Op, Relation, SortKey, Table, TableSource, TopN,
+};
 use freshet_protocol::TableId;
 use freshet_scalar as scalar;
 use sqlparser::ast::{
@@ -187,6 +189,10 @@ impl<'a> Binder<'a> {
         let mut row: Vec<Expr> = table.columns.iter().map(|column| null(column.ty)).collect();
         for ((at, _), column) in table.live_columns().zip(&scope.columns) {
             row[at] = column.var.expr();
+        }
+        if let Some(TableSource::Kafka(KafkaSource { spelling: Some(at), .. })) = self.context.catalog.sources.get(&id)
+        {
+            row[*at] = rel.columns()[*at].expr();
         }
         self.within(scope, |binder| {
             let mut rel = binder.filter(rel, condition)?;

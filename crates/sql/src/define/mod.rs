@@ -166,13 +166,13 @@ impl<'a> Definer<'a> {
         if create.if_not_exists && self.is_taken(&create.name) {
             return Ok(false);
         }
-        let table = table::table(create)?;
+        let mut table = table::table(create)?;
         self.claim(&table.name)?;
         if table.watermark.is_some() {
             self.claim(&format!("{}{LATE_SUFFIX}", table.name))?;
         }
         let id = TableId(self.next_id());
-        if let Some(source) = source::source(&create.options, &table, self.catalog, self.catalog.next_id)? {
+        if let Some(source) = source::source(&create.options, &mut table, self.catalog, self.catalog.next_id)? {
             self.next_id();
             if let TableSource::Kafka(kafka) = &source {
                 let errors = KafkaSource::errors_table(&table.name);

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{Catalog, KafkaSource, PostgresDatabase, PostgresSource, SchemaRegistry, Table, TableSource, Value};
+use freshet_plan::{
+    Catalog, Column, KafkaSource, PostgresDatabase, PostgresSource, SchemaRegistry, Table, TableSource, Type, Value,
+};
 use freshet_protocol::TableId;
 use percent_encoding::percent_decode_str;
 use sqlparser::ast::SqlOption;
@@ -55,8 +57,9 @@ pub fn is_source_option(option: &SqlOption) -> bool {
 }
 
 /// The source that a table's options describe, if any. `number` is an unused id, which a Kafka source takes for its
-/// dead-letter table, and a PostgreSQL source for its replication slot.
-pub fn source(options: &[SqlOption], table: &Table, catalog: &Catalog, number: u32) -> Result<Option<TableSource>> {
+/// dead-letter table, and a PostgreSQL source for its replication slot. The source may add a column of its own to the
+/// table.
+pub fn source(options: &[SqlOption], table: &mut Table, catalog: &Catalog, number: u32) -> Result<Option<TableSource>> {
     let options = read_options(options)?;
     if options.is_empty() {
         Ok(None)
@@ -96,7 +99,7 @@ fn read_options(options: &[SqlOption]) -> Result<Options> {
     Ok(read)
 }
 
-fn kafka(mut options: Options, table: &Table, errors: TableId) -> Result<KafkaSource> {
+fn kafka(mut options: Options, table: &mut Table, errors: TableId) -> Result<KafkaSource> {
     let of_client = OPTIONS.iter().filter(|(_, setting, _)| !setting.is_empty());
     let mut settings: BTreeMap<_, _> =
         of_client.filter_map(|(name, setting, _)| Some(((*setting).to_owned(), options.remove(name)?))).collect();
@@ -116,7 +119,9 @@ fn kafka(mut options: Options, table: &Table, errors: TableId) -> Result<KafkaSo
     INVALID.unless(is_avro == registry.is_some(), "format = 'avro' and schema_registry go together")?;
     let debezium = options.get("envelope").is_some_and(|envelope| envelope == "debezium");
     INVALID.unless(!debezium || table.key.is_some(), "a table of Debezium's changes needs a PRIMARY KEY")?;
-    Ok(KafkaSource { topic, settings, secrets, registry, debezium, errors })
+    let spelling = debezium.then_some(table.columns.len());
+    table.columns.extend(spelling.map(|_| Column { name: String::new(), ty: Type::Int8 }));
+    Ok(KafkaSource { topic, settings, secrets, registry, debezium, spelling, errors })
 }
 
 fn registry(options: &mut Options) -> Result<Option<SchemaRegistry>> {

@@ -17,10 +17,14 @@ use serde_json::Value as Json;
 use serde_json::value::RawValue;
 
 use super::avro::{decimal_text, temporal};
+use super::spelling::{self, Spelling, USUAL};
 use crate::source::postgres::values;
 
 /// Debezium's placeholder for a large (TOASTed) value that an update did not change.
 const UNAVAILABLE: &str = "__debezium_unavailable_value";
+/// Its bytes, in base 64 and in hexadecimal.
+const UNAVAILABLE_BYTES: [&str; 2] =
+    ["X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "5f5f646562657a69756d5f756e617661696c61626c655f76616c7565"];
 /// The same placeholder, in a column that is an array of UUIDs.
 const UNAVAILABLE_UUIDS: &str = r#"["b68a35a7-17ad-35b3-af2a-ae46edb4545a"]"#;
 /// Without a schema, a timestamp below this is taken for milliseconds (up to the year 5138) and any other for
@@ -88,6 +92,35 @@ fn fields_of(schema: &Json) -> impl Iterator<Item = &Json> {
     schema["fields"].as_array().into_iter().flatten()
 }
 
+/// What an event or a tombstone does to a row.
+pub(super) struct Change {
+    pub operation: Operation,
+    /// A JSON object that Freshet reads.
+    pub row: Vec<u8>,
+    spelling: Spelling,
+    /// Whether it is an update whose old row has another key.
+    changes_key: bool,
+}
+
+impl Change {
+    /// The key's spelling, with the fields of the record's key that are not in the table's key.
+    ///
+    /// Debezium sends a change of the record's key as a delete and an insert. So if that has all of the table's key,
+    /// another key in an update's old row is only a filler. Otherwise this fails, since the old row would stay.
+    pub fn spelling(&self, record_key: &[u8], table: &Table) -> Result<Spelling, String> {
+        let fields = without_schema(record_key).map(|(fields, _)| fields).unwrap_or_default();
+        if self.changes_key && !key_names(table).all(|name| fields.contains_key(name)) {
+            return Err("an update changes the table's key, which is not the record's key".to_owned());
+        }
+        let others = fields.iter().filter(|(name, _)| !key_names(table).any(|known| known == *name));
+        Ok(others.fold(self.spelling, |spelling, (_, value)| spelling::extend(spelling, usize::MAX, value.get())))
+    }
+}
+
+fn key_names(table: &Table) -> impl Iterator<Item = &str> {
+    table.key.iter().flatten().map(|at| &*table.columns[*at].name)
+}
+
 /// Reads the events or keys of one partition.
 #[derive(Default)]
 pub(super) struct Reader {
@@ -97,8 +130,8 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    /// An event's operation, and its row as a JSON object that Freshet reads. `hints` are those of an Avro schema.
-    pub fn event(&mut self, json: &[u8], hints: Option<&Hints>, table: &Table) -> Result<(Operation, Vec<u8>), String> {
+    /// Reads an event. `hints` are those of an Avro schema.
+    pub fn event(&mut self, json: &[u8], hints: Option<&Hints>, table: &Table) -> Result<Change, String> {
         let none = Hints::default();
         let (event, connect) = self.payload(json)?;
         let hints = hints.or(connect).unwrap_or(&none);
@@ -107,54 +140,78 @@ impl Reader {
             fields.ok_or_else(|| format!("the event has no row in \"{name}\""))
         };
         match event.get("op").map(|op| op.get()) {
-            Some(r#""d""#) => Ok((Operation::Delete, row(&part("before")?, hints, table, true)?.0)),
-            Some(op @ (r#""c""# | r#""r""# | r#""u""#)) => match row(&part("after")?, hints, table, false)? {
-                (row, 0) => Ok((Operation::Insert, row)),
-                (row, kept) if op == r#""u""# => Ok((Operation::Update { kept }, row)),
-                _ => Err("a new row lacks a large value; set the table's REPLICA IDENTITY to FULL".to_owned()),
-            },
+            Some(r#""d""#) => row(&part("before")?, hints, table, true),
+            Some(op @ (r#""c""# | r#""r""# | r#""u""#)) => {
+                let after = part("after")?;
+                let change = row(&after, hints, table, false)?;
+                if op == r#""u""# {
+                    let before = part("before").unwrap_or_default();
+                    let differs = |name| {
+                        let [old, new] = [&before, &after].map(|row| row.get(name).map_or("null", |it| it.get()));
+                        old != "null" && old != new
+                    };
+                    Ok(Change { changes_key: key_names(table).any(differs), ..change })
+                } else if change.operation == Operation::Insert {
+                    Ok(change)
+                } else {
+                    Err("a new row lacks a large value; set the table's REPLICA IDENTITY to FULL".to_owned())
+                }
+            }
             Some(other) => Err(format!("an event whose op is {other} can't be applied")),
             None => Err("it is not one of Debezium's events, since it has no \"op\"".to_owned()),
         }
     }
 
-    /// The key of a tombstone (a record without a value), as a JSON object that Freshet reads.
-    pub fn key(&mut self, json: &[u8], hints: Option<&Hints>, table: &Table) -> Result<Vec<u8>, String> {
+    /// Reads the key of a tombstone (a record without a value).
+    pub fn key(&mut self, json: &[u8], hints: Option<&Hints>, table: &Table) -> Result<Change, String> {
         let (key, connect) = self.payload(json)?;
-        Ok(row(&key, hints.or(connect).unwrap_or(&Hints::default()), table, true)?.0)
+        row(&key, hints.or(connect).unwrap_or(&Hints::default()), table, true)
     }
 
     fn payload<'a>(&mut self, json: &'a [u8]) -> Result<(Fields<'a>, Option<&Hints>), String> {
-        let object = |json| serde_json::from_slice::<Fields>(json).map_err(|_| "it is not a JSON object".to_owned());
-        let outer = object(json)?;
-        let (2, Some(schema), Some(payload)) = (outer.len(), outer.get("schema"), outer.get("payload")) else {
-            return Ok((outer, None));
-        };
+        let (payload, schema) = without_schema(json)?;
+        let Some(schema) = schema else { return Ok((payload, None)) };
         if self.connect.0 != schema.get() {
             let parsed = serde_json::from_str(schema.get()).unwrap_or_default();
             self.connect = (schema.get().to_owned(), Hints::of_connect(&parsed));
         }
-        Ok((object(payload.get().as_bytes())?, Some(&self.connect.1)))
+        Ok((payload, Some(&self.connect.1)))
     }
 }
 
-/// Converts a row to JSON that Freshet reads. Columns whose values are unavailable are left out, and returned as a bit
-/// mask.
-fn row(fields: &Fields, hints: &Hints, table: &Table, only_key: bool) -> Result<(Vec<u8>, u64), String> {
-    let (mut out, mut kept) = (vec![b'{'], 0);
-    for (index, column) in table.columns.iter().enumerate() {
+/// The fields of an event or a key, and Kafka Connect's schema if that is around them.
+fn without_schema(json: &[u8]) -> Result<(Fields<'_>, Option<&RawValue>), String> {
+    let object = |json| serde_json::from_slice::<Fields>(json).map_err(|_| "it is not a JSON object".to_owned());
+    let outer = object(json)?;
+    match (outer.len(), outer.get("schema"), outer.get("payload")) {
+        (2, Some(schema), Some(payload)) => Ok((object(payload.get().as_bytes())?, Some(*schema))),
+        _ => Ok((outer, None)),
+    }
+}
+
+/// Converts a row to JSON that Freshet reads. Columns whose values are unavailable are left out, which makes it an
+/// update. A delete has only the key.
+fn row(fields: &Fields, hints: &Hints, table: &Table, is_delete: bool) -> Result<Change, String> {
+    let (mut out, mut kept, mut spelling) = (vec![b'{'], 0, None);
+    for (index, column) in table.live_columns() {
         let is_key = table.key.as_ref().is_some_and(|key| key.contains(&index));
-        let Some(json) = fields.get(&*column.name).map(|value| value.get()).filter(|_| is_key || !only_key) else {
+        let Some(json) = fields.get(&*column.name).map(|value| value.get()).filter(|_| is_key || !is_delete) else {
             continue;
         };
         let in_column = |why| format!("column \"{}\": {why}", column.name);
         let (none, mut converted) = (Hint::default(), Vec::new());
-        let is_kept = is_unavailable(json, column.ty);
+        let hint = hints.0.get(&column.name).unwrap_or(&none);
+        let is_kept = is_unavailable(json, hint);
         if !is_kept {
-            let hint = hints.0.get(&column.name).unwrap_or(&none);
             write(json, column.ty, hint, &mut converted).map_err(in_column)?;
             if is_key {
-                check_key(json, column, table.declared.get(&index), hint)?;
+                let declared = table.declared.get(&index);
+                check_key(json, column, declared, hint)?;
+                spelling = match is_usual(json, column.ty, declared, hint) {
+                    None => spelling,
+                    Some(true) => spelling.or(USUAL),
+                    Some(false) => spelling::extend(spelling, index, json),
+                };
             }
         }
         if is_kept {
@@ -172,19 +229,63 @@ fn row(fields: &Fields, hints: &Hints, table: &Table, only_key: bool) -> Result<
         out.extend(converted);
     }
     out.push(b'}');
-    Ok((out, kept))
+    let operation = match kept {
+        _ if is_delete => Operation::Delete,
+        0 => Operation::Insert,
+        _ => Operation::Update { kept },
+    };
+    Ok(Change { operation, row: out, spelling, changes_key: false })
 }
 
-/// The placeholder is a string or its bytes, an array of one of those, an array of its bytes as integers, or
-/// [`UNAVAILABLE_UUIDS`].
-fn is_unavailable(json: &str, ty: Type) -> bool {
-    let has_its_bytes = || serde_json::from_str::<Vec<u8>>(json).is_ok_and(|bytes| bytes == UNAVAILABLE.as_bytes());
+/// Whether a value of a key is in the one spelling that is usual for all values that equal it. `None` if no two keys of
+/// the source can have this encoding of one value.
+fn is_usual(json: &str, ty: Type, declared: Option<&Declared>, hint: &Hint) -> Option<bool> {
+    if let Type::Array(element) = ty
+        && let Ok(items) = serde_json::from_str::<Vec<&RawValue>>(json)
+    {
+        let none = Hint::default();
+        let hint = hint.items.as_deref().unwrap_or(&none);
+        return items.iter().filter_map(|item| is_usual(item.get(), element.ty(), declared, hint)).min();
+    }
+    let Ok(text) = serde_json::from_str::<String>(json) else {
+        // Without a schema, an instant in milliseconds and one in microseconds may be read as the same.
+        let is_guessed = matches!(ty, Type::Timestamp | Type::TimestampTz) && hint.name.is_empty();
+        return is_guessed.then(|| json.parse::<i64>().is_ok_and(|count| count.unsigned_abs() >= MILLISECONDS_MAX));
+    };
+    Some(match (ty, declared) {
+        _ if hint.scale.is_some() => return None,
+        (Type::Text, Some(Declared::Char(Some(length)))) => text.chars().count() == *length as usize,
+        (Type::Text, Some(Declared::Char(None))) => !text.ends_with(' '),
+        (Type::Text | Type::Int2 | Type::Int4 | Type::Int8, _) => return None,
+        (Type::Bytea, _) => !text.starts_with("\\x"),
+        (Type::Array(_), _) => false,
+        _ => freshet_scalar::parse(&text, ty).is_ok_and(|value| values::print_as_key(value, ty) == text),
+    })
+}
+
+/// The placeholder has a form for each type in the source, whatever the column's type is here: a string or its bytes, an
+/// array of one of those, an array of its bytes as numbers, an `hstore` that maps it to itself, or [`UNAVAILABLE_UUIDS`].
+fn is_unavailable(json: &str, hint: &Hint) -> bool {
+    let is_number = |item: &RawValue, byte: u8| {
+        let decimal = convert(item.get(), Type::Float8, hint.items.as_deref().unwrap_or(&Hint::default()));
+        let text = if let Ok(Some((Value::Text(text), _))) = &decimal { text } else { item.get() };
+        text.parse() == Ok(f64::from(byte))
+    };
+    let has_its_bytes = || {
+        let items = serde_json::from_str::<[&RawValue; UNAVAILABLE.len()]>(json);
+        items.is_ok_and(|items| items.into_iter().zip(UNAVAILABLE.bytes()).all(|(item, byte)| is_number(item, byte)))
+    };
+    // An `hstore` is an object, or a string that holds one.
+    let is_its_map = || {
+        let words = json.split(['{', '}', '"', '\\', ':', ' ']).filter(|word| !word.is_empty());
+        json.trim_start_matches('"').starts_with('{') && words.eq([UNAVAILABLE; 2])
+    };
     let inner = json.trim_matches(['"', '[', ']']);
-    let is_binary = [Some(Type::Bytea), Type::Bytea.array()].contains(&Some(ty));
     inner == UNAVAILABLE
-        || is_binary && bytes(&inner.replace("\\\\", "\\")).is_ok_and(|bytes| bytes == UNAVAILABLE.as_bytes())
+        || UNAVAILABLE_BYTES.contains(&inner.trim_start_matches(r"\\x"))
         || json == UNAVAILABLE_UUIDS
-        || json.starts_with("[95") && has_its_bytes()
+        || json.starts_with('[') && has_its_bytes()
+        || is_its_map()
 }
 
 /// Writes a value of Debezium's as JSON that Freshet reads.
@@ -221,7 +322,7 @@ fn check_key(json: &str, column: &Column, declared: Option<&Declared>, hint: &Hi
         return items.iter().try_for_each(|item| check_key(item.get(), &column, declared, hint));
     }
     let text = match convert(json, *ty, hint)? {
-        Some((_, Type::Time | Type::Timestamp | Type::TimestampTz))
+        Some((_, Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval))
             if hint.name.contains(".Nano") && json != "0" && !json.ends_with("000") =>
         {
             return Err(format!("column \"{name}\": the key {json} would lose its nanoseconds; declare it as BIGINT"));
@@ -264,7 +365,9 @@ fn convert(json: &str, ty: Type, hint: &Hint) -> Result<Option<(Value, Type)>, S
         (Type::Time | Type::Timestamp | Type::TimestampTz, Ok(count)) => {
             temporal(micros(count, ty, hint), ty).map(Some)
         }
-        (Type::Interval, Ok(micros)) => Ok(Some((Value::Interval { months: 0, days: 0, micros }, ty))),
+        (Type::Interval, Ok(count)) => {
+            Ok(Some((Value::Interval { months: 0, days: 0, micros: micros(count, ty, hint) }, ty)))
+        }
         // Debezium sends a JSON column as a string that holds the document.
         (Type::Json | Type::Jsonb, _) if let Some(text) = string() => {
             Ok(Some((freshet_scalar::parse(&text, ty).map_err(|error| error.to_string())?, ty)))
@@ -283,8 +386,10 @@ fn micros(count: i64, ty: Type, hint: &Hint) -> i64 {
         "Date" => count.saturating_mul(freshet_scalar::calendar::DAY),
         "Time" | "Timestamp" => count.saturating_mul(1000),
         "MicroTime" | "MicroTimestamp" => count,
-        "NanoTime" | "NanoTimestamp" => count.div_euclid(1000),
-        _ if ty != Type::Time && count.unsigned_abs() < MILLISECONDS_MAX => count * 1000,
+        "NanoTime" | "NanoTimestamp" | "NanoDuration" => count.div_euclid(1000),
+        _ if matches!(ty, Type::Timestamp | Type::TimestampTz) && count.unsigned_abs() < MILLISECONDS_MAX => {
+            count * 1000
+        }
         _ => count,
     }
 }
@@ -304,6 +409,61 @@ mod tests {
     use freshet_plan::Catalog;
 
     use super::*;
+
+    #[test]
+    fn debezium_update_leaves_old_key() {
+        let mut catalog = Catalog::default();
+        freshet_sql::define(&mut catalog, &freshet_sql::parse("CREATE TABLE t (id INT PRIMARY KEY)").unwrap()).unwrap();
+        let table = catalog.tables.values().next().unwrap();
+        for (before, record_key, is_applied) in [
+            (r#"{"id": 1}"#, r#"{"shop": 7}"#, false),
+            (r#"{"id": 1}"#, "", false),
+            (r#"{"id": 0}"#, r#"{"id": 2}"#, true),
+            (r#"{"id": 2}"#, "", true),
+            (r#"{"id": null}"#, "", true),
+            ("null", "", true),
+        ] {
+            let event = format!(r#"{{"op": "u", "before": {before}, "after": {{"id": 2}}}}"#);
+            let change = Reader::default().event(event.as_bytes(), None, table).unwrap();
+            assert_eq!(change.spelling(record_key.as_bytes(), table).is_ok(), is_applied, "{before}, {record_key}");
+        }
+    }
+
+    #[test]
+    fn debezium_placeholder_overwrites_value() {
+        let list = |item: fn(u8) -> String| format!("[{}]", Vec::from_iter(UNAVAILABLE.bytes().map(item)).join(","));
+        let hint = |scale| Hint { items: Some(Hint { scale, ..Hint::default() }.into()), ..Hint::default() };
+        let map = format!(r#"{{"{UNAVAILABLE}":"{UNAVAILABLE}"}}"#);
+        let hex = freshet_scalar::print(&Value::Bytes(UNAVAILABLE.into()), Type::Bytea);
+        for (json, scale) in [
+            (Json::from(&*map).to_string(), None),
+            (map, None),
+            (Json::from(BASE64_STANDARD.encode(UNAVAILABLE)).to_string(), None),
+            (Json::from([&*hex]).to_string(), None),
+            (Json::from(&hex[2..]).to_string(), None),
+            (list(|byte| byte.to_string()), None),
+            (list(|byte| format!("{byte}.0")), None),
+            (list(|byte| format!(r#""{}""#, BASE64_STANDARD.encode((i16::from(byte) * 10).to_be_bytes()))), Some(1)),
+            (list(|byte| format!(r#"{{"scale":0,"value":"{}"}}"#, BASE64_STANDARD.encode([byte]))), None),
+        ] {
+            assert!(is_unavailable(&json, &hint(scale)), "{json}");
+        }
+        let quoted = format!(r#"{{"note":"{UNAVAILABLE}"}}"#);
+        for json in [quoted, list(|byte| format!("{byte}.5")), list(|_| "95".to_owned()), "[95]".to_owned()] {
+            assert!(!is_unavailable(&json, &hint(None)), "{json}");
+        }
+    }
+
+    #[test]
+    fn debezium_interval_has_wrong_unit() {
+        for (name, count) in
+            [("Time", "1500"), ("MicroDuration", "1500000"), ("NanoTime", "1500000000"), ("", "1500000")]
+        {
+            let hint = Hint { name: format!("io.debezium.time.{name}"), ..Hint::default() };
+            let right = Value::Interval { months: 0, days: 0, micros: 1_500_000 };
+            assert_eq!(convert(count, Type::Interval, &hint), Ok(Some((right, Type::Interval))), "{name}");
+        }
+    }
 
     #[test]
     fn debezium_keys_merge_by_declaration() {

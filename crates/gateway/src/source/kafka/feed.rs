@@ -30,6 +30,8 @@ const BATCHES: &str = "batches";
 /// The producers whose positions store the topic's id, and how many partitions it had when it was first seen.
 const TOPIC_ID: &str = "topic";
 const FIRST_PARTITIONS: &str = "partitions";
+/// The producer whose position is 1 once a batch has had a key in an unusual [spelling](super::spelling).
+const UNUSUAL_KEYS: &str = "spellings";
 
 /// What a survey found out about a partition that is not being read.
 #[derive(Clone)]
@@ -94,7 +96,8 @@ impl Feed {
     pub async fn follow(self: Arc<Self>) -> Result<Infallible, String> {
         let mut sequence = self.sequence().await;
         loop {
-            Reader::new(self.clone(), sequence).run().await?;
+            let has_unusual_keys = self.topic.source.spelling.is_some() && self.patient_mark(UNUSUAL_KEYS).await > 0;
+            Reader::new(self.clone(), sequence, has_unusual_keys).run().await?;
             self.context.report(Vec::new());
             sequence = self.sequence().await;
             loop {
@@ -106,12 +109,16 @@ impl Feed {
         }
     }
 
-    /// The number of the topic's last batch. It waits for as long as the cluster gives no answer, which the status
-    /// shows already.
+    /// The number of the topic's last batch.
     async fn sequence(&self) -> u64 {
+        self.patient_mark(BATCHES).await
+    }
+
+    /// It waits for as long as the cluster gives no answer, which the status shows already.
+    async fn patient_mark(&self, name: &str) -> u64 {
         loop {
-            match self.mark(BATCHES).await {
-                Ok(sequence) => return sequence,
+            match self.mark(name).await {
+                Ok(mark) => return mark,
                 Err(_) => sleep(SURVEY_INTERVAL / 10).await,
             }
         }
@@ -191,6 +198,11 @@ impl Feed {
     /// own id changes when it is truncated.
     fn producer(&self, name: impl Display) -> Arc<str> {
         format!("{PRODUCER_PREFIX}kafka:{}:{name}", self.topic.source.errors.0).into()
+    }
+
+    /// Has a batch record that the table may have keys in unusual spellings.
+    pub fn note_unusual_keys(&self, upload: &mut Upload) {
+        upload.batch.marks.push((self.producer(UNUSUAL_KEYS), 1));
     }
 
     /// The batch with this number, which records this progress and has no writes yet.

@@ -19,6 +19,7 @@ mod reader;
 mod records;
 mod registry;
 mod schema;
+mod spelling;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

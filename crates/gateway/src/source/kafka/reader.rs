@@ -20,6 +20,7 @@ use super::buffer::{Buffer, Diverged};
 use super::feed::{Feed, Finding, SURVEY_INTERVAL, truncation};
 use super::position::Progress;
 use super::records::{chunks, event_times};
+use super::spelling::{self, KeyWrite};
 
 /// How long the reader waits for records, and so how long the result of a survey may go unnoticed.
 const READ_WAIT_MAX: Duration = Duration::from_millis(100);
@@ -51,6 +52,8 @@ pub(super) struct Reader {
     buffer: Buffer,
     /// Less than [`BATCH_RECORDS_MAX`] while so many records would take too much memory as rows.
     records_max: usize,
+    /// Whether the table may have a key in an unusual spelling, so that all keys must be compared with its own.
+    has_unusual_keys: bool,
     /// The partitions that the last survey found unreadable, and why.
     unread: BTreeMap<i32, String>,
     /// Whether some of those may become readable, with records that a merge must wait for.
@@ -62,7 +65,7 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    pub fn new(feed: Arc<Feed>, sequence: u64) -> Reader {
+    pub fn new(feed: Arc<Feed>, sequence: u64, has_unusual_keys: bool) -> Reader {
         let buffer_bytes = feed.topic.buffer_bytes(&feed.context);
         Reader {
             fetcher: Fetcher::new(feed.client.clone(), buffer_bytes),
@@ -70,6 +73,7 @@ impl Reader {
             feed,
             sequence,
             records_max: BATCH_RECORDS_MAX,
+            has_unusual_keys,
             unread: BTreeMap::new(),
             has_unreachable: false,
             waiting_since: None,
@@ -183,7 +187,11 @@ impl Reader {
             }
             let Some((partition, item)) = next else { break };
             let outcome = match item {
-                Item::Record(record) => self.buffer.push(partition, record),
+                Item::Record(mut record) => {
+                    // Only a tombstone and Debezium's events need their keys.
+                    record.key.take_if(|_| record.value.is_some() && !self.feed.topic.source.debezium);
+                    self.buffer.push(partition, record)
+                }
                 Item::Hidden(offsets) => self.buffer.pass(partition, offsets).map(|()| false),
                 Item::End(offset) => {
                     self.buffer.reach_end(partition, offset);
@@ -236,13 +244,42 @@ impl Reader {
     /// Makes the batch of a cut, with its rows and its bad records. If that grows to twice the size of the buffer, it is
     /// given up, and the next cut is smaller.
     async fn pack(&mut self, cut: &[(i32, usize)]) -> Result<Option<Upload>, String> {
+        let Some((mut writes, keys)) = self.encode(cut, Arc::default()).await? else { return Ok(None) };
+        self.has_unusual_keys |= keys.iter().any(KeyWrite::is_unusual);
+        if self.has_unusual_keys {
+            let stored = spelling::stored(&self.feed.context.gateway, &self.feed.topic, &keys).await?;
+            let conflicts = spelling::conflicts(keys, stored);
+            if !conflicts.is_empty() {
+                drop(writes);
+                let Some((others, _)) = self.encode(cut, conflicts.into()).await? else { return Ok(None) };
+                writes = others;
+            }
+        }
+        self.records_max = BATCH_RECORDS_MAX.min(self.records_max + self.records_max / 8 + 1);
+        let progress = |&(partition, count): &(i32, usize)| {
+            (partition, Progress::At(self.buffer.queues[&partition].position_after(count)))
+        };
+        let mut upload = self.feed.batch(self.sequence + 1, &cut.iter().map(progress).collect::<Vec<_>>());
+        if self.has_unusual_keys {
+            self.feed.note_unusual_keys(&mut upload);
+        }
+        upload.writes = writes;
+        Ok(Some(upload))
+    }
+
+    /// The writes of a cut in the order of its partitions, and the keys whose spellings count. `None` if they are too large.
+    async fn encode(
+        &mut self,
+        cut: &[(i32, usize)],
+        conflicts: Arc<[(i32, u64)]>,
+    ) -> Result<Option<(Vec<UnstoredWrite>, Vec<KeyWrite>)>, String> {
         let records: usize = cut.iter().map(|(_, count)| count).sum();
         let bytes_max = if records > 1 { 2 * self.feed.topic.buffer_bytes(&self.feed.context) } else { usize::MAX };
         let bytes = Arc::new(AtomicUsize::new(0));
         let pack = move |feed: &Feed, schemas: &Schemas, partition, records: &[Record]| {
             let (context, Topic { source, id, table, errors, .. }) = (&feed.context, &feed.topic);
-            let mut writes = Vec::<UnstoredWrite>::new();
-            for chunk in chunks((table, source), schemas, partition, records) {
+            let (mut writes, mut keys) = (Vec::<UnstoredWrite>::new(), Vec::new());
+            for chunk in chunks((table, source), schemas, partition, records, &conflicts) {
                 let mut part = Upload::default();
                 for (operation, columns) in chunk.runs {
                     part.writes.push(context.pack(*id, table, operation, vec![columns]));
@@ -257,21 +294,19 @@ impl Reader {
                     return None;
                 }
                 writes.extend(part.writes);
+                keys.extend(chunk.keys);
             }
-            Some(writes)
+            Some((writes, keys))
         };
-        let packed = self.decode(cut.iter().map(|&(partition, count)| (partition, 0..count)).collect(), pack).await?;
-        let Some(writes) = packed.into_iter().map(|(_, writes)| writes).collect::<Option<Vec<_>>>() else {
+        let mut packed =
+            self.decode(cut.iter().map(|&(partition, count)| (partition, 0..count)).collect(), pack).await?;
+        packed.sort_unstable_by_key(|(partition, _)| *partition);
+        let Some((writes, keys)) = packed.into_iter().map(|(_, part)| part).collect::<Option<(Vec<_>, Vec<_>)>>()
+        else {
             self.records_max = records / 2;
             return Ok(None);
         };
-        self.records_max = BATCH_RECORDS_MAX.min(self.records_max + self.records_max / 8 + 1);
-        let progress = |&(partition, count): &(i32, usize)| {
-            (partition, Progress::At(self.buffer.queues[&partition].position_after(count)))
-        };
-        let mut upload = self.feed.batch(self.sequence + 1, &cut.iter().map(progress).collect::<Vec<_>>());
-        upload.writes = writes.into_iter().flatten().collect();
-        Ok(Some(upload))
+        Ok(Some((writes.into_iter().flatten().collect(), keys.into_iter().flatten().collect())))
     }
 
     /// Runs `work` on the gateway's cores, on a range of the records of each of these partitions.
@@ -285,7 +320,8 @@ impl Reader {
         let mut threads = feed.context.gateway.memory.ingest_buffer_bytes / (4 << 20);
         if let Some(registry) = &feed.registry {
             let records = ranges.iter().flat_map(|(partition, range)| &queues[partition].records[range.clone()]);
-            registry.load(records.filter_map(|record| Some(unframe(record.bytes()?)?.0)).collect()).await?;
+            let parts = records.flat_map(|record| record.key.iter().chain(&record.value));
+            registry.load(parts.filter_map(|part| Some(unframe(part)?.0)).collect()).await?;
             threads = 4 * feed.context.gateway.memory.ingest_buffer_bytes / ALLOCATION_BYTES_MAX;
         }
         let schemas = feed.registry.as_ref().map(|registry| registry.schemas.clone()).unwrap_or_default();

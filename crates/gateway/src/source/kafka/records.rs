@@ -1,12 +1,12 @@
 //! Turns a partition's records into writes.
 //!
-//! What a record becomes must depend on that record alone, because two gateways may divide a partition into batches
-//! differently.
+//! What a record becomes must not depend on how a gateway divides a partition into batches.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, Int64Array, UInt32Array};
 use arrow::compute::take_arrays;
 use arrow::datatypes::TimestampMicrosecondType;
 use foldhash::HashMap;
@@ -15,10 +15,11 @@ use freshet_kafka::Record;
 use freshet_plan::{KafkaSource, Table, Value};
 use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
-use freshet_rows::Codec;
 
 use super::avro::{self, Schemas};
-use super::debezium::{self, Hints};
+use super::debezium::{self, Change, Hints};
+use super::spelling::{CONFLICT, KeyWrite, Spelling};
+use crate::ingest::encode_keys;
 use crate::source::shortened;
 
 /// How many bytes of a bad record are kept in the dead-letter table.
@@ -38,21 +39,29 @@ pub(super) struct Chunk<'a> {
     pub runs: Vec<Run>,
     /// A row of the dead-letter table for each record that can't be decoded.
     pub errors: Vec<Vec<Value>>,
+    /// The runs' rows once more, if the table keeps the spellings of its keys.
+    pub keys: Vec<KeyWrite>,
 }
 
-/// Decodes a partition's records, one chunk at a time.
+/// Decodes a partition's records, one chunk at a time. The `conflicts` are sorted, and become errors.
 pub(super) fn chunks<'a>(
     (table, source): (&'a Table, &'a KafkaSource),
     schemas: &'a Schemas,
     partition: i32,
     mut records: &'a [Record],
+    conflicts: &'a [(i32, u64)],
 ) -> impl Iterator<Item = Chunk<'a>> {
     let readers =
         schemas.iter().map(|(id, schema)| (*id, schema.as_ref().map_err(String::clone).and_then(avro::Reader::new)));
     let avro = source.registry.as_ref().map(|_| readers.collect());
-    let mut translator = Translator { table, avro, debezium: source.debezium.then(debezium::Reader::default) };
+    let mut translator = Translator {
+        table,
+        spelling: source.spelling,
+        avro,
+        debezium: source.debezium.then(debezium::Reader::default),
+    };
     std::iter::from_fn(move || {
-        let chunk = (!records.is_empty()).then(|| first_chunk(&mut translator, partition, records))?;
+        let chunk = (!records.is_empty()).then(|| first_chunk(&mut translator, partition, records, conflicts))?;
         records = &records[chunk.records.len()..];
         Some(chunk)
     })
@@ -68,7 +77,7 @@ pub(super) fn event_times(
 ) -> Vec<Option<Timestamp>> {
     let column = table.watermark.expect("only a table with a watermark has event times").column;
     let mut times = Vec::with_capacity(records.len());
-    for Chunk { records, runs, errors } in chunks((table, source), schemas, 0, records) {
+    for Chunk { records, runs, errors, .. } in chunks((table, source), schemas, 0, records, &[]) {
         // Such a table has no key, so each good record is one row, and the rows are in the records' order.
         let mut rows = runs.iter().flat_map(|(_, columns)| columns[column].as_primitive::<TimestampMicrosecondType>());
         let bad: BTreeSet<_> = errors.iter().map(|row| &row[1]).collect();
@@ -81,7 +90,12 @@ pub(super) fn event_times(
     times
 }
 
-fn first_chunk<'a>(translator: &mut Translator, partition: i32, records: &'a [Record]) -> Chunk<'a> {
+fn first_chunk<'a>(
+    translator: &mut Translator,
+    partition: i32,
+    records: &'a [Record],
+    conflicts: &[(i32, u64)],
+) -> Chunk<'a> {
     let (table, is_debezium) = (translator.table, translator.debezium.is_some());
     let mut errors = Vec::new();
     let mut refuse = |record: &Record, why: String| {
@@ -93,17 +107,18 @@ fn first_chunk<'a>(translator: &mut Translator, partition: i32, records: &'a [Re
     let mut groups: Vec<Group> = Vec::new();
     let (mut count, mut bytes) = (0, 0);
     while let Some(record) = records.get(count).filter(|_| bytes < CHUNK_BYTES) {
-        let line = translator.line(record);
+        let is_conflict = conflicts.binary_search(&(partition, record.offset)).is_ok();
+        let line = if is_conflict { Err(CONFLICT.to_owned()) } else { translator.line(record) };
         count += 1;
         bytes += match &line {
-            Ok((_, line)) => line.len() + table.columns.len() * VALUE_BYTES,
+            Ok((_, line)) => line.json.len() + table.columns.len() * VALUE_BYTES,
             Err(why) => record.size() + why.len(),
         };
         match line {
             Err(why) => refuse(record, why),
             Ok((operation, line)) => match groups.iter_mut().find(|group| group.operation == operation) {
-                Some(group) => group.lines.push((record, line)),
-                None => groups.push(Group { operation, lines: vec![(record, line)], columns: Vec::new() }),
+                Some(group) => group.lines.push(line),
+                None => groups.push(Group { operation, lines: vec![line], columns: Vec::new() }),
             },
         }
     }
@@ -111,13 +126,35 @@ fn first_chunk<'a>(translator: &mut Translator, partition: i32, records: &'a [Re
     for group in groups {
         decoded.extend(group.decode(table, &mut refuse));
     }
-    Chunk { records: &records[..count], runs: in_order(table, decoded), errors }
+    let mut keys = Vec::new();
+    if let Some(column) = translator.spelling {
+        for Group { operation, lines, columns } in &mut decoded {
+            columns[column] = Arc::new(Int64Array::from_iter(lines.iter().map(|line| line.spelling)));
+            let (encoded, is_delete) = (encode_keys(table, columns), *operation == Operation::Delete);
+            for (Line { record, spelling, .. }, key) in lines.iter().zip(encoded.iter()) {
+                keys.push(KeyWrite {
+                    record: (partition, record.offset),
+                    key: key.to_vec(),
+                    spelling: *spelling,
+                    is_delete,
+                });
+            }
+        }
+    }
+    Chunk { records: &records[..count], runs: in_order(table, decoded), errors, keys }
+}
+
+struct Line<'a> {
+    record: &'a Record,
+    /// One line of NDJSON, which is never blank.
+    json: Vec<u8>,
+    spelling: Spelling,
 }
 
 /// Records that have the same operation, each as a line of NDJSON.
 struct Group<'a> {
     operation: Operation,
-    lines: Vec<(&'a Record, Vec<u8>)>,
+    lines: Vec<Line<'a>>,
     /// Once the group is decoded, one row for each line.
     columns: Vec<ArrayRef>,
 }
@@ -127,10 +164,10 @@ impl Group<'_> {
     /// pieces, so this returns one group for each piece, in order.
     fn decode(mut self, table: &Table, mut refuse: impl FnMut(&Record, String)) -> Vec<Self> {
         let read = |text: &[u8]| decode(Format::Ndjson, text, table, self.operation);
-        let all = |lines: &[(&Record, Vec<u8>)]| lines.iter().map(|(_, line)| &line[..]).collect::<Vec<_>>().concat();
+        let all = |lines: &[Line]| lines.iter().map(|line| &line.json[..]).collect::<Vec<_>>().concat();
         let pieces = read(&all(&self.lines)).unwrap_or_else(|_| {
-            self.lines.retain(|(record, line)| {
-                read(line).map_err(|error| refuse(record, RowError { row: None, ..error }.to_string())).is_ok()
+            self.lines.retain(|Line { record, json, .. }| {
+                read(json).map_err(|error| refuse(record, RowError { row: None, ..error }.to_string())).is_ok()
             });
             read(&all(&self.lines)).expect("each of them is a row")
         });
@@ -149,17 +186,13 @@ impl Group<'_> {
 /// inserts and deletes alternate. A key's records go into the first round until one belongs to another group, then into
 /// the second round, and so on.
 fn in_order(table: &Table, groups: Vec<Group>) -> Vec<Run> {
-    let Some(key) = table.key.as_deref().filter(|_| groups.len() > 1) else {
+    if table.key.is_none() || groups.len() <= 1 {
         return groups.into_iter().map(|group| (group.operation, group.columns)).collect();
-    };
-    let codec = Codec::keys(&key.iter().map(|column| table.columns[*column].ty).collect::<Vec<_>>());
-    let keys_of = |group: &Group| {
-        codec.encode(&key.iter().map(|column| group.columns[*column].clone()).collect::<Vec<_>>(), group.lines.len())
-    };
-    let keys: Vec<_> = groups.iter().map(keys_of).collect();
+    }
+    let keys: Vec<_> = groups.iter().map(|group| encode_keys(table, &group.columns)).collect();
     let mut rows = Vec::new();
     for (index, group) in groups.iter().enumerate() {
-        rows.extend(group.lines.iter().enumerate().map(|(row, (record, _))| (record.offset, index, row)));
+        rows.extend(group.lines.iter().enumerate().map(|(row, line)| (line.record.offset, index, row)));
     }
     rows.sort_unstable();
     let (mut latest, mut runs) = (HashMap::default(), BTreeMap::<_, Vec<u32>>::new());
@@ -177,32 +210,43 @@ fn in_order(table: &Table, groups: Vec<Group>) -> Vec<Run> {
     runs.into_iter().map(run).collect()
 }
 
+type AvroReaders<'a> = BTreeMap<u32, Result<avro::Reader<'a>, String>>;
+
+/// A record's key or value as JSON, with the hints of its Avro schema.
+fn to_json<'a>(avro: Option<&AvroReaders<'a>>, bytes: &'a [u8]) -> Result<(Cow<'a, [u8]>, Option<&'a Hints>), String> {
+    // Keys are often plain text in a topic whose values are Avro.
+    let Some((readers, (id, datum))) = avro.zip(avro::unframe(bytes)) else { return Ok((bytes.into(), None)) };
+    let reader = readers[&id].as_ref()?;
+    Ok((reader.to_json(datum)?.into(), Some(reader.hints)))
+}
+
 /// Converts a record from its format and its envelope to a line of NDJSON.
 struct Translator<'a> {
     table: &'a Table,
+    /// As [`KafkaSource::spelling`].
+    spelling: Option<usize>,
     /// If the format is Avro, a reader for each schema id.
-    avro: Option<BTreeMap<u32, Result<avro::Reader<'a>, String>>>,
+    avro: Option<AvroReaders<'a>>,
     debezium: Option<debezium::Reader>,
 }
 
 impl Translator<'_> {
-    /// The record's operation, and its row as one line of NDJSON, which is never blank.
-    fn line(&mut self, record: &Record) -> Result<(Operation, Vec<u8>), String> {
+    /// The record's operation, and its row.
+    fn line<'r>(&mut self, record: &'r Record) -> Result<(Operation, Line<'r>), String> {
         let (table, bytes) = (self.table, record.bytes().unwrap_or_default());
-        let (json, hints): (Cow<[u8]>, Option<&Hints>) = match (&self.avro, avro::unframe(bytes)) {
-            (Some(readers), Some((id, datum))) => {
-                let reader = readers[&id].as_ref()?;
-                (reader.to_json(datum)?.into(), Some(reader.hints))
-            }
-            (Some(_), None) if record.value.is_some() => return Err("it does not start with a schema's id".to_owned()),
-            // Keys are often plain text in a topic whose values are Avro.
-            _ => (bytes.into(), None),
-        };
+        if self.avro.is_some() && record.value.is_some() && avro::unframe(bytes).is_none() {
+            return Err("it does not start with a schema's id".to_owned());
+        }
+        let (json, hints) = to_json(self.avro.as_ref(), bytes)?;
+        let mut spelling = None;
         let (operation, json) = match (&mut self.debezium, &record.value, table.key.as_deref()) {
-            (Some(debezium), Some(_), _) => {
-                debezium.event(&json, hints, table).map(|(does, row)| (does, row.into()))?
+            (Some(debezium), value, _) => {
+                let read = if value.is_some() { debezium::Reader::event } else { debezium::Reader::key };
+                let change: Change = read(debezium, &json, hints, table)?;
+                let key = record.key.as_deref().and_then(|key| to_json(self.avro.as_ref(), key).ok());
+                spelling = change.spelling(&key.map(|(key, _)| key).unwrap_or_default(), table)?;
+                (change.operation, change.row.into())
             }
-            (Some(debezium), None, _) => (Operation::Delete, debezium.key(&json, hints, table)?.into()),
             (None, Some(_), _) => (Operation::Insert, json),
             (None, None, Some(&[column])) if record.key.is_some() && !json.starts_with(b"{") => {
                 let text =
@@ -216,7 +260,8 @@ impl Translator<'_> {
             (None, None, None) => (Operation::Insert, Cow::default()),
         };
         let json = Some(json.trim_ascii()).filter(|json| json.starts_with(b"{")).unwrap_or(b"null");
-        Ok((operation, json.iter().map(|&byte| if byte == b'\n' { b' ' } else { byte }).chain([b'\n']).collect()))
+        let json = json.iter().map(|&byte| if byte == b'\n' { b' ' } else { byte }).chain([b'\n']).collect();
+        Ok((operation, Line { record, json, spelling }))
     }
 }
 
@@ -240,6 +285,7 @@ mod tests {
     use freshet_plan::{Catalog, TableSource};
     use freshet_rows::Batch;
 
+    use super::super::spelling;
     use super::*;
 
     /// Decodes the records for a table with these columns, and returns each row's operation and first two values, in the
@@ -251,7 +297,7 @@ mod tests {
         let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
 
         let (mut rows, mut runs) = (Vec::new(), Vec::new());
-        for chunk in chunks((&catalog.tables[id], source), &Schemas::new(), 0, records) {
+        for chunk in chunks((&catalog.tables[id], source), &Schemas::new(), 0, records, &[]) {
             assert_eq!(chunk.errors, Vec::<Vec<Value>>::new());
             runs.extend(chunk.runs);
         }
@@ -295,6 +341,68 @@ mod tests {
         assert_eq!(found, expected);
     }
 
+    /// How many of these events would replace the first one's row. Each is given by its record's key and its row.
+    fn merges(ty: &str, events: &[(&str, String)]) -> usize {
+        let options = "kafka_brokers = 'nowhere', kafka_topic = 't', envelope = 'debezium'";
+        let statements = freshet_sql::parse(&format!("CREATE TABLE t (id {ty} PRIMARY KEY) WITH ({options})")).unwrap();
+        let mut catalog = Catalog::default();
+        freshet_sql::define(&mut catalog, &statements).unwrap();
+        let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
+        let record = |(offset, (key, id)): (u64, &(&str, String))| {
+            let value = format!(r#"{{"op": "c", "after": {{"id": {id}}}}}"#);
+            Record { offset, timestamp: 0, key: Some(key.as_bytes().into()), value: Some(value.into()) }
+        };
+        let (records, schemas): (Vec<_>, _) = ((0..).zip(events).map(record).collect(), Schemas::new());
+        let decode =
+            |conflicts| chunks((&catalog.tables[id], source), &schemas, 0, &records, conflicts).next().unwrap();
+        let Chunk { keys, errors, .. } = decode(&[]);
+        assert!(errors.is_empty() && keys.iter().all(|write| write.key == keys[0].key), "{ty}: {errors:?}");
+        let is_checked = keys.iter().any(KeyWrite::is_unusual);
+        let conflicts = if is_checked { spelling::conflicts(keys, Default::default()) } else { Vec::new() };
+        let Chunk { keys, errors, .. } = decode(&conflicts);
+        assert_eq!((keys[0].record, keys.len() + errors.len()), ((0, 0), events.len()));
+        keys.len() - 1
+    }
+
+    #[test]
+    fn debezium_keys_merge_by_spelling() {
+        for (ty, one, other) in [
+            ("char(2)", r#""a""#, r#""a ""#),
+            ("bpchar", r#""a""#, r#""a ""#),
+            ("char(2)[]", r#"["a"]"#, r#"["a "]"#),
+            ("numeric", r#""1.0""#, r#""1.00""#),
+            ("numeric", r#""1""#, r#""1.0""#),
+            ("numeric(9, 2)", r#""7.00""#, r#""007.00""#),
+            ("float8", r#""0""#, r#""-0""#),
+            ("bool", r#""t""#, r#""yes""#),
+            ("uuid", r#""a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11""#, r#""A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11""#),
+            ("jsonb", r#""[1]""#, r#""[1.0]""#),
+            ("interval", r#""1 day""#, r#""24:00:00""#),
+            ("bytea", r#""qw==""#, r#""\\xab""#),
+            ("time", r#""04:00:00""#, r#""04:00:00Z""#),
+            ("date", r#""2027-01-04""#, r#""2027-01-04T00:00:00Z""#),
+            ("timestamp", r#""2027-01-04T08:00:00+01:00""#, r#""2027-01-04T08:00:00+02:00""#),
+            ("timestamptz", r#""2027-01-04T08:00:00.0000001Z""#, r#""2027-01-04T08:00:00.0000002Z""#),
+            ("timestamp", "1799049600000", "1799049600000000"),
+        ] {
+            for (first, second, expected) in [(one, other, 0), (other, one, 0), (one, one, 1), (other, other, 1)] {
+                assert_eq!(
+                    merges(ty, &[first, second].map(|id| ("", id.to_owned()))),
+                    expected,
+                    "{first}, {second} as {ty}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn debezium_keys_merge_without_a_column() {
+        let with_schema = r#"{"schema": {}, "payload": {"id": 1, "shop": 7}}"#;
+        for (other, expected) in [(r#"{"id": 1, "shop": 8}"#, 0), (with_schema, 1), ("1", 1)] {
+            assert_eq!(merges("int", &[r#"{"id": 1, "shop": 7}"#, other].map(|key| (key, "1".to_owned()))), expected);
+        }
+    }
+
     #[test]
     fn avro_record_outgrows_memory() {
         let options =
@@ -311,7 +419,7 @@ mod tests {
         let record =
             |offset| Record { offset, value: Some(b"\0\0\0\0\x01\0\x80\x89\x7a\0".into()), ..Record::default() };
         let records: Vec<_> = (0..3).map(record).collect();
-        let chunks = chunks((&catalog.tables[id], source), &schemas, 0, &records);
+        let chunks = chunks((&catalog.tables[id], source), &schemas, 0, &records, &[]);
         assert_eq!(chunks.map(|chunk| (chunk.records.len(), chunk.errors.len())).collect::<Vec<_>>(), [(1, 0); 3]);
     }
 

@@ -1,7 +1,9 @@
 //! Where a value's text in PostgreSQL does not mean the same here.
 
 use freshet_plan::{Column, Declared, Element, Type, Value};
+use freshet_rows::Codec;
 use freshet_rows::array::List;
+use freshet_scalar::text::{JsonText, from_json};
 
 /// Removes the padding of a `char(n)`, or of the items of an array of them. PostgreSQL ignores it when it compares, and
 /// drops it in a cast to `text`.
@@ -44,22 +46,24 @@ fn altered(text: &str, ty: Type, declared: Option<&Declared>, is_textual: bool) 
         return None;
     }
     // A value that can't be read at all is refused when its row is decoded.
-    let value = freshet_scalar::parse(text, ty).ok()?;
+    let value = read(text, ty)?;
     let stored = match declared {
         Some(Declared::Char(_)) => freshet_scalar::unpadded(value.clone(), ty),
         Some(Declared::Varchar(Some(length))) => freshet_scalar::fitted(value.clone(), ty, *length),
         Some(Declared::Places(places)) => freshet_scalar::with_places(value.clone(), ty, *places),
         _ => value.clone(),
     };
-    let here = freshet_scalar::print(&stored, ty);
+    let here = print_as_key(stored.clone(), ty);
     let is_same = match ty {
         _ if stored != value => false,
         _ if is_textual => text == here,
+        // A number counts milliseconds or seconds, and its fraction may be rounded.
+        Type::Timestamp | Type::TimestampTz | Type::Interval if text.parse::<f64>().is_ok() => !text.contains('.'),
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Time => text == here,
         Type::Numeric { .. } | Type::Float4 | Type::Float8 => significand(text) == significand(&here),
         Type::Date => text.split([' ', 'T']).nth(1).is_none_or(is_midnight),
         Type::Array(element) => {
-            let Value::Bytes(bytes) = freshet_scalar::parse(text, Type::Array(Element::Text)).ok()? else {
+            let Value::Bytes(bytes) = read(text, Type::Array(Element::Text))? else {
                 return None;
             };
             let is_altered =
@@ -69,6 +73,20 @@ fn altered(text: &str, ty: Type, declared: Option<&Declared>, is_textual: bool) 
         _ => true,
     };
     (!is_same).then_some(here)
+}
+
+/// Reads a value as a row's decoder does, which also takes a JSON array for an array, and a number for a timestamp.
+fn read(text: &str, ty: Type) -> Option<Value> {
+    freshet_scalar::parse(text, ty).or_else(|_| from_json(JsonText::new(text)?, ty)).ok()
+}
+
+/// Prints all values that are one key in the same way, as `1 day` and `24:00:00`, or `0` and `-0`.
+pub(in crate::source) fn print_as_key(value: Value, ty: Type) -> String {
+    if ty.has_one_form() {
+        return freshet_scalar::print(&value, ty);
+    }
+    let codec = Codec::keys(&[ty]);
+    freshet_scalar::print(&codec.values(&codec.encode_values(&[value]))[0], ty)
 }
 
 /// A number's digits, without the zeros at either end. Rounding a number always changes them.
@@ -122,6 +140,24 @@ mod tests {
         ] {
             let check = |text| check_key(text, &Column { name: "id".to_owned(), ty }, declared.as_ref(), false);
             assert!(check(exact).is_ok() && check(inexact).is_err(), "{exact} and {inexact} as {ty:?}");
+        }
+    }
+
+    #[test]
+    fn pg_keys_merge_by_spelling() {
+        let tenths = Type::Numeric { precision: 9, scale: 1 }.array().unwrap();
+        for (ty, is_textual, kept, refused) in [
+            (Type::Jsonb, true, "[1]", "[1.0]"),
+            (Type::Interval, true, "1 day", "24:00:00"),
+            (Type::Float8, true, "0", "-0"),
+            (Type::Timestamp, true, "2027-01-04 08:00:00", "1799049600000"),
+            (Type::Int4.array().unwrap(), true, "{1}", "[1]"),
+            (Type::Timestamp, false, "1799049600000", "1799049600000.0001"),
+            (Type::Interval, false, "1", "1.0000001"),
+            (tenths, false, "[1.0]", "[1.01]"),
+        ] {
+            let check = |text| check_key(text, &Column { name: "id".to_owned(), ty }, None, is_textual);
+            assert!(check(kept).is_ok() && check(refused).is_err(), "{kept} and {refused} as {ty:?}");
         }
     }
 
