@@ -159,11 +159,13 @@ async fn query_waits_for_stuck_pool() {
         scene.run("INSERT INTO t VALUES (0)").await;
         scene.run("ALTER MATERIALIZED VIEW total SET (pool = 'default')").await;
     };
-    assert_eq!(tokio::join!(scene.ask("TABLE total"), leave).0, Ok(json!([[102]])));
-    assert_ne!(
-        scene.client.status().await.unwrap().workers.iter().find(|it| it.name == scene.worker).unwrap().state,
-        "down"
-    );
+    // Once the move has ended, the silent pool is closed, which would also free the query.
+    let query = async {
+        assert_eq!(scene.ask("TABLE total").await, Ok(json!([[102]])));
+        let workers = scene.client.status().await.unwrap().workers;
+        assert!(workers.iter().any(|it| it.name == scene.worker && it.state != "down"), "{workers:?}");
+    };
+    tokio::join!(query, leave);
 }
 
 #[tokio::test(flavor = "multi_thread")]
