@@ -10,6 +10,7 @@ An independent review looked for rows that are skipped or altered in silence. It
 | Debezium's values and updates | Events that were written by hand, after Debezium's source code | [1752](1752-more-of-debeziums-placeholders.md) and [1753](1753-an-update-left-its-old-key.md) fix what was found. |
 | Avro | 46 records that were cut short, out of range or of another type than their columns | None was skipped. A malformed `long` of over 64 bits is read without its highest bits. |
 | Arrow and Parquet | 100 pairs of a value and a column's type, as Arrow, as Parquet and through `freshet ingest` | All three ways agreed, and each value was refused or fitted to its column. |
-| [Line breaks in CSV](1581-harmless-line-breaks-were-refused.md), `COPY`, and PostgreSQL's stream | They were only read. | Nothing was found. |
+| `COPY` | About 18,000 random inputs of text and CSV, compared with PostgreSQL 15 | With whole lines and no `\.`, all rows that both accepted were equal. Freshet also accepts lines that end in LF here and CRLF there, and a NUL. It keeps a backslash that ends the data, and a `\.` that is not alone on its line. A last `\.` of CSV without a line break is a value in PostgreSQL 15, and the marker here. |
+| [Line breaks in CSV](1581-harmless-line-breaks-were-refused.md), and PostgreSQL's stream | They were only read. | Nothing was found. |
 
-The nanoseconds of a timestamp are cut off in Arrow, Parquet and Avro, and rounded in a text. So the same instant can differ by one microsecond between the two.
+The nanoseconds of a timestamp are cut off in Arrow, Parquet and plain Avro, and rounded in a text. So the same instant can differ by one microsecond between the two.

@@ -78,6 +78,8 @@ pub(super) struct Reader<'a> {
     resolved: ResolvedSchema<'a>,
     datums: GenericDatumReader<'a>,
     pub hints: &'a Hints,
+    /// Whether a timestamp is written with its nanoseconds, by which two keys may differ.
+    pub keeps_nanoseconds: bool,
 }
 
 impl<'a> Reader<'a> {
@@ -86,7 +88,8 @@ impl<'a> Reader<'a> {
         let resolve =
             || ResolvedSchema::new_with_schemata(schema.parts.iter().collect()).map_err(|why| why.to_string());
         let datums = GenericDatumReader::builder(root).resolved_writer_schemata(resolve()?).build();
-        Ok(Reader { root, resolved: resolve()?, datums: datums.map_err(|why| why.to_string())?, hints: &schema.hints })
+        let datums = datums.map_err(|why| why.to_string())?;
+        Ok(Reader { root, resolved: resolve()?, datums, hints: &schema.hints, keeps_nanoseconds: false })
     }
 
     pub fn to_json(&self, mut datum: &[u8]) -> Result<Vec<u8>, String> {
@@ -94,7 +97,8 @@ impl<'a> Reader<'a> {
         if !datum.is_empty() {
             return Err("it is not valid Avro: there are bytes after its end".to_owned());
         }
-        let mut writer = Writer { names: self.resolved.get_names(), out: Vec::new() };
+        let mut writer =
+            Writer { names: self.resolved.get_names(), keeps_nanoseconds: self.keeps_nanoseconds, out: Vec::new() };
         writer.value(value, self.root)?;
         Ok(writer.out)
     }
@@ -102,6 +106,7 @@ impl<'a> Reader<'a> {
 
 struct Writer<'a> {
     names: &'a NamesRef<'a>,
+    keeps_nanoseconds: bool,
     out: Vec<u8>,
 }
 
@@ -137,6 +142,14 @@ impl<'a> Writer<'a> {
             (Avro::Decimal(units), Schema::Decimal(decimal)) => {
                 let units = Vec::try_from(units).map_err(|error| error.to_string())?;
                 self.out.extend(decimal_text(&units, decimal.scale)?.bytes());
+            }
+            (Avro::TimestampNanos(nanos) | Avro::LocalTimestampNanos(nanos), _)
+                if self.keeps_nanoseconds && nanos % 1000 != 0 =>
+            {
+                const SECOND: i64 = 1_000_000_000;
+                self.out.push(b'"');
+                freshet_scalar::text::write_timestamp(nanos.div_euclid(SECOND) * 1_000_000, b'T', &mut self.out);
+                write!(self.out, ".{:09}\"", nanos.rem_euclid(SECOND)).expect("a vector can grow");
             }
             (Avro::BigDecimal(number), _) => write!(self.out, "{number}").expect("a vector can grow"),
             (value, _) => {
@@ -215,4 +228,20 @@ pub(super) fn decimal_text(units: &[u8], scale: usize) -> Result<String, String>
         digits.insert(digits.len() - scale, '.');
     }
     Ok(if units < BigInt::ZERO { format!("-{digits}") } else { digits })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn debezium_keys_merge_by_nanoseconds() {
+        let schema = WriterSchema::parse(r#"{"type": "long", "logicalType": "timestamp-nanos"}"#, &[], usize::MAX);
+        let schema = schema.unwrap().unwrap();
+        let mut reader = Reader::new(&schema).unwrap();
+        reader.keeps_nanoseconds = true;
+        // These bytes are 1 and -1.
+        assert_eq!(reader.to_json(&[2]).unwrap(), br#""1970-01-01T00:00:00.000000001""#);
+        assert_eq!(reader.to_json(&[1]).unwrap(), br#""1969-12-31T23:59:59.999999999""#);
+    }
 }

@@ -16,7 +16,7 @@ use freshet_plan::{KafkaSource, Table, Value};
 use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
 
-use super::avro::{self, Schemas};
+use super::avro::{self, Schemas, WriterSchema};
 use super::debezium::{self, Change, Hints};
 use super::spelling::{CONFLICT, KeyWrite, Spelling};
 use crate::ingest::encode_keys;
@@ -51,8 +51,12 @@ pub(super) fn chunks<'a>(
     mut records: &'a [Record],
     conflicts: &'a [(i32, u64)],
 ) -> impl Iterator<Item = Chunk<'a>> {
-    let readers =
-        schemas.iter().map(|(id, schema)| (*id, schema.as_ref().map_err(String::clone).and_then(avro::Reader::new)));
+    let reader = |schema: &'a Result<WriterSchema, String>| {
+        let mut reader = avro::Reader::new(schema.as_ref()?)?;
+        reader.keeps_nanoseconds = source.debezium;
+        Ok(reader)
+    };
+    let readers = schemas.iter().map(|(id, schema)| (*id, reader(schema)));
     let avro = source.registry.as_ref().map(|_| readers.collect());
     let mut translator = Translator {
         table,
@@ -413,7 +417,7 @@ mod tests {
         let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
         let schema = r#"{"type": "record", "name": "Event", "fields": [
             {"name": "id", "type": "int"}, {"name": "unused", "type": {"type": "array", "items": "null"}}]}"#;
-        let schemas = Schemas::from([(1, avro::WriterSchema::parse(schema, &[], usize::MAX).unwrap())]);
+        let schemas = Schemas::from([(1, WriterSchema::parse(schema, &[], usize::MAX).unwrap())]);
 
         // Schema 1, the id 0, and a list of a million nulls, which takes 5 MB as JSON.
         let record =
