@@ -21,36 +21,37 @@ impl Series {
         Self { bounds: Evaluator::new([start, stop, step]), ty: start.ty }
     }
 
-    /// Empty if any argument is NULL.
+    /// Empty if any argument is NULL. The values are made as they are taken, since all of them can take 160 MB.
     fn values(&self, [start, stop, step]: [Value; 3]) -> Result<impl Iterator<Item = Value>, Error> {
         let invalid = |message: String| Code::InvalidParameter.error(message);
-        let mut series = Vec::new();
+        let mut series = None;
         if let (Some(first), Some(stop), Some(stride)) = (number(&start), number(&stop), number(&step)) {
             if stride == 0 {
                 return Err(invalid("step size cannot equal zero".into()));
             }
-            let too_long = || invalid(format!("a series can have at most {SERIES_ROWS_MAX} values"));
-            if stop.saturating_sub(first) / stride >= SERIES_ROWS_MAX as i128 {
-                return Err(too_long());
+            let has_months = matches!(step, Value::Interval { months, .. } if months != 0);
+            let next = move |value: &i128| {
+                if has_months { self.add_interval(*value, &step) } else { value.checked_add(stride) }
+            };
+            let is_within = move |value: &i128| if stride > 0 { *value <= stop } else { *value >= stop };
+            let values = std::iter::successors(Some(first), next).take_while(is_within);
+            if stop.saturating_sub(first) / stride >= SERIES_ROWS_MAX as i128
+                || has_months && values.clone().nth(SERIES_ROWS_MAX).is_some()
+            {
+                return Err(invalid(format!("a series can have at most {SERIES_ROWS_MAX} values")));
             }
-            let mut next = Some(first);
-            while let Some(value) = next.filter(|value| if stride > 0 { *value <= stop } else { *value >= stop }) {
-                if series.len() == SERIES_ROWS_MAX {
-                    return Err(too_long());
-                }
-                series.push(value);
-                next = match step {
-                    Value::Interval { months, .. } if months != 0 => self.add_interval(value, &step),
-                    _ => value.checked_add(stride),
-                };
-            }
+            series = Some(values);
         }
         let numeric = matches!(self.ty, Type::Numeric { .. });
-        Ok(series.into_iter().map(move |value| if numeric { Value::Numeric(value) } else { Value::Int(value as i64) }))
+        Ok(series
+            .into_iter()
+            .flatten()
+            .map(move |value| if numeric { Value::Numeric(value) } else { Value::Int(value as i64) }))
     }
 
     /// Months differ in length, so this takes the calendar.
     fn add_interval(&self, time: i128, step: &Value) -> Option<i128> {
+        freshet_limits::interruption_point();
         let args = vec![Expr::literal(Value::Int(time as i64), self.ty), Expr::literal(step.clone(), Type::Interval)];
         number(&freshet_scalar::constant(&Expr::call(Function::Add, args, self.ty)).ok()?)
     }

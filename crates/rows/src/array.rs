@@ -4,6 +4,7 @@
 //! sort as PostgreSQL sorts arrays.
 
 use std::borrow::Cow;
+use std::iter::{Enumerate, Map};
 
 use arrow::array::ArrayRef;
 use freshet_plan::{Element, Type, Value};
@@ -12,6 +13,19 @@ use crate::{Codec, Field, array_of, jsonb};
 
 /// The encoding of an item that is NULL.
 pub const NULL_ITEM: &[u8] = &[0xff];
+
+/// [`interruptible`] has an interruption point once for so many items.
+const ITEMS_PER_CHECK: usize = 4096;
+
+/// Lets a supervisor see the memory that a pass over the items of one value takes. It can be fifty times the value's size.
+pub fn interruptible<T, I: Iterator<Item = T>>(items: I) -> Map<Enumerate<I>, impl FnMut((usize, T)) -> T + Clone> {
+    items.enumerate().map(|(position, item)| {
+        if (position + 1) % ITEMS_PER_CHECK == 0 {
+            freshet_limits::interruption_point();
+        }
+        item
+    })
+}
 
 /// A view of one encoded array that is not NULL.
 #[derive(Clone, Copy, Debug)]
@@ -24,7 +38,9 @@ impl<'a> List<'a> {
     /// The bytes of each item. Concatenating any of them gives a valid array again.
     pub fn items(self) -> impl Iterator<Item = &'a [u8]> + Clone {
         let (field, mut rest) = (Field::row(self.element.ty()), self.bytes);
-        std::iter::from_fn(move || if rest.is_empty() { None } else { rest.split_off(..field.len(rest)) })
+        interruptible(std::iter::from_fn(
+            move || if rest.is_empty() { None } else { rest.split_off(..field.len(rest)) },
+        ))
     }
 
     /// The value of each item.
@@ -61,7 +77,8 @@ pub fn of_column(element: Element, column: &ArrayRef) -> Vec<u8> {
 
 /// The array of these values.
 pub fn of_values(element: Element, values: impl IntoIterator<Item = Value>) -> Vec<u8> {
-    of_column(element, &array_of(element.ty(), &values.into_iter().collect::<Vec<_>>()))
+    let column = array_of(element.ty(), &interruptible(values.into_iter()).collect::<Vec<_>>());
+    of_column(element, &column)
 }
 
 /// The canonical form of a `jsonb` value or an array, in which values that are equal in SQL have equal bytes. Values of

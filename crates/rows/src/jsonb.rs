@@ -112,7 +112,7 @@ impl<'a> Jsonb<'a> {
     /// An array's elements, or an object's keys and values in turn.
     pub fn children(self) -> impl Iterator<Item = Jsonb<'a>> {
         let mut rest = &self.0[self.head_len()..];
-        (0..self.child_count()).map(move |_| {
+        crate::array::interruptible(0..self.child_count()).map(move |_| {
             let (mut len, mut pending) = (0, 1);
             while pending > 0 {
                 let token = Jsonb(&rest[len..]);

@@ -22,19 +22,23 @@ use super::fair::{Permit, Permits, Share};
 use crate::access::QuerySlot;
 use crate::{Error, Gateway, Grant, Kind, Result};
 
-/// Further pieces queue until one of these ends.
-const THREADS_MAX: usize = 224;
-/// The threads that long pieces may hold, running or waiting for a core. The others are left for short ones.
+/// Long pieces, whether they run or wait, may hold one thread for so many bytes of the memory for statements. A thread takes
+/// megabytes that no claim covers: its stack, and the free blocks that the allocator keeps for it.
+const MEMORY_PER_LONG_PIECE: usize = 2 << 20;
+/// The bounds on that number. There are half as many threads again for short pieces, and further pieces queue.
+const LONG_PIECES_MIN: usize = 8;
 const LONG_PIECES_MAX: usize = 128;
-/// They may hold so many more, if they are among the first few of their clients.
-const SPARE_LONG_PIECES: usize = 32;
-/// A piece that runs for longer is long. It then gives up its core this often.
+/// Long pieces may hold half as many more, up to this number, if they are among the first few of their clients.
+const SPARE_LONG_PIECES_MAX: usize = 32;
+/// A piece that runs for longer is long, and so is one that waits for memory. It then gives up its core this often.
 const TIME_SLICE: Duration = Duration::from_millis(50);
 /// What a piece may allocate without a claim, so that a full budget stops no small statement.
 const FREE_BYTES: usize = 256 * 1024;
 /// How long a piece waits for memory: long enough for clients who do not read their results to be cut off.
 const MEMORY_WAIT_MAX: Duration = Duration::from_secs(3);
 const MEMORY_RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A thread keeps once to twice this much of its stack between pieces. It is a multiple of every size of page.
+const STACK_KEPT_BYTES: usize = 256 * 1024;
 
 pub(crate) struct StatementThreads {
     /// Only its pool of blocking threads is used. `None` while it is being dropped.
@@ -59,12 +63,14 @@ pub(crate) struct Shares {
 
 impl StatementThreads {
     pub fn new(cores: usize, time_limit: Duration, memory: Budget) -> StatementThreads {
-        let mut pool = Builder::new_current_thread();
-        pool.thread_name("statement").max_blocking_threads(THREADS_MAX).thread_stack_size(freshet_sql::STACK_BYTES);
+        let long = (memory.capacity() / MEMORY_PER_LONG_PIECE).clamp(LONG_PIECES_MIN, LONG_PIECES_MAX);
+        let spare = (long / 2).min(SPARE_LONG_PIECES_MAX);
+        let (mut pool, threads) = (Builder::new_current_thread(), long + spare + long / 2);
+        pool.thread_name("statement").max_blocking_threads(threads).thread_stack_size(freshet_sql::STACK_BYTES);
         StatementThreads {
             pool: Some(pool.build().expect("a runtime without drivers needs nothing of the system")),
             cores: Permits::new(cores, 0),
-            long_pieces: Permits::new(LONG_PIECES_MAX, SPARE_LONG_PIECES),
+            long_pieces: Permits::new(long, spare),
             time_limit,
             memory,
             administrators: Shares::default(),
@@ -133,7 +139,9 @@ impl Running {
         let piece = pool.spawn_blocking(move || {
             let mut supervisor = Supervisor::new(statement, abandoned);
             supervisor.check_wanted()?;
-            supervise(move |held| supervisor.check(held), work)?
+            let outcome = supervise(move |held| supervisor.check(held), work);
+            release_stack();
+            outcome?
         });
         piece.await.unwrap_or_else(|error| Err(Error::internal(error)))
     }
@@ -189,24 +197,39 @@ impl Supervisor {
     }
 
     fn claim_memory(&mut self, bytes: usize) -> Result<()> {
+        match self.memory.resize(bytes) {
+            Err(Exhausted::ForNow) => {}
+            outcome => return Ok(outcome?),
+        }
+        self.charge_time();
+        self.step_aside()?;
         let deadline = Instant::now() + MEMORY_WAIT_MAX;
-        loop {
-            match self.memory.resize(bytes) {
-                Err(Exhausted::ForNow) if Instant::now() < deadline => self.check_wanted()?,
-                outcome => return Ok(outcome?),
+        while let Err(why) = self.memory.resize(bytes) {
+            self.check_wanted()?;
+            if Instant::now() >= deadline {
+                return Err(why.into());
             }
             std::thread::sleep(MEMORY_RETRY_PAUSE);
+            self.slice_began = Instant::now();
         }
+        self.take_turn()
     }
 
-    /// Goes to the back of the queue for a core. The wait does not count against the time limit.
-    fn take_turn(&mut self) -> Result<()> {
+    /// Gives up its core before a wait. Only a long piece may keep its thread meanwhile.
+    fn step_aside(&mut self) -> Result<()> {
         let (threads, shares) = (self.statement.threads(), self.statement.shares());
         if self.long.is_none() {
             let too_many = || Error::overloaded("this gateway is running too many long statements");
             self.long = Some(threads.long_pieces.try_take(&shares.long_pieces).ok_or_else(too_many)?);
         }
         self.core = None;
+        Ok(())
+    }
+
+    /// Goes to the back of the queue for a core. The wait does not count against the time limit.
+    fn take_turn(&mut self) -> Result<()> {
+        self.step_aside()?;
+        let (threads, shares) = (self.statement.threads(), self.statement.shares());
         let core = self.abandoned.run_until_cancelled(threads.cores.take(&shares.cores));
         self.core = futures::executor::block_on(core);
         self.slice_began = Instant::now();
@@ -220,7 +243,47 @@ impl Drop for Supervisor {
     }
 }
 
+/// Gives back the pages of this thread's stack that lie far below the caller. A deeply nested statement touches megabytes
+/// of them, which would stay in memory for as long as the thread lives.
+fn release_stack() {
+    let (Some(remaining), here) = (stacker::remaining_stack(), 0_u8) else { return };
+    let here = std::hint::black_box(&raw const here).addr();
+    let start = (here - remaining + STACK_KEPT_BYTES).next_multiple_of(STACK_KEPT_BYTES);
+    let end = (here - STACK_KEPT_BYTES) / STACK_KEPT_BYTES * STACK_KEPT_BYTES;
+    // SAFETY: the range is within this thread's stack, and far below all of its frames, so nothing refers to it.
+    unsafe { libc::madvise(start as *mut libc::c_void, end.saturating_sub(start), libc::MADV_DONTNEED) };
+}
+
 fn canceled(message: impl std::fmt::Display) -> Error {
     Error { sqlstate: "57014", ..Error::new(Kind::Invalid, "query_canceled", message) }
         .hint("Ask for less, make it a materialized view, or start the gateway with a longer --statement-timeout.")
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// Writes to the next 2 MiB of the stack, and returns an address near their end.
+    #[inline(never)]
+    fn touch_stack() -> usize {
+        let bytes = [1_u8; 2 << 20];
+        std::hint::black_box(&bytes).as_ptr().addr().next_multiple_of(STACK_KEPT_BYTES)
+    }
+
+    fn is_in_memory(page: usize) -> bool {
+        let mut flags = 0;
+        // SAFETY: one byte describes one page.
+        assert_eq!(unsafe { libc::mincore(page as *mut libc::c_void, 1, &mut flags) }, 0);
+        flags & 1 == 1
+    }
+
+    #[test]
+    fn deep_statements_outgrow_gateway() {
+        let run = || {
+            let page = touch_stack();
+            release_stack();
+            is_in_memory(page)
+        };
+        assert!(!std::thread::Builder::new().stack_size(16 << 20).spawn(run).unwrap().join().unwrap());
+    }
 }

@@ -127,6 +127,29 @@ async fn two_tokens_take_all_turns() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn long_series_outgrow_gateway() {
+    let mut cluster = Cluster::start("CREATE TABLE t (n INT)").await;
+    let small = cluster.add_gateway(|options| options.memory_bytes = 64 << 20).await;
+    let query = "SELECT count(*) FROM generate_series(1, 2000000) AS s(n) WHERE n % 1000 = 0";
+    let (_, reply) = cluster.post(small, "/v1/sql", "text/plain", query).await;
+    assert_eq!(reply["rows"], json!([[2000]]), "{reply}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_threads_outgrow_gateway() {
+    let mut cluster = Cluster::start("CREATE TABLE t (n INT)").await;
+    // It has memory for a few of these statements, and ten threads in which they may run or wait for long.
+    let small = cluster.add_gateway(|options| options.memory_bytes = 16 << 20).await;
+    let is_short_of_threads = async || {
+        let (_, reply) = cluster.post(small, "/v1/sql", "text/plain", ENDLESS[0].replace("1000000", "300000")).await;
+        reply.to_string().contains("too many long statements")
+    };
+    let until_refused = || Box::pin(async { while !is_short_of_threads().await {} });
+    let refused = futures::future::select_all((0..20).map(|_| until_refused()));
+    assert!(tokio::time::timeout(Duration::from_secs(60), refused).await.is_ok());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn endless_statements_hold_up_nobody_and_end_with_their_client_or_their_token() {
     let cluster = Cluster::start("CREATE TABLE t (n INT)").await;
     let queries = 2 + std::thread::available_parallelism().unwrap().get().min(40);

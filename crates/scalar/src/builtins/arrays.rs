@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use freshet_plan::{Comparison, Element, Type, Value};
 use freshet_rows::Codec;
-use freshet_rows::array::{self, List, NULL_ITEM};
+use freshet_rows::array::{self, List, NULL_ITEM, interruptible};
 
 use super::Builtin;
 use super::patterns::{Flags, Posix, matches};
@@ -206,9 +206,9 @@ fn join(list: List, separator: &str, for_null: List) -> Result<String> {
 fn split<'a>(s: &'a str, separator: List) -> Vec<&'a str> {
     match texts_in(separator).next().flatten() {
         _ if s.is_empty() => Vec::new(),
-        None => s.split_inclusive(|_| true).collect(),
+        None => interruptible(s.split_inclusive(|_| true)).collect(),
         Some(separator) if separator.is_empty() => vec![s],
-        Some(separator) => s.split(&separator).collect(),
+        Some(separator) => interruptible(s.split(&separator)).collect(),
     }
 }
 
@@ -216,7 +216,7 @@ fn split<'a>(s: &'a str, separator: List) -> Vec<&'a str> {
 /// directly after another match.
 fn split_at_matches<'a>(s: &'a str, regex: &Regex) -> Vec<&'a str> {
     let (mut pieces, mut start) = (Vec::new(), 0);
-    for found in matches(regex, s).map(|groups| groups.range()) {
+    for found in interruptible(matches(regex, s)).map(|groups| groups.range()) {
         if found.start < s.len() && found.end > start {
             pieces.push(&s[start..found.start]);
             start = found.end;
@@ -236,7 +236,33 @@ fn groups(found: Groups) -> Result<Vec<u8>> {
 }
 
 fn all_groups(s: &str, pattern: &Posix, flags: Flags) -> Result<Vec<u8>> {
-    let found = matches(pattern.with(flags)?, s).take(if flags.is_global { usize::MAX } else { 1 });
+    let found = interruptible(matches(pattern.with(flags)?, s)).take(if flags.is_global { usize::MAX } else { 1 });
     let rows = found.map(|found| Ok(Some(print(&Value::Bytes(groups(found)?), Type::Array(Element::Text)))));
     Ok(texts(rows.collect::<Result<Vec<_>>>()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn split_texts_outgrow_gateway() {
+        let ones = ["1"; 100_000].join(",");
+        let (list, json) = (format!("{{{ones}}}"), format!("[{ones}]"));
+        let (items, jsonb) = (texts(ones.split(',').map(Some)), crate::parse(&json, Type::Jsonb).unwrap());
+        let (Value::Bytes(jsonb), element) = (jsonb, Element::Text) else { panic!("a jsonb is bytes") };
+        let passes: [&dyn Fn(); 6] = [
+            &|| _ = split(&ones, List { bytes: NULL_ITEM, element }),
+            &|| _ = texts(ones.split(',').map(Some)),
+            &|| _ = slice(List { bytes: &items, element }, 1, i32::MAX),
+            &|| _ = crate::parse(&list, Type::Array(Element::Int4)),
+            &|| _ = crate::parse(&json, Type::Jsonb),
+            &|| _ = freshet_rows::jsonb::Jsonb(&jsonb).children().last(),
+        ];
+        for (number, pass) in passes.into_iter().enumerate() {
+            let mut checks = 0..10;
+            let outcome = freshet_limits::supervise(move |_| checks.next().map(drop).ok_or(()), pass);
+            assert_eq!(outcome, Err(()), "pass {number}");
+        }
+    }
 }

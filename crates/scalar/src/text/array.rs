@@ -1,7 +1,7 @@
 //! Arrays as text: `{1,"a b",NULL}`. They have one dimension, and begin at 1.
 
 use freshet_plan::{Element, Type, Value};
-use freshet_rows::array::{self, List};
+use freshet_rows::array::{self, List, interruptible};
 use freshet_rows::jsonb::Kind;
 
 use super::json::JsonText;
@@ -20,7 +20,10 @@ pub fn array_items(text: &str) -> Result<Vec<Option<String>>> {
     let body = text.trim_ascii().strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).ok_or_else(malformed)?;
     let (mut items, mut chars) = (Vec::new(), body.chars().peekable());
     let mut has_more = !body.trim_ascii().is_empty();
-    while has_more {
+    for _ in interruptible(0..) {
+        if !has_more {
+            break;
+        }
         while chars.next_if(char::is_ascii_whitespace).is_some() {}
         let is_quoted = chars.next_if_eq(&'"').is_some();
         // `protected` is the length of the part that ends with the last escaped character.
@@ -54,7 +57,7 @@ pub fn array_items(text: &str) -> Result<Vec<Option<String>>> {
 
 pub(super) fn parse_array(text: &str, element: Element, zone: &Zone) -> Result<Vec<u8>> {
     let value = |item: Option<String>| item.map_or(Ok(Value::Null), |item| parse_in(&item, element.ty(), zone));
-    Ok(array::of_values(element, array_items(text)?.into_iter().map(value).collect::<Result<Vec<_>>>()?))
+    Ok(array::of_values(element, interruptible(array_items(text)?.into_iter()).map(value).collect::<Result<Vec<_>>>()?))
 }
 
 /// Converts a JSON value, which must be an array, to an array of this element type.
@@ -64,7 +67,7 @@ pub(super) fn array_from_json(json: JsonText, element: Element) -> Result<Vec<u8
         (Kind::Array, _) => Err(multidimensional()),
         (_, ty) => from_json(item, ty),
     };
-    Ok(array::of_values(element, json.elements().into_iter().map(value).collect::<Result<Vec<_>>>()?))
+    Ok(array::of_values(element, interruptible(json.elements().into_iter()).map(value).collect::<Result<Vec<_>>>()?))
 }
 
 pub(super) fn print_array(list: List, zone: &Zone) -> String {

@@ -6,9 +6,9 @@ use std::borrow::Cow;
 use std::{fmt, io};
 
 use freshet_plan::{Type, Value};
-use freshet_rows::array::List;
+use freshet_rows::array::{List, interruptible};
 use freshet_rows::jsonb::{self, Jsonb, Kind, Number};
-use serde::de::{Deserializer, MapAccess, Visitor};
+use serde::de::{Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::number::split_digits;
@@ -50,14 +50,15 @@ impl<'a> JsonText<'a> {
 
     /// An array's elements. It is empty for any other value.
     pub(crate) fn elements(self) -> Vec<Self> {
-        let elements: Vec<&RawValue> = serde_json::from_str(self.0).unwrap_or_default();
-        elements.into_iter().map(|raw| Self(raw.get())).collect()
+        serde_json::Deserializer::from_str(self.0).deserialize_seq(Elements).unwrap_or_default()
     }
 
     /// An object's keys and values as they were written, including repeated keys. It is empty for any other value.
     pub(crate) fn members(self) -> Result<Vec<(Cow<'a, str>, Self)>> {
         let members = serde_json::Deserializer::from_str(self.0).deserialize_map(Members).unwrap_or_default();
-        members.into_iter().map(|(key, value)| Ok((Self(key.get()).unquoted()?, Self(value.get())))).collect()
+        interruptible(members.into_iter())
+            .map(|(key, value)| Ok((Self(key.get()).unquoted()?, Self(value.get()))))
+            .collect()
     }
 
     /// A string's contents, or any other value's text.
@@ -112,6 +113,21 @@ fn announce_growth(len: usize, capacity: usize) {
     }
 }
 
+struct Elements;
+
+impl<'de> Visitor<'de> for Elements {
+    type Value = Vec<JsonText<'de>>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an array")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<Self::Value, A::Error> {
+        let elements = std::iter::from_fn(|| array.next_element::<&RawValue>().transpose());
+        interruptible(elements).map(|raw| Ok(JsonText(raw?.get()))).collect()
+    }
+}
+
 struct Members;
 
 impl<'de> Visitor<'de> for Members {
@@ -122,7 +138,7 @@ impl<'de> Visitor<'de> for Members {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        std::iter::from_fn(|| map.next_entry().transpose()).collect()
+        interruptible(std::iter::from_fn(|| map.next_entry().transpose())).collect()
     }
 }
 
