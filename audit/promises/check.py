@@ -18,6 +18,7 @@ HERE = Path(__file__).resolve().parent
 sys.dont_write_bytecode = True
 sys.path.append(str(HERE.parent / "cases"))
 
+import hardships  # noqa: F401 (it adds its scenarios)
 import judge
 import record
 import recoveries  # noqa: F401 (it adds its scenarios, and those of edges.py and corners.py)
