@@ -243,6 +243,7 @@ impl<'a> Target<'a> {
                 Some(Declared::Places(places)) => {
                     map(&values, ty, |time| freshet_scalar::with_places(time, ty, *places))
                 }
+                Some(Declared::Name) => map(&values, ty, |name| freshet_scalar::as_name(name, ty)),
                 _ => values,
             }
         });

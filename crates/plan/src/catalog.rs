@@ -265,6 +265,8 @@ pub enum Declared {
     Varchar(Option<u32>),
     /// A time or a timestamp whose seconds are rounded to so many decimal places when it is written. There are fewer than 6.
     Places(u8),
+    /// A `name`, which is cut to 63 bytes when it is written.
+    Name,
 }
 
 impl Declared {

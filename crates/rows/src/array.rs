@@ -81,11 +81,11 @@ pub fn of_values(element: Element, values: impl IntoIterator<Item = Value>) -> V
     of_column(element, &column)
 }
 
-/// The canonical form of a `jsonb` value or an array, in which values that are equal in SQL have equal bytes. Values of
-/// other types are returned unchanged.
+/// The canonical form of a `jsonb` value or an array, in which values that are equal in SQL have equal bytes. It is only
+/// for comparing. Values of other types are returned unchanged.
 pub fn canonical_bytes(ty: Type, bytes: &[u8]) -> Cow<'_, [u8]> {
     match ty {
-        Type::Jsonb => jsonb::Jsonb(bytes).canonical(),
+        Type::Jsonb => jsonb::Jsonb(jsonb::sortable(bytes)).canonical(),
         Type::Array(element) => List { bytes, element }.canonical(),
         _ => bytes.into(),
     }

@@ -1,4 +1,4 @@
-//! `jsonb` as bytes that sort as PostgreSQL sorts it. A value begins with its [`Kind`], and delimits itself.
+//! `jsonb` as bytes that sort as PostgreSQL sorts it, once they are [`sortable`]. A value begins with its [`Kind`], and delimits itself.
 //!
 //! | kind | what follows |
 //! | --- | --- |
@@ -160,6 +160,21 @@ impl<'a> Jsonb<'a> {
             }
         }
         canonical.into()
+    }
+}
+
+const EMPTY_ARRAY: &[u8] = &[Kind::Array as u8, 0];
+
+/// The bytes by which a whole value is compared and sorted. In PostgreSQL an empty array comes before every other value,
+/// unless it is inside one. So it has no bytes at all here.
+pub fn sortable(value: &[u8]) -> &[u8] {
+    if value == EMPTY_ARRAY { &[] } else { value }
+}
+
+/// Undoes [`sortable`] for the value that begins at `start`, and is the last in the buffer.
+pub fn restore(buffer: &mut Vec<u8>, start: usize) {
+    if buffer.len() == start {
+        buffer.extend_from_slice(EMPTY_ARRAY);
     }
 }
 

@@ -17,7 +17,7 @@ pub mod text;
 mod typing;
 
 pub use self::stages::{Stages, can_overflow};
-pub use builtins::{Zone, fitted, fitted_text, function_names, unpadded, with_places};
+pub use builtins::{Zone, as_name, fitted, fitted_text, function_names, unpadded, with_places};
 pub use decimal::{Decimal, QUOTIENT};
 pub use error::{Code, Error, Result};
 pub use eval::caught::as_caught;

@@ -183,6 +183,15 @@ fn a_timestamp_keeps_only_its_declared_places() {
 }
 
 #[test]
+fn a_long_name_is_cut() {
+    let table =
+        freshet_plan::Table { declared: [(1, freshet_plan::Declared::Name)].into(), ..crate::table(Type::Text) };
+    let (insert, csv) = (freshet_protocol::work::Operation::Insert, format!("id,v\n1,{}\n", "é".repeat(40)));
+    let pieces = freshet_formats::decode(Csv, csv.as_bytes(), &table, insert).unwrap();
+    assert_eq!(freshet_rows::value_at(&pieces[0][1], 0), freshet_plan::Value::Text("é".repeat(31)));
+}
+
+#[test]
 fn a_varchar_loses_only_the_spaces_beyond_its_length() {
     let table = freshet_plan::Table {
         declared: [(1, freshet_plan::Declared::Varchar(Some(2)))].into(),

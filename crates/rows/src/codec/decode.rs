@@ -31,11 +31,20 @@ pub fn column(field: Field, rows: &mut [&[u8]]) -> ArrayRef {
         Type::Float4 => primitive::<Float32Type>(field, rows, |row| take_float(row, mask) as f32),
         Type::Float8 => primitive::<Float64Type>(field, rows, |row| take_float(row, mask)),
         Type::Text => strings::<Utf8Type>(field, rows, take_text),
-        held_as_bytes!() => strings::<BinaryType>(field, rows, take_bytea),
+        held_as_bytes!() => strings::<BinaryType>(field, rows, |row, mask, out| take_held(field.ty, row, mask, out)),
         Type::Uuid => uuids(rows.iter_mut().map(|row| (!field.take_null(row)).then(|| take_fixed::<16>(row, mask)))),
         Type::Interval => {
             primitive::<IntervalMonthDayNanoType>(field, rows, |row| take_interval(row, mask, field.canonical))
         }
+    }
+}
+
+/// Appends a value of a type that is held as bytes to `out`.
+fn take_held(ty: Type, bytes: &mut &[u8], mask: u8, out: &mut Vec<u8>) {
+    let start = out.len();
+    take_bytea(bytes, mask, out);
+    if ty == Type::Jsonb {
+        crate::jsonb::restore(out, start);
     }
 }
 
@@ -137,7 +146,7 @@ impl Field {
                 Value::Text(String::from_utf8(string).expect("text was encoded"))
             }
             held_as_bytes!() => {
-                take_bytea(bytes, mask, &mut string);
+                take_held(self.ty, bytes, mask, &mut string);
                 Value::Bytes(string)
             }
             Type::Uuid => Value::Bytes(take_fixed::<16>(bytes, mask).to_vec()),

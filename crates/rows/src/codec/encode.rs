@@ -8,6 +8,7 @@ use super::scalar::*;
 use super::{Rows, Span};
 use crate::Field;
 use crate::array::canonical_bytes;
+use crate::jsonb::sortable;
 
 /// Rows of more bytes than this are announced to the thread's supervisor. Columns can share their values, so the rows may
 /// be far larger than anything that it has seen.
@@ -80,7 +81,8 @@ pub fn column(field: Field, array: &dyn Array, rows: &mut Rows) {
         }
         held_as_bytes!() => {
             let strings = array.as_binary::<i32>();
-            each!(slices(strings.value_offsets(), strings.value_data()), put_bytea);
+            let values = slices(strings.value_offsets(), strings.value_data());
+            each!(values, |out, bytes| put_bytea(out, if field.ty == Type::Jsonb { sortable(bytes) } else { bytes }));
         }
         Type::Uuid => each!(array.as_fixed_size_binary().value_data().chunks_exact(16), put_fixed),
         Type::Interval => {

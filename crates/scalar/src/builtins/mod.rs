@@ -37,6 +37,7 @@ macro_rules! builtins {
 
 mod arithmetic;
 mod arrays;
+mod cases;
 mod datetime;
 mod field;
 mod json;
@@ -56,7 +57,7 @@ use foldhash::HashMap;
 use freshet_plan::{Expr, Function, Type};
 
 pub(crate) use self::arithmetic::{Integer, narrow_float};
-pub use self::arrays::{fitted, fitted_text, unpadded};
+pub use self::arrays::{as_name, fitted, fitted_text, unpadded};
 pub use self::datetime::with_places;
 pub(crate) use self::field::Field;
 pub(crate) use self::json::wrong_kind;

@@ -8,6 +8,7 @@ use memchr::memmem::Finder;
 use regex::RegexBuilder;
 
 use super::Builtin;
+use super::cases::in_either_case;
 use super::search::{Groups, Regex};
 use super::strings::{check_growth, lower};
 use crate::error::quoted;
@@ -59,14 +60,18 @@ fn check_complexity(source: &str, ignore_case: bool) -> Result<()> {
 fn compile(source: &str, ignore_case: bool) -> Result<Regex> {
     check_complexity(source, ignore_case)?;
     freshet_limits::interruption_point();
+    let invalid = || Code::InvalidRegex.error(format!("invalid regular expression: {}", quoted(source)));
+    let source = match source.strip_prefix("(?i)").or(ignore_case.then_some(source)) {
+        Some(source) => &in_either_case(source).ok_or_else(invalid)?,
+        None => source,
+    };
     // That crate is asked for no groups, but makes room for each of them in each state.
     const GROUPS_TIMES_BYTES_MAX: usize = 64 << 20;
     let groups = source.matches('(').count() - source.matches("(?:").count();
     let bytes_max = REGEX_BYTES_MAX.min(GROUPS_TIMES_BYTES_MAX / groups.max(1));
     let mut builder = RegexBuilder::new(source);
-    builder.case_insensitive(ignore_case).dot_matches_new_line(true).size_limit(bytes_max);
-    let regex = Regex::new(source, ignore_case, builder.build().ok());
-    regex.ok_or_else(|| Code::InvalidRegex.error(format!("invalid regular expression: {}", quoted(source))))
+    builder.dot_matches_new_line(true).size_limit(bytes_max);
+    Regex::new(source, builder.build().ok()).ok_or_else(invalid)
 }
 
 #[derive(Clone)]
@@ -242,13 +247,16 @@ const SPACES: &str = "\t\n\x0b\x0c\r \u{1680}\u{2000}\u{2001}\u{2002}\u{2003}\u{
 /// Unlike the `\w` of the `regex` crate, it has no combining marks.
 const WORD: &str = r"\d\p{Alphabetic}_";
 
+/// In the C library's locales, the digits of other scripts count as letters.
+pub(super) const LETTERS: &str = r"\p{Alphabetic}[^\D0-9]";
+
 /// The named classes that have members beyond ASCII, which the `regex` crate would leave out.
 const CLASSES: &[(&str, &str)] = &[
-    (":alpha:]", r"\p{Alphabetic}"),
+    (":alpha:]", LETTERS),
     (":alnum:]", r"\d\p{Alphabetic}"),
     (":word:]", WORD),
-    (":upper:]", r"\p{Uppercase}"),
-    (":lower:]", r"\p{Lowercase}"),
+    (":upper:]", r"\p{Uppercase}\p{Lt}"),
+    (":lower:]", r"\p{Lowercase}ǅǈǋǲ"),
     (":punct:]", r"[^\p{Control}\s\p{Alphabetic}\d]\xa0\u2007\u202f"),
     (":space:]", SPACES),
     (":cntrl:]", r"\p{Control}"),

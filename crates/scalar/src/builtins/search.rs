@@ -56,9 +56,9 @@ impl<'a> Groups<'a> {
 
 impl Regex {
     /// `None` if the expression is invalid or too large. In `quick`, a dot must match a line break.
-    pub fn new(source: &str, ignores_case: bool, quick: Option<regex::Regex>) -> Option<Self> {
-        let mut compiler = Compiler { source, ignores_case, flags: Vec::new(), groups: 1 };
-        let whole = compiler.compile(&ast::parse::Parser::new().parse(source).ok()?)?;
+    pub fn new(source: &str, quick: Option<regex::Regex>) -> Option<Self> {
+        let mut compiler = Compiler { source, flags: Vec::new(), groups: 1 };
+        let whole = compiler.compile(&ast::parse::Parser::new().parse(source).ok()?, true)?;
         let is_word_edge = |state: &State| matches!(state, State::Look(look) if word_edge(*look).is_some());
         let has_word_edges = whole.states.iter().any(is_word_edge);
         Some(Self { quick, whole: whole.into(), groups: compiler.groups, has_word_edges })
@@ -145,7 +145,7 @@ fn word_edge(look: Look) -> Option<fn(bool, bool) -> bool> {
 /// Words are made of what `\w` matches, and so have no combining marks.
 fn holds(look: Look, s: &str, at: usize) -> bool {
     let Some(edge) = word_edge(look) else { return LookMatcher::new().matches(look, s.as_bytes(), at) };
-    let is_word = |c: char| c == '_' || c.is_alphabetic() || c.is_numeric() && regex_syntax::is_word_character(c);
+    let is_word = |c: char| c == '_' || super::strings::is_letter_or_digit(c);
     edge(s[..at].ends_with(is_word), s[at..].starts_with(is_word))
 }
 
@@ -259,18 +259,22 @@ impl Part {
 
 struct Compiler<'a> {
     source: &'a str,
-    ignores_case: bool,
     /// The options such as `(?i)` that are in force.
     flags: Vec<Ast>,
     groups: usize,
 }
 
 impl Compiler<'_> {
-    fn compile(&mut self, written: &Ast) -> Option<Part> {
+    /// A part `is_last` if nothing follows it in its group or alternative.
+    fn compile(&mut self, written: &Ast, is_last: bool) -> Option<Part> {
         freshet_limits::interruption_point();
         match written {
-            Ast::Concat(all) => Part::sequence(all.asts.iter().map(|part| self.compile(part))),
-            Ast::Alternation(all) => Part::alternatives(all.asts.iter().map(|part| self.compile(part))),
+            Ast::Concat(all) => {
+                let (last, others) = all.asts.split_last()?;
+                let parts = others.iter().map(|part| (part, false)).chain([(last, true)]);
+                Part::sequence(parts.map(|(part, is_last)| self.compile(part, is_last)))
+            }
+            Ast::Alternation(all) => Part::alternatives(all.asts.iter().map(|part| self.compile(part, true))),
             Ast::Repetition(repetition) => {
                 let is_lazy = Some(!repetition.greedy);
                 let (min, max, is_lazy) = match repetition.op.kind {
@@ -281,7 +285,10 @@ impl Compiler<'_> {
                     RepetitionKind::Range(RepetitionRange::AtLeast(min)) => (min, None, is_lazy),
                     RepetitionKind::Range(RepetitionRange::Bounded(min, max)) => (min, Some(max), is_lazy),
                 };
-                self.compile(&repetition.ast)?.repeated(min, max, is_lazy)
+                let part = self.compile(&repetition.ast, true)?;
+                // PostgreSQL drops a `{1,1}` in this place, together with its preference.
+                let is_dropped = is_last && (min, max) == (1, Some(1)) && part.is_lazy.is_none() && !part.is_plain();
+                if is_dropped { Some(part) } else { part.repeated(min, max, is_lazy) }
             }
             Ast::Group(group) => {
                 let outer_flags = self.flags.len();
@@ -290,7 +297,7 @@ impl Compiler<'_> {
                 {
                     self.flags.push(Ast::flags(ast::SetFlags { span: group.span, flags: flags.clone() }));
                 }
-                let part = self.compile(&group.ast)?;
+                let part = self.compile(&group.ast, true)?;
                 self.flags.truncate(outer_flags);
                 let Some(index) = group.capture_index().map(|index| index as usize) else { return Some(part) };
                 self.groups = self.groups.max(index + 1);
@@ -306,8 +313,7 @@ impl Compiler<'_> {
 
     fn atom(&self, written: &Ast) -> Option<Vec<State>> {
         let asts = self.flags.iter().chain([written]).cloned().collect();
-        let mut translator =
-            TranslatorBuilder::new().case_insensitive(self.ignores_case).dot_matches_new_line(true).build();
+        let mut translator = TranslatorBuilder::new().dot_matches_new_line(true).build();
         let atom = translator.translate(self.source, &Ast::concat(ast::Concat { span: *written.span(), asts })).ok()?;
         let read = |class: ClassUnicode| State::Read(class.into());
         Some(match atom.into_kind() {
@@ -477,8 +483,9 @@ mod tests {
     use super::*;
 
     fn compiled(source: &str, ignores_case: bool) -> Regex {
-        let quick = regex::RegexBuilder::new(source).case_insensitive(ignores_case).dot_matches_new_line(true).build();
-        Regex::new(source, ignores_case, Some(quick.unwrap())).unwrap()
+        let source = if ignores_case { &super::super::cases::in_either_case(source).unwrap() } else { source };
+        let quick = regex::RegexBuilder::new(source).dot_matches_new_line(true).build();
+        Regex::new(source, Some(quick.unwrap())).unwrap()
     }
 
     #[test]

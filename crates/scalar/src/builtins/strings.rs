@@ -160,20 +160,31 @@ pub(super) fn lower(s: &str) -> String {
     if s.is_ascii() { s.to_ascii_lowercase() } else { s.chars().map(lower_char).collect() }
 }
 
-fn lower_char(c: char) -> char {
+pub(super) fn lower_char(c: char) -> char {
     c.to_lowercase().next().unwrap_or(c)
 }
 
-fn upper_char(c: char) -> char {
+pub(super) fn upper_char(c: char) -> char {
     let mut upper = c.to_uppercase();
-    upper.next().filter(|_| upper.next().is_none()).unwrap_or(c)
+    match c {
+        // The standard library spells the capital of a Greek vowel with an iota below it as two characters.
+        'ᾀ'..='ᾇ' | 'ᾐ'..='ᾗ' | 'ᾠ'..='ᾧ' => char::from_u32(c as u32 + 8),
+        'ᾳ' | 'ῃ' | 'ῳ' => char::from_u32(c as u32 + 9),
+        _ => upper.next().filter(|_| upper.next().is_none()),
+    }
+    .unwrap_or(c)
+}
+
+/// Other numerals, such as `²`, are neither.
+pub(super) fn is_letter_or_digit(c: char) -> bool {
+    c.is_alphabetic() || c.is_numeric() && regex_syntax::is_word_character(c)
 }
 
 fn initcap(s: &str) -> String {
     let before = std::iter::once(' ').chain(s.chars());
     s.chars()
         .zip(before)
-        .map(|(c, before)| if before.is_alphanumeric() { lower_char(c) } else { upper_char(c) })
+        .map(|(c, before)| if is_letter_or_digit(before) { lower_char(c) } else { upper_char(c) })
         .collect()
 }
 

@@ -15,6 +15,7 @@ use crate::{Code, Error, Result};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     total "quote_ident"(name: Text) -> Text = quote_identifier(name);
+    total "first byte"(s: Text) -> Text = first_byte(s);
     total "quote_literal"(text: Text) -> Text = quote_literal(text);
     total "format type"(oid: Int8, modifier: Int4) -> Text = format_type(oid as u32, modifier);
     total "type names"(oids: AnyArray) -> Bytea = type_names(oids);
@@ -35,6 +36,16 @@ impl FromStr for Dictionary {
     fn from_str(text: &str) -> Result<Self> {
         let parts: Vec<&str> = text.split('\0').collect();
         Ok(Self(parts.as_chunks().0.iter().rev().map(|&[key, value]| (key.to_owned(), value.to_owned())).collect()))
+    }
+}
+
+/// A text as a `"char"`, which is one byte. One that is no character is written in octal, and can be read so.
+fn first_byte(s: &str) -> String {
+    let octal = s.strip_prefix('\\').filter(|digits| digits.len() == 3 && !digits.starts_with('+'));
+    match octal.and_then(|digits| u8::from_str_radix(digits, 8).ok()).or(s.bytes().next()) {
+        None | Some(0) => String::new(),
+        Some(byte) if byte.is_ascii() => char::from(byte).into(),
+        Some(byte) => format!("\\{byte:o}"),
     }
 }
 

@@ -32,8 +32,10 @@ pub fn array(items: Vec<Expr>) -> Result<Expr> {
     let items = unify(items.into_iter().map(plain).collect::<Result<_>>()?)?;
     let ty = array_type(items[0].ty)?;
     // Items that read columns stay as they are written, so that they can be recognized as a query's grouping expressions.
+    // So do computed texts, whose form tells whether they are of the type `char(n)`.
+    let has_kind = items.iter().any(|item| item.ty == Type::Text && matches!(item.kind, ExprKind::Call(..)));
     let array = call("array", items, ty);
-    Ok(if array.columns().is_empty() { fold(array) } else { array })
+    Ok(if array.columns().is_empty() && !has_kind { fold(array) } else { array })
 }
 
 /// An array of items that already have this type.

@@ -144,7 +144,12 @@ impl Binder<'_> {
                 has_subquery = true;
             }
         }
-        let level = read.into_iter().map(level_of).max().unwrap_or(innermost);
+        let level = read
+            .into_iter()
+            .filter(|id| self.context.spelled_by(*id).is_none())
+            .map(level_of)
+            .max()
+            .unwrap_or(innermost);
         refuse(
             has_subquery && level < innermost,
             "an aggregate of an outer query's columns with a subquery or now() in it",
@@ -157,7 +162,14 @@ impl Binder<'_> {
             .unless(!is_nested, "aggregate function calls cannot contain aggregate or window functions")?;
         let aggregates = &mut self.levels[level].aggregates;
         self.context.budget.spend(aggregates.len())?;
-        formula.value(|call| register(aggregates, self.context.var_of_aggregate(&call), call))
+        formula.value(|call| {
+            let (var, spelled) = (self.context.var_of_aggregate(&call), self.context.spelled_call(&call));
+            let result = register(aggregates, var, call);
+            if let Some(spelled) = spelled.filter(|_| result == var.expr()) {
+                aggregates.push((self.context.new_spelling(var.id, var.ty), spelled));
+            }
+            result
+        })
     }
 
     pub(super) fn formula(&mut self, call: &Call) -> Result<Formula> {

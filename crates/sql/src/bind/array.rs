@@ -103,6 +103,9 @@ impl Binder<'_> {
     /// Adds an array to those that the current level unnests, and gives the variable for its item.
     pub(super) fn unnest(&mut self, array: &Expr) -> Expr {
         let Type::Array(element) = array.ty else { unreachable!("a row source has an array") };
+        if let Some(spelled) = self.context.spelled(array) {
+            return super::padding::trimmed(self.unnest(&spelled));
+        }
         let (item, position) = (self.context.var_from(element.ty(), [array]), self.context.var(Type::Int8));
         let unnesting = self.level().unnesting.get_or_insert(Unnesting { arrays: Vec::new(), position });
         super::aggregate::register(&mut unnesting.arrays, item, array.clone())

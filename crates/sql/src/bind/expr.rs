@@ -13,6 +13,7 @@ use super::system::Object;
 use crate::error::refuse;
 use crate::limits::check_depth;
 use crate::rel::exprs::{self, and, boolean, coalesce, compare, is_null, not, or};
+use crate::rel::op_exprs;
 use crate::syntax::{builtin_name, identifier};
 use crate::{Condition, Error, Result};
 
@@ -267,9 +268,9 @@ impl Binder<'_> {
     }
 
     fn in_list(&mut self, left: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
-        let mut left = self.row(left)?;
+        let (is_scalar, mut left) = (!is_row(left), self.row(left)?);
         let rows = list.iter().map(|item| self.row_near(item, &left)).collect::<Result<Vec<_>>>()?;
-        if left.len() == 1 {
+        if is_scalar && left.len() == 1 {
             let mut items = rows.concat();
             let (value, mut alternatives) = (left.remove(0), Vec::new());
             let fixed = items.iter().flat_map(Expr::columns).filter(|id| self.is_fixed(*id)).collect();
@@ -286,11 +287,15 @@ impl Binder<'_> {
         Ok(or(rows.into_iter().map(equal).collect::<Result<_>>()?))
     }
 
-    /// Whether a column is an outer query's, or the result of a subquery or aggregate that reads nothing of this query's rows.
+    /// Whether a column is an outer query's, or the result of a subquery or function that reads nothing of this query's rows.
     fn is_fixed(&self, id: usize) -> bool {
         let Some((own, outer)) = self.levels.split_last() else { return false };
         let is_outer = |id: usize| outer.iter().any(|level| level.scope.has(id));
+        let are_fixed = |exprs: Vec<&Expr>| exprs.into_iter().flat_map(Expr::columns).all(|id| self.is_fixed(id));
         is_outer(id)
+            || own.windows.iter().any(|window| window.var.id == id && are_fixed(window.arguments()))
+            || own.series.iter().any(|(var, op)| var.id == id && are_fixed(op_exprs(op)))
+            || own.unnesting.iter().flat_map(|it| &it.arrays).any(|(var, array)| var.id == id && are_fixed(vec![array]))
             || own.attachments.iter().any(|rel| rel.ids().contains(&id) && rel.free().into_iter().all(is_outer))
             || own
                 .aggregates

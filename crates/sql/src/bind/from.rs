@@ -89,7 +89,7 @@ impl Binder<'_> {
     fn aliased(&self, mut query: Query, name: Option<String>, alias: Option<&ast::TableAlias>) -> Result<Tables> {
         query.rename(&alias.map(alias_columns).unwrap_or_default())?;
         let name = alias.map(|alias| identifier(&alias.name)).or(name);
-        let vars = self.context.name(&mut query.rel, query.outputs);
+        let vars = self.context.name_spelled(&mut query.rel, query.outputs);
         let positions = self.yielding_order(&query.rel)?;
         Ok((query.rel, Scope { order: query.order, positions, ..Scope::new(name.as_deref(), query.names, &vars) }))
     }
@@ -196,13 +196,14 @@ impl Binder<'_> {
             let pair = vec![first?, second?];
             self.context.trim_operands(on.push_mut(scalar::binary("=", pair[0].clone(), pair[1].clone())?));
             let mut pair = scalar::unify(pair)?;
+            self.context.trim_alike(&mut pair);
             merged.push(match kind {
                 JoinKind::Full => coalesce(pair.remove(0), pair.remove(0)),
                 _ => pair.remove(usize::from(mirrored)),
             });
         }
         let mut rel = left.join(kind, right, on);
-        let vars = self.context.name(&mut rel, merged);
+        let vars = self.context.name_spelled(&mut rel, merged);
         let [left_scope, right_scope] = scopes;
         Ok((rel, Scope::new(None, shared, &vars).beside(left_scope)?.beside(right_scope)?))
     }

@@ -161,6 +161,7 @@ impl Binder<'_> {
             (_, args) if let Some(answer) = self.system_function(name, args)? => Ok(answer),
             ("pg_typeof", [arg]) => Ok(text(scalar::type_name(self.expr(arg)?.ty))),
 
+            ("name", [arg]) => Ok(super::padding::as_name(scalar::cast(self.expr(arg)?, Type::Text)?)),
             (_, [arg]) if let Some(ty) = named_type(name) => Ok(scalar::cast(self.expr(arg)?, ty)?),
             ("grouping", args @ [_, ..]) => self.grouping(args),
             ("generate_series", args) => {

@@ -9,7 +9,7 @@ use super::function::positional;
 use super::guards::readers_of_call;
 use super::select::output_position;
 use crate::limits::{GROUPING_SETS_MAX, too_complex};
-use crate::rel::exprs::{integer, intern, null, reads_any, replace};
+use crate::rel::exprs::{integer, null, reads_any, replace};
 use crate::rel::{Context, Ids, Rel, Var, op_exprs_mut};
 use crate::syntax::{builtin_name, identifier};
 use crate::{Condition, Error, Result};
@@ -45,7 +45,8 @@ impl Binder<'_> {
                 level.later_readers = level.attachments.iter().flat_map(Rel::columns).map(Var::expr).collect();
                 self.attach(rel, [expr])?;
                 self.level().later_readers.clear();
-                rel.update(|rel| rel.map(vec![(var, expr.clone())]));
+                let spelling = self.context.spelled(expr).map(|it| (self.context.new_spelling(var.id, var.ty), it));
+                rel.update(|rel| rel.map([(var, expr.clone())].into_iter().chain(spelling).collect()));
                 outputs[at] = var.expr();
             }
         }
@@ -157,7 +158,7 @@ impl Binder<'_> {
     /// rewritten to read the groups' columns.
     pub(super) fn group(&mut self, mut rel: Rel, mut sets: Sets, exprs: Vec<&mut Expr>) -> Result<Rel> {
         let context = self.context;
-        let mut group = Group { context, input: rel.ids(), columns: Vec::new() };
+        let mut group = Group { context, input: rel.ids(), columns: Vec::new(), printed: Vec::new() };
         for expr in sets.iter().flatten() {
             group.var_of(expr);
         }
@@ -201,6 +202,7 @@ impl Binder<'_> {
         }
 
         let (mut calls, groupings) = (std::mem::take(&mut level.aggregates), std::mem::take(&mut level.groupings));
+        calls.extend(context.spell_group(&group.columns));
         super::aggregate::keep_in_step(context, calls.iter_mut().map(|(_, call)| call))?;
         let in_group = |arg: &Expr| group.columns[..written].iter().any(|(_, expr)| expr == arg);
         let message = "arguments to GROUPING must be grouping expressions of the associated query level";
@@ -276,6 +278,8 @@ struct Group<'a> {
     /// The columns that aggregation hides.
     input: Ids,
     columns: Vec<(Var, Expr)>,
+    /// Each column that is a `char(n)` of several lengths, with the expression that prints it before it is grouped.
+    printed: Vec<(Var, Expr)>,
 }
 
 impl Group<'_> {
@@ -284,8 +288,16 @@ impl Group<'_> {
     }
 
     fn var_of(&mut self, expr: &Expr) -> Var {
-        let var = self.find(expr).unwrap_or_else(|| self.context.var_from(expr.ty, [expr]));
-        intern(&mut self.columns, (var, expr.clone()));
+        freshet_limits::interruption_point();
+        if let Some(var) = self.find(expr) {
+            return var;
+        }
+        let var = self.context.var_from(expr.ty, [expr]);
+        self.columns.push((var, expr.clone()));
+        if let Some(spelled) = self.context.spelled(expr) {
+            self.context.new_spelling(var.id, var.ty);
+            self.printed.push((var, spelled));
+        }
         var
     }
 
@@ -293,8 +305,17 @@ impl Group<'_> {
     /// caller decides whether that is allowed.
     fn rewrite(&mut self, expr: &mut Expr) {
         *expr = replace(expr, &mut |part| match part.as_column() {
-            Some(id) if self.input.contains(&id) => Some(self.var_of(part).expr()),
-            _ => self.find(part).filter(|_| !part.columns().is_empty()).map(Var::expr),
+            Some(id) if self.input.contains(&id) => match self.context.spelled_by(id) {
+                Some(value) => self.context.spelling_of(self.var_of(&value.expr()).id),
+                None => Some(self.var_of(part)),
+            }
+            .map(Var::expr),
+            _ => {
+                let printed = || self.printed.iter().find(|(_, known)| known == part);
+                let grouped = self.find(part).map(Var::expr);
+                let grouped = grouped.or_else(|| printed().map(|(var, _)| self.context.printed(var.expr())));
+                grouped.filter(|_| !part.columns().is_empty())
+            }
         });
     }
 }

@@ -90,7 +90,10 @@ pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
         |expr: Expr, length: u64| scalar::resolve("left", vec![expr, integer(length.try_into().unwrap_or(i32::MAX))]);
     let cast = match *written {
         D::Char(None) | D::Character(None) => first(expr, 1)?,
-        D::Custom(ref name, _) if builtin_name(name) == "char" => first(expr, 1)?,
+        D::Custom(ref name, _) if builtin_name(name) == "char" => {
+            Expr::call(Function::Named("first byte".to_owned()), vec![expr], ty)
+        }
+        _ if super::declared(written) == Some(freshet_plan::Declared::Name) => super::padding::as_name(expr),
         D::Custom(..) if super::declared(written).is_some() => super::padding::with_own_length(expr),
         D::Varchar(length)
         | D::CharacterVarying(length)

@@ -3,24 +3,33 @@
 //! Its values are texts from which those spaces have been removed: when they enter such a column, when they are cast to
 //! the type, and when a constant or a `varchar` takes the type from its context. The same goes for the items of an array.
 //! The few functions that see those spaces in PostgreSQL get the text padded to its declared length again.
+//!
+//! If a variable's values have several lengths, as those of `coalesce(c, 'n/a')` do, it has a *spelling*: a second variable
+//! that has the same values with their spaces. Nothing compares or groups by that one, and the optimizer removes it
+//! unless it is printed.
 
 use freshet_plan::{
     AggregateCall, AggregateFunction, Declared, Element, Expr, ExprKind, Function, Type, Value, WindowCall,
 };
+use freshet_scalar::{nested, resolve};
 use sqlparser::ast::{CharacterLength, DataType};
 
-use crate::rel::exprs::{self, args, as_literal, integer};
-use crate::rel::{Context, Ids, Var};
+use super::Query;
+use crate::rel::exprs::{self, aggregate, args, as_literal, if_else, integer, is_null, not, null, same};
+use crate::rel::{Context, Ids, Rel, Var};
 use crate::syntax::builtin_name;
 
 /// The function that removes the spaces. Its result counts as a `char(n)`.
 const UNPADDED: &str = "unpadded";
 
+/// The function that cuts a text to the length of a `name`. Its result counts as one.
+const AS_NAME: &str = "as name";
+
 /// The functions whose result is one of their arguments, or is made of their items.
 const PICKING: &[&str] =
     &["array", "array item", "array slice", "array_cat", "array_replace", "greatest", "least", "nullif"];
 /// The functions that compare their arguments, or the items of those.
-const COMPARING: &[&str] = &["array any", "array contains", "array overlaps", "array_positions"];
+const COMPARING: &[&str] = &["array any", "array contains", "array overlaps"];
 /// The functions that match a pattern, and so see a `char(n)` with its padding.
 const MATCHING: &[&str] = &["like", "ilike", "~", "~*"];
 
@@ -34,6 +43,7 @@ pub fn declared(written: &DataType) -> Option<Declared> {
             Some(Declared::Places(*places as u8))
         }
         DataType::Custom(name, _) if builtin_name(name) == "bpchar" => Some(Declared::Char(None)),
+        DataType::Custom(name, _) if matches!(builtin_name(name).as_str(), "name" | "_name") => Some(Declared::Name),
         DataType::Char(length) | DataType::Character(length) => {
             Some(Declared::Char(length.as_ref().map_or(Some(1), count)))
         }
@@ -47,6 +57,11 @@ pub fn declared(written: &DataType) -> Option<Declared> {
 pub(super) fn trimmed(value: Expr) -> Expr {
     let ty = value.ty;
     Expr::call(Function::Named(UNPADDED.to_owned()), vec![value], ty)
+}
+
+pub(super) fn as_name(value: Expr) -> Expr {
+    let ty = value.ty;
+    Expr::call(Function::Named(AS_NAME.to_owned()), vec![value], ty)
 }
 
 /// Calls one of the functions that take a value and its declared length or places.
@@ -71,7 +86,10 @@ pub(super) fn constant(literal: Expr, declared: Option<Declared>) -> Expr {
 /// A constant of the type `bpchar`, which has no length, is a `char(n)` of the length that it has itself.
 pub(super) fn with_own_length(text: Expr) -> Expr {
     let constant = freshet_scalar::fold(text.clone());
-    let (Some(Value::Text(value)), Type::Text) = (as_literal(&constant), text.ty) else { return text };
+    let (Some(Value::Text(value)), Type::Text) = (as_literal(&constant), text.ty) else {
+        // A call of `left` that the user wrote must not pass for a declared length.
+        return if cut_to(&text).is_some() { retyped(text) } else { text };
+    };
     let length = integer(value.chars().count().try_into().unwrap_or(i32::MAX));
     Expr::call(Function::Named("left".to_owned()), vec![text, length], Type::Text)
 }
@@ -127,15 +145,31 @@ impl Context<'_> {
             _ if !is_textual(expr.ty) => None,
             ExprKind::Column(id) => self.declared.borrow().get(id).copied(),
             ExprKind::Call(Function::Named(name), args) if name == UNPADDED => Some(Declared::Char(cut_to(&args[0]))),
+            ExprKind::Call(Function::Named(name), _) if name == AS_NAME => Some(Declared::Name),
+            // Its type is that in which it compares its first argument.
+            ExprKind::Call(Function::Named(name), args) if name == "nullif" => self
+                .common(args)
+                .filter(|_| self.compare_padded(args) || self.declared(&args[0]) == Some(Declared::Name)),
             ExprKind::Call(Function::Cast, args) if is_retyped(&args[0]) => Some(Declared::Varchar(None)),
             _ => self.common(picked(expr)),
         }
     }
 
-    /// The common type of these values, which is the first one's unless any is a `text`. Bare constants have no say.
-    fn common<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Option<Declared> {
+    /// The types of those values that have one. Bare constants have none yet.
+    fn kinds<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> impl Iterator<Item = Option<Declared>> {
         let typed = values.into_iter().filter(|value| is_textual(value.ty) && as_literal(value).is_none());
-        typed.map(|value| self.declared(value)).reduce(|first, later| later.and(first))?
+        typed.map(|value| self.declared(value))
+    }
+
+    /// The common type of these values. As in PostgreSQL it is the first one's, even if a later one is a `text`.
+    fn common<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Option<Declared> {
+        self.kinds(values).reduce(|first, later| first.and(later.filter(|it| *it == Declared::Name)).or(first))?
+    }
+
+    /// Whether these values are compared as `char(n)`, which they are if one has that type and none is a `text` or a `name`.
+    fn compare_padded(&self, values: &[Expr]) -> bool {
+        self.kinds(values).any(|kind| kind.is_some_and(|it| it.is_padded()))
+            && self.kinds(values).all(|kind| kind.is_some_and(|it| it != Declared::Name))
     }
 
     /// As [`Self::declared`], but a `char(n)` has a length only if all values that it can have are of that length.
@@ -172,6 +206,7 @@ impl Context<'_> {
             (None, Some(Declared::Varchar(_))) if is_retyped(&value) && as_literal(&args(&value)[0]).is_some() => {
                 retyped(value)
             }
+            (Some(Declared::Name), Some(Declared::Varchar(_))) => retyped(retyped(value)),
             // The casts would hide that `a` and `a::text` are one grouping key, and only matter beside a `char(n)`.
             (None | Some(Declared::Varchar(_)), _) if !self.declared.borrow().values().any(Declared::is_padded) => {
                 value
@@ -196,11 +231,92 @@ impl Context<'_> {
         self.var_from(call.ty, self.picked_by(call))
     }
 
+    /// The value with its spaces, if it is a `char(n)` of several lengths and those are known.
+    pub(super) fn spelled(&self, value: &Expr) -> Option<Expr> {
+        self.has_several_lengths(value).then(|| self.printed(value.clone())).filter(|spelled| spelled != value)
+    }
+
+    fn has_several_lengths(&self, value: &Expr) -> bool {
+        self.declared_exactly(value) == Some(Declared::Char(None))
+    }
+
+    pub(super) fn spelling_of(&self, id: usize) -> Option<Var> {
+        self.spellings.borrow().get(&id).copied()
+    }
+
+    /// The variable whose spelling this one is.
+    pub(super) fn spelled_by(&self, id: usize) -> Option<Var> {
+        self.spellings.borrow().iter().find(|(_, it)| it.id == id).map(|(id, it)| Var { id: *id, ty: it.ty })
+    }
+
+    /// A new variable as the spelling of the one with this number. The caller defines it.
+    pub(super) fn new_spelling(&self, id: usize, ty: Type) -> Var {
+        *self.spellings.borrow_mut().entry(id).or_insert_with(|| self.var(ty))
+    }
+
+    /// As [`Self::name`], for columns that the query may go on to print.
+    pub(super) fn name_spelled(&self, rel: &mut Rel, exprs: Vec<Expr>) -> Vec<Var> {
+        let spelled: Vec<_> = exprs.iter().map(|expr| self.spelled(expr)).collect();
+        let vars = self.name(rel, exprs);
+        let new = vars.iter().zip(spelled).filter(|(var, _)| self.spelling_of(var.id).is_none());
+        let columns = new.filter_map(|(var, spelled)| spelled.map(|it| (self.new_spelling(var.id, var.ty), it)));
+        let columns = columns.collect();
+        rel.update(|rel| rel.map(columns));
+        vars
+    }
+
+    /// Adds to the branches of a union the spellings of its variables, and returns all that it then defines.
+    pub(super) fn spell_branches(&self, vars: &[Var], branches: &mut [Query]) -> Vec<Var> {
+        let mut defines = vars.to_vec();
+        for (at, var) in vars.iter().enumerate().filter(|(_, var)| self.has_several_lengths(&var.expr())) {
+            defines.push(self.new_spelling(var.id, var.ty));
+            for branch in branches.iter_mut() {
+                branch.outputs.push(self.printed(branch.outputs[at].clone()));
+            }
+        }
+        defines
+    }
+
+    /// The calls that define the spellings of these grouping columns. As in PostgreSQL, any row's will do.
+    pub(super) fn spell_group(&self, group: &[(Var, Expr)]) -> Vec<(Var, AggregateCall)> {
+        let call = |(var, expr): &(Var, Expr)| {
+            let call = aggregate(AggregateFunction::Min, self.spelled(expr)?);
+            Some((self.new_spelling(var.id, var.ty), call))
+        };
+        group.iter().filter_map(call).collect()
+    }
+
+    /// The call whose result is the spelling of this one's, if that needs one.
+    pub(super) fn spelled_call(&self, call: &AggregateCall) -> Option<AggregateCall> {
+        let arg = self.picked_by(call).filter(|_| is_textual(call.ty))?;
+        let (spelled, mut call) = (self.spelled(arg)?, call.clone());
+        // With `DISTINCT`, the order must be by the argument itself.
+        let is_distinct = call.distinct;
+        call.exprs_mut().filter(|expr| is_distinct && *expr == arg).for_each(|expr| expr.clone_from(&spelled));
+        Some(AggregateCall { arg: Some(spelled), ..call })
+    }
+
+    /// As [`Self::spelled_call`], for the window function that defines this variable.
+    pub(super) fn spelled_window(&self, var: Var, call: &WindowCall) -> Option<WindowCall> {
+        let mut spelled = self.has_several_lengths(&var.expr()).then(|| call.clone())?;
+        match &mut spelled {
+            WindowCall::Aggregate(call, _) => *call = self.spelled_call(call)?,
+            WindowCall::Shift { arg, default, .. } => {
+                (*arg, *default) = (self.printed(arg.clone()), self.printed(default.clone()))
+            }
+            WindowCall::FirstValue(arg, _) | WindowCall::LastValue(arg, _) | WindowCall::NthValue(arg, ..) => {
+                *arg = self.printed(arg.clone())
+            }
+            _ => {}
+        }
+        (spelled != *call).then_some(spelled)
+    }
+
     /// The argument of an aggregate that yields one of its values, or an array of them. The least `varchar` is a `text`.
     fn picked_by<'e>(&self, call: &'e AggregateCall) -> Option<&'e Expr> {
         call.arg.as_ref().filter(|arg| match call.function {
             AggregateFunction::Min | AggregateFunction::Max => {
-                !matches!(self.declared(arg), Some(Declared::Varchar(_)))
+                !matches!(self.declared(arg), Some(Declared::Varchar(_) | Declared::Name))
             }
             AggregateFunction::StringAgg { .. } => false,
             _ => true,
@@ -218,10 +334,18 @@ impl Context<'_> {
         }
     }
 
-    /// Converts values to their common type, if that is `char(n)`.
+    /// Converts values to their common type, if that is `char(n)` or `name`.
     pub(super) fn trim_alike(&self, values: &mut [Expr]) {
-        if self.common(&*values).is_some_and(|common| common.is_padded()) {
-            values.iter_mut().for_each(|value| self.trim(value));
+        let common = self.common(&*values);
+        for value in values.iter_mut().filter(|value| is_textual(value.ty)) {
+            match (common, self.declared(value), as_literal(value)) {
+                (Some(Declared::Char(_)), Some(Declared::Char(_)), _) => {}
+                (Some(Declared::Name), Some(Declared::Name), _) => {}
+                (Some(Declared::Char(_)), _, Some(it)) if freshet_scalar::unpadded(it.clone(), value.ty) == *it => {}
+                (Some(Declared::Char(_)), ..) => *value = trimmed(retyped(value.clone())),
+                (Some(Declared::Name), ..) => *value = as_name(value.clone()),
+                _ => {}
+            }
         }
     }
 
@@ -234,43 +358,69 @@ impl Context<'_> {
         items.extract_if(.., |item| has_padded && !exprs::reads_only(item, fixed)).collect()
     }
 
-    /// Gives the constants of an `IN` list the type of the value that is looked for, if there are several.
+    /// Gives the constants of an `IN` list their common type with the value that is looked for, if there are several.
     pub(super) fn convert_listed(&self, value: &Expr, items: &mut [Expr], fixed: &Ids) {
         let is_constant = |item: &Expr| item.ty == Type::Text && exprs::reads_only(item, fixed);
-        let Some(wanted) = self.declared(value).filter(|_| items.iter().filter(|it| is_constant(it)).count() > 1)
-        else {
+        if items.iter().filter(|item| is_constant(item)).count() < 2 {
             return;
-        };
+        }
+        let wanted = self.common([value].into_iter().chain(items.iter().filter(|item| is_constant(item))));
         for item in items.iter_mut().filter(|item| is_constant(item) && as_literal(item).is_none()) {
-            *item = if wanted.is_padded() { trimmed(item.clone()) } else { self.redeclared(item.clone(), None) };
+            *item = match wanted {
+                Some(Declared::Char(_)) => trimmed(item.clone()),
+                Some(Declared::Name) => as_name(item.clone()),
+                _ => self.redeclared(item.clone(), None),
+            };
         }
     }
 
-    /// Converts values to `char(n)`, if one of them is of that type and none is a `text`.
+    /// Converts values to the type in which they are compared, if that is `char(n)` or `name`.
     fn trim_compared(&self, values: &mut [Expr]) {
-        let is_padded = |value| self.declared(value).is_some_and(|declared| declared.is_padded());
-        if values.iter().any(is_padded) && self.common(&*values).is_some() {
+        if self.compare_padded(values) {
             values.iter_mut().for_each(|value| self.trim(value));
+        } else if self.common(&*values) == Some(Declared::Name) {
+            for Expr { kind, ty } in values.iter_mut().filter(|value| is_textual(value.ty)) {
+                if let ExprKind::Literal(value) = kind {
+                    *value = freshet_scalar::as_name(std::mem::replace(value, Value::Null), *ty);
+                }
+            }
         }
     }
 
     /// The value as PostgreSQL prints it, which for a `char(n)` is with its padding.
     pub(super) fn printed(&self, value: Expr) -> Expr {
         let declared = self.declared_exactly(&value);
-        match value.kind {
-            // Its values have several lengths, so each branch is padded to its own.
-            ExprKind::Call(function @ (Function::Case | Function::Coalesce), args)
-                if declared == Some(Declared::Char(None)) =>
-            {
-                Expr::call(function, args.into_iter().map(|arg| self.printed(arg)).collect(), value.ty)
+        if declared != Some(Declared::Char(None)) {
+            return padded(declared, value);
+        }
+        // Its values have several lengths, so each is padded where it comes from.
+        let printed = |args: &[Expr]| args.iter().map(|arg| self.printed(arg.clone())).collect::<Vec<_>>();
+        match &value.kind {
+            ExprKind::Column(id) if let Some(spelling) = self.spelling_of(*id) => {
+                // In a grouping set that leaves the value out, its spelling is still there.
+                if_else(not(same(trimmed(spelling.expr()), value.clone())), value, spelling.expr())
             }
-            // A cast to `bpchar` keeps the spaces that its operand has.
-            ExprKind::Call(Function::Named(name), mut args)
-                if name == UNPADDED && declared == Some(Declared::Char(None)) =>
-            {
-                self.printed(args.remove(0))
-            }
-            _ => padded(declared, value),
+            ExprKind::Call(Function::Named(name), args) => match name.as_str() {
+                // A cast to `bpchar` keeps the spaces that its operand has.
+                UNPADDED => self.printed(args[0].clone()),
+                "nullif" => if_else(is_null(value.clone()), null(value.ty), self.printed(args[0].clone())),
+                "greatest" | "least" => {
+                    let pick = || {
+                        let position = resolve("array_position", vec![nested::array(args.clone())?, value.clone()])?;
+                        nested::subscript(nested::array(printed(args))?, position)
+                    };
+                    pick().unwrap_or(value)
+                }
+                "array_replace" if let Some(length @ Declared::Char(Some(_))) = self.declared_exactly(&args[0]) => {
+                    let old = padded(Some(length), args[1].clone());
+                    let args = vec![self.printed(args[0].clone()), old, self.printed(args[2].clone())];
+                    Expr::call(Function::Named(name.clone()), args, value.ty)
+                }
+                "array_replace" => value,
+                _ => Expr::call(Function::Named(name.clone()), printed(args), value.ty),
+            },
+            ExprKind::Call(function, args) => Expr::call(function.clone(), printed(args), value.ty),
+            _ => value,
         }
     }
 
@@ -293,7 +443,15 @@ impl Context<'_> {
             }
             // `array_position` is the first item of `array_positions`.
             Named(name) if name == "array item" && expr.ty == Type::Int4 => self.trim_operands(&mut args[0]),
+            Named(name) if name == "nullif" && self.compare_padded(args) => {
+                // The first argument is also the result, and a constant's spaces can still be printed there.
+                if as_literal(&args[0]).is_some() {
+                    args[0] = trimmed(retyped(args[0].clone()));
+                }
+                self.trim_compared(args)
+            }
             Named(name) if name == "nullif" => self.trim_compared(args),
+            Named(name) if name == "array_positions" => self.trim_alike(args),
             Named(name) if COMPARING.contains(&name.as_str()) => self.trim_compared(args),
             Named(name) if PICKING.contains(&name.as_str()) => self.trim_alike(args),
             And | Or | Not | Case | Coalesce => {

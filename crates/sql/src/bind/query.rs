@@ -195,6 +195,9 @@ impl Binder<'_> {
         let declared =
             Vec::from_iter(self.context.declared.borrow().range(ids.clone()).map(|(id, it)| (new_id(*id), *it)));
         self.context.declared.borrow_mut().extend(declared);
+        let spelling = |(id, it): (&usize, &Var)| (new_id(*id), Var { id: new_id(it.id), ..*it });
+        let spellings = Vec::from_iter(self.context.spellings.borrow().range(ids.clone()).map(spelling));
+        self.context.spellings.borrow_mut().extend(spellings);
         let mut rel = self.context.copy(&query.rel)?;
         rel.rename(&new_id);
         self.context.budget.spend(query.outputs.iter().map(crate::rel::exprs::size).sum())?;
@@ -208,7 +211,7 @@ impl Binder<'_> {
         if order_by.is_empty() {
             return Ok(query);
         }
-        let vars = self.context.name(&mut query.rel, query.outputs);
+        let vars = self.context.name_spelled(&mut query.rel, query.outputs);
         let scope = Scope::new(None, query.names, &vars);
         let mut query = scope.clone().into_query(query.rel);
         self.within(scope, |binder| {
@@ -286,14 +289,15 @@ impl Binder<'_> {
 
     pub(super) fn values(&mut self, mut rows: Vec<Query>) -> Result<Query> {
         let vars = self.align(&mut rows, "VALUES list")?;
+        let defines = self.context.spell_branches(&vars, &mut rows);
         let constants =
             |row: &Query| row.outputs.iter().map(|expr| as_literal(&scalar::fold(expr.clone())).cloned()).collect();
         let rel = match rows.iter().map(constants).collect() {
-            Some(rows) => Rel::source(Op::Values(rows), vars.clone()),
+            Some(rows) => Rel::source(Op::Values(rows), defines),
             None if rows.len() <= NUMBERED_ROWS_MAX && rows.iter().all(|row| row.rel.is_unit()) => {
-                self.numbered(&vars, &rows)
+                self.numbered(&defines, &rows)
             }
-            None => Rel::union(vars.clone(), rows.into_iter().map(|row| (row.rel, row.outputs)).collect()),
+            None => Rel::union(defines, rows.into_iter().map(|row| (row.rel, row.outputs)).collect()),
         };
         Ok(Scope::new(None, (1..=vars.len()).map(|number| format!("column{number}")), &vars).into_query(rel))
     }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Column, Op, Plan, Value};
+use freshet_plan::{Column, Declared, Op, Plan, Value};
 use freshet_scalar as scalar;
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
@@ -29,13 +29,15 @@ impl Binder<'_> {
         first.rename(&alias_columns(&cte.alias))?;
         let (columns, keeps_repeats) = (first.columns(), *set_quantifier == SetQuantifier::All);
 
+        let kinds: Vec<_> = first.outputs.iter().map(|output| self.context.declared_exactly(output)).collect();
+
         let outer = first.rel.free();
         if !outer.is_empty() {
             // The first query is correlated, so its rows differ for each outer row. The result is still known if the
             // step adds nothing to any of the rows that it could have.
             let possible =
                 self.rows_now(name, Query { rel: without_outer_filters(first.rel.clone(), &outer), ..first.clone() })?;
-            let is_done = keeps_repeats && self.step(name, step, &columns, possible)?.is_empty();
+            let is_done = keeps_repeats && self.step(name, step, (&columns, &kinds), possible)?.is_empty();
             return if is_done { Ok(first) } else { Err(unsupported_recursion(name)) };
         }
 
@@ -48,9 +50,9 @@ impl Binder<'_> {
             newest.retain(|row| keeps_repeats || seen.insert(row.clone()));
             all.extend_from_slice(&newest);
             // The step is bound at least once, so that its errors and the types of its parameters are found.
-            newest = self.step(name, step, &columns, newest)?;
+            newest = self.step(name, step, (&columns, &kinds), newest)?;
             if newest.iter().all(|row| !keeps_repeats && seen.contains(row)) {
-                return Ok(self.in_listed_order(self.source(Op::Values(all), &columns)?));
+                return Ok(self.in_listed_order(self.known_rows(all, &columns, &kinds)?));
             }
         }
         let message = format!("the recursion of \"{name}\" has not ended after {RECURSION_STEPS_MAX} steps");
@@ -63,11 +65,11 @@ impl Binder<'_> {
         &mut self,
         name: &str,
         step: &SetExpr,
-        columns: &[Column],
+        (columns, kinds): (&[Column], &[Option<Declared>]),
         rows: Vec<Vec<Value>>,
     ) -> Result<Vec<Vec<Value>>> {
         let (defined, start) = (self.ctes.len(), self.context.reserve(0));
-        let newest = self.source(Op::Values(rows), columns)?;
+        let newest = self.known_rows(rows, columns, kinds)?;
         self.add_cte(name, newest.clone(), start);
         let next = self.body(step);
         self.ctes.truncate(defined);
@@ -83,6 +85,14 @@ impl Binder<'_> {
             format_args!("the step of \"{name}\" changes a column's type; cast the first query's to that type");
         Condition::DATATYPE_MISMATCH.unless(keeps_types, message)?;
         self.rows_now(name, next)
+    }
+
+    /// `kinds` says which of the columns are of the type `char(n)` or the like.
+    fn known_rows(&self, rows: Vec<Vec<Value>>, columns: &[Column], kinds: &[Option<Declared>]) -> Result<Query> {
+        let query = self.source(Op::Values(rows), columns)?;
+        let declared = query.rel.defines.iter().zip(kinds).filter_map(|(var, kind)| Some((var.id, (*kind)?)));
+        self.context.declared.borrow_mut().extend(declared);
+        Ok(query)
     }
 
     fn rows_now(&self, name: &str, query: Query) -> Result<Vec<Vec<Value>>> {

@@ -169,7 +169,8 @@ impl Binder<'_> {
             Condition::INVALID_COLUMN_REFERENCE.unless(!reads_any(expr, &input), message)?;
         }
         refuse(group.is_empty(), "DISTINCT without columns")?;
-        Ok(Query { rel: query.rel.aggregate(group, Vec::new()), ..query })
+        let spellings = self.context.spell_group(&group);
+        Ok(Query { rel: query.rel.aggregate(group, spellings), ..query })
     }
 }
 

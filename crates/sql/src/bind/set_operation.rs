@@ -29,13 +29,18 @@ impl Binder<'_> {
         let branches = [first].into_iter().chain(others.into_iter().rev()).map(|branch| self.body(branch));
         let mut branches = branches.collect::<Result<Vec<_>>>()?;
         let vars = self.align(&mut branches, &format!("{op} query"))?;
+        let mut outputs: Vec<Expr> = vars.iter().map(|var| var.expr()).collect();
+        let vars = self.context.spell_branches(&vars, &mut branches);
         let names = branches[0].names.clone();
         let branches = branches.into_iter().map(|branch| (branch.rel, branch.outputs)).collect();
 
-        let mut outputs: Vec<Expr> = vars.iter().map(|var| var.expr()).collect();
         let rel = match op {
             SetOperator::Union if all => Rel::union(vars, branches),
-            SetOperator::Union => Rel::union(vars, branches).aggregate(self.group_by_all(&mut outputs), Vec::new()),
+            SetOperator::Union => {
+                let group = self.group_by_all(&mut outputs);
+                let spellings = self.context.spell_group(&group);
+                Rel::union(vars, branches).aggregate(group, spellings)
+            }
             _ => self.compare_counts(*op == SetOperator::Intersect, all, vars, branches, &mut outputs)?,
         };
         Ok(Query { rel, names, outputs, order: Vec::new() })
@@ -66,6 +71,8 @@ impl Binder<'_> {
             };
             *output = calls.push_mut((self.context.var(column.ty), call)).0.expr();
         }
+        let of_left = |(var, call)| (var, AggregateCall { filter: Some(is_left.expr()), ..call });
+        calls.extend(self.context.spell_group(&group).into_iter().map(of_left));
         let counted = Rel::union(vars, sides).aggregate(group, calls);
         if !all {
             let of_right = if intersect { Comparison::Gt } else { Comparison::Eq };

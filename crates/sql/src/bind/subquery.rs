@@ -16,7 +16,7 @@ use crate::rel::exprs::{
     aggregate, and, args, boolean, coalesce, compare, count_rows, fails, if_else, is_not_null, is_null, not, null, or,
     or_null, reads_any,
 };
-use crate::rel::{Ids, Rel, Var, is_null_without_row, never_null};
+use crate::rel::{Deferring, Ids, Rel, Var, is_null_without_row, never_null};
 use crate::syntax::builtin_name;
 use crate::{Condition, Result};
 
@@ -134,7 +134,11 @@ impl Binder<'_> {
     /// for just the outer rows that ask for them, so a subquery with such errors becomes an attachment.
     fn semi_join(&mut self, negated: bool, rel: Rel, on: Vec<Expr>) -> Result<Conjunct> {
         let (outer, read) = (rel.free(), on.iter().flat_map(Expr::columns).collect());
-        if !outer.is_empty() && self.deferral(false, outer).defer(&mut rel.clone(), read, true)?.is_some() {
+        // Nor could a row of an enclosing subquery carry the error of its operand through one.
+        let is_in_subquery = self.levels.len() > 1 && self.context.deferring == Deferring::InRows;
+        if is_in_subquery && on.iter().any(scalar::can_fail)
+            || !outer.is_empty() && self.deferral(false, outer).defer(&mut rel.clone(), read, true)?.is_some()
+        {
             let exists = self.exists(rel.filter(on))?;
             return Ok(Conjunct::Predicate(if negated { not(exists) } else { exists }));
         }
@@ -151,8 +155,9 @@ impl Binder<'_> {
     fn add_subquery(&mut self, mut rel: Rel, results: &[Var]) -> Result<Vec<Expr>> {
         let outer = rel.free();
         let is_correlated = !outer.is_empty();
+        let spellings = results.iter().filter_map(|var| self.context.spelling_of(var.id));
+        let read = results.iter().copied().chain(spellings).map(|var| var.id).collect();
         let mut results: Vec<Expr> = results.iter().map(|var| var.expr()).collect();
-        let read = results.iter().flat_map(Expr::columns).collect();
         if let Some(Deferred { witness, raise }) = self.deferral(self.is_trying, outer).defer(&mut rel, read, true)? {
             match witness {
                 Some(witness) if is_correlated || self.context.is_frugal() => self.add_attachment(witness)?,
@@ -302,7 +307,7 @@ impl Binder<'_> {
             self.level().subquery_names.extend(names.into_iter().next().map(|name| (query.clone(), name)));
         }
         if rel.has_at_most_one_row(self.context) {
-            let vars = self.context.name(&mut rel, outputs);
+            let vars = self.context.name_spelled(&mut rel, outputs);
             return self.add_subquery(rel, &vars);
         }
         // `(SELECT at - '1 hour' FROM clock)` is taken as `(SELECT at FROM clock) - '1 hour'`, so that windows of any length
@@ -331,8 +336,13 @@ impl Binder<'_> {
 
     /// Adds an attachment that aggregates all rows of `rel`, and returns the calls' results.
     pub(super) fn summarize(&mut self, rel: Rel, calls: Vec<freshet_plan::AggregateCall>) -> Result<Vec<Expr>> {
-        let calls: Vec<_> = calls.into_iter().map(|call| (self.context.var_from(call.ty, &call.arg), call)).collect();
+        let mut calls: Vec<_> =
+            calls.into_iter().map(|call| (self.context.var_from(call.ty, &call.arg), call)).collect();
         let results: Vec<Var> = calls.iter().map(|(var, _)| *var).collect();
+        for at in 0..calls.len() {
+            let (var, spelled) = (calls[at].0, self.context.spelled_call(&calls[at].1));
+            calls.extend(spelled.map(|call| (self.context.new_spelling(var.id, var.ty), call)));
+        }
         self.add_subquery(rel.aggregate(Vec::new(), calls), &results)
     }
 

@@ -199,7 +199,7 @@ impl Binder<'_> {
             ast::Expr::Subquery(query) => self.query(query)?,
             _ => return Err(Condition::SYNTAX.error(format!("the first argument of {function} must be a table"))),
         };
-        let vars = self.context.name(&mut query.rel, query.outputs);
+        let vars = self.context.name_spelled(&mut query.rel, query.outputs);
         let scope = Scope::new(None, query.names, &vars);
         let mut query = scope.clone().into_query(query.rel);
         let bounds = self.within(scope, |binder| {

@@ -264,11 +264,18 @@ impl Binder<'_> {
         let is_unordered = matches!(&call, WindowCall::Aggregate(_, frame) if *frame == WHOLE_PARTITION);
         let order = if is_unordered { Vec::new() } else { over.order.clone() };
         let var = self.context.var_of_window(&call, ty);
-        let op = Op::Window(Window { partition: over.partition.clone(), order, ties: Vec::new(), calls: vec![call] });
+        let spelled = self.context.spelled_window(var, &call);
+        let window = Window { partition: over.partition.clone(), order, ties: Vec::new(), calls: Vec::new() };
+        let calling = |call| Op::Window(Window { calls: vec![call], ..window.clone() });
+        let (op, is_ordered) = (calling(call), !over.order.is_empty());
         if let Some(known) = self.level().windows.iter().find(|known| known.op == op) {
             return known.var.expr();
         }
-        self.level().windows.push(WindowUse { var, op, is_ordered: !over.order.is_empty() });
+        self.level().windows.push(WindowUse { var, op, is_ordered });
+        if let Some(call) = spelled {
+            let var = self.context.new_spelling(var.id, ty);
+            self.level().windows.push(WindowUse { var, op: calling(call), is_ordered });
+        }
         var.expr()
     }
 
@@ -371,4 +378,17 @@ fn ntile(number: Expr, rows: Expr, tiles: Expr) -> scalar::Result<Expr> {
     let tile =
         if_else(is_in_large, binary("/", index.clone(), large)?, binary("/", binary("-", index, extra)?, small)?);
     scalar::cast(binary("+", tile, bigint(1))?, Type::Int4)
+}
+
+impl WindowUse {
+    /// What the function reads apart from its window.
+    pub(super) fn arguments(&self) -> Vec<&Expr> {
+        let Op::Window(window) = &self.op else { unreachable!("it is a window") };
+        match &window.calls[0] {
+            WindowCall::Aggregate(call, _) => call.arg.iter().chain(&call.filter).collect(),
+            WindowCall::Shift { arg, default, .. } => vec![arg, default],
+            WindowCall::FirstValue(arg, _) | WindowCall::LastValue(arg, _) | WindowCall::NthValue(arg, ..) => vec![arg],
+            _ => Vec::new(),
+        }
+    }
 }

@@ -247,6 +247,7 @@ fn assign(value: Expr, table: &Table, at: usize) -> Result<Expr> {
             Ok(super::padding::sized("items with places", assigned, (*places).into()))
         }
         Some(Declared::Places(places)) => super::literal::round_seconds(assigned, (*places).into()),
+        Some(Declared::Name) => Ok(super::padding::as_name(assigned)),
         _ => Ok(assigned),
     }
 }

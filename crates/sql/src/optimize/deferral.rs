@@ -11,8 +11,11 @@
 //!
 //! A witness copies the subqueries below it with their own witnesses, which can double the plan at each level of nesting.
 //! A statement that grows too large that way is planned again, and then each witness is kept only by the relation that
-//! raises its error. See [`Deferring`].
+//! raises its error. If it is still too large, its rows [`carry`] their errors instead. See [`Deferring`].
 
+mod carry;
+
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{
@@ -41,6 +44,12 @@ pub struct Deferral<'a> {
     /// The columns of `now()`, of uncorrelated scalar subqueries and of tables that hold the time.
     moving: Ids,
     reads_watermark: bool,
+    /// For each conjunct that raises the errors which rows have carried, the columns that mean nothing in those rows.
+    lost: RefCell<BTreeMap<Expr, Ids>>,
+    /// The witnesses that no operator has to pass on, since their errors count for each outer row.
+    general: RefCell<Vec<Witness>>,
+    /// The errors of a lateral side's keys that belong to the left row of a join further up, which will carry them.
+    lateral: RefCell<Vec<Expr>>,
 }
 
 /// What a subquery needs once its errors are deferred.
@@ -93,14 +102,15 @@ pub fn defer_lateral_errors(context: &Context, mut rel: Rel) -> Result<Rel> {
 
 impl<'a> Deferral<'a> {
     pub fn new(context: &'a Context<'a>, is_trying: bool, outer: Ids, names: BTreeMap<usize, String>) -> Self {
-        Self { context, is_trying, outer, names, moving: Ids::new(), reads_watermark: false }
+        let (lost, general, lateral) = Default::default();
+        Self { context, is_trying, outer, names, moving: Ids::new(), reads_watermark: false, lost, general, lateral }
     }
 
     /// Changes `rel`, of which only the `results` are read. `None` if nothing in it can fail.
     pub fn defer(mut self, rel: &mut Rel, results: Ids, has_one_row: bool) -> Result<Option<Deferred>> {
         match self.context.deferring {
             Deferring::Fully => {}
-            Deferring::Frugally => rel.settle_ties(self.context),
+            Deferring::InRows | Deferring::Frugally => rel.settle_ties(self.context),
             Deferring::Never => return Ok(None),
         }
         self.name_columns(rel);
@@ -108,11 +118,20 @@ impl<'a> Deferral<'a> {
         self.find_clocks(rel, &read);
         self.express_errors(rel)?;
         let mut errors = Vec::new();
-        let witnesses = if has_one_row {
-            self.add_columns(rel, results.clone(), &mut errors)?
+        if self.context.deferring == Deferring::InRows {
+            errors.extend(self.carry_errors(rel, &results, has_one_row)?);
+        }
+        let mut witnesses = if has_one_row {
+            let needed = results.iter().copied().chain(errors.iter().flat_map(Expr::columns)).collect();
+            self.add_columns(rel, needed, &mut errors)?
         } else {
             self.soften(rel, results.clone())?
         };
+        for mut witness in self.general.take() {
+            // What else fails among its rows is raised by other witnesses.
+            self.soften(&mut witness.rel, witness.error.columns())?;
+            witnesses.push(witness);
+        }
         let trimmed =
             |rel, needed| if self.context.is_frugal() { trim(self.context, JoinOrder::Open, rel, needed) } else { rel };
         rel.update(|rel| trimmed(rel, results.into_iter().chain(errors.iter().flat_map(Expr::columns)).collect()));
@@ -378,7 +397,8 @@ impl<'a> Deferral<'a> {
             let error = first_of(errors).expect("a group has a conjunct");
             let others = conjuncts.iter().filter(|other| failing != [*other]).map(|other| self.may_hold(other));
             let rel = self.context.copy(rows)?.filter(others.chain([is_not_null(error.clone())]).collect());
-            witnesses.push(Witness { rel, error, known: rows.ids() });
+            let lost = self.lost.borrow().get(failing[0]).cloned().unwrap_or_default();
+            witnesses.push(Witness { rel, error, known: &rows.ids() - &lost });
         }
         Ok(witnesses)
     }

@@ -50,6 +50,8 @@ pub enum Deferring {
     /// In the way that keeps deep plans small. A condition whose own subquery can fail does not guard the conditions before
     /// it, and all ties are settled, since copies are trimmed before they could be recognized.
     Frugally,
+    /// As [`Self::Frugally`], but rows carry their errors through most operators, and so need few witnesses.
+    InRows,
     Never,
 }
 
@@ -63,6 +65,8 @@ pub struct Context<'a> {
     pub budget: Budget,
     /// The variables whose type is `char(n)` or `varchar`.
     pub declared: RefCell<BTreeMap<usize, freshet_plan::Declared>>,
+    /// For a `char(n)` whose values have several lengths, the variable beside it that has them with their spaces.
+    pub spellings: RefCell<BTreeMap<usize, Var>>,
     pub deferring: Deferring,
     /// Whether a subquery has had an error deferred.
     pub has_deferred: Cell<bool>,
@@ -77,6 +81,7 @@ impl<'a> Context<'a> {
             reader: None,
             budget: Budget::new(),
             declared: RefCell::default(),
+            spellings: RefCell::default(),
             deferring: Deferring::Fully,
             has_deferred: Cell::new(false),
             next_id: Cell::new(0),
@@ -87,24 +92,22 @@ impl<'a> Context<'a> {
     /// again with less of it.
     pub fn planning<T>(catalog: &'a freshet_plan::Catalog, plan: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
         let mut context = Self::new(catalog);
+        let with_room = |deferring| Self { deferring, budget: Budget::with_room_for_errors(), ..Self::new(catalog) };
         loop {
             let planned = plan(&mut context);
             if !planned.as_ref().is_err_and(|it| it.condition == Condition::TOO_COMPLEX && context.has_deferred.get()) {
                 return planned;
             }
             context = match context.deferring {
-                Deferring::Fully => Self {
-                    deferring: Deferring::Frugally,
-                    budget: Budget::with_room_for_errors(),
-                    ..Self::new(catalog)
-                },
+                Deferring::Fully => with_room(Deferring::Frugally),
+                Deferring::Frugally => with_room(Deferring::InRows),
                 _ => Self { deferring: Deferring::Never, ..Self::new(catalog) },
             };
         }
     }
 
     pub fn is_frugal(&self) -> bool {
-        self.deferring == Deferring::Frugally
+        matches!(self.deferring, Deferring::InRows | Deferring::Frugally)
     }
 
     /// Refuses a relation or a plan with so many operators on top of each other.

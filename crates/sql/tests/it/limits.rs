@@ -2,8 +2,11 @@
 
 use freshet_plan::Catalog;
 use freshet_sql::{Command, Condition, Explain, Result, bind, define, parse};
+use sqllogictest::DB;
 
+use crate::cluster::Cluster;
 use crate::plans::catalog;
+use crate::slt::Output;
 
 /// Plans the SQL, and then recurses over the result, as the other crates do.
 fn create(script: String) -> Result<()> {
@@ -133,4 +136,34 @@ fn unasked_row_of_deep_subquery_fails() {
     let Ok(Command::Explain(Explain::Text(plan))) = bind(&catalog(), statement, &[]) else { panic!("it has no plan") };
     assert!(plan.contains("raise("), "its errors are not deferred");
     assert_eq!(create(view(query)), Ok(()));
+}
+
+/// Each of these subqueries is too large for a witness of each error. A row fails in it only for the `id` 2.
+#[test]
+fn unasked_row_of_vast_subquery_fails() {
+    let mut cluster = Cluster::new(0, Vec::new());
+    let tables = ["t (id INT PRIMARY KEY)", "u (k INT PRIMARY KEY, b INT)"].map(|it| format!("CREATE TABLE {it}"));
+    for sql in tables.iter().map(String::as_str).chain(["INSERT INTO u VALUES (1, 2), (2, 0)"]) {
+        cluster.run(sql).unwrap();
+    }
+    let repeated = |part: &str| list(90, " ", |n| part.replace('#', &(n + 1).to_string()).replace('@', &n.to_string()));
+    let subqueries = [
+        format!("FROM u u0 {} WHERE u0.k = id", repeated("JOIN u u# ON u#.k = u@.k AND 100 / u#.b > 0")),
+        format!("FROM u u0 {} WHERE u0.k = id", repeated("JOIN u u# ON u#.k = 2 / u@.b")),
+        // failed_key_of_vast_subquery_counts
+        format!(
+            "FROM u u0 {} JOIN u x ON 2 / x.b = u0.k JOIN t y ON y.id = x.k WHERE u0.k = t.id",
+            repeated("JOIN u u# ON u#.k = u@.k AND 100 / u#.b > 0")
+        ),
+        format!("FROM u u0 WHERE k = id {}", repeated("AND # * 2 / b / # IN (SELECT k FROM u)")),
+    ];
+    for subquery in subqueries {
+        let query = format!("SELECT (SELECT count(*) {subquery}) FROM t");
+        cluster.run("INSERT INTO t VALUES (1)").unwrap();
+        let Output::Rows { rows, .. } = cluster.run(&query).unwrap() else { panic!("it has no rows") };
+        assert_eq!(rows, [["1"]]);
+        cluster.run("INSERT INTO t VALUES (2)").unwrap();
+        assert!(cluster.run(&query).is_err_and(|error| error.0.contains("division by zero")));
+        cluster.run("DELETE FROM t").unwrap();
+    }
 }

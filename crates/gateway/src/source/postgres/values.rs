@@ -42,7 +42,7 @@ pub(in crate::source) fn check_key(
 
 /// What the value would become, unless that is the same key.
 fn altered(text: &str, ty: Type, declared: Option<&Declared>, is_textual: bool) -> Option<String> {
-    if ty == Type::Text && (declared.is_none() || !text.ends_with(' ')) {
+    if ty == Type::Text && declared.is_none_or(|it| *it != Declared::Name && !text.ends_with(' ')) {
         return None;
     }
     // A value that can't be read at all is refused when its row is decoded.
@@ -51,6 +51,7 @@ fn altered(text: &str, ty: Type, declared: Option<&Declared>, is_textual: bool) 
         Some(Declared::Char(_)) => freshet_scalar::unpadded(value.clone(), ty),
         Some(Declared::Varchar(Some(length))) => freshet_scalar::fitted(value.clone(), ty, *length),
         Some(Declared::Places(places)) => freshet_scalar::with_places(value.clone(), ty, *places),
+        Some(Declared::Name) => freshet_scalar::as_name(value.clone(), ty),
         _ => value.clone(),
     };
     let here = print_as_key(stored.clone(), ty);
