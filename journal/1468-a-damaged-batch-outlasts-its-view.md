@@ -1,6 +1,6 @@
 # 1468: A damaged batch outlasts the view that needed it
 
-Case: `durability.damaged_input_outlasts_its_resumed_view`. This bug is open.
+Case: `durability.damaged_input_outlasts_its_resumed_view`. [1830](1830-a-backfill-reads-only-what-a-view-needs.md) has since fixed it.
 
 **How it shows.** One request resumes or creates two views, and only one of them needs an object that is damaged. Their pool waits, as it should. But after a `DROP` of that view it goes on waiting.
 No answer is wrong, and the pool goes on once the object is restored.

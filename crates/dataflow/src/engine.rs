@@ -256,6 +256,13 @@ impl Engine for Dataflow {
         Ok(())
     }
 
+    fn trim(&self, work: &mut Work, catalog: &[u8]) {
+        if let Ok(catalog) = Catalog::decode(catalog) {
+            let catalog = catalog.into_pool(&self.worker_pool);
+            crate::circuit::trim(work, &catalog, &self.lanes[0].left_out(&catalog));
+        }
+    }
+
     fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Step, Halt> {
         assert_eq!(work.all_inputs().count(), slices.len(), "one slice an input");
         let inputs = work.all_inputs().zip(slices).enumerate();

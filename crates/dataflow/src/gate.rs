@@ -36,8 +36,13 @@ pub struct LoggedGate {
 
 impl LoggedGate {
     pub fn wants(&self, input: &Input) -> bool {
-        input.replayed.is_none_or(|it| self.after.map_or(it.is_retained, |after| it.sealed > after))
+        wants(self.after, input)
     }
+}
+
+/// Whether a gate with this [`LoggedGate::after`] takes an input of its table.
+pub fn wants(after: Option<Timestamp>, input: &Input) -> bool {
+    input.replayed.is_none_or(|it| after.map_or(it.is_retained, |after| it.sealed > after))
 }
 
 impl Gate {

@@ -135,7 +135,7 @@ impl Lane {
         if first {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
             let narrowed = narrowed::read(&mut self.state, work.epoch);
-            let stopped = self.left_out();
+            let stopped = self.left_out(&self.catalog);
             let mut samples = self.circuit.samples.take();
             samples.retain(|table| self.catalog.tables.contains_key(&table));
             self.circuit = Circuit::compile(&self.catalog, work.built, &stopped, &narrowed, work.is_restoring())?;
@@ -172,16 +172,16 @@ impl Lane {
         Ok(true)
     }
 
-    /// What is stopped under the present catalog: views, their readers, a replan, and each [`ViewId::narrowing`].
-    fn left_out(&self) -> BTreeSet<ViewId> {
+    /// What is stopped under this catalog: views, their readers, a replan, and each [`ViewId::narrowing`].
+    pub fn left_out(&self, catalog: &Catalog) -> BTreeSet<ViewId> {
         let Some(layout) = &self.layout else { return BTreeSet::new() };
-        let stops = layout.stopped.iter().filter(|stop| layout.stopped_since.holds(stop.view, self.catalog.version));
+        let stops = layout.stopped.iter().filter(|stop| layout.stopped_since.holds(stop.view, catalog.version));
         let stops: Vec<Failure> = stops.cloned().collect();
         let replan =
-            self.catalog.build.as_ref().map(|it| [ViewId::of_replan(it.version), ViewId::of_ended_replan(it.version)]);
+            catalog.build.as_ref().map(|it| [ViewId::of_replan(it.version), ViewId::of_ended_replan(it.version)]);
         let is_other = |view: &ViewId| replan.is_some_and(|ids| ids.contains(view)) || view.is_narrowing();
         let others = stops.iter().map(|stop| stop.view).filter(is_other);
-        self.catalog.stopped_views(&stops, &layout.stopped_tables).into_keys().chain(others).collect()
+        catalog.stopped_views(&stops, &layout.stopped_tables).into_keys().chain(others).collect()
     }
 
     /// The trial that this epoch is in.

@@ -37,6 +37,10 @@ pub trait Engine: Send {
     /// else, with the catalog of the checkpoint or of a later epoch. Empty bytes are the empty catalog.
     fn set_catalog(&mut self, catalog: Bytes) -> Result<(), Halt>;
 
+    /// Takes out of an epoch's build step what it reads only for views that are dropped or stopped, so that those objects
+    /// need not be readable. That changes no result. `catalog` is the epoch's, which need not have been set.
+    fn trim(&self, _work: &mut Work, _catalog: &[u8]) {}
+
     /// Runs level 0. `slices` are the blocks of [`Work::all_inputs`], in that order.
     fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Step, Halt>;
 

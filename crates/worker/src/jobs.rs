@@ -6,11 +6,13 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_protocol::control::{Fault, Report};
 use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Step};
 use freshet_protocol::results::{Answer, Query, Question, Reply};
 use freshet_protocol::runs::RunJob;
 use freshet_protocol::trace::{Activity, Hotspot, VnodeLoad};
+use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Generation, Level, Message, Peer, ViewId, Vnode};
 use futures::FutureExt;
 use tokio::sync::oneshot;
@@ -35,6 +37,8 @@ pub(crate) enum Chore {
     Restart(Layout, Vec<Vnode>),
     Meter,
     Loads,
+    /// An epoch that could not be read, with its catalog.
+    Trim(Box<Work>, Bytes),
     /// An epoch has finished, so background work gets a turn.
     Background,
 }
@@ -46,6 +50,7 @@ pub(crate) enum Outcome {
     Done(Result<(), Halt>),
     Metered(Meter),
     Loads(Vec<VnodeLoad>),
+    Trimmed(Box<Work>),
     Ran(Epoch, Level, Result<Step, Halt>),
     Captured(Captured),
     /// With the merges that are due.
@@ -89,7 +94,7 @@ impl Worker {
             Outcome::Captured(_) | Outcome::Adopted(_) => Activity::Checkpoint,
             Outcome::Answered(_) => Activity::Answer,
             Outcome::Done(_) => Activity::Load,
-            Outcome::Metered(_) | Outcome::Loads(_) => Activity::Housekeeping,
+            Outcome::Metered(_) | Outcome::Loads(_) | Outcome::Trimmed(_) => Activity::Housekeeping,
         };
         self.timeline.note(activity, self.job_began);
         self.computed(generation, outcome);
@@ -112,6 +117,10 @@ impl Worker {
                 })
             }
             Some(Chore::Loads) => task(|engine| Outcome::Loads(engine.take_loads())),
+            Some(Chore::Trim(mut work, catalog)) => task(move |engine| {
+                engine.trim(&mut work, &catalog);
+                Outcome::Trimmed(work)
+            }),
             Some(Chore::Background) => self.background().or_else(|| self.chore()),
             None => {
                 let member = self.member.as_mut()?;
@@ -307,7 +316,8 @@ impl Worker {
                     self.chores.push_back(Chore::Background);
                 }
             }
-            (Outcome::Done(_) | Outcome::Ran(..) | Outcome::Captured(_), _) => {}
+            (Outcome::Trimmed(work), Some(member)) => member.pipeline.trimmed(*work),
+            (Outcome::Done(_) | Outcome::Ran(..) | Outcome::Captured(_) | Outcome::Trimmed(_), _) => {}
         }
     }
 

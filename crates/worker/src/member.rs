@@ -11,6 +11,7 @@ use freshet_protocol::engine::Halt;
 use freshet_protocol::peer::Envelope;
 use freshet_protocol::runs::RunError;
 use freshet_protocol::stop::{Evidence, Suspect};
+use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogRef, Epoch};
 use freshet_store::{Store, StoreError};
 use futures::FutureExt;
@@ -32,6 +33,8 @@ pub const DAMAGE_RETRY: Duration = Duration::from_millis(250);
 pub enum Io {
     Fetched(Epoch, Fetched),
     Unreadable(Fetch, StoreError),
+    /// An epoch that could not be read, with its catalog.
+    Untrimmed(Box<Work>, Bytes),
     Uploaded(Result<Part, RunError>),
     /// An upload was given up for a later checkpoint.
     Superseded,
@@ -142,6 +145,18 @@ impl Member {
             }
         };
         self.io.push(read.instrument(span).boxed());
+    }
+
+    /// Reads the catalog by which the engine tells whether any view needs the unreadable part of this epoch.
+    pub fn prepare_trim(&mut self, store: &Store, fetch: Fetch, work: Box<Work>) {
+        let store = store.clone();
+        let read = async move {
+            match read_catalog(&store, Some(work.catalog)).await {
+                Ok(catalog) => Io::Untrimmed(work, catalog.expect("it was asked for")),
+                Err(error) => Io::Unreadable(fetch, error),
+            }
+        };
+        self.io.push(read.boxed());
     }
 
     /// Since when one request has been waiting, whatever became of others. An upload may be large, so its allowance

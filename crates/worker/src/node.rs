@@ -319,9 +319,14 @@ impl Worker {
                     Io::Uploaded(Err(RunError(reason))) => self.discard_state(reason),
                     Io::Merged(Err(error)) => return self.merges_failed(error),
                     Io::Unreadable(fetch, error) => {
-                        member.fetch(&self.store, fetch, DAMAGE_RETRY);
-                        self.complain(&error);
+                        if let Some(work) = member.pipeline.take_untrimmed(fetch.epoch) {
+                            member.prepare_trim(&self.store, fetch, work);
+                        } else {
+                            member.fetch(&self.store, fetch, DAMAGE_RETRY);
+                            self.complain(&error);
+                        }
                     }
+                    Io::Untrimmed(work, catalog) => self.chores.push_back(Chore::Trim(work, catalog)),
                 }
             }
         }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freshet_exchange::Arrivals;
 use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::kept::{KeptId, Restore};
-use freshet_protocol::work::Work;
+use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Level, Timestamp};
 
 use crate::loader::Parcel;
@@ -64,6 +64,8 @@ struct Open {
     work: Work,
     new_catalog: bool,
     alone: bool,
+    /// Whether its build step has been offered to [`freshet_protocol::engine::Engine::trim`].
+    is_trimmed: bool,
     stage: Stage,
 }
 
@@ -124,7 +126,7 @@ impl Pipeline {
         let new_catalog = before.0 != self.dataflow.0;
         let meets_trial = self.trial.is_some_and(|last| work.epoch <= last.next());
         let alone = before != self.dataflow || meets_trial || work.builds_on_finished_epochs();
-        self.open.push_back(Open { work, new_catalog, alone, stage: Stage::Unfetched });
+        self.open.push_back(Open { work, new_catalog, alone, is_trimmed: false, stage: Stage::Unfetched });
     }
 
     pub fn next_fetch(&mut self) -> Option<Fetch> {
@@ -140,6 +142,19 @@ impl Pipeline {
 
     pub fn fetched(&mut self, epoch: Epoch, fetched: Fetched) {
         self.epoch(epoch).enter(Stage::Fetched(fetched));
+    }
+
+    /// The epoch, if its build step may still read objects that no view needs. Each is given only once.
+    pub fn take_untrimmed(&mut self, epoch: Epoch) -> Option<Box<Work>> {
+        let open = self.open.iter_mut().find(|open| open.work.epoch == epoch && !open.is_trimmed)?;
+        open.is_trimmed = true;
+        open.work.build.as_ref().is_some_and(BuildStep::reads_store).then(|| Box::new(open.work.clone()))
+    }
+
+    /// Has what is left of an epoch fetched afresh.
+    pub fn trimmed(&mut self, work: Work) {
+        let open = self.epoch(work.epoch);
+        (open.work, open.stage) = (work, Stage::Unfetched);
     }
 
     /// `take` gives a level's payloads once all have come.

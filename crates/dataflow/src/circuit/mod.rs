@@ -8,6 +8,8 @@ mod compile;
 pub mod narrowed;
 mod select;
 
+pub use select::trim;
+
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

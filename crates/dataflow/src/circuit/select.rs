@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{Catalog, Graph, NodeId, Op, Task};
+use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, ViewId};
+
+use crate::gate;
 
 /// The graph for epochs with this [`freshet_protocol::work::Work::built`], and its nodes to run, each after its inputs.
 pub fn nodes<'a>(catalog: &'a Catalog, built: CatalogVersion, stopped: &BTreeSet<ViewId>) -> (&'a Graph, Vec<NodeId>) {
@@ -16,6 +19,22 @@ pub fn nodes<'a>(catalog: &'a Catalog, built: CatalogVersion, stopped: &BTreeSet
         Some(build) => (&build.graph, needed(&build.graph, stopped, &after_build)),
         None => (&catalog.graph, after_build),
     }
+}
+
+/// As [`freshet_protocol::engine::Engine::trim`]. What stays is what some node that runs would take.
+pub fn trim(work: &mut Work, catalog: &Catalog, stopped: &BTreeSet<ViewId>) {
+    let (Some(step), Some(build)) = (&mut work.build, &catalog.build) else { return };
+    let (graph, running) = nodes(catalog, work.built, stopped);
+    let mut gates = Vec::new();
+    for id in running.iter().filter(|id| graph.nodes[id].task == Task::Gate) {
+        if let Task::Op(Op::Table(table) | Op::Late(table)) = graph.nodes[&graph.nodes[id].inputs[0].node].task {
+            gates.push((table, build.seeds.iter().find_map(|seed| seed.logs.get(id)).copied()));
+        }
+    }
+    step.inputs.retain(|input| gates.iter().any(|(table, after)| *table == input.table && gate::wants(*after, input)));
+    let filled = build.seeds.iter().filter(|seed| seed.nodes.values().any(|node| running.contains(node)));
+    let kept: Vec<_> = filled.filter_map(|seed| seed.kept).collect();
+    step.restores.iter_mut().for_each(|restores| restores.retain(|restore| kept.contains(&restore.kept)));
 }
 
 /// The views that depend on a node, and are not stopped.

@@ -157,12 +157,17 @@ impl Cluster {
         if self.catalog != work.catalog.version {
             self.set_catalog(log, work.catalog.version);
         }
+        let catalog = &log.catalogs[work.catalog.version.0 as usize];
         let live = self.deal(&work.inputs);
         let old = self.deal(work.build.as_ref().map_or(&[], |step| &step.inputs));
         let members = self.engines.iter_mut().zip((0..).map(Rank));
         let steps = members.zip(live.into_iter().zip(old)).map(|((engine, rank), (inputs, old))| {
             let build = work.build.clone().map(|step| BuildStep { inputs: old, ..step });
-            let work = Work { inputs, build, ..work.clone() };
+            let mut work = Work { inputs, build, ..work.clone() };
+            // A worker does so only if it meets damage. Here some always do, which must change no result.
+            if rank.index() % 2 == 0 && work.build.as_ref().is_some_and(BuildStep::reads_store) {
+                engine.trim(&mut work, catalog);
+            }
             let slices = work.all_inputs().map(|input| log.slices[input.slice.extent.offset as usize].clone());
             let slices: Vec<Bytes> = slices.collect();
             record(&mut self.calls, rank, || Call::Begin(work.clone().into(), slices.clone()));

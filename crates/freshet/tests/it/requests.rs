@@ -270,10 +270,8 @@ async fn moved_view_is_stopped_for_good_no_more_even_if_it_returns_at_once() {
     assert_eq!(scene.run("TABLE twice").await, json!([[100]]));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn drop_does_not_pass_damage_no_more() {
-    let scene =
-        Scene::new("CREATE TABLE beat (n INT); CREATE MATERIALIZED VIEW beats AS SELECT count(*) FROM beat").await;
+/// Once no replay needs them, so that only a backfill meets the damage.
+async fn damage_batches(scene: &Scene) {
     let written = scene.client.status().await.unwrap().sealed_epoch;
     let has_saved = |pool: &freshet_client::PoolStatus| pool.others["checkpoint_epoch"].as_u64() >= Some(written);
     until("the checkpoints", async || scene.client.status().await.unwrap().pools.iter().all(has_saved)).await;
@@ -283,6 +281,28 @@ async fn drop_does_not_pass_damage_no_more() {
         bytes[40] ^= 1;
         std::fs::write(path, bytes).unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_input_outlasts_its_resumed_view_no_more_nor_one_that_was_created_with_another() {
+    let scene = Scene::new("CREATE TABLE beat (n INT)").await;
+    damage_batches(&scene).await;
+    scene.run("INSERT INTO beat VALUES (1)").await;
+    let client = scene.cluster.client_of("g1");
+    let both = "CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t; CREATE MATERIALIZED VIEW beats AS SELECT count(*) FROM beat";
+    let create = tokio::spawn(async move { client.sql(both).await });
+    until_problem(&scene.cluster, &["segments/"]).await;
+    soon("the DROP", scene.client.sql("DROP MATERIALIZED VIEW v")).await.unwrap();
+    _ = soon("the other view", create).await;
+    until("its row", async || scene.client.sql("TABLE beats").await.is_ok()).await;
+    assert_eq!(scene.run("TABLE beats").await, json!([[1]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drop_does_not_pass_damage_no_more() {
+    let scene =
+        Scene::new("CREATE TABLE beat (n INT); CREATE MATERIALIZED VIEW beats AS SELECT count(*) FROM beat").await;
+    damage_batches(&scene).await;
     for (drop, beats) in [("DROP MATERIALIZED VIEW v", 1), ("DROP TABLE t CASCADE", 2)] {
         let client = scene.cluster.client_of("g1");
         let create =
