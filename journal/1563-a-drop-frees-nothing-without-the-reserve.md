@@ -1,6 +1,6 @@
 # 1563: A DROP frees nothing once others have taken the store's reserve
 
-Case: `durability.drop_frees_nothing_without_reserve`, which stands.
+Case: `durability.drop_frees_nothing_without_reserve`. [1831](1831-a-ballast-and-a-reserve-of-inodes.md) has since fixed it.
 
 **How it showed.** Another file left 10 MiB free on a store's file system of 128 MiB. A view of 77 MB was dropped, and three minutes later batches were still refused. With 16 MiB free, the room came back, also while nodes crashed.
 

@@ -4,6 +4,8 @@
 //!   exists already, since it may be left from an attempt whose sync failed.
 //! - The directory itself is never created here. While it is away, as when its volume is unmounted, requests fail and
 //!   are retried. For a node it is also away while it does not hold that node's identity.
+//! - Freeing space takes some, so on a file system that may soon be full a *ballast* file keeps other programs from taking
+//!   the last of it. The ballast counts as free, and gives up what a write needs.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, ReadDir};
@@ -37,6 +39,14 @@ const LISTED_AT_ONCE: usize = 1024;
 /// Batches leave this much of the file system free, or a quarter of it if that is less. Space is freed only after
 /// log entries and checkpoints have been written, so a store that batches had filled completely would stay full.
 const RESERVE_BYTES_MAX: u64 = 64 * 1024 * 1024;
+/// The same for its inodes, which small batches use up before its bytes.
+const RESERVE_FILES_MAX: u64 = 16 * 1024;
+/// The ballast has no contents and the size zero. Its blocks are only allocated, so copies of the store do without them.
+const BALLAST: &str = "ballast";
+/// A file system with more than this free needs no ballast.
+const AMPLE_BYTES: u64 = 4 << 30;
+/// What a write may take beyond its payload, for the file system's own records and for other writes at the same time.
+const WRITE_SLACK_BYTES: u64 = 256 * 1024;
 
 /// An option of a write: the paths of the files that must be in the very directory that it goes to.
 #[derive(Clone, Default)]
@@ -106,9 +116,9 @@ impl Directory {
             let shared = Arc::clone(&self.0);
             tokio::task::spawn_blocking(move || {
                 // Some file systems do not report their size.
-                let space = File::open(&shared.path).and_then(|root| space(&root)).ok().filter(|[_, total]| *total > 0);
+                let space = shared.root().and_then(|root| Space::of(&root).inspect(|space| space.fill_ballast(&root)));
                 *shared.room.lock().expect("bookkeeping can't panic") =
-                    space.map(|[free, total]| Room::of(free, total));
+                    space.ok().filter(|space| space.total > 0).map(|space| Room::of(space.usable(), space.total));
                 shared.is_measuring.store(false, Relaxed);
             });
         }
@@ -129,10 +139,66 @@ fn open_in(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
     Ok(openat(folder, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
 }
 
-/// The free bytes of a file system, and all of them.
-fn space(root: &File) -> io::Result<[u64; 2]> {
-    let space = fstatvfs(root)?;
-    Ok([space.f_bavail, space.f_blocks].map(|blocks| blocks.saturating_mul(space.f_frsize)))
+/// The room on a file system, in bytes.
+#[derive(Clone, Copy, Default)]
+struct Space {
+    free: u64,
+    ballast: u64,
+    total: u64,
+    lacks_inodes: bool,
+}
+
+impl Space {
+    fn of(root: &File) -> io::Result<Space> {
+        let space = fstatvfs(root)?;
+        let [free, total] = [space.f_bavail, space.f_blocks].map(|blocks| blocks.saturating_mul(space.f_frsize));
+        let ballast = statat(root, BALLAST, AtFlags::empty()).map_or(0, |file| file.st_blocks as u64 * 512);
+        Ok(Space { free, ballast, total, lacks_inodes: lacks_inodes(space.f_favail, space.f_files) })
+    }
+
+    fn usable(self) -> u64 {
+        self.free.saturating_add(self.ballast)
+    }
+
+    /// The size for the ballast to grow to. It leaves half of the reserve free, so that writes seldom have to shrink it.
+    fn larger_ballast(self) -> Option<u64> {
+        let half = reserve(self.total) / 2;
+        let wanted = half.min(self.usable().saturating_sub(half));
+        (self.free < AMPLE_BYTES && wanted > self.ballast + WRITE_SLACK_BYTES).then_some(wanted)
+    }
+
+    /// The size for it to shrink to, before a write of so many bytes.
+    fn smaller_ballast(self, bytes: u64) -> Option<u64> {
+        let needed = bytes + WRITE_SLACK_BYTES;
+        (self.ballast > 0 && self.free < needed).then(|| self.usable().saturating_sub(needed + WRITE_SLACK_BYTES))
+    }
+
+    fn fill_ballast(self, root: &File) {
+        self.larger_ballast().inspect(|bytes| allocate_ballast(root, *bytes));
+    }
+
+    fn make_room(self, root: &File, bytes: u64) {
+        if let Some(left) = self.smaller_ballast(bytes) {
+            _ = open_in(root, BALLAST, OFlags::WRONLY).and_then(|file| file.set_len(0));
+            allocate_ballast(root, left);
+        }
+    }
+}
+
+/// A store does without a ballast where this fails.
+#[cfg(target_os = "linux")]
+fn allocate_ballast(root: &File, bytes: u64) {
+    if let Ok(file) = open_in(root, BALLAST, OFlags::WRONLY | OFlags::CREATE) {
+        _ = rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, bytes);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn allocate_ballast(_: &File, _: u64) {}
+
+/// Whether batches must leave the rest of the inodes. Some file systems report none free, and yet have no limit.
+fn lacks_inodes(free: u64, total: u64) -> bool {
+    (1..RESERVE_FILES_MAX.min(total / 4)).contains(&free)
 }
 
 fn reserve(total_bytes: u64) -> u64 {
@@ -198,13 +264,14 @@ impl Shared {
     /// Returns whether it has written the file. It has not if the file exists, and `replaces` is false.
     fn write(&self, root: File, path: &str, payload: &PutPayload, demand: Demand, replaces: bool) -> io::Result<bool> {
         let bulky = [(Kind::Segment, "batches"), (Kind::State, "checkpoints")];
-        if let Some((kind, what)) = bulky.into_iter().find(|(kind, _)| path.starts_with(kind.folder())) {
-            let [free, total] = space(&root)?;
-            if !leaves_reserve(kind, demand.frees_room, payload.content_length() as u64 + demand.following, free, total)
-            {
-                return Err(io::Error::other(format!("No space left on device for {what}")));
-            }
+        let (space, bytes) = (Space::of(&root)?, payload.content_length() as u64 + demand.following);
+        if let Some((kind, what)) = bulky.into_iter().find(|(kind, _)| path.starts_with(kind.folder()))
+            && (kind == Kind::Segment && space.lacks_inodes
+                || !leaves_reserve(kind, demand.frees_room, bytes, space.usable(), space.total))
+        {
+            return Err(io::Error::other(format!("No space left on device for {what}")));
         }
+        space.make_room(&root, bytes);
         let (folder, name) = match path.split_once('/') {
             Some((folder, name)) => (self.folder(&root, folder)?, name),
             None => (root, path),
@@ -413,6 +480,25 @@ mod tests {
         }
         let step = Room::of(free, MB * MB).for_freeing;
         assert!(step >= 4 * MB && leaves_reserve(Kind::State, true, step, free, MB * MB));
+    }
+
+    #[test]
+    fn drop_frees_nothing_without_reserve() {
+        let empty = Space { free: 128 * MB, total: 128 * MB, ..Space::default() };
+        let full = Space { free: 0, ballast: empty.larger_ballast().unwrap(), ..empty };
+        let step = Room::of(full.usable(), full.total).for_freeing;
+        assert!(step >= 4 * MB && leaves_reserve(Kind::State, true, step, full.usable(), full.total));
+        let ballast = full.smaller_ballast(step).unwrap();
+        let shrunk = Space { free: full.ballast - ballast, ballast, ..full };
+        assert!(shrunk.free > step && ballast > 8 * MB, "it gives up what is needed, and little more");
+        assert_eq!((shrunk.smaller_ballast(step), shrunk.larger_ballast()), (None, None));
+        assert_eq!(Space { free: AMPLE_BYTES, total: MB * MB, ..empty }.larger_ballast(), None);
+    }
+
+    #[test]
+    fn small_batches_take_all_inodes() {
+        assert!(lacks_inodes(999, 4000) && !lacks_inodes(1000, 4000) && !lacks_inodes(20_000, 1 << 30));
+        assert!(!lacks_inodes(0, 0) && !lacks_inodes(0, 1 << 30));
     }
 
     #[test]

@@ -169,12 +169,31 @@ impl Store {
     }
 
     /// Waits until all writes, or all reads, have failed for this long, and gives the latest error.
+    ///
+    /// A large request may take hours before it counts as failed. So once one is late, a small one tells a slow link from a
+    /// store that hangs.
     pub async fn until_failing_for(&self, duration: Duration) -> String {
-        loop {
-            if let Some(trouble) = self.0.writes.trouble_for(duration).or(self.0.reads.trouble_for(duration)) {
-                return trouble;
+        let failing = async {
+            loop {
+                if let Some(trouble) = self.0.writes.trouble_for(duration).or(self.0.reads.trouble_for(duration)) {
+                    return trouble;
+                }
+                tokio::time::sleep(Duration::from_secs(1)).await;
             }
-            tokio::time::sleep(Duration::from_secs(1)).await;
+        };
+        let hanging = async {
+            loop {
+                tokio::time::sleep(duration).await;
+                let [reads, writes] = [&self.0.reads, &self.0.writes].map(|lane| lane.delay(duration).is_some());
+                if (reads || writes) && tokio::time::timeout(duration, self.knock(writes)).await.is_err() {
+                    return "the store does not answer".to_owned();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            trouble = failing => trouble,
+            trouble = hanging => trouble,
         }
     }
 

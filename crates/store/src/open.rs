@@ -23,6 +23,7 @@ const MARKER: &str = "cluster";
 const MAGIC: [u8; 7] = *b"freshet";
 const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE: &str = "probe";
+const PROBE_BYTES: &[u8] = b"freshet";
 /// An object in a bucket that is written only once. A copy of it has a later time of modification.
 const ORIGIN: &str = "origin";
 /// S3 gives times of modification in whole seconds.
@@ -365,11 +366,45 @@ impl Store {
     /// Checks that the store honours conditional creates, by creating one object twice. The log depends on them, so a
     /// coordinator calls this before it writes the log.
     pub async fn probe(&self, location: &str) -> Result<(), OpenError> {
-        let bytes = Bytes::from_static(b"freshet");
+        let bytes = Bytes::from_static(PROBE_BYTES);
         let create = || self.create_bytes(PROBE, &bytes, Required::default());
         if create().await? && create().await? {
             return Err(OpenError::Unconditional(location.to_owned()));
         }
         Ok(())
+    }
+
+    /// Waits for any answer to a small read, and to a small write if that is wanted. Neither is retried or counted.
+    pub(crate) async fn knock(&self, writes: bool) {
+        // Without its identity, a store that had the probe would be taken for somebody else's.
+        if self.0.backend.head(&IDENTITY.into()).await.is_ok() && writes {
+            let options = object_store::PutMode::Create.into();
+            _ = self.0.backend.put_opts(&PROBE.into(), PROBE_BYTES.into(), options).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn backup_to_hung_disk_never_ends() {
+        for (seconds_a_write, gives_up) in [(20, false), (1_000_000, true)] {
+            let files = InMemory::new();
+            files.put(&IDENTITY.into(), "mine".into()).await.unwrap();
+            let config =
+                ThrottleConfig { wait_put_per_call: Duration::from_secs(seconds_a_write), ..Default::default() };
+            let store = Store::over(Arc::new(ThrottledStore::new(files, config)), 0);
+            let has_given_up = tokio::select! {
+                () = store.0.writes.persist(64 << 20, std::future::pending) => unreachable!(),
+                () = tokio::time::sleep(Duration::from_secs(100)) => false,
+                _ = store.until_failing_for(Duration::from_secs(30)) => true,
+            };
+            assert_eq!(has_given_up, gives_up);
+        }
     }
 }
