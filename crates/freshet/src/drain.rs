@@ -3,14 +3,15 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use freshet_client::WorkerStatus;
 use indicatif::ProgressBar;
 
 use crate::{gateways, process::print};
 
 const POLL_PAUSE: Duration = Duration::from_millis(200);
-/// A pool counts as empty once all its workers have been down for this long. A new leader lists them as down until they
-/// have found it.
-const EMPTY_POOL_AFTER: Duration = Duration::from_secs(3);
+/// A worker that has been down for this long has left, even if nobody could take its vnodes over. A new leader lists all
+/// workers as down until they have found it.
+const LEFT_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -23,6 +24,17 @@ pub struct Flags {
     gateways: gateways::Flags,
 }
 
+/// Since when a worker that holds vnodes has been down.
+#[derive(Default)]
+struct Absence(Option<Instant>);
+
+impl Absence {
+    fn is_lasting(&mut self, now: Instant, holder: Option<&WorkerStatus>) -> bool {
+        self.0 = holder.filter(|it| it.state == "down").map(|_| self.0.unwrap_or(now));
+        self.0.is_some_and(|since| now - since > LEFT_AFTER)
+    }
+}
+
 pub async fn run(Flags { worker, no_wait, gateways }: Flags) -> Result<()> {
     let client = gateways.client()?;
     client.drain(&worker).await?;
@@ -30,14 +42,13 @@ pub async fn run(Flags { worker, no_wait, gateways }: Flags) -> Result<()> {
         return print(format_args!("{worker} is draining"));
     }
     let progress = ProgressBar::new_spinner();
-    let mut empty_since = None;
+    let mut absence = Absence::default();
     loop {
         let status = client.status().await?;
         let holder = status.workers.iter().find(|other| other.name == worker && other.vnodes > 0);
-        let is_empty = |pool: &str| status.workers.iter().all(|other| other.pool != pool || other.state == "down");
-        empty_since = holder.filter(|it| is_empty(&it.pool)).map(|_| empty_since.unwrap_or_else(Instant::now));
+        let has_left = absence.is_lasting(Instant::now(), holder);
         match holder {
-            Some(last) if empty_since.is_some_and(|since| since.elapsed() > EMPTY_POOL_AFTER) => {
+            Some(last) if has_left => {
                 progress.finish_and_clear();
                 let pool = &last.pool;
                 return print(format_args!("{worker} has left, and the pool {pool} waits for a new worker"));
@@ -54,4 +65,19 @@ pub async fn run(Flags { worker, no_wait, gateways }: Flags) -> Result<()> {
     }
     progress.finish_and_clear();
     print(format_args!("{worker} holds no vnodes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drain_in_shortage_never_ends() {
+        let (began, mut absence) = (Instant::now(), Absence::default());
+        let ends = [("down", 0), ("draining", 2), ("down", 4), ("down", 6), ("down", 8)].map(|(state, second)| {
+            let holder = WorkerStatus { state: state.into(), vnodes: 1, ..WorkerStatus::default() };
+            absence.is_lasting(began + Duration::from_secs(second), Some(&holder))
+        });
+        assert_eq!(ends, [false, false, false, false, true]);
+    }
 }

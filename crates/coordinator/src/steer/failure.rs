@@ -28,6 +28,9 @@ const DYING_MAX: Duration = Duration::from_secs(1);
 /// Survivors are given state that needs at most this multiple of their memory budgets. They move the excess to disk within
 /// a few checkpoints. With more they would be killed, or views would be stopped that have done nothing wrong.
 const OVERCOMMIT_MAX: f64 = 1.25;
+/// If the lost workers are not back after this long, it is enough that the others have half of the members' memory. They
+/// then get about twice their budgets at the most, since a member has all that it holds beyond its own in its swap file.
+const SHORTAGE_PATIENCE: Duration = Duration::from_secs(30);
 /// A planned leave can wait until the state needs only this share of the others' memory, since loading it takes more. After
 /// this long it is taken that the state shrinks no further.
 const LEAVE_SHARE_MAX: f64 = 0.75;
@@ -159,7 +162,8 @@ impl Doctor {
         let faults: Vec<(Rank, Fault)> = faults.collect();
         let mut storeless = self.store_waits.review(now, &store_waits(roster, members));
         storeless.extend(self.misreader(now, roster, members));
-        storeless.extend(self.hung_members(roster, members));
+        let hung = self.hung_members(now, roster, members);
+        storeless.extend(&hung);
         let stops = self.warden.review(now, roster, ledger, standstill);
         if !members.workers.is_empty()
             && lost.is_empty()
@@ -192,7 +196,7 @@ impl Doctor {
         }
 
         // Whoever is put out while it still answers would come straight back, so that counts double.
-        let (blamed, weight) = if !lost.is_empty() || members.workers.is_empty() {
+        let (mut blamed, weight) = if !lost.is_empty() || members.workers.is_empty() {
             (lost, 1)
         } else if !storeless.is_empty() {
             (storeless, 3)
@@ -203,6 +207,7 @@ impl Doctor {
         } else {
             return Diagnosis::Unclear;
         };
+        blamed.extend(hung.iter().filter(|rank| !blamed.contains(rank)).collect::<Vec<_>>());
         // A process that has restarted takes its predecessor's place, so that nothing else has to move.
         let stays = |(rank, worker): (Rank, &Identity)| {
             let known = roster.get(&worker.name)?;
@@ -219,22 +224,22 @@ impl Doctor {
             workers.extend(newcomers);
             if workers.is_empty() {
                 // Better a worker that has just failed than none.
-                let alive = roster.iter().filter(|known| roster.is_alive(now, known) && known.is_reachable());
+                let is_usable = |known: &&Known| known.is_reachable() && !known.has_hung_disk();
+                let alive = roster.iter().filter(|known| roster.is_alive(now, known)).filter(is_usable);
                 workers.extend(alive.map(|known| known.identity.clone()));
             }
             if !self.fits(&workers, members) {
                 // A worker that is slow, banned or has just been blamed is better than no results.
-                let is_staying = |known: &&Known| {
-                    known.is_reachable() && !known.progress.draining || members.workers.contains(&known.identity)
-                };
-                let alive = roster.iter().filter(|known| roster.is_alive(now, known)).filter(is_staying);
-                let others: Vec<_> = alive.map(|it| it.identity.clone()).filter(|it| !workers.contains(it)).collect();
+                let others: Vec<_> = takers(now, roster, members).filter(|it| !workers.contains(it)).collect();
                 workers.extend(others);
             }
             if workers.is_empty() {
                 self.case.ailing_since = None;
             }
-            self.shortage = (!workers.is_empty() && !self.fits(&workers, members)).then(|| {
+            // A worker whose disk has hung is not about to come back, as one that has crashed may be.
+            let is_overdue = !hung.is_empty() || now - since > SHORTAGE_PATIENCE;
+            let suffices = self.fits(&workers, members) || is_overdue && has_half(&workers, members);
+            self.shortage = (!workers.is_empty() && !suffices).then(|| {
                 let (needed, left) = (self.essential_bytes >> 20, budget(&workers) >> 20);
                 format!(
                     "the state needs {needed} MiB of memory, and the workers that are left have {left} MiB; add workers"
@@ -331,15 +336,16 @@ impl Doctor {
         }
     }
 
-    /// The members whose disks have hung, if the others can do without them. They can't take part in a planned move.
-    fn hung_members(&self, roster: &Roster, members: &Members) -> Vec<Rank> {
+    /// The members whose disks have hung, if other workers can do without them. They can't take part in a planned move.
+    fn hung_members(&self, now: Instant, roster: &Roster, members: &Members) -> Vec<Rank> {
         let is_hung = |worker: &Identity| roster.process(worker).is_some_and(Known::has_hung_disk);
         let hung: Vec<Rank> = ranks(members).filter(|(_, worker)| is_hung(worker)).map(|(rank, _)| rank).collect();
-        if hung.is_empty() || 2 * hung.len() > members.workers.len() {
-            return Vec::new();
+        if hung.is_empty() {
+            return hung;
         }
-        let others: Vec<Identity> = members.workers.iter().filter(|worker| !is_hung(worker)).cloned().collect();
-        if self.fits(&others, members) { hung } else { Vec::new() }
+        let others: Vec<Identity> = takers(now, roster, members).collect();
+        let can_take_over = !others.is_empty() && (self.fits(&others, members) || has_half(&others, members));
+        if can_take_over { hung } else { Vec::new() }
     }
 
     /// Whether these workers can take the state over from the members.
@@ -414,6 +420,19 @@ impl Doctor {
 /// The order for members with so much memory, whose state is to go to workers with that much.
 fn spill(own: f64, takers: f64) -> Order {
     Order::Spill(FLUSHED_SHARE_OF_OWN.min(FLUSHED_SHARE_OF_TAKERS * takers / own).recip().ceil() as u64)
+}
+
+/// All workers that could be given state if need be, even the slow and the banned.
+fn takers<'a>(now: Instant, roster: &'a Roster, members: &'a Members) -> impl Iterator<Item = Identity> + 'a {
+    let is_staying =
+        |known: &&Known| known.is_reachable() && !known.progress.draining || members.workers.contains(&known.identity);
+    let working = roster.iter().filter(move |known| roster.is_alive(now, known) && !known.has_hung_disk());
+    working.filter(is_staying).map(|known| known.identity.clone())
+}
+
+/// Whether these workers have half of the members' memory. See [`SHORTAGE_PATIENCE`].
+fn has_half(workers: &[Identity], members: &Members) -> bool {
+    budget(workers) >= budget(&members.workers) / 2
 }
 
 fn budget(workers: &[Identity]) -> u64 {

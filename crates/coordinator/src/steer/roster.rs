@@ -319,7 +319,7 @@ impl Roster {
 
     /// Whether it may be made a member now.
     pub fn is_eligible(&self, now: Instant, known: &Known) -> bool {
-        self.is_alive(now, known) && known.is_reachable() && !known.is_banned(now)
+        self.is_alive(now, known) && known.is_reachable() && !known.is_banned(now) && !known.has_hung_disk()
     }
 
     /// The workers that should be the members. Slow ones are better than none.

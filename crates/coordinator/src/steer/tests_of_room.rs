@@ -2,12 +2,13 @@
 
 use freshet_protocol::control::{Identity, Pace, Progress, Vitals};
 use freshet_protocol::gateway::{Irreplaceable, PoolRules};
-use freshet_protocol::kept::Forgetful;
-use freshet_protocol::work::Work;
+use freshet_protocol::kept::{Forgetful, KeptId, Restore};
+use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{CatalogRef, DEFAULT_POOL, Generation, Peer, Rank, TableId, VNODES, ViewId};
 
 use super::*;
-use crate::log::{Entry, Ledger, Members, PoolRecord, Record};
+use crate::log::{Build, Entry, Ledger, Members, PoolRecord, Record};
+use crate::seal::Builder;
 
 const MEMORY: u64 = 256 << 20;
 const TICK: Duration = Duration::from_millis(200);
@@ -81,6 +82,55 @@ fn a_hung_disk_gets_its_worker_given_up_until_it_answers() {
     assert_eq!((bench.run(100), bench.roster.wanted(bench.now).len()), (None, 2));
     bench.vitals[2].disk_wait_ms = 0;
     assert_eq!((bench.run(10), bench.roster.wanted(bench.now).len()), (None, 3));
+}
+
+#[test]
+fn hung_disk_of_full_worker_stops_results_no_more() {
+    let mut bench = Bench::new(3);
+    bench.vitals.iter_mut().for_each(|vitals| vitals.essential_bytes = MEMORY);
+    bench.run(5);
+    bench.vitals[2].disk_wait_ms = 6000;
+    assert_eq!(bench.run(1), Some((2, 0)));
+}
+
+#[test]
+fn a_spare_worker_takes_over_from_an_only_member_whose_disk_hangs() {
+    let mut bench = Bench::new(1);
+    bench.vitals[0].disk_wait_ms = 6000;
+    assert_eq!(bench.run(60), None);
+    let spare = Identity { name: "w1".into(), incarnation: 1, ..bench.ledger.default_pool.members.workers[0].clone() };
+    bench.roster.hello(bench.now, Peer::Accepted(1), spare, Progress::default());
+    bench.roster.note_reached(bench.now, 1);
+    bench.vitals.push(Vitals::default());
+    assert_eq!(bench.run(1), Some((1, 0)));
+}
+
+#[test]
+fn crash_of_full_worker_stops_results_only_for_a_while_unless_most_are_lost() {
+    for (lost, restart) in [(2, Some((2, 0))), (3, None)] {
+        let mut bench = Bench::new(4);
+        bench.vitals.iter_mut().for_each(|vitals| vitals.essential_bytes = MEMORY);
+        bench.run(5);
+        (0..lost).for_each(|number| bench.roster.closed(&Peer::Accepted(number)));
+        assert_eq!((bench.run(25), bench.run(60)), (None, restart));
+    }
+}
+
+#[test]
+fn damaged_input_wedges_replan_no_more() {
+    for is_replan in [false, true] {
+        let Bench { now, mut roster, mut ledger, .. } = Bench::new(1);
+        let catalog = CatalogRef { version: freshet_protocol::CatalogVersion(1), ..CatalogRef::default() };
+        let build = Builder::default().start(&ledger, catalog, Default::default(), &[], &[], &Default::default());
+        let restores = Some(vec![Restore { kept: KeptId(1), sources: Default::default() }]);
+        let step = BuildStep { restores, ..build.empty_step() };
+        ledger.builds.insert(DEFAULT_POOL.into(), Build { ends_with_others: is_replan, ..build });
+        ledger.epochs.push_back(Work { epoch: Epoch(1), ..Work::default() }.into());
+        ledger.steps.insert(Epoch(1), [(DEFAULT_POOL.into(), step)].into());
+        roster.heartbeat(now, &Peer::Accepted(0), Vitals { problem: Some("damaged".into()), ..Vitals::default() });
+        let stops = warden::Warden::default().review(now, &roster, &ledger.pool(DEFAULT_POOL), 10 * TICK);
+        assert_eq!(stops.views.iter().filter(|stop| stop.view.is_replan()).count(), usize::from(is_replan));
+    }
 }
 
 #[test]

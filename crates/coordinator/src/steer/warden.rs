@@ -3,7 +3,7 @@
 //! There are four ways to be stopped:
 //! 1. A worker halts, and names the culprit.
 //! 2. Workers keep dying while they report the same suspect. This finds what the kernel kills them for.
-//! 3. Something has been dropped, and an older epoch, which still has it, is stuck.
+//! 3. Something has been dropped, and an older epoch, which still has it, is stuck. A replan is stopped too if an object can't be read.
 //! 4. A view keeps a worker's memory or disk full, although its input is held back and checkpoints go on.
 //!
 //! But for the last, the stop must then get past [`super::proof`].
@@ -17,6 +17,7 @@ use std::time::Duration;
 use freshet_protocol::control::Fault;
 use freshet_protocol::results::Failure;
 use freshet_protocol::stop::{Culprit, Evidence, StoppedTable, Suspect, Trial};
+use freshet_protocol::work::BuildStep;
 use freshet_protocol::{Epoch, Generation, TableId, ViewId};
 use tokio::time::Instant;
 
@@ -66,6 +67,7 @@ pub(super) const OUT_OF_MEMORY: Reason = ("out_of_memory", "an epoch's input to 
 const KILLS_WORKERS: Reason =
     ("worker_died", "workers kept dying while they computed it, most likely for lack of memory");
 const BUG: Reason = ("internal_error", "its input met a bug, which a worker has logged");
+const UNREADABLE: Reason = ("internal_error", "an object in the store could not be read");
 const DROPPED: Reason = (freshet_protocol::stop::DROPPED, "it was dropped");
 
 impl Known {
@@ -256,9 +258,13 @@ impl Warden {
         let may_be_the_cause = |suspect| standstill > STUCK_ON_OTHERS_AFTER || names_dropped(suspect, ledger);
         // A member that can't read an input names no suspect.
         let has_problem = |worker| roster.process(worker).is_some_and(|known| known.vitals.problem.is_some());
-        let is_blocked = self.fatal_generations.len() > 1 || members.workers.iter().any(has_problem);
+        let meets_damage = members.workers.iter().any(has_problem);
+        let is_blocked = self.fatal_generations.len() > 1 || meets_damage;
         if standstill > STUCK_AFTER && (suspects.any(may_be_the_cause) || is_blocked) {
             stop_dropped(ledger, &mut stops);
+        }
+        if standstill > STUCK_AFTER && meets_damage {
+            stops.add(&Culprit::Views(reading_replan(ledger).into_iter().collect()), UNREADABLE);
         }
         let mut stops = proof::require(stops, proof::failed_epoch(roster, members), ledger);
         stops.add(&Culprit::Views(self.hogs(now, roster, ledger)), OUT_OF_MEMORY);
@@ -356,6 +362,15 @@ fn names_dropped(suspect: &Suspect, ledger: &PoolLedger) -> bool {
     }
 }
 
+/// The running replan, if a replay from the checkpoint would read old input for it. Nobody has asked for a replan, so there
+/// is nothing that anybody could drop to get past it.
+fn reading_replan(ledger: &PoolLedger) -> Option<ViewId> {
+    let version = ledger.build().filter(|build| build.ends_with_others)?.version;
+    let reads = |step: &BuildStep| step.version == version && step.reads_store();
+    let mut unsaved = ledger.epochs_after(ledger.checkpoint.epoch);
+    unsaved.any(|work| work.build.as_ref().is_some_and(reads)).then(|| ViewId::of_replan(version))
+}
+
 fn spare_ended_replans(ledger: &PoolLedger, stops: &mut Stops) {
     if stops.views.iter().any(|stop| stop.view.is_replan()) {
         for work in ledger.epochs_after(ledger.checkpoint.epoch) {
@@ -393,7 +408,7 @@ mod tests {
     use freshet_protocol::DEFAULT_POOL;
     use freshet_protocol::gateway::{Irreplaceable, PoolRules, Sealed};
     use freshet_protocol::kept::{KeptId, Restore};
-    use freshet_protocol::work::{BuildStep, Work};
+    use freshet_protocol::work::Work;
 
     use super::*;
     use crate::log::Ledger;
