@@ -486,3 +486,18 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1602](1602-a-test-wrote-to-a-busy-pool.md) A test wrote to a pool that was still busy with its set-up
 - [1603](1603-a-small-worker-falls-behind.md) A small worker falls behind
 - [1604](1604-a-resent-create-did-not-wait.md) A `CREATE` that was sent again did not wait for its backfill
+- [1720](1720-rows-carry-the-errors-of-a-vast-subquery.md) Rows carry the errors of a vast subquery
+- [1721](1721-a-name-is-cut-and-an-empty-array-sorts-first.md) A `name` is cut, and an empty array sorts first
+- [1722](1722-a-char-of-several-lengths.md) A `char(n)` of several lengths
+- [1723](1723-cases-and-a-last-quantifier.md) Cases, and a last quantifier
+- [1750](1750-debeziums-keys-remember-their-spelling.md) Debezium's keys remember their spelling
+- [1751](1751-more-of-postgresqls-keys-merged.md) More of PostgreSQL's keys merged
+- [1752](1752-more-of-debeziums-placeholders.md) Debezium's placeholders overwrote values
+- [1753](1753-an-update-left-its-old-key.md) Debezium's update left its old key
+- [1754](1754-a-review-of-the-sources-and-loaders.md) A review of the sources and loaders
+- [1830](1830-a-backfill-reads-only-what-a-view-needs.md) A backfill waited for damaged objects that no view needed
+- [1831](1831-a-ballast-and-a-reserve-of-inodes.md) A full directory keeps the room that it needs to free itself
+- [1832](1832-a-full-workers-loss-stopped-all-results.md) The loss of one full worker stopped all results
+- [1833](1833-new-instances-of-each-kind-of-hang.md) New instances of each kind of hang
+- [1851](1851-many-statements-outgrew-a-gateway.md) Many statements at once outgrew a gateway
+- [1900](1900-a-test-raced-with-the-closing-of-a-pool.md) A test raced with the closing of a pool
