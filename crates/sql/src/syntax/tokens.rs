@@ -220,7 +220,7 @@ pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
                     || is_word(back(1), &["as", "union", "intersect", "except", "all", "distinct", "explain"])
                     // After the table of an `INSERT`, its columns, or a `WITH` clause.
                     || back(1).is_some_and(|token| token.token == Token::RParen)
-                    || is_word(adapted.first(), &["insert"]) && back(1).is_some_and(|it| it.token != Token::Period))
+                    || is_word(adapted.first(), &["insert"]) && !is_word(back(1), &["into", "overwrite"]) && back(1).is_some_and(|it| it.token != Token::Period))
                     && ahead.first().is_some_and(|next| matches!(next.token, Token::Word(_))) =>
             {
                 Some("SELECT * FROM")
