@@ -96,21 +96,25 @@ impl Step {
     }
 }
 
-/// Whether the statements only create, neither name nor read a table or view that the script names, and leave it its way back.
+/// Whether the statements only create, neither name nor read a table or view that the script names, and leave it both its way back
+/// and its way on.
 fn is_apart_from_script(catalog: &Catalog, script: &Script, statements: &[Statement]) -> bool {
     let mut after = catalog.clone();
     if !statements.iter().all(Statement::only_creates) || freshet_sql::define_or_stage(&mut after, statements).is_err()
     {
         return false;
     }
-    // They may take a name that they do not spell, such as an index's, and that the undo must give back.
+    // They may take a name that they do not spell, such as an index's, and that the undo or the script's later DDL needs.
     let undo = script.changes[..script.applied].last().and_then(|change| change.undo.as_ref());
-    let can_undo = |catalog: &Catalog| {
-        let define = |sql| freshet_sql::define(&mut catalog.clone(), &freshet_sql::parse(sql)?);
-        undo.is_none_or(|undo| define(&undo.sql).is_ok())
-    };
-    if !can_undo(&after) && can_undo(catalog) {
-        return false;
+    let rest = script.changes.get(script.applied).map_or(&[][..], |next| &script.statements[next.statements.start..]);
+    let ways = [undo.map_or(&[][..], |undo| std::slice::from_ref(&undo.sql)), rest];
+    for way in ways.into_iter().filter(|way| !way.is_empty()) {
+        let ddl = way.iter().flat_map(|sql| freshet_sql::parse(sql).unwrap_or_default()).filter(Statement::is_ddl);
+        let ddl: Vec<_> = ddl.collect();
+        let applies_to = |catalog: &Catalog| freshet_sql::define(&mut catalog.clone(), &ddl).is_ok();
+        if !applies_to(&after) && applies_to(catalog) {
+            return false;
+        }
     }
     let words: BTreeSet<_> = statements.iter().flat_map(Statement::words).collect();
     let mut used: BTreeSet<_> = relations_of(&after).filter(|it| words.contains(after.describe(*it).0)).collect();
@@ -349,6 +353,22 @@ mod tests {
             is_apart_from_script(&catalog, &script, &parse(&create))
         };
         assert_eq!(["x", "x_late", "of_x", "other"].map(is_apart), [false, false, false, true]);
+    }
+
+    #[test]
+    fn implied_name_halves_moving_script_no_more_since_its_later_statements_are_tried_too() {
+        let watermarked = "CREATE TABLE x (at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 second')";
+        let is_apart = |(later, create): (&str, &str)| {
+            let statements = ["CREATE TABLE new (n INT)", "SELECT 1", later].map(str::to_owned).into();
+            let changes = [0..2, 2..3].map(|statements| freshet_plan::ScriptChange { statements, undo: None }).into();
+            let script = Script { statements, changes, applied: 1, ..Script::default() };
+            is_apart_from_script(&Catalog::default(), &script, &freshet_sql::parse(create).unwrap())
+        };
+        let (late, other) = ("CREATE TABLE x_late (n INT)", "CREATE TABLE other (b BIGINT)");
+        assert_eq!(
+            [(watermarked, late), (late, watermarked), (watermarked, other)].map(is_apart),
+            [false, false, true]
+        );
     }
 
     #[test]
