@@ -69,7 +69,7 @@ pub struct Pairing {
     /// Those that it may have read for other changes already.
     pub repeated_rows: u64,
     /// Those of the repeated ones that a change has found after thousands of others, provided that the epoch runs in small
-    /// steps, and that one batch's changes to the two sides make a billion pairs with each other.
+    /// steps, and that one batch's changes make a billion pairs, with each other or with stored rows.
     pub excess_rows: u64,
 }
 
@@ -82,6 +82,8 @@ pub struct StepSize {
     pub pairs: usize,
     /// So many of the epoch's rows are not of its largest batch.
     pub other_rows: usize,
+    /// The join is being resumed, and must get through rows of which each alone is within the limits.
+    pub is_last_chance: bool,
 }
 
 /// Tells one change from all others that a thread receives in one level, even from equal ones.

@@ -15,8 +15,11 @@ pub const STEP_ROWS: usize = 64;
 const COSTLY_TEXT_MIN: Duration = Duration::from_micros(5);
 /// A view spins in a step if each row takes one part in so many of the limit, which is 2 ms by default.
 const SPINNING_PARTS: u32 = 1000;
-/// A view that can't be built again may spin for this many times the limit for each batch, which is a minute by default.
-const SPINNING_LIMITS: u32 = 30;
+/// A view that can't be built again may spin for this many times the limit for each batch, which is 16 s by default.
+const SPINNING_LIMITS: u32 = 8;
+/// A view may come to a row of input this often, in its old and its new version and in several stages. If it spins on more
+/// rows, they are stored ones or pairs, and nothing tells how many are left.
+const VISITS_PER_ROW_MAX: u64 = 4;
 
 /// The CPU time that functions have spent on costly texts, and have finished with.
 #[derive(Default)]
@@ -61,12 +64,33 @@ pub(super) fn spinning_step_min(limit: Duration) -> Duration {
     limit.max(TRIAL_LIMIT_MIN) / SPINNING_PARTS * STEP_ROWS as u32
 }
 
-/// The CPU time that a view may take in those steps in which it spins, if each has taken `per_step`.
-///
-/// The other views do not wait for all of [`SPINNING_LIMITS`] if at that pace the largest batch would take longer anyway.
-pub(super) fn spinning_allowance(limit: Duration, per_step: Duration, batches: BatchSizes) -> Duration {
-    let limit = limit.max(TRIAL_LIMIT_MIN);
-    let is_hopeless =
-        per_step.mul_f64(batches.largest as f64 / STEP_ROWS as f64) > limit.saturating_mul(SPINNING_LIMITS);
-    limit.saturating_mul(if is_hopeless { TRIAL_FACTOR } else { SPINNING_LIMITS }).saturating_mul(batches.count.max(1))
+/// The steps of a trial in which something has spun.
+#[derive(Clone, Copy, Default)]
+pub(super) struct SpinningSteps {
+    count: u32,
+    rows: u64,
+}
+
+impl SpinningSteps {
+    pub fn and_one_of(self, rows: usize) -> SpinningSteps {
+        SpinningSteps { count: self.count + 1, rows: self.rows + rows as u64 }
+    }
+
+    /// The CPU time that a view may take in them, if it has taken so long. It gets more than any other view only while it
+    /// looks like getting through each of the epoch's batches within [`SPINNING_LIMITS`].
+    pub fn allowance(self, limit: Duration, took: Duration, batches: BatchSizes) -> Duration {
+        let limit = limit.max(TRIAL_LIMIT_MIN);
+        let for_each_batch = limit.saturating_mul(SPINNING_LIMITS);
+        // The largest batch may be a cheap one, as long as the others have enough rows to account for these steps.
+        let batch_rows = match batches.other_rows() {
+            other_rows if self.rows <= other_rows => other_rows / u64::from(batches.count.max(2) - 1),
+            _ => batches.largest,
+        };
+        let expected = took.mul_f64(batch_rows as f64 / (STEP_ROWS as f64 * f64::from(self.count.max(1))));
+        if expected > for_each_batch {
+            return limit;
+        }
+        let has_known_end = self.rows <= VISITS_PER_ROW_MAX * batches.rows;
+        (if has_known_end { for_each_batch } else { limit }).saturating_mul(batches.count.max(1))
+    }
 }

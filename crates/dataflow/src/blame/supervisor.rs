@@ -17,8 +17,8 @@ use freshet_protocol::work::{BatchSizes, Batches, Work};
 use freshet_protocol::{Epoch, ViewId};
 use freshet_scalar::Program;
 
-use super::credit::CostlyViews;
-use super::pace::{self, Texts};
+use super::credit::{CostlyViews, TRIAL_LIMIT_MIN};
+use super::pace::{self, SpinningSteps, Texts};
 use super::pairs::{self, Heaviest, PairSample, Use};
 use super::turns::Turn;
 use super::{Credit, Limits, Probe, Site, Wiring, abort, lock, watchdog};
@@ -68,6 +68,8 @@ struct Tally {
     charges: Charges,
     total: Duration,
     reviewed: Duration,
+    /// If the work is that of one change, the part of it in finished steps in which something has spun.
+    spun: Duration,
 }
 
 impl Tally {
@@ -91,14 +93,17 @@ pub struct Account {
     /// Of the running step of a trial. Otherwise the epoch is one step.
     step: Tally,
     step_rows: usize,
-    is_step_of_one_change: bool,
+    /// As [`Probe::cause`] when it began.
+    step_cause: usize,
     step_texts: Texts,
     /// Of all steps of a trial.
     all_steps: Tally,
-    /// Of the sites that have spun in a step, and how many such steps there were.
+    /// Of the sites that have spun in a finished step.
     spinning: Charges,
-    spinning_steps: u32,
+    spinning_steps: SpinningSteps,
     batches: Batches,
+    /// The same, with each slice that a backfill gives this worker as one more.
+    old_and_new_batches: Batches,
     /// The nanoseconds that reviews have taken, and that the watchdog has yet to hand to the lane.
     rebate: Cell<u64>,
     /// As [`Probe::credit`] and the probe's samples, between two levels.
@@ -108,7 +113,11 @@ pub struct Account {
 
 impl Account {
     pub fn new(work: &Work) -> Account {
-        Account { batches: work.batches.clone(), ..Account::default() }
+        let mut old_and_new_batches = work.batches.clone();
+        for input in work.build.iter().flat_map(|step| &step.inputs) {
+            old_and_new_batches.add(input.table, input.slice.rows.into());
+        }
+        Account { batches: work.batches.clone(), old_and_new_batches, ..Account::default() }
     }
 }
 
@@ -295,18 +304,25 @@ impl Supervisor {
         self.step_memory.clear();
         self.allocated_before_step = self.allocated;
         self.limits.unearned.fetch_sub(std::mem::take(&mut self.unearned_bytes), Relaxed);
-        self.cpu.step_rows = self.probe.new_step_rows.swap(0, Relaxed);
-        self.cpu.step_texts = Texts::default();
-        let mut spinning = std::mem::take(&mut self.cpu.step).charges;
-        spinning.retain(|_, nanos| Duration::from_nanos(*nanos as u64) > pace::spinning_step_min(self.limits.cpu));
-        let was_of_one_change =
-            std::mem::replace(&mut self.cpu.is_step_of_one_change, self.probe.cause.load(Relaxed) > 0);
-        // The replay for an edit has a bound of its own. A join that reads the same rows over and over is no replay.
-        if spinning.is_empty() || was_of_one_change && lock(&self.probe.details).samples.is_empty() {
-            return;
+        if let Some(spinning) = self.spinning_with_this_step() {
+            (self.cpu.spinning, self.cpu.spinning_steps) = spinning;
+            if let Some(change) = self.by_change.get_mut(&self.cpu.step_cause) {
+                change.spun += self.cpu.step.total;
+            }
         }
-        self.cpu.spinning_steps += 1;
-        spinning.into_iter().for_each(|(site, nanos)| *self.cpu.spinning.entry(site).or_default() += nanos);
+        (self.cpu.step, self.cpu.step_texts) = Default::default();
+        self.cpu.step_rows = self.probe.new_step_rows.swap(0, Relaxed);
+        self.cpu.step_cause = self.probe.cause.load(Relaxed);
+    }
+
+    /// [`Account::spinning`] and its steps together with the running step, if some site spins in that.
+    fn spinning_with_this_step(&self) -> Option<(Charges, SpinningSteps)> {
+        let spins = |nanos: i64| Duration::from_nanos(nanos as u64) > pace::spinning_step_min(self.limits.cpu);
+        let mut sites = self.cpu.step.charges.iter().filter(|(_, nanos)| spins(**nanos)).peekable();
+        sites.peek()?;
+        let mut spinning = self.cpu.spinning.clone();
+        sites.for_each(|(site, nanos)| *spinning.entry(site.clone()).or_default() += nanos);
+        Some((spinning, self.cpu.spinning_steps.and_one_of(self.cpu.step_rows)))
     }
 
     #[cold]
@@ -418,7 +434,9 @@ impl Supervisor {
         let charges = self.by_cause(&self.cpu.all_steps.charges);
         let on_trial = lock(&self.limits.irreplaceable).clone();
         let is_other = |view: &ViewId| !on_trial.contains(view);
-        let mut views = self.too_slow_in_steps(&charges, |views| views.iter().any(is_other));
+        let allowance = self.probe.credit.cpu_allowance_on_trial(self.limits.cpu);
+        let other = self.leader(&charges, |culprit| matches!(culprit, Culprit::Views(it) if it.iter().any(is_other)));
+        let mut views = other.and_then(|other| self.too_slow(&other, &charges, |_| allowance)).unwrap_or_default();
         views.retain(is_other);
         if views.is_empty() {
             views = self.spinners().unwrap_or_default();
@@ -440,37 +458,40 @@ impl Supervisor {
     /// What to stop for taking milliseconds a row in step after step, if anything. That depends on the size of a batch, so
     /// `RESUME` is let through it: nothing else gives the view its rows back.
     fn spinners(&self) -> Option<Vec<ViewId>> {
-        let charges = self.by_cause(&self.cpu.spinning);
+        let so_far = self.spinning_with_this_step();
+        let (charges, steps) =
+            so_far.as_ref().map_or((&self.cpu.spinning, self.cpu.spinning_steps), |it| (&it.0, it.1));
+        let charges = self.by_cause(charges);
         let counts = |culprit: &Culprit| matches!(culprit, Culprit::Views(views) if !self.wiring.is_resuming(views));
         let leader = self.leader(&charges, counts)?;
-        let per_step = Duration::from_nanos(leader.amount) / self.cpu.spinning_steps;
         self.too_slow(&leader, &charges, |leader| {
-            self.probe.credit.cpu_allowance(pace::spinning_allowance(
-                self.limits.cpu,
-                per_step,
-                self.batches_of(leader),
-            ))
+            let batches = self.batches_of(leader, &self.cpu.old_and_new_batches);
+            let allowance = steps.allowance(self.limits.cpu, Duration::from_nanos(leader.amount), batches);
+            self.probe.credit.cpu_allowance(allowance).max(self.allowance_as_costly(leader))
         })
     }
 
-    /// The epoch's batches for the tables that it reads.
-    fn batches_of(&self, leader: &Leader) -> BatchSizes {
+    /// Those of the batches that are for the tables which it reads.
+    fn batches_of(&self, leader: &Leader, batches: &Batches) -> BatchSizes {
         let Culprit::Views(views) = &leader.culprit else { return BatchSizes::default() };
         let tables = self.wiring.tables_of(views);
-        self.cpu.batches.sizes(|table| tables.contains(&table))
+        batches.sizes(|table| tables.contains(&table))
     }
 
-    /// No batch can be smaller than one change, so the sum of its steps counts against any view.
+    /// No batch can be smaller than one change, so the sum of its steps counts against any view. One that spins in them has
+    /// only the usual limit, unless it is being resumed.
     fn review_change(&self, change: usize) -> Result<(), Halt> {
-        let views = self.too_slow_in_steps(&self.by_cause(&self.by_change[&change].charges), |_| true);
-        if views.is_empty() { Ok(()) } else { Err(broken(views, TOO_SLOW)) }
-    }
-
-    /// What to stop for the sum of some steps, if anything.
-    fn too_slow_in_steps(&self, charges: &Charges, counts: impl Fn(&[ViewId]) -> bool) -> Vec<ViewId> {
-        let allowance = self.probe.credit.cpu_allowance_on_trial(self.limits.cpu);
-        let leader = self.leader(charges, |culprit| matches!(culprit, Culprit::Views(views) if counts(views)));
-        leader.and_then(|leader| self.too_slow(&leader, charges, |_| allowance)).unwrap_or_default()
+        let (Tally { charges, spun, .. }, credit) = (&self.by_change[&change], &self.probe.credit);
+        let (charges, limit) = (self.by_cause(charges), self.limits.cpu.max(TRIAL_LIMIT_MIN));
+        let allowance = |leader: &Leader| match &leader.culprit {
+            Culprit::Views(views) if *spun > limit && !self.wiring.is_resuming(views) => {
+                credit.cpu_allowance(limit).max(self.allowance_as_costly(leader))
+            }
+            _ => credit.cpu_allowance_on_trial(limit),
+        };
+        let leader = self.leader(&charges, |culprit| matches!(culprit, Culprit::Views(_)));
+        let views = leader.and_then(|leader| self.too_slow(&leader, &charges, allowance));
+        views.map_or(Ok(()), |views| Err(broken(views, TOO_SLOW)))
     }
 
     /// A join that reads its rows over and over is the cause of all its own time, also of what it took before it was seen
@@ -495,8 +516,11 @@ impl Supervisor {
         };
         let texts = &self.cpu.step_texts;
         let is_for_input = leader.join.is_none() && !credit.is_mostly_replay();
-        let for_other_batches =
-            if is_for_input { texts.for_other_batches(limit, self.batches_of(leader)) } else { Duration::ZERO };
+        let for_other_batches = if is_for_input {
+            texts.for_other_batches(limit, self.batches_of(leader, &self.cpu.batches))
+        } else {
+            Duration::ZERO
+        };
         let for_others = for_other_batches.max(texts.for_other_rows(limit, self.cpu.step_rows));
         allowance.saturating_add(for_others).max(self.allowance_as_costly(leader))
     }

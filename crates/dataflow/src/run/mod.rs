@@ -449,7 +449,7 @@ impl Emit for Emitter<'_, '_> {
     }
 
     fn step(&self) -> Option<StepSize> {
-        self.run.step_size()
+        self.run.step_size(self.vertex)
     }
 
     fn caused_by(&mut self, change: Option<ChangeId>) {

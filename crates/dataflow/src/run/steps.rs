@@ -3,8 +3,8 @@
 //! The rows that an operator emits from its records and its state begin new steps, as the input's do, and so do the pairs
 //! that a join tests. Rows that are made out of those stay in their step.
 //!
-//! Steps add up in three cases: for the stored rows that one change makes a join go over, for a join whose work grows with the
-//! square of one batch, and if each of them takes milliseconds for a row.
+//! Steps add up in three cases: for the stored rows that one change makes a join go over, for a join that one batch gives a
+//! billion pairs, and if each of them takes milliseconds for a row.
 
 use std::time::{Duration, Instant};
 
@@ -49,11 +49,12 @@ impl Run<'_> {
         }
     }
 
-    pub(super) fn step_size(&self) -> Option<StepSize> {
+    pub(super) fn step_size(&self, vertex: usize) -> Option<StepSize> {
         self.trial().map(|_| StepSize {
             rows: STEP_ROWS,
             pairs: self.join_steps.pairs,
             other_rows: self.flight.other_rows,
+            is_last_chance: self.circuit.vertices[vertex].gated && !self.circuit.seeds().is_empty(),
         })
     }
 

@@ -260,10 +260,27 @@ fn fan_out_stops_view() {
     assert!(local.simulated_cpu_time().0 > 50 * LIMIT);
 }
 
+/// The batch has only one side of the join, and makes over a billion pairs with the rows that the other has stored.
+#[test]
+fn explosion_with_stored_rows_holds_up_all() {
+    let mut local = on_trial(
+        Duration::from_millis(3),
+        "CREATE TABLE t (id INT, k INT) WITH (retention = '1 hour'); CREATE TABLE rules (k INT, x INT);
+         CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t JOIN rules USING (k) WHERE (id + x) % 10 = 0",
+    );
+    local.insert("rules", &(0..110_000).map(|x| [1, x]).collect::<Vec<_>>());
+    local.seal();
+    local.checkpoint();
+    local.insert("t", &(0..10_000).map(|id| [id, 1]).collect::<Vec<_>>());
+    local.seal();
+    assert!(is_too_slow(&mut local, "v"));
+}
+
+/// The two views are alike, and take just less for each row than one that spins.
 #[test]
 fn a_large_batch_of_costly_rows_stops_no_view_that_is_on_trial_but_only_the_others() {
     let mut local = on_trial(
-        Duration::from_millis(10),
+        Duration::from_millis(7),
         "CREATE TABLE t (n INT) WITH (retention = '1 hour'); CREATE TABLE u (n INT);
          CREATE MATERIALIZED VIEW v AS SELECT max(m # n) FROM t, generate_series(1, n) m;
          CREATE MATERIALIZED VIEW other AS SELECT max(m # n) FROM u, generate_series(1, n) m",
@@ -276,28 +293,46 @@ fn a_large_batch_of_costly_rows_stops_no_view_that_is_on_trial_but_only_the_othe
     assert!(is_too_slow(&mut local, "other"));
 }
 
+/// Edits so many ports, which have 20,000 moves in all.
+fn with_edited_ports(filter: &str, ports: i64, step_millis: u64) -> Local {
+    let mut local = on_trial(
+        Duration::from_millis(step_millis),
+        &format!(
+            "CREATE TABLE ports (id INT PRIMARY KEY, fee INT); CREATE TABLE clock (id INT PRIMARY KEY, at INT);
+             CREATE TABLE moves (at INT, port INT) WITH (retention = '1 hour');
+             CREATE MATERIALIZED VIEW v AS SELECT max(m # at)
+             FROM (SELECT at, fee FROM moves JOIN ports ON ports.id = port {filter}) joined, generate_series(1, fee) m"
+        ),
+    );
+    local.insert("clock", &[[1, -1]]);
+    local.insert("moves", &(0..20_000).map(|at| [at, at % ports]).collect::<Vec<_>>());
+    local.seal();
+    local.checkpoint();
+    local.insert("ports", &(0..ports).map(|id| [id, 512]).collect::<Vec<_>>());
+    local.seal();
+    local
+}
+
+/// The window makes it a star join.
+const FILTERS: [&str; 2] = ["", "WHERE moves.at > (SELECT at FROM clock)"];
+
 #[test]
 fn in_a_trial_the_replay_of_one_edit_adds_up_and_those_of_many_do_not() {
-    // The window makes it a star join.
-    for filter in ["", "WHERE moves.at > (SELECT at FROM clock)"] {
+    for filter in FILTERS {
         for ports in [1, 100] {
-            let mut local = on_trial(
-                Duration::from_millis(10),
-                &format!(
-                    "CREATE TABLE ports (id INT PRIMARY KEY, fee INT); CREATE TABLE clock (id INT PRIMARY KEY, at INT);
-                     CREATE TABLE moves (at INT, port INT) WITH (retention = '1 hour');
-                     CREATE MATERIALIZED VIEW v AS SELECT max(m # at)
-                     FROM (SELECT at, fee FROM moves JOIN ports ON ports.id = port {filter}) joined, generate_series(1, fee) m"
-                ),
-            );
-            local.insert("clock", &[[1, -1]]);
-            local.insert("moves", &(0..20_000).map(|at| [at, at % ports]).collect::<Vec<_>>());
-            local.seal();
-            local.checkpoint();
-            local.insert("ports", &(0..ports).map(|id| [id, 512]).collect::<Vec<_>>());
-            local.seal();
+            let mut local = with_edited_ports(filter, ports, 3);
             assert_eq!(is_too_slow(&mut local, "v"), ports == 1, "{ports} ports {filter}");
         }
+    }
+}
+
+#[test]
+fn a_view_that_spins_on_the_replays_of_many_edits_is_stopped_and_loses_no_rows() {
+    for filter in FILTERS {
+        assert!(is_too_slow(&mut with_edited_ports(filter, 1, 10), "v"), "{filter}");
+        let mut local = with_edited_ports(filter, 100, 10);
+        assert!(is_too_slow(&mut local, "v"), "{filter}");
+        assert_eq!(rows_after_resume(&mut local), [[20_479]], "{filter}");
     }
 }
 
@@ -320,8 +355,58 @@ fn is_stopped_on_trial(per_row: Duration, batches: &[i64]) -> bool {
 fn spinner_over_retention_holds_up_all() {
     assert!(is_stopped_on_trial(Duration::from_millis(5), &[50_000]));
     assert!(!is_stopped_on_trial(Duration::from_millis(5), &[1000; 50]), "it is a flood");
-    assert!(!is_stopped_on_trial(Duration::from_millis(5), &[8000]), "it is through within a minute");
+    assert!(!is_stopped_on_trial(Duration::from_millis(5), &[2500]), "it is through within 16 s");
     assert!(!is_stopped_on_trial(Duration::from_millis(1), &[100_000]), "it is only slow");
+}
+
+/// The view `v` takes 5 ms for each row of `from`. Its trial must stop it for what `spin` sends, and well within the ten seconds
+/// that it used to take at the least. The time is the sum of up to two threads.
+fn assert_soon_stopped(from: &str, stored: &[[i64; 2]], spin: impl Fn(&mut Local)) {
+    let mut local = Local::supervised(1, 0, LIMIT, Duration::from_micros(2500));
+    local.define(&format!(
+        "CREATE TABLE t (n INT, k INT) WITH (retention = '1 hour'); CREATE TABLE salts (k INT PRIMARY KEY, salt INT);
+         CREATE MATERIALIZED VIEW v AS SELECT max(length(md5(n::text))) FROM {from}"
+    ));
+    local.settle();
+    stored.chunks(20_000).for_each(|rows| local.insert("t", rows));
+    local.settle();
+    local.put_on_trial(local.view("v"));
+    local.settle();
+    let work = |(all, reviews): (Duration, Duration)| all - reviews;
+    let before = work(local.simulated_cpu_time());
+    spin(&mut local);
+    local.seal();
+    assert!(is_too_slow(&mut local, "v"));
+    let took = work(local.simulated_cpu_time()).saturating_sub(before);
+    assert!(took < Duration::from_secs(9), "it took {took:?}");
+}
+
+#[test]
+fn spinner_over_retention_is_stopped_late() {
+    let rows = |count: i64, key: i64| (0..count).map(|n| [n, key]).collect::<Vec<_>>();
+    for batches in [&[50_000][..], &[8000], &[10, 10, 10, 50_000, 10]] {
+        assert_soon_stopped("t", &[], |local| batches.iter().for_each(|count| local.insert("t", &rows(*count, 1))));
+    }
+    for other_batches in [0, 20] {
+        assert_soon_stopped("(SELECT n # salt AS n FROM t JOIN salts USING (k)) joined", &rows(20_000, 1), |local| {
+            local.insert("salts", &[[1, 1]]);
+            (0..other_batches).for_each(|_| local.insert("t", &rows(100, 2)));
+        });
+    }
+}
+
+#[test]
+fn a_flood_of_costly_batches_gets_through_a_trial_beside_a_large_one_that_is_cheap() {
+    let mut local = on_trial(
+        Duration::from_millis(3),
+        &format!(
+            "CREATE TABLE t (n INT) WITH (retention = '1 hour'); CREATE MATERIALIZED VIEW v AS {HASHES} WHERE n > 0"
+        ),
+    );
+    (0..20).for_each(|_| local.insert("t", &(1..=100).map(|n| [n]).collect::<Vec<_>>()));
+    local.insert("t", &[[0]; 20_000]);
+    local.seal();
+    assert_eq!(local.select("v").unwrap(), [[2000, 32]]);
 }
 
 /// A batch of so many rows gets the view stopped on trial. Returns its rows after `RESUME`.
@@ -331,7 +416,12 @@ fn rows_once_resumed(step: Duration, query: &str, rows: i64) -> Vec<Vec<i64>> {
     local.insert("t", &(0..rows).map(|n| [n]).collect::<Vec<_>>());
     local.seal();
     assert!(is_too_slow(&mut local, "v"));
-    crate::resumption::resume(&mut local, "v");
+    rows_after_resume(&mut local)
+}
+
+/// Resumes `v` in a trial, as the coordinator does once the backfill has failed.
+fn rows_after_resume(local: &mut Local) -> Vec<Vec<i64>> {
+    crate::resumption::resume(local, "v");
     local.seal();
     local.put_on_trial(local.view("v"));
     local.settle();
@@ -341,6 +431,14 @@ fn rows_once_resumed(step: Duration, query: &str, rows: i64) -> Vec<Vec<i64>> {
 #[test]
 fn large_batch_stops_costly_view() {
     assert_eq!(rows_once_resumed(Duration::from_micros(2500), HASHES, 50_000), [[50_000, 32]]);
+}
+
+/// These batches used to hold up the pool for most of a minute, since a stop would have lost rows.
+#[test]
+fn a_view_that_would_be_through_within_a_minute_is_stopped_and_loses_no_rows() {
+    assert_eq!(rows_once_resumed(Duration::from_micros(2500), HASHES, 8000), [[8000, 32]]);
+    let query = "SELECT count(*), max(m # n) FROM t, generate_series(1, 256 + n * 0) m";
+    assert_eq!(rows_once_resumed(Duration::from_millis(10), query, 20_000)[0][0], 20_000 * 256);
 }
 
 /// One row is within the limit, and 64 are not.

@@ -16,8 +16,10 @@ use crate::{ChangeId, Emit, OverBudget, Pairing, StepSize, counts};
 const FEW_ROWS: usize = 32;
 /// Up to this many rows for each change, a join's work is in proportion to its changes, however many of those have one key.
 const FAN_OUT_MAX: usize = 4096;
-/// It is in proportion to their square if those of the two sides make this many pairs with each other.
+/// A join explodes if one batch's changes make this many pairs, with each other or with stored rows.
 const SQUARE_PAIRS_MIN: usize = 1 << 30;
+/// Pairs with stored rows are counted only for keys that have so many of the changes.
+const FREQUENT_CHANGES_MIN: usize = 64;
 /// An edit is two changes, and each reads all rows of its key.
 const VISITS_PER_EDIT: u32 = 2;
 
@@ -26,8 +28,29 @@ const VISITS_PER_EDIT: u32 = 2;
 pub struct Visits {
     /// How many have found more than [`FEW_ROWS`] under each key, by the key's hash and vnode.
     by_key: HashMap<(u64, Vnode), u32, FixedState>,
-    /// As [`is_square`].
+    /// How many changes the frequent keys have, by their hashes, and how many pairs those that were visited will make.
+    frequent: HashMap<u64, usize, FixedState>,
+    expected_pairs: usize,
+    /// As [`is_square`], or as many pairs are expected with stored rows.
     pub is_square: bool,
+}
+
+impl Visits {
+    /// These changes are to come. As in [`is_square`], `other_rows` of each key do not count.
+    pub fn expect(&mut self, changes: &[Change], other_rows: usize) {
+        if changes.len() >= other_rows + FREQUENT_CHANGES_MIN {
+            let hashes = sorted_hashes(changes);
+            let counts = hashes.chunk_by(|a, b| a == b).map(|run| (run[0], run.len().saturating_sub(other_rows)));
+            self.frequent.extend(counts.filter(|(_, count)| *count >= FREQUENT_CHANGES_MIN));
+        }
+    }
+
+    /// The first change with this key has found so many rows, and the others will find as many.
+    #[cold]
+    fn note_fan_out(&mut self, key: Key, rows: usize) {
+        self.expected_pairs += self.frequent.get(&key_hash(key.bytes())).map_or(0, |changes| changes * rows);
+        self.is_square |= self.expected_pairs >= SQUARE_PAIRS_MIN;
+    }
 }
 
 /// Whether the changes to the two sides have [`SQUARE_PAIRS_MIN`] pairs with equal keys among themselves, even without the
@@ -38,14 +61,16 @@ pub fn is_square(left: &[Change], right: &[Change], other_rows: usize) -> bool {
         && count_by_key(left, right).map(pairs).sum::<usize>() >= SQUARE_PAIRS_MIN
 }
 
-/// For each key that both sides have, how many changes each has. It sorts the keys' hashes, since a hash table of all the keys
-/// of a large batch would thrash the swap file.
+/// Keys are counted by sorting their hashes, since a hash table of all the keys of a large batch would thrash the swap file.
+fn sorted_hashes(changes: &[Change]) -> Vec<u64> {
+    let mut hashes: Vec<u64> = changes.iter().map(|change| key_hash(change.key.bytes())).collect();
+    hashes.sort_unstable();
+    hashes
+}
+
+/// For each key that both sides have, how many changes each has.
 fn count_by_key(left: &[Change], right: &[Change]) -> impl Iterator<Item = [usize; 2]> {
-    let mut sides = [left, right].map(|changes| {
-        let mut hashes: Vec<u64> = changes.iter().map(|change| key_hash(change.key.bytes())).collect();
-        hashes.sort_unstable();
-        hashes.into_iter().peekable()
-    });
+    let mut sides = [left, right].map(|changes| sorted_hashes(changes).into_iter().peekable());
     let next_key = move || {
         let hash = *sides[0].peek()?;
         Some(sides.each_mut().map(|hashes| {
@@ -114,7 +139,12 @@ impl<'a, 'b> Matcher<'a, 'b> {
             visits,
             repeated: 0,
             excess: 0,
-            step: out.step().unwrap_or(StepSize { rows: usize::MAX, pairs: BATCH_ROWS_MAX, other_rows: 0 }),
+            step: out.step().unwrap_or(StepSize {
+                rows: usize::MAX,
+                pairs: BATCH_ROWS_MAX,
+                other_rows: 0,
+                is_last_chance: false,
+            }),
             replayed_bytes: 0,
             out,
         }
@@ -133,14 +163,14 @@ impl<'a, 'b> Matcher<'a, 'b> {
             return Ok(());
         }
         let change_bytes = key.bytes().len() + self.changes[change].row.len();
-        let mut is_repeated = false;
-        for (found, (row, count)) in rows.enumerate() {
+        let (mut visit, mut found) = (0, 0);
+        for (row, count) in rows {
             if found == FEW_ROWS {
                 let visits = self.visits.by_key.entry((key_hash(key.bytes()), key.vnode())).or_default();
                 *visits += 1;
-                is_repeated = *visits > VISITS_PER_EDIT;
+                visit = *visits;
             }
-            if is_repeated {
+            if visit > VISITS_PER_EDIT {
                 self.repeated += 1;
                 self.excess += usize::from(found >= FAN_OUT_MAX);
             } else if found >= FEW_ROWS {
@@ -152,6 +182,10 @@ impl<'a, 'b> Matcher<'a, 'b> {
             if is_full || self.pairs.len() - self.repeated == self.step.rows {
                 self.flush()?;
             }
+            found += 1;
+        }
+        if visit == 1 && found > FAN_OUT_MAX {
+            self.visits.note_fan_out(key, found);
         }
         Ok(())
     }

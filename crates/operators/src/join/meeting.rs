@@ -77,6 +77,9 @@ impl<'a> Meeting<'a> {
             // So that a key whose row is replaced is never without one.
             changes.sort_by_key(|change| change.count < 0);
         }
+        if let Some(step) = out.step().filter(|step| !step.is_last_chance) {
+            self.visits[side].expect(&changes, step.other_rows);
+        }
         for changes in changes.chunks(BATCH_ROWS_MAX) {
             let matched = self.probe(side, changes, lanes.as_deref(), out)?;
             self.emit_alone(side, changes, &matched, out)?;
