@@ -1,6 +1,6 @@
 # 1412: A DROP during a replay stops a newer view
 
-Case: `workers.drop_in_replay_stops_sharer`, which is a known issue.
+Case: `workers.drop_in_replay_stops_sharer`. [1793](1793-a-replay-keeps-what-newer-views-share.md) has since fixed it.
 
 **How it showed.** In the run of [1411](1411-a-drop-counted-as-a-runaway.md), the slow view was sometimes stopped because it "was to share the state of one that was stopped". It was then newer than the last checkpoint.
 

@@ -1,6 +1,6 @@
 # 1565: A DROP restarts a slow epoch
 
-Case: `promises.drop_restarts_slow_epoch`. This bug is open.
+Case: `promises.drop_restarts_slow_epoch`. [1792](1792-a-drop-leaves-other-slow-epochs-alone.md) has since fixed it.
 
 **How it showed.** In the audit's `flood`, on four cores that three clusters shared, batches were acknowledged 11 s ahead of their results. Their epoch took 6 s to compute, but was begun twice.
 

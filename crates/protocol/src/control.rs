@@ -116,6 +116,8 @@ impl Fault {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vitals {
     pub pace: Pace,
+    /// What its engine is working for, if no epoch has finished since the last heartbeat.
+    pub occupation: Option<crate::stop::Occupation>,
     /// The share of the time in which the process did not run at all.
     pub frozen: f32,
     pub cpu_quota: Option<CpuQuota>,

@@ -143,6 +143,8 @@ pub trait Watchdog: Send {
 pub struct Inspection {
     /// Whom to suspect if the process dies soon.
     pub suspect: Option<Suspect>,
+    /// What it is working for right now.
+    pub occupation: Option<crate::stop::Occupation>,
     /// The running level will never return, or not in time, and this is what it would have ended with. The engine is
     /// lost, and only the end of the process frees its thread and its memory.
     pub lost: Option<Halt>,

@@ -81,6 +81,15 @@ pub struct Suspect {
     pub evidence: Evidence,
 }
 
+/// What one thread of a worker was working for at some moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Occupation {
+    pub culprit: Culprit,
+    /// The work is that of an exploding join, which may be narrowed as soon as one of its views has gone. Any other work
+    /// ends only with the last of them.
+    pub is_explosion: bool,
+}
+
 /// Why a [`Suspect`] is one, from the weakest to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Evidence {

@@ -81,6 +81,8 @@ pub(crate) struct Worker {
     pub courier: Courier,
     pub progress: Progress,
     pub vitals: Vitals,
+    /// [`Progress::done`] at the last heartbeat.
+    pub done_at_heartbeat: Option<Epoch>,
     /// The stamp of this leader's latest, and when it came.
     pub leader_tick: Option<(u64, Instant)>,
     pub metered: Instant,
@@ -254,6 +256,7 @@ impl Worker {
             exit: false,
             spill_ordered: None,
             lost_since: None,
+            done_at_heartbeat: None,
         }
     }
 
@@ -369,10 +372,11 @@ impl Worker {
     }
 
     fn watch_engine(&mut self, now: Instant) {
-        let Inspection { suspect, lost } = self.compute.inspect();
+        let Inspection { suspect, occupation, lost } = self.compute.inspect();
         // What is found in a job of an earlier generation says nothing about this one.
         let is_current = self.job.as_ref().is_none_or(|(generation, _)| *generation == self.generation);
         let mut member = self.member.as_mut().filter(|_| is_current);
+        self.vitals.occupation = occupation.filter(|_| member.is_some());
         if let Some(member) = &mut member {
             member.review_suspect(suspect);
         }
@@ -401,8 +405,10 @@ impl Worker {
         self.note_cache();
         let stuck = self.member.as_ref().and_then(|member| member.stuck_since(&self.store));
         let waiting = stuck.map_or(self.store_served, |stuck| stuck.min(self.store_served));
+        let is_in_same_epoch = std::mem::replace(&mut self.done_at_heartbeat, self.progress.done) == self.progress.done;
         Vitals {
             pace,
+            occupation: self.vitals.occupation.take().filter(|_| is_in_same_epoch),
             frozen: frozen.max(self.compute.stopped_share()),
             cpu_quota: self.compute.cpu_quota(),
             slow_links: self.member.iter().flat_map(|member| member.peers.slow_links()).collect(),

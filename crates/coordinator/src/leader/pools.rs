@@ -142,6 +142,9 @@ impl Leader {
                 continue;
             }
             let pool = self.pools.get_mut(&name).expect("it was just listed");
+            // That is not worth an entry of its own, and a `DROP` comes with a seal.
+            let reached = seal.and_then(|_| self.ledger.pool(&name).note_reached(pool.admission.computed()));
+            records.extend(reached.map(|record| Record::Pool(name.clone(), record)));
             for record in pool.steering.decide(now, &self.ledger.pool(&name), &pool.admission, unused) {
                 if matches!(record, PoolRecord::Members(_)) {
                     unused = unused.next();

@@ -118,6 +118,7 @@ impl Pool {
                 self.start_generation(now, ledger);
             }
             PoolRecord::Rebalanced(_) => self.settling = false,
+            PoolRecord::Reached(_) => {}
             PoolRecord::Opened(_) | PoolRecord::Closed => unreachable!("the leader makes and drops pools itself"),
         }
     }

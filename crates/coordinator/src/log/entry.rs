@@ -85,6 +85,8 @@ pub enum PoolRecord {
     Members(Arc<Members>),
     /// For the status, once the pool has caught up after them.
     Rebalanced(Vec<Rebalance>),
+    /// The pool has finished an epoch with this catalog. A replay does not take that back.
+    Reached(CatalogVersion),
 }
 
 /// Greater is better.

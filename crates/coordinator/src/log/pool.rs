@@ -40,6 +40,8 @@ pub struct PoolState {
     pub held: Held,
     /// The views that it has lost since its checkpoint, each with the epoch from which it is gone.
     pub dropped: Vec<(Epoch, ViewId)>,
+    /// As the last [`PoolRecord::Reached`].
+    pub reached: CatalogVersion,
 }
 
 /// The ledger as one pool sees it: the common epochs, and its own members and checkpoint.
@@ -70,6 +72,17 @@ impl<'a> PoolLedger<'a> {
     pub fn epochs_after(&self, epoch: Epoch) -> impl Iterator<Item = Cow<'a, Work>> + use<'a> {
         let pool = *self;
         self.ledger.epochs_after(epoch).map(move |work| pool.own_part(work))
+    }
+
+    /// The catalog of the first epoch that is unfinished, if this one is the last that has finished.
+    pub fn catalog_after(&self, computed: Epoch) -> CatalogVersion {
+        self.ledger.epochs_after(computed).next().map_or(self.sealed().catalog, |work| work.catalog).version
+    }
+
+    /// What to record, if this epoch is the first that the pool has finished under its catalog.
+    pub fn note_reached(&self, computed: Epoch) -> Option<PoolRecord> {
+        let version = (computed > self.checkpoint.epoch).then(|| self.ledger.work(computed).catalog.version)?;
+        (version > self.state.reached).then_some(PoolRecord::Reached(version))
     }
 
     pub fn settings(&self) -> PoolSettings {
@@ -292,6 +305,7 @@ impl Ledger {
                     checkpoint,
                     members,
                     held,
+                    reached: CatalogVersion::default(),
                     ..before
                 };
                 self.other_pools.insert(name.clone(), pool);
@@ -314,6 +328,7 @@ impl Ledger {
                 pool.members.clone_from(members);
                 pool.held.follow(&members.stopped_tables, replayed.iter().map(|work| &**work));
             }
+            PoolRecord::Reached(version) => self.pool_mut(name).expect(OPEN).reached = *version,
             PoolRecord::Rebalanced(rebalances) => {
                 let listed = &mut self.pool_mut(name).expect(OPEN).rebalances;
                 // Each replaces what was logged as it began.

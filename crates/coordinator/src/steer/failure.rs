@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::storeless::{STORE_WAIT_MAX, StoreWaits, Wait};
 use super::target::machines;
-use super::warden::{Stops, Warden};
+use super::warden::{Stall, Stops, Warden};
 use super::{Known, Roster};
 use crate::log::{Checkpoint, Members, PoolLedger};
 
@@ -138,14 +138,7 @@ impl Doctor {
         2 * members.workers.iter().filter(silent).count() > members.workers.len()
     }
 
-    /// `standstill` is for how long no epoch has finished although one was waiting.
-    pub fn examine(
-        &mut self,
-        now: Instant,
-        roster: &mut Roster,
-        ledger: &PoolLedger,
-        standstill: Duration,
-    ) -> Diagnosis {
+    pub fn examine(&mut self, now: Instant, roster: &mut Roster, ledger: &PoolLedger, stall: Stall) -> Diagnosis {
         let members = &**ledger.members;
         if self.case.generation != members.generation {
             self.case = Case { generation: members.generation, ..Case::default() };
@@ -164,7 +157,7 @@ impl Doctor {
         storeless.extend(self.misreader(now, roster, members));
         let hung = self.hung_members(now, roster, members);
         storeless.extend(&hung);
-        let stops = self.warden.review(now, roster, ledger, standstill);
+        let stops = self.warden.review(now, roster, ledger, stall);
         if !members.workers.is_empty()
             && lost.is_empty()
             && faults.is_empty()
@@ -483,7 +476,7 @@ mod tests {
         // It is unwanted, as a slow worker is.
         roster.get_mut(&"w3".into()).into_iter().for_each(|known| known.failed(now, 3));
         doctor.case.ailing_since = Some(now);
-        let diagnosis = doctor.examine(now + HEARING, &mut roster, &ledger.pool(DEFAULT_POOL), Duration::ZERO);
+        let diagnosis = doctor.examine(now + HEARING, &mut roster, &ledger.pool(DEFAULT_POOL), Default::default());
         let Diagnosis::Restart { workers, .. } = diagnosis else { panic!("no generation: {:?}", doctor.shortage) };
         let members = Members { workers, ..Members::default() };
         assert!(doctor.wanted(now + HEARING, &roster, &members) == members.workers, "a planned move would undo it");
@@ -507,7 +500,7 @@ mod tests {
         let (mut doctor, mut roster) = (Doctor::new(began, &Checkpoint::default()), Roster::new(GATHER_MAX, began));
         roster.hello(began, Peer::Accepted(1), worker(1, 128), Progress::default());
         for is_reached in [false, true] {
-            let diagnosis = doctor.examine(began + GATHER, &mut roster, &ledger.pool(DEFAULT_POOL), Duration::ZERO);
+            let diagnosis = doctor.examine(began + GATHER, &mut roster, &ledger.pool(DEFAULT_POOL), Default::default());
             assert_eq!(matches!(diagnosis, Diagnosis::Restart { .. }), is_reached);
             roster.note_reached(began, 1);
         }

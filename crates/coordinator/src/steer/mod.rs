@@ -42,7 +42,7 @@ use mirrors::Mirrors;
 use moving::{Move, Preload};
 use skew::Skew;
 use traffic::Traffic;
-use warden::TableChanges;
+use warden::{Stall, TableChanges};
 
 /// Without input a checkpoint only shortens the replay of empty epochs.
 const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -199,46 +199,43 @@ impl Steering {
         let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.checkpoint));
 
         let (mut tables, mut lifted, mut trial) = (TableChanges::default(), Vec::new(), None);
-        let (target, began, after_failure) =
-            match self.doctor.examine(now, &mut self.roster, ledger, admission.standstill(now)) {
-                Diagnosis::Unclear => return records,
-                Diagnosis::Restart { workers, stops, since } => {
-                    for failure in &stops.views {
-                        tracing::warn!(view = %failure.view, code = %failure.code, "stopping a view");
-                    }
-                    if let Some(trial) = &stops.trial {
-                        tracing::warn!(?trial, "an epoch has failed; trying it again in small steps");
-                    }
-                    (tables, lifted, trial) = (stops.tables, stops.lifted, stops.trial);
-                    (Target::new(ledger.members, workers, stops.views, |_| Cause::Crash, &self.roster), since, true)
+        let stall = Stall { length: admission.standstill(now), catalog: ledger.catalog_after(admission.computed()) };
+        let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger, stall) {
+            Diagnosis::Unclear => return records,
+            Diagnosis::Restart { workers, stops, since } => {
+                for failure in &stops.views {
+                    tracing::warn!(view = %failure.view, code = %failure.code, "stopping a view");
                 }
-                Diagnosis::Sound => {
-                    match self.moving.take_if(|moving| moving.is_due(now, checkpoint.epoch, backlog_age)) {
-                        Some(Move { target, began, steps_back, .. }) => {
-                            self.hurried.extend(target.gains(ledger.members).into_keys().filter(|_| steps_back));
-                            (target, began, false)
-                        }
-                        None => {
-                            if self.catch_up.as_ref().is_some_and(|catch_up| admission.computed() >= catch_up.epoch) {
-                                records.extend(self.finish_catch_up(now));
-                            } else if records.is_empty() {
-                                let may_pause = self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE;
-                                let lags = !ledger.settings().backpressure && admission.backlog_age(now) > FAR_BEHIND;
-                                self.advance_move(now, ledger, may_pause, lags);
-                                self.review_suspects(now, ledger);
-                                self.order_save(now, ledger, admission);
-                            }
-                            return records;
-                        }
-                    }
+                if let Some(trial) = &stops.trial {
+                    tracing::warn!(?trial, "an epoch has failed; trying it again in small steps");
                 }
-            };
+                (tables, lifted, trial) = (stops.tables, stops.lifted, stops.trial);
+                (Target::new(ledger.members, workers, stops.views, |_| Cause::Crash, &self.roster), since, true)
+            }
+            Diagnosis::Sound => match self.moving.take_if(|moving| moving.is_due(now, checkpoint.epoch, backlog_age)) {
+                Some(Move { target, began, steps_back, .. }) => {
+                    self.hurried.extend(target.gains(ledger.members).into_keys().filter(|_| steps_back));
+                    (target, began, false)
+                }
+                None => {
+                    if self.catch_up.as_ref().is_some_and(|catch_up| admission.computed() >= catch_up.epoch) {
+                        records.extend(self.finish_catch_up(now));
+                    } else if records.is_empty() {
+                        let may_pause = self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE;
+                        let lags = !ledger.settings().backpressure && admission.backlog_age(now) > FAR_BEHIND;
+                        self.advance_move(now, ledger, may_pause, lags);
+                        self.review_suspects(now, ledger);
+                        self.order_save(now, ledger, admission);
+                    }
+                    return records;
+                }
+            },
+        };
         let was_recovering =
             self.catch_up.as_ref().is_some_and(|it| it.after_failure && !it.is_for_trial && !it.is_first);
         records.extend(self.finish_catch_up(now));
-        let unfinished = ledger.epochs_after(admission.computed()).next();
-        let stuck = unfinished.map_or(ledger.sealed().catalog, |work| work.catalog).version;
-        let (mut members, rebalances) = target.into_members(unused, ledger.members, &checkpoint, stuck, &self.traffic);
+        let (mut members, rebalances) =
+            target.into_members(unused, ledger.members, &checkpoint, stall.catalog, &self.traffic);
         tables.apply(&mut members, ledger);
         let is_for_trial = trial.is_some() && members.workers == ledger.members.workers && !was_recovering;
         members.trial = trial.or(members.trial);

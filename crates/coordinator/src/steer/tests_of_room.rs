@@ -57,7 +57,7 @@ impl Bench {
             }
             Arc::make_mut(&mut self.ledger.default_pool.checkpoint).epoch.0 += 1;
             slow::review(self.now, &mut self.roster, Duration::ZERO, Duration::ZERO);
-            match self.doctor.examine(self.now, &mut self.roster, &self.ledger.pool(DEFAULT_POOL), Duration::ZERO) {
+            match self.doctor.examine(self.now, &mut self.roster, &self.ledger.pool(DEFAULT_POOL), Default::default()) {
                 Diagnosis::Restart { workers, stops, .. } => Some((workers.len(), stops)),
                 _ => None,
             }
@@ -128,7 +128,8 @@ fn damaged_input_wedges_replan_no_more() {
         ledger.epochs.push_back(Work { epoch: Epoch(1), ..Work::default() }.into());
         ledger.steps.insert(Epoch(1), [(DEFAULT_POOL.into(), step)].into());
         roster.heartbeat(now, &Peer::Accepted(0), Vitals { problem: Some("damaged".into()), ..Vitals::default() });
-        let stops = warden::Warden::default().review(now, &roster, &ledger.pool(DEFAULT_POOL), 10 * TICK);
+        let stall = warden::Stall { length: 10 * TICK, ..Default::default() };
+        let stops = warden::Warden::default().review(now, &roster, &ledger.pool(DEFAULT_POOL), stall);
         assert_eq!(stops.views.iter().filter(|stop| stop.view.is_replan()).count(), usize::from(is_replan));
     }
 }

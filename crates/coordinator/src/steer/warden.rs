@@ -16,9 +16,9 @@ use std::time::Duration;
 
 use freshet_protocol::control::Fault;
 use freshet_protocol::results::Failure;
-use freshet_protocol::stop::{Culprit, Evidence, StoppedTable, Suspect, Trial};
+use freshet_protocol::stop::{Culprit, Evidence, Occupation, StoppedTable, Suspect, Trial};
 use freshet_protocol::work::BuildStep;
-use freshet_protocol::{Epoch, Generation, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, Generation, TableId, ViewId};
 use tokio::time::Instant;
 
 use super::{Known, Roster, proof};
@@ -54,11 +54,11 @@ const DEATHS_WHILE_GROWING: usize = 3;
 const DEATHS_WHILE_RUNNING: usize = 5;
 /// A view that can't be built again is stopped after this many more in its trial, all while it is growing.
 const DEATHS_AS_PROOF: usize = 5;
-/// What has been dropped is stopped in older epochs too, once no epoch has finished for this long.
+/// What has been dropped is stopped in older epochs too, once no epoch has finished for this long, and the workers have spent
+/// this much more time on it than on anything else. That costs a replay, which would only add to any other delay.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
-/// Or for this long, if the workers suspect only what has not been dropped. The replay would most likely just add to the delay,
-/// but a suspect from an earlier epoch can hide what is running now.
-const STUCK_ON_OTHERS_AFTER: Duration = Duration::from_secs(5);
+/// Where that may cost a newer view its state, a member must have had a problem, such as a damaged object, for this long.
+const PROBLEM_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The interface's error code, and a message that follows "was stopped:".
 pub(super) type Reason = (&'static str, &'static str);
@@ -85,6 +85,15 @@ impl Known {
     fn sizes(&self) -> [u64; 3] {
         [self.vitals.resident_bytes, self.vitals.state_bytes, self.vitals.stored_bytes]
     }
+}
+
+/// Where a pool is not getting on.
+#[derive(Clone, Copy, Default)]
+pub struct Stall {
+    /// For how long no epoch has finished for the first time, although one was waiting.
+    pub length: Duration,
+    /// Of the first unfinished epoch. The stops of the next generation begin with it.
+    pub catalog: CatalogVersion,
 }
 
 /// What the next generation is to do without.
@@ -220,6 +229,11 @@ pub struct Warden {
     deaths: Vec<(Generation, Suspect)>,
     /// The generations in which a member has died, since an epoch last finished.
     fatal_generations: BTreeSet<Generation>,
+    /// How much more time the members have lately spent on what has been dropped than on anything else.
+    wasted: Duration,
+    reviewed: Option<Instant>,
+    /// For how much of the present stall some member has had a problem.
+    troubled: Duration,
 }
 
 impl Warden {
@@ -232,10 +246,10 @@ impl Warden {
         self.deaths.iter().any(|(died_in, _)| *died_in == generation)
     }
 
-    /// What this generation can't go on with. `standstill` is for how long no epoch has finished although one was waiting.
-    pub fn review(&mut self, now: Instant, roster: &Roster, ledger: &PoolLedger, standstill: Duration) -> Stops {
+    /// What this generation can't go on with.
+    pub fn review(&mut self, now: Instant, roster: &Roster, ledger: &PoolLedger, stall: Stall) -> Stops {
         let (members, mut stops) = (ledger.members, Stops::default());
-        self.note_deaths(roster, ledger, standstill);
+        self.note_deaths(roster, ledger, stall.length);
         // During a build the culprit is most likely a new view, with which nothing is lost.
         let is_short_handed = !ledger.is_building() && self.had(now, 2 * members.workers.len(), RESTART_WAIT_MAX);
         let reports = roster.progress(members).flatten().chain(roster.last_words(members));
@@ -254,16 +268,10 @@ impl Warden {
                 stops.add(culprit, KILLS_WORKERS);
             }
         }
-        let mut suspects = roster.progress(members).flatten().filter_map(|progress| progress.suspect.as_ref());
-        let may_be_the_cause = |suspect| standstill > STUCK_ON_OTHERS_AFTER || names_dropped(suspect, ledger);
-        // A member that can't read an input names no suspect.
-        let has_problem = |worker| roster.process(worker).is_some_and(|known| known.vitals.problem.is_some());
-        let meets_damage = members.workers.iter().any(has_problem);
-        let is_blocked = self.fatal_generations.len() > 1 || meets_damage;
-        if standstill > STUCK_AFTER && (suspects.any(may_be_the_cause) || is_blocked) {
+        if self.is_stuck_on_dropped(now, roster, ledger, stall) {
             stop_dropped(ledger, &mut stops);
         }
-        if standstill > STUCK_AFTER && meets_damage {
+        if stall.length > STUCK_AFTER && has_problem(roster, ledger.members) {
             stops.add(&Culprit::Views(reading_replan(ledger).into_iter().collect()), UNREADABLE);
         }
         let mut stops = proof::require(stops, proof::failed_epoch(roster, members), ledger);
@@ -273,6 +281,37 @@ impl Warden {
         stops.tables.resumed.extend(members.stopped_tables.iter().filter(caught_up).map(|stop| stop.table));
         stops.lifted.extend(members.stopped.iter().map(|stop| stop.view).filter(|view| ledger.has_moved_away(*view)));
         stops
+    }
+
+    /// Whether the pool is to go back to its checkpoint, and do without what has been dropped since.
+    fn is_stuck_on_dropped(&mut self, now: Instant, roster: &Roster, ledger: &PoolLedger, stall: Stall) -> bool {
+        let elapsed = self.reviewed.replace(now).map_or(Duration::ZERO, |reviewed| now - reviewed);
+        // A member that can't read an input is working for nothing.
+        let has_problem = has_problem(roster, ledger.members);
+        self.troubled += if has_problem { elapsed } else { Duration::ZERO };
+        if stall.length.is_zero() {
+            (self.wasted, self.troubled) = Default::default();
+            return false;
+        }
+        // A view of a newer catalog may have taken over the dropped one's state, and would lose it. These epochs have finished
+        // once, so they are waited for unless there are signs that they never will again.
+        if stall.catalog < ledger.state.reached {
+            self.wasted = Duration::ZERO;
+            return self.fatal_generations.len() > DEATHS_WHILE_RUNNING || self.troubled > PROBLEM_PATIENCE;
+        }
+        let members = ledger.members.workers.iter().filter_map(|worker| roster.process(worker));
+        let occupations = members.filter_map(|known| known.vitals.occupation.as_ref());
+        let mut are_wasted: Vec<bool> = occupations.map(|occupation| is_for_dropped(occupation, ledger)).collect();
+        if are_wasted.is_empty() {
+            // No engine is working, so the time may go into sending or saving what a suspect has made.
+            let suspects = roster.progress(ledger.members).flatten().filter_map(|progress| progress.suspect.as_ref());
+            are_wasted.extend(suspects.map(|suspect| names_dropped(suspect, ledger)));
+        }
+        let part = elapsed / are_wasted.len().max(1) as u32;
+        let wasting = are_wasted.iter().filter(|is_wasted| **is_wasted).count() as u32;
+        let (more, less) = (part * wasting, part * (are_wasted.len() as u32 - wasting));
+        self.wasted = (self.wasted + more).saturating_sub(less).min(STUCK_AFTER);
+        stall.length > STUCK_AFTER && (self.wasted == STUCK_AFTER || has_problem || self.fatal_generations.len() > 1)
     }
 
     fn note_deaths(&mut self, roster: &Roster, ledger: &PoolLedger, standstill: Duration) {
@@ -354,10 +393,21 @@ impl Warden {
     }
 }
 
+fn has_problem(roster: &Roster, members: &Members) -> bool {
+    members.workers.iter().filter_map(|worker| roster.process(worker)).any(|known| known.vitals.problem.is_some())
+}
+
 /// Whether a suspect may be something that has been dropped.
 fn names_dropped(suspect: &Suspect, ledger: &PoolLedger) -> bool {
-    match &suspect.culprit {
-        Culprit::Views(views) => views.is_empty() || views.iter().any(|view| !ledger.computes(*view)),
+    is_for_dropped(&Occupation { culprit: suspect.culprit.clone(), is_explosion: true }, ledger)
+}
+
+/// Whether some work may end if what has been dropped is left out.
+fn is_for_dropped(Occupation { culprit, is_explosion }: &Occupation, ledger: &PoolLedger) -> bool {
+    let replan = ledger.build().map(|build| ViewId::of_replan(build.version));
+    let is_dropped = |view: &ViewId| !ledger.computes(*view) && Some(*view) != replan;
+    match culprit {
+        Culprit::Views(views) => views.iter().all(is_dropped) || *is_explosion && views.iter().any(is_dropped),
         Culprit::Table(table) => !ledger.tables.contains_key(table),
     }
 }
@@ -405,13 +455,14 @@ fn stop_dropped(ledger: &PoolLedger, stops: &mut Stops) {
 mod tests {
     use std::sync::Arc;
 
-    use freshet_protocol::DEFAULT_POOL;
+    use freshet_protocol::control::{Identity, Progress, Vitals};
     use freshet_protocol::gateway::{Irreplaceable, PoolRules, Sealed};
     use freshet_protocol::kept::{KeptId, Restore};
     use freshet_protocol::work::Work;
+    use freshet_protocol::{DEFAULT_POOL, Peer};
 
     use super::*;
-    use crate::log::Ledger;
+    use crate::log::{Ledger, PoolRecord};
 
     /// The second at which views would be stopped, if any within five minutes. `at` gives, for each second, the newest
     /// checkpoint, whether a backfill runs, and the worker's memory.
@@ -445,6 +496,76 @@ mod tests {
         Arc::make_mut(&mut ledger.default_pool.members).stopped = stops.views;
         let work = ledger.pool(DEFAULT_POOL).epochs_after(Epoch(0)).next().unwrap();
         assert!(work.is_restoring() && work.restores().is_empty());
+    }
+
+    /// A pool of one worker that has the view 1, and has dropped the view 2. The second of its two catalogs has both.
+    fn with_dropped_view() -> Ledger {
+        let (name, views) = (DEFAULT_POOL.into(), [ViewId(1)].into_iter().collect());
+        let (settings, versions, forgetful, irreplaceable) = Default::default();
+        let rules = PoolRules { name, settings, views, versions, replicates: false, forgetful, irreplaceable };
+        let mut ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
+        for number in [1, 2] {
+            let mut work = Work { epoch: Epoch(number), ..Work::default() };
+            work.catalog.version = CatalogVersion(number);
+            ledger.epochs.push_back(work.into());
+        }
+        let (name, address, pool) = ("w".into(), "host:1".into(), DEFAULT_POOL.into());
+        let worker = Identity { name, address, pool, incarnation: 1, threads: 1, memory_budget: 1 << 30 };
+        Arc::make_mut(&mut ledger.default_pool.members).workers.push(worker);
+        ledger.default_pool.dropped.push((Epoch(3), ViewId(2)));
+        ledger
+    }
+
+    fn working_for(views: &[u32], is_explosion: bool) -> Vitals {
+        let culprit = Culprit::Views(views.iter().copied().map(ViewId).collect());
+        Vitals { occupation: Some(Occupation { culprit, is_explosion }), ..Vitals::default() }
+    }
+
+    /// The heartbeat at which the epoch after `computed` is begun again, if any within a minute. There are five in a second.
+    /// The worker suspects this view throughout.
+    fn begun_again_at(ledger: &Ledger, computed: u64, suspect: u32, at: impl Fn(u32) -> Vitals) -> Option<u32> {
+        let (began, ledger, peer) = (Instant::now(), ledger.pool(DEFAULT_POOL), Peer::Accepted(1));
+        let (mut warden, mut roster) = (Warden::default(), Roster::new(Duration::from_secs(60), began));
+        let culprit = Culprit::Views(vec![ViewId(suspect)]);
+        let suspect = Some(Suspect { epoch: Epoch(1), culprit, evidence: Evidence::Growing });
+        roster.hello(
+            began,
+            peer.clone(),
+            ledger.members.workers[0].clone(),
+            Progress { suspect, ..Progress::default() },
+        );
+        (0..300).find(|beat| {
+            let stall =
+                Stall { length: Duration::from_millis(200) * *beat, catalog: ledger.catalog_after(Epoch(computed)) };
+            roster.heartbeat(began + stall.length, &peer, at(*beat));
+            !warden.review(began + stall.length, &roster, &ledger, stall).is_empty()
+        })
+    }
+
+    #[test]
+    fn drop_restarts_slow_epoch_only_if_the_time_goes_into_what_was_dropped() {
+        let ledger = with_dropped_view();
+        for suspect in [1, 2] {
+            assert_eq!(begun_again_at(&ledger, 0, suspect, |_| working_for(&[1], false)), None);
+            assert_eq!(begun_again_at(&ledger, 0, suspect, |_| working_for(&[1, 2], false)), None);
+            assert_eq!(begun_again_at(&ledger, 0, suspect, |beat| working_for(&[1 + beat % 3 / 2], false)), None);
+            assert_eq!(begun_again_at(&ledger, 0, suspect, |_| working_for(&[2], false)), Some(6));
+            assert_eq!(begun_again_at(&ledger, 0, suspect, |_| working_for(&[1, 2], true)), Some(6));
+            assert_eq!(begun_again_at(&ledger, 0, suspect, |beat| working_for(&[1 + beat / 200], false)), Some(204));
+            assert_eq!(begun_again_at(&ledger, 0, suspect, |_| Vitals::default()), (suspect == 2).then_some(6));
+        }
+    }
+
+    #[test]
+    fn drop_in_replay_stops_sharer_never_since_the_replay_first_gets_to_the_newest_views() {
+        let mut ledger = with_dropped_view();
+        let Some(PoolRecord::Reached(reached)) = ledger.pool(DEFAULT_POOL).note_reached(Epoch(2)) else { panic!() };
+        ledger.default_pool.reached = reached;
+        assert_eq!(ledger.pool(DEFAULT_POOL).note_reached(Epoch(1)), None);
+        assert_eq!(begun_again_at(&ledger, 0, 2, |_| working_for(&[2], false)), None);
+        assert_eq!(begun_again_at(&ledger, 1, 2, |_| working_for(&[2], false)), Some(6));
+        let damaged = |_| Vitals { problem: Some("an object is damaged".to_owned()), ..Vitals::default() };
+        assert_eq!(begun_again_at(&ledger, 0, 1, damaged), Some(51), "a DROP still frees a replay that can't end");
     }
 
     #[test]

@@ -5,9 +5,9 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
 use freshet_protocol::engine::{Halt, Inspection, Watchdog};
-use freshet_protocol::stop::{Culprit, Evidence, Suspect};
+use freshet_protocol::stop::{Culprit, Evidence, Occupation, Suspect};
 
-use super::{Limits, Probe, lock};
+use super::{Limits, Probe, Site, lock};
 use crate::circuit::{TOO_SLOW, broken, bug};
 
 /// A culprit that has taken this much CPU time in one epoch is reported as a suspect.
@@ -22,6 +22,8 @@ const INTERRUPTION_WAIT_MAX: Duration = Duration::from_secs(3);
 pub struct LaneWatchdog {
     limits: Arc<Limits>,
     lanes: Vec<Watched>,
+    /// The lanes that are working take turns in giving the [`Inspection::occupation`].
+    inspections: usize,
 }
 
 struct Watched {
@@ -57,7 +59,18 @@ fn chargeable(used: Duration, excused: Duration) -> Duration {
 
 impl LaneWatchdog {
     pub fn new(limits: Arc<Limits>, probes: impl Iterator<Item = Arc<Probe>>) -> Self {
-        Self { limits, lanes: probes.map(|probe| Watched { probe, last: None }).collect() }
+        Self { limits, lanes: probes.map(|probe| Watched { probe, last: None }).collect(), inspections: 0 }
+    }
+
+    fn occupation(&mut self) -> Option<Occupation> {
+        self.inspections += 1;
+        let working = || self.lanes.iter().map(|lane| &lane.probe).filter(|probe| probe.clock.load(Relaxed) != 0);
+        let probe = working().nth(self.inspections.checked_rem(working().count())?)?;
+        let exploding = probe.exploding.load(Relaxed).checked_sub(1);
+        let site = exploding.map(|vertex| Site { vertex, outputs: Vec::new() }).or_else(|| probe.site())?;
+        let wiring = lock(&probe.details).wiring.clone();
+        // The lane may have begun on another circuit meanwhile.
+        wiring.has(&site).then(|| Occupation { culprit: wiring.culprit(&site), is_explosion: exploding.is_some() })
     }
 }
 
@@ -85,7 +98,8 @@ impl Watchdog for LaneWatchdog {
     }
 
     fn inspect(&mut self) -> Inspection {
-        let mut inspection = Inspection { suspect: lock(&self.limits.suspect).take(), lost: None };
+        let suspect = lock(&self.limits.suspect).take();
+        let mut inspection = Inspection { suspect, occupation: self.occupation(), lost: None };
         for lane in &mut self.lanes {
             let is_reviewing = lane.probe.is_reviewing.load(Acquire);
             let (stuck_for, probe) = (lane.sample(), &lane.probe);

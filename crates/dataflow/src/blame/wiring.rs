@@ -158,6 +158,10 @@ impl Wiring {
         seen.into_iter().filter_map(|vertex| self.vertices[vertex].view).collect()
     }
 
+    pub(super) fn has(&self, site: &Site) -> bool {
+        site.vertex < self.vertices.len()
+    }
+
     /// What must be stopped for the work at a site to end.
     pub fn culprit(&self, site: &Site) -> Culprit {
         self.vertices[site.vertex].table.map_or_else(|| Culprit::Views(self.views_at(site).to_vec()), Culprit::Table)

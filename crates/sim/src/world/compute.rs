@@ -8,7 +8,7 @@ use freshet_dataflow::Dataflow;
 use freshet_protocol::control::Pace;
 use freshet_protocol::engine::{Engine, Halt, Inspection};
 use freshet_protocol::results::Failure;
-use freshet_protocol::stop::{Culprit, Evidence, Suspect};
+use freshet_protocol::stop::{Culprit, Evidence, Occupation, Suspect};
 use freshet_protocol::{Epoch, ViewId};
 use freshet_worker::{Compute, Job};
 use tokio::sync::mpsc;
@@ -69,6 +69,7 @@ impl Watch {
                 return Some(Halt::Interrupted);
             }
             let suspect = Suspect { epoch, culprit: Culprit::Views(vec![view]), evidence };
+            signals.inspection.occupation = Some(Occupation { culprit: suspect.culprit.clone(), is_explosion: false });
             signals.inspection.suspect = (began.elapsed() >= SUSPECT_AFTER).then_some(suspect);
         }
         let too_slow = Halt::Broken(vec![Failure::stopped(view, "cpu_limit_exceeded", "")]);
