@@ -69,7 +69,7 @@ pub struct Pairing {
     /// Those that it may have read for other changes already.
     pub repeated_rows: u64,
     /// Those of the repeated ones that a change has found after thousands of others, provided that the epoch runs in small
-    /// steps, and that one batch's changes make a billion pairs, with each other or with stored rows.
+    /// steps, and that one batch's changes make a billion pairs with each other, or two billion with stored rows.
     pub excess_rows: u64,
 }
 

@@ -260,7 +260,7 @@ fn fan_out_stops_view() {
     assert!(local.simulated_cpu_time().0 > 50 * LIMIT);
 }
 
-/// The batch has only one side of the join, and makes over a billion pairs with the rows that the other has stored.
+/// The batch has only one side of the join, and makes over two billion pairs with the rows that the other has stored.
 #[test]
 fn explosion_with_stored_rows_holds_up_all() {
     let mut local = on_trial(
@@ -271,7 +271,7 @@ fn explosion_with_stored_rows_holds_up_all() {
     local.insert("rules", &(0..110_000).map(|x| [1, x]).collect::<Vec<_>>());
     local.seal();
     local.checkpoint();
-    local.insert("t", &(0..10_000).map(|id| [id, 1]).collect::<Vec<_>>());
+    local.insert("t", &(0..20_000).map(|id| [id, 1]).collect::<Vec<_>>());
     local.seal();
     assert!(is_too_slow(&mut local, "v"));
 }

@@ -16,8 +16,10 @@ use crate::{ChangeId, Emit, OverBudget, Pairing, StepSize, counts};
 const FEW_ROWS: usize = 32;
 /// Up to this many rows for each change, a join's work is in proportion to its changes, however many of those have one key.
 const FAN_OUT_MAX: usize = 4096;
-/// A join explodes if one batch's changes make this many pairs, with each other or with stored rows.
+/// A join explodes if one batch's changes make this many pairs with each other, or the second number with all stored rows.
+/// Those include the batch's own rows on the other side.
 const SQUARE_PAIRS_MIN: usize = 1 << 30;
+const STORED_PAIRS_MIN: usize = 2 * SQUARE_PAIRS_MIN;
 /// Pairs with stored rows are counted only for keys that have so many of the changes.
 const FREQUENT_CHANGES_MIN: usize = 64;
 /// An edit is two changes, and each reads all rows of its key.
@@ -31,7 +33,7 @@ pub struct Visits {
     /// How many changes the frequent keys have, by their hashes, and how many pairs those that were visited will make.
     frequent: HashMap<u64, usize, FixedState>,
     expected_pairs: usize,
-    /// As [`is_square`], or as many pairs are expected with stored rows.
+    /// As [`is_square`], or [`STORED_PAIRS_MIN`] pairs are expected.
     pub is_square: bool,
 }
 
@@ -49,7 +51,7 @@ impl Visits {
     #[cold]
     fn note_fan_out(&mut self, key: Key, rows: usize) {
         self.expected_pairs += self.frequent.get(&key_hash(key.bytes())).map_or(0, |changes| changes * rows);
-        self.is_square |= self.expected_pairs >= SQUARE_PAIRS_MIN;
+        self.is_square |= self.expected_pairs >= STORED_PAIRS_MIN;
     }
 }
 
