@@ -11,7 +11,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
@@ -25,8 +25,9 @@ pub const PAGE_BYTES: u64 = 4096;
 /// The cache leaves this share of its file system free, or `RESERVED_BYTES_MAX` if that is less.
 const RESERVED_SHARE: u64 = 20;
 const RESERVED_BYTES_MAX: u64 = 2 << 30;
-/// Less than this is not worth freeing in a file that stays.
+/// Less than this is not worth freeing in a file that stays, unless less than that share of the cache's size is left.
 const TRIM_BYTES_MIN: u64 = 128 * 1024;
+const TIGHT_SHARE: u64 = 4;
 /// What the folders of clusters are called, before their ids.
 const CLUSTER_PREFIX: &str = "cluster-";
 
@@ -58,6 +59,11 @@ pub struct Folder {
     /// The folder itself, held open for its lock.
     lock: Mutex<Option<File>>,
     files: Mutex<BTreeMap<ObjectKey, Arc<CachedFile>>>,
+    /// Files that it no longer uses, or that nobody used when it was opened. They take room until they are removed.
+    leftovers: Mutex<BTreeSet<PathBuf>>,
+    /// The bytes of all writes that have begun, and of those that have ended.
+    begun_bytes: AtomicU64,
+    ended_bytes: AtomicU64,
     /// The space that the open files take, and that they may still grow by. Both are estimates between two surveys.
     bytes: AtomicU64,
     room: AtomicU64,
@@ -73,11 +79,17 @@ pub struct CachedFile {
     is_damaged: AtomicBool,
     /// A read has failed, so what was believed to be there should be checked.
     has_failed: AtomicBool,
+    /// The space that it took just after it was last trimmed, and how much of that was wanted.
+    trimmed: Mutex<(u64, u64)>,
 }
 
 /// Opens a folder or a file that nobody else has locked.
 fn lock_alone(path: &Path) -> Option<File> {
     File::open(path).ok().filter(|file| file.try_lock().is_ok())
+}
+
+fn allocated_bytes(metadata: &fs::Metadata) -> u64 {
+    metadata.blocks() * 512
 }
 
 fn file_name(object: ObjectKey) -> String {
@@ -132,8 +144,10 @@ impl Folder {
         for other in entries_named(root, is_folder_name).filter(|other| *other != path) {
             remove_cluster_if_unused(&other);
         }
-        let (lock, files, bytes, room) = Default::default();
-        let folder = Folder { path, bytes_max, is_direct, lock, files, bytes, room };
+        let (lock, files, leftovers, begun_bytes, ended_bytes, bytes, room) = Default::default();
+        let folder =
+            Folder { path, bytes_max, is_direct, lock, files, leftovers, begun_bytes, ended_bytes, bytes, room };
+        *folder.leftovers() = folder.unused();
         folder.survey(&BTreeMap::new(), false);
         folder
     }
@@ -172,6 +186,10 @@ impl Folder {
         self.files.lock().expect("bookkeeping can't panic")
     }
 
+    fn leftovers(&self) -> MutexGuard<'_, BTreeSet<PathBuf>> {
+        self.leftovers.lock().expect("bookkeeping can't panic")
+    }
+
     fn open_file(&self, object: ObjectKey, create: bool) -> io::Result<Arc<CachedFile>> {
         if let Some(file) = self.files().get(&object) {
             return Ok(Arc::clone(file));
@@ -186,7 +204,8 @@ impl Folder {
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
         let direct = if self.is_direct { direct::open(&path).ok() } else { None };
         let (has_new_pages, is_damaged, has_failed) = (AtomicBool::new(true), false.into(), false.into());
-        let file = Arc::new(CachedFile { file, direct, has_new_pages, is_damaged, has_failed });
+        let trimmed = Mutex::default();
+        let file = Arc::new(CachedFile { file, direct, has_new_pages, is_damaged, has_failed, trimmed });
         Ok(Arc::clone(self.files().entry(object).or_insert(file)))
     }
 
@@ -196,8 +215,15 @@ impl Folder {
     }
 
     pub fn write(&self, object: ObjectKey, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.begun_bytes.fetch_add(bytes.len() as u64, SeqCst);
+        let outcome = self.write_if_room(object, offset, bytes);
+        self.ended_bytes.fetch_add(bytes.len() as u64, SeqCst);
+        outcome
+    }
+
+    fn write_if_room(&self, object: ObjectKey, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let len = bytes.len() as u64;
-        self.room.fetch_update(Relaxed, Relaxed, |room| room.checked_sub(len)).or(Err(io::ErrorKind::StorageFull))?;
+        self.room.fetch_update(SeqCst, SeqCst, |room| room.checked_sub(len)).or(Err(io::ErrorKind::StorageFull))?;
         self.bytes.fetch_add(len, Relaxed);
         let file = self.open_file(object, true)?;
         let outcome = file.file.write_all_at(bytes, offset);
@@ -225,22 +251,37 @@ impl Folder {
     /// Measures the files and the free space. Returns the objects whose files have been removed or failed a read since the
     /// last call, and closes the former.
     ///
-    /// Of a file that is listed in `wanted`, only those extents count, which must be in order. With `may_trim` the
-    /// rest of it is freed, if that is much and no other node uses the file. Such objects are returned too.
+    /// Of a file that is listed in `wanted`, only those extents are needed, which must be in order. With `may_trim` the
+    /// rest of it is freed, if no other node uses the file and that is much or the room is tight. Such objects are returned too.
+    /// Whatever is not needed and not freed takes room all the same, unless it is another node's.
     pub fn survey(&self, wanted: &BTreeMap<ObjectKey, Vec<Extent>>, may_trim: bool) -> BTreeSet<ObjectKey> {
+        let ended_bytes = self.ended_bytes.load(SeqCst);
+        let mut taken = self.measure_leftovers(wanted);
         let (mut bytes, mut lost, files) = (0, BTreeSet::new(), self.files().clone());
+        let all_bytes = taken + files.values().map(|file| file.allocated()).sum::<u64>();
+        let is_tight = all_bytes > self.bytes_max - self.bytes_max / TIGHT_SHARE;
+        if is_tight && may_trim {
+            std::mem::take(&mut *self.leftovers()).iter().for_each(|path| remove_if_unused(path));
+            taken = 0;
+        }
         for (object, file) in files {
             match file.file.metadata() {
                 Ok(metadata) if metadata.nlink() > 0 => {
-                    let allocated = metadata.blocks() * 512;
+                    let allocated = allocated_bytes(&metadata);
                     let pages = wanted.get(&object).map(|extents| pages_of(extents));
                     let needed = pages.as_ref().map_or(allocated, |it| it.iter().map(|it| it.end - it.start).sum());
                     bytes += allocated.min(needed);
-                    if let Some(pages) = pages.filter(|_| may_trim && allocated > needed + needed / 8 + TRIM_BYTES_MIN)
-                        && file.trim_to(&pages, metadata.len())
-                    {
-                        lost.insert(object);
-                    }
+                    let tolerated = if is_tight { 0 } else { needed / 8 + TRIM_BYTES_MIN };
+                    let is_wasteful = allocated > needed + tolerated && *file.trimmed() != (allocated, needed);
+                    let trim = || {
+                        if let Some(pages) = pages.filter(|_| may_trim) {
+                            file.trim_to(&pages, metadata.len());
+                            *file.trimmed() = (file.allocated(), needed);
+                            lost.insert(object);
+                        }
+                        file.allocated()
+                    };
+                    taken += if is_wasteful { file.if_alone(trim).unwrap_or(needed) } else { allocated };
                 }
                 _ => {
                     self.files().remove(&object);
@@ -260,14 +301,33 @@ impl Folder {
             (space.f_bavail * space.f_frsize).saturating_sub(reserved)
         });
         self.bytes.store(bytes, Relaxed);
-        self.room.store(free.min(self.bytes_max.saturating_sub(bytes)), Relaxed);
+        // The measurements may have missed the writes that have overlapped with them.
+        let room = free.min(self.bytes_max.saturating_sub(taken));
+        let beside_writes = |_| Some(room.saturating_sub(self.begun_bytes.load(SeqCst) - ended_bytes));
+        _ = self.room.fetch_update(SeqCst, SeqCst, beside_writes);
         lost
+    }
+
+    /// The space that the leftovers take. Those that are gone, or wanted again, are leftovers no more.
+    fn measure_leftovers(&self, wanted: &BTreeMap<ObjectKey, Vec<Extent>>) -> u64 {
+        let (mut leftovers, mut bytes) = (self.leftovers(), 0);
+        if !leftovers.is_empty() {
+            wanted.keys().for_each(|object| _ = self.file(*object));
+            self.files().keys().for_each(|object| _ = leftovers.remove(&self.path.join(file_name(*object))));
+            leftovers.retain(|path| fs::metadata(path).map(|metadata| bytes += allocated_bytes(&metadata)).is_ok());
+        }
+        bytes
     }
 
     /// Closes the files that are not to be kept, and returns their paths.
     pub fn release(&self, keep: impl Fn(ObjectKey) -> bool) -> Vec<PathBuf> {
         let released: Vec<_> = self.files().extract_if(.., |object, _| !keep(*object)).collect();
         released.into_iter().map(|(object, _)| self.path.join(file_name(object))).collect()
+    }
+
+    /// Notes that these files were released and stay for now. Those that another node uses are its own affair.
+    pub fn leave_over(&self, released: Vec<PathBuf>) {
+        self.leftovers().extend(released.into_iter().filter(|path| lock_alone(path).is_some()));
     }
 
     /// The files that no node uses at present.
@@ -286,19 +346,31 @@ pub fn remove_if_unused(path: &Path) {
 }
 
 impl CachedFile {
-    /// Punches out all but these ranges, unless another node uses the file. Says whether it did.
-    fn trim_to(&self, kept: &[Range<u64>], len: u64) -> bool {
-        let is_alone = cfg!(target_os = "linux") && self.file.try_lock().is_ok();
+    fn allocated(&self) -> u64 {
+        self.file.metadata().map_or(0, |metadata| allocated_bytes(&metadata))
+    }
+
+    fn trimmed(&self) -> MutexGuard<'_, (u64, u64)> {
+        self.trimmed.lock().expect("bookkeeping can't panic")
+    }
+
+    /// Does something while no other node uses the file, unless one does.
+    fn if_alone<T>(&self, task: impl FnOnce() -> T) -> Option<T> {
+        let result = (cfg!(target_os = "linux") && self.file.try_lock().is_ok()).then(task);
+        // Even an attempt that fails gives up the shared lock.
+        _ = self.file.lock_shared();
+        result
+    }
+
+    /// Punches out all but these ranges.
+    fn trim_to(&self, kept: &[Range<u64>], len: u64) {
         let starts = [0].into_iter().chain(kept.iter().map(|range| range.end));
         let ends = kept.iter().map(|range| range.start).chain([len.next_multiple_of(PAGE_BYTES)]);
         #[cfg(target_os = "linux")]
-        for (start, end) in starts.zip(ends).filter(|(start, end)| is_alone && start < end) {
+        for (start, end) in starts.zip(ends).filter(|(start, end)| start < end) {
             use rustix::fs::FallocateFlags as Flags;
             _ = rustix::fs::fallocate(&self.file, Flags::PUNCH_HOLE | Flags::KEEP_SIZE, start, end - start);
         }
-        // Even an attempt that fails gives up the shared lock.
-        _ = self.file.lock_shared();
-        is_alone
     }
 
     /// The file for [`direct::read`], unless it is to be read through the page cache.
@@ -353,6 +425,43 @@ mod tests {
 
     fn open(root: &Path, cluster: u64) -> Folder {
         Folder::open(root, ClusterId(cluster), u64::MAX, false)
+    }
+
+    const SIZE: u64 = 4 << 20;
+
+    /// Writes new objects from this one on until there is no room, and returns the space that all files then take.
+    fn fill(folder: &Folder, first: u64) -> u64 {
+        let mut objects = (first..).map(|nonce| ObjectKey { nonce, ..OBJECT });
+        objects.find(|object| folder.write(*object, 0, &vec![1; 252 << 10]).is_err());
+        entries_named(folder.path(), is_file_name).map(|path| allocated_bytes(&path.metadata().unwrap())).sum()
+    }
+
+    #[test]
+    fn cache_passes_its_size_by_no_unwanted_parts_of_files() {
+        for may_trim in [false, true] {
+            let root = tempfile::tempdir().unwrap();
+            let folder = Folder::open(root.path(), ClusterId(1), SIZE, false);
+            assert!(fill(&folder, 0) <= SIZE);
+            let part = |&object: &ObjectKey| (object, vec![Extent { object, offset: 0, len: 150_000 }]);
+            let wanted = folder.files().keys().map(part).collect();
+            folder.survey(&wanted, may_trim);
+            assert!(fill(&folder, 100) <= SIZE);
+        }
+    }
+
+    #[test]
+    fn cache_passes_its_size_by_no_files_of_an_earlier_life() {
+        let root = tempfile::tempdir().unwrap();
+        let open = || Folder::open(root.path(), ClusterId(1), SIZE, false);
+        fill(&open(), 0);
+        let folder = open();
+        assert!(fill(&folder, 100) <= SIZE);
+        let object = ObjectKey { nonce: 0, ..OBJECT };
+        let extent = Extent { object, offset: 0, len: 252 << 10 };
+        folder.survey(&[(object, vec![extent])].into(), true);
+        assert!(fill(&folder, 200) <= SIZE);
+        assert!(!folder.path().join(file_name(ObjectKey { nonce: 1, ..OBJECT })).exists());
+        assert!(folder.file(object).is_some_and(|file| file.has(extent)));
     }
 
     #[test]

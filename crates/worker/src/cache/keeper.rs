@@ -32,7 +32,7 @@ pub struct Wanted {
     pub mirrored: Vec<Extent>,
     /// Objects that were born in or after this epoch are its own new runs, which no checkpoint names yet.
     pub writing_since: Option<Epoch>,
-    /// Whether this is all that it needs. Until then no file is removed, since it may turn out to be wanted.
+    /// Whether this is all that it needs. Until then a file is removed only for lack of room, since it may turn out to be wanted.
     pub is_complete: bool,
 }
 
@@ -94,10 +94,17 @@ impl Keeper {
             extents.sort_unstable();
         }
         self.release(cache, wanted, &by_object);
-        for object in cache.folder.survey(&by_object, wanted.is_complete) {
-            self.present.remove(&object);
+        let mut survey = |may_trim| {
+            for object in cache.folder.survey(&by_object, may_trim) {
+                self.present.remove(&object);
+            }
+            self.missing(cache, &wanted.own)
+        };
+        let mut own = survey(wanted.is_complete);
+        if !wanted.is_complete && bytes_of(&own) > cache.folder.room() {
+            // What may turn out to be wanted gives way to what is.
+            own = survey(true);
         }
-        let own = self.missing(cache, &wanted.own);
         let capacity = cache.folder.bytes() + cache.folder.room();
         let spare = cache.folder.room().saturating_sub(bytes_of(&own));
         let may_mirror_more = spare > capacity / MIRROR_FREE_SHARE;
@@ -160,7 +167,7 @@ impl Keeper {
         self.present.retain(|object, _| keep(*object));
         let released = cache.folder.release(keep);
         if !wanted.is_complete {
-            return;
+            return cache.folder.leave_over(released);
         }
         for path in &released {
             remove_if_unused(path);
