@@ -11,6 +11,7 @@
 //!
 //! [`SwappingAllocator`] wraps it, and keeps a process within a limit by allocating the excess in a file.
 
+mod program;
 mod swap;
 
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -19,6 +20,7 @@ use std::ptr;
 
 use mimalloc::MiMalloc;
 
+pub use program::release_program_pages;
 pub use swap::{Swap, SwapLimits, SwapLost, SwappingAllocator};
 
 /// Larger blocks are not cached. Caching those of up to 1 MiB gained nothing more.

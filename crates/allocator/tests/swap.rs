@@ -23,25 +23,32 @@ const LOST: i32 = 17;
 
 static DISK_BYTES_MAX: AtomicU64 = AtomicU64::new(u64::MAX);
 
-/// Runs the calling test again in a new process, where all that can be swapped is. The test is given the swap file.
-fn swapping_to(file: impl FnOnce() -> File, test: impl FnOnce(File)) -> Output {
+/// Runs the calling test again in a new process.
+fn in_child(test: impl FnOnce()) -> Output {
     if std::env::var_os(IS_CHILD).is_none() {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args([thread::current().name().unwrap(), "--exact", "--nocapture"]).env(IS_CHILD, "1");
         return command.output().unwrap();
     }
-    let (file, limits) = (file(), SwapLimits { heap_bytes: 0, resident_bytes: 0 });
-    let mut swap = Swap::new(file.try_clone().unwrap(), limits, |_| ()).unwrap();
-    swap.tend(u64::MAX).unwrap();
-    thread::spawn(move || {
-        while let Ok(pause) = swap.tend(DISK_BYTES_MAX.load(Relaxed)) {
-            thread::sleep(pause);
-        }
-        // SAFETY: the call has no preconditions.
-        unsafe { libc::_exit(LOST) }
-    });
-    test(file);
+    test();
     std::process::exit(0)
+}
+
+/// As [`in_child`], where all that can be swapped is. The test is given the swap file.
+fn swapping_to(file: impl FnOnce() -> File, test: impl FnOnce(File)) -> Output {
+    in_child(|| {
+        let (file, limits) = (file(), SwapLimits { heap_bytes: 0, resident_bytes: 0 });
+        let mut swap = Swap::new(file.try_clone().unwrap(), limits, |_| ()).unwrap();
+        swap.tend(u64::MAX).unwrap();
+        thread::spawn(move || {
+            while let Ok(pause) = swap.tend(DISK_BYTES_MAX.load(Relaxed)) {
+                thread::sleep(pause);
+            }
+            // SAFETY: the call has no preconditions.
+            unsafe { libc::_exit(LOST) }
+        });
+        test(file);
+    })
 }
 
 fn swapping(test: impl FnOnce(File)) -> Output {
@@ -225,4 +232,37 @@ fn a_stack_overflow_is_still_reported() {
     }
     let output = swapping(|_| _ = recurse(pattern(MIB).len() as u64));
     assert!(String::from_utf8_lossy(&output.stderr).contains("has overflowed its stack"), "{output:?}");
+}
+
+#[test]
+fn small_worker_falls_behind_for_no_free_blocks_that_a_full_heap_leaves_unused() {
+    assert_passes(&in_child(|| {
+        let limits = SwapLimits { heap_bytes: 128 * MIB as u64, resident_bytes: 1024 * MIB as u64 };
+        let mut swap = Swap::new(tempfile::tempfile().unwrap(), limits, |_| ()).unwrap();
+        // SAFETY: the call takes any address.
+        let is_in_heap = |bytes: &Vec<u8>| unsafe { libmimalloc_sys::mi_any_heap_contains(bytes.as_ptr().cast()) };
+        let blocks = |mib: usize, bytes: usize| Vec::from_iter((0..mib * MIB / bytes).map(|_| vec![1; bytes]));
+        let mut held = blocks(80, 4096);
+        swap.tend(u64::MAX).unwrap();
+        // Every other block is freed, which frees no page. Allocations that are never swapped then fill the heap.
+        held = held.into_iter().step_by(2).collect();
+        let tiny = blocks(64, 256);
+        swap.tend(u64::MAX).unwrap();
+        assert!(!is_in_heap(&vec![1; 64 << 10]));
+        let reused_mib = blocks(80, 4096).iter().filter(|bytes| is_in_heap(bytes)).count() * 4096 / MIB;
+        assert!((32..48).contains(&reused_mib), "{reused_mib} MiB");
+        std::hint::black_box((held, tiny));
+    }));
+}
+
+#[test]
+fn small_worker_falls_behind_for_no_pages_of_the_program_that_it_has_done_with() {
+    static USED_ONCE: [u8; 16 * MIB] = [1; _];
+    assert_passes(&swapping(|_| {
+        let is_intact = || std::hint::black_box(&USED_ONCE).iter().step_by(4096).all(|byte| *byte == 1);
+        assert!(is_intact());
+        let before = status_mib("VmRSS:");
+        freshet_allocator::release_program_pages();
+        assert!(status_mib("VmRSS:") + 8 < before && is_intact());
+    }));
 }

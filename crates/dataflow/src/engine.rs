@@ -25,6 +25,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::blame::{LaneWatchdog, Limits, thread_cpu_time};
 use crate::lane::{Lane, room_beside};
+use crate::lean_catalog::LeanCatalog;
 use crate::shared_sources::SharedSources;
 use crate::source::Reading;
 use crate::{answer, lookup, meter};
@@ -45,6 +46,7 @@ const HISTORY_BYTES_MIN: u64 = 1 << 20;
 pub struct Dataflow {
     /// The pool of workers whose part of the catalog it computes.
     worker_pool: Name,
+    catalog: LeanCatalog,
     lanes: Vec<Lane>,
     /// A thread for each lane but the first.
     pool: Option<ThreadPool>,
@@ -65,6 +67,7 @@ impl Dataflow {
         let pool = (threads > 1).then(|| pool.thread_name(|_| "lane".into()).build().expect("threads can be started"));
         Self {
             worker_pool: DEFAULT_POOL.into(),
+            catalog: LeanCatalog::default(),
             lanes: (0..threads).map(|_| Lane::new(memory_budget / threads as u64)).collect(),
             pool,
             meter: Meter::default(),
@@ -166,6 +169,11 @@ impl Dataflow {
         step
     }
 
+    fn share_catalog(&mut self) {
+        self.shared_sources.withdraw_all();
+        self.lanes.iter_mut().for_each(|lane| lane.set_catalog(self.catalog.decoded.clone()));
+    }
+
     fn lane_of(&self, vnode: Vnode) -> usize {
         vnode.index() % self.lanes.len()
     }
@@ -249,10 +257,8 @@ impl Engine for Dataflow {
     }
 
     fn set_catalog(&mut self, catalog: Bytes) -> Result<(), Halt> {
-        let catalog = Catalog::decode(&catalog).map_err(|error| Halt::Malformed(format!("the catalog: {error}")))?;
-        let catalog = Arc::new(catalog.into_pool(&self.worker_pool));
-        self.shared_sources.withdraw_all();
-        self.lanes.iter_mut().for_each(|lane| lane.set_catalog(catalog.clone()));
+        self.catalog.set(catalog, &self.worker_pool)?;
+        self.share_catalog();
         Ok(())
     }
 
@@ -265,6 +271,9 @@ impl Engine for Dataflow {
 
     fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Step, Halt> {
         assert_eq!(work.all_inputs().count(), slices.len(), "one slice an input");
+        if self.catalog.follow(work.built, &self.worker_pool)? {
+            self.share_catalog();
+        }
         let inputs = work.all_inputs().zip(slices).enumerate();
         let readings: Vec<_> = inputs
             .map(|(index, (input, bytes))| Reading { input: *input, bytes, live: index < work.inputs.len() })

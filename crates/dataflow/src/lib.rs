@@ -20,6 +20,7 @@ mod history;
 mod keyed;
 mod lane;
 mod late;
+mod lean_catalog;
 mod ledger;
 pub mod local;
 mod lookup;

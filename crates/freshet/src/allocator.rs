@@ -88,6 +88,7 @@ fn with_death_signal<T>(work: impl FnOnce() -> T) -> impl FnOnce() -> T {
 }
 
 fn become_frugal() {
+    freshet_allocator::release_program_pages();
     for (option, value) in FRUGAL_OPTIONS {
         // SAFETY: these options are plain numbers, which the allocator reads anew whenever it needs them.
         unsafe { mimalloc::mi_option_set(option, value) };

@@ -30,6 +30,11 @@ use self::thrashing::Thrashing;
 
 /// Smaller allocations always come from the heap. They are mostly bookkeeping, which should not wait for a disk.
 const SWAPPED_BYTES_MIN: usize = 512;
+/// Those up to this size come from a full heap for as long as it has held more before. Its pages then have free blocks, which
+/// would otherwise stay resident and unused, and count as overhead, so that it would be given less and less.
+const MODEST_BYTES_MAX: usize = 16 << 10;
+/// They may take it past its limit by one in so many parts of the memory between the two [`SwapLimits`].
+const MODEST_PARTS: u64 = 3;
 /// Allocations in the arena begin and end at multiples of this. Those that need more come from the heap, so a buffer that
 /// is aligned for direct I/O is never paged.
 const ALIGNMENT: usize = 128;
@@ -59,7 +64,10 @@ static RANGES: Mutex<Ranges> = Mutex::new(Ranges::new());
 static HEAP_BYTES: [Counter; 32] = [const { Counter(AtomicIsize::new(0)) }; 32];
 /// What that sum may be: the limit, less all else that the heap was last seen to take.
 static HEAP_BYTES_MAX: AtomicIsize = AtomicIsize::new(isize::MAX);
-static IS_HEAP_FULL: AtomicBool = AtomicBool::new(false);
+/// The same for allocations of up to [`MODEST_BYTES_MAX`]. It is no less.
+static HEAP_BYTES_MAX_FOR_MODEST: AtomicIsize = AtomicIsize::new(isize::MAX);
+/// The largest allocation that the heap takes at present.
+static ADMITTED_BYTES_MAX: AtomicUsize = AtomicUsize::new(usize::MAX);
 /// How often the threads have been asked to give the heap's free memory back to the kernel.
 static PURGES: AtomicUsize = AtomicUsize::new(0);
 /// Is set once a function of `system_calls` has been called in place of the C library's.
@@ -102,17 +110,27 @@ fn purge_if_asked() {
     }
 }
 
+fn limit_heap([bytes_max, bytes_max_for_modest]: [isize; 2]) {
+    HEAP_BYTES_MAX.store(bytes_max, Relaxed);
+    HEAP_BYTES_MAX_FOR_MODEST.store(bytes_max_for_modest, Relaxed);
+    review_heap();
+}
+
 fn review_heap() {
-    let is_full = heap_bytes() > HEAP_BYTES_MAX.load(Relaxed);
-    if is_full != IS_HEAP_FULL.load(Relaxed) {
-        IS_HEAP_FULL.store(is_full, Relaxed);
+    let admitted = match heap_bytes() {
+        bytes if bytes <= HEAP_BYTES_MAX.load(Relaxed) => usize::MAX,
+        bytes if bytes <= HEAP_BYTES_MAX_FOR_MODEST.load(Relaxed) => MODEST_BYTES_MAX,
+        _ => 0,
+    };
+    if admitted != ADMITTED_BYTES_MAX.load(Relaxed) {
+        ADMITTED_BYTES_MAX.store(admitted, Relaxed);
     }
 }
 
 #[inline]
 fn fits_heap(bytes: usize) -> bool {
     if bytes < REVIEW_BYTES {
-        return !IS_HEAP_FULL.load(Relaxed);
+        return bytes <= ADMITTED_BYTES_MAX.load(Relaxed);
     }
     heap_bytes().saturating_add_unsigned(bytes) <= HEAP_BYTES_MAX.load(Relaxed)
 }
@@ -235,7 +253,7 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for SwappingAllocator<A> {
 /// What a process with a [`Swap`] may take.
 #[derive(Clone, Copy)]
 pub struct SwapLimits {
-    /// Beyond this, allocations go to the arena.
+    /// Beyond this, allocations go to the arena, except as far as they reuse free blocks.
     pub heap_bytes: u64,
     /// Of the whole process, with its code and the arena's resident pages.
     pub resident_bytes: u64,
@@ -253,6 +271,8 @@ pub struct Swap {
     sizes: File,
     /// The blocks that are yet to be looked at in this round of tidying.
     untidied: Range<usize>,
+    /// The most that the heap has held within its limit.
+    heap_bytes_held: isize,
     last_eviction: Instant,
     failed_write: Option<Instant>,
     thrashing: Thrashing,
@@ -274,6 +294,7 @@ impl Swap {
             limits,
             sizes,
             untidied: 0..0,
+            heap_bytes_held: 0,
             last_eviction: now,
             failed_write: None,
             thrashing: Thrashing::new(now),
@@ -313,8 +334,7 @@ impl Swap {
     pub fn tend(&mut self, disk_bytes_max: u64) -> Result<Duration, SwapLost> {
         let pager = self.pager;
         if pager.has_lost_page.load(Relaxed) {
-            HEAP_BYTES_MAX.store(isize::MAX, Relaxed);
-            review_heap();
+            limit_heap([isize::MAX; 2]);
             return Err(SwapLost);
         }
         pager.disk_bytes_max.store(disk_bytes_max as usize, Relaxed);
@@ -339,9 +359,15 @@ impl Swap {
         let room = (self.limits.resident_bytes as usize).saturating_sub(other_bytes + spare_bytes);
         let room = room.max(RESIDENT_BYTES_MIN);
         let growth_bytes = (self.limits.resident_bytes as usize).saturating_sub(all_bytes) / FREE_MEMORY_PARTS;
-        let heap_bytes_max = heap_bytes_max.min(heap_bytes().saturating_add_unsigned(growth_bytes));
-        HEAP_BYTES_MAX.store(if pager.has_disk_room() { heap_bytes_max } else { isize::MAX }, Relaxed);
-        review_heap();
+        let between_limits = self.limits.resident_bytes.saturating_sub(self.limits.heap_bytes);
+        // A peak that has put far more than that into the file needs all the resident pages that it can get.
+        let is_peak = pager.disk_bytes.load(Relaxed) as u64 / 2 > between_limits;
+        let modest_bytes = if is_peak { 0 } else { between_limits / MODEST_PARTS };
+        self.heap_bytes_held = self.heap_bytes_held.max(heap_bytes().min(heap_bytes_max));
+        let for_modest = self.heap_bytes_held.min(heap_bytes_max.saturating_add_unsigned(modest_bytes as usize));
+        let heap_limits = [heap_bytes_max, heap_bytes_max.max(for_modest)]
+            .map(|bytes| bytes.min(heap_bytes().saturating_add_unsigned(growth_bytes)));
+        limit_heap(if pager.has_disk_room() { heap_limits } else { [isize::MAX; 2] });
         let usage = thrashing::Usage {
             misses: pager.misses.swap(0, Relaxed),
             new_pages: pager.new_pages.swap(0, Relaxed),

@@ -3,6 +3,8 @@
 //! A row's codes are the digits of one number, its slot. While there are few slots they are the groups, or index a
 //! table of them, and no row is hashed.
 
+use std::cell::Cell;
+
 use hashbrown::HashMap;
 
 /// The table takes four bytes a slot, and only those that are used are touched.
@@ -12,6 +14,12 @@ const SLOTS_MAX: u64 = 1 << 18;
 const ROWS_A_SLOT_MIN: u64 = 8;
 
 const UNUSED: u32 = u32::MAX;
+
+thread_local! {
+    /// The group of each slot. All are unused between calls, so one table serves all operators of a thread. No budget counts
+    /// it. A call takes it out, so that one which is interrupted leaves nothing behind.
+    static TABLE: Cell<Vec<u32>> = const { Cell::new(Vec::new()) };
+}
 
 /// Rows of a chunk, each in one of `len` groups.
 #[derive(Clone, Copy)]
@@ -50,8 +58,6 @@ pub struct Groups {
 
 #[derive(Default)]
 pub struct Grouper {
-    /// All unused between calls.
-    table: Vec<u32>,
     hashed: HashMap<u64, u32>,
 }
 
@@ -78,7 +84,7 @@ impl Grouper {
             self.hashed.clear();
         }
         if bound * ROWS_A_SLOT_MIN > rows.len() as u64 {
-            return self.used(rows, slots, bound as usize);
+            return Self::used(rows, slots, bound as usize);
         }
         let mut examples = vec![0; bound as usize];
         slots.iter().zip(rows).for_each(|(slot, row)| examples[*slot as usize] = *row);
@@ -86,18 +92,40 @@ impl Grouper {
     }
 
     /// Numbers just the slots that are used. It has no branch, as whether a slot is new could not be predicted.
-    fn used(&mut self, rows: &[u32], mut slots: Vec<u32>, bound: usize) -> Groups {
-        self.table.resize(self.table.len().max(bound), UNUSED);
+    fn used(rows: &[u32], mut slots: Vec<u32>, bound: usize) -> Groups {
+        let mut table = TABLE.take();
+        table.resize(table.len().max(bound), UNUSED);
         let (mut firsts, mut len) = (vec![(0, 0); rows.len().min(bound) + 1], 0);
         for (slot, row) in slots.iter_mut().zip(rows) {
-            let group = &mut self.table[*slot as usize];
+            let group = &mut table[*slot as usize];
             firsts[len as usize] = (*slot, *row);
             *group = len.min(*group);
             len += u32::from(*group == len);
             *slot = *group;
         }
         firsts.truncate(len as usize);
-        firsts.iter().for_each(|(slot, _)| self.table[*slot as usize] = UNUSED);
+        firsts.iter().for_each(|(slot, _)| table[*slot as usize] = UNUSED);
+        TABLE.set(table);
         Groups { of_row: slots, examples: firsts.iter().map(|(_, row)| *row).collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_worker_falls_behind_for_no_table_that_each_operator_keeps() {
+        let codes = [7, 200_000, 7];
+        let table_after_new_operator = || {
+            let groups = Grouper::default().group(&[0, 1, 2], [(&codes[..], 200_001)].into_iter());
+            assert_eq!(groups.of_row, [0, 1, 0]);
+            let table = TABLE.take();
+            let place = (table.as_ptr(), table.len());
+            TABLE.set(table);
+            place
+        };
+        let first = table_after_new_operator();
+        assert_eq!((table_after_new_operator(), first.1), (first, 200_001));
     }
 }
