@@ -1,6 +1,6 @@
 # 1603: A small worker falls behind
 
-Case: `dashboards.small_worker_falls_behind`, which stands.
+Case: `dashboards.small_worker_falls_behind`, which stands. [1770](1770-a-small-worker-swapped-for-nothing.md) has the cause and the fixes that came later.
 
 **How it showed.** The outside checker's `chaos` on Courier, at 5,000 events a second with 64 MiB for each worker, missed its limits on freshness with the new seed 52711. Every answer was right. Seed 11743 passes.
 
