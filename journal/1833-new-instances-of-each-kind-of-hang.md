@@ -35,3 +35,8 @@ Case: `durability.backup_to_hung_disk_never_ends`.
 | [1467](1467-an-upgrade-trusted-a-stale-status.md) | It was only read, since a trial needs a second build. | No flaw was found. An old node that is reconnecting at that moment, as after a change of leader, is not checked, which that page says. |
 | [1526](1526-a-leaver-in-a-shortage-and-a-move-that-was-not-reported.md) | Both survivors left during a shortage, and the leader was killed meanwhile. A survivor was drained. | Both exited with 0, and each move was listed once. `drain` never ended, as above. |
 | [1564](1564-an-original-overtook-its-restored-copy.md) | With shifted clocks, the original was new or 400 days old, and its backup was restored at once, 300 or 500 days later, or on a machine 400 days behind. The original came back up to 90 days after that. | Its subscriber got a snapshot from the copy in all five runs. |
+
+## The stall of 136 s in `retention`
+
+That scenario's view was run alone, over 18,000 rows. On a free core it was stopped after 15 s, of which 14 s were the workers' CPU time. Then the cluster shared one core with three busy loops, and both workers were killed late in the trial.
+The stop took 110 s, and 28 s of CPU time, since a trial begins again after a crash. The run that stalled had both a crash and crowded cores, so this accounts for it. Nothing was changed: the limits count CPU time, so that a crowded machine stops no sound view.
