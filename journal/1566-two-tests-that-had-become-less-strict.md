@@ -12,5 +12,5 @@ Freshet's sessions are in Oslo again, and the oracle is asked about Berlin in th
 The gateway's test of [1543](1543-one-token-took-all-turns-and-seats.md) had lost its assertion that the scan does not wait for the slow queries to end. It is back, and also demands that none of them has ended.
 The slow queries now have no time limit that could make room for the scan, and neither have those of `two_tokens_take_all_turns`.
 
-**What still stands.** With a token's share of the turns and the spare turns both taken out, this test still passed, in 3 s. So it does not guard the fix, and we have not found out why.
+**What still stands.** With a token's share of the turns and the spare turns both taken out, this test still passed, in 3 s. So it does not guard the fix, for a reason that [1815](1815-a-test-of-turns-that-passed-without-its-fix.md) has since found and removed.
 The unit test `long_queries_take_all_turns_never_since_a_token_gets_half` in `gateway/src/access/mod.rs` guards the share itself.

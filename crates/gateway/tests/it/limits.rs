@@ -78,16 +78,18 @@ async fn long_queries_take_all_turns() {
     let path = format!("/v1/sql?min_epoch={epoch}");
     let scan = || cluster.post(gateway, &path, "text/plain", "TABLE t");
     assert_eq!(scan().await.1["rows"], json!([[0]]));
-    let weak = Token { name: "weak".into(), subscribe: vec!["t".into()], ..Token::default() };
+    // It may run twice as many as there are turns. So it wants them all even while some of its statements wait for a core.
+    let weak = Token { name: "weak".into(), subscribe: vec!["t".into()], max_queries: Some(128), ..Token::default() };
     let token = &cluster.client(gateway).create_token(&weak).await.unwrap();
     // It is not valid, since a query would wait for a turn behind the slow ones, until those that wait have given up.
     let small = || cluster.http.post(cluster.url(gateway, "/v1/sql")).bearer_auth(token).body("SELECT (");
 
-    let slow = "SELECT count(*) FROM t WHERE btrim(repeat('a', 1000000 + n), repeat('é', 500000) || 'a') = ''";
+    // It has no long constant, which would be computed before the query asks for its turn.
+    let slow = "SELECT count(*) FROM t WHERE btrim(repeat('a', 1000000 + n), repeat('é', 500000 + n) || 'a') = ''";
     let mut sockets = Vec::new();
     // The token's statements may still be on their way to their turns when it is first refused.
     for _ in 0..20 {
-        while sockets.len() < 64 || small().send().await.unwrap().status() != 429 {
+        while sockets.len() < 128 || small().send().await.unwrap().status() != 429 {
             sockets.push(unread(&cluster, gateway, "POST /v1/sql", token, slow).await);
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
