@@ -17,6 +17,7 @@ use futures::TryFutureExt;
 use tokio::time::{sleep, timeout};
 
 use super::Planner;
+use super::select::patiently;
 use super::swap::placed_with;
 use crate::{Error, Gateway, Kind, Result};
 
@@ -141,12 +142,10 @@ impl Gateway {
     pub(super) async fn built_in(&self, pools: &[Name], version: CatalogVersion) -> Epoch {
         let mut epochs = Vec::new();
         for pool in pools {
-            // A pool is closed only when its views have been dropped.
             let gone = self.uplink.until(|cluster| {
-                let is_given_up = cluster.status().is_some_and(|status| is_given_up(status, pool));
                 cluster
                     .newest()
-                    .filter(|it| cluster.computed_epoch(pool).is_none() || is_given_up && it.ready_in(pool) >= version)
+                    .filter(|newest| will_never_show(cluster.status().map(|it| &**it), newest, pool, version))
             });
             epochs.push(tokio::select! {
                 visible = self.delivery.until_visible_in(pool, |visible| visible.ready_in(pool) >= version) => visible.epoch,
@@ -209,15 +208,22 @@ impl Gateway {
             }
         }
         let mut epoch = newest.since;
-        for replica in views.iter().flat_map(|view| newest.catalog.serving_replicas(*view)) {
+        for Replica { pool, since, .. } in views.iter().flat_map(|view| newest.catalog.serving_replicas(*view)) {
+            let is_built = |sealed: &Sealed| sealed.ready_in(&pool) >= since;
             // A gateway that has just started has no visible epoch yet, so it goes by what the pool has computed.
-            let reached = self.delivery.visible_in(&replica.pool).or_else(|| {
+            let reached = self.delivery.visible_in(&pool).or_else(|| {
                 let cluster = self.uplink.cluster();
-                cluster.at_or_after(cluster.computed_epoch(&replica.pool)?)
+                cluster.at_or_after(cluster.computed_epoch(&pool)?)
             });
-            if reached.is_some_and(|reached| reached.ready_in(&replica.pool) < replica.since) {
-                epoch = epoch.max(self.built_in(&[replica.pool], replica.since).await);
+            if reached.as_ref().is_some_and(is_built) {
+                continue;
             }
+            // A backfill takes as long as it takes. Once it is in the log, only the workers are missing, who may never return.
+            self.uplink.until(|cluster| cluster.newest().filter(is_built)).await;
+            let built = self.built_in(std::slice::from_ref(&pool), since);
+            let built = patiently(format!("the workers of the pool \"{pool}\""), built).await;
+            epoch = epoch
+                .max(built.map_err(|error| error.hint("The view exists, and can be read when they have caught up."))?);
         }
         Ok(epoch)
     }
@@ -323,6 +329,13 @@ impl Gateway {
     }
 }
 
+/// Whether the log has ended a pool's build of a version, and the pool is closed or given up. A pool is closed only when its
+/// views have been dropped. The status alone can't tell, since it also lacks a pool that has been opened since.
+fn will_never_show(status: Option<&Status>, newest: &Sealed, pool: &Name, version: CatalogVersion) -> bool {
+    let is_closed = |status: &Status| **pool != *DEFAULT_POOL && status.pools.iter().all(|it| it.name != *pool);
+    newest.ready_in(pool) >= version && status.is_some_and(|status| is_closed(status) || is_given_up(status, pool))
+}
+
 /// Whether a pool has had its views stopped at its `max_lag`, and has had no worker since.
 fn is_given_up(status: &Status, pool: &Name) -> bool {
     let has_begun_again =
@@ -339,6 +352,18 @@ fn serving(replicas: &[Replica]) -> impl Iterator<Item = &Replica> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pool_that_the_status_lacks_is_not_gone_while_it_builds() {
+        let (pool, version, status) = (Name::from("side"), CatalogVersion(3), Status::default());
+        let mut newest = Sealed::default();
+        assert!(!will_never_show(Some(&status), &newest, &pool, version), "the version has yet to be heard of");
+        (newest.catalog.version, newest.building) = (version, [(pool.clone(), version)].into());
+        assert!(!will_never_show(Some(&status), &newest, &pool, version));
+        newest.building.clear();
+        assert!(!will_never_show(None, &newest, &pool, version));
+        assert!(will_never_show(Some(&status), &newest, &pool, version));
+    }
 
     #[test]
     fn new_leader_denies_pool() {
