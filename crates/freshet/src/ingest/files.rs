@@ -9,6 +9,7 @@ use tempfile::NamedTempFile;
 use tokio::io::{AsyncRead, AsyncSeek};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::local::LocalReader;
 use super::object::ObjectReader;
 
 pub trait Contents: AsyncRead + AsyncSeek + Send + Unpin {}
@@ -28,6 +29,7 @@ impl File {
     pub async fn open(&self) -> Result<Box<dyn Contents>> {
         Ok(match &self.object {
             Some((bucket, object)) => Box::new(ObjectReader::new(bucket.clone(), object.clone())),
+            None if self.local_path().is_file() => Box::new(LocalReader::new(std::fs::File::open(self.local_path())?)),
             None => Box::new(tokio::fs::File::open(self.local_path()).await?),
         })
     }
@@ -116,6 +118,19 @@ mod tests {
     use tokio::io::AsyncReadExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn ingest_splices_overwritten_file() {
+        let old = b"1,old\n2,old\n";
+        for (new, is_sound) in [(&b"1,new\n2,new\n"[..], false), (b"1,", false), (b"1,old\n2,old\n3,old\n", true)] {
+            let written = NamedTempFile::new().unwrap();
+            std::fs::write(&written, old).unwrap();
+            let mut contents = find(written.path().to_str().unwrap()).await.unwrap()[0].open().await.unwrap();
+            contents.read_exact(&mut [0; 9]).await.unwrap();
+            std::fs::write(&written, new).unwrap();
+            assert_eq!(contents.read_to_end(&mut Vec::new()).await.is_ok(), is_sound);
+        }
+    }
 
     #[tokio::test]
     async fn ingest_splices_replaced_object() {

@@ -1,6 +1,7 @@
 //! `freshet ingest`: cuts files or a pipe into batches, and sends each exactly once.
 
 mod files;
+mod local;
 mod naming;
 mod object;
 mod parquet;
