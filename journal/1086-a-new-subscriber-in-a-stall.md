@@ -22,3 +22,6 @@ One of the two promises has to name this case, which is a change of the interfac
 But `progress` says that nothing has changed up to its epoch, which means nothing to one who holds no rows, and an epoch is positive. The Rust client and `audit/promises` both count such a stream as broken, and so would any client that is written from the interface.
 
 **A third look** compared the case with the acceptance tests. They fail any stream without `after` whose first message is not a `snapshot`, and the case demands a message while no node can make one. No build can keep both promises.
+
+**A fourth look** tried a new type of message, such as `waiting`. The acceptance tests would skip it, but the interface says that a snapshot is "the first message", and a client that is written from it need not know another type.
+Holding back the reply's head until there is a snapshot gives her no message either. We agree that no fix is possible while the interface has both sentences.

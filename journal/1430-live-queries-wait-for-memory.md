@@ -12,5 +12,5 @@ Case: `delivery.live_queries_stand_still`.
 
 **Cost.** A full gateway can take up to half of its budget for delivery more.
 
-**What still stands.** The gateway takes up to about 550 MiB in such runs, where 456 are allowed (`live_queries_pass_memory`). The script reached that before this fix too, but the case stayed under the limit, since its queries stood still. The cause has not been found.
+**What still stood** is taken up in [1810](1810-live-queries-passed-a-gateways-memory.md), [1811](1811-a-poller-who-was-behind-starved.md) and [1812](1812-live-queries-take-turns-for-a-large-epoch.md). The gateway takes up to about 550 MiB in such runs, where 456 are allowed (`live_queries_pass_memory`). The script reached that before this fix too, but the case stayed under the limit, since its queries stood still. The cause has not been found.
 A page of ten rows can still be ended as too costly (`full_gateway_restarts_live_query`). And a poller who is behind got no further for 20 s, probably since a full gateway drops her queries between her calls. That has no case of its own.

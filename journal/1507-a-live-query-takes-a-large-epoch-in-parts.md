@@ -14,4 +14,4 @@ A query's change in one epoch is net, so it may now have a lean delta, as a view
 **Cost.** Such a query passes over the whole epoch twice more, without the arrangement that it shares with others. It may use the gateway's overdraft meanwhile, as a view's delta does.
 
 **What still stands.** The epoch's changes, the queries' rows and the changes of their results must fit together. If they do not, a query starts afresh, and may then be ended for the memory that loading takes (`full_gateway_restarts_live_query`).
-A result's change can only be netted once it is whole, and a gateway has no disk to keep it on.
+A result's change can only be netted once it is whole, and a gateway has no disk to keep it on. [1812](1812-live-queries-take-turns-for-a-large-epoch.md) has since narrowed this to the queries of one subscription.

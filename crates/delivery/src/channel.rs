@@ -309,7 +309,14 @@ impl State {
     }
 
     /// Claims the memory for the delta of `after + 1 ..= upto` in advance, unless [`State::take`] needs none for it.
-    pub fn make_room(&mut self, memory: &Memory, after: Epoch, upto: Epoch, filter: &Filter) -> Result<(), Shortage> {
+    /// A live query's delta can't be deferred, so several of them may have to overdraw together for one who is behind.
+    pub fn make_room(
+        &mut self,
+        memory: &Memory,
+        (after, upto): Span,
+        filter: &Filter,
+        is_live: bool,
+    ) -> Result<(), Shortage> {
         if self.usual.as_ref().is_some_and(|usual| usual.asked == (after, upto) && filter.columns.is_empty()) {
             return Ok(());
         }
@@ -326,12 +333,15 @@ impl State {
                 return Err(Shortage::TooLarge(changes.clone().nth(changes.len() / 2 - 1).expect("it has two").0));
             }
             let bytes = needed / DELTA_FACTOR;
-            is_lean = bytes > memory.main.capacity() / LEAN_SHARE;
+            is_lean = bytes > memory.main.capacity() / LEAN_SHARE || is_live && is_behind;
             let needed = if is_lean { bytes } else { needed };
             // An epoch can't be divided. All who are up to date share its delta, and the others go one at a time.
             // A merge that has been made stays for as long as its readers hold it, and need not be kept for more.
             self.merges.retain(|merge| !merge.deltas.initialized());
-            if is_behind && budget.claimed() > 0 || !memory.can_overdraw_by(needed) {
+            let has_to_queue = is_behind && budget.claimed() > 0;
+            if has_to_queue && is_live && memory.can_overdraw_by(needed + OVERDRAFT_FOR_DELTAS_BYTES) {
+                claim = memory.main.claim();
+            } else if has_to_queue || !memory.can_overdraw_by(needed) {
                 memory.main.report_shortage();
                 return Err(Shortage::Full);
             }
@@ -382,6 +392,11 @@ impl State {
         }
         let changes = self.ring.between(after, upto).map(|(_, rows)| rows.clone()).collect();
         Some(Found::Unmerged(Unmerged { deltas: deltas.clone(), changes, funds: funds.clone() }.into()))
+    }
+
+    /// Forgets the merges of changes that the ring no longer has.
+    pub fn forget_trimmed_merges(&mut self) {
+        self.merges.retain(|merge| merge.changed.0 > self.ring.floor());
     }
 
     /// Subscribers always go to the newest epoch shown, so nobody will want a merge that a later change has outdated.

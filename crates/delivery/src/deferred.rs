@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 
 use crate::changes::Survey;
-use crate::channel::{Channel, State};
+use crate::channel::{Channel, OVERDRAFT_FOR_DELTAS_BYTES, State};
 use crate::delta::Filter;
 use crate::keeper::{Keeper, Keeping};
 use crate::{CutShort, Delta, Shared, compute};
@@ -51,6 +51,7 @@ pub struct Deferred {
     channel: Arc<Channel>,
     remote: Arc<RemoteEpoch>,
     filter: Filter,
+    is_for_live_query: bool,
 }
 
 impl Deferred {
@@ -72,7 +73,18 @@ impl Deferred {
             remote
         });
         remote.keeper.extend();
-        Deferred { shared: shared.clone(), channel: channel.clone(), remote, filter: filter.clone() }
+        Deferred {
+            shared: shared.clone(),
+            channel: channel.clone(),
+            remote,
+            filter: filter.clone(),
+            is_for_live_query: false,
+        }
+    }
+
+    /// A live query needs room to work on the changes, so it leaves some to the queries that are at work already.
+    pub(crate) fn for_live_query(self) -> Deferred {
+        Deferred { is_for_live_query: true, ..self }
     }
 
     /// Its rows, or `None` if none passes the filter. It waits for room, and is safe to cancel.
@@ -152,7 +164,8 @@ impl Deferred {
 
     fn claim(&self, bytes: usize) -> Result<Claim, Unloaded> {
         let (memory, mut claim) = (&self.shared.memory, self.shared.memory.main.claim());
-        if !memory.can_overdraw_by(bytes) {
+        let must_leave_room = self.is_for_live_query && self.shared.live.has_large_step();
+        if !memory.can_overdraw_by(bytes + if must_leave_room { OVERDRAFT_FOR_DELTAS_BYTES } else { 0 }) {
             memory.main.report_shortage();
             self.shared.channels.forget_idle_bases();
             return Err(Unloaded::NoRoom);

@@ -243,6 +243,8 @@ fn publish(shared: &Shared, round: &mut Round, history: &mut History) {
     let memory = &shared.memory.main;
     let bytes_max = RING_BYTES_MAX.min(RINGS_BYTES_MAX.min(memory.capacity() / 4) / channels.len().max(1));
     let is_overdrawn = memory.claimed() > memory.capacity();
+    // The workers have what a ring lets go, but a live query can't do without its room.
+    let unspared_bytes_max = if shared.live.has_waiting_step() { 0 } else { bytes_max };
     let mut is_any_behind = false;
     channels.retain(|id, (channel, used)| {
         let mut state = channel.state();
@@ -261,7 +263,9 @@ fn publish(shared: &Shared, round: &mut Round, history: &mut History) {
             state.late_additions.retain(|(added, _)| now <= *added + RING_AGE_MIN);
             let late = state.late_additions.front().map_or(state.ring.head(), |(_, after)| *after);
             let (old, recent) = (old.min(late), recent.min(late));
-            if now >= state.spared_until || is_overdrawn {
+            if now >= state.spared_until {
+                state.ring.trim(old, recent, unspared_bytes_max);
+            } else if is_overdrawn {
                 state.ring.trim(old, recent, bytes_max);
             }
             state.claim_ring();

@@ -93,8 +93,9 @@ pub struct Subscription {
     cramped_since: Option<Instant>,
     /// Its next delta, if that waits for a deferred part.
     prepared: Option<Box<Prepared>>,
-    /// Its last delta was such a one. Those have one epoch each, so one who took turns for them would never catch up.
-    was_deferred: bool,
+    /// Its last delta was such a one, or had all that a live query computes at a time. Those may have one epoch each, so one
+    /// who took turns for them would never catch up.
+    was_cut_short: bool,
     /// Its views' rows do not fit into the gateway, so its next snapshot is relayed from the workers.
     needs_relay: bool,
     ticket: Ticket,
@@ -161,7 +162,7 @@ impl Subscription {
             recalling_until: Instant::now(),
             cramped_since: None,
             prepared: None,
-            was_deferred: false,
+            was_cut_short: false,
             needs_relay: false,
             ticket,
         }
@@ -249,13 +250,33 @@ impl Subscription {
 
     /// For a poller: the next message that is not `progress`, if there is one within `wait`.
     pub async fn poll(&mut self, wait: Duration) -> Option<Message> {
-        let (start, held) = (Instant::now(), self.held());
+        self.keep_queries(false);
+        let shown = self.shown().epoch;
+        let message = self.poll_for_news(wait).await;
+        let is_up_to_date = match self.position {
+            Position::Resumed(held) | Position::Holding(held) => held >= shown,
+            Position::Empty | Position::Stranded(_) => false,
+            Position::Resuming(_) | Position::Dropped(_) | Position::Ended(_) => true,
+        };
+        self.keep_queries(!is_up_to_date);
+        message
+    }
+
+    /// Keeps a poller's live queries for her next call. If more `is_owed` to her, so are the changes that she needs.
+    fn keep_queries(&self, is_owed: bool) {
         for live in self.followed.iter().filter_map(|followed| followed.live.as_ref()) {
-            self.shared.live.keep_for_poller(live);
+            self.shared.live.keep_for_poller(live, is_owed);
+            if let (true, Position::Resumed(held) | Position::Holding(held)) = (is_owed, self.position) {
+                live.keep_changes_for_poller(held);
+            }
         }
+    }
+
+    async fn poll_for_news(&mut self, mut wait: Duration) -> Option<Message> {
+        let (start, held) = (Instant::now(), self.held());
         loop {
             let shown = self.target.clone().unwrap_or_else(|| self.shown());
-            let (wait, recalled) = match self.step(shown.clone()).await? {
+            let recalled = match self.step(shown.clone()).await? {
                 Step::Say(epoch, body) => match self.say(epoch, body, &shown) {
                     Message { body: Body::Progress, .. } => continue,
                     // It never saw the progress in between.
@@ -267,10 +288,15 @@ impl Subscription {
                     }
                 },
                 Step::Again => continue,
-                Step::Idle => (wait, None),
-                Step::Lacking(recalled) => (wait.max(RECALL_WAIT_MAX), Some(recalled)),
+                Step::Idle => None,
+                Step::Lacking(recalled) => Some(recalled),
             };
-            timeout_at(start + wait, self.wait(recalled)).await.ok()?;
+            // Her next call would begin to wait for room afresh, and so never come to the ways of doing without.
+            if let Some(since) = self.cramped_since {
+                wait = wait.max((since - start).min(RECALL_WAIT_MAX) + ROOM_WAIT_MAX + RECALL_WAIT_MAX);
+            }
+            let patience = if recalled.is_some() { wait.max(RECALL_WAIT_MAX) } else { wait };
+            timeout_at(start + patience, self.wait(recalled)).await.ok()?;
         }
     }
 
@@ -324,10 +350,10 @@ impl Subscription {
         };
         self.spoke = Instant::now();
         let is_up_to_date = epoch >= shown.epoch && !matches!(self.position, Position::Stranded(_));
-        let was_deferred = std::mem::take(&mut self.was_deferred);
+        let was_cut_short = std::mem::take(&mut self.was_cut_short);
         self.resting_until = match body {
             Body::End(_) => None,
-            _ if was_deferred && !is_up_to_date => None,
+            _ if was_cut_short && !is_up_to_date => None,
             // One who rested now would fall further behind with each message.
             Body::Delta { .. } | Body::Progress if !is_up_to_date => Some(self.spoke),
             _ => Some(self.spoke + self.every),
@@ -414,7 +440,7 @@ impl Subscription {
 
     async fn advance(&mut self, after: Epoch, mut upto: Epoch) -> Step {
         let (mut found, mut lacking, mut rest) = (Vec::new(), None, self.followed.iter());
-        let (mut errors, mut deferred) = (Vec::new(), VecDeque::new());
+        let (mut errors, mut deferred, mut is_cut_short) = (Vec::new(), VecDeque::new(), false);
         let mut is_cramped =
             self.cramped_since.is_some_and(|since| (DEFERRAL_DELAY..ROOM_WAIT_MAX).contains(&since.elapsed()));
         while after < upto
@@ -425,6 +451,17 @@ impl Subscription {
                 continue;
             }
             let mut state = followed.output().state();
+            if followed.live.is_some()
+                && state.ring.head() < upto
+                && state.ring.coverage(after) == Coverage::Held
+                && state.ring.end().is_none()
+            {
+                // The query goes on only once she has taken these changes.
+                (upto, is_cut_short) = (state.ring.head(), true);
+                (found, errors, lacking, rest) = (Vec::new(), Vec::new(), None, self.followed.iter());
+                deferred.clear();
+                continue;
+            }
             let taken = match self.make_room(followed, &mut state, after, upto, is_cramped) {
                 Ok(()) => self.take(followed, &mut state, after, upto),
                 Err(Shortage::Deferred(epoch)) if is_cramped => {
@@ -493,6 +530,7 @@ impl Subscription {
         }
         let prepared = Prepared { after, upto, deltas, deferred, errors, since: Instant::now() };
         if prepared.deferred.is_empty() {
+            self.was_cut_short = is_cut_short;
             return self.begin(prepared);
         }
         self.prepared = Some(prepared.into());
@@ -505,7 +543,7 @@ impl Subscription {
             Ok(first) => {
                 let mut prepared = self.prepared.take().expect("it was just there");
                 prepared.deltas.extend(first);
-                self.was_deferred = true;
+                self.was_cut_short = true;
                 self.begin(*prepared)
             }
             Err(Unloaded::Unanswered(answer)) => Step::Lacking(answer),
@@ -697,7 +735,7 @@ impl Subscription {
         if followed.live.is_none() {
             state.check_held(after, upto, is_cramped)?;
         }
-        let room = state.make_room(&self.shared.memory, after, upto, &followed.filter);
+        let room = state.make_room(&self.shared.memory, (after, upto), &followed.filter, followed.live.is_some());
         if room.is_err() {
             // It will be back for the rest.
             state.spared_until = Instant::now() + SPARING;

@@ -36,13 +36,33 @@ const FRUGAL_OPTIONS: [(mimalloc::mi_option_t, c_long); 5] = [
     (mimalloc::mi_option_page_max_candidates, 16),
 ];
 
+/// A frugal gateway gives a block of this size back to the kernel as soon as it is freed.
+const GATEWAY_KEPT_KIB_MAX: c_long = 256;
+
 /// Starts a thread that makes the allocator frugal once the resident size reaches `bytes`.
 pub fn become_frugal_at(bytes: u64) -> std::io::Result<()> {
+    when_resident(bytes, become_frugal)
+}
+
+/// As [`become_frugal_at`], but large blocks are not kept at all. The allocator returns delayed ones only in the course of
+/// other work, and a gateway's threads may do little else than copy large buffers. They kept over 250 MiB.
+pub fn become_frugal_gateway_at(bytes: u64) -> std::io::Result<()> {
+    when_resident(bytes, || {
+        become_frugal();
+        // SAFETY: the option is a plain number, and the other call has no preconditions.
+        unsafe {
+            mimalloc::mi_option_set(mimalloc::mi_option_arena_purge_immediate_size, GATEWAY_KEPT_KIB_MAX);
+            mimalloc::mi_collect(true);
+        }
+    })
+}
+
+fn when_resident(bytes: u64, act: fn()) -> std::io::Result<()> {
     let watch = move || {
         while freshet_net::resident_bytes().is_none_or(|resident| resident < bytes) {
             std::thread::sleep(CHECK_INTERVAL);
         }
-        become_frugal();
+        act();
     };
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }

@@ -96,7 +96,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     }
     // The parts of the budget are seldom all in use at once. So reaching half of it already means that large buffers
     // are being allocated and freed.
-    crate::allocator::become_frugal_at(memory_bytes as u64 / 2)?;
+    crate::allocator::become_frugal_gateway_at(memory_bytes as u64 / 2)?;
     let options = Options {
         name: flags.node.name.into(),
         listen: address("--listen", &flags.node.listen)?,

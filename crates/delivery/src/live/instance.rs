@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_limits::supervise;
+use freshet_limits::{Claim, supervise};
 use freshet_live::{Arrangement, Evaluator, Probe, Query, Stall};
 use freshet_protocol::results::{Failure, OnError, ViewError};
 use freshet_protocol::{Epoch, Timestamp};
@@ -115,6 +115,7 @@ impl Instance {
         let (mut lookup, mut on_error) = (live.query.lookup.clone(), OnError::Refuse);
         loop {
             let (read_at, found) = live.read(&lookup, epoch, on_error).await?;
+            instance.memory.force(found.as_ref().map_or(0, |found| found.rows.as_bytes().len()));
             let has_bound = found.as_ref().is_ok_and(|found| found.bound.is_some());
             instance.probe = Probe::new(&lookup, has_bound).into();
             let (error_then, since) = live.source_epochs(epoch, read_at, &instance.probe).await?;
@@ -126,7 +127,10 @@ impl Instance {
                         ..instance
                     });
                 }
-                (_, Some(error)) => return Ok(Instance { error: Some(error), is_source_in_error: true, ..instance }),
+                (_, Some(error)) => {
+                    instance.memory.force(0);
+                    return Ok(Instance { error: Some(error), is_source_in_error: true, ..instance });
+                }
                 // The error began after the epoch wanted.
                 (Err(_), None) if live.source.state().ring.errors_are_barriers() => return Err(Halt::Lost),
                 (Err(_), None) => {
@@ -148,7 +152,8 @@ impl Instance {
             }
             let (query, time) = (live.query.clone(), live.time_of(epoch));
             let started = instance.run(live, rows.as_bytes().len(), move || {
-                Evaluator::new(query, Collected { rows: rows.consolidate(), bound }, time).map(Box::new)
+                rows = rows.consolidate();
+                Evaluator::new(query, Collected { rows, bound }, time).map(Box::new)
             });
             match started.await? {
                 Ok(evaluator) => {
@@ -164,14 +169,16 @@ impl Instance {
         }
     }
 
-    /// Returns the result's changes on the way. After an error the instance is of no use.
-    pub async fn advance(&mut self, live: &LiveQuery, upto: Epoch) -> Result<Run, Halt> {
-        let mut run = Run::default();
+    /// Returns the result's changes on the way, and their memory. It stops short once they have `bytes_max`. After an error
+    /// the instance is of no use.
+    pub async fn advance(&mut self, live: &LiveQuery, upto: Epoch, bytes_max: usize) -> Result<(Run, Claim), Halt> {
+        let (mut run, mut memory) = (Run::default(), live.shared.memory.main.claim());
         while self.epoch < upto {
             let probe = self.probe.clone();
             for source in live.source_epochs(self.epoch, upto, &probe).await?.1 {
                 let changes = self.step(live, &source).await?;
                 if !changes.is_empty() {
+                    memory.force(memory.bytes() + changes.as_bytes().len());
                     run.changes.push((source.epoch, changes.into_bytes()));
                 }
                 let error = source.error.or_else(|| self.own_error.clone());
@@ -180,13 +187,16 @@ impl Instance {
                 }
                 self.error = error;
                 self.epoch = source.epoch;
+                if memory.bytes() >= bytes_max {
+                    return Ok((run, memory));
+                }
                 // The remaining epochs come with the arrangements of the old probe.
                 if !Arc::ptr_eq(&probe, &self.probe) {
                     break;
                 }
             }
         }
-        Ok(run)
+        Ok((run, memory))
     }
 
     /// Takes in the next epoch, and returns the changes of the result.
@@ -236,9 +246,11 @@ impl Instance {
 
     /// As [`Instance::apply`], a few changes at a time. The removals come first, so that no key is ever there twice.
     async fn apply_in_parts(&mut self, live: &LiveQuery, epoch: Epoch, whole: WholeEpoch) -> Result<Changes, Halt> {
-        let (mut parts, time) = (Parts::new(whole, -1), live.time_of(epoch));
-        let (mut output, mut output_memory) = (Changes::default(), live.shared.memory.main.claim());
         let mut evaluator = self.evaluator.take().expect("it has rows");
+        // At most all its rows are replaced, unless it grows. The changes are held twice while they are netted.
+        let expected_bytes = 2 * whole.selected_bytes.min(2 * evaluator.bytes());
+        let mut step = live.shared.live.large_steps.begin(&live.shared.memory, expected_bytes).await;
+        let (mut parts, mut output, time) = (Parts::new(whole, -1), Changes::default(), live.time_of(epoch));
         let mut is_too_short = false;
         while !is_too_short && let Some((part, _memory)) = parts.next(&live.shared).await? {
             let changes = live.select_part(&self.probe, evaluator.bound(), epoch, part).await;
@@ -252,7 +264,7 @@ impl Instance {
             }
             self.follow_bound(live, &evaluator);
             self.memory.force(evaluator.bytes());
-            output_memory.force(output.as_bytes().len());
+            step.cover(output.as_bytes().len());
             if self.memory.bytes() > self.memory.bytes_max() {
                 return Err(live.out_of_memory());
             }
@@ -262,6 +274,7 @@ impl Instance {
         if is_too_short {
             output.append(&Box::pin(self.reload(live, epoch)).await?);
         }
+        step.cover(2 * output.as_bytes().len());
         Ok(compute(output.as_bytes().len(), move || output.consolidate()).await)
     }
 
@@ -274,6 +287,7 @@ impl Instance {
         bound: Option<&[u8]>,
         whole: WholeEpoch,
     ) -> Result<Changes, Halt> {
+        let _step = live.shared.live.large_steps.begin(&live.shared.memory, 0).await;
         let (mut parts, mut net_bytes) = (Parts::new(whole, 1), rows.as_bytes().len());
         let consolidate = |rows: Changes| compute(rows.as_bytes().len(), move || rows.consolidate());
         while let Some((part, _memory)) = parts.next(&live.shared).await? {
@@ -456,7 +470,8 @@ impl LiveQuery {
             return Ok(Selected::All(few.changes, None));
         }
         if few.bytes > BLAMELESS_BYTES_MAX {
-            return Ok(Selected::TooMany(WholeEpoch { changes: source.changes.clone(), _loaded: loaded }));
+            let changes = source.changes.clone();
+            return Ok(Selected::TooMany(WholeEpoch { changes, selected_bytes: few.bytes, _loaded: loaded }));
         }
         let (bytes, mut memory) = (few.bytes, QueryMemory::new(&self.shared));
         drop(few);
@@ -582,7 +597,7 @@ impl LiveQuery {
                         let (mut deferred, mut from) = (BTreeMap::new(), after);
                         while let Some(epoch) = state.ring.first_unheld(from, upto) {
                             let part = Deferred::new(&self.shared, &self.source, state, epoch, &Filter::default());
-                            deferred.insert(epoch, part);
+                            deferred.insert(epoch, part.for_live_query());
                             from = epoch;
                         }
                         let (ring, arrangements) = (&state.ring, &mut state.arrangements);

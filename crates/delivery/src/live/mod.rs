@@ -17,6 +17,7 @@ mod memory;
 mod parts;
 mod threads;
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
@@ -38,13 +39,16 @@ pub(crate) use arrangements::Arrangements;
 use instance::{Halt, Instance};
 use threads::{Share, Threads};
 
-use crate::channel::{Channel, Shape, State};
+use crate::channel::{Channel, OVERDRAFT_FOR_DELTAS_BYTES, Shape, State};
+use crate::recall::SPARING;
 use crate::ring::{Coverage, Ring, Run};
 use crate::snapshot::Base;
 use crate::{Refusal, Shared, Version, lock};
 
 /// Of one query's own recent changes. A subscriber who is further behind has them computed again.
 const RING_BYTES_MAX: usize = 1 << 20;
+/// A query goes no further for a subscriber while the changes that she has yet to take are one in so many of the budget's bytes.
+const LEAD_SHARE: usize = 16;
 /// A copy of the result is kept this long for other newcomers.
 const BASE_AGE_MAX: Duration = Duration::from_secs(1);
 /// A poller's queries are kept this long for its next call.
@@ -114,22 +118,31 @@ type Identity = Arc<(Definition, Option<CatalogVersion>)>;
 /// A gateway's live queries, and what they share.
 pub(crate) struct LiveQueries {
     by_identity: Mutex<HashMap<Identity, Weak<LiveQuery>>>,
-    /// By their addresses, with when they were last polled. There is one for each query at most.
-    lingering: Mutex<HashMap<usize, (Following, Instant)>>,
+    /// By their addresses. There is one for each query at most.
+    lingering: Mutex<HashMap<usize, Lingering>>,
     lookups: lookups::Lookups,
     threads: Threads,
     /// Only counts what they hold or are waiting for.
     wanted_memory: Budget,
     /// Only counts the parts of large epochs that they are working on.
     parts_memory: Budget,
+    large_steps: parts::LargeSteps,
     shortage: Mutex<Option<memory::Shortage>>,
+}
+
+/// A query that is kept for a poller's next call.
+struct Lingering {
+    _query: Following,
+    until: Instant,
+    /// Until then it is kept even if memory is short, since a poller who is behind would have to begin again at each call.
+    owed_until: Instant,
 }
 
 impl Default for LiveQueries {
     fn default() -> LiveQueries {
-        let (by_identity, lingering, lookups, threads, shortage) = Default::default();
+        let (by_identity, lingering, lookups, threads, large_steps, shortage) = Default::default();
         let [wanted_memory, parts_memory] = [usize::MAX; 2].map(Budget::new);
-        LiveQueries { by_identity, lingering, lookups, threads, wanted_memory, parts_memory, shortage }
+        LiveQueries { by_identity, lingering, lookups, threads, wanted_memory, parts_memory, large_steps, shortage }
     }
 }
 
@@ -138,17 +151,42 @@ impl LiveQueries {
         lock(&self.by_identity).len()
     }
 
-    pub fn keep_for_poller(&self, query: &Arc<LiveQuery>) {
-        lock(&self.lingering).insert(Arc::as_ptr(query) as usize, (Following::new(query.clone()), Instant::now()));
+    /// `is_owed` says that the poller has not got all that there is for her.
+    pub fn keep_for_poller(&self, query: &Arc<LiveQuery>, is_owed: bool) {
+        let (mut lingering, now) = (lock(&self.lingering), Instant::now());
+        let new = || Lingering { _query: Following::new(query.clone()), until: now, owed_until: now };
+        let kept = lingering.entry(Arc::as_ptr(query) as usize).or_insert_with(new);
+        kept.until = now + LINGER;
+        if is_owed {
+            kept.owed_until = kept.until;
+        }
     }
 
-    /// Lets go of the queries whose pollers have not come back, and of all such queries when memory is short.
+    /// Whether any query is taking in a large epoch.
+    pub fn has_large_step(&self) -> bool {
+        self.large_steps.are_under_way()
+    }
+
+    /// Whether any has lately had to wait for the room to do so.
+    pub fn has_waiting_step(&self) -> bool {
+        self.large_steps.are_waiting()
+    }
+
+    /// Lets go of the queries whose pollers have not come back. When memory is short, it also lets go of those whose
+    /// pollers are up to date, and of the changes that waiting queries would keep until they go on.
     pub async fn sweep(&self, shared: &Shared) {
         loop {
             let is_short = tokio::time::timeout(LINGER / 2, shared.memory.main.eviction()).await.is_ok();
-            let is_due = |_: &usize, (_, polled): &mut (_, Instant)| is_short || polled.elapsed() > LINGER;
+            let now = Instant::now();
+            let is_due = |_: &usize, kept: &mut Lingering| now > if is_short { kept.owed_until } else { kept.until };
             let expired: Vec<_> = lock(&self.lingering).extract_if(is_due).collect();
             drop(expired);
+            if is_short {
+                let queries: Vec<_> = lock(&self.by_identity).values().filter_map(Weak::upgrade).collect();
+                queries.iter().for_each(|query| query.trim(false));
+                let is_full = || !shared.memory.can_overdraw_by(parts::WORKING_BYTES);
+                queries.iter().take_while(|_| is_full()).for_each(|query| query.trim(true));
+            }
             self.threads.forget_absent_readers();
         }
     }
@@ -164,10 +202,28 @@ pub(crate) struct LiveQuery {
     pub output: Arc<Channel>,
     /// Locked only by one who holds the output's state.
     slot: Mutex<Slot>,
+    /// Locked only by one who holds the output's state.
+    demand: Mutex<Demand>,
     /// Whose share of the threads it runs on.
     share: Mutex<Share>,
     /// How many [`Following`]s it has.
     followers: Arc<AtomicUsize>,
+}
+
+/// The epochs after which the output's changes are still wanted, whatever their age.
+#[derive(Default)]
+struct Demand {
+    /// That of the subscriber for whom the query last went on.
+    foremost: Epoch,
+    /// Those of subscribers who are behind, each with when it lapses. They may be waiting for their other queries.
+    behind: BTreeMap<Epoch, Instant>,
+}
+
+impl Demand {
+    fn note_behind(&mut self, epoch: Epoch, time: Duration) {
+        let until = Instant::now() + time;
+        self.behind.entry(epoch).and_modify(|known| *known = until.max(*known)).or_insert(until);
+    }
 }
 
 /// A subscriber's hold on a live query. Work on a query is given up when nobody has one.
@@ -252,6 +308,7 @@ impl LiveQuery {
             source,
             output,
             slot,
+            demand: Mutex::default(),
             share: share.into(),
             followers: Arc::default(),
         });
@@ -263,17 +320,43 @@ impl LiveQuery {
         lock(&self.share).clone()
     }
 
-    /// Sees to it that the output has what is needed, has lost it for good, or has ended. If that can't be done at once,
-    /// it returns a signal to wait for before asking again.
+    /// Keeps the changes after an epoch for a poller's next call.
+    pub fn keep_changes_for_poller(&self, after: Epoch) {
+        let _state = self.output.state();
+        lock(&self.demand).note_behind(after, LINGER);
+    }
+
+    /// The most changes that are computed ahead of a subscriber, but for the last epoch's.
+    fn lead_bytes_max(&self) -> usize {
+        self.shared.memory.main.capacity() / LEAD_SHARE
+    }
+
+    /// Whether the query must go on to meet a need. It need not for one who can't take its changes, or has enough to take.
+    fn must_go_on(&self, ring: &Ring, need: Need) -> bool {
+        match need {
+            Need::Snapshot(epoch) => ring.head() < epoch,
+            Need::Changes(after, upto) if ring.head() >= upto || ring.coverage(after) != Coverage::Held => false,
+            Need::Changes(after, _) => {
+                let lead = || ring.between(after, ring.head()).map(|(_, rows)| rows.len()).sum::<usize>();
+                ring.head() <= after || lead() < self.lead_bytes_max()
+            }
+        }
+    }
+
+    /// Sees to it that the output has what is needed, has lost it for good, or has ended. Of very many changes it may have
+    /// only the first. If that can't be done at once, it returns a signal to wait for before asking again.
     pub fn provide(self: &Arc<Self>, need: Need) -> Option<watch::Receiver<()>> {
-        let (after, upto) = need.span();
+        let (after, _) = need.span();
         loop {
             let mut state = self.output.state();
             if state.ring.end().is_some() {
                 return None;
             }
             let wants_base = matches!(need, Need::Snapshot(_)) && !has_usable_base(&state);
-            let is_behind = wants_base || state.ring.head() < upto;
+            let is_behind = wants_base || self.must_go_on(&state.ring, need);
+            if matches!(need, Need::Changes(..)) && after < state.recent {
+                lock(&self.demand).note_behind(after, SPARING);
+            }
             let lacks_past = matches!(need, Need::Changes(..)) && state.ring.coverage(after) == Coverage::Missing;
             if !is_behind && !lacks_past {
                 return None;
@@ -290,6 +373,7 @@ impl LiveQuery {
                 Slot::Idle(instance) => Some(instance),
                 Slot::Unstarted => None,
             };
+            lock(&self.demand).foremost = after;
             drop(state);
             // Mostly there is nothing to wait for. If there is, the work goes on for as long as any subscriber stays.
             let mut work = Box::pin(self.clone().catch_up(instance, need));
@@ -326,8 +410,10 @@ impl LiveQuery {
                     Some(instance) => instance,
                     None => Box::pin(self.start(start_at, after)).await?,
                 };
-                let run = instance.advance(self, upto).await?;
-                self.publish(run, instance.epoch, after);
+                while self.must_go_on(&self.output.state().ring, need) {
+                    let (run, _memory) = instance.advance(self, upto, self.lead_bytes_max()).await?;
+                    self.publish(run, instance.epoch);
+                }
                 if matches!(need, Need::Snapshot(_)) && !has_usable_base(&self.output.state()) {
                     Box::pin(self.make_base(&mut instance)).await?;
                 }
@@ -357,22 +443,44 @@ impl LiveQuery {
         Ok(instance.into())
     }
 
-    /// Adds a run to the output. Changes after `needed` are kept whatever their age.
-    fn publish(&self, run: Run, upto: Epoch, needed: Epoch) {
+    /// Adds a run to the output.
+    fn publish(&self, run: Run, upto: Epoch) {
+        let mut state = self.output.state();
+        let before = state.ring.head();
+        state.ring.append(run, upto);
+        state.claim_ring();
+        state.forget_merges(before);
+        drop(state);
+        self.trim(false);
+    }
+
+    /// Lets go of the output's changes that are old, or not recent and too many. If the gateway `is_full`, so it does of those
+    /// that are kept for subscribers who are behind. These then get a snapshot, since their changes would not fit next time either.
+    fn trim(&self, is_full: bool) {
         let (floor, recent) = {
             let source = self.source.state();
             (source.ring.floor(), source.recent)
         };
         let (mut state, now) = (self.output.state(), Instant::now());
-        let before = state.ring.head();
-        state.ring.append(run, upto);
+        let Demand { foremost, behind } = &mut *lock(&self.demand);
+        behind.retain(|epoch, until| now < *until && state.ring.coverage(*epoch) != Coverage::Lost);
         state.base.take_if(|(_, made)| now > *made + BASE_AGE_MAX);
-        if now >= state.spared_until && state.base.is_none() {
+        let (bytes, needed) =
+            (state.ring.bytes(), behind.keys().next().map_or(*foremost, |first| *first.min(foremost)));
+        if is_full && state.base.is_none() {
+            state.ring.trim(Epoch(0), recent.min(*foremost), RING_BYTES_MAX);
+            if state.ring.bytes() < bytes {
+                let last_lost = Epoch(state.ring.floor().0 - 1);
+                state.ring.lose(last_lost);
+            }
+        } else if now >= state.spared_until && state.base.is_none() {
             state.ring.trim(floor.min(needed), recent.min(needed), RING_BYTES_MAX);
         }
         state.claim_ring();
         state.recent = recent;
-        state.forget_merges(before);
+        if state.ring.bytes() < bytes {
+            state.forget_trimmed_merges();
+        }
     }
 
     async fn make_base(&self, instance: &mut Instance) -> Result<(), Halt> {
@@ -387,21 +495,30 @@ impl LiveQuery {
     }
 
     /// Extends the output into the past with a second instance, so that the subscribers who are up to date do not wait.
+    /// If those changes do not fit, the subscribers who wanted them get a snapshot.
     async fn recompute_past(self: Arc<Self>, after: Epoch, upto: Epoch) {
         let recompute = async {
             let mut instance = Instance::load(&self, after).await?;
-            let error = instance.error.clone();
-            let mut run = instance.advance(&self, upto).await?;
-            run.errors.insert(after, error);
-            Ok::<_, Halt>(run)
+            let mut past = Run { errors: [(after, instance.error.clone())].into(), ..Run::default() };
+            let mut memory = self.shared.memory.main.claim();
+            while instance.epoch < upto {
+                if memory.bytes() > 0 && !self.until_room_for_past().await {
+                    return Err(Halt::Lost);
+                }
+                let (run, claim) = instance.advance(&self, upto, self.lead_bytes_max()).await?;
+                memory.force(memory.bytes() + claim.bytes());
+                past.changes.extend(run.changes);
+                past.errors.extend(run.errors);
+            }
+            Ok((past, memory))
         };
         let outcome = recompute.await;
         let mut state = self.output.state();
         match outcome {
-            Ok(run) => {
+            Ok((run, _memory)) => {
                 state.ring.prepend(run, after, upto);
                 state.claim_ring();
-                state.spared_until = Instant::now() + crate::recall::SPARING;
+                state.spared_until = Instant::now() + SPARING;
             }
             Err(Halt::Abandoned) => {}
             Err(_) => state.ring.lose(after),
@@ -409,6 +526,19 @@ impl LiveQuery {
         state.changes_wanted = None;
         drop(state);
         self.output.recalled.send_replace(());
+    }
+
+    /// Returns whether there is room for more of the past. That leaves the deltas their part of the overdraft.
+    async fn until_room_for_past(&self) -> bool {
+        let (memory, began) = (&self.shared.memory, Instant::now());
+        while !memory.can_overdraw_by(OVERDRAFT_FOR_DELTAS_BYTES) {
+            if began.elapsed() >= memory::ROOM_WAIT_MAX {
+                return false;
+            }
+            memory.main.report_shortage();
+            tokio::time::sleep(memory::RETRY_PAUSE).await;
+        }
+        true
     }
 }
 

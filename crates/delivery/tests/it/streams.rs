@@ -4,15 +4,19 @@ use std::sync::Arc;
 
 use freshet_client::Message;
 use freshet_delivery::{Body, Definition, Delivery, Interest, LivePlan, Planner, Refusal, UnfitQuery, Version};
+use freshet_limits::Budget;
 use freshet_live::Query;
 use freshet_plan::{Op, Plan, Relation};
 use freshet_protocol::results::{Failure, Question, Reply, Source};
 use freshet_protocol::{Epoch, PublicEpoch, ViewId};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::world::{self, Handle};
-use crate::{Reader, SECOND};
+use crate::{Reader, SECOND, misbehave};
 
 /// Reads each view through a live query, as a reader with a row policy does. Planners with different numbers share no query.
 #[derive(Debug)]
@@ -187,9 +191,49 @@ async fn live_queries_wait_for_memory() {
             assert!(matches!(reader.next().await, Message::Snapshot { .. }));
             reader
         };
-        timeout(100 * SECOND, futures::future::join_all((0..2100).map(subscribe)))
+        timeout(100 * SECOND, join_all((0..2100).map(subscribe)))
             .await
             .unwrap_or_else(|_| panic!("they stand still with {excess} bytes too many"));
+    }
+}
+
+/// On so small a gateway, a query computes the changes of only a few seconds at a time.
+#[tokio::test(start_paused = true)]
+async fn live_queries_go_on_a_few_changes_at_a_time() {
+    for seed in 0..8 {
+        let memory = Budget::new(16 << 10);
+        let (world, delivery) = world::start_with_memory(seed, memory.clone()).await;
+        let has_faults = seed % 2 == 1;
+        let wander = async |number| {
+            let mut random = SmallRng::seed_from_u64(seed << 8 | number);
+            let views = (1..4).choose_multiple(&mut random, 2).iter().map(|id| format!("v{id}")).collect();
+            let interest = Interest { views, ..live() };
+            let subscription = delivery.subscribe(interest.clone()).await.unwrap();
+            let mut reader = Reader { world: world.clone(), interest, subscription, replica: Default::default() };
+            reader.catch_up().await;
+            for _ in 0..8 {
+                let time = SECOND * *[0, 1, 4, 20, 40].choose(&mut random).unwrap();
+                if random.random() {
+                    reader = reader.leave(&delivery, time).await;
+                } else {
+                    sleep(time).await;
+                }
+                assert!(reader.catch_up().await == 0 || has_faults, "a needless snapshot, with seed {seed}");
+            }
+        };
+        let fill_now_and_then = async {
+            let mut others = memory.claim();
+            for bytes in [0, 1 << 30].into_iter().cycle() {
+                others.force(bytes);
+                sleep(4 * SECOND).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            done = timeout(3600 * SECOND, join_all((0..1 + seed).map(wander))) => drop(done.expect("a reader is stuck")),
+            () = misbehave(&world, SmallRng::seed_from_u64(seed)), if has_faults => {}
+            () = fill_now_and_then, if has_faults => {}
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_client::{Client, Epoch, Message, Replica, Subscription};
+use freshet_client::{Batch, Client, Epoch, Format, Message, Producer, Replica, Subscription};
 use freshet_launch::{Cluster, Layout};
 use futures::StreamExt;
 use futures::future::try_join_all;
@@ -212,6 +212,89 @@ async fn big_epoch_restarts_live_query() {
     assert_kept_to_memory(&mut cluster, "g1");
 }
 
+/// The part of a URL that asks for these live queries.
+fn query_parameters(queries: &[&str]) -> String {
+    let escape = |query: &str| query.replace(' ', "+").replace('<', "%3C").replace('>', "%3E");
+    queries.iter().enumerate().map(|(n, query)| format!("&query.q{n}={}", escape(query))).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn live_queries_pass_memory() {
+    let small_gateway = |layout| Layout { gateways: 1, gateway_flags: vec!["--memory=256MiB".into()], ..layout };
+    let (_directory, mut cluster) = cluster(small_gateway).await;
+    let client = cluster.client();
+    let ddl = "CREATE TABLE t (id INT PRIMARY KEY, g INT, s TEXT);
+        CREATE MATERIALIZED VIEW v AS SELECT * FROM t WHERE id >= 0";
+    let mut held = client.sql(ddl).await.unwrap().epoch;
+    let queries = [
+        "SELECT id, s FROM v ORDER BY id DESC LIMIT 10",
+        "SELECT g, count(*), sum(id) FROM t GROUP BY g",
+        "SELECT g, s FROM v WHERE id < 700",
+        "SELECT g, s FROM v WHERE id < 700 AND g < 2",
+        "SELECT g, id, s FROM t ORDER BY g, id LIMIT 5 OFFSET 20",
+        "SELECT max(length(s)) FROM v",
+    ];
+    // It is only the memory that counts here, so what the readers get is thrown away.
+    let mut readers = tokio::task::JoinSet::new();
+    let mut read = |mut socket: TcpStream| {
+        readers.spawn(async move { tokio::io::copy(&mut socket, &mut tokio::io::sink()).await });
+    };
+    for query in queries {
+        read(
+            send_raw(&cluster, &format!("GET /v1/subscribe?every_ms=0{} HTTP/1.0\r\n\r\n", query_parameters(&[query])))
+                .await,
+        );
+    }
+    let mut producer = Producer::new(client.clone(), "p");
+    // Each of these changes the table and the view by 38 MB.
+    for round in 0..12 {
+        let row = |id| {
+            format!("{}\n", json!({"id": id, "g": (id + round) % 4, "s": format!("{round} {id} {}", "x".repeat(8000))}))
+        };
+        let rows: String = (0..2400).map(row).collect();
+        let epoch = producer.send(&Batch::new("t", Format::Ndjson, rows)).await.unwrap().epoch;
+        if round % 3 == 1 {
+            read(
+                send_raw(
+                    &cluster,
+                    &format!("GET /v1/fetch?after={held}{} HTTP/1.0\r\n\r\n", query_parameters(&queries)),
+                )
+                .await,
+            );
+            held = epoch;
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    // No statement runs here, so the quarter of the memory that is theirs must be left.
+    let peak_kib = peak_kib(&mut cluster, "g1");
+    assert!(peak_kib <= PEAK_KIB_MAX - 64 * 1024, "it peaked at {peak_kib} KiB");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lagging_poller_starves() {
+    let small_gateway = |layout| Layout { gateways: 1, gateway_flags: vec!["--memory=256MiB".into()], ..layout };
+    let (_directory, cluster) = cluster(small_gateway).await;
+    let client = cluster.client();
+    let ddl = "CREATE TABLE t (id INT PRIMARY KEY, width INT);
+        CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', width) AS filler FROM t;
+        INSERT INTO t SELECT i, 8000 FROM generate_series(1, 1400) AS s(i)";
+    let mut held = client.sql(ddl).await.unwrap().epoch;
+    let queries = query_parameters(&["SELECT * FROM v WHERE id < 700", "SELECT * FROM v WHERE id > 700"]);
+    let last = set_width(&client, 8001).await;
+    client.select("SELECT count(*) FROM v", last).await.unwrap();
+    // After this she counts as one who is behind.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    while held < last {
+        let (request, mut reply) =
+            (format!("GET /v1/fetch?wait_ms=0&after={held}{queries} HTTP/1.0\r\n\r\n"), String::new());
+        send_raw(&cluster, &request).await.read_to_string(&mut reply).await.unwrap();
+        let reply: Value = serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap();
+        assert!(reply["messages"].as_array().unwrap().iter().all(|message| message["type"] == "delta"));
+        held = reply["epoch"].as_u64().unwrap();
+    }
+}
+
 /// Connects to the first gateway, and sends these bytes as far as it takes them.
 async fn send_raw(cluster: &Cluster, request: &str) -> TcpStream {
     let url = cluster.client().gateways()[0].to_string();
@@ -339,9 +422,14 @@ async fn only_a_few_connections_that_have_sent_large_bodies_are_kept_alive() {
 }
 
 fn assert_kept_to_memory(cluster: &mut Cluster, gateway: &str) {
+    let peak_kib = peak_kib(cluster, gateway);
+    assert!(peak_kib <= PEAK_KIB_MAX, "{gateway} peaked at {peak_kib} KiB");
+}
+
+fn peak_kib(cluster: &mut Cluster, gateway: &str) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.process_id(gateway).unwrap())).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     let peak_kib: usize = peak.trim().trim_end_matches(" kB").parse().unwrap();
     println!("{gateway} peaked at {} MiB", peak_kib / 1024);
-    assert!(peak_kib <= PEAK_KIB_MAX, "{gateway} peaked at {peak_kib} KiB");
+    peak_kib
 }
