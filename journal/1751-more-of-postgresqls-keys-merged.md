@@ -8,7 +8,7 @@ a time and its milliseconds in a `timestamp`, and the bit strings `1` and `01` i
 **Cause.** A text key had to be as Freshet prints it, but some types print equal values differently. The check passed whatever it could not parse, though a row's decoder also reads milliseconds and JSON arrays.
 And only strings and enums counted as text.
 
-**Fix.** A text key must be as Freshet prints the key that it encodes. The check reads what the decoder reads. Every type counts as text but numbers, times, truth values, bytes and `jsonb`.
+**Fix.** A text key must be as Freshet prints the key that it encodes. The check reads what the decoder reads. Every type counts as text but numbers, times, truth values, bytes and `jsonb`, and [bits of a fixed length](1759-a-key-of-one-bit-was-refused.md).
 
 **Test.** `pg_keys_merge_by_spelling`, in the gateway's `source/postgres/values.rs`. Only the case covers the bit strings.
 

@@ -27,6 +27,13 @@ const LAST_DAY: i64 = Civil { year: YEAR_MAX, month: 12, day: 31 }.days();
 const CYCLE_START_TO_1970: i64 = 719_468;
 pub(crate) const DAYS_IN_400_YEARS: i64 = 146_097;
 
+/// Nanoseconds as microseconds. Halves go to the even neighbour, as in PostgreSQL.
+#[inline]
+pub fn round_nanos(nanos: i64) -> i64 {
+    let micros = nanos.div_euclid(1000);
+    micros + (nanos.rem_euclid(1000) + 499 + (micros & 1)) / 1000
+}
+
 /// A date as its year, month and day. Months and days count from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Civil {

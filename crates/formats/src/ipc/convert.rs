@@ -4,11 +4,13 @@
 //! text, one value at a time. That gives the same results as the text formats, and finds the row that is at fault.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, make_array, new_null_array};
 use arrow::compute::{cast, take};
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
+    DataType, Date32Type, Decimal128Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit,
+    TimestampMicrosecondType, TimestampNanosecondType,
 };
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
@@ -130,6 +132,13 @@ fn cast_whole(array: &ArrayRef, ty: Type) -> Option<ArrayRef> {
             from.is_integer() || matches!(from, DataType::Decimal128(_, own) if *own as u8 == scale)
         }
         Type::Text | Type::Bytea => is_binary(from) || from.is_string() && ty == Type::Text,
+        // Arrow's cast would cut the nanoseconds off, and a text's are rounded.
+        Type::Timestamp | Type::TimestampTz if matches!(from, DataType::Timestamp(TimeUnit::Nanosecond, _)) => {
+            let nanos = array.as_primitive::<TimestampNanosecondType>();
+            return Some(Arc::new(
+                nanos.unary::<_, TimestampMicrosecondType>(calendar::round_nanos).with_data_type(to),
+            ));
+        }
         Type::Timestamp | Type::TimestampTz => matches!(from, DataType::Timestamp(..)),
         Type::Interval => matches!(from, DataType::Duration(_) | DataType::Interval(_)),
         _ => false,

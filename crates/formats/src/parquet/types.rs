@@ -1,8 +1,9 @@
 //! Reads two of Parquet's types that the `parquet` crate would alter in silence.
 //!
-//! It reads `INT96` as nanoseconds in 64 bits, which wrap around outside the years 1677 to 2262. Of an `INTERVAL` it
-//! drops the months, and takes the milliseconds for signed.
+//! It reads `INT96` as nanoseconds in 64 bits, which wrap around outside the years 1677 to 2262, or else cuts it to
+//! microseconds. Of an `INTERVAL` it drops the months, and takes the milliseconds for signed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ::parquet::arrow::ARROW_SCHEMA_META_KEY;
@@ -11,18 +12,24 @@ use ::parquet::basic::{ConvertedType, Type as Physical};
 use ::parquet::errors::Result;
 use ::parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use ::parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
-use arrow::array::{Array, ArrayData, FixedSizeBinaryArray, IntervalMonthDayNanoArray, RecordBatch, make_array};
+use arrow::array::{
+    Array, ArrayData, FixedSizeBinaryArray, IntervalMonthDayNanoArray, RecordBatch, TimestampMicrosecondArray,
+    make_array,
+};
 use arrow::datatypes::{DataType, FieldRef, Fields, IntervalMonthDayNano, IntervalUnit, Schema, TimeUnit};
 use arrow::error::ArrowError;
+use freshet_scalar::calendar;
 
-const INTERVAL_BYTES: i32 = 12;
+/// The size of a value of either type.
+const VALUE_BYTES: i32 = 12;
+const JULIAN_DAY_OF_1970: i64 = 2_440_588;
 
 /// How to read one Parquet file so that every value is kept.
 pub struct ParquetTypes {
     /// To read the file with. Its rows must then pass through [`ParquetTypes::finish`].
     pub metadata: ArrowReaderMetadata,
-    /// The positions of the `INTERVAL` columns among the file's leaf columns. They are read as bytes.
-    intervals: Vec<usize>,
+    /// The true types of the leaf columns that are read as bytes, by their positions.
+    as_bytes: BTreeMap<usize, DataType>,
 }
 
 impl ParquetTypes {
@@ -32,43 +39,45 @@ impl ParquetTypes {
         // Arrow's own writer records which part of an interval it has used, and may write negative ones.
         let is_from_arrow =
             file.key_value_metadata().is_some_and(|it| it.iter().any(|it| it.key == ARROW_SCHEMA_META_KEY));
-        let is_interval = |leaf: &usize| leaves[*leaf].converted_type() == ConvertedType::INTERVAL && !is_from_arrow;
-        let intervals: Vec<usize> = (0..leaves.len()).filter(is_interval).collect();
-        let fields = map_leaves(loaded.schema().fields(), |leaf, ty| match adjust(ty) {
-            _ if intervals.contains(&leaf) => DataType::FixedSizeBinary(INTERVAL_BYTES),
-            DataType::Timestamp(_, zone)
-                if leaves.get(leaf).is_some_and(|it| it.physical_type() == Physical::INT96) =>
-            {
-                DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
-            }
-            other => other.clone(),
+        let mut as_bytes = BTreeMap::new();
+        let fields = map_leaves(loaded.schema().fields(), |leaf, ty| {
+            let own = match (leaves.get(leaf).map(|it| (it.physical_type(), it.converted_type())), adjust(ty)) {
+                (Some((_, ConvertedType::INTERVAL)), _) if !is_from_arrow => {
+                    DataType::Interval(IntervalUnit::MonthDayNano)
+                }
+                (Some((Physical::INT96, _)), DataType::Timestamp(_, zone)) => {
+                    DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
+                }
+                (Some((Physical::INT96, _)), _) => DataType::Timestamp(TimeUnit::Microsecond, None),
+                (_, other) => return other.clone(),
+            };
+            as_bytes.insert(leaf, own);
+            DataType::FixedSizeBinary(VALUE_BYTES)
         });
         let mut metadata = loaded.metadata().clone();
-        if !intervals.is_empty() {
-            let schema = SchemaDescriptor::new(with_intervals_as_bytes(&file.schema_descr().root_schema_ptr())?);
+        if !as_bytes.is_empty() {
+            let schema = SchemaDescriptor::new(with_bytes(&file.schema_descr().root_schema_ptr(), is_from_arrow)?);
             let file = FileMetaData::new(file.version(), file.num_rows(), None, None, schema.into(), None);
             metadata = ParquetMetaData::new(file, metadata.row_groups().to_vec()).into();
         }
         let options = ArrowReaderOptions::new().with_schema(Schema::new(fields).into());
-        Ok(ParquetTypes { metadata: ArrowReaderMetadata::try_new(metadata, options)?, intervals })
+        Ok(ParquetTypes { metadata: ArrowReaderMetadata::try_new(metadata, options)?, as_bytes })
     }
 
-    /// Turns the bytes of intervals into intervals. `positions` are those that the batch's columns have in the file.
+    /// Turns those bytes into intervals and timestamps. `positions` are those that the batch's columns have in the file.
     pub fn finish(
         &self,
         batch: RecordBatch,
         positions: impl Iterator<Item = usize>,
     ) -> Result<RecordBatch, ArrowError> {
-        if self.intervals.is_empty() {
+        if self.as_bytes.is_empty() {
             return Ok(batch);
         }
-        let fields = map_leaves(self.metadata.schema().fields(), |leaf, ty| {
-            if self.intervals.contains(&leaf) { DataType::Interval(IntervalUnit::MonthDayNano) } else { ty.clone() }
-        });
+        let fields =
+            map_leaves(self.metadata.schema().fields(), |leaf, ty| self.as_bytes.get(&leaf).unwrap_or(ty).clone());
         let schema = Schema::new(positions.map(|position| fields[position].clone()).collect::<Fields>());
         let columns = batch.columns().iter().zip(schema.fields());
-        let columns =
-            columns.map(|(column, field)| decode_intervals(column.to_data(), field.data_type()).map(make_array));
+        let columns = columns.map(|(column, field)| decode_leaves(column.to_data(), field.data_type()).map(make_array));
         let columns = columns.collect::<Result<_, _>>()?;
         RecordBatch::try_new(schema.into(), columns)
     }
@@ -98,26 +107,43 @@ fn map_leaves(fields: &Fields, mut map: impl FnMut(usize, &DataType) -> DataType
     fields.iter().map(|field| visit(field, &mut numbered)).collect()
 }
 
-fn with_intervals_as_bytes(ty: &TypePtr) -> Result<TypePtr> {
+/// The type with bytes in place of each `INT96`, and of each `INTERVAL` unless the file `is_from_arrow`.
+fn with_bytes(ty: &TypePtr, is_from_arrow: bool) -> Result<TypePtr> {
     Ok(match &**ty {
         Type::GroupType { basic_info, fields } => {
-            let fields = fields.iter().map(with_intervals_as_bytes).collect::<Result<_>>()?;
+            let fields = fields.iter().map(|field| with_bytes(field, is_from_arrow)).collect::<Result<_>>()?;
             Type::GroupType { basic_info: basic_info.clone(), fields }.into()
         }
-        Type::PrimitiveType { basic_info, .. } if basic_info.converted_type() == ConvertedType::INTERVAL => {
+        Type::PrimitiveType { basic_info, physical_type, .. }
+            if *physical_type == Physical::INT96
+                || basic_info.converted_type() == ConvertedType::INTERVAL && !is_from_arrow =>
+        {
             let bytes = Type::primitive_type_builder(basic_info.name(), Physical::FIXED_LEN_BYTE_ARRAY);
-            bytes.with_length(INTERVAL_BYTES).with_repetition(basic_info.repetition()).build()?.into()
+            bytes.with_length(VALUE_BYTES).with_repetition(basic_info.repetition()).build()?.into()
         }
         Type::PrimitiveType { .. } => ty.clone(),
     })
 }
 
-/// `wanted` is the array's own type, but with intervals in place of some leaves of bytes.
-fn decode_intervals(array: ArrayData, wanted: &DataType) -> Result<ArrayData, ArrowError> {
+/// `wanted` is the array's own type, but with intervals or timestamps in place of some leaves of bytes.
+fn decode_leaves(array: ArrayData, wanted: &DataType) -> Result<ArrayData, ArrowError> {
     let children = match wanted {
         _ if array.data_type() == wanted => return Ok(array),
-        DataType::List(child) | DataType::Map(child, _) => std::slice::from_ref(child),
+        DataType::List(child)
+        | DataType::LargeList(child)
+        | DataType::ListView(child)
+        | DataType::LargeListView(child)
+        | DataType::Map(child, _) => std::slice::from_ref(child),
         DataType::Struct(fields) => fields,
+        DataType::Timestamp(..) => {
+            let decode = |bytes: &[u8]| {
+                let nanos = i64::from_le_bytes(bytes.as_chunks().0[0]);
+                let days = i64::from(i32::from_le_bytes(bytes.as_chunks().0[2])) - JULIAN_DAY_OF_1970;
+                days.saturating_mul(calendar::DAY).saturating_add(calendar::round_nanos(nanos))
+            };
+            let times = TimestampMicrosecondArray::from_unary(&FixedSizeBinaryArray::from(array), decode);
+            return Ok(times.with_data_type(wanted.clone()).into_data());
+        }
         _ => {
             let decode = |bytes: &[u8]| {
                 let [months, days, milliseconds] = [0, 1, 2].map(|at| u32::from_le_bytes(bytes.as_chunks().0[at]));
@@ -127,7 +153,7 @@ fn decode_intervals(array: ArrayData, wanted: &DataType) -> Result<ArrayData, Ar
         }
     };
     let children = array.child_data().iter().zip(children);
-    let children = children.map(|(child, field)| decode_intervals(child.clone(), field.data_type()));
+    let children = children.map(|(child, field)| decode_leaves(child.clone(), field.data_type()));
     let children = children.collect::<Result<_, _>>()?;
     array.into_builder().data_type(wanted.clone()).child_data(children).build()
 }

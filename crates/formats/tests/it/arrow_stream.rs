@@ -50,6 +50,21 @@ fn other_types_are_converted() {
 }
 
 #[test]
+fn nanoseconds_are_cut() {
+    for nanos in [499, 500, 501, 1500, 999_999_499, 999_999_500] {
+        let as_text = |ty, text: &str| read_as(ty, StringArray::from(vec![format!("{text}.{nanos:09}")]));
+        for ty in [Type::Timestamp, Type::TimestampTz] {
+            assert_eq!(read_as(ty, TimestampNanosecondArray::from(vec![nanos])), as_text(ty, "1970-01-01 00:00:00"));
+            let earlier = TimestampNanosecondArray::from(vec![nanos - 1_000_000_000]);
+            assert_eq!(read_as(ty, earlier), as_text(ty, "1969-12-31 23:59:59"));
+        }
+        assert_eq!(read_as(Type::Time, Time64NanosecondArray::from(vec![nanos])), as_text(Type::Time, "00:00:00"));
+        let span = DurationNanosecondArray::from(vec![nanos]);
+        assert_eq!(read_as(Type::Interval, span), as_text(Type::Interval, "0"));
+    }
+}
+
+#[test]
 fn a_value_that_does_not_fit_is_named() {
     for error in [
         read_as(Type::Int4, Int64Array::from(vec![1, 1 << 40])),

@@ -46,6 +46,16 @@ fn parquet_int96_wraps() {
 }
 
 #[test]
+fn nanoseconds_are_cut() {
+    const JULIAN_DAY_OF_1970: u32 = 2_440_588;
+    let expected = read(freshet_formats::Format::Csv, Type::Timestamp, "id,v\n1,1970-01-01 00:00:00.000001501");
+    let old = file::<Int96Type>("required int96 v;", Int96::from(vec![1501, 0, JULIAN_DAY_OF_1970]), None);
+    assert_eq!(read(Parquet, Type::Timestamp, old), expected);
+    let new = file::<Int64Type>("required int64 v (TIMESTAMP(NANOS,true));", 1501, None);
+    assert_eq!(read(Parquet, Type::Timestamp, new), expected);
+}
+
+#[test]
 fn parquet_interval_altered() {
     let interval = || FixedLenByteArray::from([14, 3, 700 * 3_600_000].map(u32::to_le_bytes).concat());
     let expected = |ty, text: &str| read(freshet_formats::Format::Csv, ty, format!("id,v\n1,{text}"));

@@ -71,16 +71,16 @@ pub fn to_csv(format: &CopyFormat, columns: &[Column], zone: &Zone, mut rest: &[
             || refusal("22P04", "the binary data is malformed, or its fields are not of the columns' types");
         return append_binary_rows(columns, rest, &mut csv).map(|()| csv).ok_or_else(malformed);
     }
-    let is_end = |rest: &[u8]| matches!(rest, [] | [b'\\', b'.'] | [b'\\', b'.', b'\r' | b'\n', ..]);
+    // In CSV, `\.` without a line break is a value.
+    let is_end = |rest: &[u8]| matches!(rest, [] | [b'\\', b'.', b'\r' | b'\n', ..]) || rest == b"\\." && !format.csv;
     let (mut number, mut first_newline) = (u64::from(!format.header), None);
     while !is_end(rest) {
         let (start, mut fields, mut ends_row) = (csv.len(), 0, false);
         while !ends_row {
             let before = rest;
             field.clear();
-            if !read_field(format, &mut rest, &mut field) {
-                return Err(refusal("22P04", format!("row {number} has a quote that is not closed")));
-            }
+            read_field(format, &mut rest, &mut field)
+                .map_err(|flaw| refusal("22P04", format!("row {number} has {flaw}")))?;
             if before[..before.len() - rest.len()] != *format.null.as_bytes() {
                 let in_utc = columns.get(fields).and_then(|column| in_utc(&field, column.ty, zone));
                 write_quoted(in_utc.as_deref().unwrap_or(&field), &mut csv);
@@ -140,8 +140,8 @@ fn append_binary_rows(columns: &[Column], data: &[u8], csv: &mut Vec<u8>) -> Opt
     Some(())
 }
 
-/// Reads one field, up to a delimiter or the end of a line. Returns false if the input ends inside quotes.
-fn read_field(format: &CopyFormat, rest: &mut &[u8], field: &mut Vec<u8>) -> bool {
+/// Reads one field, up to a delimiter or the end of a line. The error names what is wrong with it.
+fn read_field(format: &CopyFormat, rest: &mut &[u8], field: &mut Vec<u8>) -> Result<(), &'static str> {
     let mut in_quotes = false;
     while let [byte, after @ ..] = *rest {
         if !in_quotes && (*byte == format.delimiter || b"\r\n".contains(byte)) {
@@ -154,11 +154,15 @@ fn read_field(format: &CopyFormat, rest: &mut &[u8], field: &mut Vec<u8>) -> boo
                 *rest = after;
             }
             (b'"', _) if format.csv => in_quotes = !in_quotes,
-            (b'\\', [_, ..]) if !format.csv => field.push(unescape(rest)),
+            (b'\\', []) if !format.csv => return Err("a backslash at the end of the data"),
+            (b'\\', [b'.', ..]) if !format.csv => {
+                return Err("an end-of-data marker \\. that is not alone on its line");
+            }
+            (b'\\', _) if !format.csv => field.push(unescape(rest)),
             _ => field.push(*byte),
         }
     }
-    !in_quotes
+    if in_quotes { Err("a quote that is not closed") } else { Ok(()) }
 }
 
 /// Reads what follows a backslash: a letter, up to three octal digits, or `x` and up to two hexadecimal ones.
@@ -176,6 +180,21 @@ fn unescape(rest: &mut &[u8]) -> u8 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn copy_misreads_backslashes() {
+        let columns = [Column { name: "a".into(), ty: Type::Text }];
+        let convert = |csv, data: &str| {
+            let format = CopyFormat { csv, binary: false, header: false, delimiter: b',', null: String::new() };
+            to_csv(&format, &columns, &"UTC".parse().unwrap(), data.as_bytes()).ok()
+        };
+        for unsound in ["x\\", "x\\.\n", "\\.x\n", "x\\.y\n"] {
+            assert_eq!(convert(false, unsound), None, "{unsound:?}");
+            assert_eq!(convert(true, unsound).unwrap(), format!("\"a\"\n\"{}\"\n", unsound.trim_end()).as_bytes());
+        }
+        assert_eq!(convert(false, "x\\\\.\n\\.").unwrap(), b"\"a\"\n\"x\\.\"\n");
+        assert_eq!(convert(true, "x\n\\.").unwrap(), b"\"a\"\n\"x\"\n\"\\.\"\n");
+    }
 
     #[test]
     fn copy_splits_or_skips_rows() {

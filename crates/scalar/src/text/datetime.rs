@@ -194,7 +194,7 @@ impl Cursor<'_> {
         let before = self.0.len();
         let nanos = self.number(1, 9)? * NANOS_IN_LAST_DIGIT[before - self.0.len()];
         while self.number(1, 9).is_some() {}
-        Some((nanos + 499 + nanos / 1000 % 2) / 1000)
+        Some(crate::calendar::round_nanos(nanos))
     }
 
     /// Reads the rest of the text as a zone, and returns its offset in microseconds east of UTC.

@@ -8,7 +8,7 @@ use std::io::Write as _;
 
 use apache_avro::Schema;
 use apache_avro::reader::datum::GenericDatumReader;
-use apache_avro::schema::{NamesRef, ResolvedSchema};
+use apache_avro::schema::{DecimalSchema, InnerDecimalSchema, NamesRef, ResolvedSchema, UuidSchema};
 use apache_avro::types::Value as Avro;
 use freshet_formats::write_value;
 use freshet_plan::{Type, Value};
@@ -78,8 +78,6 @@ pub(super) struct Reader<'a> {
     resolved: ResolvedSchema<'a>,
     datums: GenericDatumReader<'a>,
     pub hints: &'a Hints,
-    /// Whether a timestamp is written with its nanoseconds, by which two keys may differ.
-    pub keeps_nanoseconds: bool,
 }
 
 impl<'a> Reader<'a> {
@@ -89,24 +87,81 @@ impl<'a> Reader<'a> {
             || ResolvedSchema::new_with_schemata(schema.parts.iter().collect()).map_err(|why| why.to_string());
         let datums = GenericDatumReader::builder(root).resolved_writer_schemata(resolve()?).build();
         let datums = datums.map_err(|why| why.to_string())?;
-        Ok(Reader { root, resolved: resolve()?, datums, hints: &schema.hints, keeps_nanoseconds: false })
+        Ok(Reader { root, resolved: resolve()?, datums, hints: &schema.hints })
     }
 
-    pub fn to_json(&self, mut datum: &[u8]) -> Result<Vec<u8>, String> {
+    pub fn to_json(&self, whole: &[u8]) -> Result<Vec<u8>, String> {
+        let mut datum = whole;
         let value = self.datums.read_value(&mut datum).map_err(|error| format!("it is not valid Avro: {error}"))?;
         if !datum.is_empty() {
             return Err("it is not valid Avro: there are bytes after its end".to_owned());
         }
-        let mut writer =
-            Writer { names: self.resolved.get_names(), keeps_nanoseconds: self.keeps_nanoseconds, out: Vec::new() };
+        if may_have_long_number(whole) && skip(&mut { whole }, self.root, self.resolved.get_names()).is_none() {
+            return Err("it is not valid Avro: a number has more than 64 bits".to_owned());
+        }
+        let mut writer = Writer { names: self.resolved.get_names(), out: Vec::new() };
         writer.value(value, self.root)?;
         Ok(writer.out)
     }
 }
 
+/// Whether some ten bytes would be a number of over 64 bits. The library reads one without its highest bits.
+fn may_have_long_number(datum: &[u8]) -> bool {
+    datum.array_windows::<10>().any(|[first @ .., last]| (2..0x80).contains(last) && first.iter().all(|it| *it >= 0x80))
+}
+
+/// Passes over a value that the library has read, which bounds its depth and its number of items. `None` if it has a
+/// number of over 64 bits.
+fn skip(datum: &mut &[u8], schema: &Schema, names: &NamesRef) -> Option<()> {
+    let size = match schema {
+        Schema::Null => 0,
+        Schema::Boolean => 1,
+        Schema::Float => 4,
+        Schema::Double => 8,
+        Schema::Fixed(fixed)
+        | Schema::Duration(fixed)
+        | Schema::Uuid(UuidSchema::Fixed(fixed))
+        | Schema::Decimal(DecimalSchema { inner: InnerDecimalSchema::Fixed(fixed), .. }) => fixed.size,
+        Schema::Bytes | Schema::String | Schema::Uuid(_) | Schema::Decimal(_) => take_long(datum)? as usize,
+        Schema::BigDecimal => {
+            let size = take_long(datum)? as usize;
+            let mut units_and_scale = datum.split_off(..size)?;
+            return [Schema::Bytes, Schema::Long].iter().try_for_each(|part| skip(&mut units_and_scale, part, names));
+        }
+        Schema::Ref { name } => return skip(datum, names.get(name)?, names),
+        Schema::Union(union) => {
+            let branch = union.variants().get(take_long(datum)? as usize)?;
+            return skip(datum, branch, names);
+        }
+        Schema::Record(record) => return record.fields.iter().try_for_each(|field| skip(datum, &field.schema, names)),
+        Schema::Array(array) => return skip_blocks(datum, &[&array.items], names),
+        Schema::Map(map) => return skip_blocks(datum, &[&Schema::String, &map.types], names),
+        // The other types are numbers.
+        _ => take_long(datum).map(|_| 0)?,
+    };
+    datum.split_off(..size).map(drop)
+}
+
+/// Passes over the items of an array or a map, each of which has these parts.
+fn skip_blocks(datum: &mut &[u8], parts: &[&Schema], names: &NamesRef) -> Option<()> {
+    while let count @ (..=-1 | 1..) = take_long(datum)? {
+        // A negative count is followed by the block's size.
+        if count < 0 {
+            take_long(datum)?;
+        }
+        (0..count.unsigned_abs()).flat_map(|_| parts).try_for_each(|part| skip(datum, part, names))?;
+    }
+    Some(())
+}
+
+fn take_long(datum: &mut &[u8]) -> Option<i64> {
+    let size = datum.iter().take(10).position(|byte| *byte < 0x80)? + 1;
+    let bits = datum.split_off(..size)?.iter().rfold(0, |bits, byte| bits << 7 | u128::from(byte & 0x7f));
+    u64::try_from(bits).ok().map(|bits| (bits >> 1) as i64 ^ -((bits & 1) as i64))
+}
+
 struct Writer<'a> {
     names: &'a NamesRef<'a>,
-    keeps_nanoseconds: bool,
     out: Vec<u8>,
 }
 
@@ -143,9 +198,8 @@ impl<'a> Writer<'a> {
                 let units = Vec::try_from(units).map_err(|error| error.to_string())?;
                 self.out.extend(decimal_text(&units, decimal.scale)?.bytes());
             }
-            (Avro::TimestampNanos(nanos) | Avro::LocalTimestampNanos(nanos), _)
-                if self.keeps_nanoseconds && nanos % 1000 != 0 =>
-            {
+            // The column rounds these digits as it does those of any text, and two keys may differ by them.
+            (Avro::TimestampNanos(nanos) | Avro::LocalTimestampNanos(nanos), _) if nanos % 1000 != 0 => {
                 const SECOND: i64 = 1_000_000_000;
                 self.out.push(b'"');
                 freshet_scalar::text::write_timestamp(nanos.div_euclid(SECOND) * 1_000_000, b'T', &mut self.out);
@@ -235,11 +289,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn avro_long_loses_high_bits() {
+        let schema = r#"{"type": "record", "name": "r", "fields": [
+            {"name": "a", "type": {"type": "map", "values": ["null", "bytes"]}},
+            {"name": "b", "type": {"type": "array", "items": {"type": "fixed", "name": "f", "size": 1}}},
+            {"name": "c", "type": "f"}, {"name": "d", "type": "float"}, {"name": "n", "type": "long"}]}"#;
+        // The bytes in the map look like a number that is too long.
+        let start = [&[2, 2, b'k', 2, 20][..], &[0x80; 9], &[2, 0], &[1, 2, 0xff, 0], &[0xff], &[0x80; 4]].concat();
+        let read = |last: u8| avro_to_json(schema, &[&start[..], &[0xff; 9], &[last]].concat());
+        assert!(read(1).unwrap().ends_with(format!("{}}}", i64::MIN).as_bytes()));
+        assert!(read(3).unwrap_err().contains("64 bits"));
+    }
+
+    #[test]
     fn debezium_keys_merge_by_nanoseconds() {
         let schema = WriterSchema::parse(r#"{"type": "long", "logicalType": "timestamp-nanos"}"#, &[], usize::MAX);
         let schema = schema.unwrap().unwrap();
-        let mut reader = Reader::new(&schema).unwrap();
-        reader.keeps_nanoseconds = true;
+        let reader = Reader::new(&schema).unwrap();
         // These bytes are 1 and -1.
         assert_eq!(reader.to_json(&[2]).unwrap(), br#""1970-01-01T00:00:00.000000001""#);
         assert_eq!(reader.to_json(&[1]).unwrap(), br#""1969-12-31T23:59:59.999999999""#);

@@ -30,6 +30,8 @@ const UNAVAILABLE_UUIDS: &str = r#"["b68a35a7-17ad-35b3-af2a-ae46edb4545a"]"#;
 /// Without a schema, a timestamp below this is taken for milliseconds (up to the year 5138) and any other for
 /// microseconds (from March 1973).
 const MILLISECONDS_MAX: u64 = 100_000_000_000_000;
+/// The start of the year 10000, in milliseconds.
+const END_MILLISECONDS: i64 = 253_402_300_800_000;
 const DAY_MILLISECONDS: i64 = 86_400_000;
 
 type Fields<'a> = BTreeMap<Cow<'a, str>, &'a RawValue>;
@@ -362,6 +364,14 @@ fn convert(json: &str, ty: Type, hint: &Hint) -> Result<Option<(Value, Type)>, S
         (Type::Time, Ok(1..DAY_MILLISECONDS)) if hint.name.is_empty() => {
             Err("without the event's schema, this time may be in milliseconds or in microseconds".to_owned())
         }
+        // These are far more likely to be 9999-12-31 in milliseconds, and a date after 1978 in nanoseconds.
+        (Type::Timestamp | Type::TimestampTz, Ok(count))
+            if hint.name.is_empty()
+                && ((END_MILLISECONDS - DAY_MILLISECONDS..END_MILLISECONDS).contains(&count)
+                    || count >= END_MILLISECONDS * 1000) =>
+        {
+            Err("without the event's schema, the unit of this timestamp is not known".to_owned())
+        }
         (Type::Time | Type::Timestamp | Type::TimestampTz, Ok(count)) => {
             temporal(micros(count, ty, hint), ty).map(Some)
         }
@@ -386,7 +396,7 @@ fn micros(count: i64, ty: Type, hint: &Hint) -> i64 {
         "Date" => count.saturating_mul(freshet_scalar::calendar::DAY),
         "Time" | "Timestamp" => count.saturating_mul(1000),
         "MicroTime" | "MicroTimestamp" => count,
-        "NanoTime" | "NanoTimestamp" | "NanoDuration" => count.div_euclid(1000),
+        "NanoTime" | "NanoTimestamp" | "NanoDuration" => freshet_scalar::calendar::round_nanos(count),
         _ if matches!(ty, Type::Timestamp | Type::TimestampTz) && count.unsigned_abs() < MILLISECONDS_MAX => {
             count * 1000
         }
@@ -409,6 +419,19 @@ mod tests {
     use freshet_plan::Catalog;
 
     use super::*;
+
+    #[test]
+    fn nanoseconds_are_cut() {
+        let hint = Hint { name: "io.debezium.time.NanoTimestamp".to_owned(), ..Hint::default() };
+        assert_eq!([1499, 1500, -1].map(|count| micros(count, Type::Timestamp, &hint)), [1, 2, 0]);
+    }
+
+    #[test]
+    fn debezium_timestamp_has_unlikely_unit() {
+        let is_read = |json| convert(json, Type::Timestamp, &Hint::default()).is_ok();
+        assert!(["1799049600000", "1799049600000000", "253402300799999999"].into_iter().all(is_read));
+        assert!(!["253402214400000", "253402300799999", "1799049600000000000"].into_iter().any(is_read));
+    }
 
     #[test]
     fn debezium_update_leaves_old_key() {
@@ -482,7 +505,8 @@ mod tests {
             let statements = freshet_sql::parse(&format!("CREATE TABLE t (id {ty} PRIMARY KEY, v {ty})")).unwrap();
             freshet_sql::define(&mut catalog, &statements).unwrap();
             let table = catalog.tables.values().next().unwrap();
-            let hints = Hints([("id".to_owned(), Hint { name: name.to_owned(), ..Hint::default() })].into());
+            let hint = |field: &str| (field.to_owned(), Hint { name: name.to_owned(), ..Hint::default() });
+            let hints = Hints(["id", "v"].map(hint).into());
             for (op, part) in [("c", "after"), ("d", "before")] {
                 let read = |id| {
                     let event = format!(r#"{{"op": "{op}", "{part}": {{"id": {id}, "v": {inexact}}}}}"#);

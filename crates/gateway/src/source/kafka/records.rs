@@ -51,11 +51,7 @@ pub(super) fn chunks<'a>(
     mut records: &'a [Record],
     conflicts: &'a [(i32, u64)],
 ) -> impl Iterator<Item = Chunk<'a>> {
-    let reader = |schema: &'a Result<WriterSchema, String>| {
-        let mut reader = avro::Reader::new(schema.as_ref()?)?;
-        reader.keeps_nanoseconds = source.debezium;
-        Ok(reader)
-    };
+    let reader = |schema: &'a Result<WriterSchema, String>| avro::Reader::new(schema.as_ref()?);
     let readers = schemas.iter().map(|(id, schema)| (*id, reader(schema)));
     let avro = source.registry.as_ref().map(|_| readers.collect());
     let mut translator = Translator {

@@ -23,7 +23,7 @@ pub(super) struct Upstream {
     /// The columns of the Freshet table whose values PostgreSQL pads with spaces.
     pub padded: BTreeSet<usize>,
     /// The columns of the Freshet table whose values, or their items, differ in PostgreSQL whenever their texts do.
-    /// That is assumed of any type but numbers, times, truth values, bytes and `jsonb`.
+    /// That is assumed of any type but numbers, times, truth values, bytes, `jsonb` and bits of a fixed length.
     pub textual: BTreeSet<usize>,
     /// A hash of the table's definition, which is never 0. It changes whenever rows may have changed without the stream
     /// saying so:
@@ -152,6 +152,7 @@ pub(super) async fn inspect(
                      'is_textual', EXISTS (
                          SELECT FROM pg_type item WHERE item.typcategory NOT IN ('A', 'B', 'D', 'N', 'T')
                          AND item.typoutput NOT IN ('jsonb_out'::regproc, 'byteaout'::regproc)
+                         AND (item.oid <> 'bit'::regtype OR a.atttypmod < 0)
                          AND item.oid IN (t.oid, t.typelem, (SELECT typelem FROM pg_type WHERE oid = t.typbasetype))),
                      'history', concat_ws(':', a.attnum, a.atttypid, a.atttypmod, a.xmin,
                          CASE WHEN t.typnamespace <> 'pg_catalog'::regnamespace THEN ({TYPE_DEFINITION}) END))
