@@ -52,7 +52,7 @@ builders! {
     Float8(Float64Builder) = empty;
     Numeric(Decimal128Builder) = |ty| Decimal128Builder::new().with_data_type(data_type(ty));
     Text(StringBuilder) = empty;
-    Bytea(BinaryBuilder) | Json | Jsonb | Array | Vector | NamedOid | Oid = empty;
+    Bytea(BinaryBuilder) | Json | Jsonb | Array | Vector | NamedOid | Oid | VarNumeric = empty;
     Uuid(FixedSizeBinaryBuilder) = |_| FixedSizeBinaryBuilder::new(16);
     Date(Date32Builder) = empty;
     Time(Time64MicrosecondBuilder) = empty;
@@ -140,7 +140,7 @@ impl Builder {
             Values::Float8(values) => values.append_value(text::float8(value)?),
             Values::Numeric(values) => {
                 let Type::Numeric { precision, scale } = self.ty else { unreachable!("the builder follows the type") };
-                values.append_value(text::decimal(value, Some(scale))?.fit(precision, scale)?);
+                values.append_value(text::decimal(value, scale)?.fit(precision, scale)?);
             }
             Values::Text(values) => values.append_value(value),
             Values::Bytea(_) if matches!(self.ty, Type::Array(_)) && value.starts_with('[') => self.push_json(value)?,

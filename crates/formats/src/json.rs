@@ -12,8 +12,9 @@ use arrow::datatypes::{
 use freshet_plan::{Type, Value};
 use freshet_rows::array::List;
 use freshet_rows::jsonb::Jsonb;
+use freshet_rows::numeric::Parts;
 use freshet_rows::value_at;
-use freshet_scalar::{QUOTIENT, print, text};
+use freshet_scalar::{print, text};
 use serde::Serialize;
 
 /// Writes rows of some columns as JSON arrays.
@@ -67,8 +68,12 @@ fn writer(array: &ArrayRef, ty: Type) -> WriteRow {
         Type::Int8 => each::<Int64Type>(array, write_plain),
         Type::Float4 => each::<Float32Type>(array, write_float),
         Type::Float8 => each::<Float64Type>(array, write_float),
-        Type::Numeric { scale, .. } if ty != QUOTIENT => {
+        Type::Numeric { scale, .. } => {
             each::<Decimal128Type>(array, move |units, out| write_decimal(units, scale, out))
+        }
+        Type::VarNumeric => {
+            let numbers = array.as_binary::<i32>().clone();
+            Box::new(move |row, out| in_quotes(out, |out| Parts::read(numbers.value(row)).print(out)))
         }
         Type::Date => each::<Date32Type>(array, |days, out| in_quotes(out, |out| text::write_date(days.into(), out))),
         Type::Timestamp | Type::TimestampTz => each::<TimestampMicrosecondType>(array, write_timestamp),
@@ -90,7 +95,7 @@ pub fn write_value(value: &Value, ty: Type, out: &mut Vec<u8>) {
         (Value::Bool(value), _) => write_plain(value, out),
         (Value::Int(value), Type::Int2 | Type::Int4 | Type::Int8) => write_plain(value, out),
         (Value::Int(micros), Type::Timestamp | Type::TimestampTz) => write_timestamp(*micros, out),
-        (Value::Numeric(units), Type::Numeric { scale, .. }) if ty != QUOTIENT => write_decimal(*units, scale, out),
+        (Value::Numeric(units), Type::Numeric { scale, .. }) => write_decimal(*units, scale, out),
         (Value::Float(bits), Type::Float4) => write_float(f64::from_bits(*bits) as f32, out),
         (Value::Float(bits), _) => write_float(f64::from_bits(*bits), out),
         // Remove line breaks, which would end a line of NDJSON. In valid JSON they can only be whitespace between

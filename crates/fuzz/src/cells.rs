@@ -1,12 +1,13 @@
 //! Compares our values with the text that PostgreSQL prints.
 //!
-//! Values that SQL holds equal are the same here, such as `1.50` and `1.5`, or `1 day` and `24:00:00`. Only floats and
-//! quotients may differ, and only in their last digits.
+//! Values that SQL holds equal are the same here, such as `1 day` and `24:00:00`, since a query may show either of
+//! two that it groups. A `numeric` of a fixed scale has one spelling, which must be PostgreSQL's. Only floats may differ, and
+//! only in their last digits.
 
 use std::collections::BTreeMap;
 
 use freshet_plan::{Type, Value};
-use freshet_scalar::{QUOTIENT, print, text};
+use freshet_scalar::{print, text};
 
 pub(crate) type Row = Vec<Option<String>>;
 
@@ -26,7 +27,7 @@ pub(crate) fn short_name(ty: Type) -> String {
 
 pub(crate) fn canonical(cell: &str, ty: Type) -> String {
     match ty {
-        Type::Numeric { .. } if cell.contains('.') => cell.trim_end_matches('0').trim_end_matches('.').to_owned(),
+        Type::VarNumeric if cell.contains('.') => cell.trim_end_matches('0').trim_end_matches('.').to_owned(),
         Type::Array(element) if let Ok(items) = text::array_items(cell) => {
             format!(
                 "{:?}",
@@ -44,7 +45,6 @@ pub(crate) fn is_close(a: &str, b: &str, ty: Type) -> bool {
     let tolerance = match ty {
         Type::Float4 => 1e-6,
         Type::Float8 => 1e-12,
-        Type::Numeric { .. } if ty >= QUOTIENT => 1e-12,
         _ => return a == b,
     };
     let is_near = |(a, b): (f64, f64)| (a - b).abs() <= tolerance * a.abs().min(b.abs()).max(1.0);

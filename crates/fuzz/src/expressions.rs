@@ -1,7 +1,7 @@
 //! The differential fuzzer of scalar functions: one call a seed, on values at the edges of their types.
 //!
 //! Both systems must give the same type and value, or fail with the same SQLSTATE. The values keep within the limits
-//! that are documented to differ, such as 38 digits, and the years 1 to 99,999.
+//! that are documented to differ, such as 38 digits in a fixed scale, and the years 1 to 99,999.
 
 use std::ops::Range;
 
@@ -121,7 +121,9 @@ fn compare(call: &Call, session: &mut Session, tally: &mut Tally) -> Option<Stri
         }
         (Ok((value, ty)), Ok((their_value, their_type))) => {
             let [a, b] = [&value, &their_value].map(|value| match value {
-                Some(value) if ty != Type::Interval => cells::canonical(value, ty),
+                Some(value) if ty != Type::Interval && !cells::short_name(ty).ends_with("numeric") => {
+                    cells::canonical(value, ty)
+                }
                 _ => format!("{value:?}"),
             });
             if !cells::is_close(&a, &b, ty) || cells::short_name(ty) != their_type {
@@ -140,7 +142,8 @@ fn compare(call: &Call, session: &mut Session, tally: &mut Tally) -> Option<Stri
 
 fn is_beyond_our_limits(ours: &Refusal, value: &str, ty: &str) -> bool {
     let ty = match ty {
-        "numeric" => freshet_scalar::QUOTIENT,
+        "numeric" if ours.message == "numeric field overflow" => Type::Numeric { precision: 38, scale: 18 },
+        "numeric" => Type::VarNumeric,
         "date" | "timestamp" | "timestamptz" => Type::TimestampTz,
         "interval" => Type::Interval,
         _ => return false,

@@ -260,6 +260,7 @@ impl Builder {
 }
 
 /// Whether its cost is bounded by the size of the row. Functions of text can take any time, or make any amount of it.
+/// So can arithmetic on a plain `numeric`.
 fn is_light(expr: &Expr) -> bool {
     fn visit(expr: &Expr, nodes: &mut usize) -> bool {
         *nodes += 1;
@@ -268,7 +269,8 @@ fn is_light(expr: &Expr) -> bool {
         };
         let is_sized = |expr: &Expr| freshet_rows::data_type(expr.ty).is_primitive() || expr.ty == Type::Bool;
         let is_bounded = !matches!(function, Function::Named(_)) || is_sized(expr) && args.iter().all(is_sized);
-        is_bounded && *nodes <= LIGHT_NODES_MAX && args.iter().all(|arg| visit(arg, nodes))
+        let is_long = expr.ty == Type::VarNumeric && !matches!(function, Function::Case | Function::Coalesce);
+        is_bounded && !is_long && *nodes <= LIGHT_NODES_MAX && args.iter().all(|arg| visit(arg, nodes))
     }
     visit(expr, &mut 0)
 }

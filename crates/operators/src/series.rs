@@ -3,7 +3,7 @@
 use arrow::array::ArrayRef;
 use freshet_plan::{Expr, Function, Type, Value};
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, array_of, value_at};
-use freshet_scalar::{Code, Error};
+use freshet_scalar::{BigDecimal, Code, Error};
 
 use crate::{Emit, Evaluator, OverBudget, Transform, Watermarks};
 
@@ -22,12 +22,14 @@ impl Series {
     }
 
     /// Empty if any argument is NULL. The values are made as they are taken, since all of them can take 160 MB.
-    fn values(&self, [start, stop, step]: [Value; 3]) -> Result<impl Iterator<Item = Value>, Error> {
-        let invalid = |message: String| Code::InvalidParameter.error(message);
+    fn values(&self, [start, stop, step]: [Value; 3]) -> Result<Box<dyn Iterator<Item = Value> + '_>, Error> {
+        if self.ty == Type::VarNumeric {
+            return decimals([start, stop, step].map(|bound| BigDecimal::of_value(&bound, self.ty)));
+        }
         let mut series = None;
         if let (Some(first), Some(stop), Some(stride)) = (number(&start), number(&stop), number(&step)) {
             if stride == 0 {
-                return Err(invalid("step size cannot equal zero".into()));
+                return Err(zero_step());
             }
             let has_months = matches!(step, Value::Interval { months, .. } if months != 0);
             let next = move |value: &i128| {
@@ -38,15 +40,13 @@ impl Series {
             if stop.saturating_sub(first) / stride >= SERIES_ROWS_MAX as i128
                 || has_months && values.clone().nth(SERIES_ROWS_MAX).is_some()
             {
-                return Err(invalid(format!("a series can have at most {SERIES_ROWS_MAX} values")));
+                return Err(too_long());
             }
             series = Some(values);
         }
         let numeric = matches!(self.ty, Type::Numeric { .. });
-        Ok(series
-            .into_iter()
-            .flatten()
-            .map(move |value| if numeric { Value::Numeric(value) } else { Value::Int(value as i64) }))
+        let value = move |value| if numeric { Value::Numeric(value) } else { Value::Int(value as i64) };
+        Ok(Box::new(series.into_iter().flatten().map(value)))
     }
 
     /// Months differ in length, so this takes the calendar.
@@ -55,6 +55,27 @@ impl Series {
         let args = vec![Expr::literal(Value::Int(time as i64), self.ty), Expr::literal(step.clone(), Type::Interval)];
         number(&freshet_scalar::constant(&Expr::call(Function::Add, args, self.ty)).ok()?)
     }
+}
+
+fn zero_step() -> Error {
+    Code::InvalidParameter.error("step size cannot equal zero")
+}
+
+fn too_long() -> Error {
+    Code::InvalidParameter.error(format!("a series can have at most {SERIES_ROWS_MAX} values"))
+}
+
+/// A series of plain `numeric`s. The first has the places of the start, and the others also those of the step.
+fn decimals(bounds: [Option<BigDecimal>; 3]) -> Result<Box<dyn Iterator<Item = Value>>, Error> {
+    let [Some(start), Some(stop), Some(step)] = bounds else { return Ok(Box::new(std::iter::empty())) };
+    let distance = stop.minus(&start);
+    let steps = distance.divide_whole(&step).map_err(|_| zero_step())?.nearest_integer();
+    let len = if distance.signum() == -step.signum() { 0 } else { steps.saturating_add(1) };
+    if len > SERIES_ROWS_MAX as i128 {
+        return Err(too_long());
+    }
+    let series = std::iter::successors(Some(start), move |value| Some(value.plus(&step))).take(len as usize);
+    Ok(Box::new(series.map(|value| value.to_value(Type::VarNumeric).expect("it lies between the bounds"))))
 }
 
 fn number(value: &Value) -> Option<i128> {
@@ -84,8 +105,8 @@ impl Transform for Series {
             let row_bytes = input.variable_bytes(row);
             let series = self.values(bounds.each_ref().map(|bound| value_at(bound, row)));
             for value in series.inspect_err(|error| out.error(None, error, input.counts[row])).into_iter().flatten() {
+                bytes += row_bytes + if let Value::Bytes(own) = &value { own.len() } else { 0 };
                 pairs.push((row as u32, value));
-                bytes += row_bytes;
                 if pairs.len() == BATCH_ROWS_MAX || bytes >= BATCH_BYTES_MAX {
                     bytes = 0;
                     out.emit(0, joined(&mut pairs))?;

@@ -17,7 +17,7 @@ pub enum Type {
     Float4,
     /// `Float64`
     Float8,
-    /// `Decimal128(38, scale)`. The precision is enforced by casts and on ingest; computed values have 38.
+    /// `Decimal128(38, scale)`: a `numeric` whose values all have one scale. The precision is enforced by casts and on ingest; computed values have 38.
     Numeric { precision: u8, scale: u8 },
     /// `Utf8`, ordered by its bytes.
     Text,
@@ -47,6 +47,9 @@ pub enum Type {
     NamedOid,
     /// `Binary`: the number of an object of the system catalog, in four bytes.
     Oid,
+    /// `Binary`, in an encoding whose bytes sort as the values do: a `numeric` of which each value has its own scale and
+    /// as many digits as it needs.
+    VarNumeric,
 }
 
 /// Declares [`Element`], with a variant for each type that an array can hold.
@@ -81,7 +84,7 @@ macro_rules! elements {
 
 elements! {
     Bool Int2 Int4 Int8 Float4 Float8 Numeric { precision, scale } Text Bytea Uuid Date Time Timestamp TimestampTz Interval
-    Json Jsonb Oid
+    Json Jsonb Oid VarNumeric
 }
 
 /// A pattern for the types that are held as Arrow's `Binary`, and as [`Value::Bytes`] of any length.
@@ -95,18 +98,24 @@ macro_rules! held_as_bytes {
             | $crate::Type::Vector(_)
             | $crate::Type::NamedOid
             | $crate::Type::Oid
+            | $crate::Type::VarNumeric
     };
 }
 
 impl Type {
     /// Whether values that compare as equal always have the same representation. Counterexamples are `0` and `-0`, `1
-    /// day` and `24 hours`, and JSON's `1` and `1.0`.
+    /// day` and `24 hours`, and `1` and `1.0` in JSON or in a plain `numeric`.
     pub fn has_one_form(self) -> bool {
         match self {
-            Self::Float4 | Self::Float8 | Self::Interval | Self::Jsonb => false,
+            Self::Float4 | Self::Float8 | Self::Interval | Self::Jsonb | Self::VarNumeric => false,
             Self::Array(element) => element.ty().has_one_form(),
             _ => true,
         }
+    }
+
+    /// Whether it is a `numeric`, with or without a scale of its own.
+    pub fn is_numeric(self) -> bool {
+        matches!(self, Self::Numeric { .. } | Self::VarNumeric)
     }
 
     pub fn is_float(self) -> bool {

@@ -9,7 +9,7 @@ use std::iter::{Enumerate, Map};
 use arrow::array::ArrayRef;
 use freshet_plan::{Element, Type, Value};
 
-use crate::{Codec, Field, array_of, jsonb};
+use crate::{Codec, Field, array_of, jsonb, numeric};
 
 /// The encoding of an item that is NULL.
 pub const NULL_ITEM: &[u8] = &[0xff];
@@ -81,11 +81,12 @@ pub fn of_values(element: Element, values: impl IntoIterator<Item = Value>) -> V
     of_column(element, &column)
 }
 
-/// The canonical form of a `jsonb` value or an array, in which values that are equal in SQL have equal bytes. It is only
-/// for comparing. Values of other types are returned unchanged.
+/// The canonical form of a `jsonb` value, a plain `numeric` or an array, in which values that are equal in SQL have equal
+/// bytes. It is only for comparing. Values of other types are returned unchanged.
 pub fn canonical_bytes(ty: Type, bytes: &[u8]) -> Cow<'_, [u8]> {
     match ty {
         Type::Jsonb => jsonb::Jsonb(jsonb::sortable(bytes)).canonical(),
+        Type::VarNumeric => numeric::canonical(bytes).into(),
         Type::Array(element) => List { bytes, element }.canonical(),
         _ => bytes.into(),
     }

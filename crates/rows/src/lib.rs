@@ -4,7 +4,7 @@
 //! - [`Batch`] is the columnar form, and [`Codec`] converts its columns to encoded rows and back.
 //! - [`Changes`] is a sequence of encoded rows with their counts. Results are sent in this form.
 //! - [`lookup`] filters and sorts encoded rows without decoding them.
-//! - [`mod@array`] and [`jsonb`] encode nested values.
+//! - [`mod@array`] and [`jsonb`] encode nested values, and [`numeric`] numbers of any length.
 //! - [`vnode_of`] assigns an encoded key to a vnode.
 //! - [`encode_slice`] and [`decode_slice`] implement the format in which input batches are stored.
 
@@ -17,6 +17,7 @@ mod field;
 mod hash;
 pub mod jsonb;
 pub mod lookup;
+pub mod numeric;
 mod slice;
 mod values;
 pub mod varint;

@@ -4,6 +4,7 @@
 //! conversion into an explicit cast. A [`Program`] evaluates an expression over Arrow columns. A row's result, whether
 //! a value or an error, depends only on that row. So retracting the row produces the same result again, and cancels it.
 
+mod big_decimal;
 mod builtins;
 pub mod calendar;
 mod decimal;
@@ -17,8 +18,9 @@ pub mod text;
 mod typing;
 
 pub use self::stages::{Stages, can_overflow};
+pub use big_decimal::{BigDecimal, too_many_digits};
 pub use builtins::{Zone, as_name, fitted, fitted_text, function_names, unpadded, with_places};
-pub use decimal::{Decimal, QUOTIENT};
+pub use decimal::Decimal;
 pub use error::{Code, Error, Result};
 pub use eval::caught::as_caught;
 pub use eval::{Program, RowFailure, can_fail, check_constants, constant, fold, is_tame, whole_digits};
@@ -27,5 +29,5 @@ pub use site::Site;
 pub use text::{parse, parse_in, print, print_in, type_name};
 pub use typing::{
     assign, binary, case, cast, cast_to_numeric, coerce, common_type, comparable, in_list, in_time_zone, is_in_utc,
-    nested, number, resolve, unary, unify,
+    nested, number, resolve, unary, unify, unify_to_compare,
 };

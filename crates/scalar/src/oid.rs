@@ -2,8 +2,6 @@
 
 use freshet_plan::{Element, Type};
 
-use crate::QUOTIENT;
-
 /// The types `char(n)` and `varchar`, and their arrays.
 pub const BPCHAR: u32 = 1042;
 pub const BPCHAR_ARRAY: u32 = 1014;
@@ -44,7 +42,7 @@ pub const KNOWN_TYPES: &[KnownType] = &[
     known("timestamp", 1114, 1115, 8, Type::Timestamp),
     known("timestamptz", 1184, 1185, 8, Type::TimestampTz),
     known("interval", 1186, 1187, 16, Type::Interval),
-    known("numeric", 1700, 1231, -1, QUOTIENT),
+    known("numeric", 1700, 1231, -1, Type::VarNumeric),
     known("uuid", 2950, 2951, 16, Type::Uuid),
     known("jsonb", 3802, 3807, -1, Type::Jsonb),
     known("bpchar", BPCHAR, BPCHAR_ARRAY, -1, Type::Text),
@@ -65,7 +63,7 @@ pub const KNOWN_TYPES: &[KnownType] = &[
 pub fn known_type(ty: Type) -> &'static KnownType {
     let ty = match ty {
         Type::Array(element) => return known_type(element.ty()),
-        Type::Numeric { .. } => QUOTIENT,
+        Type::Numeric { .. } => Type::VarNumeric,
         _ => ty,
     };
     KNOWN_TYPES.iter().find(|known| known.ty == ty).expect("every type is known")
@@ -91,7 +89,7 @@ pub fn named_oid(oid: u32, name: &str) -> Vec<u8> {
 pub fn modifier_of(ty: Type) -> i32 {
     match ty {
         Type::Array(element) => modifier_of(element.ty()),
-        Type::Numeric { precision, scale } if ty != QUOTIENT => (i32::from(precision) << 16 | i32::from(scale)) + 4,
+        Type::Numeric { precision, scale } => (i32::from(precision) << 16 | i32::from(scale)) + 4,
         _ => -1,
     }
 }

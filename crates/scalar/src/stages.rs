@@ -8,7 +8,7 @@ use crate::decimal::numeric;
 
 const FIRST: usize = 0;
 const SECOND: usize = 1;
-/// Ten trillion numbers of so many digits have a sum that fits, and their average does if 19 are before the point.
+/// Ten trillion numbers of so many digits have a sum that fits.
 const SUMMED_DIGITS_MAX: u8 = 25;
 
 /// Whether a result can be out of range for a number of rows that a cluster could ever see.
@@ -18,8 +18,9 @@ pub fn can_overflow(call: &AggregateCall) -> bool {
         (Sum | Avg, Some(Type::Int2 | Type::Int4 | Type::Int8)) => false,
         (Sum | Avg, Some(Type::Numeric { scale, .. })) => {
             let whole = call.arg.as_ref().and_then(crate::whole_digits).unwrap_or(u8::MAX - scale);
-            whole + scale > SUMMED_DIGITS_MAX || whole > 19 && call.function == Avg
+            whole + scale > SUMMED_DIGITS_MAX
         }
+        (Sum | Avg, Some(Type::VarNumeric)) => call.arg.as_ref().and_then(crate::whole_digits).is_none(),
         (Final { .. }, _) => true,
         (function, _) => {
             matches!(function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | CovarPop | StringAgg { .. })
@@ -104,7 +105,7 @@ impl Stages {
         let wide = match call.arg.as_ref().map(|arg| arg.ty) {
             Some(Type::Int2 | Type::Int4 | Type::Int8) => Some(numeric(0)),
             Some(Type::Numeric { scale, .. }) => Some(numeric(scale)),
-            other => other.filter(|ty| *ty == Type::Float8),
+            other => other.filter(|ty| matches!(ty, Type::Float8 | Type::VarNumeric)),
         };
         let mut both = |function: AggregateFunction, [first, second]: [Type; 2]| {
             let arg = Some(partial(self, function.clone(), first)?);

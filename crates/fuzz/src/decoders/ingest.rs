@@ -32,7 +32,7 @@ const SAMPLES: &[(Type, &[&str])] = &[
     (Type::Float4, &["0.1", "NaN"]),
     (Type::Float8, &["-2.5e300", "3", "Infinity"]),
     (Type::Numeric { precision: 12, scale: 2 }, &["12.50", "-0.01"]),
-    (freshet_scalar::QUOTIENT, &["1e19", "0.000000000000000001"]),
+    (Type::VarNumeric, &["1e19", "0.000000000000000001"]),
     (Type::Text, &["", "a \"quoted\", é\nline", "a text that is too long for a view to hold inline"]),
     (Type::Bytea, &["\\x00ff", ""]),
     (Type::Uuid, &["a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"]),

@@ -34,7 +34,7 @@ pub fn encode(value: &Value, ty: Type) -> Option<Vec<u8>> {
         (Value::Int(value), _) => (value - origin(ty)).to_be_bytes()[8 - oid_and_size(ty).1 as usize..].to_vec(),
         (Value::Float(bits), Type::Float4) => (f64::from_bits(*bits) as f32).to_be_bytes().to_vec(),
         (Value::Float(bits), _) => bits.to_be_bytes().to_vec(),
-        (Value::Numeric(_), _) => encode_numeric(&print(value, ty)),
+        (Value::Numeric(_), _) | (_, Type::VarNumeric) => encode_numeric(&print(value, ty)),
         (Value::Text(text), _) => text.clone().into_bytes(),
         (_, Type::Jsonb) => [&[JSONB_VERSION], print(value, ty).as_bytes()].concat(),
         (Value::Bytes(bytes), Type::Array(element)) => encode_array(List { bytes, element }, 1),
@@ -117,13 +117,16 @@ fn encode_numeric(text: &str) -> Vec<u8> {
 /// Decodes a binary numeric to text. `None` if it is malformed, NaN, or far too large.
 fn decode_numeric(bytes: &[u8]) -> Option<String> {
     let words: Vec<u16> = bytes.as_chunks().0.iter().map(|word| u16::from_be_bytes(*word)).collect();
-    let &[count, weight, sign @ (0 | NUMERIC_NEGATIVE), places @ ..=1000, ref digits @ ..] = &words[..] else {
+    let &[count, weight, sign @ (0 | NUMERIC_NEGATIVE), places, ref digits @ ..] = &words[..] else {
         return None;
     };
     let (weight, places) = (i32::from(weight as i16), usize::from(places));
     let digit =
         |place: i32| usize::try_from(weight - place).ok().and_then(|at| digits.get(at)).map_or(0, |digit| *digit);
-    let is_sound = usize::from(count) == digits.len() && weight < 100 && digits.iter().all(|digit| *digit < 10_000);
+    // Zeros need not be sent, but only so many may be left out as an exponent can stand for.
+    let spelled_max = 4 * digits.len() + 1000;
+    let is_short = places <= spelled_max && 4 * weight <= spelled_max as i32;
+    let is_sound = usize::from(count) == digits.len() && is_short && digits.iter().all(|digit| *digit < 10_000);
     is_sound.then(|| {
         let spell =
             |places: std::ops::Range<i32>| places.rev().map(|place| format!("{:04}", digit(place))).collect::<String>();
@@ -145,7 +148,7 @@ pub fn parameter(bytes: Option<&[u8]>, ty: Option<Type>, binary: bool, zone: &Zo
         (Some(_), None) if binary => return Err(malformed()),
         (Some(bytes), None) => Parameter::Unknown(Some(text(bytes)?)),
         (Some(bytes), Some(Type::Text)) => Parameter::Typed(Value::Text(text(bytes)?), Type::Text),
-        (Some(bytes), Some(Type::Numeric { .. })) => {
+        (Some(bytes), Some(Type::Numeric { .. } | Type::VarNumeric)) => {
             let digits = if binary { decode_numeric(bytes).ok_or_else(malformed)? } else { text(bytes)? };
             let number = freshet_scalar::cast_to_numeric(Expr::literal(Value::Text(digits), Type::Text))?;
             Parameter::Typed(freshet_scalar::constant(&number)?, number.ty)
@@ -170,7 +173,7 @@ pub fn decode(bytes: &[u8], ty: Type) -> Option<Value> {
         Type::Bytea | Type::Uuid => Value::Bytes(bytes.to_vec()),
         Type::Text | Type::Json => parse(str::from_utf8(bytes).ok().filter(|text| !text.contains('\0'))?, ty).ok()?,
         Type::Jsonb => parse(str::from_utf8(bytes.strip_prefix(&[JSONB_VERSION])?).ok()?, ty).ok()?,
-        Type::Numeric { .. } => parse(&decode_numeric(bytes)?, ty).ok()?,
+        Type::Numeric { .. } | Type::VarNumeric => parse(&decode_numeric(bytes)?, ty).ok()?,
         Type::Array(element) => decode_array(bytes, element)?,
         Type::Vector(_) => return None,
         Type::NamedOid | Type::Oid => parse(&(signed(bytes) as u32).to_string(), ty).ok()?,

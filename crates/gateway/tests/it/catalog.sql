@@ -94,6 +94,8 @@ WITH RECURSIVE readers (oid, depth) AS (
 WITH RECURSIVE fibonacci (a, b) AS (VALUES (1, 1) UNION ALL SELECT b, a + b FROM fibonacci WHERE b < 100)
 SELECT array_agg(a ORDER BY a) FROM fibonacci;
 WITH RECURSIVE cycle (n) AS (VALUES (0), (0) UNION SELECT (n + 2) % 5 FROM cycle) SELECT array_agg(n ORDER BY n) FROM cycle;
+WITH RECURSIVE shrinking (v) AS (SELECT 1000.00 UNION SELECT round(v / 8, 2) FROM shrinking WHERE v > 1)
+SELECT array_agg(v ORDER BY v) FROM shrinking;
 WITH RECURSIVE wider (n) AS (SELECT 1 UNION ALL SELECT n + 1::bigint FROM wider WHERE n < 3) TABLE wider;
 
 -- The time zone, on a day that has 23 hours in Oslo.

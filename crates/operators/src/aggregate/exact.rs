@@ -2,6 +2,7 @@
 //! retraction takes back just what was added. Every integer and every finite float is one.
 
 use freshet_rows::varint;
+use freshet_scalar::BigDecimal;
 use num_bigint::{BigInt, Sign};
 
 /// A smaller integer is written *plain*: as one even varint.
@@ -12,6 +13,9 @@ const PLAIN_END: u128 = 1 << 61;
 pub enum Exact {
     Small(i128, i32),
     Big(Box<BigInt>, i32),
+    /// For plain `numeric`s, one sum for each scale, in the order of the scales. None is zero, and not all have the scale
+    /// 0, for which the other variants stand. It can be multiplied only by one of those.
+    ByScale(Vec<(u16, Exact)>),
 }
 
 impl Exact {
@@ -45,10 +49,51 @@ impl Exact {
         }
     }
 
+    /// The digits of a decimal, as an integer.
+    #[inline]
+    pub fn units(decimal: &BigDecimal) -> Self {
+        decimal.small_units().map_or_else(|| Self::big(decimal.units(), 0), Self::integer)
+    }
+
+    /// Of a sum of integers: the decimal that has them as its units.
+    #[inline]
+    pub fn to_decimal(&self, scale: u16) -> BigDecimal {
+        self.to_i128().map_or_else(|| BigDecimal::new(self.to_big(), scale), |units| BigDecimal::small(units, scale))
+    }
+
+    /// Each scale whose sum is not zero, with that sum. The greatest scale is the last.
+    pub fn by_scale(&self) -> impl DoubleEndedIterator<Item = (u16, &Self)> {
+        let (sums, only) = if let Self::ByScale(sums) = self { (&sums[..], None) } else { (&[][..], Some((0, self))) };
+        sums.iter().map(|(scale, sum)| (*scale, sum)).chain(only.filter(|(_, sum)| !sum.is_zero()))
+    }
+
+    /// Adds to the sum of one scale.
+    pub fn add_at(&mut self, scale: u16, addend: &Self) {
+        let Self::ByScale(sums) = self else {
+            if scale == 0 || addend.is_zero() {
+                return self.add(addend);
+            }
+            let sums = [(0, std::mem::replace(self, Self::ZERO)), (scale, addend.clone())];
+            return *self = Self::ByScale(sums.into_iter().filter(|(_, sum)| !sum.is_zero()).collect());
+        };
+        let at = sums.binary_search_by_key(&scale, |(scale, _)| *scale).unwrap_or_else(|at| {
+            sums.insert(at, (scale, Self::ZERO));
+            at
+        });
+        sums[at].1.add(addend);
+        if sums[at].1.is_zero() {
+            sums.remove(at);
+        }
+        if matches!(sums[..], [] | [(0, _)]) {
+            *self = sums.pop().map_or(Self::ZERO, |(_, sum)| sum);
+        }
+    }
+
     fn parts(&self) -> (BigInt, i32) {
         match self {
             Self::Small(mantissa, exponent) => (BigInt::from(*mantissa), *exponent),
             Self::Big(mantissa, exponent) => ((**mantissa).clone(), *exponent),
+            Self::ByScale(_) => unreachable!("it is several numbers"),
         }
     }
 
@@ -77,6 +122,9 @@ impl Exact {
 
     #[cold]
     fn add_big(&mut self, other: &Self) {
+        if matches!(self, Self::ByScale(_)) || matches!(other, Self::ByScale(_)) {
+            return other.by_scale().for_each(|(scale, sum)| self.add_at(scale, sum));
+        }
         let ((a, a_exponent), (b, b_exponent)) = (self.parts(), other.parts());
         let exponent = a_exponent.min(b_exponent);
         *self = Self::big((a << (a_exponent - exponent)) + (b << (b_exponent - exponent)), exponent);
@@ -88,6 +136,10 @@ impl Exact {
             && let Some(product) = a.checked_mul(*b)
         {
             return Self::Small(product, a_exponent + b_exponent);
+        }
+        if let Self::ByScale(sums) = self {
+            let products = sums.iter().map(|(scale, sum)| (*scale, sum.times(other)));
+            return if other.is_zero() { Self::ZERO } else { Self::ByScale(products.collect()) };
         }
         let ((a, a_exponent), (b, b_exponent)) = (self.parts(), other.parts());
         Self::big(a * b, a_exponent + b_exponent)
@@ -109,6 +161,7 @@ impl Exact {
     pub fn over(&self, divisor: f64) -> f64 {
         let (mantissa, exponent) = match self {
             Self::Small(mantissa, exponent) => (*mantissa, *exponent),
+            Self::ByScale(_) => unreachable!("it is no sum of floats"),
             Self::Big(mantissa, exponent) => {
                 // The bits that are cut off are not all zero, and the last one that is kept stands for them.
                 let excess = mantissa.bits() - 120;
@@ -121,7 +174,7 @@ impl Exact {
         thirds.into_iter().fold(mantissa as f64 / divisor, |value, part| value * 2f64.powi(part.clamp(-1022, 1023)))
     }
 
-    /// An odd varint gives the length of a mantissa after an exponent.
+    /// An odd varint gives the length of a mantissa after an exponent. Without a length, it begins a list of sums by scale.
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
         let mut write_long = |mantissa: &[u8], exponent: i32| {
@@ -136,6 +189,13 @@ impl Exact {
             }
             Self::Small(mantissa, exponent) => write_long(&mantissa.to_le_bytes(), exponent),
             Self::Big(ref mantissa, exponent) => write_long(&mantissa.to_signed_bytes_le(), exponent),
+            Self::ByScale(ref sums) => {
+                write_long(&[], sums.len() as i32);
+                for (scale, sum) in sums {
+                    varint::put(out, (*scale).into());
+                    sum.write(out);
+                }
+            }
         }
     }
 
@@ -164,11 +224,18 @@ impl Exact {
             return Self::integer(head >> 1);
         }
         let exponent = varint::take_signed(bytes).expect("an exponent") as i32;
+        if head == 1 {
+            return Self::read_by_scale(bytes, exponent);
+        }
         let mantissa = bytes.split_off(..(head >> 1) as usize).expect("a mantissa");
         match mantissa.try_into() {
             Ok(small) => Self::Small(i128::from_le_bytes(small), exponent),
             Err(_) => Self::Big(Box::new(BigInt::from_signed_bytes_le(mantissa)), exponent),
         }
+    }
+
+    fn read_by_scale(bytes: &mut &[u8], len: i32) -> Self {
+        Self::ByScale((0..len).map(|_| (varint::take(bytes).expect("a scale") as u16, Self::read(bytes))).collect())
     }
 }
 

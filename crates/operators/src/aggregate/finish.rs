@@ -7,13 +7,9 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::Decimal128Type;
 use freshet_plan::{AggregateFunction, TotalsCall, Type, Value};
 use freshet_rows::{array_of, data_type};
-use freshet_scalar::{Code, Decimal, Error, Interval, Result};
-use num_bigint::{BigInt, Sign};
+use freshet_scalar::{BigDecimal, Code, Error, Interval, Result};
 
 use super::exact::Exact;
-
-/// A packed sum has at most 19 digits, so it can be given this many more and still be a `numeric`.
-const SPARE_DIGITS: u8 = 19;
 
 /// One tally's sum in each row.
 pub struct Tallied<'a> {
@@ -86,7 +82,7 @@ pub fn can_fail(call: &TotalsCall, has_exceptions: bool) -> bool {
     use AggregateFunction::*;
     match (&call.function, call.ty) {
         (Count, _) | (Sum | Avg, Type::Int8 | Type::Float4 | Type::Float8) => has_exceptions,
-        (Sum | Avg, Type::Numeric { scale, .. }) => has_exceptions || scale > scale_of_argument(call) + SPARE_DIGITS,
+        (Sum | Avg, Type::Numeric { .. } | Type::VarNumeric) => has_exceptions,
         (Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | CovarPop, _) => true,
         _ => has_exceptions,
     }
@@ -99,7 +95,6 @@ pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
         return Ok(result(&TotalsCall { function: (**function).clone(), ..*call }, sums).unwrap_or(Value::Null));
     }
     let len = sums[0].to_i128().ok_or_else(|| out_of_range(Type::Int8))?;
-    let scale = scale_of_argument(call);
     let divisor = if call.function == Avg { len } else { 1 };
     match (&call.function, call.ty, &sums[1..]) {
         (Count, ..) => bigint(&sums[0]).map(Value::Int),
@@ -107,17 +102,7 @@ pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
         (BoolAnd, _, [trues]) => Ok(Value::Bool(trues.to_i128() == Some(len))),
         (BoolOr, _, [trues]) => Ok(Value::Bool(!trues.is_zero())),
         (Sum, Type::Int8, [total]) => bigint(total).map(Value::Int),
-        (Sum | Avg, Type::Numeric { scale: to, .. }, [total]) => {
-            if let Some(units) = total.to_i128().filter(|_| divisor == 1 && to == scale) {
-                return Decimal { units, scale }.fit(38, to).map(Value::Numeric);
-            }
-            let quick =
-                total.to_i128().map(|units| Decimal { units, scale }.divide(Decimal::integer(divisor), to.max(scale)));
-            match quick.filter(|_| to >= scale) {
-                Some(quotient) => quotient?.fit(38, to).map(Value::Numeric),
-                None => rounded(2 * total.to_big() * ten_to(to) / (divisor * ten_to(scale)), call.ty),
-            }
-        }
+        (_, Type::Numeric { .. } | Type::VarNumeric, sums) => of_decimals(call, len, sums),
         (Sum | Avg, Type::Interval, [months, days, micros]) => {
             let total = Interval::new(bigint(months)?, bigint(days)?, bigint(micros)?)?;
             let Interval { months, days, micros } = if divisor == 1 { total } else { total.divide(len as f64)? };
@@ -138,36 +123,47 @@ pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
         (CovarPop, ..) => Ok(float(f64::NAN)),
         (VarSamp | StddevSamp, ..) if len == 1 => Ok(Value::Null),
         (_, _, [_, _, unusual @ ..]) if !unusual.iter().all(Exact::is_zero) => Ok(float(f64::NAN)),
-        (_, _, [total, squares, ..]) => spread(call, len, total, squares, scale),
+        (_, _, [total, squares, ..]) => spread(call, len, total, squares),
         _ => unreachable!("{call:?} does not have these sums"),
     }
 }
 
-/// A variance or a standard deviation.
-fn spread(call: &TotalsCall, len: i128, total: &Exact, squares: &Exact, scale: u8) -> Result<Value> {
+/// A sum, an average, a variance or a standard deviation of integers or `numeric`s.
+fn of_decimals(call: &TotalsCall, len: i128, sums: &[Exact]) -> Result<Value> {
+    use AggregateFunction::*;
+    // The sum of the values to the first or second power.
+    let total = |sum: &Exact, power: u16| match sums {
+        [.., scales] if call.arg == Some(Type::VarNumeric) => {
+            let zero = BigDecimal::small(0, power * scales.by_scale().next_back().map_or(0, |(scale, _)| scale));
+            sum.by_scale().fold(zero, |total, (scale, units)| total.plus(&units.to_decimal(power * scale)))
+        }
+        _ => sum.to_decimal(power * u16::from(scale_of_argument(call))),
+    };
+    let (sum, count) = (total(&sums[0], 1), BigDecimal::integer(len));
+    let result = match call.function {
+        Sum => sum.checked()?,
+        Avg => sum.divide(&count)?,
+        VarSamp | StddevSamp if len == 1 => return Ok(Value::Null),
+        _ => match total(&sums[1], 2).times(&count).minus(&sum.times(&sum)) {
+            dividend if dividend.signum() <= 0 => BigDecimal::integer(0),
+            dividend => {
+                let others = BigDecimal::integer(len - i128::from(matches!(call.function, VarSamp | StddevSamp)));
+                let variance = dividend.divide(&count.times(&others))?;
+                if matches!(call.function, StddevPop | StddevSamp) { variance.sqrt(variance.scale()) } else { variance }
+            }
+        },
+    };
+    result.to_value(call.ty)
+}
+
+/// A variance or a standard deviation of floats.
+fn spread(call: &TotalsCall, len: i128, total: &Exact, squares: &Exact) -> Result<Value> {
     use AggregateFunction::*;
     let mut dividend = squares.times(&Exact::integer(len));
     dividend.add(&total.times(total).times(&Exact::integer(-1)));
     let divisor = len * (len - i128::from(matches!(call.function, VarSamp | StddevSamp)));
-    let is_root = matches!(call.function, StddevPop | StddevSamp);
-    let Type::Numeric { scale: to, .. } = call.ty else {
-        let variance = dividend.over(divisor as f64);
-        return finite(if is_root { variance.sqrt() } else { variance }, call.ty);
-    };
-    let (dividend, divisor) = (dividend.to_big().max(BigInt::ZERO), divisor * ten_to(scale).pow(2));
-    let doubled: BigInt = 2 * ten_to(to);
-    rounded(if is_root { (dividend * doubled.pow(2) / divisor).sqrt() } else { dividend * doubled / divisor }, call.ty)
-}
-
-fn ten_to(exponent: u8) -> BigInt {
-    BigInt::from(10).pow(exponent.into())
-}
-
-/// Rounds half away from zero, given twice the units with their fraction cut off.
-fn rounded(doubled: BigInt, ty: Type) -> Result<Value> {
-    let half = if doubled.sign() == Sign::Minus { -1 } else { 1 };
-    let units = i128::try_from((doubled + half) / 2).map_err(|_| out_of_range(ty))?;
-    Decimal::integer(units).fit(38, 0).map(Value::Numeric)
+    let variance = dividend.over(divisor as f64);
+    finite(if matches!(call.function, StddevPop | StddevSamp) { variance.sqrt() } else { variance }, call.ty)
 }
 
 fn bigint(sum: &Exact) -> Result<i64> {
@@ -186,7 +182,6 @@ fn float(value: f64) -> Value {
 fn out_of_range(ty: Type) -> Error {
     Code::OutOfRange.error(match ty {
         Type::Int8 => "bigint out of range",
-        Type::Numeric { .. } => "numeric field overflow",
         _ => "value out of range: overflow",
     })
 }

@@ -65,6 +65,10 @@ impl Accumulation {
             Sum if is_float => Self::Sums(&[Values, Total, NaNs, Infinities, NegativeInfinities, NegativeZeros]),
             Avg if is_float => Self::Sums(&[Values, Total, NaNs, Infinities, NegativeInfinities]),
             Sum | Avg if ty == Type::Interval => Self::Sums(&[Values, Months, Days, Micros]),
+            Sum | Avg if ty == Type::VarNumeric => Self::Sums(&[Values, Units, Scales]),
+            VarPop | VarSamp | StddevPop | StddevSamp if ty == Type::VarNumeric => {
+                Self::Sums(&[Values, Units, SquaredUnits, Scales])
+            }
             Sum | Avg | BoolAnd | BoolOr => Self::Sums(&[Values, Total]),
             VarPop | VarSamp | StddevPop | StddevSamp if is_float => {
                 Self::Sums(&[Values, Total, Squares, NaNs, Infinities, NegativeInfinities])

@@ -4,7 +4,7 @@
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use freshet_plan::{Expr, Type};
-use freshet_rows::{Codec, Field, Rows};
+use freshet_rows::{Codec, Field, Rows, numeric};
 use freshet_scalar::{Program, RowFailure, can_fail};
 
 use super::pruning::Bound;
@@ -204,7 +204,12 @@ impl Ranking {
             return Some(integers.map(|integer| integer ^ flip).collect());
         }
         let (column, _) = self.evaluate(&self.keys[0], results);
-        let mut ranks = ordinals(&column)?;
+        let mut ranks = match field.ty {
+            Type::VarNumeric => {
+                column.as_binary::<i32>().iter().map(|number| numeric::rank(number.unwrap_or_default())).collect()
+            }
+            _ => ordinals(&column)?,
+        };
         if matches!(field.ty, Type::Float4 | Type::Float8) {
             // The two zeros sort as one.
             ranks.iter_mut().filter(|rank| **rank == -1).for_each(|rank| *rank = 0);

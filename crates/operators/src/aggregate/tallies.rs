@@ -8,6 +8,8 @@ use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, IntervalMonthDayNanoType};
 use freshet_plan::{Element, Value};
 use freshet_rows::array::List;
+use freshet_rows::numeric::Parts;
+use freshet_scalar::BigDecimal;
 
 use super::exact::Exact;
 use super::grouping::Grouped;
@@ -35,6 +37,11 @@ pub enum Tally {
     Products,
     /// One for each other pair.
     UnusualPairs,
+    /// Of plain `numeric`s, and apart for each scale: their digits as integers, the squares of those, and one for each. A
+    /// result has the greatest scale that some value still has.
+    Units,
+    SquaredUnits,
+    Scales,
 }
 
 impl Tally {
@@ -66,11 +73,31 @@ impl Tally {
         }
     }
 
+    fn is_by_scale(self) -> bool {
+        matches!(self, Tally::Units | Tally::SquaredUnits | Tally::Scales)
+    }
+
+    /// The scale of a plain `numeric`, and what it adds there.
+    #[inline]
+    fn addend_of_decimal(self, bytes: &[u8]) -> (u16, Exact) {
+        if self == Tally::Scales {
+            return (Parts::read(bytes).scale, Exact::integer(1));
+        }
+        let decimal = BigDecimal::read(bytes);
+        let units = Exact::units(&decimal);
+        (decimal.scale(), if self == Tally::Units { units } else { units.times(&units) })
+    }
+
     /// What one value adds. It must not be NULL.
     pub fn addend(self, value: &Value) -> Exact {
         let float = if let Value::Float(bits) = value { f64::from_bits(*bits) } else { 0.0 };
         match (self, value) {
             (Tally::Values, _) => Exact::integer(1),
+            (_, Value::Bytes(bytes)) if self.is_by_scale() => {
+                let (mut sums, (scale, addend)) = (Exact::ZERO, self.addend_of_decimal(bytes));
+                sums.add_at(scale, &addend);
+                sums
+            }
             (_, Value::Bytes(pair)) => self.addend_of_pair(pair),
             (Tally::NaNs, _) => Exact::integer(float.is_nan()),
             (Tally::Infinities, _) => Exact::integer(float == f64::INFINITY),
@@ -104,6 +131,8 @@ pub enum Addends {
     /// Each times two to this exponent.
     Narrow(Vec<i64>, i32),
     Wide(Vec<Exact>),
+    /// Each to the sum of its scale.
+    ByScale(Vec<(u16, Exact)>),
 }
 
 impl Addends {
@@ -135,6 +164,13 @@ impl Addends {
                 let floats: Vec<f64> =
                     array.as_primitive::<Float32Type>().values().iter().map(|float| f64::from(*float)).collect();
                 Self::of_floats(&floats, tally, weights)
+            }
+            DataType::Binary if tally.is_by_scale() => {
+                let addends = array.as_binary::<i32>().iter().zip(weights).map(|(bytes, weight)| {
+                    let (scale, addend) = tally.addend_of_decimal(bytes.unwrap_or_default());
+                    (scale, if *weight == 1 { addend } else { addend.times(&Exact::integer(*weight)) })
+                });
+                Self::ByScale(addends.collect())
             }
             DataType::Binary => {
                 let pairs = array.as_binary::<i32>().iter();
@@ -267,6 +303,11 @@ impl Addends {
             Self::Wide(addends) => {
                 let mut sums = vec![Exact::ZERO; grouped.len];
                 grouped.pairs().for_each(|(row, group)| sums[group].add(&addends[row]));
+                Sums::Wide(sums)
+            }
+            Self::ByScale(addends) => {
+                let mut sums = vec![Exact::ZERO; grouped.len];
+                grouped.pairs().for_each(|(row, group)| sums[group].add_at(addends[row].0, &addends[row].1));
                 Sums::Wide(sums)
             }
         }

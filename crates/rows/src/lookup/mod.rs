@@ -7,13 +7,15 @@
 mod collector;
 mod index;
 
+use std::borrow::Cow;
+
 use freshet_plan::Type;
 use serde::{Deserialize, Serialize};
 
 pub use collector::{Collected, Collector};
 pub use index::{IndexLayout, IndexRange};
 
-use crate::{Changes, Field};
+use crate::{Changes, Codec, Field, numeric};
 
 /// How NULL is encoded in a row. It sorts above every value.
 pub const NULL: &[u8] = &[0xff];
@@ -56,7 +58,7 @@ pub struct SortColumn {
 
 /// Whether values of this type can be compared by the bytes that they have in a row.
 pub fn is_comparable(ty: Type) -> bool {
-    ty.has_one_form() || matches!(ty, Type::Float4 | Type::Float8)
+    ty.has_one_form() || matches!(ty, Type::Float4 | Type::Float8 | Type::VarNumeric)
 }
 
 /// The least byte string that is greater than every string with this prefix. If the prefix is all `0xff` there is none,
@@ -108,16 +110,20 @@ impl RowLayout {
 
     /// One column's bytes as [`Field::key`] would encode them.
     #[inline]
-    pub fn key<'a>(&self, row: &'a [u8], column: usize) -> &'a [u8] {
+    pub fn key<'a>(&self, row: &'a [u8], column: usize) -> Cow<'a, [u8]> {
         let bytes = self.field(row, column);
-        if matches!(self.0[column].ty, Type::Float4 | Type::Float8) && bytes == NEGATIVE_ZERO { ZERO } else { bytes }
+        match self.0[column].ty {
+            Type::Float4 | Type::Float8 if bytes == NEGATIVE_ZERO => ZERO.into(),
+            Type::VarNumeric if bytes != NULL => numeric_key(bytes),
+            _ => bytes.into(),
+        }
     }
 
     /// Appends some columns as [`Field::key`] would encode them.
     #[inline]
     pub fn write_key(&self, row: &[u8], columns: &[usize], out: &mut Vec<u8>) {
         for column in columns {
-            out.extend_from_slice(self.key(row, *column));
+            out.extend_from_slice(&self.key(row, *column));
         }
     }
 
@@ -125,7 +131,7 @@ impl RowLayout {
     #[inline]
     pub fn write_sort_key(&self, row: &[u8], order: &[SortColumn], out: &mut Vec<u8>) {
         for sort in order {
-            sort.write(self.key(row, sort.column), out);
+            sort.write(&self.key(row, sort.column), out);
         }
     }
 
@@ -133,6 +139,18 @@ impl RowLayout {
     pub fn sort_fields(&self, order: &[SortColumn]) -> impl Iterator<Item = Field> {
         order.iter().map(|sort| Field::sort(self.0[sort.column].ty, sort.descending, sort.nulls_first))
     }
+}
+
+/// The key of a plain `numeric`, from the bytes that it has in a row.
+fn numeric_key(mut field: &[u8]) -> Cow<'_, [u8]> {
+    // A field has one byte before its value and two after it. Within it only zeros are escaped, and they are rare.
+    let (value, end) = field[1..].split_at(field.len() - 3);
+    if value.contains(&0) {
+        let value = Field::row(Type::VarNumeric).take_value(&mut field);
+        return Codec::keys(&[Type::VarNumeric]).encode_values(&[value]).into();
+    }
+    let len = numeric::canonical(value).len();
+    if len == value.len() { field.into() } else { [&field[..1 + len], end].concat().into() }
 }
 
 impl SortColumn {
@@ -158,7 +176,7 @@ impl Lookup {
     #[inline]
     pub fn matches(&self, layout: &RowLayout, row: &[u8]) -> bool {
         self.conditions.iter().all(|Condition { column, test }| {
-            let key = layout.key(row, *column);
+            let key = &*layout.key(row, *column);
             match test {
                 Test::OneOf(values) => values.binary_search_by(|value| value[..].cmp(key)).is_ok(),
                 Test::Between { from, below } => &from[..] <= key && key < &below[..],
@@ -202,20 +220,25 @@ mod tests {
     use freshet_plan::Value;
 
     use super::*;
-    use crate::Codec;
 
     #[test]
     fn a_sort_key_taken_from_a_row_is_the_one_that_its_values_give() {
-        let types = [Type::Text, Type::Float8, Type::Int8];
+        let types = [Type::Text, Type::Float8, Type::Int8, Type::VarNumeric];
+        let number = |digits: &str, scale| {
+            let mut bytes = Vec::new();
+            numeric::put(&mut bytes, false, digits.as_bytes(), scale);
+            Value::Bytes(bytes)
+        };
         let (layout, float) = (RowLayout::new(&types), |value: f64| Value::Float(value.to_bits()));
         for values in [
-            [Value::Text("ab".into()), float(-0.0), Value::Int(-70_000)],
-            [Value::Null, float(2.5), Value::Null],
-            [Value::Text(String::new()), Value::Null, Value::Int(i64::MAX)],
+            [Value::Text("ab".into()), float(-0.0), Value::Int(-70_000), number("150", 2)],
+            [Value::Null, float(2.5), Value::Null, Value::Null],
+            [Value::Null, Value::Null, Value::Null, number("15", 1)],
+            [Value::Text(String::new()), Value::Null, Value::Int(i64::MAX), number("10", 130)],
         ] {
             for (descending, nulls_first) in [(false, false), (false, true), (true, false), (true, true)] {
                 let (order, mut key) =
-                    ([0, 1, 2].map(|column| SortColumn { column, descending, nulls_first }), Vec::new());
+                    ([0, 1, 2, 3].map(|column| SortColumn { column, descending, nulls_first }), Vec::new());
                 layout.write_sort_key(&Codec::rows(&types).encode_values(&values), &order, &mut key);
                 assert_eq!(key, Codec::new(layout.sort_fields(&order)).encode_values(&values));
             }

@@ -1,11 +1,9 @@
 //! Arithmetic on numbers. Overflow is always an error: no integer wraps around, and no finite float silently becomes
 //! infinite or zero.
 
-use freshet_plan::Expr;
-
-use super::{Builtin, greatest_scale};
-use crate::decimal::{QUOTIENT_SCALE, scale_of};
-use crate::eval::kernel::{Float4, Float8, Int2, Int4, Int8, Numeric};
+use super::{Builtin, fixed};
+use crate::decimal::scale_of;
+use crate::eval::kernel::{Float4, Float8, Int2, Int4, Int8, Numeric, VarNumeric};
 use crate::{Code, Decimal, Error, Result};
 
 pub(crate) trait Integer: Sized {
@@ -104,25 +102,20 @@ floats! {
     FLOAT8: Float8;
 }
 
+/// The overloads for fixed scales come first, so that they are chosen where they can be.
 pub(super) const NUMERIC: &[Builtin] = builtins! {
     partial "+"(a: Numeric, b: Numeric) -> Numeric = a.plus(b)?;
     partial "-"(a: Numeric, b: Numeric) -> Numeric = a.plus(b.negated())?;
-    partial "*"(a: Numeric, b: Numeric) -> Numeric[|args| product_scale(scale_of(args[0].ty), scale_of(args[1].ty))] =
-        a.multiply(b, product_scale(a.scale, b.scale))?;
-    partial "/"(a: Numeric, b: Numeric) -> Numeric[quotient_scale] = a.divide(b, QUOTIENT_SCALE.max(a.scale).max(b.scale))?;
-    partial "%"(a: Numeric, b: Numeric) -> Numeric = a.divide_whole(b)?.1;
-    partial "div"(a: Numeric, b: Numeric) -> Numeric[|_| 0] = a.divide_whole(b)?.0;
+    partial "*"(a: Numeric, b: Numeric) -> Numeric[|args| fixed(scale_of(args[0].ty) + scale_of(args[1].ty), args)] = a.times(b)?;
     total "-"(a: Numeric) -> Numeric = a.negated();
     total "abs"(a: Numeric) -> Numeric = Decimal { units: a.units.abs(), ..a };
+
+    partial "+"(a: VarNumeric, b: VarNumeric) -> VarNumeric = a.plus(&b).checked()?;
+    partial "-"(a: VarNumeric, b: VarNumeric) -> VarNumeric = a.minus(&b).checked()?;
+    partial "*"(a: VarNumeric, b: VarNumeric) -> VarNumeric = a.multiply(&b)?;
+    partial "/"(a: VarNumeric, b: VarNumeric) -> VarNumeric = a.divide(&b)?;
+    partial "%"(a: VarNumeric, b: VarNumeric) -> Numeric = a.remainder(&b)?;
+    partial "div"(a: VarNumeric, b: VarNumeric) -> Numeric[|args| fixed(0, args)] = a.divide_whole(&b)?.checked()?;
+    total "-"(a: VarNumeric) -> VarNumeric = a.negated();
+    total "abs"(a: VarNumeric) -> VarNumeric = a.abs();
 };
-
-/// The scale of a product. It is exact up to [`QUOTIENT_SCALE`] places. More places would leave too few of the 38
-/// digits before the point.
-#[inline]
-fn product_scale(a: u8, b: u8) -> u8 {
-    (a + b).min(QUOTIENT_SCALE).max(a).max(b)
-}
-
-pub(super) fn quotient_scale(args: &[Expr]) -> u8 {
-    greatest_scale(args).max(QUOTIENT_SCALE)
-}

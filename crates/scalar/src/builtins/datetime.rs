@@ -5,8 +5,8 @@ use freshet_rows::array::{self, List};
 
 use super::{Builtin, Field};
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND};
-use crate::eval::kernel::{AnyArray, Date, Float8, Int4, Interval, Numeric, Parsed, Time, Timestamp};
-use crate::{Code, Interval as Span, Result};
+use crate::eval::kernel::{AnyArray, Date, Float8, Int4, Interval, Parsed, Time, Timestamp, VarNumeric};
+use crate::{BigDecimal, Code, Interval as Span, Result};
 
 pub(super) const OPERATORS: &[Builtin] = builtins! {
     partial "+"(at: Timestamp, span: Interval) -> Timestamp = span.after(at)?;
@@ -38,10 +38,10 @@ pub(super) const OPERATORS: &[Builtin] = builtins! {
 };
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
-    partial "extract"(field: Parsed<Field>, at: Timestamp) -> Numeric[|_| 6] = field.of_timestamp(at)?;
-    partial "extract"(field: Parsed<Field>, day: Date) -> Numeric[|_| 0] = field.of_date(day)?;
-    partial "extract"(field: Parsed<Field>, time: Time) -> Numeric[|_| 6] = field.of_time(time)?;
-    partial "extract"(field: Parsed<Field>, span: Interval) -> Numeric[|_| 6] = field.of_interval(span)?;
+    partial "extract"(field: Parsed<Field>, at: Timestamp) -> VarNumeric = BigDecimal::from(field.of_timestamp(at)?);
+    partial "extract"(field: Parsed<Field>, day: Date) -> VarNumeric = BigDecimal::from(field.of_date(day)?);
+    partial "extract"(field: Parsed<Field>, time: Time) -> VarNumeric = BigDecimal::from(field.of_time(time)?);
+    partial "extract"(field: Parsed<Field>, span: Interval) -> VarNumeric = BigDecimal::from(field.of_interval(span)?);
     partial "date_trunc"(field: Parsed<Field>, at: Timestamp) -> Timestamp = field.truncate(at)?;
     partial "date_trunc"(field: Parsed<Field>, span: Interval) -> Interval = field.truncate_interval(span)?;
     partial "date_bin"(stride: Interval, at: Timestamp, origin: Timestamp) -> Timestamp = bin(stride, at, origin)?;

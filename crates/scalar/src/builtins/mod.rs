@@ -7,8 +7,8 @@
 /// Declares a table of functions. Each line is `total|partial "name"(arg: Type, ..) -> Type = body;`.
 ///
 /// A `total` function never fails, and a `partial` one may fail with `?`. A `Numeric` result type can be followed by
-/// `[function]`, which computes the result's scale from the arguments. Without that, it has the greatest of their
-/// scales.
+/// `[function]`, which computes the result's scale from the arguments, or gives `None` if each value has its own. Without
+/// that, it has the greatest of their scales.
 macro_rules! builtins {
     ($($kind:ident $name:literal($($arg:ident: $param:ty),*) -> $result:ty $([$scale:expr])? = $body:expr;)*) => {
         &[$($crate::builtins::Builtin {
@@ -62,7 +62,7 @@ pub use self::datetime::with_places;
 pub(crate) use self::field::Field;
 pub(crate) use self::json::wrong_kind;
 pub use self::zone::Zone;
-use crate::decimal::{numeric, scale_of};
+use crate::decimal::{numeric, scale_of, with_scale};
 use crate::eval::kernel::{Check, Kernel};
 
 const TABLES: &[&[Builtin]] = &[
@@ -99,7 +99,7 @@ pub(crate) struct Builtin {
     pub checks: &'static [Option<Check>],
     /// The result's type, or `None` if `typing` derives it from the arguments.
     result: Option<Type>,
-    scale: fn(&[Expr]) -> u8,
+    scale: fn(&[Expr]) -> Option<u8>,
     pub can_fail: bool,
     pub kernel: Kernel,
 }
@@ -108,22 +108,30 @@ impl Builtin {
     pub fn result_type(&self, args: &[Expr]) -> Type {
         let any = |ty| args.iter().any(|arg| arg.ty == ty);
         match self.result.expect("an overload has its own result type") {
-            Type::Numeric { .. } => numeric((self.scale)(args)),
+            Type::Numeric { .. } => (self.scale)(args).map_or(Type::VarNumeric, numeric),
             Type::Timestamp if any(Type::TimestampTz) => Type::TimestampTz,
             ty => ty,
         }
     }
 }
 
-fn greatest_scale(args: &[Expr]) -> u8 {
-    args.iter().map(|arg| scale_of(arg.ty)).max().unwrap_or(0)
+fn greatest_scale(args: &[Expr]) -> Option<u8> {
+    fixed(args.iter().map(|arg| scale_of(arg.ty)).max().unwrap_or(0), args)
 }
 
-/// Whether a parameter accepts an argument without a cast. A `numeric` parameter accepts any precision and scale, and a
-/// `timestamp` parameter also accepts `timestamptz`.
+/// This scale, if a result can have it as a fixed one.
+fn fixed(scale: u8, args: &[Expr]) -> Option<u8> {
+    (with_scale(scale, args.iter().map(|arg| arg.ty)) != Type::VarNumeric).then_some(scale)
+}
+
+/// Whether a parameter accepts an argument without a cast. A `Numeric` parameter accepts any precision and scale, a
+/// `VarNumeric` one accepts every `numeric`, and a `timestamp` parameter also accepts `timestamptz`.
 pub(crate) fn takes(param: Type, arg: Type) -> bool {
     param == arg
-        || matches!((param, arg), (Type::Numeric { .. }, Type::Numeric { .. }) | (Type::Timestamp, Type::TimestampTz))
+        || matches!(
+            (param, arg),
+            (Type::Numeric { .. } | Type::VarNumeric, Type::Numeric { .. }) | (Type::Timestamp, Type::TimestampTz)
+        )
 }
 
 /// The name under which a function is in the tables. It is empty for forms that are not builtins, such as `CASE`.

@@ -4,13 +4,13 @@ use std::str::FromStr;
 
 use super::Builtin;
 use crate::error::quoted;
-use crate::eval::kernel::{Float4, Float8, Int4, Int8, Numeric, Parsed, Text};
-use crate::{Code, Decimal, Error, Result};
+use crate::eval::kernel::{Float4, Float8, Int4, Int8, Parsed, Text, VarNumeric};
+use crate::{BigDecimal, Code, Error, Result};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
-    partial "to_char"(x: Int4, template: Parsed<Template>) -> Text = template.print(Decimal::integer(x))?;
-    partial "to_char"(x: Int8, template: Parsed<Template>) -> Text = template.print(Decimal::integer(x))?;
-    partial "to_char"(x: Numeric, template: Parsed<Template>) -> Text = template.print(x)?;
+    partial "to_char"(x: Int4, template: Parsed<Template>) -> Text = template.print(BigDecimal::integer(x))?;
+    partial "to_char"(x: Int8, template: Parsed<Template>) -> Text = template.print(BigDecimal::integer(x))?;
+    partial "to_char"(x: VarNumeric, template: Parsed<Template>) -> Text = template.print(x)?;
     partial "to_char"(x: Float4, template: Parsed<Template>) -> Text = template.print_float(x.into(), f32::DIGITS)?;
     partial "to_char"(x: Float8, template: Parsed<Template>) -> Text = template.print_float(x, f64::DIGITS)?;
 };
@@ -58,8 +58,8 @@ impl Template {
         self.fraction.as_ref().map_or(0, String::len)
     }
 
-    fn print(&self, value: Decimal) -> Result<String> {
-        Ok(self.lay_out(&value.rescale(self.places() as u8)?.to_string()))
+    fn print(&self, value: BigDecimal) -> Result<String> {
+        Ok(self.lay_out(&value.round(self.places() as i32).to_string()))
     }
 
     /// Leaves out the places beyond the float's reliable `digits`.

@@ -11,17 +11,17 @@ use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use super::{Builtin, Field};
 use crate::calendar::{self, DAY, SECOND};
 use crate::error::quoted;
-use crate::eval::kernel::{Any, Interval, Numeric, Parsed, Timestamp, Word};
+use crate::eval::kernel::{Any, Interval, Parsed, Timestamp, VarNumeric, Word};
 use crate::eval::output::InZone;
-use crate::{Code, Error, Result, parse_in, print_in};
+use crate::{BigDecimal, Code, Error, Result, parse_in, print_in};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "utc_to_local"(zone: Parsed<Zone>, at: Timestamp) -> Timestamp = zone.to_local(at)?;
     partial "local_to_utc"(zone: Parsed<Zone>, local: Timestamp) -> Timestamp = zone.to_utc(local)?;
     partial "date_trunc"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.truncate(field, at)?;
     partial "add in zone"(at: Timestamp, span: Interval, zone: Parsed<Zone>) -> Timestamp = zone.add(at, span)?;
-    partial "extract in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Numeric[|_| 6] =
-        field.of_timestamp(if field == Field::Epoch { at } else { zone.to_local(at)? })?;
+    partial "extract in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> VarNumeric =
+        BigDecimal::from(field.of_timestamp(if field == Field::Epoch { at } else { zone.to_local(at)? })?);
     partial "cast in zone"(value: Any, zone: Parsed<Zone>) -> Any = InZone(value, zone);
 };
 

@@ -8,16 +8,16 @@ use freshet_rows::value_at;
 use super::Operand;
 use super::kernel::{
     AnyArray, Bool, Bytea, Call, Date, Float4, Float8, Int2, Int4, Int8, Interval, Json, Jsonb, Memo, Numeric, Param,
-    Text, Time, Timestamp,
+    Text, Time, Timestamp, VarNumeric,
 };
 use super::magnitude;
 use crate::builtins::{Integer, narrow_float, wrong_kind};
 use crate::calendar::{self, DAY};
 use crate::decimal::{DIGITS_MAX, scale_of};
 use crate::oid::{named_oid, split_named_oid};
-use crate::text::decimal;
 use crate::text::json::print_jsonb;
-use crate::{Code, Decimal, Result, parse, print};
+use crate::text::{decimal, float4, float8};
+use crate::{BigDecimal, Code, Decimal, Result, parse, print};
 
 pub(super) fn can_fail(from: Type, to: Type) -> bool {
     match (from, to) {
@@ -26,6 +26,7 @@ pub(super) fn can_fail(from: Type, to: Type) -> bool {
         (Type::Oid | Type::NamedOid, _) => false,
         (Type::Int8, Type::Oid) => true,
         (Type::Text | Type::Json | Type::Jsonb, _) | (Type::Float8, Type::Float4) => true,
+        (Type::VarNumeric, _) | (Type::Float4 | Type::Float8, Type::VarNumeric) => true,
         (Type::Numeric { .. } | Type::Float4 | Type::Float8, Type::Int2 | Type::Int4 | Type::Int8) => true,
         (_, Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric { .. }) => {
             scale_of(from) > scale_of(to)
@@ -53,6 +54,7 @@ pub(super) fn cast(call: &Call) -> Operand {
         (Type::Text, to) => each!(|text: Text| parse(text, to)?),
         (Type::Json, to) => each!(|json: Json| bytes_of(parse(json.0, to)?)),
         (Type::Jsonb, Type::Json) => each!(|json: Jsonb| print_jsonb(json).into_bytes()),
+        (Type::Jsonb, Type::VarNumeric) => each!(|json: Jsonb| bytes_of(from_jsonb(json, call.ty)?)),
         (Type::Jsonb, to) => each!(|json: Jsonb| from_jsonb(json, to)?),
         (Type::Vector(_), _) => same(),
         (Type::NamedOid | Type::Oid, Type::Int4) => each!(|bytes: Bytea| split_named_oid(bytes).0 as i32),
@@ -64,11 +66,12 @@ pub(super) fn cast(call: &Call) -> Operand {
         (Type::Int8, _) => from_integer(call, Int8::reader(arg, call.memo)),
         (Type::Float4, _) => from_float(call, Float4::reader(arg, call.memo), f32::DIGITS),
         (Type::Float8, _) => from_float(call, Float8::reader(arg, call.memo), f64::DIGITS),
-        (Type::Numeric { .. }, Type::Int2) => each!(|value: Numeric| i16::narrow(value.rescale(0)?.units)?),
-        (Type::Numeric { .. }, Type::Int4) => each!(|value: Numeric| i32::narrow(value.rescale(0)?.units)?),
-        (Type::Numeric { .. }, Type::Int8) => each!(|value: Numeric| i64::narrow(value.rescale(0)?.units)?),
-        (Type::Numeric { .. }, Type::Float4) => each!(|value: Numeric| value.to_f64() as f32),
-        (Type::Numeric { .. }, Type::Float8) => each!(|value: Numeric| value.to_f64()),
+        (from, Type::Int2) if from.is_numeric() => each!(|value: VarNumeric| i16::narrow(value.nearest_integer())?),
+        (from, Type::Int4) if from.is_numeric() => each!(|value: VarNumeric| i32::narrow(value.nearest_integer())?),
+        (from, Type::Int8) if from.is_numeric() => each!(|value: VarNumeric| i64::narrow(value.nearest_integer())?),
+        (from, Type::Float4) if from.is_numeric() => each!(|value: VarNumeric| float4(&value.to_string())?),
+        (from, Type::Float8) if from.is_numeric() => each!(|value: VarNumeric| to_float8(&value)?),
+        (Type::VarNumeric, _) | (Type::Numeric { .. }, Type::VarNumeric) => each!(|value: VarNumeric| value),
         (Type::Numeric { scale: a, .. }, Type::Numeric { scale: b, .. }) if a == b && !can_fail(arg.ty, call.ty) => {
             same()
         }
@@ -83,6 +86,13 @@ pub(super) fn cast(call: &Call) -> Operand {
     }
 }
 
+/// A number that is beyond all floats is an error, as its text would be.
+#[inline]
+fn to_float8(value: &BigDecimal) -> Result<f64> {
+    let float = value.to_f64();
+    if float.is_normal() || value.signum() == 0 { Ok(float) } else { float8(&value.to_string()) }
+}
+
 fn bytes_of(value: Value) -> Vec<u8> {
     let Value::Bytes(bytes) = value else { unreachable!("{value:?} is not held as bytes") };
     bytes
@@ -93,9 +103,7 @@ fn from_jsonb(json: jsonb::Jsonb, to: Type) -> Result<Value> {
     match (json.kind(), to) {
         (kind @ (Kind::False | Kind::True), Type::Bool) => Ok(Value::Bool(kind == Kind::True)),
         (kind, Type::Bool) => Err(wrong_kind("a boolean", kind)),
-        (Kind::Number, Type::Int2 | Type::Int4 | Type::Int8) => {
-            parse(&decimal(&print_jsonb(json), Some(0))?.to_string(), to)
-        }
+        (Kind::Number, Type::Int2 | Type::Int4 | Type::Int8) => parse(&decimal(&print_jsonb(json), 0)?.to_string(), to),
         (Kind::Number, _) => parse(&print_jsonb(json), to),
         (kind, _) => Err(wrong_kind("a number", kind)),
     }
@@ -124,6 +132,7 @@ fn from_integer<T: Into<i64>>(call: &Call, read: impl Fn(usize) -> Result<T>) ->
         }),
         Type::Float4 => call.rows(|row| Ok(read(row)? as f32)),
         Type::Float8 => call.rows(|row| Ok(read(row)? as f64)),
+        Type::VarNumeric => call.rows(|row| read(row).map(BigDecimal::integer)),
         _ => call.rows(|row| read(row).map(Decimal::integer)),
     }
 }
@@ -137,6 +146,6 @@ fn from_float<T: Into<f64>>(call: &Call, read: impl Fn(usize) -> Result<T>, digi
         Type::Int8 => call.rows(|row| i64::narrow(whole(row)?)),
         Type::Float4 => call.rows(|row| narrow_float(read(row)?)),
         Type::Float8 => call.rows(read),
-        ty => call.rows(|row| Decimal::from_float(read(row)?, digits, scale_of(ty))),
+        _ => call.rows(|row| BigDecimal::from_float(read(row)?, digits)),
     }
 }

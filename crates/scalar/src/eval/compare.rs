@@ -1,8 +1,8 @@
 //! Comparisons and tests, none of which can fail.
 //!
 //! Arrow's kernels order most types as PostgreSQL does. The others are normalized first: floats, whose two zeros are
-//! equal and whose NaN is greater than everything else; intervals, which compare by their total length; and `jsonb` and
-//! arrays, which compare by their canonical bytes.
+//! equal and whose NaN is greater than everything else; intervals, which compare by their total length; and `jsonb`, a
+//! plain `numeric` and arrays, which compare by their canonical bytes.
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Datum, PrimitiveArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
@@ -56,7 +56,7 @@ fn in_arrow_order(operand: &Operand) -> Operand {
             map::<Float64Type, Float64Type>(&operand.array, |x| if x.is_nan() { f64::NAN } else { x + 0.0 })
         }
         Type::Interval => map::<IntervalMonthDayNanoType, Decimal128Type>(&operand.array, |x| Interval::from(x).span()),
-        ty @ (Type::Jsonb | Type::Array(_)) if !ty.has_one_form() => {
+        ty @ (Type::Jsonb | Type::VarNumeric | Type::Array(_)) if !ty.has_one_form() => {
             let values = operand.array.as_binary::<i32>().iter().map(|bytes| Some(canonical_bytes(ty, bytes?)));
             std::sync::Arc::new(BinaryArray::from_iter(values))
         }

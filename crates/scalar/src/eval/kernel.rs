@@ -23,7 +23,7 @@ use super::output::Output;
 use super::{Operand, RowFailure};
 use crate::decimal::{numeric, scale_of};
 use crate::text::JsonText;
-use crate::{Decimal, Error, Result};
+use crate::{BigDecimal, Decimal, Error, Result};
 
 pub(crate) type Kernel = fn(&Call) -> Operand;
 
@@ -143,6 +143,14 @@ params! {
     Numeric: Some(numeric(0)) => Decimal, |arg| {
         let (units, scale) = (natives::<Decimal128Type>(arg), scale_of(arg.ty));
         move |row| Decimal { units: units(row), scale }
+    };
+    VarNumeric: Some(Type::VarNumeric) => BigDecimal, |arg| {
+        let fixed = (arg.ty != Type::VarNumeric).then(|| (natives::<Decimal128Type>(arg), scale_of(arg.ty)));
+        let varying = (arg.ty == Type::VarNumeric).then(|| bytes(arg, BigDecimal::read));
+        move |row| match (&fixed, &varying) {
+            (Some((units, scale)), _) => BigDecimal::small(units(row), (*scale).into()),
+            (_, read) => read.as_ref().expect("it is one or the other")(row),
+        }
     };
     Interval: Some(Type::Interval) => crate::Interval, |arg| {
         let intervals = natives::<IntervalMonthDayNanoType>(arg);

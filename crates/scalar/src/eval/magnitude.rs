@@ -2,19 +2,27 @@
 //! as `price * quantity` often can't have that many, and so can't overflow.
 
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
+use freshet_rows::numeric::Parts;
 
 use crate::decimal::scale_of;
 
+/// Twice as many can still be counted in a byte.
+const KNOWN_DIGITS_MAX: u8 = 120;
+
 /// The most digits that the expression's value can have before the point. `None` unless it is an integer or a
-/// `numeric`.
+/// `numeric`, and for a plain `numeric` that may have very many.
 pub fn whole_digits(expr: &Expr) -> Option<u8> {
+    if expr.ty == Type::VarNumeric {
+        return needed(expr).filter(|needed| *needed <= KNOWN_DIGITS_MAX);
+    }
     let of_type = of_type(expr.ty)?;
     Some(needed(expr).map_or(of_type, |needed| needed.min(of_type)))
 }
 
 /// Whether the expression is a `numeric` whose operands are too small for it ever to overflow.
 pub(super) fn always_fits(expr: &Expr) -> bool {
-    matches!(expr.ty, Type::Numeric { .. }) && needed(expr).is_some_and(|needed| Some(needed) <= of_type(expr.ty))
+    expr.ty.is_numeric()
+        && needed(expr).is_some_and(|needed| expr.ty == Type::VarNumeric || Some(needed) <= of_type(expr.ty))
 }
 
 pub(super) fn of_type(ty: Type) -> Option<u8> {
@@ -36,17 +44,19 @@ fn needed(expr: &Expr) -> Option<u8> {
         ExprKind::Column(_) => return None,
         ExprKind::Literal(Value::Int(value)) => return Some(digits(value.unsigned_abs().into())),
         ExprKind::Literal(Value::Numeric(units)) => return Some(digits(units.unsigned_abs())),
+        ExprKind::Literal(Value::Bytes(bytes)) => return Parts::read(bytes).exponent.max(0).try_into().ok(),
         ExprKind::Literal(_) => return Some(0),
         ExprKind::Call(function, args) => (function, &args[..]),
     };
     let greatest =
         |exprs: &mut dyn Iterator<Item = &Expr>| exprs.map(whole_digits).try_fold(0, |most, it| Some(it?.max(most)));
     match (function, args) {
-        (Function::Cast, [arg]) => Some(whole_digits(arg)? + u8::from(scale_of(arg.ty) > scale)),
-        (Function::Add | Function::Subtract, _) => Some(greatest(&mut args.iter())? + 1),
-        (Function::Multiply, [a, b]) => {
-            Some(whole_digits(a)? + whole_digits(b)? + u8::from(scale_of(a.ty) + scale_of(b.ty) > scale))
+        (Function::Cast, [arg]) if expr.ty == Type::VarNumeric => whole_digits(arg),
+        (Function::Cast, [arg]) => {
+            Some(whole_digits(arg)? + u8::from(scale_of(arg.ty) > scale || arg.ty == Type::VarNumeric))
         }
+        (Function::Add | Function::Subtract, _) => Some(greatest(&mut args.iter())? + 1),
+        (Function::Multiply, [a, b]) => Some(whole_digits(a)? + whole_digits(b)?),
         (Function::Negate | Function::Coalesce, _) => greatest(&mut args.iter()),
         (Function::Case, _) => greatest(&mut args.chunks(2).filter_map(<[Expr]>::last)),
         _ => None,

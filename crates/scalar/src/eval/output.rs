@@ -13,7 +13,7 @@ use freshet_plan::{Type, Value};
 use freshet_rows::{array_of, data_type};
 
 use super::bulk::{TEXT_BYTES_MAX, too_much_text};
-use crate::{Decimal, Interval, Result, Zone};
+use crate::{BigDecimal, Decimal, Interval, Result, Zone};
 
 pub(crate) trait Output: Sized {
     type Builder;
@@ -144,6 +144,38 @@ macro_rules! variable_width {
 }
 
 variable_width!(&str => StringArray, String => StringArray, Cow<'_, str> => StringArray, Vec<u8> => BinaryArray, &[u8] => BinaryArray);
+
+/// The result's type says which of the two builders is filled. The other has only placeholders.
+impl Output for BigDecimal {
+    type Builder = (Vec<i128>, Strings);
+
+    fn builder(len: usize) -> Self::Builder {
+        (Decimal::builder(len), <&[u8]>::builder(len))
+    }
+
+    #[inline]
+    fn add_to(self, (fixed, varying): &mut Self::Builder, ty: Type) -> Result<bool> {
+        if let Type::Numeric { precision, scale } = ty {
+            fixed.push(self.fit(precision, scale)?);
+            return Ok(true);
+        }
+        if varying.bytes.len() > TEXT_BYTES_MAX {
+            return Err(too_much_text());
+        }
+        self.write(&mut varying.bytes);
+        <&[u8]>::skip(varying);
+        Ok(true)
+    }
+
+    fn skip((fixed, varying): &mut Self::Builder) {
+        Decimal::skip(fixed);
+        <&[u8]>::skip(varying);
+    }
+
+    fn finish((fixed, varying): Self::Builder, ty: Type, nulls: Option<NullBuffer>) -> ArrayRef {
+        if ty == Type::VarNumeric { <&[u8]>::finish(varying, ty, nulls) } else { Decimal::finish(fixed, ty, nulls) }
+    }
+}
 
 impl<T: Output> Output for Option<T> {
     type Builder = T::Builder;

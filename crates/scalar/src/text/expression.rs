@@ -37,9 +37,16 @@ pub fn literal(value: &Value, ty: Type) -> String {
     match (value, ty) {
         (Value::Null, _) => "NULL".to_owned(),
         (Value::Bool(value), _) => value.to_string(),
-        (_, Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric { .. }) => {
-            print(value, ty)
-        }
+        (
+            _,
+            Type::Int2
+            | Type::Int4
+            | Type::Int8
+            | Type::Float4
+            | Type::Float8
+            | Type::Numeric { .. }
+            | Type::VarNumeric,
+        ) => print(value, ty),
         _ => format!("'{}'", print(value, ty)),
     }
 }

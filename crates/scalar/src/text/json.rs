@@ -247,7 +247,10 @@ pub(crate) fn to_json(value: &Value, ty: Type, zone: &Zone) -> String {
         (Value::Null, _) => "null".to_owned(),
         (Value::Bool(value), _) => value.to_string(),
         (Value::Float(bits), _) if f64::from_bits(*bits).is_finite() => text(),
-        (_, Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric { .. } | Type::Json | Type::Jsonb) => text(),
+        (
+            _,
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric { .. } | Type::VarNumeric | Type::Json | Type::Jsonb,
+        ) => text(),
         (Value::Bytes(bytes), Type::Array(element) | Type::Vector(element)) => {
             let items = List { bytes, element }.values().map(|item| to_json(&item, element.ty(), zone));
             format!("[{}]", items.collect::<Vec<_>>().join(","))

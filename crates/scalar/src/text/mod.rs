@@ -16,10 +16,11 @@ use freshet_rows::array::List;
 use freshet_rows::jsonb::{Jsonb, Kind};
 pub use interval::{interval, interval_of_fields};
 pub use json::{JsonText, write_jsonb};
-pub use number::{decimal, float4, float8, integer};
+pub(crate) use number::print_var_numeric;
+pub use number::{decimal, float4, float8, integer, var_numeric};
 
 pub use self::expression::{expression, literal, operand, symbol};
-use crate::decimal::{DIGITS_MAX, QUOTIENT, scale_of};
+use crate::decimal::{DIGITS_MAX, scale_of};
 use crate::error::quoted;
 use crate::{Code, Decimal, Error, Interval, Result, Zone, calendar, oid};
 
@@ -41,7 +42,7 @@ pub(crate) fn family_name(ty: Type) -> String {
         Type::Int8 => "bigint",
         Type::Float4 => "real",
         Type::Float8 => "double precision",
-        Type::Numeric { .. } => "numeric",
+        Type::Numeric { .. } | Type::VarNumeric => "numeric",
         Type::Text => "text",
         Type::Bytea => "bytea",
         Type::Uuid => "uuid",
@@ -76,7 +77,7 @@ pub fn from_json(json: JsonText, ty: Type) -> Result<Value> {
 
 /// Parses a number of milliseconds since 1970, and returns it as a timestamp in microseconds.
 pub fn epoch_milliseconds(text: &str) -> Result<i64> {
-    calendar::timestamp(decimal(text, Some(3))?.units.try_into().unwrap_or(i64::MAX))
+    calendar::timestamp(decimal(text, 3)?.units.try_into().unwrap_or(i64::MAX))
 }
 
 /// Like [`parse`], but a `timestamptz` whose text has no zone is taken to be in `zone`.
@@ -88,7 +89,8 @@ pub fn parse_in(text: &str, ty: Type, zone: &Zone) -> Result<Value> {
         Type::Int8 => Value::Int(integer(text, ty)?),
         Type::Float4 => Value::Float(f64::from(float4(text)?).to_bits()),
         Type::Float8 => Value::Float(float8(text)?.to_bits()),
-        Type::Numeric { precision, scale } => Value::Numeric(decimal(text, Some(scale))?.fit(precision, scale)?),
+        Type::Numeric { precision, scale } => Value::Numeric(decimal(text, scale)?.fit(precision, scale)?),
+        Type::VarNumeric => Value::Bytes(var_numeric(text)?),
         Type::Text => Value::Text(text.to_owned()),
         Type::Bytea => Value::Bytes(bytea(text)?),
         Type::Uuid => Value::Bytes(uuid(text)?.to_vec()),
@@ -141,7 +143,7 @@ pub fn print_in(value: &Value, ty: Type, zone: &Zone) -> String {
         (Value::Int(value), _) => value.to_string(),
         (Value::Float(bits), Type::Float4) => number::print_float(f64::from_bits(*bits) as f32, f32::DIGITS),
         (Value::Float(bits), _) => number::print_float(f64::from_bits(*bits), f64::DIGITS),
-        (Value::Numeric(units), QUOTIENT) => Decimal { units: *units, scale: scale_of(ty) }.trimmed().to_string(),
+        (Value::Bytes(bytes), Type::VarNumeric) => print_var_numeric(bytes),
         (Value::Numeric(units), _) => Decimal { units: *units, scale: scale_of(ty) }.to_string(),
         (Value::Text(text), _) => text.clone(),
         (Value::Bytes(bytes), Type::Uuid) => [0..4, 4..6, 6..8, 8..10, 10..16].map(|part| hex(&bytes[part])).join("-"),

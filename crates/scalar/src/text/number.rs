@@ -5,9 +5,11 @@ use std::num::IntErrorKind;
 use std::str::FromStr;
 
 use freshet_plan::Type;
+use freshet_rows::numeric::{self, Parts};
 
 use super::{family_name, invalid};
-use crate::decimal::{DIGITS_MAX, QUOTIENT, overflow, power_of_ten};
+use crate::big_decimal::{SCALE_MAX, WHOLE_DIGITS_MAX, too_many_digits};
+use crate::decimal::{DIGITS_MAX, overflow, power_of_ten};
 use crate::error::quoted;
 use crate::{Code, Decimal, Error, Result};
 
@@ -48,8 +50,12 @@ fn float<T: FromStr + Into<f64> + Copy>(text: &str, ty: Type) -> Result<T> {
     if (wide == 0.0 || wide.is_infinite()) && written_as_nonzero() { Err(out_of_range(text, ty)) } else { Ok(value) }
 }
 
-/// Parses a decimal number. It is rounded to `scale` if that is given, and otherwise keeps the places that are written.
-pub fn decimal(text: &str, scale: Option<u8>) -> Result<Decimal> {
+/// The greatest exponent that the text of a plain `numeric` may have. A short text would otherwise take much memory.
+const EXPONENT_MAX: i16 = 1000;
+
+/// Splits a decimal number into whether it is negative, its digits before and after the point, and its exponent.
+#[inline]
+fn split_decimal(text: &str) -> Result<(bool, &str, &str, i16)> {
     let trimmed = text.trim_ascii();
     let unsigned = trimmed.strip_prefix(['-', '+']).unwrap_or(trimmed);
     let (whole, rest) = split_digits(unsigned);
@@ -58,11 +64,38 @@ pub fn decimal(text: &str, scale: Option<u8>) -> Result<Decimal> {
         Some(exponent) => exponent.parse::<i16>().ok(),
         None => rest.is_empty().then_some(0),
     };
-    let written = (whole.len() + fraction.len()) as i64;
-    let exponent = exponent.filter(|_| written > 0).ok_or_else(|| invalid(text, QUOTIENT))?;
+    let exponent =
+        exponent.filter(|_| whole.len() + fraction.len() > 0).ok_or_else(|| invalid(text, Type::VarNumeric))?;
+    Ok((trimmed.starts_with('-'), whole, fraction, exponent))
+}
 
-    let places = fraction.len() as i64 - i64::from(exponent);
-    let scale = scale.unwrap_or(places.clamp(0, DIGITS_MAX.into()) as u8);
+/// Parses a plain `numeric`, which keeps all digits and places that are written.
+pub fn var_numeric(text: &str) -> Result<Vec<u8>> {
+    let (is_negative, whole, fraction, exponent) = split_decimal(text)?;
+    let (whole, places) = (whole.trim_start_matches('0'), fraction.len() as i64 - i64::from(exponent));
+    if !(-EXPONENT_MAX..=EXPONENT_MAX).contains(&exponent)
+        || places > SCALE_MAX.into()
+        || whole.len() as i64 + i64::from(exponent) > WHOLE_DIGITS_MAX.into()
+    {
+        return Err(too_many_digits());
+    }
+    let mut digits = [whole.as_bytes(), fraction.as_bytes()].concat();
+    digits.resize(digits.len() + (-places).max(0) as usize, b'0');
+    let mut bytes = Vec::with_capacity(digits.len() / 2 + 8);
+    numeric::put(&mut bytes, is_negative, &digits, places.max(0) as u16);
+    Ok(bytes)
+}
+
+pub(crate) fn print_var_numeric(bytes: &[u8]) -> String {
+    let mut text = Vec::with_capacity(2 * bytes.len());
+    Parts::read(bytes).print(&mut text);
+    String::from_utf8(text).expect("digits are ASCII")
+}
+
+/// Parses a decimal number, and rounds it to `scale`.
+pub fn decimal(text: &str, scale: u8) -> Result<Decimal> {
+    let (is_negative, whole, fraction, exponent) = split_decimal(text)?;
+    let (written, places) = ((whole.len() + fraction.len()) as i64, fraction.len() as i64 - i64::from(exponent));
     let kept = written - places + i64::from(scale);
     let mut digits = whole.bytes().chain(fraction.bytes()).map(|digit| i128::from(digit - b'0'));
     let mut units = 0;
@@ -76,7 +109,7 @@ pub fn decimal(text: &str, scale: Option<u8>) -> Result<Decimal> {
         }
     }
     units += i128::from(kept >= 0 && digits.next().is_some_and(|digit| digit >= 5));
-    Ok(Decimal { units: if trimmed.starts_with('-') { -units } else { units }, scale })
+    Ok(Decimal { units: if is_negative { -units } else { units }, scale })
 }
 
 pub(super) fn split_digits(text: &str) -> (&str, &str) {

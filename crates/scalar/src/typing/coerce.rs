@@ -1,13 +1,14 @@
 //! Which types can be converted to which others, and in which contexts.
 
 use freshet_plan::{Element, Expr, ExprKind, Function, Type, Value};
+use freshet_rows::Codec;
 
 use super::nested::{array_type, plain};
 use super::zoned::{is_in_utc, zoned_cast};
 
-use crate::decimal::{DIGITS_MAX, numeric, scale_of};
+use crate::decimal::{COMPUTED_SCALE_MAX, DIGITS_MAX, numeric, scale_of, with_scale};
 use crate::text::{self, family_name};
-use crate::{Code, QUOTIENT, Result, constant};
+use crate::{BigDecimal, Code, Result, constant};
 
 /// Where a cast is allowed. Each context also allows those of the contexts before it.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -23,7 +24,7 @@ pub(super) fn width(ty: Type) -> Option<u8> {
         Type::Int2 => Some(0),
         Type::Int4 => Some(1),
         Type::Int8 => Some(2),
-        Type::Numeric { .. } => Some(3),
+        Type::Numeric { .. } | Type::VarNumeric => Some(3),
         Type::Float4 => Some(4),
         Type::Float8 => Some(5),
         _ => None,
@@ -62,8 +63,7 @@ pub(super) fn is_unknown(expr: &Expr) -> bool {
     expr.ty == Type::Text && is_literal(expr)
 }
 
-/// A number as written in SQL: an `integer` if it fits one, else a `bigint`, else a `numeric`. One that is too
-/// small for the places of a `numeric`, such as `1e-50`, is a `double precision`, so that it is not rounded to zero.
+/// A number as written in SQL: an `integer` if it fits one, else a `bigint`, else a `numeric`.
 pub fn number(text: &str) -> Result<Expr> {
     if let Ok(value) = text.parse::<i64>() {
         return Ok(Expr::literal(
@@ -71,14 +71,20 @@ pub fn number(text: &str) -> Result<Expr> {
             if i32::try_from(value).is_ok() { Type::Int4 } else { Type::Int8 },
         ));
     }
-    let decimal = text::decimal(text, None)?;
-    let rounded = format!("{}e-{}", decimal.units, decimal.scale).parse::<f64>().ok();
-    if let Some(float) = text.parse::<f64>().ok().filter(|float| Some(*float) != rounded) {
-        return Ok(Expr::literal(Value::Float(float.to_bits()), Type::Float8));
-    }
-    let is_zero = !text.chars().take_while(|it| !matches!(it, 'e' | 'E')).any(|digit| matches!(digit, '1'..='9'));
-    Code::OutOfRange.unless(decimal.units != 0 || is_zero, "value out of range: underflow")?;
-    Ok(Expr::literal(Value::Numeric(decimal.units), numeric(decimal.scale)))
+    numeric_literal(text)
+}
+
+/// A `numeric` constant. It has a fixed scale unless it is so long that few operations on it would fit one.
+fn numeric_literal(text: &str) -> Result<Expr> {
+    let bytes = text::var_numeric(text)?;
+    let value = BigDecimal::read(&bytes);
+    let is_short = value.exponent() <= (DIGITS_MAX - COMPUTED_SCALE_MAX).into();
+    Ok(match (value.small_units(), u8::try_from(value.scale())) {
+        (Some(units), Ok(scale @ ..=COMPUTED_SCALE_MAX)) if is_short => {
+            Expr::literal(Value::Numeric(units), numeric(scale))
+        }
+        _ => Expr::literal(Value::Bytes(bytes), Type::VarNumeric),
+    })
 }
 
 /// `CAST(expr AS ty)`.
@@ -89,22 +95,19 @@ pub fn cast(expr: Expr, ty: Type) -> Result<Expr> {
     })
 }
 
-/// `CAST(expr AS numeric)`, which keeps the places that the value has.
+/// Converts a value that is used as a `numeric`. It keeps its places, in a fixed scale if that is known.
 pub fn cast_to_numeric(expr: Expr) -> Result<Expr> {
-    let ty = match expr.ty {
-        Type::Numeric { .. } => return Ok(expr),
-        _ => numeric_for(&expr)?,
-    };
+    let ty = if expr.ty.is_numeric() { expr.ty } else { numeric_for(&expr)? };
     cast(expr, ty)
 }
 
 fn numeric_for(expr: &Expr) -> Result<Type> {
     Ok(match (&expr.kind, expr.ty) {
-        (ExprKind::Literal(Value::Text(text)), _) => numeric(text::decimal(text, None)?.scale),
+        (ExprKind::Literal(Value::Text(text)), _) => numeric_literal(text)?.ty,
         (ExprKind::Literal(Value::Null), _) | (_, Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric { .. }) => {
             numeric(scale_of(expr.ty))
         }
-        _ => QUOTIENT,
+        _ => Type::VarNumeric,
     })
 }
 
@@ -149,6 +152,19 @@ fn convert(expr: Expr, ty: Type, allowed: Context) -> Option<Result<Expr>> {
 
 /// The type that all of these can become, as for the branches of a `CASE` or a `UNION`.
 pub fn common_type(exprs: &[Expr]) -> Result<Type> {
+    common_type_for(Use::Shown, exprs)
+}
+
+/// What becomes of values that are converted to one type.
+#[derive(Clone, Copy, PartialEq)]
+enum Use {
+    /// Each `numeric` must keep its scale.
+    Shown,
+    /// A `numeric` may gain zeros.
+    Compared,
+}
+
+fn common_type_for(usage: Use, exprs: &[Expr]) -> Result<Type> {
     let mut known = exprs.iter().filter(|expr| !is_unknown(expr)).map(|expr| expr.ty);
     let Some(first) = known.next() else { return Ok(Type::Text) };
     let ty = known.try_fold(first, |a, b| match (widens(b, a), widens(a, b)) {
@@ -160,20 +176,32 @@ pub fn common_type(exprs: &[Expr]) -> Result<Type> {
             family_name(b)
         ))),
     })?;
-    if let Type::Array(Element::Numeric { .. }) = ty {
-        let item =
-            |expr: &Expr| Expr::column(0, if let Type::Array(element) = expr.ty { element.ty() } else { QUOTIENT });
-        return array_type(common_type(&exprs.iter().map(item).collect::<Vec<_>>())?);
+    if let Type::Array(Element::Numeric { .. } | Element::VarNumeric) = ty {
+        let item = |expr: &Expr| match expr.ty {
+            Type::Array(element) => Expr::column(0, element.ty()),
+            _ => Expr::column(0, Type::VarNumeric),
+        };
+        return array_type(common_type_for(usage, &exprs.iter().map(item).collect::<Vec<_>>())?);
     }
-    if !matches!(ty, Type::Numeric { .. }) || exprs.iter().all(|expr| expr.ty == ty) {
+    if !ty.is_numeric() || exprs.iter().all(|expr| expr.ty == ty) {
         return Ok(ty);
     }
-    exprs.iter().try_fold(numeric(0), |widest, expr| Ok(widest.max(numeric_for(expr)?)))
+    let present = exprs.iter().filter(|expr| !is_unknown(expr) || expr.kind != ExprKind::Literal(Value::Null));
+    let types = present.map(numeric_for).collect::<Result<Vec<_>>>()?;
+    let scale = types.iter().copied().map(scale_of).max().unwrap_or(0);
+    let keeps_scales = usage == Use::Compared || types.iter().all(|ty| scale_of(*ty) == scale);
+    Ok(if keeps_scales { with_scale(scale, types.into_iter()) } else { Type::VarNumeric })
 }
 
 /// Converts all of these to their [`common_type`].
 pub fn unify(exprs: Vec<Expr>) -> Result<Vec<Expr>> {
     let ty = common_type(&exprs)?;
+    exprs.into_iter().map(|expr| coerce(expr, ty)).collect()
+}
+
+/// Like [`unify`], for values that are only compared with each other.
+pub fn unify_to_compare(exprs: Vec<Expr>) -> Result<Vec<Expr>> {
+    let ty = common_type_for(Use::Compared, &exprs)?;
     exprs.into_iter().map(|expr| coerce(expr, ty)).collect()
 }
 
@@ -187,7 +215,7 @@ pub fn comparable(left: Expr, right: Expr) -> Result<(Expr, Expr)> {
         return Ok((left, right));
     }
     let pair = [left, right];
-    let ty = match (common_type(&pair)?, pair.each_ref().map(|expr| expr.ty)) {
+    let ty = match (common_type_for(Use::Compared, &pair)?, pair.each_ref().map(|expr| expr.ty)) {
         // In UTC both types have the same values. Cast the `timestamptz` side, because it is nearly always computed
         // from `now()`, and the other side is then left as a plain column.
         (_, [Type::Timestamp, Type::TimestampTz] | [Type::TimestampTz, Type::Timestamp]) if is_in_utc() => {
@@ -213,7 +241,8 @@ pub(super) fn exactly_as(literal: &Expr, ty: Type) -> Option<Expr> {
         return None;
     }
     let converted = cast(literal.clone(), ty).ok().filter(is_literal)?;
-    (cast(converted.clone(), literal.ty).ok()? == *literal).then_some(converted)
+    let key = |expr: &Expr| constant(expr).map(|value| Codec::keys(&[expr.ty]).encode_values(&[value]));
+    (key(&cast(converted.clone(), literal.ty).ok()?).ok()? == key(literal).ok()?).then_some(converted)
 }
 
 /// Whether a template has neither a year nor an offset, so that the time which it reads is the same in every zone.

@@ -3,7 +3,9 @@
 
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
-use super::coerce::{cast, coerce, common_type, comparable, exactly_as, is_unknown, unify, width};
+use super::coerce::{
+    cast, cast_to_numeric, coerce, common_type, comparable, exactly_as, is_unknown, unify, unify_to_compare, width,
+};
 use super::nested::{array_function, json_function, plain};
 use super::operators::binary;
 use super::overload;
@@ -124,7 +126,7 @@ pub(super) fn equals_any(expr: Expr, mut list: Vec<Expr>) -> Result<Expr> {
         expr = coerce(expr, Type::Float8)?;
     }
     let narrowed = list.into_iter().map(|item| exactly_as(&item, expr.ty).unwrap_or(item)).collect();
-    Ok(Expr::call(Function::In, unify([vec![expr], narrowed].concat())?, Type::Bool))
+    Ok(Expr::call(Function::In, unify_to_compare([vec![expr], narrowed].concat())?, Type::Bool))
 }
 
 fn of_one_type(function: Function, args: Vec<Expr>) -> Result<Expr> {
@@ -134,16 +136,22 @@ fn of_one_type(function: Function, args: Vec<Expr>) -> Result<Expr> {
 
 fn nullif(value: Expr, unless: Expr) -> Result<Expr> {
     use Type::*;
+    let is_exact = |arg: &Expr| matches!(arg.ty, Int2 | Int4 | Int8) || arg.ty.is_numeric() || is_unknown(arg);
+    if (value.ty.is_numeric() || unless.ty.is_numeric()) && is_exact(&value) && is_exact(&unless) {
+        // The result keeps its places, whatever those of the other number are.
+        let value = cast_to_numeric(value)?;
+        let (kept, unless) = (value.ty, exactly_as(&unless, value.ty).unwrap_or(unless));
+        let args = unify_to_compare(vec![value, unless])?;
+        let ty = args[0].ty;
+        return cast(Expr::call(Function::Named("nullif".to_owned()), args, ty), kept);
+    }
     // PostgreSQL compares within these families without converting, so the result keeps the first type.
     let kept = match (value.ty, unless.ty) {
-        (Int2 | Int4 | Int8, Int2 | Int4 | Int8) | (Numeric { .. }, Numeric { .. }) => Some(value.ty),
+        (Int2 | Int4 | Int8, Int2 | Int4 | Int8) => Some(value.ty),
         (Float4 | Date | Timestamp | TimestampTz, _) => Some(value.ty),
         _ => None,
     };
-    let (value, unless) = match (value.ty, unless.ty) {
-        (Int2 | Int4 | Int8, Numeric { .. }) => comparable(coerce(value, numeric(0))?, unless)?,
-        _ => comparable(value, unless)?,
-    };
+    let (value, unless) = comparable(value, unless)?;
     let ty = value.ty;
     cast(Expr::call(Function::Named("nullif".to_owned()), vec![value, unless], ty), kept.unwrap_or(ty))
 }

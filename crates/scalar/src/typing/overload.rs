@@ -24,12 +24,18 @@ pub(super) fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
     let convert = |(arg, &param): (Expr, &Type)| match param {
         Type::Timestamp if is_mixed => coerce(arg, Type::TimestampTz),
         _ if takes(param, arg.ty) => Ok(arg),
-        Type::Numeric { .. } => cast_to_numeric(arg),
+        Type::Numeric { .. } | Type::VarNumeric => cast_to_numeric(arg),
         Type::Timestamp if is_zoned => coerce(arg, Type::TimestampTz),
         _ => coerce(arg, param),
     };
-    let args = args.into_iter().zip(builtin.params.iter().flatten()).map(convert).collect::<Result<Vec<_>>>()?;
+    let mut args = args.into_iter().zip(builtin.params.iter().flatten()).map(convert).collect::<Result<Vec<_>>>()?;
+    // Which overload takes a `numeric` depends on whether its scale is fixed, and so does the result's type.
+    let builtin =
+        builtins::find(&function, &args).filter(|_| args.iter().any(|arg| arg.ty.is_numeric())).unwrap_or(builtin);
     let ty = builtin.result_type(&args);
+    if ty == Type::VarNumeric && matches!(builtin.params, [Some(Type::Numeric { .. }), ..]) {
+        args[0] = coerce(args[0].clone(), ty)?;
+    }
     super::zoned::zoned_call(function, args, ty)
 }
 

@@ -84,11 +84,14 @@ fn quotients_keep_room_for_any_bigint() {
     let text =
         |expr: Expr| constant(&expr).map(|value| print(&value, expr.ty)).unwrap_or_else(|error| error.to_string());
     let third = || op(number("1.0").unwrap(), "/", "3");
-    assert_eq!(text(third()), "0.333333333333333333");
-    assert_eq!(text(op(number("25").unwrap(), "/", "2.0")), "12.5");
-    assert_eq!(text(op(number("9223372036854775807").unwrap(), "/", "1.0")), "9223372036854775807");
-    assert_eq!(text(binary("*", op(third(), "*", "3e15"), third()).unwrap()), "333333333333333.332666666666666667");
-    assert_eq!(text(op(number("1e20").unwrap(), "/", "1.0")), "numeric field overflow");
+    assert_eq!(text(third()), "0.33333333333333333333");
+    assert_eq!(text(op(number("25").unwrap(), "/", "2.0")), "12.5000000000000000");
+    assert_eq!(text(op(number("9223372036854775807").unwrap(), "/", "1.0")), "9223372036854775807.0");
+    assert_eq!(
+        text(binary("*", op(third(), "*", "3e15"), third()).unwrap()),
+        "333333333333333.3333266666666666666666667000000000000000"
+    );
+    assert_eq!(text(op(number("1e20").unwrap(), "/", "1.0")), "100000000000000000000.0");
 }
 
 fn text(text: &str) -> Expr {

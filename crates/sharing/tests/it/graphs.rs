@@ -98,7 +98,7 @@ fn a_few_aggregates_go_before_their_lookups_and_many_share_them() {
     for (n, joins) in [1, 2, 3, 4, 1].into_iter().enumerate() {
         cluster.define(&view(n));
         assert_eq!(cluster.count(is_join), joins);
-        assert_eq!(cluster.read("v0"), "oslo,3,10.666666666666666667,12");
+        assert_eq!(cluster.read("v0"), "oslo,3,10.6666666666666667,12");
     }
 }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use freshet_plan::{AggregateCall, AggregateFunction, Expr, SortKey, Type, Value};
-use freshet_scalar::{self as scalar, QUOTIENT, coerce, nested, resolve};
+use freshet_scalar::{self as scalar, coerce, nested, resolve};
 use sqlparser::ast;
 
 use super::expr::row_fields;
@@ -290,7 +290,7 @@ pub fn array_agg(arg: Expr, order: Vec<SortKey>) -> Result<AggregateCall> {
 fn of_one(name: &str, arg: Expr) -> Result<AggregateCall> {
     use AggregateFunction as F;
     use Type::*;
-    let is_exact = matches!(arg.ty, Int2 | Int4 | Int8 | Numeric { .. });
+    let is_exact = matches!(arg.ty, Int2 | Int4 | Int8 | Numeric { .. } | VarNumeric);
     let spread = match name {
         "var_pop" => Some(F::VarPop),
         "var_samp" | "variance" => Some(F::VarSamp),
@@ -308,11 +308,11 @@ fn of_one(name: &str, arg: Expr) -> Result<AggregateCall> {
         ("sum", Int2 | Int4, _) => (F::Sum, Int8),
         ("sum", Int8, _) => (F::Sum, Numeric { precision: 38, scale: 0 }),
         ("sum", Numeric { scale, .. }, _) => (F::Sum, Numeric { precision: 38, scale }),
-        ("sum", ty @ (Float4 | Float8 | Interval), _) => (F::Sum, ty),
-        ("avg", ..) if is_exact => (F::Avg, QUOTIENT),
+        ("sum", ty @ (Float4 | Float8 | Interval | VarNumeric), _) => (F::Sum, ty),
+        ("avg", ..) if is_exact => (F::Avg, VarNumeric),
         ("avg", Float4 | Float8, _) => (F::Avg, Float8),
         ("avg", Interval, _) => (F::Avg, Interval),
-        (_, _, Some(function)) if is_exact => (function, QUOTIENT),
+        (_, _, Some(function)) if is_exact => (function, VarNumeric),
         (_, Float4 | Float8, Some(function)) => (function, Float8),
         (_, ty, _) => {
             let message = format!("function {name}({}) does not exist", scalar::type_name(ty));

@@ -266,10 +266,10 @@ impl Binder<'_> {
             let (name, written) = (text(identifier(&column.name)), column.data_type.as_ref().ok_or_else(missing)?);
             let as_text = binary("->>", object.clone(), name.clone())?;
             match super::data_type(written)? {
-                Some(Type::Array(_)) => {
+                Type::Array(_) => {
                     Err(Error::unsupported("an array in a record's columns").hint("Declare it as jsonb."))
                 }
-                Some(ty @ (Type::Json | Type::Jsonb)) => {
+                ty @ (Type::Json | Type::Jsonb) => {
                     Ok(if_else(is_null(as_text), null(ty), scalar::cast(binary("->", object.clone(), name)?, ty)?))
                 }
                 _ => super::literal::cast(as_text, written),

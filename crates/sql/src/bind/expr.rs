@@ -152,7 +152,7 @@ impl Binder<'_> {
             let given = self.expr(operand)?;
             return self.cast_to_object(object, given);
         }
-        let ty = super::data_type(written)?.unwrap_or(scalar::QUOTIENT);
+        let ty = super::data_type(written)?;
         if let (ast::Expr::Array(array), Some(item_type)) = (operand, literal::item_type(written)) {
             // An item that is an array is a second dimension, which must not be cast to one text.
             let is_no_array = |ty| refuse(matches!(ty, Type::Array(_)), "an array of arrays");

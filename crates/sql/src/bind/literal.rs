@@ -8,10 +8,10 @@ use crate::rel::exprs::{as_literal, boolean, integer, null, text};
 use crate::syntax::builtin_name;
 use crate::{Condition, Error, Result};
 
-/// The type with this name. `None` for a bare `NUMERIC`, whose scale depends on the context.
-pub fn data_type(written: &DataType) -> Result<Option<Type>> {
+/// The type with this name.
+pub fn data_type(written: &DataType) -> Result<Type> {
     use DataType as D;
-    Ok(Some(match written {
+    Ok(match written {
         D::Bool | D::Boolean => Type::Bool,
         D::SmallInt(None) | D::Int2(None) => Type::Int2,
         D::Int(None) | D::Integer(None) | D::Int4(None) => Type::Int4,
@@ -19,7 +19,7 @@ pub fn data_type(written: &DataType) -> Result<Option<Type>> {
         D::Real | D::Float4 | D::Float(ExactNumberInfo::Precision(..=24)) => Type::Float4,
         D::DoublePrecision | D::Float8 | D::Float(_) | D::Double(ExactNumberInfo::None) => Type::Float8,
         D::Numeric(digits) | D::Decimal(digits) | D::Dec(digits) => match *digits {
-            ExactNumberInfo::None => return Ok(None),
+            ExactNumberInfo::None => Type::VarNumeric,
             ExactNumberInfo::Precision(precision) => numeric(precision, 0)?,
             ExactNumberInfo::PrecisionAndScale(precision, scale) => numeric(precision, scale)?,
         },
@@ -30,22 +30,20 @@ pub fn data_type(written: &DataType) -> Result<Option<Type>> {
         D::Uuid => Type::Uuid,
         D::JSON => Type::Json,
         D::JSONB => Type::Jsonb,
-        _ if let Some(item) = item_type(written) => {
-            scalar::nested::array_type(data_type(item)?.unwrap_or(scalar::QUOTIENT))?
-        }
+        _ if let Some(item) = item_type(written) => scalar::nested::array_type(data_type(item)?)?,
         D::Date => Type::Date,
         D::Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Time,
         D::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Timestamp,
         D::Timestamp(..) => Type::TimestampTz,
         D::Interval { fields: None, precision: None } => Type::Interval,
         D::Custom(name, modifiers) if modifiers.is_empty() => match builtin_name(name).as_str() {
-            "numeric" => return Ok(None),
+            "numeric" => Type::VarNumeric,
             // Access lists are always NULL in the system catalog, so any type will do.
             "aclitem" => Type::Text,
             name => named_type(name).ok_or_else(|| unsupported_type(written))?,
         },
         _ => return Err(unsupported_type(written)),
-    }))
+    })
 }
 
 /// The item type, if this is an array type. As in PostgreSQL, the brackets may be repeated and their sizes mean
@@ -79,7 +77,7 @@ fn numeric(precision: u64, scale: i64) -> Result<Type> {
 /// An explicit cast, which also truncates text to a given length and rounds a time to a given precision.
 pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
     use DataType as D;
-    let Some(ty) = data_type(written)? else { return Ok(scalar::cast_to_numeric(expr)?) };
+    let ty = data_type(written)?;
     let mut expr = scalar::cast(expr, ty)?;
     if ty == Type::Text && as_literal(&expr).is_some() {
         // A bare literal would take its type from its context. Constant folding removes this cast once all types are

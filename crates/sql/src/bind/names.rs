@@ -68,7 +68,7 @@ fn fallback(expr: &Expr) -> &'static str {
 }
 
 pub fn internal_name(written: &DataType) -> &'static str {
-    match (written, data_type(written).ok().flatten()) {
+    match (written, data_type(written).ok()) {
         (DataType::Varchar(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_), _) => "varchar",
         (DataType::Char(_) | DataType::Character(_), _) => "bpchar",
         (DataType::Regclass, _) => "regclass",

@@ -105,7 +105,7 @@ impl Binder<'_> {
                             Ok(truth) => Some(Expr::literal(Value::Bool(truth), Type::Bool)),
                             Err(_) => scalar::number(value).ok(),
                         },
-                        (_, Some(Type::Numeric { .. })) => scalar::cast_to_numeric(text(value)).ok(),
+                        (_, Some(ty)) if ty.is_numeric() => scalar::cast_to_numeric(text(value)).ok(),
                         (_, Some(ty)) => scalar::cast(text(value), *ty).ok(),
                         (_, None) => None,
                     };

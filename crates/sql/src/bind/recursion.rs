@@ -4,7 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Column, Declared, Op, Plan, Value};
+use freshet_plan::{Column, Declared, Element, Op, Plan, Type, Value};
+use freshet_rows::Codec;
 use freshet_scalar as scalar;
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
@@ -27,6 +28,15 @@ impl Binder<'_> {
         };
         let mut first = self.body(left)?;
         first.rename(&alias_columns(&cte.alias))?;
+        // The step may give a `numeric` any scale.
+        for output in &mut first.outputs {
+            let ty = match output.ty {
+                Type::Numeric { .. } => Type::VarNumeric,
+                Type::Array(Element::Numeric { .. }) => Type::Array(Element::VarNumeric),
+                _ => continue,
+            };
+            *output = scalar::coerce(output.clone(), ty)?;
+        }
         let (columns, keeps_repeats) = (first.columns(), *set_quantifier == SetQuantifier::All);
 
         let kinds: Vec<_> = first.outputs.iter().map(|output| self.context.declared_exactly(output)).collect();
@@ -41,17 +51,15 @@ impl Binder<'_> {
             return if is_done { Ok(first) } else { Err(unsupported_recursion(name)) };
         }
 
-        // Duplicates are found by comparing bytes, so equal values must have a single representation.
-        if !keeps_repeats && !columns.iter().all(|column| column.ty.has_one_form()) {
-            return Err(unsupported_recursion(name));
-        }
+        // Duplicates are found by their keys, so that equal values count as one however they are spelled.
+        let keys = Codec::keys(&columns.iter().map(|column| column.ty).collect::<Vec<_>>());
         let (mut all, mut seen, mut newest) = (Vec::new(), BTreeSet::new(), self.rows_now(name, first)?);
         for _ in 0..RECURSION_STEPS_MAX {
-            newest.retain(|row| keeps_repeats || seen.insert(row.clone()));
+            newest.retain(|row| keeps_repeats || seen.insert(keys.encode_values(row)));
             all.extend_from_slice(&newest);
             // The step is bound at least once, so that its errors and the types of its parameters are found.
             newest = self.step(name, step, (&columns, &kinds), newest)?;
-            if newest.iter().all(|row| !keeps_repeats && seen.contains(row)) {
+            if newest.iter().all(|row| !keeps_repeats && seen.contains(&keys.encode_values(row))) {
                 return Ok(self.in_listed_order(self.known_rows(all, &columns, &kinds)?));
             }
         }
@@ -77,10 +85,7 @@ impl Binder<'_> {
         let mut both = [newest, next?];
         self.align(&mut both, "UNION query")?;
         let [_, next] = both;
-        let keeps_types = next.outputs.iter().zip(columns).all(|(expr, column)| {
-            expr.ty == column.ty
-                || scalar::oid::oid_of(expr.ty) == scalar::oid::oid_of(column.ty) && keeps_scale(expr, column)
-        });
+        let keeps_types = next.outputs.iter().zip(columns).all(|(expr, column)| expr.ty == column.ty);
         let message =
             format_args!("the step of \"{name}\" changes a column's type; cast the first query's to that type");
         Condition::DATATYPE_MISMATCH.unless(keeps_types, message)?;
@@ -114,13 +119,6 @@ impl Binder<'_> {
         }
         Ok(rows)
     }
-}
-
-/// Whether a numeric expression fits a column of unlimited precision. Numerics of one scale are stored alike, whatever
-/// their precision.
-fn keeps_scale(expr: &freshet_plan::Expr, column: &Column) -> bool {
-    use freshet_plan::Type::Numeric;
-    matches!((expr.ty, column.ty), (Numeric { scale: a, .. }, Numeric { scale: b, precision: 38 }) if a == b)
 }
 
 fn is_constant(plan: &Plan) -> bool {

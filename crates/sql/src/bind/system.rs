@@ -269,7 +269,7 @@ impl<'a> Binder<'a> {
 }
 
 fn type_oid(written: &DataType) -> Option<u32> {
-    let ty = data_type(written).ok()?.unwrap_or(scalar::QUOTIENT);
+    let ty = data_type(written).ok()?;
     let name = super::names::internal_name(written);
     let known = KNOWN_TYPES.iter().find(|known| known.name == name);
     Some(match known {

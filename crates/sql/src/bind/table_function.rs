@@ -134,7 +134,7 @@ impl Binder<'_> {
                 }
                 match scalar::common_type(&args)? {
                     Type::Int2 => (Type::Int4, Type::Int4),
-                    ty @ (Type::Int4 | Type::Int8 | Type::Numeric { .. }) => (ty, ty),
+                    ty @ (Type::Int4 | Type::Int8 | Type::Numeric { .. } | Type::VarNumeric) => (ty, ty),
                     _ => return Err(wrong()),
                 }
             }

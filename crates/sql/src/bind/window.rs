@@ -115,7 +115,7 @@ impl Binder<'_> {
                 _ => None,
             });
             let all: Vec<&mut Expr> = limits.chain([&mut key.expr]).collect();
-            let unified = scalar::unify(all.iter().map(|expr| (*expr).clone()).collect())?;
+            let unified = scalar::unify_to_compare(all.iter().map(|expr| (*expr).clone()).collect())?;
             for (expr, unified) in all.into_iter().zip(unified) {
                 *expr = unified;
             }

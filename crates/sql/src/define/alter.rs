@@ -2,7 +2,6 @@
 
 use freshet_plan::{Column, FormerName, Relation, Table, TableSource};
 use freshet_protocol::{TableId, ViewId};
-use freshet_scalar::QUOTIENT;
 use sqlparser::ast::{ColumnDef, ColumnOption, SqlOption};
 use sqlparser::keywords::ALL_KEYWORDS;
 
@@ -90,7 +89,7 @@ impl Definer<'_> {
                 unsupported_constraint(&option.option).hint("A column that is added is NULL in the earlier rows.")
             );
         }
-        let ty = data_type(&column.data_type)?.unwrap_or(QUOTIENT);
+        let ty = data_type(&column.data_type)?;
         let added = self.next_id();
         let table = self.altered(id);
         table.declared.extend(declared(&column.data_type).map(|declared| (table.columns.len(), declared)));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_plan::{Column, Table, Type, Value, Watermark};
-use freshet_scalar::{self as scalar, QUOTIENT};
+use freshet_scalar::{self as scalar};
 use sqlparser::ast::{self, BinaryOperator, ColumnOption, SqlOption, TableConstraint};
 
 use super::check_columns;
@@ -21,7 +21,7 @@ pub fn table(create: &CreateTable) -> Result<Table> {
     }
     let (mut columns, mut required, mut keys) = (Vec::new(), Vec::new(), Vec::new());
     for (at, column) in create.columns.iter().enumerate() {
-        columns.push(Column { name: identifier(&column.name), ty: data_type(&column.data_type)?.unwrap_or(QUOTIENT) });
+        columns.push(Column { name: identifier(&column.name), ty: data_type(&column.data_type)? });
         for option in &column.options {
             match &option.option {
                 ColumnOption::Null => {}

@@ -192,7 +192,7 @@ fn keep_forms(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
     for var in left.columns().into_iter().filter(|var| free.contains(&var.id) && !var.ty.has_one_form()) {
         let text = context.var(Type::Text);
         let restored = Expr::call(Function::Cast, vec![text.expr()], var.ty);
-        // A float that is only compared stays a key, since `-0` equals `0`.
+        // A number that is only compared stays a key, since its spelling does not matter there.
         let is_compared = |part: &Expr| {
             matches!(part.kind, ExprKind::Call(Function::Compare(_) | Function::IsNotDistinctFrom, _))
                 && args(part).iter().all(|side| *side == var.expr() || !side.columns().contains(&var.id))
@@ -200,7 +200,7 @@ fn keep_forms(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
         for expr in right.all_exprs_mut() {
             *expr = replace(expr, &mut |part| match *part == var.expr() {
                 true => Some(restored.clone()),
-                false => (var.ty.is_float() && is_compared(part)).then(|| part.clone()),
+                false => ((var.ty.is_float() || var.ty.is_numeric()) && is_compared(part)).then(|| part.clone()),
             });
         }
         if right.free().contains(&text.id) {

@@ -530,6 +530,7 @@ fn values_to_overflow(call: &AggregateCall) -> Option<i64> {
 
 fn overflow(ty: Type) -> Error {
     Code::OutOfRange.error(match ty {
+        Type::VarNumeric => return freshet_scalar::too_many_digits(),
         Type::Numeric { .. } => "numeric field overflow",
         Type::Interval => "interval out of range",
         _ => "value out of range: overflow",

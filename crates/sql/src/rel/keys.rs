@@ -14,6 +14,8 @@ pub struct Dependencies {
     rules: Vec<(Ids, Ids)>,
     /// A set of columns on which no two rows agree. `None` if there may be duplicate rows.
     identity: Option<Ids>,
+    /// Plain `numeric` columns that are a table's whole primary key, and so can't have both `1.0` and `1.00`.
+    spelled_once: Ids,
 }
 
 impl Dependencies {
@@ -67,7 +69,7 @@ impl Dependencies {
 
     /// Notes that the value of `expr` follows from these columns.
     fn equate(&mut self, expr: &Expr, from: Ids) {
-        if let Some(id) = recoverable_column(expr) {
+        if let Some(id) = recoverable_column(expr, &self.spelled_once) {
             self.rules.push((from, [id].into()));
         }
     }
@@ -84,15 +86,15 @@ impl Dependencies {
 }
 
 /// The column whose value can be recovered from the expression's: the column itself, or a lossless cast of it.
-fn recoverable_column(expr: &Expr) -> Option<usize> {
+fn recoverable_column(expr: &Expr, spelled_once: &Ids) -> Option<usize> {
     match &expr.kind {
-        _ if !expr.ty.has_one_form() => None,
-        ExprKind::Column(id) => Some(*id),
+        ExprKind::Column(id) => (expr.ty.has_one_form() || spelled_once.contains(id)).then_some(*id),
         ExprKind::Call(Function::Cast, args) => match (args[0].ty, expr.ty) {
             (Type::Text, Type::Text)
-            | (Type::Int2 | Type::Int4 | Type::Int8, Type::Int4 | Type::Int8 | Type::Numeric { .. } | Type::Text) => {
-                recoverable_column(&args[0])
-            }
+            | (
+                Type::Int2 | Type::Int4 | Type::Int8,
+                Type::Int4 | Type::Int8 | Type::Numeric { .. } | Type::VarNumeric | Type::Text,
+            ) => recoverable_column(&args[0], spelled_once),
             _ => None,
         },
         _ => None,
@@ -111,7 +113,14 @@ impl Rel {
         };
         let bare = |exprs: &[Expr]| exprs.iter().map(Expr::as_column).collect::<Option<Ids>>();
         match &self.op {
-            Op::Table(id) => keyed(context.catalog.tables[id].key.as_deref()),
+            Op::Table(id) => {
+                let key = context.catalog.tables[id].key.as_deref();
+                let spelled_once = match key {
+                    Some(&[at]) if self.defines[at].ty == Type::VarNumeric => [self.defines[at].id].into(),
+                    _ => Ids::new(),
+                };
+                Dependencies { spelled_once, ..keyed(key) }
+            }
             Op::View(id) => keyed(context.catalog.views[id].materialized.as_ref().and_then(|view| view.key.as_deref())),
             Op::Values(rows) => keyed((rows.len() <= 1).then_some(&[])),
             Op::Now => keyed(Some(&[])),
@@ -135,6 +144,7 @@ impl Rel {
                     // A lateral side's rules hold only among the rows for one value of what it reads.
                     let lateral = self.inputs[1].free();
                     left.rules.extend(right.rules.into_iter().map(|(from, to)| (&from | &lateral, to)));
+                    left.spelled_once.extend(right.spelled_once);
                     left.identity = left.identity.zip(right.identity).map(|(left, right)| &left | &right);
                     left.assume(&self.conjuncts())
                 }

@@ -51,7 +51,7 @@ impl Class {
     pub fn column_types(self) -> &'static [&'static str] {
         match self {
             Self::Int => &["int", "int", "int", "bigint", "bigint", "smallint"],
-            Self::Decimal => &["numeric(12,2)", "numeric(8,3)", "numeric(10,0)"],
+            Self::Decimal => &["numeric(12,2)", "numeric(8,3)", "numeric(10,0)", "numeric", "numeric"],
             Self::Float => &["float8", "float8", "float8", "real"],
             Self::Text => &["text"],
             Self::Bool => &["boolean"],
@@ -88,9 +88,9 @@ impl Class {
             Self::Int => {
                 one_of(&["0", "0", "1", "1", "1", "2", "2", "2", "3", "3", "4", "5", "7", "10", "-1", "-3", "300"])
             }
-            Self::Decimal => {
-                one_of(&["0", "1", "2", "1.5", "2.5", "0.125", "-0.5", "3.33", "10.01", "-7.775", "999.99"])
-            }
+            Self::Decimal => one_of(&[
+                "0", "1", "2", "1.5", "2.5", "0.125", "-0.5", "3.33", "10.01", "-7.775", "999.99", "1.0", "2.500",
+            ]),
             Self::Float if is_odd => one_of(&["NaN", "Infinity", "-Infinity", "-0"]),
             Self::Float => (f64::from(rng.random_range(-4..14)) / 4.0).to_string(),
             Self::Text => TEXTS[rng.random_range(0..TEXTS.len()).min(rng.random_range(0..TEXTS.len()))].to_owned(),

@@ -383,7 +383,7 @@ fn convert(json: &str, ty: Type, hint: &Hint) -> Result<Option<(Value, Type)>, S
             Ok(Some((freshet_scalar::parse(&text, ty).map_err(|error| error.to_string())?, ty)))
         }
         (Type::Bytea, _) => string().map(|text| Ok((Value::Bytes(bytes(&text)?), ty))).transpose(),
-        (Type::Numeric { .. } | Type::Float4 | Type::Float8, _) if json.starts_with('{') => {
+        (Type::Numeric { .. } | Type::VarNumeric | Type::Float4 | Type::Float8, _) if json.starts_with('{') => {
             let VariableScale { scale, value } = serde_json::from_str(json).map_err(|_| "it is not a number")?;
             decimal(&value, scale)
         }

@@ -61,7 +61,9 @@ fn altered(text: &str, ty: Type, declared: Option<&Declared>, is_textual: bool) 
         // A number counts milliseconds or seconds, and its fraction may be rounded.
         Type::Timestamp | Type::TimestampTz | Type::Interval if text.parse::<f64>().is_ok() => !text.contains('.'),
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Time => text == here,
-        Type::Numeric { .. } | Type::Float4 | Type::Float8 => significand(text) == significand(&here),
+        Type::Numeric { .. } | Type::VarNumeric | Type::Float4 | Type::Float8 => {
+            significand(text) == significand(&here)
+        }
         Type::Date => text.split([' ', 'T']).nth(1).is_none_or(is_midnight),
         Type::Array(element) => {
             let Value::Bytes(bytes) = read(text, Type::Array(Element::Text))? else {
@@ -166,6 +168,7 @@ mod tests {
     fn a_key_that_is_text_there_may_have_only_one_form() {
         for (ty, printed, other) in [
             (Type::Numeric { precision: 9, scale: 2 }, "1.00", "1.0"),
+            (Type::VarNumeric, "1.5", "1.50"),
             (Type::Float8, "10", "1e1"),
             (Type::Uuid, "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11"),
             (Type::Bool, "t", "yes"),
