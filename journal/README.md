@@ -486,6 +486,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1602](1602-a-test-wrote-to-a-busy-pool.md) A test wrote to a pool that was still busy with its set-up
 - [1603](1603-a-small-worker-falls-behind.md) A small worker falls behind
 - [1604](1604-a-resent-create-did-not-wait.md) A `CREATE` that was sent again did not wait for its backfill
+- [1700](1700-each-numeric-has-its-own-scale.md) Each value of a plain `numeric` has its own scale
 - [1720](1720-rows-carry-the-errors-of-a-vast-subquery.md) Rows carry the errors of a vast subquery
 - [1721](1721-a-name-is-cut-and-an-empty-array-sorts-first.md) A `name` is cut, and an empty array sorts first
 - [1722](1722-a-char-of-several-lengths.md) A `char(n)` of several lengths
@@ -495,9 +496,32 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1752](1752-more-of-debeziums-placeholders.md) Debezium's placeholders overwrote values
 - [1753](1753-an-update-left-its-old-key.md) Debezium's update left its old key
 - [1754](1754-a-review-of-the-sources-and-loaders.md) A review of the sources and loaders
+- [1755](1755-an-avro-long-lost-its-high-bits.md) An Avro `long` lost its high bits
+- [1756](1756-nanoseconds-were-cut-or-rounded.md) Nanoseconds were cut in some formats and rounded in others
+- [1757](1757-copy-misread-backslashes.md) `COPY` misread some backslashes
+- [1758](1758-a-timestamp-without-a-unit.md) Debezium's timestamps without a unit
+- [1759](1759-a-key-of-one-bit-was-refused.md) A key of one bit was refused
+- [1770](1770-a-small-worker-swapped-for-nothing.md) A small worker swapped for memory that it had no use for
+- [1771](1771-a-cache-passed-its-size.md) A cache passed its size
+- [1772](1772-three-limits-that-stay.md) Three limits that stay
+- [1790](1790-a-spinner-is-stopped-within-seconds.md) A spinner over a retention is stopped within seconds
+- [1791](1791-a-join-explodes-with-stored-rows.md) A join explodes with its stored rows
+- [1792](1792-a-drop-leaves-other-slow-epochs-alone.md) A DROP leaves other views' slow epochs alone
+- [1793](1793-a-replay-keeps-what-newer-views-share.md) A replay keeps what newer views share
+- [1794](1794-an-implied-name-halved-a-script-that-moves-rows.md) An implied name halved a script that moves rows
+- [1795](1795-four-known-issues-looked-at-again.md) Four known issues, looked at again
+- [1796](1796-a-review-of-1403-1410-and-1411.md) An independent review of 1403, 1410 and 1411
+- [1810](1810-live-queries-passed-a-gateways-memory.md) Live queries took a gateway past its memory
+- [1811](1811-a-poller-who-was-behind-starved.md) A poller who was behind got nothing, call after call
+- [1812](1812-live-queries-take-turns-for-a-large-epoch.md) Live queries take turns for a large epoch
+- [1813](1813-a-resent-create-waited-for-ever.md) A `CREATE` that was sent again waited for ever
+- [1814](1814-a-file-was-written-over-during-a-load.md) A file was written over during a load
+- [1815](1815-a-test-of-turns-that-passed-without-its-fix.md) A test of turns passed without its fix
 - [1830](1830-a-backfill-reads-only-what-a-view-needs.md) A backfill waited for damaged objects that no view needed
 - [1831](1831-a-ballast-and-a-reserve-of-inodes.md) A full directory keeps the room that it needs to free itself
 - [1832](1832-a-full-workers-loss-stopped-all-results.md) The loss of one full worker stopped all results
 - [1833](1833-new-instances-of-each-kind-of-hang.md) New instances of each kind of hang
+- [1850](1850-earlier-checks-and-reviews.md) The earlier checks and reviews
 - [1851](1851-many-statements-outgrew-a-gateway.md) Many statements at once outgrew a gateway
+- [1852](1852-the-fifth-check.md) The fifth check
 - [1900](1900-a-test-raced-with-the-closing-of-a-pool.md) A test raced with the closing of a pool
