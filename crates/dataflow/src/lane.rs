@@ -196,9 +196,13 @@ impl Lane {
         task: impl FnOnce(&mut Run, &mut State, &mut History) -> Result<(), Stop>,
     ) -> Result<(), Halt> {
         self.stirred = true;
-        let room = match self.limits {
-            Some(_) => Room { bytes: u64::MAX, rows: u64::MAX },
-            None => Room { bytes: room_beside(self.held, self.budget), rows: self.budget / ROW_BYTES_MIN },
+        let room = match &self.limits {
+            Some(limits) => Room { bytes: u64::MAX, rows: u64::MAX, gathered_nanos: limits.gathered_nanos_max() },
+            None => Room {
+                bytes: room_beside(self.held, self.budget),
+                rows: self.budget / ROW_BYTES_MIN,
+                gathered_nanos: u64::MAX,
+            },
         };
         let layout = self.layout.as_ref().expect("a generation has started");
         let flight = self.flights.get_mut(&epoch).expect("the epoch is open");

@@ -101,6 +101,12 @@ fn nanos_for(rows: usize, bytes: usize) -> u64 {
     rows as u64 * NANOS_PER_ROW + bytes as u64 * NANOS_PER_ROW_BYTE
 }
 
+/// Credit counts only once its rows are through, and little of it can be saved up. So operators must work on the rows that
+/// they have gathered when those have earned this much.
+pub(super) fn gathered_nanos_max(limit: Duration) -> u64 {
+    (limit / 2).min(Duration::from_nanos(UNSPENT_NANOS_MAX)).as_nanos() as u64
+}
+
 impl Credit {
     /// Takes over another's credit. A lane has several epochs open, and its probe has the credit of the one that runs.
     pub fn copy_from(&self, other: &Credit) {
@@ -133,9 +139,14 @@ impl Credit {
 
     /// As [`Credit::cpu_allowance`], but a long replay counts only for as much as a cheap view needs.
     pub fn strict_cpu_allowance(&self, limit: Duration) -> Duration {
+        self.cpu_allowance_for(self.strictly_earned_nanos(), limit)
+    }
+
+    /// What the rows have earned for a view that can be built again.
+    pub fn strictly_earned_nanos(&self) -> u64 {
         let by_replay = self.earned_by_replay.load(Relaxed);
         let excess = by_replay.saturating_sub(REPLAY_NANOS_MIN.max(self.earned_by_cheap_replay.load(Relaxed)));
-        self.cpu_allowance_for(self.earned.load(Relaxed).saturating_sub(excess), limit)
+        self.earned.load(Relaxed).saturating_sub(excess)
     }
 
     /// The CPU time that a view may take in those steps of the epoch's trial that add up.

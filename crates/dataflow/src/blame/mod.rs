@@ -170,6 +170,11 @@ impl Limits {
         if delays > 1 && !is_known_slow() { self.cpu / (1 << (delays - 1)) } else { self.cpu }
     }
 
+    /// How much credit the rows may have that operators have gathered and not worked on.
+    pub fn gathered_nanos_max(&self) -> u64 {
+        credit::gathered_nanos_max(self.cpu)
+    }
+
     /// Lets a level that is merely large take so many bytes more than are left.
     pub fn with_overdraft(self, overdraft: u64) -> Limits {
         Limits { overdraft, ..self }

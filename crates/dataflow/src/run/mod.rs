@@ -58,6 +58,8 @@ pub struct Run<'a> {
     is_table_receiving: bool,
     /// What storing the records that were sent will cost, as far as that has not been charged.
     storing_nanos: u64,
+    /// What the epoch's rows had earned when the operators last worked on all that they had gathered.
+    flushed_nanos: Option<u64>,
     join_steps: JoinSteps,
 }
 
@@ -82,6 +84,7 @@ impl<'a> Run<'a> {
             settled_nanos: probe.cpu_nanos(),
             is_table_receiving: false,
             storing_nanos: 0,
+            flushed_nanos: None,
             join_steps: JoinSteps::new(0),
         }
     }

@@ -92,7 +92,8 @@ impl Run<'_> {
         self.earning(rows.len(), 0, |run| run.in_steps_of(if is_last_chance { 1 } else { STEP_ROWS }, rows, task))
     }
 
-    /// Works on a batch: all at once, or in a trial a few rows at a time.
+    /// Works on a batch: all at once, or in a trial a few rows at a time. Operators may keep it for later, but no longer than
+    /// its credit lasts.
     pub(super) fn in_steps(
         &mut self,
         rows: &Batch,
@@ -108,7 +109,13 @@ impl Run<'_> {
         mut task: impl FnMut(&mut Self, &Batch) -> Result<(), OverBudget>,
     ) -> Result<(), OverBudget> {
         if self.trial().is_none() {
-            return task(self, rows);
+            task(self, rows)?;
+            let earned = self.probe.credit.strictly_earned_nanos();
+            if earned.saturating_sub(*self.flushed_nanos.get_or_insert(earned)) < self.room.gathered_nanos {
+                return Ok(());
+            }
+            self.flushed_nanos = Some(earned);
+            return self.flush_stateless();
         }
         (0..rows.len()).step_by(step_rows).try_for_each(|start| {
             let rows = rows.slice(start..rows.len().min(start + step_rows));
@@ -120,9 +127,10 @@ impl Run<'_> {
 
     /// In a trial, has the stateless operators work on the rows that they have gathered. They would otherwise do that in one go.
     pub(super) fn flush_gathered(&mut self) -> Result<(), OverBudget> {
-        if self.trial().is_none() {
-            return Ok(());
-        }
+        if self.trial().is_none() { Ok(()) } else { self.flush_stateless() }
+    }
+
+    fn flush_stateless(&mut self) -> Result<(), OverBudget> {
         let vertices = &self.circuit.vertices;
         // The operator that is emitting is borrowed, and is not stateless.
         let is_stateless =

@@ -486,3 +486,16 @@ fn a_flood_does_not_excuse_the_costly_replay_of_an_edit() {
     assert!(is_too_slow(&mut local, "v"));
     assert!(local.simulated_cpu_time().0 < 10 * LIMIT);
 }
+
+/// An aggregate gathers many batches before it works on them, and the time for those must not count as one batch's.
+#[test]
+fn gathered_rows_stop_view() {
+    for limit in [Duration::from_millis(500), Duration::from_secs(2)] {
+        let mut local = Local::supervised(1, 0, limit, Duration::from_micros(25));
+        local.define(&format!("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS {HASHES}"));
+        local.settle();
+        local.insert("t", &(0..200_000).map(|n| [n]).collect::<Vec<_>>());
+        local.seal();
+        assert_eq!(local.select("v").unwrap(), [[200_000, 32]]);
+    }
+}
