@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use bytes::Bytes;
 use freshet_limits::{Budget, Claim};
-use freshet_plan::{Column, Type};
+use freshet_plan::{Column, Element, Type};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Failure;
 use freshet_protocol::{CatalogVersion, Epoch, Name, ViewId};
@@ -116,7 +116,7 @@ type Span = (Epoch, Epoch);
 pub struct Shape {
     pub name: String,
     pub columns: Vec<Column>,
-    /// See [`freshet_plan::Materialized::key`].
+    /// The [`freshet_plan::Materialized::key`], if clients can tell its values apart.
     pub key: Option<Vec<usize>>,
     pub types: Vec<Type>,
     pub codec: Codec,
@@ -196,6 +196,9 @@ pub(crate) struct Unmerged {
 impl Shape {
     pub(crate) fn new(name: &str, columns: &[Column], key: Option<Vec<usize>>) -> Shape {
         let types: Vec<Type> = columns.iter().map(|column| column.ty).collect();
+        // Different documents can be one value to a client: NULL and `null`, two layouts, or two numbers that it rounds.
+        let is_document = |ty| matches!(ty, Type::Json | Type::Jsonb | Type::Array(Element::Json | Element::Jsonb));
+        let key = key.filter(|key| !key.iter().any(|column| is_document(types[*column])));
         Shape { name: name.into(), columns: columns.to_vec(), key, codec: Codec::rows(&types), types }
     }
 }
@@ -425,5 +428,19 @@ impl Unmerged {
         let bytes = changes.iter().map(|rows| rows.len()).sum();
         let merge = || compute(bytes, move || Deltas::new(&shape, changes.iter(), &columns, Some(funds)));
         deltas.get_or_init(merge).await.get(filter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn json_keys_merge_in_clients() {
+        for ty in [Type::Json, Type::Jsonb, Type::Array(Element::Json), Type::Array(Element::Jsonb)] {
+            let columns = [Type::Int4, ty].map(|ty| Column { name: "c".into(), ty });
+            assert_eq!(Shape::new("v", &columns, Some(vec![0, 1])).key, None);
+            assert_eq!(Shape::new("v", &columns, Some(vec![0])).key, Some(vec![0]));
+        }
     }
 }

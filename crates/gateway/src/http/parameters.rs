@@ -1,4 +1,5 @@
-//! A request's query string. A parameter that its route does not take is refused, and so is one that is given twice.
+//! A request's query string. A parameter that its route does not take is refused, and so is one that is given twice or
+//! is not in UTF-8.
 
 use std::str::FromStr;
 
@@ -9,6 +10,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 
 use freshet_sql::Parameter;
+use percent_encoding::percent_decode_str;
 use serde_json::value::RawValue;
 
 use super::invalid;
@@ -51,11 +53,14 @@ impl Parameters {
         let values: Vec<&RawValue> = serde_json::from_str(self.text(name).unwrap_or("[]")).map_err(not_a_list)?;
         // A number keeps all its digits, and an array or an object is its own text.
         let parameter = |value: &RawValue| match serde_json::from_str(value.get()) {
-            Ok(text) => Parameter::Unknown(text),
-            Err(_) if value.get().starts_with(['[', '{', '"']) => Parameter::Unknown(Some(value.get().to_owned())),
-            Err(_) => Parameter::Literal(value.get().to_owned()),
+            Ok(text) => Ok(Parameter::Unknown(text)),
+            Err(_) if value.get().starts_with('"') => {
+                Err(invalid(format!("a string in `{name}` has half of a surrogate pair, which is no character")))
+            }
+            Err(_) if value.get().starts_with(['[', '{']) => Ok(Parameter::Unknown(Some(value.get().to_owned()))),
+            Err(_) => Ok(Parameter::Literal(value.get().to_owned())),
         };
-        Ok(values.into_iter().map(parameter).collect())
+        values.into_iter().map(parameter).collect()
     }
 
     /// Those with this prefix, by the rest of their names.
@@ -76,6 +81,9 @@ pub(super) async fn refuse_unknown(
     request: Request,
     next: Next,
 ) -> Result<Response> {
+    if percent_decode_str(request.uri().query().unwrap_or_default()).decode_utf8().is_err() {
+        return Err(invalid("the URL's parameters are not in UTF-8"));
+    }
     let of_route = KNOWN.iter().find(|(route, _)| *route == path.as_str()).map_or(&[][..], |(_, names)| names);
     let known = of_route.iter().copied().chain((request.method() == Method::GET).then_some("access_token"));
     let mut seen = std::collections::BTreeSet::new();

@@ -139,6 +139,15 @@ async fn number_parameter_is_text() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn malformed_parameter_is_stored() {
+    let cluster = Cluster::start("CREATE TABLE t (s TEXT)").await;
+    for (text, status) in [(r"a\ud83d", 400), ("caf%E9", 400), (r"a\ud83d\ude00", 200), ("caf%C3%A9%EF%BF%BD", 200)] {
+        let path = format!(r#"/v1/sql?params=["{text}"]"#);
+        assert_eq!(cluster.post(0, &path, "text/plain", "INSERT INTO t VALUES ($1)").await.0, status, "{text}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_parameter_is_stored_whole_and_finds_the_real_that_it_was_read_from() {
     let cluster = Cluster::start("CREATE TABLE t (day DATE PRIMARY KEY, at TIMESTAMP, r REAL)").await;
     let run = async |sql: &'static str, params: &str, epoch: &serde_json::Value| {
