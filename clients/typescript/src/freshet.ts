@@ -349,13 +349,24 @@ function parse<T>(text: string): T {
   return JSON.parse(text.replace(ESCAPE_QUOTE_OR_NUMBER, wrap), (_, value) => (value?.[WRAPPER] ? BigInt(value[WRAPPER]) : value));
 }
 
-/** JSON.stringify would refuse a bigint, and turn NaN into null. */
+/** JSON.stringify would refuse a bigint, turn NaN and an invalid date into null, and bytes or a Map into some object. */
 function stringify(value: unknown): string {
-  const replace = (_: string, it: unknown) => {
+  const replace = function (this: Row, key: string, it: unknown) {
+    // `it` is what `toJSON` has made of this.
+    const given = this[key];
+    if (given instanceof ArrayBuffer) return bytea(new Uint8Array(given));
+    if (given instanceof Uint8Array) return bytea(given);
+    if (ArrayBuffer.isView(it) || it instanceof Map || it instanceof Set || (given instanceof Date && it === null)) {
+      throw new FreshetError("invalid_value", `This ${(given as object).constructor.name} has no form in JSON.`);
+    }
     if (typeof it === "bigint") return { [WRAPPER]: String(it) };
     return typeof it === "number" && !Number.isFinite(it) ? String(it) : it;
   };
   return JSON.stringify(value, replace).replace(WRAPPED, "$1");
+}
+
+function bytea(bytes: Uint8Array): string {
+  return `\\x${Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }
 
 function named(columns: Column[], rows: unknown[][]): Row[] {

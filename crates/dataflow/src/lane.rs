@@ -239,7 +239,7 @@ impl Lane {
     /// Why the stopped tables can't be read.
     pub fn table_failures(&self) -> impl Iterator<Item = Failure> {
         let stops = self.layout.iter().flat_map(|layout| &layout.stopped_tables);
-        stops.filter(|stop| stop.is_stopped()).map(StoppedTable::failure)
+        stops.filter(|stop| stop.is_stopped()).map(failure_of)
     }
 
     pub fn resume(&mut self, epoch: Epoch, level: usize, payloads: &[Bytes]) -> Result<Step, Halt> {
@@ -419,9 +419,24 @@ impl From<freshet_rows::Malformed> for Stop {
     }
 }
 
+/// A table that a replay leaves out has not failed. Its readers may go on with one that has taken its place, as after a `TRUNCATE`.
+fn failure_of(stop: &StoppedTable) -> Failure {
+    if stop.code == DROPPED { Failure::dropped(ViewId(stop.table.0)) } else { stop.failure() }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn truncate_of_stuck_table_ends_live_query() {
+        let (message, generation, version) = Default::default();
+        let dropped =
+            StoppedTable { table: TableId(7), code: DROPPED.into(), message, generation, version, resumed: None };
+        assert_eq!(failure_of(&dropped), Failure::dropped(ViewId(7)));
+        let stopped = StoppedTable { code: "out_of_memory".into(), ..dropped };
+        assert_eq!(failure_of(&stopped), stopped.failure());
+    }
 
     #[test]
     fn runaway_and_drop_stop_slow_neighbour_no_more_since_a_dropped_view_is_no_culprit() {

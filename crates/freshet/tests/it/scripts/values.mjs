@@ -31,3 +31,12 @@ for (const [condition, count] of [
     break;
   }
 }
+
+await client.sql("CREATE TABLE blobs (id INT PRIMARY KEY, body BYTEA)");
+for (const body of [Buffer.from([1, 255]), new Uint8Array([9, 1, 255]).subarray(1), new Uint8Array([1, 255]).buffer]) {
+  const { epoch } = await client.producer().send("blobs", [{ id: 1, body }]);
+  assert.deepEqual(await client.sql(sql`SELECT body FROM blobs WHERE body = ${body}`, epoch), [{ body: "\\x01ff" }]);
+}
+for (const doc of [new Date("never"), new Map([[1, 2]]), { inner: new Set([1]) }, new Float32Array(1)]) {
+  await assert.rejects(async () => client.producer().send("t", [{ id: 3, doc }]), { code: "invalid_value" });
+}
