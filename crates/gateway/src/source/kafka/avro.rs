@@ -205,7 +205,13 @@ impl<'a> Writer<'a> {
                 freshet_scalar::text::write_timestamp(nanos.div_euclid(SECOND) * 1_000_000, b'T', &mut self.out);
                 write!(self.out, ".{:09}\"", nanos.rem_euclid(SECOND)).expect("a vector can grow");
             }
-            (Avro::BigDecimal(number), _) => write!(self.out, "{number}").expect("a vector can grow"),
+            // The library prints a zero without its places, and a small number with an exponent that may be too large.
+            (Avro::BigDecimal(number), _) => {
+                let (units, scale) = number.as_bigint_and_exponent();
+                let plain =
+                    usize::try_from(scale).ok().and_then(|it| decimal_text(&units.to_signed_bytes_be(), it).ok());
+                self.out.extend(plain.unwrap_or_else(|| number.to_string()).bytes());
+            }
             (value, _) => {
                 let (value, ty) = scalar(value)?;
                 write_value(&value, ty, &mut self.out);
@@ -287,6 +293,12 @@ pub(super) fn decimal_text(units: &[u8], scale: usize) -> Result<String, String>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn avro_zero_loses_its_places() {
+        let read = |units: u8| avro_to_json(r#"{"type": "bytes", "logicalType": "big-decimal"}"#, &[6, 2, units, 4]);
+        assert_eq!([0, 0xff].map(|units| read(units).unwrap()), [&b"0.00"[..], b"-0.01"]);
+    }
 
     #[test]
     fn avro_long_loses_high_bits() {
