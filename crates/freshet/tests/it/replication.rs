@@ -546,6 +546,17 @@ async fn pg_unlogged_partition() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pg_inherited_rows_are_skipped() {
+    let source = "CREATE TABLE t (id INT PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1, 'old')";
+    let (postgres, _directory, cluster) = following(source, ID_AND_V).await;
+    postgres.sql("CREATE TABLE child () INHERITS (t); INSERT INTO child VALUES (2, 'new'); UPDATE t SET v = 'both'");
+    until_problem(&cluster, &["\"child\" inherits"]).await;
+    until_rows(&cluster, "SELECT id, v FROM t", json!([[1, "old"]])).await;
+    postgres.sql("ALTER TABLE child NO INHERIT t");
+    postgres.until_equal(&cluster, "t", "id, v").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn pg_partition_with_own_identity() {
     let (postgres, _directory, cluster) = following(PARTITIONED, ID_AND_V).await;
     postgres.sql(

@@ -58,6 +58,8 @@ struct Relation {
     name: String,
     is_partitioned: bool,
     is_logged: bool,
+    /// A table that inherits from it, and is not a partition.
+    heir: Option<String>,
     is_owned: bool,
     has_full_identity: bool,
     /// The columns of the primary key, or of the replica identity index if there is one.
@@ -134,6 +136,8 @@ pub(super) async fn inspect(
          SELECT json_build_object(
              'number', number, 'oid', c.oid::int8, 'name', c.relname, 'is_partitioned', c.relkind = 'p',
              'is_logged', c.relpersistence = 'p' AND c.relkind IN ('r', 'p'),
+             'heir', (SELECT min(child.relname) FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid
+                      WHERE c.relkind = 'r' AND inhparent = c.oid AND child.relpersistence <> 't'),
              'is_owned', pg_has_role(c.relowner, 'USAGE'), 'has_full_identity', c.relreplident = 'f',
              'key', ARRAY(SELECT attname FROM pg_attribute
                           WHERE attrelid = c.oid AND attnum = ANY ((i.indkey::int2[])[0:i.indnkeyatts - 1])),
@@ -184,6 +188,12 @@ fn judge(followed: &Followed, tree: &[Relation]) -> Result<Upstream, String> {
     let (root, partitions) = tree.split_first().ok_or("there is no such table")?;
     if !root.is_logged {
         return Err("only tables that are logged can be replicated, and no views".to_owned());
+    }
+    // A query of the table shows such a table's rows too, but its key does not cover them.
+    if let Some(heir) = &root.heir {
+        return Err(format!(
+            "\"{heir}\" inherits from it, and those rows would be missing; partitions can be followed"
+        ));
     }
     if !root.is_owned {
         return Err("the user must be its owner or a member of that role, to publish it".to_owned());
