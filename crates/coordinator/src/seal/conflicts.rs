@@ -100,6 +100,8 @@ struct Claim {
     lock: Lock,
     /// When it was asked for, and then when it was granted.
     since: Instant,
+    /// When it last had to wait for a lock that was held, or else was asked for. Older batches go before it.
+    behind: Instant,
     /// When its gateway was last heard from.
     heard: Instant,
 }
@@ -122,7 +124,7 @@ pub fn covers(lock: &Lock, batch: &Batch) -> bool {
 
 impl Locks {
     pub fn ask(&mut self, now: Instant, asker: Asker, lock: Lock) {
-        self.waiting.push_back(Claim { asker, lock, since: now, heard: now });
+        self.waiting.push_back(Claim { asker, lock, since: now, behind: now, heard: now });
     }
 
     pub fn hear_from(&mut self, now: Instant, gateway: &Peer) {
@@ -141,7 +143,7 @@ impl Locks {
     }
 
     /// Ends the locks that have expired, grants those that are free, and returns the verdicts. `yields` tells whether a
-    /// batch must go before a lock that was asked for at some time, so that a stream of statements starves no producer.
+    /// batch from before some time must go before a lock, so that a queue of statements starves no producer.
     pub fn grant(
         &mut self,
         now: Instant,
@@ -151,11 +153,14 @@ impl Locks {
         let has_expired = |claim: &Claim, limit| now - claim.since > limit || now - claim.heard > SILENCE_MAX;
         self.held.retain(|claim| !has_expired(claim, LOCK_HOLD_MAX));
         let mut verdicts = Vec::new();
-        for claim in std::mem::take(&mut self.waiting) {
+        for mut claim in std::mem::take(&mut self.waiting) {
+            if self.held.iter().any(|other| overlap(&other.lock, &claim.lock)) {
+                claim.behind = now;
+            }
             let mut ahead = self.held.iter().chain(&self.waiting);
             if has_expired(&claim, LOCK_WAIT_MAX) {
                 verdicts.push((claim.asker, Verdict::Conflict));
-            } else if ahead.any(|other| overlap(&other.lock, &claim.lock)) || yields(&claim.lock, claim.since) {
+            } else if ahead.any(|other| overlap(&other.lock, &claim.lock)) || yields(&claim.lock, claim.behind) {
                 self.waiting.push_back(claim);
             } else {
                 verdicts.push((claim.asker.clone(), Verdict::Applied(sealed)));

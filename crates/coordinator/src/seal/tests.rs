@@ -195,6 +195,20 @@ fn a_lock_holds_back_only_its_keys_and_the_batches_that_waited_go_before_the_nex
 }
 
 #[test]
+fn slow_update_holds_up_producers() {
+    let mut bench = Bench::with_table();
+    bench.lock(10, key(7));
+    bench.lock(11, key(7));
+    assert_eq!(bench.judge(), (vec![10], vec![]));
+    bench.write(1, key(7), None);
+    assert_eq!(bench.judge(), (vec![], vec![]));
+    bench.sealer.locks.hear_from(bench.now, &GATEWAY);
+    bench.sealer.locks.release(10);
+    assert_eq!(bench.judge(), (vec![1], vec![]), "a batch waits for one lock, and not for a queue of them");
+    assert_eq!(bench.judge(), (vec![11], vec![]));
+}
+
+#[test]
 fn producer_names_fill_coordinator() {
     let mut bench = Bench::new();
     let name = |token: &str, number: u32| format!("token:{token}/{number}{}", "x".repeat(1 << 20));

@@ -19,6 +19,7 @@ use freshet_rows::Batch;
 use freshet_sql::{Select, Write};
 use freshet_uplink::Uplink;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::failure::Effect;
 use super::select::sources;
@@ -31,11 +32,26 @@ use crate::{Acknowledgement, Admission, Destination, Error, Gateway, Kind, Resul
 const WRITE_BYTES_MAX: usize = 64 * 1024 * 1024;
 /// After this long, a statement that still meets conflicts is given up.
 const CONFLICT_TIME_MAX: Duration = Duration::from_secs(60);
+/// The longest that a statement keeps other writers waiting, unless it is an administrator's. It is well below the wait at
+/// which the coordinator refuses a batch.
+const LIMITED_LOCK_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// A lock that was asked for. Dropping it releases it.
 pub(super) struct LockGuard {
     uplink: Uplink,
     id: LockId,
+    _timer: Option<AbortOnDropHandle<()>>,
+}
+
+impl LockGuard {
+    /// Releases the lock after so long, even if the guard is still held. Its statement may then meet another conflict.
+    fn expire_after(&mut self, time: Duration) {
+        let (uplink, id) = (self.uplink.clone(), self.id);
+        self._timer = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            tokio::time::sleep(time).await;
+            uplink.unlock(id);
+        })));
+    }
 }
 
 impl Drop for LockGuard {
@@ -54,7 +70,7 @@ impl Gateway {
     /// Keeps other writers from these keys, and returns an epoch that has all their writes so far. `None` if the lock
     /// could not be had for now.
     pub(super) async fn lock(&self, table: TableId, keys: Keys) -> Option<(LockGuard, Epoch)> {
-        let guard = LockGuard { uplink: self.uplink.clone(), id: rand::random() };
+        let guard = LockGuard { uplink: self.uplink.clone(), id: rand::random(), _timer: None };
         match self.uplink.lock(Lock { id: guard.id, table, keys }).await {
             Ok(Verdict::Applied(epoch)) => Some((guard, epoch)),
             _ => None,
@@ -134,6 +150,9 @@ impl Session {
             // A conflict in spite of a lock means that the statement finds other rows each time.
             let keys = if lock.take().is_some() { Keys::Any } else { keys };
             lock = gateway.lock(write.table, keys).await;
+            if let (Some((guard, _)), Some(_)) = (&mut lock, running.grant().reader()) {
+                guard.expire_after(LIMITED_LOCK_TIME_MAX);
+            }
         }
     }
 

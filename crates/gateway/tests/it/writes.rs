@@ -85,6 +85,28 @@ async fn an_update_is_not_starved_by_producers_whose_batches_are_too_large_to_li
     assert_eq!(newest(cluster, "SELECT n FROM t WHERE id = 0").await, json!([[3]]));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_update_holds_up_producers() {
+    let cluster = &start("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (0, 0)").await;
+    let (subscribe, ingest) = (vec!["t".into()], vec!["t".into()]);
+    let weak = freshet_client::Token { name: "weak".into(), subscribe, ingest, ..Default::default() };
+    let token = cluster.client(0).create_token(&weak).await.unwrap();
+    // It takes about a second while `n` is 0, so that it meets a conflict, and then minutes.
+    let slow =
+        "UPDATE t SET n = length(btrim(repeat('a', 30000 + n * 900000), repeat('é', 200000 + n * 300000) || 'a'))";
+    let update = tokio::spawn(cluster.http.post(cluster.url(0, "/v1/sql")).bearer_auth(token).body(slow).send());
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let produce = async {
+        for _ in 0..20 {
+            while cluster.post(1, "/v1/tables/t/rows", "application/x-ndjson", r#"{"id": 0, "n": 1}"#).await.0 != 200 {}
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(29), produce).await.expect("only the coordinator ended the lock");
+    update.abort();
+    cluster.client(0).revoke_token("weak").await.unwrap();
+}
+
 /// Also `retry_refused_after_alter` and `producer_loses_next_batch`.
 #[tokio::test(flavor = "multi_thread")]
 async fn resent_batch_frees_its_seq() {
