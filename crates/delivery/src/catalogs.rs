@@ -74,6 +74,12 @@ impl Version {
         self.access_paths(source).iter().any(|path| path.layout.keys(lookup).is_some())
     }
 
+    /// The columns of a relation's key and of its indexes.
+    pub fn indexed_columns(&self, source: Source) -> Vec<usize> {
+        let layouts = self.access_paths(source).iter().map(|path| &path.layout);
+        layouts.flat_map(|layout| layout.key.iter().chain(&layout.sorted)).copied().collect()
+    }
+
     pub(crate) fn access_paths(&self, source: Source) -> &[AccessPath] {
         let paths = self.access_paths.get_or_init(|| access_paths(&self.catalog)).get(&source.into());
         paths.filter(|_| !matches!(source, Source::Late(_))).map_or(&[], Vec::as_slice)

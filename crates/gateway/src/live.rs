@@ -102,6 +102,9 @@ impl Planner for Subscriber {
         resumes: bool,
     ) -> BoxFuture<'_, Result<Vec<Result<LivePlan, UnfitQuery>>, Refusal>> {
         let plan = async move {
+            for (_, id) in views.iter().filter(|(name, id)| version.catalog.views[id].name != *name) {
+                self.grant.may_resume(&version.catalog, *id)?;
+            }
             let is_filtered =
                 |(_, id): &(String, ViewId)| self.grant.has_row_filter(&version.catalog, Source::View(*id));
             let filtered: Vec<_> = views.into_iter().filter(is_filtered).collect();
@@ -116,7 +119,7 @@ impl Planner for Subscriber {
                 for (name, id) in filtered {
                     plans.extend(
                         whole_view(catalog, id)
-                            .map(|select| compile(&grant, &budget, catalog, name, select))
+                            .map(|select| compile(&grant, &budget, &version, name, select))
                             .transpose()?
                             .map(Ok),
                     );
@@ -142,13 +145,14 @@ impl Planner for Subscriber {
                     };
                     // The right to a view's old name lets her resume all of that view, and so a query over it too.
                     let is_former_name_hers = select.vacated_name.as_ref().is_some_and(|name| {
-                        let view = catalog.former_names.get(name).map(|former| Source::View(former.view));
-                        view == Some(select.source) && grant.may_read(name).is_ok()
+                        let former = catalog.former_names.get(name).filter(|it| Source::View(it.view) == select.source);
+                        grant.may_read(name).is_ok()
+                            && former.is_some_and(|it| grant.may_resume(catalog, it.view).is_ok())
                     });
                     if !is_former_name_hers {
                         grant.may_read(catalog.describe(select.source.into()).0)?;
                     }
-                    plans.push(Ok(compile(&grant, &budget, catalog, name.clone(), select)?));
+                    plans.push(Ok(compile(&grant, &budget, &version, name.clone(), select)?));
                 }
                 Ok(Ok(plans))
             };
@@ -184,10 +188,11 @@ fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
     })
 }
 
-fn compile(grant: &Grant, budget: &Budget, catalog: &Catalog, name: String, select: LiveSelect) -> Result<LivePlan> {
+fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, select: LiveSelect) -> Result<LivePlan> {
     let LiveSelect { plan, source, columns, padded, key, relations, vacated_name } = select;
-    let row_filter = grant.row_filter(catalog, source);
-    let query = Query::new(&plan, source, catalog.describe(source.into()).1, row_filter.as_ref());
+    let row_filter = grant.row_filter(&version.catalog, source);
+    let query = Query::new(&plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref())
+        .filtering_first(&version.indexed_columns(source));
     let mut memory = budget.claim();
     memory.resize(query.bytes.saturating_sub(PLAN_BYTES_FREE)).map_err(|why| match why {
         Exhausted::ForNow => Error::overloaded("the plans of other live queries hold this gateway's memory"),

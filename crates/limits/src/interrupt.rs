@@ -22,10 +22,14 @@ thread_local! {
     static STORED_ROWS: Cell<usize> = const { Cell::new(0) };
     /// The same for [`begin_text`].
     static TEXTS: Cell<u64> = const { Cell::new(0) };
+    /// The bytes that [`note_copied`] has counted since its last interruption point.
+    static COPIED: Cell<usize> = const { Cell::new(0) };
 }
 
 /// [`note_stored_rows`] is an interruption point once for so many rows.
 const STORED_ROWS_PER_CHECK: usize = 4096;
+/// [`note_copied`] is one for so many bytes.
+const COPIED_BYTES_PER_CHECK: usize = 1 << 20;
 
 /// Runs `work` on this thread until it finishes or `check` fails.
 ///
@@ -38,6 +42,7 @@ pub fn supervise<T, E: 'static>(
     assert!(!SUPERVISED.replace(true), "this thread is already supervised");
     STORED_ROWS.set(0);
     TEXTS.set(0);
+    COPIED.set(0);
     let (objection, start) = (Rc::new(RefCell::new(None)), held_bytes());
     let noted = objection.clone();
     SUPERVISOR.set(Some(Box::new(move |announced| {
@@ -70,6 +75,20 @@ pub fn interruption_point() {
 pub fn before_allocating(bytes: usize) {
     if SUPERVISED.get() {
         consult_supervisor(bytes);
+    }
+}
+
+/// An [`interruption_point`] for each megabyte that a loop copies. Columns and rows can share one value, so their copies may
+/// be far larger than anything that the supervisor has seen.
+#[inline]
+pub fn note_copied(bytes: usize) {
+    if !SUPERVISED.get() {
+        return;
+    }
+    COPIED.set(COPIED.get() + bytes);
+    if COPIED.get() >= COPIED_BYTES_PER_CHECK {
+        COPIED.set(0);
+        interruption_point();
     }
 }
 

@@ -11,5 +11,6 @@ mod interrupt;
 pub use allocator::{CountingAllocator, adjust_held_bytes, held_bytes};
 pub use budget::{Budget, Claim, Exhausted, Owner};
 pub use interrupt::{
-    before_allocating, begin_text, interruption_point, note_stored_rows, supervise, take_stored_rows, take_texts,
+    before_allocating, begin_text, interruption_point, note_copied, note_stored_rows, supervise, take_stored_rows,
+    take_texts,
 };

@@ -37,6 +37,8 @@ pub struct Query {
     /// What the lookup's rows pass first: the rest of the row filter, and then the plan's first stateless steps.
     pub(crate) first_stages: Vec<Stage>,
     pub(crate) body: Body,
+    /// So many of the lookup's first conditions come from the row filter.
+    filter_conditions: usize,
 }
 
 pub(crate) enum Body {
@@ -82,6 +84,16 @@ pub fn common_lookup(plan: &Plan, source: Source, row_filter: Option<&Expr>) -> 
     Lookup { conditions, ..Lookup::default() }
 }
 
+/// The part of a [`common_lookup`] that may meet hidden rows: the row filter's conditions, and then the reader's on the
+/// `indexed` columns. See [`Query::filtering_first`].
+pub fn lookup_before_filter(lookup: &Lookup, row_filter: &Expr, indexed: &[usize]) -> Lookup {
+    let mut conditions = Vec::new();
+    conditions::split(&fold(row_filter.clone()), &mut conditions);
+    let is_early = |it: &&Condition| indexed.contains(&it.column) || **it == conditions::impossible();
+    conditions.extend(lookup.conditions.iter().filter(is_early).cloned());
+    Lookup { conditions, ..Lookup::default() }
+}
+
 /// `None` if the plan does not read the source.
 fn common_conditions(plan: &Plan, source: Source) -> Option<Vec<Condition>> {
     let mut conditions = Vec::new();
@@ -115,6 +127,7 @@ impl Query {
             builder.is_light = is_light(&rest);
             builder.stages.push(Stage::hide(&types, &rest));
         }
+        let filter_conditions = builder.conditions.len();
         let (layout, mut lookup) = (RowLayout::new(&types), Lookup::default());
         let (last_steps, below) = stateless_steps(plan);
         let (first_stages, body) = match &below.op {
@@ -150,7 +163,21 @@ impl Query {
             follows_time: follows_time(plan),
             first_stages,
             body,
+            filter_conditions,
         }
+    }
+
+    /// Moves the reader's conditions on all but the `indexed` columns behind the row filter. The time that the query takes
+    /// would otherwise tell her which hidden rows pass them.
+    #[must_use]
+    pub fn filtering_first(mut self, indexed: &[usize]) -> Query {
+        if !self.needs_no_rows()
+            && let Some(Stage::Hide(filter)) = self.first_stages.first_mut()
+        {
+            let conditions = &mut self.lookup.conditions;
+            filter.then_test(conditions.extract_if(self.filter_conditions.., |it| !indexed.contains(&it.column)));
+        }
+        self
     }
 
     /// Whether its conditions alone say that it needs no rows.
@@ -310,9 +337,36 @@ pub fn is_light_plan(plan: &Plan) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use freshet_plan::Comparison;
     use freshet_protocol::ViewId;
 
     use super::*;
+
+    #[test]
+    fn hidden_value_by_time() {
+        let (view, types) = (ViewId(1), vec![Type::Int4; 3]);
+        let columns = ["id", "owner", "salary"].map(|name| Column { name: name.into(), ty: Type::Int4 });
+        let compare = |column, comparison, value| {
+            let args = vec![Expr::column(column, Type::Int4), Expr::literal(Value::Int(value), Type::Int4)];
+            Expr { kind: ExprKind::Call(Function::Compare(comparison), args), ty: Type::Bool }
+        };
+        let wanted = Expr::all(vec![compare(0, Comparison::Eq, 1), compare(2, Comparison::Gt, 100)]).unwrap();
+        let source = Plan { op: Op::View(view), inputs: Vec::new(), types: types.clone() };
+        let plan = Plan { op: Op::Filter(wanted), inputs: vec![source], types: types.clone() };
+        let policy = compare(1, Comparison::NotEq, 0);
+        let query = Query::new(&plan, Source::View(view), &columns, Some(&policy)).filtering_first(&[0]);
+        let early = lookup_before_filter(&common_lookup(&plan, Source::View(view), Some(&policy)), &policy, &[0]);
+
+        let row = |values: [i64; 3]| Codec::rows(&types).encode_values(&values.map(Value::Int));
+        let rows = [[1, 0, 50], [1, 0, 150], [1, 7, 50], [1, 7, 150]].map(row);
+        for lookup in [&query.lookup, &early] {
+            assert!(rows.iter().all(|row| lookup.matches(&query.layout, row)), "no salary decides what is read");
+            assert!(!lookup.matches(&query.layout, &row([2, 7, 150])));
+        }
+        let mut kept = Vec::new();
+        query.pass_visible(|offer| rows.iter().for_each(|row| offer(row, 1)), |row, _| kept.push(row.to_vec()));
+        assert_eq!(kept, rows[3..]);
+    }
 
     #[test]
     fn light_query_fills_memory() {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use freshet_operators::{Errors, Evaluator, Predicate};
 use freshet_plan::{Expr, Type};
 use freshet_protocol::results::ViewError;
-use freshet_rows::lookup::RowLayout;
+use freshet_rows::lookup::{Condition, Lookup, RowLayout};
 use freshet_rows::{Batch, Changes, Codec};
 use freshet_scalar::Error;
 
@@ -31,12 +31,25 @@ impl RowFilter {
 pub struct EncodedRowFilter {
     filter: RowFilter,
     codec: Codec,
+    /// The reader's own conditions, if they must meet no hidden row.
+    then: Lookup,
+    layout: RowLayout,
 }
 
 impl EncodedRowFilter {
     /// `types` are those of the view's or the table's columns.
     pub fn new(types: &[Type], predicate: &Expr) -> EncodedRowFilter {
-        EncodedRowFilter { filter: RowFilter::new(predicate), codec: Codec::rows(types) }
+        EncodedRowFilter {
+            filter: RowFilter::new(predicate),
+            codec: Codec::rows(types),
+            then: Lookup::default(),
+            layout: RowLayout::new(types),
+        }
+    }
+
+    /// Has it also drop the visible rows that fail these conditions.
+    pub(crate) fn then_test(&mut self, conditions: impl Iterator<Item = Condition>) {
+        self.then.conditions.extend(conditions);
     }
 
     /// Calls `keep` with the visible ones of the rows that `offer` gives to its argument. It holds only a few at a time.
@@ -56,7 +69,9 @@ impl EncodedRowFilter {
     fn apply(&self, changes: &Changes) -> Changes {
         let mut visible = Changes::default();
         for batch in changes.batches(&self.codec) {
-            visible.append(&Changes::from_batch(&self.codec, &self.filter.apply(&batch)));
+            let passed = Changes::from_batch(&self.codec, &self.filter.apply(&batch));
+            let wanted = passed.iter().filter(|(row, _)| self.then.matches(&self.layout, row));
+            wanted.for_each(|(row, count)| visible.push(row, count));
         }
         visible
     }
@@ -116,7 +131,9 @@ impl Stage {
                 for (row, count) in changes.iter() {
                     picked.clear();
                     for column in columns {
-                        picked.extend_from_slice(layout.field(row, *column));
+                        let field = layout.field(row, *column);
+                        picked.extend_from_slice(field);
+                        freshet_limits::note_copied(field.len());
                     }
                     output.push(&picked, count);
                 }

@@ -169,6 +169,8 @@ pub struct FormerName {
     pub view: ViewId,
     /// The version in which the view got that name.
     pub named: CatalogVersion,
+    /// The version in which the view gave that name up.
+    pub given_up: CatalogVersion,
 }
 
 /// What a materialized view has beyond a plain view's definition.

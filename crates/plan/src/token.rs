@@ -1,6 +1,6 @@
 //! Access tokens. They are kept in the catalog, so that creating or revoking one works like any other DDL.
 
-use freshet_protocol::Timestamp;
+use freshet_protocol::{CatalogVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// An access token, with the rights of whoever presents its secret.
@@ -11,6 +11,8 @@ pub struct Token {
     pub rights: Rights,
     /// `None` if the token is valid until it is revoked.
     pub expires: Option<Timestamp>,
+    /// The version that made it. Its rights do not reach the names that views had given up by then.
+    pub created: CatalogVersion,
 }
 
 /// What a token allows. Tables and views are listed by name, so a right survives when one is dropped and created again.

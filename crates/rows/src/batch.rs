@@ -67,6 +67,13 @@ impl Batch {
         8 * self.len() * self.columns.len() + self.columns.iter().filter_map(variable).sum::<usize>()
     }
 
+    /// The bytes of the columns that only repeat an earlier one. They take no memory until the rows are copied.
+    pub fn repeated_bytes(&self) -> usize {
+        let mut seen = std::collections::BTreeSet::new();
+        let repeated = self.columns.iter().filter(|column| !seen.insert(std::sync::Arc::as_ptr(column).addr()));
+        repeated.map(|column| column.get_buffer_memory_size()).sum()
+    }
+
     /// The size in bytes of one row's strings and other values of variable width.
     pub fn variable_bytes(&self, row: usize) -> usize {
         let bytes_in = |column: &ArrayRef| match column.as_string_opt::<i32>() {
@@ -85,7 +92,7 @@ impl Batch {
         }
         let counts = predicate.filter(&Int64Array::new(self.counts.clone(), None)).expect("one flag a row");
         let columns = self.columns.iter().map(|column| predicate.filter(column).expect("one flag a row"));
-        Self::new(columns.collect(), counts.as_primitive::<Int64Type>().values().clone())
+        Self::new(copies(columns), counts.as_primitive::<Int64Type>().values().clone())
     }
 
     /// The rows at these positions, which may repeat.
@@ -94,7 +101,7 @@ impl Batch {
         let counts: Vec<i64> = rows.iter().map(|row| self.counts[*row as usize]).collect();
         let rows = UInt32Array::from(rows);
         let columns = self.columns.iter().map(|column| take(column, &rows, None).expect("a column under 2 GiB"));
-        Self::new(columns.collect(), counts)
+        Self::new(copies(columns), counts)
     }
 
     /// Splits the batch into batches of at most [`BATCH_ROWS_MAX`] rows, without copying.
@@ -123,6 +130,32 @@ impl Batch {
             arrow::compute::concat(&parts).expect("columns of one type, under 2 GiB")
         };
         let counts = batches.clone().map(|batch| &batch.counts[..]).collect::<Vec<_>>().concat();
-        Batch::new((0..first.columns.len()).map(column).collect(), counts)
+        Batch::new(copies((0..first.columns.len()).map(column)), counts)
+    }
+}
+
+/// Collects columns that are copied as they are taken, so that a supervisor sees them grow.
+fn copies(columns: impl Iterator<Item = ArrayRef>) -> Vec<ArrayRef> {
+    columns.inspect(|column| freshet_limits::note_copied(column.get_buffer_memory_size())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_column_outgrows_gateway() {
+        let wide = Value::Text("a".repeat(500_000));
+        let batch = Batch::inserts(vec![array_of(Type::Text, [&wide, &wide]); 40], 2);
+        let passes: [&dyn Fn(); 4] = [
+            &|| batch.columns.chunks(1).for_each(|column| _ = crate::Codec::rows(&[Type::Text]).encode(column, 2)),
+            &|| _ = batch.take(vec![1]),
+            &|| _ = batch.filter(&vec![true, false].into()),
+            &|| _ = Batch::concat([&batch; 2].into_iter()),
+        ];
+        for pass in passes {
+            let mut checks = 0..5;
+            assert_eq!(freshet_limits::supervise(move |_| checks.next().map(drop).ok_or(()), pass), Err(()));
+        }
     }
 }

@@ -16,7 +16,7 @@ use freshet_delivery::Version;
 use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token};
 use freshet_protocol::gateway::TOKEN_PREFIX;
 use freshet_protocol::results::Source;
-use freshet_protocol::{CatalogVersion, Epoch, Timestamp};
+use freshet_protocol::{CatalogVersion, Epoch, Timestamp, ViewId};
 use sha2::{Digest as _, Sha256};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -60,6 +60,7 @@ struct Bearer {
     name: String,
     rights: Rights,
     expires: Option<SystemTime>,
+    created: CatalogVersion,
     revoked: CancellationToken,
     requests_max: usize,
     /// For the open requests of all its subjects, since one client may have JWTs for many. One leaves a third to the others.
@@ -184,12 +185,13 @@ impl Access {
         let (known, bearers) = &mut *self.tokens.lock().expect("its holders do not panic");
         if version.catalog.version > *known {
             let mut old = std::mem::take(bearers);
-            for (name, Token { digest, rights, expires }) in &version.catalog.tokens {
+            for (name, Token { digest, rights, expires, created }) in &version.catalog.tokens {
                 let new = || {
                     Bearer {
                         name: name.clone(),
                         rights: rights.clone(),
                         expires: expires.map(|time| SystemTime::UNIX_EPOCH + time.since(Timestamp(0))),
+                        created: *created,
                         revoked: Default::default(),
                         requests_max: self.requests_max,
                         requests: Semaphore::new(self.requests_max / 2 * 3).into(),
@@ -266,7 +268,7 @@ impl Gateway {
         }
         let secret = format!("{SECRET_PREFIX}{:032x}", rand::random::<u128>());
         let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let token = Token { digest: digest(&secret), rights, expires: lifetime.map(|lifetime| now + lifetime) };
+        let (digest, expires) = (digest(&secret), lifetime.map(|lifetime| now + lifetime));
         let create = move |catalog: &mut freshet_plan::Catalog| {
             catalog.tokens.retain(|_, token| token.expires.is_none_or(|expires| expires > now));
             if catalog.tokens.len() >= TOKENS_MAX {
@@ -274,7 +276,8 @@ impl Gateway {
             }
             let taken =
                 |_| Error::new(Kind::Invalid, "duplicate_object", format!("there is a token \"{name}\" already"));
-            catalog.tokens.insert(name.clone(), token.clone()).map(taken).map_or(Ok(true), Err)
+            let token = Token { digest, rights: rights.clone(), expires, created: catalog.version };
+            catalog.tokens.insert(name.clone(), token).map(taken).map_or(Ok(true), Err)
         };
         self.change_catalog(Planner::Own, create).await?;
         Ok(secret)
@@ -328,6 +331,18 @@ impl Grant {
 
     pub fn may_read(&self, name: &str) -> Result<()> {
         self.check(|rights| covers(&rights.subscribe, name), format_args!("read \"{name}\""))
+    }
+
+    /// Whether she may go on with a materialized view under a former name. She needs a right to its present name, or to one
+    /// that it has had since her token was made.
+    pub(crate) fn may_resume(&self, catalog: &Catalog, view: ViewId) -> Result<()> {
+        let created = self.limited().map(|bearer| bearer.created);
+        let mut names = catalog.former_names.iter().filter(|(_, it)| it.view == view && created < Some(it.given_up));
+        if names.any(|(name, _)| self.may_read(name).is_ok()) {
+            Ok(())
+        } else {
+            self.may_read(&catalog.views[&view].name)
+        }
     }
 
     /// Whether she may see only some rows of a view or table, so that [`Grant::row_filter`] is worth asking. It is quick.
@@ -453,7 +468,8 @@ mod tests {
 
     #[test]
     fn many_subjects_do_not_multiply_the_open_requests() {
-        let token = Token { digest: digest("role"), rights: Rights::default(), expires: None };
+        let token =
+            Token { digest: digest("role"), rights: Rights::default(), expires: None, created: CatalogVersion(1) };
         let catalog =
             Catalog { version: CatalogVersion(1), tokens: [("role".into(), token)].into(), ..Catalog::default() };
         let access = Access::new(None, None, 4 * MEMORY_PER_REQUEST);
@@ -473,7 +489,8 @@ mod tests {
 
     #[test]
     fn long_queries_take_all_turns_never_since_a_token_gets_half() {
-        let token = Token { digest: digest("role"), rights: Rights::default(), expires: None };
+        let token =
+            Token { digest: digest("role"), rights: Rights::default(), expires: None, created: CatalogVersion(1) };
         let mut version = Version::default();
         version.catalog =
             Catalog { version: CatalogVersion(1), tokens: [("role".into(), token)].into(), ..Catalog::default() };

@@ -296,7 +296,8 @@ impl Session {
             found = find => found?,
             _ = gateway.until_stopped(catalog, std::slice::from_ref(source)) => return None,
         };
-        let (is_small, template) = (found.rows.as_bytes().len() <= INLINE_BYTES_MAX, template.clone());
+        let (is_small, template) =
+            (query.is_light && found.rows.as_bytes().len() <= INLINE_BYTES_MAX, template.clone());
         let codec = Codec::rows(&select.plan.types);
         let finish = move || {
             let rows = Evaluator::new(query, found, at.time).ok().map(|mut evaluator| evaluator.result());

@@ -29,6 +29,11 @@ pub struct Rows {
     rest: Option<Scan>,
 }
 
+/// Lets a statement's supervisor judge a result by what it will take as [`Rows`], which copies a repeated column each time.
+pub(super) fn announce_copies(batches: &[Batch]) {
+    freshet_limits::before_allocating(batches.iter().map(Batch::repeated_bytes).sum());
+}
+
 impl Rows {
     pub(super) fn new(epoch: Epoch, columns: Vec<Column>, batches: Vec<Batch>) -> Rows {
         Rows { epoch, columns, ready: batches.into(), memory: None, rest: None }

@@ -22,6 +22,7 @@ use tokio::task::spawn_blocking;
 
 use super::Running;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
+use super::rows::announce_copies;
 use super::select::{Input, Stop, source};
 use crate::{Error, Result};
 
@@ -167,6 +168,7 @@ impl Pipeline {
             }
             Ok(())
         })?;
+        announce_copies(&batches);
         Ok(batches)
     }
 }

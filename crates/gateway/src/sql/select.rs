@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use freshet_dataflow::OneShot;
 use freshet_delivery::{Route, Version};
-use freshet_live::{Evaluator, Query, RowFilter, Stall, common_lookup, is_light_plan};
+use freshet_live::{Evaluator, Query, RowFilter, Stall, common_lookup, is_light_plan, lookup_before_filter};
 use freshet_plan::{Expr, Op, Plan, Type};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Source;
@@ -28,6 +28,7 @@ use tokio::time::timeout;
 use super::fair::Permit;
 use super::order::sort;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
+use super::rows::announce_copies;
 use super::scan::Scan;
 use super::snapshot::Moment;
 use super::visible::Room;
@@ -254,7 +255,9 @@ impl Running {
         let is_light = is_light_plan(&select.plan);
         let (version, select, source, row_filter) = (version.clone(), select.clone(), *source, row_filter.clone());
         let prepare = move || {
-            Ok(Query::new(&select.plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref()))
+            let query =
+                Query::new(&select.plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref());
+            Ok(query.filtering_first(&version.indexed_columns(source)))
         };
         let query = if is_light { prepare() } else { self.compute(prepare).await }?;
         Ok(query.is_simple().then(|| query.into()))
@@ -319,12 +322,13 @@ impl Running {
         let (mut read, mut claim) = (Vec::new(), self.claim());
         let mut retained = Vec::new();
         for (position, (input, route)) in inputs.iter().zip(routes).enumerate() {
-            if input.row_filter.is_some() && input.keeper == Keeper::Workers {
-                let lookup = common_lookup(&select.plan, input.source, input.row_filter.as_ref());
+            if let (Some(row_filter), Keeper::Workers) = (&input.row_filter, input.keeper) {
+                let lookup = common_lookup(&select.plan, input.source, Some(row_filter));
+                let asked = lookup_before_filter(&lookup, row_filter, &version.indexed_columns(input.source));
                 let found = self.visible_rows(
                     version,
                     (input, route),
-                    (&lookup, &lookup),
+                    (&lookup, &asked),
                     at.clone(),
                     Room::Claimed(&mut claim),
                 );
@@ -384,6 +388,7 @@ pub(super) fn sorted_rows(select: &Select, batches: Vec<Batch>, epoch: Epoch) ->
     for batch in &mut batches {
         batch.columns.truncate(select.columns.len());
     }
+    announce_copies(&batches);
     Rows::new(epoch, select.columns.clone(), batches)
 }
 

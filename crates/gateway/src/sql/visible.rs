@@ -27,7 +27,7 @@ pub(super) enum Room<'a> {
 
 impl Running {
     /// The visible rows that pass a lookup, in the order of their bytes. `None` if they are beyond a [`Room::UpTo`].
-    /// `asked` is the same lookup, but without its limit if it can find hidden rows.
+    /// `asked` is the part of that lookup which may meet hidden rows.
     pub(super) async fn visible_rows(
         &self,
         version: &Version,
@@ -43,7 +43,7 @@ impl Running {
             None => reader = Some(Reader::open(gateway, input, route, at.epoch).await?),
         }
         let predicate = input.row_filter.as_ref().expect("the relation has a policy");
-        let filter = Arc::new((EncodedRowFilter::new(&input.types, predicate), lookup.clone(), layout.clone()));
+        let filter = Arc::new((EncodedRowFilter::new(&input.types, predicate), asked.clone(), layout.clone()));
         let (mut collector, mut claimed) = (Collector::new(lookup.clone(), layout), 0);
         while let Some(pages) = match &mut reader {
             Some(reader) => reader.next().await?,
@@ -52,10 +52,10 @@ impl Running {
             let filter = filter.clone();
             // This has no supervisor, whose limit on memory would count the hidden rows.
             let collect = move || {
-                let (filter, lookup, layout) = &*filter;
+                let (filter, asked, layout) = &*filter;
                 let rows = pages.iter().flat_map(|page| Changes::read(&page.bytes));
                 filter.pass(
-                    |offer| rows.filter(|(row, _)| lookup.matches(layout, row)).for_each(|(row, n)| offer(row, n)),
+                    |offer| rows.filter(|(row, _)| asked.matches(layout, row)).for_each(|(row, n)| offer(row, n)),
                     |row, count| _ = collector.add(row, count),
                 );
                 collector

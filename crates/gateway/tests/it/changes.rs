@@ -299,6 +299,28 @@ async fn a_live_query_moves_to_a_table_that_takes_its_views_old_name() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn new_token_reads_under_former_name() {
+    let cluster = Cluster::start("CREATE TABLE t (id INT); CREATE MATERIALIZED VIEW shown AS SELECT id FROM t").await;
+    let token = async |name: &str, pattern: &str| {
+        let token = freshet_client::Token { name: name.into(), subscribe: vec![pattern.into()], ..Default::default() };
+        cluster.client(0).create_token(&token).await.unwrap()
+    };
+    let older = token("older", "shown").await;
+    let after = cluster.sql("ALTER MATERIALIZED VIEW shown RENAME TO secret").await;
+    let tokens = [(older, 200), (token("newer", "shown").await, 403), (token("both", "s*").await, 200)];
+    for change in ["INSERT INTO t VALUES (1)", "CREATE OR REPLACE MATERIALIZED VIEW secret AS SELECT id, 1 AS n FROM t"]
+    {
+        cluster.sql(change).await;
+        for subject in ["views=shown", "query.q=SELECT+id+FROM+shown"] {
+            for (token, status) in &tokens {
+                let request = cluster.http.get(cluster.url(0, &format!("/v1/fetch?{subject}&after={after}")));
+                assert_eq!(request.bearer_auth(token).send().await.unwrap().status(), *status, "{subject}");
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn undone_rename_leaves_its_name_no_more() {
     let ddl = "CREATE TABLE t (id INT); INSERT INTO t VALUES (0); CREATE MATERIALIZED VIEW first AS SELECT id FROM t";
     let cluster = Cluster::start(ddl).await;

@@ -138,6 +138,20 @@ async fn long_series_outgrow_gateway() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn repeated_column_outgrows_gateway() {
+    let mut cluster = Cluster::start("CREATE TABLE t (n INT PRIMARY KEY, s TEXT)").await;
+    let epoch = cluster.sql("INSERT INTO t VALUES (0, repeat('a', 500000))").await;
+    let small = cluster.add_gateway(|options| options.memory_bytes = 64 << 20).await;
+    for condition in ["", "WHERE n = 0"] {
+        for (copies, wanted) in [(2, 200), (60, 400)] {
+            let query = format!("SELECT {} FROM t {condition}", vec!["s"; copies].join(", "));
+            let request = cluster.http.post(cluster.url(small, &format!("/v1/sql?min_epoch={epoch}"))).body(query);
+            assert_eq!(request.send().await.unwrap().status(), wanted, "{copies} copies {condition}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn statement_threads_outgrow_gateway() {
     let mut cluster = Cluster::start("CREATE TABLE t (n INT)").await;
     // It has memory for a few of these statements, and ten threads in which they may run or wait for long.

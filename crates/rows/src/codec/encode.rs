@@ -12,7 +12,7 @@ use crate::jsonb::sortable;
 
 /// Rows of more bytes than this are announced to the thread's supervisor. Columns can share their values, so the rows may
 /// be far larger than anything that it has seen.
-const UNANNOUNCED_BYTES_MAX: usize = 64 << 20;
+const UNANNOUNCED_BYTES_MAX: usize = 1 << 20;
 
 /// Allocates `len` empty rows, each with room for the longest possible encoding of its values.
 pub fn allocate(fields: &[Field], columns: &[ArrayRef], len: usize) -> Rows {
@@ -36,6 +36,8 @@ pub fn allocate(fields: &[Field], columns: &[ArrayRef], len: usize) -> Rows {
     }
     if total > UNANNOUNCED_BYTES_MAX {
         freshet_limits::before_allocating(total);
+    } else {
+        freshet_limits::note_copied(total);
     }
     Rows { bytes: vec![0; total], spans }
 }

@@ -198,7 +198,8 @@ impl Definer<'_> {
                 let view = self.catalog.views.get_mut(&id).expect("it has a name");
                 self.catalog.vacated_names.insert(old_name.clone(), (relation, view.definition.named));
                 if view.materialized.is_some() {
-                    self.catalog.former_names.insert(old_name, FormerName { view: id, named: view.definition.named });
+                    let former = FormerName { view: id, named: view.definition.named, given_up: self.catalog.version };
+                    self.catalog.former_names.insert(old_name, former);
                 }
                 view.name = name.to_owned();
                 view.definition.named = self.catalog.version;

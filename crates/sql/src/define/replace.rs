@@ -174,7 +174,7 @@ impl Definer<'_> {
             self.successors.insert(id);
         }
         for former in self.catalog.former_names.values_mut().filter(|former| former.view == old) {
-            *former = FormerName { view: id, named: self.catalog.version };
+            *former = FormerName { view: id, named: self.catalog.version, ..*former };
         }
         id
     }
