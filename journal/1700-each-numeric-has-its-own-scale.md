@@ -24,6 +24,6 @@ It still takes `1.0` for `1` in a `VarNumeric`, since either may stand for a gro
 **What differs still.** A sum or product in a fixed scale that passes 38 digits is an error, as before. `99999999.99 ^ 2.5` ends in `.87` here, which is right, and in `.88` in PostgreSQL.
 
 **Cost.** No more CPU time could be measured, on a busy machine. Events for each CPU second went from 7,900 to 8,400 on Courier (one run each), and stayed at 900,000 on Tidewater (two runs each). Courier's state for each event went from 875 to 940 bytes. Arithmetic on a plain `numeric` column was not measured, and is slower than before.
-The stored formats of plans, rows and sums have changed. Quotients are printed with PostgreSQL's trailing zeros. An array of plain `numeric`s can no longer be indexed.
+The stored formats of plans, rows and sums have changed. Quotients are printed with PostgreSQL's trailing zeros. [1710](1710-a-view-grouped-by-a-numeric-lost-its-key.md) is a review.
 
 **Checks.** About 360,000 random expressions and 41,000 random standing queries were compared with PostgreSQL 15.18. They found no wrong value. One query differed, and there PostgreSQL's own answer changed with `ANALYZE`. Two expressions were NULL where PostgreSQL reports the error of a constant beside a NULL, and one had a parameter that was taken for an `integer`.

@@ -9,7 +9,7 @@ mod index;
 
 use std::borrow::Cow;
 
-use freshet_plan::Type;
+use freshet_plan::{Element, Type};
 use serde::{Deserialize, Serialize};
 
 pub use collector::{Collected, Collector};
@@ -58,7 +58,12 @@ pub struct SortColumn {
 
 /// Whether values of this type can be compared by the bytes that they have in a row.
 pub fn is_comparable(ty: Type) -> bool {
-    ty.has_one_form() || matches!(ty, Type::Float4 | Type::Float8 | Type::VarNumeric)
+    ty.has_one_form() || ty.is_float() || is_plain_numeric(ty)
+}
+
+/// Whether it is a plain `numeric`, or an array of them.
+pub fn is_plain_numeric(ty: Type) -> bool {
+    matches!(ty, Type::VarNumeric | Type::Array(Element::VarNumeric))
 }
 
 /// The least byte string that is greater than every string with this prefix. If the prefix is all `0xff` there is none,
@@ -115,6 +120,7 @@ impl RowLayout {
         match self.0[column].ty {
             Type::Float4 | Type::Float8 if bytes == NEGATIVE_ZERO => ZERO.into(),
             Type::VarNumeric if bytes != NULL => numeric_key(bytes),
+            ty @ Type::Array(Element::VarNumeric) => recoded_key(ty, bytes),
             _ => bytes.into(),
         }
     }
@@ -142,15 +148,19 @@ impl RowLayout {
 }
 
 /// The key of a plain `numeric`, from the bytes that it has in a row.
-fn numeric_key(mut field: &[u8]) -> Cow<'_, [u8]> {
+fn numeric_key(field: &[u8]) -> Cow<'_, [u8]> {
     // A field has one byte before its value and two after it. Within it only zeros are escaped, and they are rare.
     let (value, end) = field[1..].split_at(field.len() - 3);
     if value.contains(&0) {
-        let value = Field::row(Type::VarNumeric).take_value(&mut field);
-        return Codec::keys(&[Type::VarNumeric]).encode_values(&[value]).into();
+        return recoded_key(Type::VarNumeric, field);
     }
     let len = numeric::canonical(value).len();
     if len == value.len() { field.into() } else { [&field[..1 + len], end].concat().into() }
+}
+
+/// The key of any value, from the bytes that it has in a row.
+fn recoded_key(ty: Type, mut field: &[u8]) -> Cow<'static, [u8]> {
+    Codec::keys(&[ty]).encode_values(&[Field::row(ty).take_value(&mut field)]).into()
 }
 
 impl SortColumn {
@@ -220,6 +230,21 @@ mod tests {
     use freshet_plan::Value;
 
     use super::*;
+
+    #[test]
+    fn numeric_array_has_no_index() {
+        let ty = Type::Array(Element::VarNumeric);
+        let key = |digits: &str, scale| {
+            let mut bytes = Vec::new();
+            numeric::put(&mut bytes, false, digits.as_bytes(), scale);
+            let array = crate::array::of_values(Element::VarNumeric, [Value::Bytes(bytes), Value::Null]);
+            RowLayout::new(&[ty]).key(&Codec::rows(&[ty]).encode_values(&[Value::Bytes(array)]), 0).into_owned()
+        };
+        assert!(is_comparable(ty));
+        assert_eq!(key("15", 1), key("1500", 3));
+        assert!(key("1500", 3) < key("151", 2));
+        assert_eq!(*RowLayout::new(&[ty]).key(NULL, 0), *NULL);
+    }
 
     #[test]
     fn a_sort_key_taken_from_a_row_is_the_one_that_its_values_give() {

@@ -3,6 +3,7 @@
 //! NULLs count as equal here, as they do in a subscriber's table.
 
 use freshet_plan::{Counting, Expr, ExprKind, Function, JoinKind, Op, Type, WindowCall};
+use freshet_rows::lookup::is_plain_numeric;
 
 use super::exprs::equalities;
 use super::{Context, Ids, Rel, ids};
@@ -10,12 +11,28 @@ use super::{Context, Ids, Rel, ids};
 /// Functional dependencies among a relation's columns.
 #[derive(Default)]
 pub struct Dependencies {
-    /// Rows that agree on a rule's first set of columns also agree on its second.
+    /// Rows that agree on a rule's first set of columns also agree on its second. To agree on a column is to have the same
+    /// bytes in it. To agree on its [`value_of`] is only to be equal in it, as `1.0` and `1.00` are.
     rules: Vec<(Ids, Ids)>,
     /// A set of columns on which no two rows agree. `None` if there may be duplicate rows.
     identity: Option<Ids>,
-    /// Plain `numeric` columns that are a table's whole primary key, and so can't have both `1.0` and `1.00`.
-    spelled_once: Ids,
+}
+
+/// An id that no column has, and that stands for a column's value apart from its spelling.
+fn value_of(id: usize) -> usize {
+    id | VALUE_BIT
+}
+
+const VALUE_BIT: usize = 1 << (usize::BITS - 1);
+
+/// Whether rows agree on this if they agree on all that is known.
+fn follows(id: usize, known: &Ids) -> bool {
+    known.contains(&id) || known.contains(&(id & !VALUE_BIT))
+}
+
+/// What rows agree on if they are equal in a column.
+fn equal_in(id: usize, ty: Type) -> usize {
+    if is_plain_numeric(ty) { value_of(id) } else { id }
 }
 
 impl Dependencies {
@@ -26,7 +43,7 @@ impl Dependencies {
             freshet_limits::interruption_point();
             let before = known.len();
             for (from, to) in &self.rules {
-                if from.is_subset(&known) {
+                if from.iter().all(|id| follows(*id, &known)) {
                     known.extend(to);
                 }
             }
@@ -62,39 +79,42 @@ impl Dependencies {
     /// Adds the dependencies that follow if all rows satisfy these conjuncts.
     pub fn assume(mut self, conjuncts: &[Expr]) -> Self {
         for equality in conjuncts.iter().flat_map(equalities) {
-            self.equate(equality.left, equality.right.columns());
+            let bare = equality.right.as_column().map(|id| [equal_in(id, equality.right.ty)].into());
+            self.equate(equality.left, bare.unwrap_or_else(|| equality.right.columns()));
         }
         self
     }
 
     /// Notes that the value of `expr` follows from these columns.
     fn equate(&mut self, expr: &Expr, from: Ids) {
-        if let Some(id) = recoverable_column(expr, &self.spelled_once) {
+        if let Some(id) = recoverable_column(expr) {
             self.rules.push((from, [id].into()));
         }
     }
 
     fn define(&mut self, id: usize, expr: &Expr) {
         self.rules.push((expr.columns(), [id].into()));
-        self.equate(expr, [id].into());
+        self.equate(expr, [equal_in(id, expr.ty)].into());
     }
 
+    /// No two rows may be equal in `key`, however they spell it.
     fn add_key(&mut self, key: Ids, rel: &Rel) {
-        self.rules.push((key.clone(), rel.ids()));
+        self.rules.push((key.iter().copied().map(value_of).collect(), rel.ids()));
         self.identity.get_or_insert(key);
     }
 }
 
 /// The column whose value can be recovered from the expression's: the column itself, or a lossless cast of it.
-fn recoverable_column(expr: &Expr, spelled_once: &Ids) -> Option<usize> {
+fn recoverable_column(expr: &Expr) -> Option<usize> {
     match &expr.kind {
-        ExprKind::Column(id) => (expr.ty.has_one_form() || spelled_once.contains(id)).then_some(*id),
+        ExprKind::Column(id) => (expr.ty.has_one_form() || is_plain_numeric(expr.ty)).then(|| equal_in(*id, expr.ty)),
         ExprKind::Call(Function::Cast, args) => match (args[0].ty, expr.ty) {
             (Type::Text, Type::Text)
+            | (Type::Numeric { .. }, Type::VarNumeric)
             | (
                 Type::Int2 | Type::Int4 | Type::Int8,
                 Type::Int4 | Type::Int8 | Type::Numeric { .. } | Type::VarNumeric | Type::Text,
-            ) => recoverable_column(&args[0], spelled_once),
+            ) => recoverable_column(&args[0]),
             _ => None,
         },
         _ => None,
@@ -113,14 +133,7 @@ impl Rel {
         };
         let bare = |exprs: &[Expr]| exprs.iter().map(Expr::as_column).collect::<Option<Ids>>();
         match &self.op {
-            Op::Table(id) => {
-                let key = context.catalog.tables[id].key.as_deref();
-                let spelled_once = match key {
-                    Some(&[at]) if self.defines[at].ty == Type::VarNumeric => [self.defines[at].id].into(),
-                    _ => Ids::new(),
-                };
-                Dependencies { spelled_once, ..keyed(key) }
-            }
+            Op::Table(id) => keyed(context.catalog.tables[id].key.as_deref()),
             Op::View(id) => keyed(context.catalog.views[id].materialized.as_ref().and_then(|view| view.key.as_deref())),
             Op::Values(rows) => keyed((rows.len() <= 1).then_some(&[])),
             Op::Now => keyed(Some(&[])),
@@ -144,7 +157,6 @@ impl Rel {
                     // A lateral side's rules hold only among the rows for one value of what it reads.
                     let lateral = self.inputs[1].free();
                     left.rules.extend(right.rules.into_iter().map(|(from, to)| (&from | &lateral, to)));
-                    left.spelled_once.extend(right.spelled_once);
                     left.identity = left.identity.zip(right.identity).map(|(left, right)| &left | &right);
                     left.assume(&self.conjuncts())
                 }
@@ -169,12 +181,15 @@ impl Rel {
                 let mut dependencies = Dependencies::default();
                 dependencies.add_key(ids(group), self);
                 // The input's variables stay out of the rules: a copy of the input may show them elsewhere.
-                for var in group {
-                    let others = &ids(group) - &[var.id].into();
-                    if input.closure(others.clone()).contains(&var.id) {
-                        dependencies.rules.push((others, [var.id].into()));
+                let values: Ids = group.iter().map(|var| equal_in(var.id, var.ty)).collect();
+                for &value in &values {
+                    let others = &values - &[value].into();
+                    if follows(value, &input.closure(others.clone())) {
+                        dependencies.rules.push((others, [value].into()));
                     }
-                    dependencies.rules.push(([var.id].into(), &input.closure([var.id].into()) & &ids(group)));
+                    let known = input.closure([value].into());
+                    let determined = values.iter().copied().filter(|id| follows(*id, &known));
+                    dependencies.rules.push(([value].into(), determined.collect()));
                 }
                 dependencies
             }

@@ -74,6 +74,34 @@ fn keys() {
 }
 
 #[test]
+fn plain_numeric_is_no_key() {
+    let tables = "CREATE TABLE sales (id int PRIMARY KEY, shop int, price numeric, tax numeric(4, 2));
+                  CREATE TABLE bands (shop int, price numeric, name text, PRIMARY KEY (shop, price))";
+    let cases: [(&str, Option<&[usize]>); 13] = [
+        ("SELECT price, count(*) FROM sales GROUP BY 1", Some(&[0])),
+        ("SELECT count(*), shop, tax / 2 FROM sales GROUP BY 2, 3", Some(&[1, 2])),
+        ("SELECT DISTINCT coalesce(tax, 0) FROM sales", Some(&[0])),
+        ("SELECT DISTINCT ARRAY[price] FROM sales", Some(&[0])),
+        ("SELECT DISTINCT ON (price) shop, price FROM sales ORDER BY price, id", Some(&[1])),
+        ("SELECT * FROM bands", Some(&[0, 1])),
+        ("SELECT name FROM bands WHERE shop = 1 AND price = 2", Some(&[])),
+        ("SELECT name, id FROM sales JOIN bands USING (shop, price)", Some(&[1])),
+        ("SELECT name, id FROM sales s LEFT JOIN bands b ON (b.shop, b.price) = (s.shop, s.tax)", Some(&[1])),
+        // Each of these can have both `1.0` and `1.00`.
+        ("SELECT price FROM sales GROUP BY price, price::text", None),
+        ("SELECT price FROM (SELECT DISTINCT price, price::text AS spelled FROM sales) s", None),
+        ("SELECT price FROM (SELECT DISTINCT price, price / 3 AS third FROM sales) s", None),
+        ("SELECT price FROM sales WHERE id = length(price::text)", None),
+    ];
+    for (query, key) in cases {
+        let mut catalog = Catalog::default();
+        define(&mut catalog, &parse(&format!("{tables}; CREATE MATERIALIZED VIEW v AS {query}")).unwrap())
+            .expect(query);
+        assert_eq!(catalog.views.pop_last().unwrap().1.materialized.unwrap().key.as_deref(), key, "{query}");
+    }
+}
+
+#[test]
 fn columns_have_postgresqls_names() {
     let query = "SELECT id, u.email, upper(region), id::text, 1::int, 1 + 1, CASE WHEN true THEN 1 END, count(*) OVER (), \
                  (SELECT max(amount) FROM orders), EXISTS (SELECT 1), trim(email), current_date, 1 AS \"One\" FROM users u";
