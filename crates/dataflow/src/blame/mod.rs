@@ -120,6 +120,8 @@ pub struct Probe {
     clock: AtomicI32,
     /// That thread is judging what it has used. The time for that is no view's.
     is_reviewing: AtomicBool,
+    /// That thread is waiting for its [`turns::Turn`], so the time goes into another lane's work.
+    is_waiting: AtomicBool,
     /// That thread has aborted, and sleeps for ever.
     aborted: AtomicBool,
     details: Mutex<Details>,
@@ -236,6 +238,11 @@ impl Probe {
             }
         };
         self.restore(Mark::new(vertex, output));
+    }
+
+    /// Whether a thread is running the lane, and is not waiting for another.
+    fn is_working(&self) -> bool {
+        self.clock.load(Relaxed) != 0 && !self.is_waiting.load(Relaxed)
     }
 
     /// Where the lane is working, or was when it unwound.

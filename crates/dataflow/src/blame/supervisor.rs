@@ -234,7 +234,7 @@ impl Supervisor {
         if growth.abs() >= CHARGE_BYTES_MIN {
             self.charge_memory(growth)?;
             if growth > 0 && self.turn.is_none() {
-                self.turn = Turn::wait_if_needed(&self.limits)?;
+                self.turn = Turn::wait_if_needed(&self.limits, &self.probe)?;
             }
         }
         if self.probe.uncharged.load(Relaxed) > 0 {

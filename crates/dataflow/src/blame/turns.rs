@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_protocol::engine::Halt;
 
-use super::{Limits, thread_cpu_time};
+use super::{Limits, Probe, thread_cpu_time};
 
 /// How often a lane that waits looks whether it may go on.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -29,14 +29,16 @@ pub struct Turn {
 
 impl Turn {
     /// Waits for the turn. It gives none if the level fits in its room.
-    pub fn wait_if_needed(limits: &Arc<Limits>) -> Result<Option<Turn>, Halt> {
+    pub fn wait_if_needed(limits: &Arc<Limits>, probe: &Probe) -> Result<Option<Turn>, Halt> {
         while limits.allocated.load(Relaxed).max(0) as u64 > limits.memory_room.load(Relaxed) {
             if limits.interrupted.load(Relaxed) {
                 return Err(Halt::Interrupted);
             } else if !limits.turns.is_taken.swap(true, Relaxed) {
                 return Ok(Some(Turn { limits: limits.clone(), began: thread_cpu_time() }));
             }
+            probe.is_waiting.store(true, Relaxed);
             std::thread::sleep(POLL_INTERVAL);
+            probe.is_waiting.store(false, Relaxed);
         }
         Ok(None)
     }
@@ -59,6 +61,7 @@ impl Limits {
 
 #[cfg(test)]
 mod tests {
+    use super::super::watchdog::own_cpu_clock;
     use super::*;
 
     #[test]
@@ -67,7 +70,8 @@ mod tests {
         let gets_turn_after = |event: &mut dyn FnMut()| {
             limits.allocated.store(101, Relaxed);
             std::thread::scope(|scope| {
-                let lane = scope.spawn(|| Turn::wait_if_needed(&limits).ok().map(|turn| turn.is_some()));
+                let lane =
+                    scope.spawn(|| Turn::wait_if_needed(&limits, &Probe::default()).ok().map(|turn| turn.is_some()));
                 std::thread::sleep(2 * POLL_INTERVAL);
                 assert!(!lane.is_finished());
                 event();
@@ -75,13 +79,32 @@ mod tests {
             })
         };
         limits.begin_level(100, None);
-        assert!(matches!(Turn::wait_if_needed(&limits), Ok(None)));
+        assert!(matches!(Turn::wait_if_needed(&limits, &Probe::default()), Ok(None)));
         limits.allocated.store(101, Relaxed);
-        let mut first = Turn::wait_if_needed(&limits).ok();
+        let mut first = Turn::wait_if_needed(&limits, &Probe::default()).ok();
         assert_eq!(gets_turn_after(&mut || limits.allocated.store(100, Relaxed)), Some(false));
         assert_eq!(gets_turn_after(&mut || limits.interrupted.store(true, Relaxed)), None);
         limits.interrupted.store(false, Relaxed);
         assert_eq!(gets_turn_after(&mut || first = None), Some(true));
+    }
+
+    /// Lanes that wait in other views' operators used to outvote the one that was stuck on a dropped view.
+    #[test]
+    fn drop_waits_for_lanes_that_take_turns_no_more_since_only_the_one_whose_turn_it_is_is_working() {
+        let (limits, probes) = (Arc::new(Limits::new(Duration::ZERO, 2)), [Probe::default(), Probe::default()]);
+        probes.iter().for_each(|probe| probe.clock.store(own_cpu_clock(), Relaxed));
+        limits.allocated.store(1, Relaxed);
+        let turn = Turn::wait_if_needed(&limits, &probes[0]);
+        std::thread::scope(|scope| {
+            scope.spawn(|| Turn::wait_if_needed(&limits, &probes[1]).is_ok());
+            let is_seen_to_wait = (0..10_000).any(|_| {
+                std::thread::sleep(Duration::from_millis(1));
+                !probes[1].is_working()
+            });
+            drop(turn);
+            assert!(is_seen_to_wait && probes[0].is_working());
+        });
+        assert!(probes[1].is_working());
     }
 
     #[test]
@@ -89,7 +112,7 @@ mod tests {
         let (limits, turn_time) = (Arc::new(Limits::new(Duration::ZERO, 2)), Duration::from_millis(1));
         limits.allocated.store(1, Relaxed);
         for _ in 0..2 {
-            let (_turn, began) = (Turn::wait_if_needed(&limits), thread_cpu_time());
+            let (_turn, began) = (Turn::wait_if_needed(&limits, &Probe::default()), thread_cpu_time());
             while thread_cpu_time() < began + turn_time {}
         }
         assert!(limits.take_cpu_time_in_turns() >= 2 * turn_time);

@@ -64,7 +64,7 @@ impl LaneWatchdog {
 
     fn occupation(&mut self) -> Option<Occupation> {
         self.inspections += 1;
-        let working = || self.lanes.iter().map(|lane| &lane.probe).filter(|probe| probe.clock.load(Relaxed) != 0);
+        let working = || self.lanes.iter().map(|lane| &lane.probe).filter(|probe| probe.is_working());
         let probe = working().nth(self.inspections.checked_rem(working().count())?)?;
         let exploding = probe.exploding.load(Relaxed).checked_sub(1);
         let site = exploding.map(|vertex| Site { vertex, outputs: Vec::new() }).or_else(|| probe.site())?;
