@@ -82,15 +82,21 @@ impl SpinningSteps {
         let limit = limit.max(TRIAL_LIMIT_MIN);
         let for_each_batch = limit.saturating_mul(SPINNING_LIMITS);
         // The largest batch may be a cheap one, as long as the others have enough rows to account for these steps.
-        let batch_rows = match batches.other_rows() {
-            other_rows if self.rows <= other_rows => other_rows / u64::from(batches.count.max(2) - 1),
-            _ => batches.largest,
-        };
+        let may_be_others = self.rows <= batches.other_rows();
+        let batch_rows =
+            if may_be_others { batches.other_rows() / u64::from(batches.count.max(2) - 1) } else { batches.largest };
         let expected = took.mul_f64(batch_rows as f64 / (STEP_ROWS as f64 * f64::from(self.count.max(1))));
         if expected > for_each_batch {
-            return limit;
+            // The others may be a few large and cheap ones, and small ones of which each is within the limit.
+            let small_batches = if may_be_others { small_batches_max(batches) } else { 0 };
+            return limit.saturating_mul(1 + small_batches);
         }
         let has_known_end = self.rows <= VISITS_PER_ROW_MAX * batches.rows;
         (if has_known_end { for_each_batch } else { limit }).saturating_mul(batches.count.max(1))
     }
+}
+
+/// How many of the batches are left if the rows are in as few as can hold them.
+fn small_batches_max(batches: BatchSizes) -> u32 {
+    batches.count.saturating_sub(batches.rows.div_ceil(batches.largest.max(1)) as u32)
 }

@@ -384,7 +384,7 @@ fn assert_soon_stopped(from: &str, stored: &[[i64; 2]], spin: impl Fn(&mut Local
 #[test]
 fn spinner_over_retention_is_stopped_late() {
     let rows = |count: i64, key: i64| (0..count).map(|n| [n, key]).collect::<Vec<_>>();
-    for batches in [&[50_000][..], &[8000], &[10, 10, 10, 50_000, 10]] {
+    for batches in [&[50_000][..], &[8000], &[8000; 10], &[10, 10, 10, 50_000, 10]] {
         assert_soon_stopped("t", &[], |local| batches.iter().for_each(|count| local.insert("t", &rows(*count, 1))));
     }
     for other_batches in [0, 20] {
@@ -407,6 +407,23 @@ fn a_flood_of_costly_batches_gets_through_a_trial_beside_a_large_one_that_is_che
     local.insert("t", &[[0]; 20_000]);
     local.seal();
     assert_eq!(local.select("v").unwrap(), [[2000, 32]]);
+}
+
+/// Each costly batch takes a third of the limit. At that pace a batch of the average size would take half a minute.
+#[test]
+fn a_flood_of_costly_batches_gets_through_a_trial_among_many_large_ones_that_are_cheap() {
+    let mut local = on_trial(
+        Duration::from_millis(3),
+        &format!(
+            "CREATE TABLE t (n INT) WITH (retention = '1 hour'); CREATE MATERIALIZED VIEW v AS {HASHES} WHERE n > 0"
+        ),
+    );
+    for _ in 0..12 {
+        local.insert("t", &(1..=100).map(|n| [n]).collect::<Vec<_>>());
+        local.insert("t", &[[0]; 10_000]);
+    }
+    local.seal();
+    assert_eq!(local.select("v").unwrap(), [[1200, 32]]);
 }
 
 /// A batch of so many rows gets the view stopped on trial. Returns its rows after `RESUME`.
