@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 
 use freshet_net::thread_cpu_time;
 
-/// Longer than the turns of a process that is stopped at every tick of the pulse.
-const SPIN: Duration = Duration::from_millis(5);
+/// Longer than the turns of a process that is stopped at every tick of the pulse, even if its limiter is late.
+const SPIN: Duration = Duration::from_millis(10);
 /// Spinning costs time, so it is done only after jobs or a spin have lost this share of theirs.
 const SUSPICIOUS: f32 = 0.4;
-/// It then goes on until so many in a row have been undisturbed, since a limiter may miss a turn.
+/// A spin that has lost this share has met a stop.
+const DISTURBED: f32 = 0.2;
+/// Spinning goes on until so many in a row have been undisturbed, since a limiter may miss a turn.
 const CLEAN_SPINS: u32 = 10;
 
 /// For how long this thread has waited for a processor, if the kernel tells.
@@ -43,19 +45,27 @@ pub fn spin() -> Option<Times> {
 
 #[derive(Default)]
 pub struct Throttling {
-    /// The share of the last spin for which the thread was stopped.
-    last: f32,
+    /// The shares of the latest spins for which the thread was stopped, newest first.
+    shares: [f32; 4],
     spins_left: u32,
 }
 
 impl Throttling {
     /// The share of the time for which the process is stopped. `jobs` are those since the last call. It takes two spins in
     /// a row to tell, since one may meet a single pause.
+    ///
+    /// A spin meets only a few stops, or none if the limiter is late, so its result scatters. The jobs meet many, but may also
+    /// wait for a disk. They are believed while half of the latest spins have met stops, and as far as the worst of those goes.
     pub fn measure(&mut self, jobs: Times, spin: impl FnOnce() -> Option<Times>) -> f32 {
         let is_suspicious = jobs.stopped_share() > SUSPICIOUS || self.spins_left > 0;
         let latest = is_suspicious.then(spin).flatten().map_or(0.0, Times::stopped_share);
         self.spins_left = if latest > SUSPICIOUS { CLEAN_SPINS } else { self.spins_left.saturating_sub(1) };
-        std::mem::replace(&mut self.last, latest).min(latest)
+        self.shares.rotate_right(1);
+        self.shares[0] = latest;
+        let is_confirmed = 2 * self.shares.iter().filter(|share| **share > DISTURBED).count() >= self.shares.len();
+        let worst = self.shares.into_iter().fold(0.0, f32::max);
+        let of_jobs = if is_confirmed { jobs.stopped_share().min(worst) } else { 0.0 };
+        of_jobs.max(latest.min(self.shares[1]))
     }
 }
 
@@ -79,6 +89,20 @@ mod tests {
         assert!(throttling.measure(idle, throttled) > 0.75);
         assert!((0..CLEAN_SPINS).all(|_| throttling.measure(idle, undisturbed) == 0.0));
         assert_eq!(throttling.measure(idle, || panic!("a worker that is well has no need to spin")), 0.0);
+    }
+
+    #[test]
+    fn slow_worker_is_relieved_late_no_more_for_a_spin_that_meets_no_stop() {
+        let mut throttling = Throttling::default();
+        let mut measure = |wall| throttling.measure(times(1000, 200, 50), || Some(times(wall, 10, 0)));
+        let is_slow = [42, 10, 18, 34, 10, 42, 10, 10, 10, 90, 10].map(|wall| u8::from(measure(wall) > 0.6));
+        assert_eq!(is_slow, [0, 0, 1, 1, 1, 1, 1, 0, 0, 0, 0]);
+    }
+
+    #[test]
+    fn slight_stops_do_not_make_the_waits_for_a_disk_count() {
+        let mut throttling = Throttling::default();
+        assert!((0..10).all(|_| throttling.measure(times(500, 50, 0), || Some(times(13, 10, 0))) < 0.25));
     }
 
     #[test]

@@ -16,8 +16,13 @@ use super::{Known, Roster};
 const SLOW: f32 = 2.6;
 /// And under this is well again.
 const WELL: f32 = 1.6;
-/// It must be slow in every report for this long.
+/// It must be slow in every report for this long. Once an epoch has waited for [`HELD_UP`], it is enough that it has been
+/// slow for most of this time, since reports scatter widely on a machine that has other work.
 const SLOW_FOR: Duration = Duration::from_secs(3);
+/// Against that, time in which it is well counts this many times as much as time in which it is neither slow nor well.
+const WELL_WEIGHT: u32 = 3;
+/// By that rule, one that is stopped for half of the time is slow already. No difference of processors explains that.
+const STUTTERING: f32 = 2.0;
 /// One that is stopped for all but one part in so many of the time needs only this long, once an epoch has waited for
 /// [`HELD_UP`]. Its computing must be slower by far more: on a crowded machine any thread gets a fifth for a second.
 const CRAWLING: f32 = 3.0;
@@ -57,11 +62,21 @@ const DISK_READ_SLACK_MICROS: f32 = 300.0;
 /// Of a longer gap between two reviews nothing is known.
 const REVIEW_GAP_MAX: Duration = Duration::from_millis(200);
 
+/// A time that began with a slow report, and in which it has mostly been slow.
+#[derive(Clone, Copy)]
+struct Doubt {
+    began: Instant,
+    noted: Instant,
+    /// For how long it was not seen to be slow, weighted by [`WELL_WEIGHT`].
+    lapses: Duration,
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Speed {
     slow: bool,
     /// Since when every report has contradicted `slow`.
     contradicted: Option<Instant>,
+    doubt: Option<Doubt>,
     /// How often it has been found slow.
     spells: u32,
     /// To the leader. It rises fast and falls slowly, since a barrier waits for the worst of many messages.
@@ -106,6 +121,18 @@ impl Speed {
         let elapsed = (now - noted).min(REVIEW_GAP_MAX);
         let total = if is_distant { total + elapsed } else { total.saturating_sub(elapsed) };
         self.distant.insert((total.min(SLOW_FOR), now)).0
+    }
+
+    /// Whether it is slow now, and has mostly been for [`SLOW_FOR`].
+    fn judge_reports(&mut self, now: Instant, is_slow: bool, is_well: bool) -> bool {
+        if let Some(doubt) = &mut self.doubt {
+            let elapsed = now - std::mem::replace(&mut doubt.noted, now);
+            let lapse = if is_slow { elapsed.saturating_sub(REVIEW_GAP_MAX) } else { elapsed };
+            doubt.lapses += lapse * if is_well { WELL_WEIGHT } else { 1 };
+        }
+        self.doubt.take_if(|doubt| doubt.lapses > SLOW_FOR / 2);
+        let fresh = Doubt { began: now, noted: now, lapses: Duration::ZERO };
+        is_slow && now - self.doubt.get_or_insert(fresh).began >= SLOW_FOR
     }
 
     pub fn was_ever_slow(&self) -> bool {
@@ -232,15 +259,16 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
         let is_unfit = speed.judge_knocks(usual_knock, is_waiting) || has_bad_disk || has_bad_link;
         let distant_for = speed.note_distance(now, remoteness > SLOW);
         let is_distant = remoteness > SLOW && distant_for >= if is_stalled { DISTANT_FOR } else { SLOW_FOR };
+        let seems_slow = effort.max(stutter).max(disk) > SLOW || is_outrun;
+        let seems_well = slowness < WELL && !is_outrun;
+        let is_mostly_slow = speed.judge_reports(now, seems_slow || stutter > STUTTERING, seems_well);
         let (contradicts, patience) = match speed.slow {
-            true => {
-                (slowness < WELL && !is_unfit && !is_outrun, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX)))
-            }
-            false if is_distant || is_unfit => (true, Duration::ZERO),
+            true => (seems_well && !is_unfit, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
+            false if is_distant || is_unfit || is_mostly_slow && any_backlog_age > HELD_UP => (true, Duration::ZERO),
             false if any_backlog_age > HELD_UP && stutter > CRAWLING || backlog_age > HELD_UP && effort > STUCK => {
                 (true, CRAWLING_FOR)
             }
-            false => (effort.max(stutter).max(disk) > SLOW || is_outrun, SLOW_FOR),
+            false => (seems_slow, SLOW_FOR),
         };
         if !contradicts {
             speed.contradicted = None;
@@ -382,6 +410,36 @@ mod tests {
             review(now, &mut roster, Duration::ZERO, STALLED);
         }
         assert!(roster.iter().map(|known| known.speed.is_slow()).eq([true, false, false]));
+    }
+
+    /// After how long the first worker is found slow, if its reports of effort and of stopped time go round in these cycles.
+    fn found_after(efforts: &[f32], frozen: &[f32], backlog_age: Duration) -> Option<Duration> {
+        let Bench { now: start, mut roster } = Bench::new();
+        (0..600).find_map(|tick| {
+            let (now, report) = (start + TICK * tick, tick as usize / 2);
+            let first = (efforts[report % efforts.len()], frozen[report % frozen.len()]);
+            for (worker, (effort, frozen)) in (0..).zip([first, (1.0, 0.0), (1.0, 0.0)]) {
+                let vitals = Vitals { pace: Pace { busy: 0.9, effort }, frozen, ..Vitals::default() };
+                roster.heartbeat(now, &Peer::Accepted(worker), vitals);
+            }
+            review(now, &mut roster, backlog_age, backlog_age);
+            roster.iter().any(|known| known.speed.is_slow()).then_some(now - start)
+        })
+    }
+
+    #[test]
+    fn slow_worker_is_relieved_late_no_more_for_a_report_that_is_less_bad() {
+        let is_soon_found = |efforts, frozen| found_after(efforts, frozen, STALLED).is_some_and(|it| it <= SLOW_FOR);
+        assert!(is_soon_found(&[3.3, 2.9, 2.2, 3.7, 1.8, 3.1, 3.4, 1.4, 2.8], &[0.0]));
+        assert!(is_soon_found(&[2.2], &[0.58, 0.6, 0.45]));
+    }
+
+    #[test]
+    fn a_worker_that_is_unlucky_or_has_a_lesser_processor_or_holds_nobody_up_is_kept() {
+        assert_eq!(found_after(&[7.0, 5.0, 3.0, 9.0, 1.2, 1.0], &[0.0], STALLED), None);
+        assert_eq!(found_after(&[1.0], &[0.9, 0.7, 0.1], STALLED), None);
+        assert_eq!(found_after(&[2.9, 2.0, 1.8, 2.2], &[0.0, 0.2], STALLED), None);
+        assert_eq!(found_after(&[2.2], &[0.58], Duration::ZERO), None);
     }
 
     #[test]
