@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::future::FusedFuture;
 use tokio::time::{Instant, sleep};
 
+use crate::clients::cancel_stopped_replan;
 use crate::history::History;
 use crate::model::{EVENTS, RECENT, RETENTION};
 use crate::world::{Host, Role, World};
@@ -41,6 +42,7 @@ pub async fn outlast(world: &World, storm: impl Future<Output = ()>, clients: im
             continue;
         }
         world.hosts(None).into_iter().for_each(|host| world.start(host));
+        cancel_stopped_replan(world).await;
         match examine(world, clients.is_terminated()) {
             Ok(status) if well_since.elapsed() >= WELL_FOR => return status,
             Ok(_) => {}

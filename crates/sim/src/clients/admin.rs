@@ -29,6 +29,17 @@ pub async fn administer(world: &World, ids: impl Iterator<Item = ViewId>, mut di
     }
 }
 
+/// A build that ends in all pools together stands for a replan. One that a pool has stopped never ends, so a real gateway
+/// cancels it.
+pub async fn cancel_stopped_replan(world: &World) -> Option<()> {
+    let status = world.status()?;
+    let version = status.build.as_ref()?.version;
+    status.pools.iter().flat_map(|pool| &pool.view_stops).find(|stop| stop.view == ViewId::of_replan(version))?;
+    let uplink = world.uplinks().into_iter().find(|uplink| uplink.cluster().has_leader())?;
+    let cancel = |catalog: &mut Catalog, _| catalog.views.retain(|view| view.created != version);
+    timeout(Duration::from_secs(5), alter(world, &uplink, cancel)).await.ok()?
+}
+
 /// Builds a view on all events that there ever were, which reads every segment and page that had to be kept.
 pub async fn audit(world: &World, dice: Dice) {
     insist_on_view(world, false, dice).await;
