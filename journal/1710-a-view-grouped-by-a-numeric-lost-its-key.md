@@ -27,6 +27,8 @@ The values were such as `0`, `0.000`, `1`, `1.0`, `1.00`, `-1.500`, `1e-25`, `0e
 | Tried | Result |
 | --- | --- |
 | Over 100 standing queries on three workers with two threads each, under inserts, updates and deletes: groups, joins of all kinds and with other types of number, subqueries, set operations, windows, rankings, and sums whose longest value is deleted. Half were backfilled. Three runs, of which one had 64 MiB for each worker; the tables were too small to spill. | Equal to PostgreSQL, in every digit wherever it defines the spelling. A view is spelled as the same query run once, and the same after a worker is killed. |
+| Five views of 150,000 rows on two workers of 64 MiB, with over half of the state on the disk, under updates, deletes and kills. | Equal in every digit. |
+| About 6,000 random standing queries, after the fix of keys. | No finding. |
 | Up to 196 subscriptions on two gateways, with `filter.`, `every_ms`, indexes and live queries, held by a client that compares keys as text. | Each equals a `SELECT`, and no `delete` missed its row. |
 | About 130 statements on casts, rounding, arrays, JSON, `ON CONFLICT` and the catalog, also against the version before 1700. | Only the index above had been lost. `NaN` is refused, as it was. The merged column of an inner `JOIN .. USING` of two scales has the left side's, where PostgreSQL showed the right side's. |
 | 200 prepared queries with parameters and results in text and in binary. | Equal. |
