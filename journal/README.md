@@ -487,6 +487,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1603](1603-a-small-worker-falls-behind.md) A small worker falls behind
 - [1604](1604-a-resent-create-did-not-wait.md) A `CREATE` that was sent again did not wait for its backfill
 - [1700](1700-each-numeric-has-its-own-scale.md) Each value of a plain `numeric` has its own scale
+- [1710](1710-a-view-grouped-by-a-numeric-lost-its-key.md) A view that grouped by a plain `numeric` lost its key
 - [1720](1720-rows-carry-the-errors-of-a-vast-subquery.md) Rows carry the errors of a vast subquery
 - [1721](1721-a-name-is-cut-and-an-empty-array-sorts-first.md) A `name` is cut, and an empty array sorts first
 - [1722](1722-a-char-of-several-lengths.md) A `char(n)` of several lengths
@@ -511,12 +512,18 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1794](1794-an-implied-name-halved-a-script-that-moves-rows.md) An implied name halved a script that moves rows
 - [1795](1795-four-known-issues-looked-at-again.md) Four known issues, looked at again
 - [1796](1796-a-review-of-1403-1410-and-1411.md) An independent review of 1403, 1410 and 1411
+- [1797](1797-a-drop-waited-for-lanes-that-take-turns.md) A DROP waited for threads that take turns
+- [1798](1798-a-flood-among-large-cheap-batches.md) A flood among large, cheap batches stopped a view
 - [1810](1810-live-queries-passed-a-gateways-memory.md) Live queries took a gateway past its memory
 - [1811](1811-a-poller-who-was-behind-starved.md) A poller who was behind got nothing, call after call
 - [1812](1812-live-queries-take-turns-for-a-large-epoch.md) Live queries take turns for a large epoch
 - [1813](1813-a-resent-create-waited-for-ever.md) A `CREATE` that was sent again waited for ever
 - [1814](1814-a-file-was-written-over-during-a-load.md) A file was written over during a load
 - [1815](1815-a-test-of-turns-that-passed-without-its-fix.md) A test of turns passed without its fix
+- [1816](1816-json-keys-merged-in-clients.md) Rows whose keys were `json` merged in clients
+- [1817](1817-a-malformed-parameter-was-stored.md) A malformed parameter was stored as another text
+- [1818](1818-a-truncate-ended-a-live-query.md) A `TRUNCATE` ended a live query as failed
+- [1819](1819-typescript-stored-the-json-of-bytes.md) The TypeScript client stored the JSON of bytes
 - [1830](1830-a-backfill-reads-only-what-a-view-needs.md) A backfill waited for damaged objects that no view needed
 - [1831](1831-a-ballast-and-a-reserve-of-inodes.md) A full directory keeps the room that it needs to free itself
 - [1832](1832-a-full-workers-loss-stopped-all-results.md) The loss of one full worker stopped all results
@@ -524,4 +531,13 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1850](1850-earlier-checks-and-reviews.md) The earlier checks and reviews
 - [1851](1851-many-statements-outgrew-a-gateway.md) Many statements at once outgrew a gateway
 - [1852](1852-the-fifth-check.md) The fifth check
+- [1870](1870-a-zero-in-avro-lost-its-places.md) A zero in Avro lost its places
+- [1871](1871-inherited-rows-were-skipped.md) Inherited rows were skipped
+- [1872](1872-a-review-of-new-losses.md) A review of new ways to lose data
+- [1880](1880-a-new-token-read-under-a-former-name.md) A new token read a view under its former name
+- [1881](1881-a-querys-time-told-a-hidden-value.md) A query's time told a hidden value
+- [1882](1882-a-repeated-column-outgrew-a-gateway.md) A repeated column outgrew a gateway
+- [1883](1883-a-slow-update-held-up-producers.md) A slow UPDATE held up producers
+- [1884](1884-new-instances-of-each-kind-of-attack.md) New instances of each kind of attack
 - [1900](1900-a-test-raced-with-the-closing-of-a-pool.md) A test raced with the closing of a pool
+- [1901](1901-gathered-rows-stopped-a-view.md) Gathered rows stopped a view
