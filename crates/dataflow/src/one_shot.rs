@@ -217,6 +217,7 @@ fn table_of(types: &[Type]) -> Table {
         key: None,
         required: Vec::new(),
         declared: Default::default(),
+        whole_names: Default::default(),
         watermark: None,
         retention: None,
         alterations: Default::default(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_plan::{Dropped, Relation, Type};
+use freshet_plan::{Dropped, Relation, Type, cut_name};
 use freshet_protocol::results::{Source, ViewError};
 use freshet_protocol::{CatalogVersion, Epoch, PublicEpoch, ViewId};
 
@@ -191,7 +191,7 @@ impl Shared {
             };
             let live = plan.map(|plan| LiveQuery::find_or_create(self, version, plan, &channel, &reader));
             let one = Followed { name: name.as_str().into(), channel, live, filter: Filter::default() };
-            unused.retain(|name| one.output().shape.columns.iter().all(|column| column.name != **name));
+            unused.retain(|name| one.output().shape.columns.iter().all(|column| column.name != cut_name(name)));
             match filter(&one.output().shape, &interest.filters, &padded) {
                 Ok(filter) => {
                     altered.extend(may_be_unfit.then(|| one.name.clone()));
@@ -249,7 +249,7 @@ fn dropped_since(version: &Version, is_hers: &dyn Fn(&Dropped) -> bool, after: E
 fn filter(shape: &Shape, filters: &[(String, String)], padded: &[usize]) -> Result<Filter, Refusal> {
     let (mut columns, mut values, mut can_match) = (Vec::new(), Vec::new(), true);
     for (index, column) in shape.columns.iter().enumerate() {
-        for (name, text) in filters.iter().filter(|(name, _)| *name == column.name) {
+        for (name, text) in filters.iter().filter(|(name, _)| cut_name(name) == column.name) {
             let value = freshet_scalar::parse(text, column.ty);
             let value = value.map_err(|error| Refusal::BadValue { column: name.clone(), error })?;
             values.push(if padded.contains(&index) { freshet_scalar::unpadded(value, column.ty) } else { value });

@@ -25,6 +25,7 @@ fn main() {
         key: None,
         required: vec![],
         declared: Default::default(),
+        whole_names: Default::default(),
         watermark: None,
         retention: None,
         alterations: Default::default(),

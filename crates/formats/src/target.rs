@@ -72,7 +72,10 @@ impl<'a> Target<'a> {
             table.columns.iter().map(|column| data_type(column.ty).primitive_width().unwrap_or(16)).sum();
         Ok(Self {
             table,
-            by_name: read.iter().map(|&column| (&*table.columns[column].name, column)).collect(),
+            by_name: read
+                .iter()
+                .flat_map(|&column| table.field_names(column).map(move |name| (name, column)))
+                .collect(),
             required: (0..table.columns.len()).map(|column| required.contains(&column)).collect(),
             row_bytes,
             piece_rows: (PIECE_FIXED_BYTES_MAX / row_bytes.max(1)).clamp(1, PIECE_ROWS_MAX),

@@ -86,6 +86,8 @@ pub struct Table {
     pub required: Vec<usize>,
     /// The text columns that were declared as something else than `text`, by their positions.
     pub declared: BTreeMap<usize, Declared>,
+    /// The names that were too long for their columns, as they were written. A field may have either name.
+    pub whole_names: BTreeMap<usize, String>,
     pub watermark: Option<Watermark>,
     pub retention: Option<Duration>,
     pub alterations: Alterations,
@@ -106,6 +108,11 @@ impl Table {
     /// The columns that have not been dropped, each with its position.
     pub fn live_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
         self.columns.iter().enumerate().filter(|(_, column)| !column.name.is_empty())
+    }
+
+    /// The names that a field for this column may have.
+    pub fn field_names(&self, column: usize) -> impl Iterator<Item = &str> {
+        self.whole_names.get(&column).into_iter().chain([&self.columns[column].name]).map(String::as_str)
     }
 
     /// How many columns the table had when [`Catalog::next_id`] had the given value.
@@ -257,6 +264,19 @@ impl Build {
     }
 }
 
+/// The most bytes that PostgreSQL keeps of an identifier, or of a value of the type `name`.
+pub const NAME_BYTES_MAX: usize = 63;
+
+/// As much of a name as PostgreSQL keeps.
+pub fn cut_name(name: &str) -> &str {
+    &name[..name.floor_char_boundary(NAME_BYTES_MAX)]
+}
+
+/// Whether [`cut_name`] could have made this name of a longer one.
+pub fn may_be_cut(name: &str) -> bool {
+    name.len() <= NAME_BYTES_MAX && name.len() + char::MAX.len_utf8() > NAME_BYTES_MAX
+}
+
 /// What a column's declaration says beyond its [`Type`](crate::Type). For an array, it is about each item.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Declared {
@@ -312,6 +332,21 @@ impl Catalog {
         let table = || self.tables.iter().find(|(_, table)| table.name == name).map(|(id, _)| Relation::Table(*id));
         let view = || self.views.iter().find(|(_, view)| view.name == name).map(|(id, _)| Relation::View(*id));
         table().or_else(view).filter(|relation| !self.is_staged(*relation))
+    }
+
+    /// The name of the relation that SQL means by this one. A relation keeps a long name whole, since producers,
+    /// subscribers and tokens know it by that. But the system catalog shows the name cut, so SQL may use either.
+    pub fn whole_name<'a>(&'a self, name: &'a str) -> &'a str {
+        if !may_be_cut(name) {
+            return name;
+        }
+        let relations = self.tables.keys().map(|id| Relation::Table(*id));
+        let relations = relations.chain(self.views.keys().map(|id| Relation::View(*id)));
+        let mut alike: Vec<_> =
+            relations.filter(|it| !self.is_staged(*it) && cut_name(self.describe(*it).0) == name).collect();
+        let errors_tables: Vec<_> = alike.iter().filter_map(|it| self.errors_table(*it)).collect();
+        alike.retain(|it| !errors_tables.contains(it));
+        if let [only] = alike[..] { self.describe(only).0 } else { name }
     }
 
     /// Whether the relation belongs to the [`PendingSwap`], so that no statement can use it yet.

@@ -76,6 +76,7 @@ impl KafkaSource {
             key: Some(vec![0, 1]),
             required: vec![0, 1],
             declared: Default::default(),
+            whole_names: Default::default(),
             watermark: None,
             retention: None,
             alterations: Default::default(),

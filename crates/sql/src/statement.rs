@@ -76,7 +76,7 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         Syntax::Update(update) => write(binder.update(update)?, Operation::Insert),
         Syntax::Delete(delete) => write(binder.delete(delete)?, Operation::Delete),
         Syntax::ExplainQuery(query) => explained(binder.query(query)?),
-        Syntax::ExplainView { name, analyze } => match catalog.find(name) {
+        Syntax::ExplainView { name, analyze } => match catalog.find(catalog.whole_name(name)) {
             Some(Relation::View(id)) if catalog.views[&id].materialized.is_some() => {
                 Ok(Command::Explain(if *analyze { Explain::Analysis(id) } else { Explain::View(id) }))
             }

@@ -15,6 +15,7 @@ fn table(ty: Type) -> Table {
         key: Some(vec![0]),
         required: vec![0],
         declared: Default::default(),
+        whole_names: Default::default(),
         watermark: None,
         retention: None,
         alterations: Default::default(),

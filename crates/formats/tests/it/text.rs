@@ -183,6 +183,21 @@ fn a_timestamp_keeps_only_its_declared_places() {
 }
 
 #[test]
+fn a_field_may_have_the_whole_name_of_a_column_that_was_cut() {
+    let mut table = crate::table(Type::Text);
+    let (cut, whole) = ("a".repeat(63), "a".repeat(70));
+    table.columns[1].name.clone_from(&cut);
+    table.whole_names.insert(1, whole.clone());
+    let id = &table.columns[0].name;
+    for (field, nulls) in [(&cut, 0), (&whole, 0), (&format!("{cut}_other"), 1)] {
+        let body = format!(r#"{{"{id}": 1, "{field}": "x"}}"#);
+        let insert = freshet_protocol::work::Operation::Insert;
+        let pieces = freshet_formats::decode(Format::Ndjson, body.as_bytes(), &table, insert).unwrap();
+        assert_eq!(pieces[0][1].null_count(), nulls, "{field}");
+    }
+}
+
+#[test]
 fn a_long_name_is_cut() {
     let table =
         freshet_plan::Table { declared: [(1, freshet_plan::Declared::Name)].into(), ..crate::table(Type::Text) };

@@ -72,6 +72,7 @@ impl Sample {
                 key: Some(vec![0]),
                 required,
                 declared: Default::default(),
+                whole_names: Default::default(),
                 watermark: None,
                 retention: None,
                 alterations: Default::default(),

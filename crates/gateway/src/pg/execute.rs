@@ -172,7 +172,7 @@ impl Connection {
         let queries = Vec::from_iter(subscribe.query.as_ref().map(live));
         let interest = Interest {
             planner: None,
-            views: if queries.is_empty() { vec![subscribe.view.clone()] } else { Vec::new() },
+            views: if queries.is_empty() { vec![self.whole_name(&subscribe.view).await?] } else { Vec::new() },
             after: subscribe.after.map(PublicEpoch),
             every: Duration::from_millis(subscribe.every_ms.unwrap_or(0)).min(EVERY_MAX),
             filters: subscribe.filters.clone(),

@@ -129,7 +129,17 @@ impl Connection {
         self.wire.send(CopyDone::new()).await.map(|()| sent)
     }
 
+    /// As [`freshet_plan::Catalog::whole_name`], in the newest catalog.
+    pub(super) async fn whole_name(&mut self, name: &str) -> Result<String> {
+        if !freshet_plan::may_be_cut(name) {
+            return Ok(name.to_owned());
+        }
+        let version = self.front.gateway.delivery.catalogs().confirmed().await.map_err(Error::from)?;
+        Ok(version.catalog.whole_name(name).to_owned())
+    }
+
     pub async fn copy_in(&mut self, table: &str, columns: &[String], format: &CopyFormat) -> Result<u64> {
+        let table = &self.whole_name(table).await?;
         self.grant.may_ingest(table)?;
         self.session.settings.check_writable("COPY FROM")?;
         let (gateway, format) = (self.front.gateway.clone(), format.clone());

@@ -116,7 +116,9 @@ fn is_apart_from_script(catalog: &Catalog, script: &Script, statements: &[Statem
             return false;
         }
     }
-    let words: BTreeSet<_> = statements.iter().flat_map(Statement::words).collect();
+    let mentioned =
+        |statement: &Statement| statement.words().into_iter().map(|word| after.whole_name(&word).to_owned());
+    let words: BTreeSet<_> = statements.iter().flat_map(mentioned).collect();
     let mut used: BTreeSet<_> = relations_of(&after).filter(|it| words.contains(after.describe(*it).0)).collect();
     used.extend(after.views.keys().filter(|id| !catalog.views.contains_key(id)).flat_map(|id| after.sources_of(*id)));
     // A table of bad records comes and goes with its source.
@@ -126,7 +128,7 @@ fn is_apart_from_script(catalog: &Catalog, script: &Script, statements: &[Statem
         }
     }
     let names: BTreeSet<_> = used.into_iter().map(|it| after.describe(it).0).collect();
-    let is_apart = |statement: &Statement| statement.words().iter().all(|word| !names.contains(word.as_str()));
+    let is_apart = |statement: &Statement| mentioned(statement).all(|word| !names.contains(word.as_str()));
     script.statements.iter().all(|sql| freshet_sql::parse(sql).is_ok_and(|parsed| parsed.iter().all(is_apart)))
 }
 

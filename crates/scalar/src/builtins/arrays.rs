@@ -35,7 +35,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     total "unpadded"(list: TextArray) -> TextArray = unpadded_items(list);
     total "fitted"(s: Text, length: Int4) -> Text = fitted_text(s, length as u32);
     total "fitted"(list: TextArray, length: Int4) -> TextArray = fitted_items(list, length as u32);
-    total "as name"(s: Text) -> Text = name_text(s);
+    total "as name"(s: Text) -> Text = freshet_plan::cut_name(s);
     total "as name"(list: TextArray) -> TextArray = name_items(list);
     partial "padded"(s: Text, length: Int4) -> Text = padded(s, length)?;
     partial "padded"(list: TextArray, length: Int4) -> TextArray = padded_items(list, length)?;
@@ -122,15 +122,10 @@ fn fitted_items(list: List, length: u32) -> Vec<u8> {
 /// A `name`, or an array of them, cut to the length that the type allows.
 pub fn as_name(value: Value, ty: Type) -> Value {
     match (&value, ty) {
-        (Value::Text(text), _) => Value::Text(name_text(text).to_owned()),
+        (Value::Text(text), _) => Value::Text(freshet_plan::cut_name(text).to_owned()),
         (Value::Bytes(bytes), Type::Array(element)) => Value::Bytes(name_items(List { bytes, element })),
         _ => value,
     }
-}
-
-fn name_text(s: &str) -> &str {
-    const NAME_BYTES_MAX: usize = 63;
-    &s[..s.floor_char_boundary(NAME_BYTES_MAX)]
 }
 
 fn name_items(list: List) -> Vec<u8> {

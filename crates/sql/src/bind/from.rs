@@ -97,10 +97,11 @@ impl Binder<'_> {
     /// Binds the name of a CTE, a table or a view. A plain view is expanded. For `is_own_alias`, see [`Mention`].
     pub(super) fn relation(&mut self, written: &ast::ObjectName, is_own_alias: bool) -> Result<Query> {
         let name = relation_name(written)?;
-        if let Some(query) = if written.0.len() == 1 { self.cte(&name)? } else { None } {
+        if let Some(query) = if written.0.len() == 1 { self.cte(freshet_plan::cut_name(&name))? } else { None } {
             return Ok(query);
         }
         let catalog = self.context.catalog;
+        let name = catalog.whole_name(&name).to_owned();
         let late = || find_late_rows(catalog, self.find, &name).map(|id| (Relation::Table(id), true));
         let Some((relation, is_late)) = (self.find)(&name).map(|relation| (relation, false)).or_else(late) else {
             return Err(Condition::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")));

@@ -38,7 +38,7 @@ pub struct Named {
 impl Scope {
     pub fn new(table: Option<&str>, names: impl IntoIterator<Item = String>, vars: &[Var]) -> Self {
         let named = |(name, var): (String, &Var)| Named {
-            table: table.map(str::to_owned),
+            table: table.map(|table| freshet_plan::cut_name(table).to_owned()),
             name,
             var: *var,
             merged: false,

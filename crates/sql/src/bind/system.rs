@@ -1,6 +1,6 @@
 //! The system catalog's relations in `FROM`, and the casts between the numbers and the names of its objects.
 
-use freshet_plan::{Column, Expr, Function, Op, Type, Value};
+use freshet_plan::{Column, Expr, Function, Op, Type, Value, cut_name};
 
 use freshet_scalar::oid::{KNOWN_TYPES, format_type, named_oid, oid_of};
 use freshet_scalar::text::quote_identifier;
@@ -23,6 +23,20 @@ const PSEUDO_TYPES: [(u32, &str); 6] = [
     (2279, "trigger"),
     (2281, "internal"),
     (3838, "event_trigger"),
+];
+
+/// The columns that hold the names which users have given. They are of the type `name`, as in PostgreSQL.
+const NAMING_COLUMNS: &[&str] = &[
+    "relname",
+    "attname",
+    "conname",
+    "tablename",
+    "viewname",
+    "matviewname",
+    "indexname",
+    "table_name",
+    "column_name",
+    "constraint_name",
 ];
 
 /// The kinds of object that have a `reg` type, which prints an object's number as its name.
@@ -136,6 +150,9 @@ impl<'a> Binder<'a> {
             self.in_listed_order(self.source(Op::Values(rows), &columns)?)
         };
         let output = |column: &SystemColumn| match given.names.iter().position(|name| name == column.name) {
+            Some(at) if NAMING_COLUMNS.contains(&column.name) => {
+                scalar::assign(given.outputs[at].clone(), column.ty).map(super::padding::as_name)
+            }
             Some(at) => scalar::assign(given.outputs[at].clone(), column.ty),
             None => Ok(Expr::literal(column.default.map_or(Ok(Value::Null), |it| value(column, it))?, column.ty)),
         };
@@ -146,7 +163,7 @@ impl<'a> Binder<'a> {
     /// The name of a table or view as SQL, with its schema if the session's `search_path` lacks that.
     pub(super) fn printed_name(&self, name: &str) -> String {
         let is_found = self.context.environment.is_none_or(|it| it.settings.borrow().searches_public());
-        format!("{}{}", if is_found { "" } else { "public." }, quote_identifier(name))
+        format!("{}{}", if is_found { "" } else { "public." }, quote_identifier(cut_name(name)))
     }
 
     /// The number and the printed name of each object of a kind.
@@ -202,7 +219,9 @@ impl<'a> Binder<'a> {
         // A name that is computed at run time can't be parsed, so it is looked up among the spellings that tools use.
         let mut names = self.objects(object)?;
         for class in if object == Object::Class { self.classes("regclass")? } else { Vec::new() } {
-            for name in [quote_identifier(&class.name), format!("\"{}\"", class.name.replace('"', "\"\""))] {
+            let spellings = |name: &str| [quote_identifier(name), format!("\"{}\"", name.replace('"', "\"\""))];
+            let cut = Some(cut_name(&class.name)).filter(|cut| *cut != class.name);
+            for name in cut.into_iter().chain([&*class.name]).flat_map(spellings) {
                 names.extend(["", "public.", "\"public\"."].map(|schema| (class.oid, format!("{schema}{name}"))));
             }
         }

@@ -204,8 +204,13 @@ impl<'a> Binder<'a> {
         let ((oid, classes), mut parts) = (self.class_argument(index)?, Vec::new());
         for class in classes {
             let Kind::Index { on: (_, on), is_primary } = class.kind else { continue };
-            let on = if is_pretty { self.printed_name(on) } else { format!("public.{}", quote_identifier(on)) };
-            let (unique, name) = (if is_primary { "UNIQUE " } else { "" }, quote_identifier(&class.name));
+            let on = if is_pretty {
+                self.printed_name(on)
+            } else {
+                format!("public.{}", quote_identifier(freshet_plan::cut_name(on)))
+            };
+            let (unique, name) =
+                (if is_primary { "UNIQUE " } else { "" }, quote_identifier(freshet_plan::cut_name(&class.name)));
             let whole = format!("CREATE {unique}INDEX {name} ON {on} USING btree ({})", class.column_list());
             let texts = [whole].into_iter().chain(class.columns.iter().map(|it| quote_identifier(&it.column.name)));
             parts.extend(texts.enumerate().map(|(at, text)| (format!("{} {at}", class.oid), text)));

@@ -210,7 +210,7 @@ impl<'a> Binder<'a> {
 
     fn target(&self, name: &ast::ObjectName) -> Result<(TableId, &'a Table)> {
         let name = relation_name(name)?;
-        match (self.find)(&name) {
+        match (self.find)(self.context.catalog.whole_name(&name)) {
             Some(Relation::Table(id)) => Ok((id, &self.context.catalog.tables[&id])),
             Some(Relation::View(_)) => {
                 Err(Condition::WRONG_OBJECT_TYPE.error(format!("cannot change view \"{name}\"")))

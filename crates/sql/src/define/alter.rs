@@ -5,7 +5,7 @@ use freshet_protocol::{TableId, ViewId};
 use sqlparser::ast::{ColumnDef, ColumnOption, SqlOption};
 use sqlparser::keywords::ALL_KEYWORDS;
 
-use super::table::{position, retention, unsupported_constraint};
+use super::table::{position, retention, unsupported_constraint, whole_name};
 use super::{Bound, Definer};
 use crate::bind::{LATE_SUFFIX, Mention, data_type, declared};
 use crate::limits::{COLUMNS_MAX, too_complex};
@@ -93,6 +93,7 @@ impl Definer<'_> {
         let added = self.next_id();
         let table = self.altered(id);
         table.declared.extend(declared(&column.data_type).map(|declared| (table.columns.len(), declared)));
+        table.whole_names.extend(whole_name(column).map(|whole| (table.columns.len(), whole)));
         table.columns.push(Column { name, ty });
         table.alterations.added.push(added);
         // An index holds whole rows, so it must be rebuilt with the new column.

@@ -5,6 +5,7 @@ use freshet_rows::lookup::is_comparable;
 
 use super::Definer;
 use crate::syntax::CreateIndex;
+use crate::system::derived_name;
 use crate::{Condition, Error, Result};
 
 impl Definer<'_> {
@@ -63,8 +64,8 @@ impl Definer<'_> {
 
     /// As PostgreSQL names it: `late_desk_idx`, then `late_desk_idx1` and so on.
     fn unused_index_name(&self, create: &CreateIndex) -> String {
-        let stem = format!("{}_{}_idx", create.relation, create.columns.join("_"));
-        let mut names = std::iter::once(stem.clone()).chain((1..).map(|number| format!("{stem}{number}")));
+        let labels = std::iter::once("idx".to_owned()).chain((1..).map(|number| format!("idx{number}")));
+        let mut names = labels.map(|label| derived_name(&create.relation, &create.columns.join("_"), &label));
         names.find(|name| !self.is_taken(name)).expect("there are more numbers than names")
     }
 }

@@ -128,7 +128,7 @@ impl<'a> Definer<'a> {
     }
 
     fn apply(&mut self, statement: &Statement) -> Result<bool> {
-        match parse_statement(statement.sql())? {
+        match parse_statement(statement.sql())?.with_whole_names(self.catalog) {
             Syntax::CreateTable(create) => self.create_table(&create),
             Syntax::CreateView(create) => self.create_view(&create, statement.sql()).map_err(|error| Error {
                 message: format!("{} (in view \"{}\")", error.message, create.name),

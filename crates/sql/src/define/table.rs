@@ -10,7 +10,7 @@ use super::check_columns;
 use super::source::is_source_option;
 use crate::bind::{data_type, declared, literal};
 use crate::limits::{COLUMNS_MAX, too_complex};
-use crate::syntax::{CreateTable, identifier};
+use crate::syntax::{CreateTable, identifier, whole_identifier};
 use crate::{Condition, Error, Result};
 
 const INVALID: Condition = Condition::INVALID_TABLE_DEFINITION;
@@ -70,10 +70,16 @@ pub fn table(create: &CreateTable) -> Result<Table> {
         key,
         required,
         declared: (0..).zip(&create.columns).filter_map(|(at, it)| Some((at, declared(&it.data_type)?))).collect(),
+        whole_names: (0..).zip(&create.columns).filter_map(|(at, it)| Some((at, whole_name(it)?))).collect(),
         watermark,
         retention,
         alterations: Default::default(),
     })
+}
+
+/// The name that was written for the column, if that has been cut.
+pub(super) fn whole_name(column: &ast::ColumnDef) -> Option<String> {
+    Some(whole_identifier(&column.name)).filter(|whole| *whole != identifier(&column.name))
 }
 
 pub(super) fn unsupported_constraint(constraint: &impl std::fmt::Display) -> Error {

@@ -32,7 +32,7 @@ pub fn alter(parser: &mut Parser) -> Result<Syntax> {
     let name = table_name(parser)?;
     let mut actions = Vec::new();
     if parser.parse_keywords(&[Keyword::RENAME, Keyword::TO]) {
-        actions.push(Action::Rename(identifier(&parser.parse_identifier()?)));
+        actions.push(Action::Rename(super::whole_identifier(&parser.parse_identifier()?)));
     } else if parser.peek_keyword(Keyword::RENAME) {
         return Err(Error::unsupported("renaming a column").hint("Give the column its new name in a view."));
     } else if kind == RelationKind::Table {

@@ -52,12 +52,12 @@ pub fn control(parser: &mut Parser) -> Result<Option<(&'static str, Control)>> {
     }))
 }
 
-/// `[SAVEPOINT] name`. As in PostgreSQL, only the first 63 characters of the name count.
+/// `[SAVEPOINT] name`.
 fn savepoint(parser: &mut Parser) -> Result<String> {
     if parser.peek_nth_token_ref(1).token != Token::EOF {
         skip(parser, &["savepoint"]);
     }
-    Ok(identifier(&parser.parse_identifier()?).chars().take(63).collect())
+    Ok(identifier(&parser.parse_identifier()?))
 }
 
 fn words(parser: &mut Parser) -> String {

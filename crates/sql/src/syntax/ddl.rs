@@ -129,7 +129,11 @@ pub fn create(parser: &mut Parser) -> Result<Syntax> {
 /// `[name] ON relation [USING btree] (column [ASC | DESC] [NULLS {FIRST | LAST}], ..)`. An index is read in either
 /// direction, so the directions make no difference.
 fn create_index(parser: &mut Parser, if_not_exists: bool) -> Result<CreateIndex> {
-    let name = if parser.peek_keyword(Keyword::ON) { None } else { Some(identifier(&parser.parse_identifier()?)) };
+    let name = if parser.peek_keyword(Keyword::ON) {
+        None
+    } else {
+        Some(super::whole_identifier(&parser.parse_identifier()?))
+    };
     parser.expect_keyword_is(Keyword::ON)?;
     let relation = relation_name(&parser.parse_object_name(false)?)?;
     if parser.parse_keyword(Keyword::USING) && parser.parse_one_of_keywords(&[Keyword::BTREE, Keyword::HASH]).is_none()

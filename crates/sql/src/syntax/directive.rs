@@ -97,7 +97,7 @@ pub fn parse(tag: &str, sql: &str) -> Result<Directive> {
 }
 
 fn name(parser: &mut Parser) -> Result<String> {
-    Ok(identifier(&parser.parse_identifier()?))
+    Ok(super::whole_identifier(&parser.parse_identifier()?))
 }
 
 /// Takes the next token if it is one of these words.

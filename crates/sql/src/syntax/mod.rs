@@ -12,6 +12,7 @@ mod pools;
 mod resume;
 mod tokens;
 
+use freshet_plan::{Catalog, cut_name};
 use sqlparser::ast::{self, Ident, ObjectName};
 
 use sqlparser::keywords::Keyword;
@@ -56,6 +57,26 @@ pub enum Syntax {
 }
 
 impl Syntax {
+    /// Gives each relation that DDL names its [`Catalog::whole_name`].
+    pub fn with_whole_names(mut self, catalog: &Catalog) -> Self {
+        let names = match &mut self {
+            Self::CreateTable(create) => vec![&mut create.name],
+            Self::CreateView(create) => vec![&mut create.name],
+            Self::CreateIndex(create) => create.name.iter_mut().chain([&mut create.relation]).collect(),
+            Self::Drop(DropRelations { names, .. }) | Self::Truncate(names) => names.iter_mut().collect(),
+            Self::SetViewOptions(SetOptions { name, .. }) | Self::Resume(_, name, _) => vec![name],
+            Self::Alter(Alter { name, actions, .. }) => {
+                let new =
+                    actions.iter_mut().filter_map(|it| if let Action::Rename(new) = it { Some(new) } else { None });
+                new.chain([name]).collect()
+            }
+            Self::Policy(statement) => vec![&mut statement.relation],
+            _ => Vec::new(),
+        };
+        names.into_iter().for_each(|name| *name = catalog.whole_name(name).to_owned());
+        self
+    }
+
     fn tag(&self) -> &'static str {
         match self {
             Self::CreateTable(_) => "CREATE TABLE",
@@ -216,18 +237,27 @@ fn expected<T>(parser: &Parser, what: &str) -> Result<T> {
     Ok(parser.expected_ref(what, parser.peek_token_ref())?)
 }
 
-/// The name that an identifier stands for. It is folded to lower case unless it is quoted.
+/// The name that an identifier stands for. It is folded to lower case unless it is quoted, and cut to 63 bytes.
 pub fn identifier(ident: &Ident) -> String {
+    cut_name(&whole_identifier(ident)).to_owned()
+}
+
+/// As [`identifier`], but not cut. It is for what is also named outside SQL, such as a relation or a token.
+pub fn whole_identifier(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
 pub fn name_parts(name: &ObjectName) -> Vec<String> {
-    name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), identifier)).collect()
+    parts(name, identifier)
+}
+
+fn parts(name: &ObjectName, spell: fn(&Ident) -> String) -> Vec<String> {
+    name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), spell)).collect()
 }
 
 /// The name of a table or view, without its schema. The only schema is `public`.
 pub fn relation_name(name: &ObjectName) -> Result<String> {
-    match &name_parts(name)[..] {
+    match &parts(name, whole_identifier)[..] {
         [name] => Ok(name.clone()),
         [.., schema, name] if schema == "public" => Ok(name.clone()),
         parts => Err(Condition::UNDEFINED_TABLE

@@ -70,7 +70,8 @@ pub fn statement(parser: &mut Parser) -> Result<Option<PolicyStatement>> {
         return Err(on_writes());
     }
     if parser.parse_keyword(Keyword::TO) {
-        let roles: Vec<_> = parser.parse_comma_separated(Parser::parse_identifier)?.iter().map(identifier).collect();
+        let roles: Vec<_> =
+            parser.parse_comma_separated(Parser::parse_identifier)?.iter().map(super::whole_identifier).collect();
         statement.roles = Some(if roles.iter().any(|role| role == "public") { Vec::new() } else { roles });
     }
     if parser.parse_keyword(Keyword::USING) {

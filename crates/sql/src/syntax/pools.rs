@@ -5,7 +5,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
-use super::{Syntax, identifier, relation_name};
+use super::{Syntax, relation_name, whole_identifier};
 use crate::Result;
 
 /// `ALTER POOL name SET (..)` or `ALTER MATERIALIZED VIEW name SET (..)`.
@@ -26,7 +26,7 @@ pub fn alter(parser: &mut Parser) -> Result<Option<Syntax>> {
     })?;
     if pool.is_some() {
         let name = match parser.next_token().token {
-            Token::Word(word) => identifier(&word.into_ident(sqlparser::tokenizer::Span::empty())),
+            Token::Word(word) => whole_identifier(&word.into_ident(sqlparser::tokenizer::Span::empty())),
             _ => {
                 parser.prev_token();
                 return super::expected(parser, "the name of a pool");

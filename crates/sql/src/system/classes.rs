@@ -67,7 +67,7 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
         let class = Class { oid, name: table.name.clone(), kind: Kind::Table, columns };
         let key = table.key.as_ref().map(|key| Class {
             oid: oid + 1,
-            name: format!("{}_pkey", table.name),
+            name: derived_name(&table.name, "", "pkey"),
             kind: Kind::Index { on: (oid, &table.name), is_primary: true },
             columns: class.columns_named(key.iter().map(|at| &table.columns[*at].name)),
         });
@@ -111,5 +111,16 @@ impl<'a> Class<'a> {
     /// The names of its columns, as SQL.
     pub fn column_list(&self) -> String {
         self.columns.iter().map(|it| quote_identifier(&it.column.name)).collect::<Vec<_>>().join(", ")
+    }
+}
+
+/// The name that PostgreSQL makes up for an index. If it is too long, the longer of its first two parts is shortened.
+pub fn derived_name(relation: &str, columns: &str, label: &str) -> String {
+    let room = freshet_plan::NAME_BYTES_MAX - label.len() - if columns.is_empty() { 1 } else { 2 };
+    let of_columns = columns.len().min(room.saturating_sub(relation.len()).max(room / 2));
+    let relation = &relation[..relation.floor_char_boundary(room - of_columns)];
+    match &columns[..columns.floor_char_boundary(of_columns)] {
+        "" => format!("{relation}_{label}"),
+        columns => format!("{relation}_{columns}_{label}"),
     }
 }

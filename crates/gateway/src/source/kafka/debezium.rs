@@ -111,7 +111,9 @@ impl Change {
     /// another key in an update's old row is only a filler. Otherwise this fails, since the old row would stay.
     pub fn spelling(&self, record_key: &[u8], table: &Table) -> Result<Spelling, String> {
         let fields = without_schema(record_key).map(|(fields, _)| fields).unwrap_or_default();
-        if self.changes_key && !key_names(table).all(|name| fields.contains_key(name)) {
+        if self.changes_key
+            && !table.key.iter().flatten().all(|at| table.field_names(*at).any(|name| fields.contains_key(name)))
+        {
             return Err("an update changes the table's key, which is not the record's key".to_owned());
         }
         let others = fields.iter().filter(|(name, _)| !key_names(table).any(|known| known == *name));
@@ -120,7 +122,7 @@ impl Change {
 }
 
 fn key_names(table: &Table) -> impl Iterator<Item = &str> {
-    table.key.iter().flatten().map(|at| &*table.columns[*at].name)
+    table.key.iter().flatten().flat_map(|at| table.field_names(*at))
 }
 
 /// Reads the events or keys of one partition.
@@ -197,12 +199,13 @@ fn row(fields: &Fields, hints: &Hints, table: &Table, is_delete: bool) -> Result
     let (mut out, mut kept, mut spelling) = (vec![b'{'], 0, None);
     for (index, column) in table.live_columns() {
         let is_key = table.key.as_ref().is_some_and(|key| key.contains(&index));
-        let Some(json) = fields.get(&*column.name).map(|value| value.get()).filter(|_| is_key || !is_delete) else {
+        let name = table.field_names(index).find(|name| fields.contains_key(*name)).unwrap_or(&column.name);
+        let Some(json) = fields.get(name).map(|value| value.get()).filter(|_| is_key || !is_delete) else {
             continue;
         };
         let in_column = |why| format!("column \"{}\": {why}", column.name);
         let (none, mut converted) = (Hint::default(), Vec::new());
-        let hint = hints.0.get(&column.name).unwrap_or(&none);
+        let hint = hints.0.get(name).unwrap_or(&none);
         let is_kept = is_unavailable(json, hint);
         if !is_kept {
             write(json, column.ty, hint, &mut converted).map_err(in_column)?;
