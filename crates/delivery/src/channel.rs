@@ -119,6 +119,7 @@ pub struct Shape {
     /// The [`freshet_plan::Materialized::key`], if clients can tell its values apart.
     pub key: Option<Vec<usize>>,
     pub types: Vec<Type>,
+    /// For whole rows, which may have more columns than are [visible](freshet_plan::visible).
     pub codec: Codec,
 }
 
@@ -199,7 +200,20 @@ impl Shape {
         // Different documents can be one value to a client: NULL and `null`, two layouts, or two numbers that it rounds.
         let is_document = |ty| matches!(ty, Type::Json | Type::Jsonb | Type::Array(Element::Json | Element::Jsonb));
         let key = key.filter(|key| !key.iter().any(|column| is_document(types[*column])));
-        Shape { name: name.into(), columns: columns.to_vec(), key, codec: Codec::rows(&types), types }
+        let (codec, columns) = (Codec::rows(&types), freshet_plan::visible(columns).to_vec());
+        Shape { name: name.into(), types: types[..columns.len()].to_vec(), columns, key, codec }
+    }
+
+    /// The fields that a reader gets. They are the first of each row.
+    pub(crate) fn fields(&self) -> &[freshet_rows::Field] {
+        &self.codec.fields()[..self.types.len()]
+    }
+
+    /// Decodes rows for a reader.
+    pub(crate) fn batch(&self, rows: Vec<(&[u8], i64)>) -> freshet_rows::Batch {
+        let mut batch = self.codec.batch(rows);
+        batch.columns.truncate(self.types.len());
+        batch
     }
 }
 

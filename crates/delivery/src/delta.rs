@@ -69,7 +69,7 @@ impl DeltaRows {
                 None => break,
             }
         }
-        (!rows.is_empty()).then(|| self.delta.shape.codec.batch(rows))
+        (!rows.is_empty()).then(|| self.delta.shape.batch(rows))
     }
 }
 

@@ -73,7 +73,7 @@ impl DeltaJson {
     /// `changes` has each row once, and `covered_bytes` of its JSON have been claimed for. A small delta has no `budget`,
     /// and is always shared.
     pub fn new(shape: &Shape, changes: &[u8], covered_bytes: usize, budget: Option<Budget>) -> DeltaJson {
-        let (fields, covered_bytes) = (shape.codec.fields(), 32 + covered_bytes);
+        let (fields, covered_bytes) = (shape.fields(), 32 + covered_bytes);
         let (text, memory) = (Vec::with_capacity(covered_bytes), budget.as_ref().map(Budget::claim));
         let mut writer = Writer { text, repeats: Vec::new(), covered_bytes, memory };
         let keys = shape.key.as_ref().map(|key| deleted_keys(changes, fields, key));
@@ -224,7 +224,7 @@ impl Piecewise {
                 let is_first = !std::mem::replace(&mut self.has_lists, true);
                 open_list(if self.sign > 0 { "put" } else { "delete" }, is_first, &mut text);
             }
-            let fields = shape.codec.fields();
+            let fields = shape.fields();
             self.given += 1;
             if row.len() > WideRows::NARROW_BYTES_MAX {
                 let before = chunks::hold(text);

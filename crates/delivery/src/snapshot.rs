@@ -193,7 +193,7 @@ impl Snapshot {
         loop {
             let rows = self.next_rows();
             if !rows.is_empty() {
-                return Ok(Some(shape.codec.batch(rows)));
+                return Ok(Some(shape.batch(rows)));
             }
             if !self.refill().await? {
                 return Ok(None);
@@ -274,14 +274,14 @@ impl Snapshot {
         {
             let mut holders = pages.iter().chain(since.as_ref().map(|since| &since.changes));
             let holder = holders.find(|it| it.as_ptr_range().contains(&row.as_ptr())).expect("it is from one of them");
-            let (row, fields) = (holder.slice_ref(row), shape.codec.fields().to_vec());
+            let (row, fields) = (holder.slice_ref(row), shape.fields().to_vec());
             self.wide_row = Some(begin_wide_row(row, fields, base.memory.budget()).await);
             return Some(Bytes::from_static(b","));
         }
         if rows.iter().map(|(row, count)| row.len() * *count as usize).sum::<usize>() > UNCOUNTED_BYTES_MAX {
             chunks::wait_for_room(base.memory.budget()).await;
         }
-        let (batch, mut json) = (shape.codec.batch(rows), Vec::new());
+        let (batch, mut json) = (shape.batch(rows), Vec::new());
         let rows = JsonRows::new(&batch.columns, &self.shape.types);
         for row in batch.counts.iter().enumerate().flat_map(|(row, count)| std::iter::repeat_n(row, *count as usize)) {
             json.push(b',');

@@ -229,10 +229,12 @@ impl<'a> Target<'a> {
 
     fn close_piece(&mut self) {
         let runs = std::mem::take(&mut self.runs);
-        let piece = self.slots.iter_mut().enumerate().map(|(column, slot)| {
+        let finish = |(column, slot): (usize, &mut Slot)| {
             let parts: Vec<_> = runs.iter().map(|run| run[column].as_ref()).collect();
-            let values =
-                if parts.is_empty() { slot.builder.finish() } else { concat(&parts).expect("a batch fits an array") };
+            if parts.is_empty() { slot.builder.finish() } else { concat(&parts).expect("a batch fits an array") }
+        };
+        let given: Vec<ArrayRef> = self.slots.iter_mut().enumerate().map(finish).collect();
+        let piece = given.iter().cloned().enumerate().map(|(column, values)| {
             let ty = self.table.columns[column].ty;
             match self.table.declared.get(&column) {
                 Some(Declared::Char(_)) if ty == Type::Text => shorten(&values, |text| text.trim_end_matches(' ')),
@@ -247,6 +249,8 @@ impl<'a> Target<'a> {
                     map(&values, ty, |time| freshet_scalar::with_places(time, ty, *places))
                 }
                 Some(Declared::Name) => map(&values, ty, |name| freshet_scalar::as_name(name, ty)),
+                // Only `decode_values` can give a column without a name.
+                Some(Declared::SpellingOf(of)) if values.null_count() == values.len() => given[*of].clone(),
                 _ => values,
             }
         });

@@ -110,6 +110,21 @@ impl Table {
         self.columns.iter().enumerate().filter(|(_, column)| !column.name.is_empty())
     }
 
+    /// For a column that is [`Declared::SpellingOf`] another, that other's position.
+    pub fn spelled_by(&self, column: usize) -> Option<usize> {
+        if let Some(Declared::SpellingOf(of)) = self.declared.get(&column) { Some(*of) } else { None }
+    }
+
+    /// Adds a column that is [`Declared::SpellingOf`] this one, if it needs one. Tells whether it did.
+    pub fn add_spelling(&mut self, of: usize) -> bool {
+        let is_needed = self.declared.get(&of) == Some(&Declared::Char(None));
+        if is_needed {
+            self.declared.insert(self.columns.len(), Declared::SpellingOf(of));
+            self.columns.push(Column { name: String::new(), ty: self.columns[of].ty });
+        }
+        is_needed
+    }
+
     /// The names that a field for this column may have.
     pub fn field_names(&self, column: usize) -> impl Iterator<Item = &str> {
         self.whole_names.get(&column).into_iter().chain([&self.columns[column].name]).map(String::as_str)
@@ -119,6 +134,11 @@ impl Table {
     pub fn width_before(&self, next_id: u32) -> usize {
         self.columns.len() - self.alterations.added.iter().filter(|added| **added >= next_id).count()
     }
+}
+
+/// The columns of a view or a query that its readers see. See [`Declared::SpellingOf`] for the others.
+pub fn visible(columns: &[Column]) -> &[Column] {
+    &columns[..columns.iter().rposition(|column| !column.name.is_empty()).map_or(0, |last| last + 1)]
 }
 
 /// A table's event-time column, and how far the watermark stays behind that column's values. A row behind the watermark
@@ -289,6 +309,9 @@ pub enum Declared {
     Places(u8),
     /// A `name`, which is cut to 63 bytes when it is written.
     Name,
+    /// A column without a name, which has the values of the one at this position with their trailing spaces. That one is a
+    /// `char(n)` whose values have several lengths. In a view, such columns come after all others.
+    SpellingOf(usize),
 }
 
 impl Declared {

@@ -359,8 +359,8 @@ impl Player<'_> {
         };
         self.tally.add(if expected.is_empty() { "answers compared: empty" } else { "answers compared: with rows" }, 1);
         let types: Vec<Type> = view.columns.iter().map(|column| column.ty).collect();
-        let codec = Codec::rows(&types);
-        let copies = |(row, count)| vec![cells::printed(&codec.values(row), &types); count as usize];
+        let (codec, types) = (Codec::rows(&types), types[..freshet_plan::visible(&view.columns).len()].to_vec());
+        let copies = |(row, count)| vec![cells::printed(&codec.values(row)[..types.len()], &types); count as usize];
         let rows: Vec<Row> = changes.iter().flat_map(copies).collect();
 
         let [extra, missing] = cells::difference([&rows, expected], &types)

@@ -25,7 +25,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
         json!({
             "id": id,
             "name": view.name,
-            "columns": columns(&view.columns),
+            "columns": columns(freshet_plan::visible(&view.columns)),
             "materialized": view.materialized.is_some(),
             "pools": catalog.serving_replicas(*id).iter().map(|replica| &*replica.pool).collect::<Value>(),
             "sql": view.sql,

@@ -207,3 +207,24 @@ async fn a_wide_row_comes_in_pieces_unless_the_gateway_can_not_hold_it() {
     let (_, fetched) = cluster.get(small, "/v1/fetch?views=v&wait_ms=60000").await;
     assert_eq!(fetched["messages"][0]["error"]["code"], "row_too_wide");
 }
+
+/// Also `long_identifier_is_not_cut`, as far as subscribers go.
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_spaces_of_a_char_do_not_reach_subscribers() {
+    let long = "a".repeat(70);
+    let schema = format!(
+        "CREATE TABLE t (id INT PRIMARY KEY, b BPCHAR);
+         CREATE MATERIALIZED VIEW keyed AS SELECT id, b AS {long} FROM t;
+         CREATE MATERIALIZED VIEW {long} AS SELECT b AS {long} FROM t"
+    );
+    let (cluster, mut replica) = (Cluster::start(&schema).await, Replica::default());
+    let mut subscription = Subscription::new(cluster.client(0), &["keyed", &long]).filter(&long, "x");
+    for spelled in ["x ", "x  ", "y"] {
+        let row = json!({"id": 1, "b": spelled}).to_string();
+        let epoch = cluster.post(0, "/v1/tables/t/rows", "application/x-ndjson", row).await.1["epoch"].as_u64().unwrap();
+        follow(&mut subscription, &mut replica, epoch).await;
+        assert_holds(&cluster, &replica, &format!("{long} = 'x'")).await;
+        let printed = cluster.select(&format!("SELECT concat({long}) FROM keyed"), epoch).await;
+        assert_eq!(printed, json!([[spelled]]));
+    }
+}

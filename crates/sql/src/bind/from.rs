@@ -122,7 +122,11 @@ impl Binder<'_> {
                 Err(Condition::WRONG_OBJECT_TYPE.error(format!("\"{name}\" is an index")))
             }
             Relation::View(id) if catalog.views[&id].materialized.is_some() => {
-                self.source(Op::View(id), &catalog.views[&id].columns)
+                let columns = &catalog.views[&id].columns;
+                let (mut query, width) = (self.source(Op::View(id), columns)?, freshet_plan::visible(columns).len());
+                query.names.truncate(width);
+                query.outputs.truncate(width);
+                Ok(query)
             }
             Relation::View(id) => {
                 let view = &catalog.views[&id];
@@ -147,8 +151,9 @@ impl Binder<'_> {
             Op::View(id) => Some(Relation::View(id)),
             _ => None,
         };
-        let declared = relation.into_iter().flat_map(|relation| self.context.catalog.declared(relation));
-        self.context.declared.borrow_mut().extend(declared.map(|(at, declared)| (vars[*at].id, *declared)));
+        if let Some(relation) = relation {
+            self.context.declare(relation, &vars);
+        }
         Ok(scope.into_query(Rel::source(op, vars)))
     }
 

@@ -6,10 +6,11 @@
 //!
 //! If a variable's values have several lengths, as those of `coalesce(c, 'n/a')` do, it has a *spelling*: a second variable
 //! that has the same values with their spaces. Nothing compares or groups by that one, and the optimizer removes it
-//! unless it is printed.
+//! unless it is printed. A table or a materialized view stores it in a column without a name.
 
 use freshet_plan::{
-    AggregateCall, AggregateFunction, Declared, Element, Expr, ExprKind, Function, Type, Value, WindowCall,
+    AggregateCall, AggregateFunction, Declared, Element, Expr, ExprKind, Function, Relation, Table, Type, Value,
+    WindowCall,
 };
 use freshet_scalar::{nested, resolve};
 use sqlparser::ast::{CharacterLength, DataType};
@@ -87,11 +88,15 @@ pub(super) fn constant(literal: Expr, declared: Option<Declared>) -> Expr {
 pub(super) fn with_own_length(text: Expr) -> Expr {
     let constant = freshet_scalar::fold(text.clone());
     let (Some(Value::Text(value)), Type::Text) = (as_literal(&constant), text.ty) else {
-        // A call of `left` that the user wrote must not pass for a declared length.
-        return if cut_to(&text).is_some() { retyped(text) } else { text };
+        return without_length(text);
     };
     let length = integer(value.chars().count().try_into().unwrap_or(i32::MAX));
     Expr::call(Function::Named("left".to_owned()), vec![text, length], Type::Text)
+}
+
+/// Keeps a call of `left` that the user wrote from passing for a declared length.
+pub(super) fn without_length(text: Expr) -> Expr {
+    if cut_to(&text).is_some() { retyped(text) } else { text }
 }
 
 fn retyped(value: Expr) -> Expr {
@@ -232,7 +237,7 @@ impl Context<'_> {
     }
 
     /// The value with its spaces, if it is a `char(n)` of several lengths and those are known.
-    pub(super) fn spelled(&self, value: &Expr) -> Option<Expr> {
+    pub fn spelled(&self, value: &Expr) -> Option<Expr> {
         self.has_several_lengths(value).then(|| self.printed(value.clone())).filter(|spelled| spelled != value)
     }
 
@@ -242,6 +247,25 @@ impl Context<'_> {
 
     pub(super) fn spelling_of(&self, id: usize) -> Option<Var> {
         self.spellings.borrow().get(&id).copied()
+    }
+
+    /// Tells what is declared of a table's or a view's columns, for which these variables stand.
+    pub(super) fn declare(&self, relation: Relation, vars: &[Var]) {
+        for (at, declared) in self.catalog.declared(relation) {
+            match declared {
+                Declared::SpellingOf(of) => _ = self.spellings.borrow_mut().insert(vars[*of].id, vars[*at]),
+                _ => _ = self.declared.borrow_mut().insert(vars[*at].id, *declared),
+            }
+        }
+    }
+
+    /// Fills in the spellings in a row that is to be written to the table.
+    pub(super) fn spell_row(&self, table: &Table, row: &mut [Expr]) {
+        for at in 0..row.len() {
+            if let Some(of) = table.spelled_by(at) {
+                row[at] = self.printed(row[of].clone());
+            }
+        }
     }
 
     /// The variable whose spelling this one is.

@@ -47,7 +47,7 @@ pub fn policy_condition(catalog: &Catalog, relation: Relation, policy: &Policy, 
     context.reader = Some(reader);
     // These are the context's first variables, so each one's number is its column's position.
     let vars: Vec<Var> = columns.iter().map(|column| context.var(column.ty)).collect();
-    context.declared.borrow_mut().extend(catalog.declared(relation));
+    context.declare(relation, &vars);
     let scope = Scope::new(Some(&policy.written_on), columns.iter().map(|column| column.name.clone()), &vars);
     let mut binder = Binder { is_policy: true, ..Binder::new(&context, &find, Parameters::Given(&[])) };
     let written = parse_expression(&policy.condition)?;

@@ -76,6 +76,7 @@ impl<'a> Binder<'a> {
         for (output, at) in outputs.into_iter().zip(targets) {
             row[at] = assign(output, table, at)?;
         }
+        self.context.spell_row(table, &mut row);
         match &insert.on {
             None => Ok((id, rel, row)),
             Some(OnInsert::OnConflict(conflict)) => {
@@ -112,7 +113,7 @@ impl<'a> Binder<'a> {
             let first = TopN::first(key.iter().map(|at| row[*at].clone()).collect(), order);
             rel = rel.then(Op::TopN(first), Vec::new());
         }
-        let (new, existing) = (self.context.name(&mut rel, row), self.source(Op::Table(id), &table.columns)?);
+        let (new, existing) = (self.context.name_spelled(&mut rel, row), self.source(Op::Table(id), &table.columns)?);
         let (old, mut changed) = (existing.rel.columns(), existing.outputs);
         let on = key.iter().map(|at| compare(new[*at].expr(), Comparison::Eq, old[*at].expr())).collect();
         let (mut rel, is_new) = (rel.join(JoinKind::Left, existing.rel, on), is_null(old[key[0]].expr()));
@@ -130,6 +131,7 @@ impl<'a> Binder<'a> {
                     update.selection.as_ref().map_or(Ok(boolean(true)), |condition| binder.condition(condition))?;
                 binder.assign_all(&update.assignments, table, &mut changed)?;
             }
+            binder.context.spell_row(table, &mut changed);
             binder.attach(&mut rel, changed.iter().chain([&is_changed]))?;
             let row =
                 new.iter().zip(changed).map(|(new, changed)| if_else(is_new.clone(), new.expr(), changed)).collect();
@@ -203,6 +205,7 @@ impl<'a> Binder<'a> {
                 rel = rel.then(Op::TopN(first), Vec::new());
             }
             binder.assign_all(assignments, table, &mut row)?;
+            binder.context.spell_row(table, &mut row);
             binder.attach(&mut rel, &row)?;
             Ok((id, rel, row))
         })
@@ -241,7 +244,7 @@ fn assign(value: Expr, table: &Table, at: usize) -> Result<Expr> {
     let named = |error: Error| Error { message: format!("column \"{}\": {}", column.name, error.message), ..error };
     let assigned = assigned.map_err(named)?;
     match table.declared.get(&at) {
-        Some(Declared::Char(_)) => Ok(super::padding::trimmed(assigned)),
+        Some(Declared::Char(_)) => Ok(super::padding::trimmed(super::padding::without_length(assigned))),
         Some(Declared::Varchar(Some(length))) => Ok(super::padding::sized("fitted", assigned, *length)),
         Some(Declared::Places(places)) if matches!(column.ty, freshet_plan::Type::Array(_)) => {
             Ok(super::padding::sized("items with places", assigned, (*places).into()))

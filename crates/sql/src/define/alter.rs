@@ -96,6 +96,9 @@ impl Definer<'_> {
         table.whole_names.extend(whole_name(column).map(|whole| (table.columns.len(), whole)));
         table.columns.push(Column { name, ty });
         table.alterations.added.push(added);
+        if table.add_spelling(table.columns.len() - 1) {
+            table.alterations.added.push(added);
+        }
         // An index holds whole rows, so it must be rebuilt with the new column.
         for index in self.indexes_of(id) {
             self.make_again(index)?;

@@ -235,14 +235,25 @@ impl<'a> Definer<'a> {
         binder.written_at = definition.next_id;
         let mut query = binder.query(query)?;
         query.rename(&definition.column_names)?;
-        let columns = query.columns();
+        let mut columns = query.columns();
         check_columns(&columns)?;
         let mentions = std::mem::take(&mut binder.mentions);
         let outer_names = binder.outer_names.take();
         let reads = binder.into_reads();
-        let declared =
+        let mut declared: BTreeMap<_, _> =
             (0..).zip(&query.outputs).filter_map(|(at, it)| Some((at, context.declared_exactly(it)?))).collect();
-        let optimized = plans.then(|| optimize(context, query.rel, query.outputs)).transpose()?;
+        for at in (0..columns.len()).filter(|_| plans) {
+            if let Some(spelled) = context.spelled(&query.outputs[at]) {
+                declared.insert(columns.len(), freshet_plan::Declared::SpellingOf(at));
+                columns.push(Column { name: String::new(), ty: spelled.ty });
+                query.outputs.push(spelled);
+            }
+        }
+        let mut optimized = plans.then(|| optimize(context, query.rel, query.outputs)).transpose()?;
+        if let Some(Optimized { key, .. }) = &mut optimized {
+            // Subscribers can't go by a column that they do not get.
+            key.take_if(|key| key.iter().any(|at| columns[*at].name.is_empty()));
+        }
         Ok(Bound { columns, reads, mentions, outer_names, declared, optimized })
     }
 

@@ -64,7 +64,7 @@ pub fn table(create: &CreateTable) -> Result<Table> {
             .error("a table with a primary key can have neither a watermark nor a retention")
             .hint("It keeps each key's newest row. Leave out the primary key for a table of events."));
     }
-    Ok(Table {
+    let mut table = Table {
         name: create.name.clone(),
         columns,
         key,
@@ -74,7 +74,9 @@ pub fn table(create: &CreateTable) -> Result<Table> {
         watermark,
         retention,
         alterations: Default::default(),
-    })
+    };
+    (0..create.columns.len()).for_each(|at| _ = table.add_spelling(at));
+    Ok(table)
 }
 
 /// The name that was written for the column, if that has been cut.

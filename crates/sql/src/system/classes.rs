@@ -86,7 +86,7 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
             classes.push(Class { oid, name, kind, columns: on.columns_named(key.iter()) });
         } else if is_visible(Relation::View(*id), &view.name) {
             let attribute = |(column, number)| Attribute { column, number, is_required: false, padded_to: None };
-            let columns = view.columns.iter().zip(1..).map(attribute).collect();
+            let columns = freshet_plan::visible(&view.columns).iter().zip(1..).map(attribute).collect();
             classes.push(Class { oid, name, kind: Kind::View(view), columns });
         }
     }

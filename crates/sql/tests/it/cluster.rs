@@ -84,8 +84,9 @@ impl Cluster {
         let failed = |failure: freshet_protocol::results::Failure| {
             freshet_scalar::Code::named(&failure.code).unwrap().error(failure.message)
         };
-        let rows = expand(self.local.rows(Source::View(view)).map_err(failed)?);
+        let mut rows = expand(self.local.rows(Source::View(view)).map_err(failed)?);
         let view = &self.local.catalog().views[&view];
+        rows.iter_mut().for_each(|row| row.truncate(freshet_plan::visible(&view.columns).len()));
         if let Some(key) = &view.materialized.as_ref().unwrap().key {
             let keys: BTreeSet<Vec<&Value>> = rows.iter().map(|row| key.iter().map(|at| &row[*at]).collect()).collect();
             assert_eq!(keys.len(), rows.len(), "{key:?} is no key of {}", view.sql);
@@ -102,7 +103,8 @@ impl Cluster {
         self.waiting.retain(|query| query != statement.sql());
         self.define(&self.create("fresh", statement.sql())?)?;
         let fresh = self.view("fresh");
-        let types: Vec<Type> = self.local.catalog().views[&fresh].columns.iter().map(|column| column.ty).collect();
+        let types: Vec<Type> =
+            freshet_plan::visible(&self.local.catalog().views[&fresh].columns).iter().map(|column| column.ty).collect();
         let built = self.view_rows(fresh);
         self.define(&parse("DROP MATERIALIZED VIEW fresh")?)?;
         let mut rows = built?;

@@ -161,3 +161,9 @@ fn tidewater_plans() {
         assert_eq!(catalog.views.values().filter(|view| view.materialized.is_some()).count(), mix.views().len());
     }
 }
+
+#[test]
+fn parameter_between_takes_two_types() {
+    let statement = &parse("SELECT $1 BETWEEN 0.25::real AND 12").unwrap()[0];
+    assert!(bind(&catalog(), statement, &[Parameter::Unknown(Some("0.5".to_owned()))]).is_ok());
+}

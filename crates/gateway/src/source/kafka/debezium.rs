@@ -220,10 +220,11 @@ fn row(fields: &Fields, hints: &Hints, table: &Table, is_delete: bool) -> Result
             }
         }
         if is_kept {
-            if is_key || index >= 64 {
+            let spaces = (index..table.columns.len()).find(|at| table.spelled_by(*at) == Some(index)).unwrap_or(index);
+            if is_key || spaces >= 64 {
                 return Err(in_column("its value is unavailable; set the table's REPLICA IDENTITY to FULL".to_owned()));
             }
-            kept |= 1 << index;
+            kept |= 1 << index | 1 << spaces;
             continue;
         }
         if out.len() > 1 {

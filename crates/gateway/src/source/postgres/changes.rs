@@ -48,14 +48,16 @@ pub(super) struct RowChange<'a> {
 impl Layout {
     pub fn new(followed: Arc<Followed>, upstream: &Upstream, columns: &[ColumnInfo]) -> Layout {
         let position = |name: &str| columns.iter().position(|column| *column.name == *name);
-        let positions = followed.table.columns.iter().enumerate().map(|(index, column)| match position(&column.name) {
-            None if column.name.is_empty() => Ok(None),
-            None => Err(format!("a change has no column \"{}\"", column.name)),
-            Some(at) if followed.key().contains(&index) && !columns[at].is_key() => {
-                Err(format!("column \"{}\" has left the replica identity", column.name))
-            }
-            Some(at) => Ok(Some(at)),
-        });
+        let origin = |index| (index, &followed.table.columns[followed.table.spelled_by(index).unwrap_or(index)]);
+        let positions =
+            (0..followed.table.columns.len()).map(origin).map(|(index, column)| match position(&column.name) {
+                None if column.name.is_empty() => Ok(None),
+                None => Err(format!("a change has no column \"{}\"", column.name)),
+                Some(at) if followed.key().contains(&index) && !columns[at].is_key() => {
+                    Err(format!("column \"{}\" has left the replica identity", column.name))
+                }
+                Some(at) => Ok(Some(at)),
+            });
         Layout {
             positions: positions.collect(),
             width: columns.len(),

@@ -73,6 +73,7 @@ impl Snapshot {
         upstream: &Upstream,
     ) -> Result<Vec<Staged>, Stop> {
         let value = |(index, column): (usize, &Column)| match column.ty {
+            _ if let Some(of) = followed.table.spelled_by(index) => name(&followed.table.columns[of].name),
             _ if column.name.is_empty() => "NULL".to_owned(),
             _ if !upstream.padded.contains(&index) => name(&column.name),
             // The cast removes the padding.
