@@ -212,10 +212,11 @@ impl Binder<'_> {
             let list = self.expr_near(array, nested::plain(value.clone())?.ty.array().unwrap_or(Type::Text))?;
             (list.clone(), nested::listed_items(&list)?)
         };
-        let Some(items): Option<Vec<Expr>> = items else {
-            if let Type::Array(element) = list.ty {
-                self.infer(left, element.ty());
-            }
+        if let Type::Array(element) = list.ty {
+            self.infer(left, element.ty());
+        }
+        // Without items, only the array's type tells what the value must be.
+        let Some(items) = items.filter(|items: &Vec<Expr>| !items.is_empty() || list.ty == Type::Text) else {
             return Ok(nested::quantified(value, &op, list, all)?);
         };
         // An array of nothing but bare constants is one of `text`.

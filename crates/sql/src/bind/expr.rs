@@ -258,12 +258,12 @@ impl Binder<'_> {
             ast::Expr::UnaryOp { op: UnaryOperator::Not, expr } => (&**expr, true),
             _ => (low, false),
         };
-        let (value, low) = self.operands(value, low)?;
-        let high = self.row_near(high, &value)?;
-        let within = |low: &[Expr], high: &[Expr]| -> Result<Expr> {
-            let above = compare_rows(value.clone(), Comparison::GtEq, low.to_vec())?;
-            Ok(and(vec![above, compare_rows(value.clone(), Comparison::LtEq, high.to_vec())?]))
-        };
+        let low = self.operands(value, low)?;
+        // A parameter has got its type from the first bound by now.
+        let value = if parameter_index(value).is_some() { self.row(value)? } else { low.0.clone() };
+        let high = (value.clone(), self.row_near(high, &value)?);
+        let compare = |(value, bound): &(Vec<_>, Vec<_>), how| compare_rows(value.clone(), how, bound.clone());
+        let within = |low, high| Ok(and(vec![compare(low, Comparison::GtEq)?, compare(high, Comparison::LtEq)?]));
         if is_symmetric { Ok(or(vec![within(&low, &high)?, within(&high, &low)?])) } else { within(&low, &high) }
     }
 

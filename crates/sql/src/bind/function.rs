@@ -1,6 +1,6 @@
 //! Binds function calls: decides which kind of function a name refers to, and handles those with a syntax of their own.
 
-use freshet_plan::{Comparison, Expr, Op, Type};
+use freshet_plan::{Comparison, Declared, Expr, Op, Type};
 use freshet_scalar as scalar;
 use sqlparser::ast::{
     self, CeilFloorKind, DataType, DateTimeField, DuplicateTreatment, FunctionArg, FunctionArgExpr,
@@ -159,7 +159,17 @@ impl Binder<'_> {
                 Ok(scalar::resolve(name, vec![today, self.expr(since)?])?)
             }
             (_, args) if let Some(answer) = self.system_function(name, args)? => Ok(answer),
-            ("pg_typeof", [arg]) => Ok(text(scalar::type_name(self.expr(arg)?.ty))),
+            ("pg_typeof", [arg]) => {
+                self.context.asks_for_types.set(true);
+                let arg = self.expr(arg)?;
+                let brackets = if arg.ty == Type::Text { "" } else { "[]" };
+                Ok(text(match self.context.declared(&arg) {
+                    Some(Declared::Char(_)) => format!("character{brackets}"),
+                    Some(Declared::Varchar(_)) => format!("character varying{brackets}"),
+                    Some(Declared::Name) => format!("name{brackets}"),
+                    _ => scalar::type_name(arg.ty).to_string(),
+                }))
+            }
 
             ("name", [arg]) => Ok(super::padding::as_name(scalar::cast(self.expr(arg)?, Type::Text)?)),
             (_, [arg]) if let Some(ty) = named_type(name) => Ok(scalar::cast(self.expr(arg)?, ty)?),

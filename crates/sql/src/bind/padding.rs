@@ -213,7 +213,9 @@ impl Context<'_> {
             }
             (Some(Declared::Name), Some(Declared::Varchar(_))) => retyped(retyped(value)),
             // The casts would hide that `a` and `a::text` are one grouping key, and only matter beside a `char(n)`.
-            (None | Some(Declared::Varchar(_)), _) if !self.declared.borrow().values().any(Declared::is_padded) => {
+            (None | Some(Declared::Varchar(_)), _)
+                if !self.asks_for_types.get() && !self.declared.borrow().values().any(Declared::is_padded) =>
+            {
                 value
             }
             (None | Some(Declared::Char(_)), Some(Declared::Varchar(_))) => retyped(retyped(value)),

@@ -52,7 +52,6 @@ pub enum Deferring {
     Frugally,
     /// As [`Self::Frugally`], but rows carry their errors through most operators, and so need few witnesses.
     InRows,
-    Never,
 }
 
 /// What all stages of planning one statement share.
@@ -70,6 +69,8 @@ pub struct Context<'a> {
     pub deferring: Deferring,
     /// Whether a subquery has had an error deferred.
     pub has_deferred: Cell<bool>,
+    /// Whether the statement has been found to ask for a type's name, so that every cast between kinds of text counts.
+    pub asks_for_types: Cell<bool>,
     next_id: Cell<usize>,
 }
 
@@ -84,24 +85,31 @@ impl<'a> Context<'a> {
             spellings: RefCell::default(),
             deferring: Deferring::Fully,
             has_deferred: Cell::new(false),
+            asks_for_types: Cell::new(false),
             next_id: Cell::new(0),
         }
     }
 
     /// Plans in a new context. Deferring errors makes a plan larger, so a statement that is too complex with it is planned
-    /// again with less of it.
+    /// again in a more frugal way, and refused if none fits.
     pub fn planning<T>(catalog: &'a freshet_plan::Catalog, plan: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
         let mut context = Self::new(catalog);
         let with_room = |deferring| Self { deferring, budget: Budget::with_room_for_errors(), ..Self::new(catalog) };
         loop {
-            let planned = plan(&mut context);
+            let mut planned = plan(&mut context);
+            if context.asks_for_types.get() {
+                // Casts that came before the question may have been left out.
+                let Self { deferring, budget, asks_for_types, .. } = context;
+                context = Self { deferring, budget, asks_for_types, ..Self::new(catalog) };
+                planned = plan(&mut context);
+            }
             if !planned.as_ref().is_err_and(|it| it.condition == Condition::TOO_COMPLEX && context.has_deferred.get()) {
                 return planned;
             }
             context = match context.deferring {
                 Deferring::Fully => with_room(Deferring::Frugally),
                 Deferring::Frugally => with_room(Deferring::InRows),
-                _ => Self { deferring: Deferring::Never, ..Self::new(catalog) },
+                Deferring::InRows => return planned,
             };
         }
     }
