@@ -1,9 +1,10 @@
 //! From the names in a request to a subscription.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_plan::{Dropped, Relation, Type, cut_name};
+use freshet_plan::{Declared, Dropped, Relation, Type, cut_name};
 use freshet_protocol::results::{Source, ViewError};
 use freshet_protocol::{CatalogVersion, Epoch, PublicEpoch, ViewId};
 
@@ -184,15 +185,15 @@ impl Shared {
         for (name, source, plan) in sources {
             let may_be_unfit = is_altered(&source.into()) || plan.iter().flat_map(|it| &it.relations).any(is_altered);
             let channel = self.watch(version, source);
-            let padded = match (&plan, source) {
-                (Some(plan), _) => plan.padded.clone(),
-                (None, Source::View(id)) => version.catalog.views[&id].padded(),
-                (None, _) => Vec::new(),
+            let declared = match (&plan, source) {
+                (Some(plan), _) => plan.declared.clone(),
+                (None, Source::View(id)) => version.catalog.views[&id].definition.declared.clone(),
+                (None, _) => BTreeMap::new(),
             };
             let live = plan.map(|plan| LiveQuery::find_or_create(self, version, plan, &channel, &reader));
             let one = Followed { name: name.as_str().into(), channel, live, filter: Filter::default() };
             unused.retain(|name| one.output().shape.columns.iter().all(|column| column.name != cut_name(name)));
-            match filter(&one.output().shape, &interest.filters, &padded) {
+            match filter(&one.output().shape, &interest.filters, &declared) {
                 Ok(filter) => {
                     altered.extend(may_be_unfit.then(|| one.name.clone()));
                     followed.push(Followed { filter, ..one });
@@ -245,14 +246,22 @@ fn dropped_since(version: &Version, is_hers: &dyn Fn(&Dropped) -> bool, after: E
     Some(Epoch(first.0 - 1))
 }
 
-/// `padded` has the positions of the columns in which trailing spaces mean nothing.
-fn filter(shape: &Shape, filters: &[(String, String)], padded: &[usize]) -> Result<Filter, Refusal> {
+/// Each value is read as SQL reads a constant that is compared with its column.
+fn filter(
+    shape: &Shape,
+    filters: &[(String, String)],
+    declared: &BTreeMap<usize, Declared>,
+) -> Result<Filter, Refusal> {
     let (mut columns, mut values, mut can_match) = (Vec::new(), Vec::new(), true);
     for (index, column) in shape.columns.iter().enumerate() {
         for (name, text) in filters.iter().filter(|(name, _)| cut_name(name) == column.name) {
             let value = freshet_scalar::parse(text, column.ty);
             let value = value.map_err(|error| Refusal::BadValue { column: name.clone(), error })?;
-            values.push(if padded.contains(&index) { freshet_scalar::unpadded(value, column.ty) } else { value });
+            values.push(match declared.get(&index) {
+                Some(Declared::Char(_)) => freshet_scalar::unpadded(value, column.ty),
+                Some(Declared::Name) => freshet_scalar::as_name(value, column.ty),
+                _ => value,
+            });
             columns.push(index);
             can_match &= !would_be_rounded(text, column.ty);
         }

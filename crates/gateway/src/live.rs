@@ -181,7 +181,7 @@ fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
         plan,
         source: Source::View(id),
         columns: view.columns.clone(),
-        padded: view.padded(),
+        declared: view.definition.declared.clone(),
         key,
         relations,
         vacated_name: None,
@@ -189,7 +189,7 @@ fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
 }
 
 fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, select: LiveSelect) -> Result<LivePlan> {
-    let LiveSelect { plan, source, columns, padded, key, relations, vacated_name } = select;
+    let LiveSelect { plan, source, columns, declared, key, relations, vacated_name } = select;
     let row_filter = grant.row_filter(&version.catalog, source);
     let query = Query::new(&plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref())
         .filtering_first(&version.indexed_columns(source));
@@ -202,7 +202,7 @@ fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, sele
         memory: Some(memory),
         definition: Definition { name, columns, key, plan, source, row_filter },
         query,
-        padded,
+        declared,
         relations,
         vacated_name,
     })

@@ -167,13 +167,6 @@ pub struct View {
     pub index: Option<Vec<String>>,
 }
 
-impl View {
-    /// The positions of its `char(n)` columns.
-    pub fn padded(&self) -> Vec<usize> {
-        self.definition.declared.iter().filter(|(_, declared)| declared.is_padded()).map(|(at, _)| *at).collect()
-    }
-}
-
 /// What is known of a view's definition beside its SQL.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Definition {

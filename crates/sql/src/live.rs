@@ -22,8 +22,8 @@ pub struct LiveSelect {
     pub plan: Plan,
     pub source: Source,
     pub columns: Vec<Column>,
-    /// The positions of its `char(n)` columns.
-    pub padded: Vec<usize>,
+    /// As [`freshet_plan::Table::declared`].
+    pub declared: std::collections::BTreeMap<usize, freshet_plan::Declared>,
     /// As [`freshet_plan::Materialized::key`].
     pub key: Option<Vec<usize>>,
     /// The relation that the SQL names and, if that is a plain view, the relations that it reads, down to `source`.
@@ -68,11 +68,10 @@ pub fn bind_live(
             }
             visited += 1;
         }
-        let is_padded = |at: &usize| context.declared(&bound.outputs[*at]).is_some_and(|it| it.is_padded());
-        let padded = (0..columns.len()).filter(is_padded).collect();
+        let declared = (0..).zip(&bound.outputs).filter_map(|(at, it)| Some((at, context.declared(it)?))).collect();
         let optimized = optimize(&context, bound.rel, bound.outputs)?;
         let vacated_name = vacated.take().filter(|(_, it)| relations.first() == Some(it)).map(|(name, _)| name);
-        Ok(LiveSelect { plan: optimized.plan, source, columns, padded, key: optimized.key, relations, vacated_name })
+        Ok(LiveSelect { plan: optimized.plan, source, columns, declared, key: optimized.key, relations, vacated_name })
     };
     on_large_stack(|| with_either_typing(&Parameters::Given(parameters), bind))
 }

@@ -89,8 +89,8 @@ pub struct LivePlan {
     pub definition: Definition,
     /// Compiled from the definition.
     pub query: Query,
-    /// The positions of its `char(n)` columns.
-    pub padded: Vec<usize>,
+    /// As [`freshet_plan::Table::declared`].
+    pub declared: std::collections::BTreeMap<usize, freshet_plan::Declared>,
     /// All that it depends on, beginning with the relation that it names.
     pub relations: Vec<Relation>,
     /// The name that it uses for that relation, if that has been renamed since.

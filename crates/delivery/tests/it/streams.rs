@@ -47,7 +47,7 @@ impl Planner for WholeViews {
             LivePlan {
                 definition,
                 query,
-                padded: Vec::new(),
+                declared: Default::default(),
                 relations: vec![Relation::View(id)],
                 vacated_name: None,
                 memory: None,

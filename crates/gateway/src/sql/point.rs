@@ -201,7 +201,9 @@ impl Template {
         let (name, all) = catalog.describe(source.into());
         let find = |(name, _): &(&str, _)| {
             let position = all.iter().position(|column| column.name == name.to_ascii_lowercase())?;
-            Some((position, all[position].ty))
+            // A constant is cut before it is compared with a `name`.
+            let is_name = catalog.declared(source.into()).get(&position) == Some(&freshet_plan::Declared::Name);
+            (!is_name).then_some((position, all[position].ty))
         };
         let Some(columns) = parts.conditions.iter().map(find).collect::<Option<Vec<_>>>() else { return Ok(None) };
         let Some(conditions) = parts.conditions(&columns, parameters) else {

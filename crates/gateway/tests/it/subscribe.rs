@@ -221,10 +221,25 @@ async fn stored_spaces_of_a_char_do_not_reach_subscribers() {
     let mut subscription = Subscription::new(cluster.client(0), &["keyed", &long]).filter(&long, "x");
     for spelled in ["x ", "x  ", "y"] {
         let row = json!({"id": 1, "b": spelled}).to_string();
-        let epoch = cluster.post(0, "/v1/tables/t/rows", "application/x-ndjson", row).await.1["epoch"].as_u64().unwrap();
+        let epoch =
+            cluster.post(0, "/v1/tables/t/rows", "application/x-ndjson", row).await.1["epoch"].as_u64().unwrap();
         follow(&mut subscription, &mut replica, epoch).await;
         assert_holds(&cluster, &replica, &format!("{long} = 'x'")).await;
         let printed = cluster.select(&format!("SELECT concat({long}) FROM keyed"), epoch).await;
         assert_eq!(printed, json!([[spelled]]));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lookup_misses_a_long_name() {
+    let schema = "CREATE TABLE t (n NAME PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT n FROM t";
+    let (cluster, mut replica, long) = (Cluster::start(schema).await, Replica::default(), "a".repeat(70));
+    let (_, written) = cluster.post(0, "/v1/sql", "text/plain", format!("INSERT INTO t VALUES ('{long}')")).await;
+    let epoch = written["epoch"].as_u64().unwrap();
+    // The first query leaves a template for the second.
+    for (name, rows) in [("b", json!([])), (&long, json!([[long[..63]]]))] {
+        assert_eq!(cluster.select(&format!("SELECT n FROM t WHERE n = '{name}'"), epoch).await, rows);
+    }
+    follow(&mut Subscription::new(cluster.client(0), &["v"]).filter("n", &long), &mut replica, epoch).await;
+    assert_holds(&cluster, &replica, "true").await;
 }
