@@ -72,10 +72,7 @@ impl<'a> Target<'a> {
             table.columns.iter().map(|column| data_type(column.ty).primitive_width().unwrap_or(16)).sum();
         Ok(Self {
             table,
-            by_name: read
-                .iter()
-                .flat_map(|&column| table.field_names(column).map(move |name| (name, column)))
-                .collect(),
+            by_name: read.iter().map(|&column| (&*table.columns[column].name, column)).collect(),
             required: (0..table.columns.len()).map(|column| required.contains(&column)).collect(),
             row_bytes,
             piece_rows: (PIECE_FIXED_BYTES_MAX / row_bytes.max(1)).clamp(1, PIECE_ROWS_MAX),
@@ -90,7 +87,8 @@ impl<'a> Target<'a> {
     }
 
     pub fn column(&self, name: &str) -> Option<usize> {
-        self.by_name.get(name).copied()
+        let cut = freshet_plan::cut_name(name);
+        self.by_name.get(cut).copied().filter(|column| cut.len() == name.len() || self.table.takes_field(*column, name))
     }
 
     /// Maps each field of a header or a schema to its column, or to `None` if it names no column.

@@ -86,7 +86,7 @@ pub struct Table {
     pub required: Vec<usize>,
     /// The text columns that were declared as something else than `text`, by their positions.
     pub declared: BTreeMap<usize, Declared>,
-    /// The names that were too long for their columns, as they were written. A field may have either name.
+    /// The names that were too long for their columns, as they were written.
     pub whole_names: BTreeMap<usize, String>,
     pub watermark: Option<Watermark>,
     pub retention: Option<Duration>,
@@ -125,9 +125,11 @@ impl Table {
         is_needed
     }
 
-    /// The names that a field for this column may have.
-    pub fn field_names(&self, column: usize) -> impl Iterator<Item = &str> {
-        self.whole_names.get(&column).into_iter().chain([&self.columns[column].name]).map(String::as_str)
+    /// Whether a field of this name is for the column. A long name is cut, unless it is known to be another one than was
+    /// written for the column.
+    pub fn takes_field(&self, column: usize, field: &str) -> bool {
+        let is_other = || field != cut_name(field) && self.whole_names.get(&column).is_some_and(|whole| whole != field);
+        cut_name(field) == self.columns[column].name && !is_other()
     }
 
     /// How many columns the table had when [`Catalog::next_id`] had the given value.

@@ -192,9 +192,12 @@ fn a_field_may_have_the_whole_name_of_a_column_that_was_cut() {
     for (field, nulls) in [(&cut, 0), (&whole, 0), (&format!("{cut}_other"), 1)] {
         let body = format!(r#"{{"{id}": 1, "{field}": "x"}}"#);
         let insert = freshet_protocol::work::Operation::Insert;
-        let pieces = freshet_formats::decode(Format::Ndjson, body.as_bytes(), &table, insert).unwrap();
+        let pieces = freshet_formats::decode(freshet_formats::Format::Ndjson, body.as_bytes(), &table, insert).unwrap();
         assert_eq!(pieces[0][1].null_count(), nulls, "{field}");
     }
+    // A table that is restored from a dump has only the cut name.
+    table.whole_names.clear();
+    assert!(table.takes_field(1, &whole));
 }
 
 #[test]

@@ -111,18 +111,21 @@ impl Change {
     /// another key in an update's old row is only a filler. Otherwise this fails, since the old row would stay.
     pub fn spelling(&self, record_key: &[u8], table: &Table) -> Result<Spelling, String> {
         let fields = without_schema(record_key).map(|(fields, _)| fields).unwrap_or_default();
-        if self.changes_key
-            && !table.key.iter().flatten().all(|at| table.field_names(*at).any(|name| fields.contains_key(name)))
-        {
+        if self.changes_key && !table.key.iter().flatten().all(|at| field(&fields, table, *at).is_some()) {
             return Err("an update changes the table's key, which is not the record's key".to_owned());
         }
-        let others = fields.iter().filter(|(name, _)| !key_names(table).any(|known| known == *name));
+        let others =
+            fields.iter().filter(|(name, _)| !table.key.iter().flatten().any(|at| table.takes_field(*at, name)));
         Ok(others.fold(self.spelling, |spelling, (_, value)| spelling::extend(spelling, usize::MAX, value.get())))
     }
 }
 
-fn key_names(table: &Table) -> impl Iterator<Item = &str> {
-    table.key.iter().flatten().flat_map(|at| table.field_names(*at))
+/// The name and the JSON of the field that is for this column.
+fn field<'a>(fields: &'a Fields, table: &Table, column: usize) -> Option<(&'a str, &'a str)> {
+    let name = &*table.columns[column].name;
+    let longer = || fields.iter().find(|(field, _)| table.takes_field(column, field));
+    let found = fields.get_key_value(name).or_else(|| freshet_plan::may_be_cut(name).then(longer)?);
+    found.map(|(name, value)| (&**name, value.get()))
 }
 
 /// Reads the events or keys of one partition.
@@ -150,11 +153,11 @@ impl Reader {
                 let change = row(&after, hints, table, false)?;
                 if op == r#""u""# {
                     let before = part("before").unwrap_or_default();
-                    let differs = |name| {
-                        let [old, new] = [&before, &after].map(|row| row.get(name).map_or("null", |it| it.get()));
+                    let differs = |at: &usize| {
+                        let [old, new] = [&before, &after].map(|row| field(row, table, *at).map_or("null", |it| it.1));
                         old != "null" && old != new
                     };
-                    Ok(Change { changes_key: key_names(table).any(differs), ..change })
+                    Ok(Change { changes_key: table.key.iter().flatten().any(differs), ..change })
                 } else if change.operation == Operation::Insert {
                     Ok(change)
                 } else {
@@ -199,8 +202,7 @@ fn row(fields: &Fields, hints: &Hints, table: &Table, is_delete: bool) -> Result
     let (mut out, mut kept, mut spelling) = (vec![b'{'], 0, None);
     for (index, column) in table.live_columns() {
         let is_key = table.key.as_ref().is_some_and(|key| key.contains(&index));
-        let name = table.field_names(index).find(|name| fields.contains_key(*name)).unwrap_or(&column.name);
-        let Some(json) = fields.get(name).map(|value| value.get()).filter(|_| is_key || !is_delete) else {
+        let Some((name, json)) = field(fields, table, index).filter(|_| is_key || !is_delete) else {
             continue;
         };
         let in_column = |why| format!("column \"{}\": {why}", column.name);
