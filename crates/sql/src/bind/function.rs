@@ -161,12 +161,14 @@ impl Binder<'_> {
             (_, args) if let Some(answer) = self.system_function(name, args)? => Ok(answer),
             ("pg_typeof", [arg]) => {
                 self.context.asks_for_types.set(true);
+                let is_bare = matches!(arg, ast::Expr::Value(_)) && super::parameter::parameter_index(arg).is_none();
                 let arg = self.expr(arg)?;
                 let brackets = if arg.ty == Type::Text { "" } else { "[]" };
                 Ok(text(match self.context.declared(&arg) {
                     Some(Declared::Char(_)) => format!("character{brackets}"),
                     Some(Declared::Varchar(_)) => format!("character varying{brackets}"),
                     Some(Declared::Name) => format!("name{brackets}"),
+                    _ if is_bare && arg.ty == Type::Text => "unknown".to_owned(),
                     _ => scalar::type_name(arg.ty).to_string(),
                 }))
             }

@@ -108,8 +108,10 @@ impl<'a> Deferral<'a> {
 
     /// Changes `rel`, of which only the `results` are read. `None` if nothing in it can fail.
     pub fn defer(mut self, rel: &mut Rel, results: Ids, has_one_row: bool) -> Result<Option<Deferred>> {
-        if self.context.is_frugal() {
-            rel.settle_ties(self.context);
+        match self.context.deferring {
+            Deferring::Fully => {}
+            Deferring::InRows | Deferring::Frugally => rel.settle_ties(self.context),
+            Deferring::Never => return Ok(None),
         }
         self.name_columns(rel);
         let read = rel.all_exprs_mut().into_iter().flat_map(|expr| expr.columns()).chain(results.clone()).collect();

@@ -52,6 +52,7 @@ pub enum Deferring {
     Frugally,
     /// As [`Self::Frugally`], but rows carry their errors through most operators, and so need few witnesses.
     InRows,
+    Never,
 }
 
 /// What all stages of planning one statement share.
@@ -91,7 +92,7 @@ impl<'a> Context<'a> {
     }
 
     /// Plans in a new context. Deferring errors makes a plan larger, so a statement that is too complex with it is planned
-    /// again in a more frugal way, and refused if none fits.
+    /// again with less of it.
     pub fn planning<T>(catalog: &'a freshet_plan::Catalog, plan: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
         let mut context = Self::new(catalog);
         let with_room = |deferring| Self { deferring, budget: Budget::with_room_for_errors(), ..Self::new(catalog) };
@@ -109,7 +110,7 @@ impl<'a> Context<'a> {
             context = match context.deferring {
                 Deferring::Fully => with_room(Deferring::Frugally),
                 Deferring::Frugally => with_room(Deferring::InRows),
-                Deferring::InRows => return planned,
+                _ => Self { deferring: Deferring::Never, ..Self::new(catalog) },
             };
         }
     }
