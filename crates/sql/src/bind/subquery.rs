@@ -20,6 +20,10 @@ use crate::rel::{Deferring, Ids, Rel, Var, is_null_without_row, never_null};
 use crate::syntax::builtin_name;
 use crate::{Condition, Result};
 
+/// Each attachment is a join, and a plan can have only so many on top of each other. So in a plan that has not fitted
+/// otherwise, they are first joined to each other in groups of this size.
+const GROUPED_ATTACHMENTS: usize = 16;
+
 pub enum Conjunct {
     Predicate(Expr),
     /// A semi or anti join.
@@ -240,11 +244,19 @@ impl Binder<'_> {
                 wanted.push(context.copy(attachment)?);
             }
         }
-        context.check_depth(rel.depth() + wanted.len())?;
-        for attachment in wanted.into_iter().rev() {
+        let join = |rel: Rel, attachment: Rel| {
             let kind = if attachment.has_exactly_one_row() { JoinKind::Inner } else { JoinKind::Left };
-            rel.update(|rel| rel.join(kind, attachment, Vec::new()));
+            rel.join(kind, attachment, Vec::new())
+        };
+        wanted.reverse();
+        if context.deferring == Deferring::InRows && wanted.len() > 2 * GROUPED_ATTACHMENTS {
+            let mut rest = std::mem::take(&mut wanted).into_iter();
+            while rest.len() > 0 {
+                wanted.push(rest.by_ref().take(GROUPED_ATTACHMENTS).fold(Rel::unit(), join));
+            }
         }
+        context.check_depth(rel.depth() + wanted.len())?;
+        rel.update(|rel| wanted.into_iter().fold(rel, join));
         Ok(())
     }
 

@@ -140,6 +140,22 @@ fn unasked_row_of_deep_subquery_fails() {
 
 /// Each of these subqueries is too large for a witness of each error. A row fails in it only for the `id` 2.
 #[test]
+fn unasked_row_of_many_subqueries_fails() {
+    let mut cluster = Cluster::new(0, Vec::new());
+    let tables = ["t (id INT PRIMARY KEY)", "u (k INT PRIMARY KEY, b INT)"].map(|it| format!("CREATE TABLE {it}"));
+    let writes = ["INSERT INTO u VALUES (1, 1), (2, 0)", "INSERT INTO t VALUES (1)"];
+    for sql in tables.iter().map(String::as_str).chain(writes) {
+        cluster.run(sql).unwrap();
+    }
+    let latest = |n| format!("(SELECT {n} / b FROM u WHERE k <= id AND {n} / b >= 0 ORDER BY k DESC LIMIT 1)");
+    let query = format!("SELECT (SELECT sum(50 / b) FROM u WHERE k = id) + {} AS n FROM t", list(100, " + ", latest));
+    let Output::Rows { rows, .. } = cluster.run(&query).unwrap() else { panic!("it has no rows") };
+    assert_eq!(rows, [["5000"]]);
+    cluster.run("INSERT INTO t VALUES (2)").unwrap();
+    assert!(cluster.run(&query).is_err_and(|error| error.0.contains("division by zero")));
+}
+
+#[test]
 fn unasked_row_of_vast_subquery_fails() {
     let mut cluster = Cluster::new(0, Vec::new());
     let tables = ["t (id INT PRIMARY KEY)", "u (k INT PRIMARY KEY, b INT)"].map(|it| format!("CREATE TABLE {it}"));
