@@ -19,4 +19,4 @@ With the new way forced for every statement, the fuzzer found one panic in an ea
 **Cost.** Such a statement is planned up to four times. The new attempt takes 0.1 to 4 s, and the failing ones before it up to a minute for deep nesting, as before. A join whose right key can fail stores its left rows twice.
 
 **What is left.** An error in a full join, in an uncorrelated `IN` or in the key of a correlation counts for each outer row that runs such a subquery, as it usually does in PostgreSQL.
-A correlation on a column that has itself failed, and an as-of join, still get a witness, so the last resort remains for dozens of those. We found no query that reaches it and is planned within the limit on time.
+A correlation on a column that has itself failed, and an as-of join, still get a witness, so the last resort remains for dozens of those. We found no query that reaches it and is planned within the limit on time, but [1728](1728-a-hundred-subqueries.md) did.

@@ -1,6 +1,6 @@
 # 1721: A `name` is cut, and an empty array sorts first
 
-Cases: `views.long_name_and_empty_array_differ`, and `views.long_identifier_is_not_cut`, which stands.
+Cases: `views.long_name_and_empty_array_differ`, and `views.long_identifier_is_not_cut`, which [1725](1725-identifiers-are-cut.md) fixed later.
 
 **How it showed, and the cause.** See [1601](1601-a-long-name-and-an-empty-array.md).
 

@@ -1,6 +1,6 @@
 # 1722: A `char(n)` of several lengths
 
-Cases: `views.char_of_several_lengths_loses_padding`, `views.text_after_a_char_keeps_its_spaces`, `views.listed_function_is_no_constant`, and `views.stored_char_of_several_lengths_loses_padding`, which stands.
+Cases: `views.char_of_several_lengths_loses_padding`, `views.text_after_a_char_keeps_its_spaces`, `views.listed_function_is_no_constant`, and `views.stored_char_of_several_lengths_loses_padding`, which [1726](1726-a-stored-char-keeps-its-spaces.md) fixed later.
 
 **How it showed.** `concat` saw no padding in `coalesce(c, 'n/a')` once that had passed a subquery ([1547](1547-a-char-among-other-texts.md)). Random mixtures that were compared with PostgreSQL showed more, and so did an attack on [1513](1513-more-lists-with-a-real.md) and [1582](1582-a-char-missed-a-listed-subquery.md):
 

@@ -138,7 +138,6 @@ fn unasked_row_of_deep_subquery_fails() {
     assert_eq!(create(view(query)), Ok(()));
 }
 
-/// Each of these subqueries is too large for a witness of each error. A row fails in it only for the `id` 2.
 #[test]
 fn unasked_row_of_many_subqueries_fails() {
     let mut cluster = Cluster::new(0, Vec::new());
@@ -155,6 +154,7 @@ fn unasked_row_of_many_subqueries_fails() {
     assert!(cluster.run(&query).is_err_and(|error| error.0.contains("division by zero")));
 }
 
+/// Each of these subqueries is too large for a witness of each error. A row fails in it only for the `id` 2.
 #[test]
 fn unasked_row_of_vast_subquery_fails() {
     let mut cluster = Cluster::new(0, Vec::new());
