@@ -12,5 +12,5 @@ Case: `views.stored_char_of_several_lengths_loses_padding`.
 **Tests.** The records under the case's name in `sql/tests/slt/kinds_of_text.slt`, and the gateway's `stored_spaces_of_a_char_do_not_reach_subscribers`. The test harness and the fuzzer now compare only a view's visible columns.
 By hand, 50 statements and a followed table with large unchanged values agreed with PostgreSQL. Debezium's path was not tried with such a column.
 
-**Cost.** Such a column is stored twice, and the catalog's format has changed. If only a value's spaces change, a subscriber gets the same row again, or a delete and a put of it if the view has no key.
+**Cost.** Such a column is stored twice, and the catalog's format has changed. A gateway copies each delta of such a view once more, so that a row in which only spaces change is not sent.
 If the second column is the 65th or later, an update that leaves out its large value is refused, as for any such column.

@@ -114,6 +114,13 @@ impl Deferred {
     }
 
     async fn try_load(&self) -> Result<Option<Arc<Delta>>, Unloaded> {
+        Ok(match self.passing().await? {
+            Some(delta) if !self.is_for_live_query => delta.visible().await,
+            delta => delta,
+        })
+    }
+
+    async fn passing(&self) -> Result<Option<Arc<Delta>>, Unloaded> {
         self.check()?;
         let whole = self.whole().await?;
         if self.filter.columns.is_empty() {

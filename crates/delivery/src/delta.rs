@@ -8,7 +8,8 @@ use std::sync::{Arc, Mutex, OnceLock};
 use bytes::Bytes;
 use foldhash::HashMap;
 use freshet_limits::Claim;
-use freshet_rows::{Batch, Changes, varint};
+use freshet_plan::Value;
+use freshet_rows::{Batch, Changes, Codec, varint};
 use tokio::sync::OnceCell;
 
 use crate::channel::DELTA_FACTOR;
@@ -33,6 +34,7 @@ pub struct Delta {
     /// Each row once, as [`Changes`] has them.
     pub changes: Bytes,
     json: OnceCell<DeltaJson>,
+    visible: OnceCell<Option<Arc<Delta>>>,
     removals: OnceLock<HashMap<Box<[u8]>, i64>>,
     /// Shared by all parts of one net change. A small one has none.
     funds: Option<Funds>,
@@ -134,14 +136,49 @@ impl Deltas {
 
 impl Delta {
     fn new(shape: &Arc<Shape>, changes: Changes, funds: &Option<Funds>) -> Arc<Delta> {
-        let (json, removals) = Default::default();
-        Arc::new(Delta { shape: shape.clone(), changes: changes.into_bytes(), json, removals, funds: funds.clone() })
+        let (json, visible, removals) = Default::default();
+        Arc::new(Delta {
+            shape: shape.clone(),
+            changes: changes.into_bytes(),
+            json,
+            visible,
+            removals,
+            funds: funds.clone(),
+        })
     }
 
     /// For rows of one epoch of a view, which `memory` covers.
     pub(crate) fn lean(shape: &Arc<Shape>, changes: Bytes, memory: Claim) -> Arc<Delta> {
-        let ((json, removals), funds) = (Default::default(), Funds { claim: Arc::new(memory.into()), is_lean: true });
-        Arc::new(Delta { shape: shape.clone(), changes, json, removals, funds: Some(funds) })
+        let ((json, visible, removals), funds) =
+            (Default::default(), Funds { claim: Arc::new(memory.into()), is_lean: true });
+        Arc::new(Delta { shape: shape.clone(), changes, json, visible, removals, funds: Some(funds) })
+    }
+
+    /// Its net change of the columns that subscribers see, with NULL in any others. `None` if there is none.
+    pub(crate) async fn visible(self: Arc<Self>) -> Option<Arc<Delta>> {
+        if self.shape.fields().len() == self.shape.codec.fields().len() {
+            return Some(self);
+        }
+        let delta = self.clone();
+        let net = || compute(self.changes.len(), move || delta.without_hidden_values());
+        Box::pin(self.visible.get_or_init(net)).await.clone()
+    }
+
+    fn without_hidden_values(&self) -> Option<Arc<Delta>> {
+        let mut memory = self.funds.as_ref().map(|funds| lock(&funds.claim).budget().claim());
+        memory.iter_mut().for_each(|memory| memory.force(2 * self.changes.len()));
+        let (visible, hidden) = self.shape.codec.fields().split_at(self.shape.fields().len());
+        let types: Vec<_> = hidden.iter().map(|field| field.ty).collect();
+        let nulls = Codec::rows(&types).encode_values(&vec![Value::Null; types.len()]);
+        let mut rows = Changes::with_capacity(self.changes.len());
+        for (row, count) in Changes::read(&self.changes) {
+            let end = visible.iter().fold(0, |start, field| start + field.len(&row[start..]));
+            rows.push(&[&row[..end], &nulls[..]].concat(), count);
+        }
+        let net = Some(rows.consolidate()).filter(|net| !net.is_empty())?;
+        let Some(mut memory) = memory else { return Some(Delta::new(&self.shape, net, &None)) };
+        memory.force(net.as_bytes().len());
+        Some(Delta::lean(&self.shape, net.into_bytes(), memory))
     }
 
     /// Only the first to ask encodes it.

@@ -525,8 +525,8 @@ impl Subscription {
         }
         let mut deltas = VecDeque::new();
         for (followed, changes) in found {
-            let delta = changes.net(followed.output(), &followed.filter).await;
-            deltas.extend(delta.map(|delta| (followed.name.clone(), delta)));
+            let Some(delta) = changes.net(followed.output(), &followed.filter).await else { continue };
+            deltas.extend(delta.visible().await.map(|delta| (followed.name.clone(), delta)));
         }
         let prepared = Prepared { after, upto, deltas, deferred, errors, since: Instant::now() };
         if prepared.deferred.is_empty() {

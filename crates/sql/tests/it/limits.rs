@@ -146,10 +146,10 @@ fn unasked_row_of_many_subqueries_fails() {
     for sql in tables.iter().map(String::as_str).chain(writes) {
         cluster.run(sql).unwrap();
     }
-    let latest = |n| format!("(SELECT {n} / b FROM u WHERE k <= id AND {n} / b >= 0 ORDER BY k DESC LIMIT 1)");
-    let query = format!("SELECT (SELECT sum(50 / b) FROM u WHERE k = id) + {} AS n FROM t", list(100, " + ", latest));
+    let latest = |n| format!("(SELECT {n} / b FROM u WHERE k <= id AND {n} / b >= 0 ORDER BY k DESC LIMIT 1) AS c{n}");
+    let query = format!("SELECT (SELECT sum(50 / b) FROM u WHERE k = id) AS n, {} FROM t", list(100, ", ", latest));
     let Output::Rows { rows, .. } = cluster.run(&query).unwrap() else { panic!("it has no rows") };
-    assert_eq!(rows, [["5000"]]);
+    assert_eq!([&rows[0][0], &rows[0][100]], ["50", "99"]);
     cluster.run("INSERT INTO t VALUES (2)").unwrap();
     assert!(cluster.run(&query).is_err_and(|error| error.0.contains("division by zero")));
 }
