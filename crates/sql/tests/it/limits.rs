@@ -141,7 +141,7 @@ fn unasked_row_of_deep_subquery_fails() {
 #[test]
 fn unasked_row_of_many_subqueries_fails() {
     let mut cluster = Cluster::new(0, Vec::new());
-    let tables = ["t (id INT PRIMARY KEY)", "u (k INT PRIMARY KEY, b INT)"].map(|it| format!("CREATE TABLE {it}"));
+    let tables = ["t (id INT)", "u (k INT PRIMARY KEY, b INT)"].map(|it| format!("CREATE TABLE {it}"));
     let writes = ["INSERT INTO u VALUES (1, 1), (2, 0)", "INSERT INTO t VALUES (1)"];
     for sql in tables.iter().map(String::as_str).chain(writes) {
         cluster.run(sql).unwrap();
