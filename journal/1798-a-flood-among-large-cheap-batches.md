@@ -1,6 +1,6 @@
 # 1798: A flood among large, cheap batches stopped a view
 
-It is a regression of [1790](1790-a-spinner-is-stopped-within-seconds.md), and was shown on the simulated processor. In three runs with real processes the view was not stopped, since we could not choose which batches met in an epoch.
+It is a regression of [1790](1790-a-spinner-is-stopped-within-seconds.md), and was shown on the simulated processor. In three runs with real processes the view was not stopped. There we could not choose which batches met in an epoch.
 
 **How it showed.** Twelve batches of 100 costly rows met twelve of 10,000 cheap ones in one epoch. Each costly batch took 0.6 s, but the view, which was over a retention, was stopped in its trial. That breaks P57.
 
