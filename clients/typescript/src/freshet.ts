@@ -354,15 +354,21 @@ function stringify(value: unknown): string {
   const replace = function (this: Row, key: string, it: unknown) {
     // `it` is what `toJSON` has made of this.
     const given = this[key];
-    if (given instanceof ArrayBuffer) return bytea(new Uint8Array(given));
-    if (given instanceof Uint8Array) return bytea(given);
-    if (ArrayBuffer.isView(it) || it instanceof Map || it instanceof Set || (given instanceof Date && it === null)) {
+    const [kind, madeKind] = [kindOf(given), kindOf(it)];
+    if (kind === "ArrayBuffer" || kind === "SharedArrayBuffer") return bytea(new Uint8Array(given as ArrayBuffer));
+    if (kind === "Uint8Array") return bytea(given as Uint8Array);
+    if (ArrayBuffer.isView(it) || madeKind === "Map" || madeKind === "Set" || (kind === "Date" && it === null)) {
       throw new FreshetError("invalid_value", `This ${(given as object).constructor.name} has no form in JSON.`);
     }
     if (typeof it === "bigint") return { [WRAPPER]: String(it) };
     return typeof it === "number" && !Number.isFinite(it) ? String(it) : it;
   };
   return JSON.stringify(value, replace).replace(WRAPPED, "$1");
+}
+
+/** An object's built-in class. `instanceof` would miss one from another realm, such as a frame or a test runner's sandbox. */
+function kindOf(value: unknown): string {
+  return typeof value === "object" ? Object.prototype.toString.call(value).slice("[object ".length, -1) : "";
 }
 
 function bytea(bytes: Uint8Array): string {

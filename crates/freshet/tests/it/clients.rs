@@ -82,7 +82,7 @@ assert seen == ["Bearer secret", None], seen"#;
     succeeds(Command::new("python3").env("PYTHONPATH", in_repository("clients/python")).args(["-c", script]));
 }
 
-/// Also `typescript_empty_list_hides_rows` and `typescript_stores_json_of_bytes`.
+/// Also `typescript_empty_list_hides_rows`, `typescript_stores_json_of_bytes` and `typescript_misses_foreign_bytes`.
 #[tokio::test]
 async fn typescript_rounds_json_integers() {
     let (built, (_directory, cluster)) = (tempfile::tempdir().unwrap(), cluster(|layout| layout).await);

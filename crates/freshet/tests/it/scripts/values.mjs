@@ -1,6 +1,7 @@
 // Sends values through the TypeScript client. Run by clients.rs, with the compiled client and a gateway's address.
 
 import assert from "node:assert/strict";
+import { runInNewContext } from "node:vm";
 
 const { Client, sql } = await import(process.argv[2]);
 const client = new Client([process.argv[3]]);
@@ -38,5 +39,14 @@ for (const body of [Buffer.from([1, 255]), new Uint8Array([9, 1, 255]).subarray(
   assert.deepEqual(await client.sql(sql`SELECT body FROM blobs WHERE body = ${body}`, epoch), [{ body: "\\x01ff" }]);
 }
 for (const doc of [new Date("never"), new Map([[1, 2]]), { inner: new Set([1]) }, new Float32Array(1)]) {
+  await assert.rejects(async () => client.producer().send("t", [{ id: 3, doc }]), { code: "invalid_value" });
+}
+
+// These are no instances of the classes that the client sees.
+for (const made of ["Uint8Array.of(7)", "Uint8Array.of(7).buffer", "new Uint8Array(new SharedArrayBuffer(1)).fill(7).buffer"]) {
+  const { epoch } = await client.producer().send("blobs", [{ id: 1, body: runInNewContext(made) }]);
+  assert.deepEqual(await client.sql("SELECT body FROM blobs", epoch), [{ body: "\\x07" }], made);
+}
+for (const doc of runInNewContext("[new Date('never'), new Map([[1, 2]]), new Set([1])]")) {
   await assert.rejects(async () => client.producer().send("t", [{ id: 3, doc }]), { code: "invalid_value" });
 }
