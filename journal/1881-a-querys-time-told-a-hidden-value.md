@@ -14,5 +14,4 @@ If a policy is only comparisons, they are tested first, and a hidden row gets no
 **Cost.** Under a policy that is more than comparisons joined by `AND`, the policy runs on more rows. A live query without a usable index runs it on every change of its relation, and not only on those that its conditions select.
 Under any policy, a `SELECT` that is run whole fetches all visible rows that the key or the index finds. Neither was measured.
 
-**What is left.** A lookup by a key or an index takes longer the more it finds, whether those rows are hidden or not. Only a scan for each lookup would hide that, and indexes are promised to make queries cheap.
-PostgreSQL does the same. [The guide](../docs/how-to/security.md#what-to-watch-out-for) says to keep secret columns out of both.
+**What is left.** A lookup by a key or an index still takes longer if it finds hidden rows. That bug is open, and [1885](1885-a-lookups-time-tells-a-hidden-key.md) describes it.

@@ -7,7 +7,7 @@ An independent review tried these against real processes on loopback, with limit
 | What was tried | Result |
 | --- | --- |
 | A token that is made after a rename resumes under the old name | It read the view. Fixed in [1880](1880-a-new-token-read-under-a-former-name.md). |
-| Timing a comparison on a hidden row's column | It told the value. Fixed in [1881](1881-a-querys-time-told-a-hidden-value.md), but for the columns of a key or an index. |
+| Timing a comparison on a hidden row's column | It told the value. Fixed in [1881](1881-a-querys-time-told-a-hidden-value.md), but [still open](1885-a-lookups-time-tells-a-hidden-key.md) for the columns of a key or an index. |
 | `UPDATE` and `DELETE` with conditions, subqueries and joins that would fail on a hidden row, or count it; `INSERT .. SELECT`; deleting a hidden key and an absent one | No reply differed. A token without the right to read can't `UPDATE` or `DELETE` at all. |
 | Subqueries that would fail on a hidden row, one of them with 90 joins ([1720](1720-rows-carry-the-errors-of-a-vast-subquery.md)) | No error. The policy is applied before the plan gets any row. |
 | Sizes and statistics in the system catalog, and `EXPLAIN` | No value of a hidden row, or refused. |

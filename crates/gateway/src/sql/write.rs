@@ -99,6 +99,7 @@ impl Session {
         let (reads, mut first_conflict, mut lock) = (!sources(&write.plan).is_empty(), None, None::<(LockGuard, _)>);
         let had_snapshot = self.settings.snapshot().is_some();
         loop {
+            let began = Instant::now();
             let newest = match &lock {
                 Some((_, epoch)) => *epoch,
                 None if reads => gateway.newest_epoch().await?,
@@ -149,8 +150,13 @@ impl Session {
             self.settings.forget_snapshot();
             // A conflict in spite of a lock means that the statement finds other rows each time.
             let keys = if lock.take().is_some() { Keys::Any } else { keys };
+            let is_limited = running.grant().reader().is_some();
+            // Its lock would expire before it is done, and until then only turn away another statement that is.
+            if is_limited && began.elapsed() > LIMITED_LOCK_TIME_MAX {
+                continue;
+            }
             lock = gateway.lock(write.table, keys).await;
-            if let (Some((guard, _)), Some(_)) = (&mut lock, running.grant().reader()) {
+            if let Some((guard, _)) = lock.as_mut().filter(|_| is_limited) {
                 guard.expire_after(LIMITED_LOCK_TIME_MAX);
             }
         }

@@ -107,6 +107,37 @@ async fn slow_update_holds_up_producers() {
     cluster.client(0).revoke_token("weak").await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_updates_starve_each_other() {
+    let cluster = &start("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (0, 0)").await;
+    let slow = |size: f64| {
+        format!("UPDATE t SET n = n + length(btrim(repeat('a', {size:.0} + n), repeat('é', 200000) || 'a'))")
+    };
+    // The bug shows if an attempt lasts for one to three locks.
+    let mut size = 30000.0_f64;
+    for seconds in [2.0, 5.5] {
+        let began = std::time::Instant::now();
+        cluster.sql(&slow(size)).await;
+        size = (size * seconds / began.elapsed().as_secs_f64()).min(900000.0);
+    }
+    let mut updates = Vec::new();
+    for name in ["a", "b", "c"] {
+        let (subscribe, ingest) = (vec!["t".into()], vec!["t".into()]);
+        let weak = freshet_client::Token { name: name.into(), subscribe, ingest, ..Default::default() };
+        let token = cluster.client(0).create_token(&weak).await.unwrap();
+        updates.push(cluster.http.post(cluster.url(0, "/v1/sql")).bearer_auth(token).body(slow(size)));
+    }
+    let updates = updates.into_iter().map(|update| tokio::spawn(update.send())).collect::<Vec<_>>();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.sql("INSERT INTO t VALUES (0, 1)").await;
+    let mut statuses = Vec::new();
+    for update in updates {
+        statuses.push(update.await.unwrap().unwrap().status().as_u16());
+    }
+    // On a machine that has become very slow, the last ones may reach their time limit.
+    assert!(statuses.contains(&200) && !statuses.contains(&409), "{statuses:?}");
+}
+
 /// Also `retry_refused_after_alter` and `producer_loses_next_batch`.
 #[tokio::test(flavor = "multi_thread")]
 async fn resent_batch_frees_its_seq() {
