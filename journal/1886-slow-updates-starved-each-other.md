@@ -9,6 +9,7 @@ Case: `security.slow_updates_starve_each_other`.
 **Fix.** A limited token's statement asks for no lock if its last attempt took longer than a lock lasts. It just runs again, and the first to finish wins. The check for conflicts keeps the outcome right, as before.
 
 **Test.** The case's name, in the gateway's `writes.rs`. It measures the machine to make its statements long enough to show the bug.
+That is a weak guard, since a statement can slip through between two locks. In its one run without the fix, on a loaded machine, the test took 60 s in place of 24 s, and still passed. The case stood without the fix, and is gone with it.
 
 **Cost.** A statement that was slow only once has one more attempt without a lock.
 
