@@ -13,4 +13,10 @@ We first limited the number of gathered rows. That also cut up the replays and t
 
 **Test.** `gathered_rows_stop_view` in `crates/dataflow/tests/it/blame.rs` fails without the fix. The test that first showed the bug is unchanged.
 
-**Cost.** An epoch that gives one thread over 12,000 rows is pre-aggregated in smaller chunks. Smaller epochs are not affected. In two runs on a loaded machine, Tidewater at full speed took 15% and 48% more CPU time.
+**Cost.** An epoch that gives one thread over 12,000 rows is pre-aggregated in smaller chunks. Smaller epochs are not affected. On an idle machine, the cost at full speed is within the spread of the runs.
+The builds took turns, without link-time optimization, and the answers were not checked. Two earlier runs of Tidewater on a loaded machine had taken 15% and 48% more CPU time.
+
+| Thousand events a CPU-second | Before | After |
+| --- | --- | --- |
+| Tidewater | 785, 1,091, 1,103 | 982, 1,101, 992 |
+| Courier | 14.8, 17.2, 17.5 | 15.8, 19.1, 16.2 |

@@ -492,6 +492,11 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1721](1721-a-name-is-cut-and-an-empty-array-sorts-first.md) A `name` is cut, and an empty array sorts first
 - [1722](1722-a-char-of-several-lengths.md) A `char(n)` of several lengths
 - [1723](1723-cases-and-a-last-quantifier.md) Cases, and a last quantifier
+- [1725](1725-identifiers-are-cut.md) Identifiers are cut
+- [1726](1726-a-stored-char-keeps-its-spaces.md) A stored `char(n)` keeps its spaces
+- [1727](1727-three-types-that-were-not-kept.md) Three types that were not kept
+- [1728](1728-a-hundred-subqueries.md) A hundred subqueries
+- [1729](1729-a-review-of-1720-to-1723.md) An independent review of 1720 to 1723
 - [1750](1750-debeziums-keys-remember-their-spelling.md) Debezium's keys remember their spelling
 - [1751](1751-more-of-postgresqls-keys-merged.md) More of PostgreSQL's keys merged
 - [1752](1752-more-of-debeziums-placeholders.md) Debezium's placeholders overwrote values
@@ -505,6 +510,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1770](1770-a-small-worker-swapped-for-nothing.md) A small worker swapped for memory that it had no use for
 - [1771](1771-a-cache-passed-its-size.md) A cache passed its size
 - [1772](1772-three-limits-that-stay.md) Three limits that stay
+- [1773](1773-a-review-of-1770-and-1771.md) A review of 1770 and 1771
 - [1790](1790-a-spinner-is-stopped-within-seconds.md) A spinner over a retention is stopped within seconds
 - [1791](1791-a-join-explodes-with-stored-rows.md) A join explodes with its stored rows
 - [1792](1792-a-drop-leaves-other-slow-epochs-alone.md) A DROP leaves other views' slow epochs alone
@@ -514,6 +520,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1796](1796-a-review-of-1403-1410-and-1411.md) An independent review of 1403, 1410 and 1411
 - [1797](1797-a-drop-waited-for-lanes-that-take-turns.md) A DROP waited for threads that take turns
 - [1798](1798-a-flood-among-large-cheap-batches.md) A flood among large, cheap batches stopped a view
+- [1799](1799-a-review-of-1790-to-1793.md) An independent review of 1790 to 1793
 - [1810](1810-live-queries-passed-a-gateways-memory.md) Live queries took a gateway past its memory
 - [1811](1811-a-poller-who-was-behind-starved.md) A poller who was behind got nothing, call after call
 - [1812](1812-live-queries-take-turns-for-a-large-epoch.md) Live queries take turns for a large epoch
@@ -524,6 +531,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1817](1817-a-malformed-parameter-was-stored.md) A malformed parameter was stored as another text
 - [1818](1818-a-truncate-ended-a-live-query.md) A `TRUNCATE` ended a live query as failed
 - [1819](1819-typescript-stored-the-json-of-bytes.md) The TypeScript client stored the JSON of bytes
+- [1820](1820-new-instances-of-wrong-rows-and-false-messages.md) New instances of wrong rows, false messages and changed values
+- [1821](1821-typescript-missed-bytes-of-another-realm.md) The TypeScript client missed the bytes of another realm
 - [1830](1830-a-backfill-reads-only-what-a-view-needs.md) A backfill waited for damaged objects that no view needed
 - [1831](1831-a-ballast-and-a-reserve-of-inodes.md) A full directory keeps the room that it needs to free itself
 - [1832](1832-a-full-workers-loss-stopped-all-results.md) The loss of one full worker stopped all results
@@ -541,3 +550,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1884](1884-new-instances-of-each-kind-of-attack.md) New instances of each kind of attack
 - [1900](1900-a-test-raced-with-the-closing-of-a-pool.md) A test raced with the closing of a pool
 - [1901](1901-gathered-rows-stopped-a-view.md) Gathered rows stopped a view
+- [1910](1910-one-better-report-acquitted-a-slow-worker.md) One better report acquitted a slow worker
+- [1911](1911-a-review-of-replaced-tests.md) A review of replaced tests
+- [1912](1912-the-simulator-never-cancelled-a-replan.md) The simulator never cancelled a stopped replan
+- [1913](1913-an-attack-on-the-takeover-with-half-the-memory.md) An attack on the takeover with half of the memory
