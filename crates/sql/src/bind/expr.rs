@@ -14,7 +14,7 @@ use crate::error::refuse;
 use crate::limits::check_depth;
 use crate::rel::exprs::{self, and, boolean, coalesce, compare, is_null, not, or};
 use crate::rel::op_exprs;
-use crate::syntax::{builtin_name, identifier};
+use crate::syntax::{builtin_name, identifier, whole_identifier};
 use crate::{Condition, Error, Result};
 
 impl Binder<'_> {
@@ -45,7 +45,7 @@ impl Binder<'_> {
         Ok(match written {
             E::Identifier(name) => self.bare_name(name)?,
             E::CompoundIdentifier(parts) => match &parts[..] {
-                [.., table, name] => self.column(Some(&identifier(table)), &identifier(name))?,
+                [.., table, name] => self.column(Some(&whole_identifier(table)), &identifier(name))?,
                 _ => return Err(Error::unsupported(written)),
             },
             E::Nested(inner) => self.expr(inner)?,

@@ -10,7 +10,7 @@ use super::scope::{Named, Scope};
 use super::{Binder, Mention, Parameters, Query, find_late_rows};
 use crate::rel::exprs::{boolean, coalesce, reads_any};
 use crate::rel::{Rel, Var};
-use crate::syntax::{identifier, name_parts, parse_query, relation_name};
+use crate::syntax::{name_parts, parse_query, relation_name, whole_identifier};
 use crate::{Condition, Error, Result};
 
 pub type Tables = (Rel, Scope);
@@ -78,7 +78,7 @@ impl Binder<'_> {
                 let (rel, mut scope) = self.aliased(query, Some(call.name), call.alias.as_ref())?;
                 scope.positions.clone_from(&scope.order);
                 if let [Named { table: Some(name), var, .. }] = &scope.columns[..] {
-                    scope.scalars.push((name.clone(), *var));
+                    scope.scalars.push((freshet_plan::cut_name(name).to_owned(), *var));
                 }
                 return Ok((rel, scope));
             }
@@ -88,7 +88,7 @@ impl Binder<'_> {
 
     fn aliased(&self, mut query: Query, name: Option<String>, alias: Option<&ast::TableAlias>) -> Result<Tables> {
         query.rename(&alias.map(alias_columns).unwrap_or_default())?;
-        let name = alias.map(|alias| identifier(&alias.name)).or(name);
+        let name = alias.map(|alias| whole_identifier(&alias.name)).or(name);
         let vars = self.context.name_spelled(&mut query.rel, query.outputs);
         let positions = self.yielding_order(&query.rel)?;
         Ok((query.rel, Scope { order: query.order, positions, ..Scope::new(name.as_deref(), query.names, &vars) }))

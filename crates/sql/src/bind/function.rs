@@ -64,7 +64,7 @@ impl<'a> Call<'a> {
         let (args, table) = match (name.as_str(), &list.args[..]) {
             ("count", [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) => (Vec::new(), None),
             ("count", [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))]) => {
-                (Vec::new(), Some(freshet_plan::cut_name(&relation_name(table)?).to_owned()))
+                (Vec::new(), Some(relation_name(table)?))
             }
             (_, [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) => {
                 let error = Condition::UNDEFINED_FUNCTION.error(format!("function {name}(*) does not exist"));

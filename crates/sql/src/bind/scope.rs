@@ -1,12 +1,12 @@
 //! The columns that a `FROM` clause makes visible, and how a name finds one.
 
-use freshet_plan::{Expr, SortKey};
+use freshet_plan::{Expr, SortKey, cut_name, may_be_cut};
 use sqlparser::ast;
 
 use super::{Binder, Query};
 use crate::rel::exprs::{if_else, is_null, null};
 use crate::rel::{Rel, Var};
-use crate::syntax::identifier;
+use crate::syntax::{identifier, whole_identifier};
 use crate::{Condition, Error, Result};
 
 #[derive(Clone, Default)]
@@ -38,7 +38,7 @@ pub struct Named {
 impl Scope {
     pub fn new(table: Option<&str>, names: impl IntoIterator<Item = String>, vars: &[Var]) -> Self {
         let named = |(name, var): (String, &Var)| Named {
-            table: table.map(|table| freshet_plan::cut_name(table).to_owned()),
+            table: table.map(str::to_owned),
             name,
             var: *var,
             merged: false,
@@ -110,8 +110,20 @@ impl Scope {
 }
 
 impl Binder<'_> {
+    /// The table in a `FROM` clause that this name means. Two relations may share their first 63 bytes, so the whole
+    /// name comes first.
+    fn table_meant<'a>(&'a self, written: &'a str) -> &'a str {
+        let columns = || self.levels.iter().rev().flat_map(|level| &level.scope.columns);
+        let tables = || columns().filter_map(|column| column.table.as_deref());
+        if !may_be_cut(cut_name(written)) || tables().any(|table| table == written) {
+            return written;
+        }
+        tables().find(|table| cut_name(table) == cut_name(written)).unwrap_or(written)
+    }
+
     /// Resolves a column's name. The innermost query that has the column, or its table, decides.
     pub(super) fn column(&self, table: Option<&str>, name: &str) -> Result<Expr> {
+        let table = table.map(|table| self.table_meant(table));
         let scopes = || self.levels.iter().rev().map(|level| &level.scope);
         for (distance, scope) in scopes().enumerate() {
             match (scope.find(table, name)?, table) {
@@ -139,19 +151,21 @@ impl Binder<'_> {
     /// The table that a bare name refers to, unless a column has that name.
     pub(super) fn table_named(&self, written: &ast::Expr) -> Option<String> {
         let ast::Expr::Identifier(name) = written else { return None };
-        let name = identifier(name);
+        let (table, name) = (self.table_meant(&whole_identifier(name)).to_owned(), identifier(name));
         let columns = || self.levels.iter().flat_map(|level| &level.scope.columns);
-        let is_table = columns().any(|column| column.table.as_ref() == Some(&name));
-        (is_table && columns().all(|column| column.name != name) && self.column(None, &name).is_err()).then_some(name)
+        let is_table = columns().any(|column| column.table.as_ref() == Some(&table));
+        (is_table && columns().all(|column| column.name != name) && self.column(None, &name).is_err()).then_some(table)
     }
 
     /// The [`Named::row_marker`] of a table.
     pub(super) fn row_marker(&self, table: &str) -> Option<Expr> {
+        let table = self.table_meant(table);
         let column = self.levels.iter().rev().find_map(|level| level.scope.all(Some(table)).next())?;
         column.row_marker.map(|marker| marker.expr())
     }
 
     pub(super) fn wildcard(&self, table: Option<&str>) -> Result<Vec<(String, Expr)>> {
+        let table = table.map(|table| self.table_meant(table));
         let reach = if table.is_some() { self.levels.len() } else { 1 };
         let scopes = self.levels.iter().rev().take(reach).map(|level| &level.scope);
         let columns = |scope: &Scope| scope.all(table).map(|it| (it.name.clone(), it.var.expr())).collect::<Vec<_>>();

@@ -129,7 +129,7 @@ impl Binder<'_> {
                 SelectItem::ExprWithAlias { expr, alias } => columns.push((identifier(alias), self.expr(expr)?)),
                 SelectItem::Wildcard(_) => columns.extend(self.wildcard(None)?),
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
-                    columns.extend(self.wildcard(Some(freshet_plan::cut_name(&relation_name(table)?)))?);
+                    columns.extend(self.wildcard(Some(&relation_name(table)?))?);
                 }
                 _ => return Err(Error::unsupported(item)),
             }
