@@ -15,4 +15,4 @@ The system catalog shows the name cut, and SQL takes that form too. The names th
 **Tests.** The record under the case's name in `sql/tests/slt/kinds_of_text.slt`, `a_field_may_have_the_whole_name_of_a_column_that_was_cut` in `formats`, and the gateway's `stored_spaces_of_a_char_do_not_reach_subscribers`.
 
 **Cost.** The catalog's format has changed. Subscribers get a long column's name cut, and two columns that share 63 bytes are refused, as in PostgreSQL.
-Two relations may still share them, but then only their whole names find them, and the system catalog lists both under one name.
+Two relations may still share them, but then only their whole names find them, and the system catalog lists both under one name. [1915](1915-a-subquery-took-one-long-name-for-another.md) has two bugs that came of it.
