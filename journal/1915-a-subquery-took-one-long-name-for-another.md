@@ -12,9 +12,16 @@ Case: `views.subquery_takes_one_long_name_for_another`, found by an attack on [1
 
 **Cost.** Two aliases that differ only after 63 bytes are told apart, as they were before 1725, while PostgreSQL takes them for one.
 
-## Still open
+## A view changed its table
 
-Case: `views.view_by_cut_name_changes_its_table`, which is among [the known issues](../README.md#known-issues).
+Case: `views.view_by_cut_name_changes_its_table`, from the same attack.
 
-A view's query is stored as text, and its names are looked up again when it is used. If it has a relation's name in the cut form, a second relation that begins alike makes it fail.
-A third with exactly that name is then read in its place. A materialized view kept its rows in that run. There was no time to try a fix.
+**How it showed.** A view had a relation's name in the cut form. It failed once a second relation began alike, and then read a third that was given exactly that name. A materialized view kept its rows in that run.
+
+**Cause.** A view's query is stored as text, and its names are looked up again when it is used.
+
+**Fix.** The text is stored with the whole name in place of the cut one.
+
+**Test.** The last records of `sql/tests/slt/own/long_names.slt`.
+
+**Cost.** Such a query is bound once more for each of those relations, and the catalog shows the view's definition with the whole names.

@@ -548,9 +548,14 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1882](1882-a-repeated-column-outgrew-a-gateway.md) A repeated column outgrew a gateway
 - [1883](1883-a-slow-update-held-up-producers.md) A slow UPDATE held up producers
 - [1884](1884-new-instances-of-each-kind-of-attack.md) New instances of each kind of attack
+- [1885](1885-a-lookups-time-tells-a-hidden-key.md) A lookup's time tells a hidden key
+- [1886](1886-slow-updates-starved-each-other.md) Slow UPDATEs starved each other
 - [1900](1900-a-test-raced-with-the-closing-of-a-pool.md) A test raced with the closing of a pool
 - [1901](1901-gathered-rows-stopped-a-view.md) Gathered rows stopped a view
 - [1910](1910-one-better-report-acquitted-a-slow-worker.md) One better report acquitted a slow worker
 - [1911](1911-a-review-of-replaced-tests.md) A review of replaced tests
 - [1912](1912-the-simulator-never-cancelled-a-replan.md) The simulator never cancelled a stopped replan
 - [1913](1913-an-attack-on-the-takeover-with-half-the-memory.md) An attack on the takeover with half of the memory
+- [1914](1914-a-takeover-stops-a-table.md) A takeover stops a table
+- [1915](1915-a-subquery-took-one-long-name-for-another.md) A subquery took one long name for another
+- [1916](1916-a-review-of-1725-1726-and-1912.md) A review of 1725, 1726 and 1912

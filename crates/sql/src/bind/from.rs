@@ -101,13 +101,14 @@ impl Binder<'_> {
             return Ok(query);
         }
         let catalog = self.context.catalog;
+        let is_cut = catalog.whole_name(&name) != name;
         let name = catalog.whole_name(&name).to_owned();
         let late = || find_late_rows(catalog, self.find, &name).map(|id| (Relation::Table(id), true));
         let Some((relation, is_late)) = (self.find)(&name).map(|relation| (relation, false)).or_else(late) else {
             return Err(Condition::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")));
         };
         self.reads.insert(relation);
-        self.mentions.push(Mention { relation, is_late, span: written.span(), is_own_alias });
+        self.mentions.push(Mention { relation, is_late, span: written.span(), is_own_alias, is_cut });
         match relation {
             Relation::Table(id) => {
                 let table = &catalog.tables[&id];

@@ -103,6 +103,8 @@ pub struct Mention {
     pub span: Span,
     /// No alias follows, so the query may refer to the relation by this name elsewhere too.
     pub is_own_alias: bool,
+    /// The name is written as the system catalog shows it, and is not all of the relation's long name.
+    pub is_cut: bool,
 }
 
 /// The statement's `$n` parameters: either their values, or their types while it is only being described.

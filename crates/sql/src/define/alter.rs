@@ -1,6 +1,8 @@
 //! What `ALTER` does to a table or a view. None of it changes any view's rows.
 
-use freshet_plan::{Column, FormerName, Relation, Table, TableSource};
+use std::collections::BTreeSet;
+
+use freshet_plan::{Column, Definition, FormerName, Relation, Table, TableSource};
 use freshet_protocol::{TableId, ViewId};
 use sqlparser::ast::{ColumnDef, ColumnOption, SqlOption};
 use sqlparser::keywords::ALL_KEYWORDS;
@@ -218,6 +220,22 @@ impl Definer<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A view's query with the whole names of these relations in place of the cut ones. A cut name would stop meaning its
+    /// relation as soon as another name began alike.
+    pub(super) fn with_whole_names(
+        &self,
+        sql: &str,
+        definition: &Definition,
+        relations: BTreeSet<Relation>,
+    ) -> Result<String> {
+        relations.into_iter().try_fold(sql.to_owned(), |sql, relation| {
+            let query = parse_query(&sql)?;
+            let mut mentions = self.bind(&query, definition, false)?.mentions;
+            mentions.retain(|mention| mention.relation == relation && mention.is_cut);
+            Ok(with_new_name(&sql, mentions, &self.describe(relation).0))
+        })
     }
 }
 

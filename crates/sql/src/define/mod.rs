@@ -205,11 +205,12 @@ impl<'a> Definer<'a> {
         let pools = pools::of_new_view(create, predecessor)?;
         let (column_names, next_id) = (create.column_names.clone(), self.catalog.next_id);
         let definition = Definition { column_names, next_id, named: self.catalog.version, ..Definition::default() };
-        let Bound { columns, reads, optimized, outer_names, declared, .. } =
+        let Bound { columns, reads, mentions, optimized, outer_names, declared } =
             self.bind(&create.query, &definition, create.materialized)?;
+        let cut_names = mentions.iter().filter(|mention| mention.is_cut).map(|mention| mention.relation).collect();
         let view = View {
             name: create.name.clone(),
-            sql: create.query_text(statement).to_owned(),
+            sql: self.with_whole_names(create.query_text(statement), &definition, cut_names)?,
             definition: Definition { outer_names, declared, ..definition },
             columns,
             reads,
