@@ -1,6 +1,6 @@
 # 1852: The fifth check
 
-A checker who had written none of the code repeated [the list of promises](../audit/promises/README.md) on `6a548241`, with the new seed 68443. [Verification](../docs/explanation/verification.md) has the result for each promise.
+A checker who had written none of the code repeated [the list of promises](../audit/promises/README.md) on `6a548241`, with the new seed 68443. At the first try, 26 of the 31 earlier scenarios of `check.py` passed, six of its seven new ones, and 64 of the audit's 65. No run that came to its end found a wrong answer or a lost row.
 The runs shared six cores with each other and with two compilers, at load averages of 50 to 210 on 32 cores. All time limits were judged nevertheless. A timer beside them shows that the machine never stood still for a second.
 
 ## What failed
