@@ -9,7 +9,7 @@ use std::{
 
 use freshet_launch::{Signal, free_address};
 
-use crate::support::{cluster, eventually, fails, freshet, spawn, start, succeeds, up};
+use crate::support::{cluster, eventually, fails, freshet, spawn, start, status_once_available, succeeds, up};
 
 /// How many running processes have this directory in their arguments.
 fn nodes_in(directory: &Path) -> usize {
@@ -46,7 +46,7 @@ fn a_first_session() {
     let watched = || fs::read_to_string(directory.path().join("watch")).unwrap();
     eventually("the delta is shown", || watched().contains(r#"["quay",42]"#).then_some(()));
     assert!(succeeds(&mut here("drain w1")).contains("no vnodes"));
-    assert!(succeeds(&mut here("status")).contains("4096"));
+    assert!(status_once_available(&mut here("status")).contains("4096"));
     assert!(succeeds(here("sql --json").arg("SELECT sum(total)::int FROM takings")).contains("[[43]]"));
     assert!(fails(&mut here("drain nobody")).contains("nobody"));
     succeeds(here("sql").arg("DROP MATERIALIZED VIEW takings"));

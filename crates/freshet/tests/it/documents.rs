@@ -23,7 +23,7 @@ use freshet_launch::{Process, free_address};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{BINARY, eventually, freshet, in_repository, spawn, start, succeeds};
+use crate::support::{BINARY, eventually, freshet, in_repository, spawn, start, status_once_available, succeeds};
 
 /// How many pages are tested at the same time. Each has a cluster of four processes.
 const PAGES_AT_ONCE: usize = 4;
@@ -177,7 +177,7 @@ impl Sandbox {
     }
 
     fn status(&self) -> Value {
-        succeeds(&mut freshet(&format!("status --json -g {}", self.http))).parse().unwrap()
+        status_once_available(&mut freshet(&format!("status --json -g {}", self.http))).parse().unwrap()
     }
 
     /// A reader types more slowly than epochs pass, so the pages need not pass `min_epoch` from one command to the next.

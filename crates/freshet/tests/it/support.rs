@@ -38,6 +38,18 @@ pub fn succeeds(command: &mut Command) -> String {
     stdout
 }
 
+/// What `freshet status` prints. It rightly fails while a busy disk keeps the log from being written for a second, so
+/// that failure is waited out. Any other fails the test.
+#[track_caller]
+pub fn status_once_available(command: &mut Command) -> String {
+    eventually("the log can be written", || {
+        let (output, stdout, stderr) = run(command);
+        let is_stalled = stdout.contains("the log can't be written");
+        assert!(output.status.success() || is_stalled, "{command:?} failed:\n{stdout}{stderr}");
+        output.status.success().then_some(stdout)
+    })
+}
+
 /// Returns its complaint, which must be an error and not a crash.
 #[track_caller]
 pub fn fails(command: &mut Command) -> String {
