@@ -279,6 +279,9 @@ impl Build {
     }
 }
 
+/// Appended to a table's name, this gives the name of the relation that holds its late rows.
+pub const LATE_SUFFIX: &str = "_late";
+
 /// The most bytes that PostgreSQL keeps of an identifier, or of a value of the type `name`.
 pub const NAME_BYTES_MAX: usize = 63;
 
@@ -352,10 +355,20 @@ impl Catalog {
         table().or_else(view).filter(|relation| !self.is_staged(*relation))
     }
 
+    /// The table whose late rows go by this name, if there is one. `find` looks up a table or view.
+    pub fn find_late_rows(&self, find: impl Fn(&str) -> Option<Relation>, name: &str) -> Option<TableId> {
+        match find(name.strip_suffix(LATE_SUFFIX)?)? {
+            Relation::Table(id) if self.tables[&id].watermark.is_some() => Some(id),
+            _ => None,
+        }
+    }
+
     /// The name of the relation that SQL means by this one. A relation keeps a long name whole, since producers,
-    /// subscribers and tokens know it by that. But the system catalog shows the name cut, so SQL may use either.
+    /// subscribers and tokens know it by that. But the system catalog shows the name cut, so SQL may use either,
+    /// unless the cut one is the whole name of something else.
     pub fn whole_name<'a>(&'a self, name: &'a str) -> &'a str {
-        if !may_be_cut(name) {
+        let find = |name: &str| self.find(name);
+        if !may_be_cut(name) || find(name).is_some() || self.find_late_rows(find, name).is_some() {
             return name;
         }
         let relations = self.tables.keys().map(|id| Relation::Table(*id));

@@ -26,7 +26,7 @@ pub use eval::caught::as_caught;
 pub use eval::{Program, RowFailure, can_fail, check_constants, constant, fold, is_tame, whole_digits};
 pub use interval::Interval;
 pub use site::Site;
-pub use text::{parse, parse_in, print, print_in, type_name};
+pub use text::{family_name, parse, parse_in, print, print_in, type_name};
 pub use typing::{
     assign, binary, case, cast, cast_to_numeric, coerce, common_type, comparable, in_list, in_time_zone, is_in_utc,
     nested, number, resolve, unary, unify, unify_to_compare,

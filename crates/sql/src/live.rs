@@ -57,6 +57,10 @@ pub fn bind_live(
         binder.quotes_parameters = quotes_parameters;
         let bound = binder.query(&query)?;
         check_one_select(statement.sql())?;
+        // The query is bound again whenever its reader resumes, and by then a cut name may mean another relation.
+        if binder.mentions.iter().any(|mention| mention.is_cut) {
+            return Err(refusal("a relation's cut name").hint("Write its whole name, which GET /v1/catalog lists."));
+        }
         let source = only_source(catalog, &bound.rel)?;
         let (columns, mut relations) = (bound.columns(), binder.into_reads());
         let mut visited = 0;

@@ -170,9 +170,12 @@ impl Connection {
             parameters: parameters.to_vec(),
         };
         let queries = Vec::from_iter(subscribe.query.as_ref().map(live));
+        // A cut name may have meant another view in an earlier epoch, so only the whole one can be resumed.
+        let view =
+            if subscribe.after.is_some() { subscribe.view.clone() } else { self.whole_name(&subscribe.view).await? };
         let interest = Interest {
             planner: None,
-            views: if queries.is_empty() { vec![self.whole_name(&subscribe.view).await?] } else { Vec::new() },
+            views: if queries.is_empty() { vec![view] } else { Vec::new() },
             after: subscribe.after.map(PublicEpoch),
             every: Duration::from_millis(subscribe.every_ms.unwrap_or(0)).min(EVERY_MAX),
             filters: subscribe.filters.clone(),

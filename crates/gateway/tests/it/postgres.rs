@@ -146,6 +146,11 @@ async fn parameter_takes_wrong_type() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn resumed_cut_name_means_another_table() {
+    psycopg_passes("resumed_cut_name_means_another_table").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn char_parameter_is_text() {
     psycopg_passes("char_parameter_is_text").await;
 }

@@ -406,4 +406,19 @@ def revoked_token_keeps_seats():
         refused(psycopg.OperationalError, link.execute, "TABLE t")
 
 
+def resumed_cut_name_means_another_table():
+    """A subscription can begin with a view's cut name, but only resumes with the whole one."""
+    db, whole = connect(), "v" * 64
+    db.execute(f"CREATE MATERIALIZED VIEW {whole} AS SELECT 1 AS n")
+
+    def first(subscription):
+        with db.transaction():
+            db.execute(f"DECLARE feed CURSOR FOR SUBSCRIBE {subscription}")
+            return db.execute("FETCH 1 FROM feed").fetchone()
+
+    held = first(whole[:63])[0]
+    assert first(f"{whole} WITH (after = {held})")
+    assert "no materialized view" in str(refused(psycopg.Error, first, f"{whole[:63]} WITH (after = {held})"))
+
+
 globals()[check]()

@@ -33,7 +33,8 @@ pub fn type_name(ty: Type) -> String {
     }
 }
 
-pub(crate) fn family_name(ty: Type) -> String {
+/// As [`type_name`], without a `numeric`'s precision and scale.
+pub fn family_name(ty: Type) -> String {
     let name = match ty {
         Type::Array(element) => return family_name(element.ty()) + "[]",
         Type::Bool => "boolean",

@@ -7,7 +7,7 @@ use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, Spanned
 use super::expr::chain;
 use super::query::alias_columns;
 use super::scope::{Named, Scope};
-use super::{Binder, Mention, Parameters, Query, find_late_rows};
+use super::{Binder, Mention, Parameters, Query};
 use crate::rel::exprs::{boolean, coalesce, reads_any};
 use crate::rel::{Rel, Var};
 use crate::syntax::{name_parts, parse_query, relation_name, whole_identifier};
@@ -103,7 +103,7 @@ impl Binder<'_> {
         let catalog = self.context.catalog;
         let is_cut = catalog.whole_name(&name) != name;
         let name = catalog.whole_name(&name).to_owned();
-        let late = || find_late_rows(catalog, self.find, &name).map(|id| (Relation::Table(id), true));
+        let late = || catalog.find_late_rows(self.find, &name).map(|id| (Relation::Table(id), true));
         let Some((relation, is_late)) = (self.find)(&name).map(|relation| (relation, false)).or_else(late) else {
             return Err(Condition::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")));
         };

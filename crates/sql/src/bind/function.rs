@@ -169,7 +169,7 @@ impl Binder<'_> {
                     Some(Declared::Varchar(_)) => format!("character varying{brackets}"),
                     Some(Declared::Name) => format!("name{brackets}"),
                     _ if is_bare && arg.ty == Type::Text => "unknown".to_owned(),
-                    _ => scalar::type_name(arg.ty).to_string(),
+                    _ => scalar::family_name(arg.ty),
                 }))
             }
 

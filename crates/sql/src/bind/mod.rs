@@ -33,8 +33,7 @@ mod write;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{AggregateCall, Catalog, Column, Expr, Op, Relation, SortKey, Type};
-use freshet_protocol::TableId;
+use freshet_plan::{AggregateCall, Column, Expr, Op, Relation, SortKey, Type};
 use sqlparser::ast;
 use sqlparser::tokenizer::Span;
 
@@ -52,19 +51,8 @@ use crate::limits::check_depth;
 use crate::rel::{Context, Rel, Var};
 use crate::{Condition, Parameter, Result};
 
-/// Appended to a table's name, this gives the name of the relation that holds its late rows.
-pub const LATE_SUFFIX: &str = "_late";
-
 /// Looks up a table or view by its name.
 pub type Find<'a> = dyn Fn(&str) -> Option<Relation> + 'a;
-
-/// The table whose late rows go by this name, if there is one.
-pub fn find_late_rows(catalog: &Catalog, find: &Find, name: &str) -> Option<TableId> {
-    match find(name.strip_suffix(LATE_SUFFIX)?)? {
-        Relation::Table(id) if catalog.tables[&id].watermark.is_some() => Some(id),
-        _ => None,
-    }
-}
 
 /// The state of binding one statement.
 pub struct Binder<'a> {

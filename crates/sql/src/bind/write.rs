@@ -15,7 +15,7 @@ use super::{Binder, Query};
 use crate::error::refuse;
 use crate::rel::Rel;
 use crate::rel::exprs::{ascending, bigint, boolean, compare, if_else, is_null, null, or};
-use crate::syntax::{identifier, name_parts, relation_name};
+use crate::syntax::{identifier, name_parts, relation_name, whole_identifier};
 use crate::{Condition, Error, Result};
 
 /// The table to write to, a relation, and an expression over it for each of the table's columns.
@@ -80,7 +80,8 @@ impl<'a> Binder<'a> {
         match &insert.on {
             None => Ok((id, rel, row)),
             Some(OnInsert::OnConflict(conflict)) => {
-                let alias = insert.table_alias.as_ref().map_or(table.name.clone(), |alias| identifier(&alias.alias));
+                let alias =
+                    insert.table_alias.as_ref().map_or(table.name.clone(), |alias| whole_identifier(&alias.alias));
                 self.on_conflict((id, rel, row), order, &alias, conflict)
             }
             Some(other) => Err(Error::unsupported(other)),

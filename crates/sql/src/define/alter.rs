@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Column, Definition, FormerName, Relation, Table, TableSource};
+use freshet_plan::{Column, Definition, FormerName, LATE_SUFFIX, Relation, Table, TableSource, cut_name};
 use freshet_protocol::{TableId, ViewId};
 use sqlparser::ast::{ColumnDef, ColumnOption, SqlOption};
 use sqlparser::keywords::ALL_KEYWORDS;
 
 use super::table::{position, retention, unsupported_constraint, whole_name};
 use super::{Bound, Definer};
-use crate::bind::{LATE_SUFFIX, Mention, data_type, declared};
+use crate::bind::{Mention, data_type, declared};
 use crate::limits::{COLUMNS_MAX, too_complex};
 use crate::syntax::{Action, Alter, DropRelations, Offsets, RelationKind, identifier, parse_query};
 use crate::{Condition, Error, Result};
@@ -245,8 +245,8 @@ fn with_new_name(sql: &str, mut mentions: Vec<Mention>, name: &str) -> String {
     mentions.sort_by_key(|mention| mention.span);
     mentions.dedup_by_key(|mention| mention.span);
     // A common table expression of the new name would hide the relation, unless that is qualified with its schema.
-    let lower_case = sql.to_lowercase();
-    let may_be_hidden = lower_case.contains("with") && lower_case.contains(&name.to_lowercase());
+    let (lower_case, written) = (sql.to_ascii_lowercase(), cut_name(name).to_ascii_lowercase().replace('"', "\"\""));
+    let may_be_hidden = lower_case.contains("with") && lower_case.contains(&written);
 
     let (mut offsets, mut text, mut copied) = (Offsets::new(sql), String::new(), 0);
     for Mention { is_late, span, is_own_alias, .. } in mentions {

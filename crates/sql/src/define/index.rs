@@ -66,6 +66,6 @@ impl Definer<'_> {
     fn unused_index_name(&self, create: &CreateIndex) -> String {
         let labels = std::iter::once("idx".to_owned()).chain((1..).map(|number| format!("idx{number}")));
         let mut names = labels.map(|label| derived_name(&create.relation, &create.columns.join("_"), &label));
-        names.find(|name| !self.is_taken(name)).expect("there are more numbers than names")
+        names.find(|name| self.claim(name).is_ok()).expect("there are more numbers than names")
     }
 }

@@ -15,12 +15,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use freshet_plan::{
-    Catalog, Column, Definition, Dropped, KafkaSource, Materialized, Relation, Stops, Table, TableSource, View,
+    Catalog, Column, Definition, Dropped, KafkaSource, LATE_SUFFIX, Materialized, Relation, Stops, Table, TableSource,
+    View, cut_name, may_be_cut,
 };
 use freshet_protocol::{CatalogVersion, Name, TableId, ViewId};
 use sqlparser::ast;
 
-use crate::bind::{Binder, LATE_SUFFIX, Mention, Parameters, find_late_rows};
+use crate::bind::{Binder, Mention, Parameters};
 use crate::limits::on_large_stack;
 use crate::optimize::{Optimized, optimize};
 use crate::rel::Context;
@@ -148,12 +149,22 @@ impl<'a> Definer<'a> {
 
     fn is_taken(&self, name: &str) -> bool {
         let find = |name: &str| self.names.get(name).copied();
-        find(name).is_some() || find_late_rows(self.catalog, &find, name).is_some()
+        find(name).is_some() || self.catalog.find_late_rows(find, name).is_some()
     }
 
-    /// Fails if a relation has the name.
+    /// Fails if a relation has the name. Nor may one name be the cut form of another, since it would come to mean that
+    /// other relation once its own was dropped.
     fn claim(&self, name: &str) -> Result<()> {
-        Condition::DUPLICATE_TABLE.unless(!self.is_taken(name), format_args!("relation \"{name}\" already exists"))
+        Condition::DUPLICATE_TABLE.unless(!self.is_taken(name), format_args!("relation \"{name}\" already exists"))?;
+        let cut = cut_name(name);
+        let clashes = |(other, relation): (&String, &Relation)| {
+            (other == cut || cut_name(other) == name) && !self.catalog.is_staged(*relation)
+        };
+        if may_be_cut(cut) && self.names.iter().any(clashes) {
+            let error = Condition::DUPLICATE_TABLE.error(format!("relation \"{cut}\" already exists"));
+            return Err(error.hint("Choose a name that differs within its first 63 bytes."));
+        }
+        Ok(())
     }
 
     fn next_id(&mut self) -> u32 {

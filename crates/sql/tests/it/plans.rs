@@ -167,3 +167,14 @@ fn parameter_between_takes_two_types() {
     let statement = &parse("SELECT $1 BETWEEN 0.25::real AND 12").unwrap()[0];
     assert!(bind(&catalog(), statement, &[Parameter::Unknown(Some("0.5".to_owned()))]).is_ok());
 }
+
+#[test]
+fn resumed_cut_name_means_another_table() {
+    let (mut catalog, whole) = (Catalog::default(), "a".repeat(64));
+    define(&mut catalog, &parse(&format!("CREATE TABLE {whole} (id INT PRIMARY KEY)")).unwrap()).unwrap();
+    let is_live = |name: &str| {
+        let statement = &parse(&format!("SELECT id FROM {name}")).unwrap()[0];
+        freshet_sql::bind_live(&catalog, statement, &[], Default::default(), false).is_ok()
+    };
+    assert!(is_live(&whole) && !is_live(&whole[..63]));
+}

@@ -204,3 +204,11 @@ fn column_type_not_kept_by_a_policy() {
     };
     assert_eq!(filter("ab  "), filter("ab"));
 }
+
+#[test]
+fn a_staged_relation_does_not_take_its_own_cut_name() {
+    let (view, table) = ("v".repeat(63), "t".repeat(63));
+    let mut scene = Scene::new(&format!("{SCHEMA}; CREATE MATERIALIZED VIEW {view} AS SELECT x FROM t"));
+    let staged = format!("CREATE OR REPLACE MATERIALIZED VIEW {view} AS SELECT 1 FROM t; CREATE TABLE {table} (n INT)");
+    assert!(scene.interleave(&staged, "CREATE TABLE orders (n INT)"));
+}
