@@ -8,6 +8,7 @@
 //! - and nothing that can be built again is suspected with them.
 //!
 //! Any other view gets a trial only for lack of memory, since that depends on how many rows are worked on at once.
+//! So does any other table, unless its batch is simply too large for the workers that it was sent to.
 
 use std::collections::BTreeSet;
 
@@ -37,16 +38,18 @@ pub fn failed_epoch(roster: &Roster, members: &Members) -> Option<Epoch> {
 
 /// Keeps the stops that are proven or lose nothing, and asks for a trial of the others.
 ///
-/// `suspects` are blamed for the failure of the epoch `failed`.
-pub fn require(mut suspects: Stops, failed: Option<Epoch>, ledger: &PoolLedger) -> Stops {
+/// `suspects` are blamed for the failure of the epoch `failed`. The epochs up to `inherited` were sealed for other members.
+pub fn require(mut suspects: Stops, failed: Option<Epoch>, inherited: Epoch, ledger: &PoolLedger) -> Stops {
     let running = ledger.members.trial.as_ref().filter(|trial| failed.is_some_and(|failed| failed <= trial.upto));
     // A stopped table keeps its batches, and `RESUME` is its trial in small steps. That must not fail by mistake.
     let is_resuming = |table: TableId| {
         ledger.members.stopped_tables.iter().any(|stop| stop.table == table && ledger.is_resuming(stop))
     };
+    // The epoch may have fitted the workers that it was sealed for, and their loss is not the table's doing.
+    let is_inherited = failed.is_some_and(|failed| failed <= inherited);
     let depends_on_step = |culprit: &Culprit| match culprit {
         Culprit::Views(views) => views.iter().all(|view| ledger.computes(*view)),
-        Culprit::Table(table) => is_resuming(*table) || ledger.is_building(),
+        Culprit::Table(table) => is_resuming(*table) || ledger.is_building() || is_inherited,
     };
     let views = suspects.views.iter().map(|failure| (Culprit::Views(vec![failure.view]), &*failure.code));
     let tables = suspects.tables.stopped.iter().map(|(table, (code, _))| (Culprit::Table(*table), *code));
@@ -117,7 +120,7 @@ mod tests {
     fn blame(ledger: &mut Ledger, views: &[u32], reason: Reason, is_later: bool) -> Vec<u32> {
         let mut suspects = Stops::default();
         suspects.add(&Culprit::Views(views.iter().copied().map(ViewId).collect()), reason);
-        let stops = require(suspects, Some(Epoch(is_later.into())), &ledger.pool(DEFAULT_POOL));
+        let stops = require(suspects, Some(Epoch(is_later.into())), Epoch(0), &ledger.pool(DEFAULT_POOL));
         assert!(!stops.is_empty(), "the generation must end");
         let members = Arc::make_mut(&mut ledger.default_pool.members);
         members.trial = stops.trial.or(members.trial.take());

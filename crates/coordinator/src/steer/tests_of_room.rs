@@ -1,8 +1,9 @@
 //! What is done about workers whose memory or disk is full, or whose disk fails.
 
-use freshet_protocol::control::{Identity, Pace, Progress, Vitals};
-use freshet_protocol::gateway::{Irreplaceable, PoolRules};
+use freshet_protocol::control::{Fault, Identity, Pace, Progress, Vitals};
+use freshet_protocol::gateway::{Irreplaceable, PoolRules, Sealed};
 use freshet_protocol::kept::{Forgetful, KeptId, Restore};
+use freshet_protocol::stop::Culprit;
 use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{CatalogRef, DEFAULT_POOL, Generation, Peer, Rank, TableId, VNODES, ViewId};
 
@@ -114,6 +115,36 @@ fn crash_of_full_worker_stops_results_only_for_a_while_unless_most_are_lost() {
         (0..lost).for_each(|number| bench.roster.closed(&Peer::Accepted(number)));
         assert_eq!((bench.run(25), bench.run(60)), (None, restart));
     }
+}
+
+#[test]
+fn takeover_stops_table_only_after_a_trial() {
+    // Five epochs are sealed for two workers. Gives the number of stopped tables, and the trial, if one of them does not fit.
+    let outcome = |change: fn(&mut Bench), failed: u64| {
+        let mut bench = Bench::new(2);
+        let seal = |bench: &mut Bench, epoch| bench.ledger.recent.push_back(Sealed { epoch, ..Sealed::default() });
+        bench.run(1);
+        seal(&mut bench, Epoch(5));
+        change(&mut bench);
+        bench.run(1);
+        seal(&mut bench, Epoch(6));
+        let progress = &mut bench.roster.get_mut(&"w0".into()).unwrap().progress;
+        progress.done = Some(Epoch(failed - 1));
+        progress.fault = Some(Fault::OutOfMemory(Culprit::Table(TableId(1))));
+        let (_, stops) = bench.first_restart(5).unwrap();
+        (stops.tables.stopped.len(), stops.trial.map(|trial| trial.upto))
+    };
+    let (tried, stopped) = ((0, Some(Epoch(6))), (1, None));
+    assert_eq!(outcome(Bench::drop_last_member, 5), tried);
+    assert_eq!(outcome(|bench| bench.doctor = Doctor::new(bench.now, &Default::default()), 5), tried, "a new leader");
+    assert_eq!(outcome(Bench::drop_last_member, 6), stopped, "it was sealed for the survivor");
+    assert_eq!(outcome(|_| (), 5), stopped, "no worker was lost");
+    let fails_again = |bench: &mut Bench| {
+        bench.drop_last_member();
+        let trial = freshet_protocol::stop::Trial { upto: Epoch(5), irreplaceable: BTreeSet::new() };
+        Arc::make_mut(&mut bench.ledger.default_pool.members).trial = Some(trial);
+    };
+    assert_eq!(outcome(fails_again, 5), stopped);
 }
 
 #[test]

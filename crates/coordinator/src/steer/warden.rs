@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_protocol::control::Fault;
+use freshet_protocol::control::{Fault, Identity};
 use freshet_protocol::results::Failure;
 use freshet_protocol::stop::{Culprit, Evidence, Occupation, StoppedTable, Suspect, Trial};
 use freshet_protocol::work::BuildStep;
@@ -219,6 +219,10 @@ impl Shortage {
 pub struct Warden {
     /// How many members there were before the last loss, and when that was.
     before_loss: Option<(usize, Instant)>,
+    /// The members at the last review, and the newest epoch when they were first seen. A new leader can't tell for whom the
+    /// epochs before its time were sealed, so those count as inherited too.
+    workers: Vec<Identity>,
+    inherited: Epoch,
     shortage: Option<Shortage>,
     /// How many members there were at the last review, and when that number last fell, for whatever reason.
     members: usize,
@@ -250,6 +254,9 @@ impl Warden {
     pub fn review(&mut self, now: Instant, roster: &Roster, ledger: &PoolLedger, stall: Stall) -> Stops {
         let (members, mut stops) = (ledger.members, Stops::default());
         self.note_deaths(roster, ledger, stall.length);
+        if self.workers != members.workers {
+            (self.workers, self.inherited) = (members.workers.clone(), ledger.sealed().epoch);
+        }
         // During a build the culprit is most likely a new view, with which nothing is lost.
         let is_short_handed = !ledger.is_building() && self.had(now, 2 * members.workers.len(), RESTART_WAIT_MAX);
         let reports = roster.progress(members).flatten().chain(roster.last_words(members));
@@ -274,7 +281,7 @@ impl Warden {
         if stall.length > STUCK_AFTER && has_problem(roster, ledger.members) {
             stops.add(&Culprit::Views(reading_replan(ledger).into_iter().collect()), UNREADABLE);
         }
-        let mut stops = proof::require(stops, proof::failed_epoch(roster, members), ledger);
+        let mut stops = proof::require(stops, proof::failed_epoch(roster, members), self.inherited, ledger);
         stops.add(&Culprit::Views(self.hogs(now, roster, ledger)), OUT_OF_MEMORY);
         spare_ended_replans(ledger, &mut stops);
         let caught_up = |stop: &&StoppedTable| ledger.is_resuming(stop) && ledger.state.held.is_caught_up(stop.table);
@@ -455,7 +462,7 @@ fn stop_dropped(ledger: &PoolLedger, stops: &mut Stops) {
 mod tests {
     use std::sync::Arc;
 
-    use freshet_protocol::control::{Identity, Progress, Vitals};
+    use freshet_protocol::control::{Progress, Vitals};
     use freshet_protocol::gateway::{Irreplaceable, PoolRules, Sealed};
     use freshet_protocol::kept::{KeptId, Restore};
     use freshet_protocol::work::Work;
