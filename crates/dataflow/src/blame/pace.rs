@@ -3,6 +3,7 @@
 //! How many batches meet in an epoch is the cluster's doing, and how many rows meet in a step is too. So each rule here asks
 //! what one batch or one row has cost.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::work::BatchSizes;
@@ -65,24 +66,28 @@ pub(super) fn spinning_step_min(limit: Duration) -> Duration {
 }
 
 /// The steps of a trial in which something has spun.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct SpinningSteps {
     count: u32,
     rows: u64,
+    /// The part of those rows on which each vertex has spun. One row of input may pass through many vertices.
+    rows_by_vertex: BTreeMap<usize, u64>,
 }
 
 impl SpinningSteps {
-    pub fn and_one_of(self, rows: usize) -> SpinningSteps {
-        SpinningSteps { count: self.count + 1, rows: self.rows + rows as u64 }
+    /// Adds a step of so many rows, in which these vertices have spun.
+    pub fn add(&mut self, rows: usize, vertices: BTreeSet<usize>) {
+        (self.count, self.rows) = (self.count + 1, self.rows + rows as u64);
+        vertices.into_iter().for_each(|vertex| *self.rows_by_vertex.entry(vertex).or_default() += rows as u64);
     }
 
     /// The CPU time that a view may take in them, if it has taken so long. It gets more than any other view only while it
     /// looks like getting through each of the epoch's batches within [`SPINNING_LIMITS`].
-    pub fn allowance(self, limit: Duration, took: Duration, batches: BatchSizes) -> Duration {
+    pub fn allowance(&self, limit: Duration, took: Duration, batches: BatchSizes) -> Duration {
         let limit = limit.max(TRIAL_LIMIT_MIN);
         let for_each_batch = limit.saturating_mul(SPINNING_LIMITS);
-        // The largest batch may be a cheap one, as long as the others have enough rows to account for these steps.
-        let may_be_others = self.rows <= batches.other_rows();
+        // The largest batch may be a cheap one, as long as the others have enough rows to account for each vertex's steps.
+        let may_be_others = self.rows_by_vertex.values().all(|rows| *rows <= batches.other_rows());
         let batch_rows =
             if may_be_others { batches.other_rows() / u64::from(batches.count.max(2) - 1) } else { batches.largest };
         let expected = took.mul_f64(batch_rows as f64 / (STEP_ROWS as f64 * f64::from(self.count.max(1))));

@@ -320,9 +320,10 @@ impl Supervisor {
         let spins = |nanos: i64| Duration::from_nanos(nanos as u64) > pace::spinning_step_min(self.limits.cpu);
         let mut sites = self.cpu.step.charges.iter().filter(|(_, nanos)| spins(**nanos)).peekable();
         sites.peek()?;
-        let mut spinning = self.cpu.spinning.clone();
+        let (mut spinning, mut steps) = (self.cpu.spinning.clone(), self.cpu.spinning_steps.clone());
+        steps.add(self.cpu.step_rows, sites.clone().map(|((_, site), _)| site.vertex).collect());
         sites.for_each(|(site, nanos)| *spinning.entry(site.clone()).or_default() += nanos);
-        Some((spinning, self.cpu.spinning_steps.and_one_of(self.cpu.step_rows)))
+        Some((spinning, steps))
     }
 
     #[cold]
@@ -460,7 +461,7 @@ impl Supervisor {
     fn spinners(&self) -> Option<Vec<ViewId>> {
         let so_far = self.spinning_with_this_step();
         let (charges, steps) =
-            so_far.as_ref().map_or((&self.cpu.spinning, self.cpu.spinning_steps), |it| (&it.0, it.1));
+            so_far.as_ref().map_or((&self.cpu.spinning, &self.cpu.spinning_steps), |it| (&it.0, &it.1));
         let charges = self.by_cause(charges);
         let counts = |culprit: &Culprit| matches!(culprit, Culprit::Views(views) if !self.wiring.is_resuming(views));
         let leader = self.leader(&charges, counts)?;

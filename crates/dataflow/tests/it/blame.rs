@@ -426,6 +426,26 @@ fn a_flood_of_costly_batches_gets_through_a_trial_among_many_large_ones_that_are
     assert_eq!(local.select("v").unwrap(), [[1200, 32]]);
 }
 
+/// The view hashes each row below each of four aggregates. Each costly batch takes a little over half of a trial's limit in all.
+#[test]
+fn large_batch_stops_flooded_view_that_spins_in_several_stages() {
+    let stage = |below, _| format!("SELECT n + max(length(md5(n::text))) AS n FROM ({below}) below GROUP BY below.n");
+    let query = (0..4).fold("SELECT n FROM t WHERE n > 0".to_owned(), stage);
+    for cheap_rows in [0, 20_000] {
+        let mut local = on_trial(
+            Duration::from_micros(1500),
+            &format!(
+                "CREATE TABLE t (n INT) WITH (retention = '1 hour');
+                 CREATE MATERIALIZED VIEW v AS SELECT count(*), max(n) FROM ({query}) stages"
+            ),
+        );
+        (0..20).for_each(|batch| local.insert("t", &(1..=100).map(|n| [100 * batch + n]).collect::<Vec<_>>()));
+        local.insert("t", &vec![[0]; cheap_rows]);
+        local.seal();
+        assert_eq!(local.select("v"), Ok(vec![vec![2000, 2128]]), "beside {cheap_rows} rows");
+    }
+}
+
 /// A batch of so many rows gets the view stopped on trial. Returns its rows after `RESUME`.
 fn rows_once_resumed(step: Duration, query: &str, rows: i64) -> Vec<Vec<i64>> {
     let table = "CREATE TABLE t (n INT) WITH (retention = '1 hour')";
