@@ -12,4 +12,4 @@ It is a regression of [1790](1790-a-spinner-is-stopped-within-seconds.md), and w
 
 **Cost.** A view that does spin on many large batches of unequal sizes is stopped later: after 8 s of its trial in place of 2 s, for ten batches of 4,000 to 12,000 rows.
 
-**What remains.** A step does not know which batch its rows are from, so this is still an estimate. By the code, a flood beside one very large batch still stops a view that spins several times on each row of the small batches. It loses no rows.
+**What remains.** A step does not know which batch its rows are from, so this is still an estimate. By the code, a flood beside one very large batch still stops a view that spins several times on each row of the small batches. It loses no rows. [2101](2101-a-flood-beside-one-large-batch.md) confirms that, and fixes a part of it.

@@ -13,7 +13,7 @@ After a crash they first wait for 30 s, since the worker may be restarted. A hun
 
 **Tests.** `hung_disk_of_full_worker_stops_results_no_more` and `crash_of_full_worker_stops_results_only_..` in `coordinator/src/steer/tests_of_room.rs`.
 
-**Cost.** The survivors are slow until they have flushed. One that can't swap passes its budget. They also compute the unsaved epochs again, so an epoch that only fitted all workers together can stop its table or view until `RESUME`, where all results used to wait. That is a bug, and [a known issue](../README.md#known-issues) (`takeover_stops_table`).
+**Cost.** The survivors are slow until they have flushed. One that can't swap passes its budget. They also compute the unsaved epochs again, so an epoch that only fitted all workers together could stop its table until `RESUME`, where all results used to wait. [2100](2100-a-takeover-stopped-a-table.md) has fixed that.
 With less than half of the memory, results still wait for more workers, and the status says so.
 
 ## `freshet drain` never ended in a shortage

@@ -1,6 +1,6 @@
 # 1914: A takeover stops a table
 
-Case: `workers.takeover_stops_table`. It is open, and among [the known issues](../README.md#known-issues).
+Case: `workers.takeover_stops_table`. It was open when this page was written. [2100](2100-a-takeover-stopped-a-table.md) has since fixed it.
 
 **How it shows.** Four workers of 32 MiB compute two epochs of 60 MB, and two of them are killed. The others take over after 30 s, and stop the table with `out_of_memory`, and its view with it.
 [1913](1913-an-attack-on-the-takeover-with-half-the-memory.md) found that. A stop for a neighbour's crash breaks P57.
