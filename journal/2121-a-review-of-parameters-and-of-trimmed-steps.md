@@ -20,8 +20,11 @@ The binder takes `WHERE` before the select list, and PostgreSQL after it, so the
 
 ## Trimmed steps
 
-`Engine::trim` ([1830](1830-a-backfill-reads-only-what-a-view-needs.md)) was read, and not run, for a way to drop what is needed. None was found.
+`Engine::trim` ([1830](1830-a-backfill-reads-only-what-a-view-needs.md)) was read for a way to drop what is needed. None was found.
 
 - It selects nodes by the function and the stops by which the epoch's circuit is compiled, and stops change only with a generation.
 - A new generation replaces the queue of chores and the member's reads, and the outcome of an older one's job is ignored. So a trimmed epoch never takes the place of another generation's.
 - It keeps the inputs of every gate that runs, by that gate's own test. It does not look at state, so spilling and moves do not affect it.
+
+In twelve runs on three workers, one request created or resumed two views, and the batches of one were damaged. In half of the runs, two batches of the other were damaged too, and later put back.
+The first view was dropped among three faults, each a killed worker, a new worker or a killed coordinator. The other view always had the count and the sum of all acknowledged rows, and no node panicked. The state was too small to spill.
