@@ -25,6 +25,9 @@ pub const PAGE_BYTES: u64 = 4096;
 /// The cache leaves this share of its file system free, or `RESERVED_BYTES_MAX` if that is less.
 const RESERVED_SHARE: u64 = 20;
 const RESERVED_BYTES_MAX: u64 = 2 << 30;
+/// So much of the cache's size is left for the folder itself, and for the blocks in which a file system maps sparse files.
+const METADATA_SHARE: u64 = 256;
+const METADATA_BYTES_MAX: u64 = 64 << 20;
 /// Less than this is not worth freeing in a file that stays, unless less than that share of the cache's size is left.
 const TRIM_BYTES_MIN: u64 = 128 * 1024;
 const TIGHT_SHARE: u64 = 4;
@@ -144,6 +147,7 @@ impl Folder {
         for other in entries_named(root, is_folder_name).filter(|other| *other != path) {
             remove_cluster_if_unused(&other);
         }
+        let bytes_max = bytes_max - (bytes_max / METADATA_SHARE).min(METADATA_BYTES_MAX);
         let (lock, files, leftovers, begun_bytes, ended_bytes, bytes, room) = Default::default();
         let folder =
             Folder { path, bytes_max, is_direct, lock, files, leftovers, begun_bytes, ended_bytes, bytes, room };
@@ -215,14 +219,15 @@ impl Folder {
     }
 
     pub fn write(&self, object: ObjectKey, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.begun_bytes.fetch_add(bytes.len() as u64, SeqCst);
-        let outcome = self.write_if_room(object, offset, bytes);
-        self.ended_bytes.fetch_add(bytes.len() as u64, SeqCst);
+        // An object's last page takes as much room as any other.
+        let len = (offset % PAGE_BYTES + bytes.len() as u64).next_multiple_of(PAGE_BYTES);
+        self.begun_bytes.fetch_add(len, SeqCst);
+        let outcome = self.write_if_room(object, offset, bytes, len);
+        self.ended_bytes.fetch_add(len, SeqCst);
         outcome
     }
 
-    fn write_if_room(&self, object: ObjectKey, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let len = bytes.len() as u64;
+    fn write_if_room(&self, object: ObjectKey, offset: u64, bytes: &[u8], len: u64) -> io::Result<()> {
         self.room.fetch_update(SeqCst, SeqCst, |room| room.checked_sub(len)).or(Err(io::ErrorKind::StorageFull))?;
         self.bytes.fetch_add(len, Relaxed);
         let file = self.open_file(object, true)?;
@@ -447,6 +452,17 @@ mod tests {
             folder.survey(&wanted, may_trim);
             assert!(fill(&folder, 100) <= SIZE);
         }
+    }
+
+    #[test]
+    fn cache_passes_its_size_by_no_last_pages_of_files_nor_by_the_folder_itself() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path(), ClusterId(1), SIZE, false);
+        let mut objects = (0..).map(|nonce| ObjectKey { nonce, ..OBJECT });
+        objects.find(|object| folder.write(*object, 0, &vec![1; (60 << 10) + 1]).is_err());
+        let paths = entries_named(folder.path(), is_file_name).chain([folder.path().to_owned()]);
+        let taken: u64 = paths.map(|path| allocated_bytes(&path.metadata().unwrap())).sum();
+        assert!(taken <= SIZE, "it takes {taken} bytes");
     }
 
     #[test]
