@@ -349,6 +349,9 @@ function parse<T>(text: string): T {
   return JSON.parse(text.replace(ESCAPE_QUOTE_OR_NUMBER, wrap), (_, value) => (value?.[WRAPPER] ? BigInt(value[WRAPPER]) : value));
 }
 
+/** The results of `kindOf` for which JSON.stringify needs no fields. */
+const PLAIN_KINDS = ["", "Null", "Object", "Array", "String", "Number", "Boolean"];
+
 /** JSON.stringify would refuse a bigint, turn NaN and an invalid date into null, and bytes or a Map into some object. */
 function stringify(value: unknown): string {
   const replace = function (this: Row, key: string, it: unknown) {
@@ -357,9 +360,12 @@ function stringify(value: unknown): string {
     const [kind, madeKind] = [kindOf(given), kindOf(it)];
     if (kind === "ArrayBuffer" || kind === "SharedArrayBuffer") return bytea(new Uint8Array(given as ArrayBuffer));
     if (kind === "Uint8Array") return bytea(given as Uint8Array);
-    if (ArrayBuffer.isView(it) || madeKind === "Map" || madeKind === "Set" || (kind === "Date" && it === null)) {
-      throw new FreshetError("invalid_value", `This ${(given as object).constructor.name} has no form in JSON.`);
+    // What a Blob, a Promise or a Map holds is in none of its fields, so it would be sent as {}.
+    const isOpaque = !PLAIN_KINDS.includes(madeKind) && Object.keys(it as object).length === 0;
+    if (isOpaque || ArrayBuffer.isView(it) || madeKind === "Map" || madeKind === "Set" || (kind === "Date" && it === null)) {
+      throw new FreshetError("invalid_value", `This ${it === null ? kind : madeKind} has no form in JSON.`);
     }
+    if (madeKind === "Number") it = Number(it);
     if (typeof it === "bigint") return { [WRAPPER]: String(it) };
     return typeof it === "number" && !Number.isFinite(it) ? String(it) : it;
   };

@@ -50,3 +50,13 @@ for (const made of ["Uint8Array.of(7)", "Uint8Array.of(7).buffer", "new Uint8Arr
 for (const doc of runInNewContext("[new Date('never'), new Map([[1, 2]]), new Set([1])]")) {
   await assert.rejects(async () => client.producer().send("t", [{ id: 3, doc }]), { code: "invalid_value" });
 }
+
+// JSON.stringify would make {} of each of these, and null of a boxed NaN.
+for (const body of [new Blob(["a"]), Promise.resolve("a"), new WeakMap(), { toJSON: () => new ArrayBuffer(1) }]) {
+  await assert.rejects(async () => client.producer().send("blobs", [{ id: 2, body }]), { code: "invalid_value" });
+}
+const plain = { empty: {}, bare: Object.create(null), none: [], text: new String(""), yes: new Boolean(true), odd: new Number(NaN) };
+const sent = await client.producer().send("t", [{ id: 4, doc: plain }]);
+assert.deepEqual(await client.sql("SELECT doc FROM t WHERE id = 4", sent.epoch), [
+  { doc: { empty: {}, bare: {}, none: [], text: "", yes: true, odd: "NaN" } },
+]);
