@@ -29,6 +29,6 @@ Case: `durability.damaged_input_wedges_replan`, which an independent review foun
 
 ## What is left
 
-Case: `durability.damaged_input_outlasts_view_that_shared_a_join`, which stands. If the dropped view had an older view's join rebuilt, and the request made another view too, that join is still wanted, and so are its batches. Dropping the other view ends the wait.
+Case: `durability.damaged_input_outlasts_view_that_shared_a_join`, which [2080](2080-a-drop-gives-up-a-rebuilt-join.md) has since fixed. If the dropped view had an older view's join rebuilt, and the request made another view too, that join is still wanted, and so are its batches. Dropping the other view ends the wait.
 
 No fix was built. The `DROP` would have to give up the rebuilt join, and the stuck epochs before it would need a new kind of stop that says so. A plain stop will not do: the same view may be dropped after its backfill has ended, when the join is in use.

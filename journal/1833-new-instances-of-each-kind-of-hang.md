@@ -10,7 +10,7 @@ A delay is the longest time from sending a batch to reading its effect. Each ran
 | | A full worker's disk hung, or it died. | Both were bugs, and [have been fixed](1832-a-full-workers-loss-stopped-all-results.md). |
 | A state without a way out | A replan met a damaged batch. The store's disk had no byte left, or no inode. | All were bugs, and have been fixed ([1830](1830-a-backfill-reads-only-what-a-view-needs.md), [1831](1831-a-ballast-and-a-reserve-of-inodes.md)). |
 | | A `CREATE` met a damaged page of history. The leader's syncs hung. | The status named the page, and a `DROP` ended the wait. The standby took over, with a delay of 1.6 s. |
-| | A view that had an older join rebuilt met a damaged batch, and was dropped. | This [stands](1830-a-backfill-reads-only-what-a-view-needs.md#what-is-left) if its request made another view too. |
+| | A view that had an older join rebuilt met a damaged batch, and was dropped. | It was a bug if its request made another view too, and [has been fixed](2080-a-drop-gives-up-a-rebuilt-join.md). |
 | A node dies | A node of each role could start no threads. | No process ended. The others did the worker's and the leader's work within 1.3 s. The gateway answered no statement until it could start threads again. |
 | | A worker's clock went back by 54 years, and to before 1970. | Nothing happened. |
 | | The folders of the store and of the caches got pipes, looping links, folders and names that are not UTF-8. Then all nodes were restarted, and a backup was made. | Nothing happened. |

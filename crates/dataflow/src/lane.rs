@@ -177,8 +177,8 @@ impl Lane {
         let Some(layout) = &self.layout else { return BTreeSet::new() };
         let stops = layout.stopped.iter().filter(|stop| layout.stopped_since.holds(stop.view, catalog.version));
         let stops: Vec<Failure> = stops.cloned().collect();
-        let replan =
-            catalog.build.as_ref().map(|it| [ViewId::of_replan(it.version), ViewId::of_ended_replan(it.version)]);
+        let of_build = [ViewId::of_replan, ViewId::of_ended_replan, ViewId::of_given_up];
+        let replan = catalog.build.as_ref().map(|build| of_build.map(|id_of| id_of(build.version)));
         let is_other = |view: &ViewId| replan.is_some_and(|ids| ids.contains(view)) || view.is_narrowing();
         let others = stops.iter().map(|stop| stop.view).filter(is_other);
         catalog.stopped_views(&stops, &layout.stopped_tables).into_keys().chain(others).collect()

@@ -215,6 +215,9 @@ pub enum BuildChange {
     },
     /// The views of the running build were all dropped. If it has ended meanwhile, the verdict is `Conflict`.
     Cancel,
+    /// The running build goes on, but every view keeps the operators that it reads during it. The others are
+    /// [given up](ViewId::of_given_up). If the build has ended meanwhile, the verdict is `Conflict`.
+    Reduce,
 }
 
 /// Each pool has a build of its own, so that one which stalls holds up no other.

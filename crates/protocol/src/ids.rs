@@ -73,6 +73,8 @@ impl ViewId {
     const REPLAN_BIT: u32 = 1 << 31;
     /// Nor with this one.
     const NARROWING_BIT: u32 = 1 << 30;
+    /// Beside `REPLAN_BIT`, no catalog version has this one.
+    const GIVEN_UP_BIT: u32 = 1 << 29;
 
     /// Stands for the new operators of the replan that began with this version. No view reads them until their backfill
     /// ends, so they are blamed and stopped as if they were a view of their own.
@@ -84,6 +86,12 @@ impl ViewId {
     /// on, and are blamed on the views that will read them.
     pub fn of_ended_replan(version: CatalogVersion) -> ViewId {
         ViewId::of_replan(version).narrowing()
+    }
+
+    /// Stands for the operators that the build of this version was making for older views, once a later catalog has given
+    /// them up. They are stopped like a dropped view if an epoch from before that catalog is stuck. The build goes on.
+    pub fn of_given_up(version: CatalogVersion) -> ViewId {
+        ViewId(Self::GIVEN_UP_BIT | ViewId::of_replan(version).0)
     }
 
     /// Whether it stands for a replan.

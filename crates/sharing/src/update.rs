@@ -80,17 +80,19 @@ pub(crate) fn update_pool(
             change.contents.extend(&build.graph.contents);
             let scaffolding = without_dropped_tables(&build.graph, new);
             // A node that has been given only part of a dropped table must never be joined up with one that has all of it.
-            // So every view keeps the nodes that it reads during the build.
-            if build
-                .graph
-                .nodes
-                .values()
-                .any(|node| node.task == Task::Gate && is_dropped(&build.graph, node.inputs[0].node, new))
-            {
+            let mut gates = build.graph.nodes.values().filter(|node| node.task == Task::Gate);
+            let loses_table = gates.any(|gate| is_dropped(&build.graph, gate.inputs[0].node, new));
+            // A DROP is the way out of a build that has met a damaged batch, which only the dropped view may have asked for.
+            let loses_view = materialized(old)
+                .any(|(id, _)| old.views[&id].created == build.version && !new.views.contains_key(&id));
+            let mut verdict = BuildChange::Keep;
+            if loses_table || loses_view && replays_for_older_views(new, &scaffolding, &change.circuit, is_live) {
+                // Every view keeps the nodes that it reads during the build.
                 change.circuit = without_gates(&scaffolding);
                 change.contents = build.graph.contents.clone();
+                verdict = BuildChange::Reduce;
             }
-            (Some((build.version, scaffolding, build.seeds.clone())), BuildChange::Keep)
+            (Some((build.version, scaffolding, build.seeds.clone())), verdict)
         }
         _ => {
             let groups = groups(old, new, kept);
@@ -289,6 +291,24 @@ fn without_dropped_tables(graph: &Graph, catalog: &Catalog) -> Circuit {
         }
     }
     circuit
+}
+
+/// Whether a build reads some old batches only for nodes that no view reads until the `later` circuit takes over.
+fn replays_for_older_views(
+    catalog: &Catalog,
+    scaffolding: &Circuit,
+    later: &Circuit,
+    is_live: impl Fn(&Task) -> bool,
+) -> bool {
+    let (mut later, mut wanted, mut read) = (later.clone(), scaffolding.clone(), scaffolding.clone());
+    prune(&mut later, |_, task| is_live(task));
+    prune(&mut wanted, |id, task| is_live(task) || later.contains_key(&id));
+    prune(&mut read, |_, task| is_live(task));
+    let mut unread_gates = wanted.iter().filter(|(id, part)| part.task == Task::Gate && !read.contains_key(id));
+    unread_gates.any(|(_, gate)| match wanted[&gate.inputs[0].from].task {
+        Task::Op(Op::Table(table) | Op::Late(table)) => catalog.tables[&table].key.is_none(),
+        _ => false,
+    })
 }
 
 fn is_dropped(graph: &Graph, node: NodeId, catalog: &Catalog) -> bool {

@@ -150,6 +150,8 @@ pub struct Build {
     pub replay: Vec<TableId>,
     /// Whether it must end in the same epoch as the builds of this version in other pools, as a replan must.
     pub ends_with_others: bool,
+    /// Whether a later catalog has [given up](freshet_protocol::ViewId::of_given_up) what it was making for older views.
+    pub is_reduced: bool,
     /// The next old input: its epoch, and its position there.
     pub cursor: (Epoch, u64),
     pub next_vnode: u16,

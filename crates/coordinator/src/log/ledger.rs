@@ -190,8 +190,11 @@ impl Ledger {
             self.tables.entry(table).and_modify(|table| table.last_write = last);
         }
         self.producers.extend(sequences.iter().map(|seq| (seq.producer.clone(), (seq.last, work.epoch))));
-        self.builds.clear();
+        let builds_before = std::mem::take(&mut self.builds);
         for (pool, (step, build)) in builds {
+            if build.is_reduced && builds_before.get(pool).is_some_and(|before| !before.is_reduced) {
+                self.note_given_up(pool, work.epoch, build.version);
+            }
             self.steps.entry(work.epoch).or_default().insert(pool.clone(), step.clone());
             if step.last {
                 self.note_coverage(build);

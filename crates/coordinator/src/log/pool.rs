@@ -286,6 +286,13 @@ impl Ledger {
         }
     }
 
+    /// From this epoch on, the pool's build of that version makes nothing for older views.
+    pub(super) fn note_given_up(&mut self, pool: &str, epoch: Epoch, build: CatalogVersion) {
+        if let Some(pool) = self.pool_mut(pool) {
+            pool.dropped.push((epoch, ViewId::of_given_up(build)));
+        }
+    }
+
     pub(super) fn apply_to_pool(&mut self, name: &Name, record: &PoolRecord) {
         const OPEN: &str = "only an open pool has records";
         match record {

@@ -74,6 +74,7 @@ impl Builders {
             match change {
                 BuildChange::Keep => {}
                 BuildChange::Cancel => _ = builds.remove(pool),
+                BuildChange::Reduce => _ = builds.entry(pool.clone()).and_modify(|build| build.is_reduced = true),
                 BuildChange::Start { replay, scan, resumed } => {
                     let build = self.of(pool).start(ledger, catalog, time, replay, scan, resumed);
                     builds.insert(pool.clone(), Build { ends_with_others: changes.end_together, ..build });
@@ -220,6 +221,7 @@ impl Builder {
             time,
             replay: replay.to_vec(),
             ends_with_others: false,
+            is_reduced: false,
             cursor: (Epoch(0), 0),
             next_vnode: 0,
             scan_rows,

@@ -277,7 +277,7 @@ impl Sealer {
                     ledger.builds.contains_key(pool) || !ledger.is_open(pool) || !ledger.keep.has(resumed)
                 }
                 // It would go back to nodes that the end of the build has freed.
-                BuildChange::Cancel => !ledger.builds.contains_key(pool),
+                BuildChange::Cancel | BuildChange::Reduce => !ledger.builds.contains_key(pool),
             });
             let stale = change.base != ledger.sealed().catalog.version
                 || self.is_too_old(change.extent.object, ledger)

@@ -83,6 +83,13 @@ fn a_build_that_has_ended_can_not_be_cancelled() {
     assert_eq!(bench.alter(BuildChange::Keep), Verdict::Applied(Epoch(3)));
 }
 
+#[test]
+fn drop_at_end_of_backfill_empties_older_join_no_more() {
+    let mut bench = Bench::new();
+    bench.alter(BuildChange::Start { replay: Vec::new(), scan: Vec::new(), resumed: Default::default() });
+    assert_eq!(bench.alter(BuildChange::Reduce), Verdict::Conflict, "the build has ended, and freed the older plans");
+}
+
 const TABLE: TableId = TableId(1);
 const GATEWAY: Peer = Peer::Accepted(0);
 

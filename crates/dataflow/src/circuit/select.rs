@@ -11,11 +11,11 @@ use crate::gate;
 /// The graph for epochs with this [`freshet_protocol::work::Work::built`], and its nodes to run, each after its inputs.
 pub fn nodes<'a>(catalog: &'a Catalog, built: CatalogVersion, stopped: &BTreeSet<ViewId>) -> (&'a Graph, Vec<NodeId>) {
     let after_build = needed(&catalog.graph, stopped, &[]);
+    let keeps_plans =
+        |build| [ViewId::of_replan(build), ViewId::of_given_up(build)].iter().any(|id| stopped.contains(id));
     match catalog.build.as_ref().filter(|build| build.version > built) {
-        // The views go on with their old plans until a gateway cancels the replan.
-        Some(build) if stopped.contains(&ViewId::of_replan(build.version)) => {
-            (&build.graph, needed(&build.graph, stopped, &[]))
-        }
+        // The views go on with their old plans. A later catalog has given up the new ones, or a gateway will cancel them.
+        Some(build) if keeps_plans(build.version) => (&build.graph, needed(&build.graph, stopped, &[])),
         Some(build) => (&build.graph, needed(&build.graph, stopped, &after_build)),
         None => (&catalog.graph, after_build),
     }

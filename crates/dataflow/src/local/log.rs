@@ -81,7 +81,7 @@ impl Log {
             self.settle();
         }
         match freshet_sharing::update_resuming(&self.catalog, &mut catalog, self.is_building(), stopped, kept) {
-            BuildChange::Keep => {}
+            BuildChange::Keep | BuildChange::Reduce => {}
             BuildChange::Cancel => self.build = None,
             BuildChange::Start { replay, resumed, .. } => {
                 let seeds = catalog.build.iter().flat_map(|build| &build.seeds);

@@ -184,6 +184,39 @@ fn drop_table_stops_other_views_no_more() {
     }
 }
 
+/// The older view keeps its own join, whether or not a replay leaves the rebuilt one out, and can share it later.
+#[test]
+fn a_drop_gives_up_the_join_that_was_being_rebuilt_for_an_older_view() {
+    let wide = "CREATE MATERIALIZED VIEW wide AS SELECT max(a * b * c * x) FROM f JOIN d USING (k);";
+    for seed in 0..16 {
+        let mut local = Local::maybe_spilling(2, seed);
+        local.define(
+            "CREATE TABLE f (k INT, a INT, b INT, c INT); CREATE TABLE d (k INT, x INT); CREATE TABLE u (n INT);
+             CREATE MATERIALIZED VIEW narrow AS SELECT max(a * x) FROM f JOIN d USING (k)",
+        );
+        local.insert("f", &[[1, 1, 2, 3]]);
+        local.insert("d", &[[1, 2]]);
+        local.insert("u", &[[0]]);
+        local.settle();
+        local.checkpoint();
+        local.define(&format!("{wide} CREATE MATERIALIZED VIEW sound AS SELECT count(*) FROM u"));
+        let build = local.catalog().version;
+        local.seal();
+        let is_given_up = local.is_building();
+        local.define("DROP MATERIALIZED VIEW wide");
+        local.insert("d", &[[1, 5]]);
+        local.settle();
+        if is_given_up && seed >= 4 {
+            local.stop(freshet_protocol::results::Failure::dropped(freshet_protocol::ViewId::of_given_up(build)));
+        }
+        assert_eq!([local.select("narrow").unwrap(), local.select("sound").unwrap()], [[[5]], [[1]]]);
+        local.define(wide);
+        local.insert("d", &[[1, 7]]);
+        local.settle();
+        assert_eq!([local.select("narrow").unwrap(), local.select("wide").unwrap()], [[[7]], [[42]]]);
+    }
+}
+
 /// The build makes a join with `bands`, which is to read the older join with `towns`, and to feed a star join.
 #[test]
 fn a_table_that_is_dropped_during_a_build_leaves_the_other_views_right() {

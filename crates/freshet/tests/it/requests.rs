@@ -299,6 +299,28 @@ async fn damaged_input_outlasts_its_resumed_view_no_more_nor_one_that_was_create
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn damaged_input_outlasts_view_that_shared_a_join_no_more() {
+    let scene = Scene::new(
+        "CREATE TABLE f (k INT, a INT, b INT, c INT); CREATE TABLE d (k INT, x INT); CREATE TABLE beat (n INT);
+         CREATE MATERIALIZED VIEW narrow AS SELECT max(a * x) FROM f JOIN d USING (k);
+         INSERT INTO d SELECT k, 2 FROM generate_series(1, 100) k; INSERT INTO f SELECT k, 1, 1, 1 FROM generate_series(1, 100) k",
+    )
+    .await;
+    damage_batches(&scene).await;
+    scene.run("INSERT INTO beat VALUES (1)").await;
+    let client = scene.cluster.client_of("g1");
+    let both = "CREATE MATERIALIZED VIEW wide AS SELECT max(a * b * c * x) FROM f JOIN d USING (k);
+                CREATE MATERIALIZED VIEW beats AS SELECT count(*) FROM beat";
+    let create = tokio::spawn(async move { client.sql(both).await });
+    until_problem(&scene.cluster, &["segments/"]).await;
+    soon("the DROP", scene.client.sql("DROP MATERIALIZED VIEW wide")).await.unwrap();
+    _ = soon("the other view", create).await;
+    until("its row", async || scene.client.sql("TABLE beats").await.is_ok()).await;
+    assert_eq!(scene.run("TABLE beats").await, json!([[1]]));
+    assert_eq!(scene.run("INSERT INTO d VALUES (1, 5); TABLE narrow").await, json!([[5]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn drop_does_not_pass_damage_no_more() {
     let scene =
         Scene::new("CREATE TABLE beat (n INT); CREATE MATERIALIZED VIEW beats AS SELECT count(*) FROM beat").await;

@@ -1,6 +1,7 @@
 //! What is shared, and what is kept from one catalog version to the next.
 
 use freshet_plan::{Catalog, Op, Task};
+use freshet_protocol::gateway::BuildChange;
 use freshet_protocol::work::Operation::{Delete, Insert};
 use freshet_sharing::update_pools;
 
@@ -60,6 +61,25 @@ fn a_drop_frees_what_the_view_alone_used() {
     assert_eq!(cluster.count(|_| true), 0);
     cluster.define(&create(0));
     assert!(cluster.catalog().graph.nodes.keys().all(|id| *id >= used));
+}
+
+/// The coordinator refuses such a change if the build has ended meanwhile, and so has freed those plans.
+#[test]
+fn a_drop_that_goes_back_to_older_plans_reduces_the_build() {
+    let next = |old: &Catalog, sql: &str, is_building| {
+        let mut new = Catalog { version: old.version.next(), ..old.clone() };
+        freshet_sql::define(&mut new, &freshet_sql::parse(sql).unwrap()).unwrap();
+        (freshet_sharing::update(old, &mut new, is_building, &[]), new)
+    };
+    let older = "CREATE TABLE f (k INT, a INT, b INT); CREATE TABLE d (k INT, x INT); CREATE TABLE u (n INT);
+        CREATE MATERIALIZED VIEW narrow AS SELECT max(a * x) FROM f JOIN d USING (k)";
+    let newer = "CREATE MATERIALIZED VIEW wide AS SELECT max(a * b * x) FROM f JOIN d USING (k);
+        CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM u";
+    let (_, building) = next(&next(&Catalog::default(), older, false).1, newer, false);
+    assert_eq!(next(&building, "DROP TABLE u CASCADE", true).0, BuildChange::Reduce);
+    assert_eq!(next(&building, "DROP MATERIALIZED VIEW wide", true).0, BuildChange::Reduce);
+    assert_eq!(next(&building, "DROP MATERIALIZED VIEW other", true).0, BuildChange::Keep);
+    assert_eq!(next(&building, "DROP MATERIALIZED VIEW narrow", true).0, BuildChange::Keep);
 }
 
 #[test]
