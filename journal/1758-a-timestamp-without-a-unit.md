@@ -1,6 +1,6 @@
 # 1758: Debezium's timestamps without a unit
 
-Cases: `sources.debezium_timestamp_has_unlikely_unit`, which is fixed, and `sources.debezium_timestamp_has_wrong_unit`, which is open.
+Cases: `sources.debezium_timestamp_has_unlikely_unit`, which is fixed, and `sources.debezium_timestamp_has_wrong_unit`, which [2020](2020-doubtful-units-go-to-the-errors.md) fixed later.
 
 **How it showed.** In events without a schema, 9999-12-31 in milliseconds was stored as 1978-01-11, and a day of 2027 in nanoseconds as one of the year 58979. A day of 1972 in microseconds is still stored as one of 3968.
 

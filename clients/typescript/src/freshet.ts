@@ -180,12 +180,36 @@ export class Producer {
   ) {}
 
   /** Resolves once the rows are durable, however long that takes. */
-  send(table: string, rows: Row[], options: { delete?: boolean } = {}): Promise<Ack> {
-    const body = rows.map((row) => `${stringify(row)}\n`).join("");
+  async send(table: string, rows: Row[], options: { delete?: boolean } = {}): Promise<Ack> {
+    const unfit = new Map<string, FreshetError>();
+    const body = rows.map((row) => `${stringify(row, unfit)}\n`).join("");
     const query = new URLSearchParams({ producer: this.name, ...(options.delete && { op: "delete" }) });
-    const ack = this.#turn.then(() => this.#persist(`tables/${encodeURIComponent(table)}/rows?${query}`, body));
+    const ack = this.#turn.then(async () => {
+      if (unfit.size > 0) await this.#checkIgnored(table, unfit);
+      return this.#persist(`tables/${encodeURIComponent(table)}/rows?${query}`, body);
+    });
     this.#turn = ack.catch(() => {});
     return ack;
+  }
+
+  /** Throws the error of one of these fields, unless the table is known to have a column for none of them. */
+  async #checkIgnored(table: string, unfit: Map<string, FreshetError>): Promise<void> {
+    const attempt = { body: encode(sql`SELECT * FROM public.${identifier(table)} LIMIT 0`).text, silenceMs: ACK_WAIT_MS };
+    let columns: Column[] | undefined;
+    for (;;) {
+      try {
+        ({ columns } = await this.gateways.json<Snapshot>("sql", attempt));
+        break;
+      } catch (error) {
+        if (!(error instanceof Unavailable)) break;
+        await sleep(error.pauseMs);
+      }
+    }
+    for (const [field, error] of unfit) {
+      // A column's name is cut to at most 63 bytes, and a character has up to four.
+      const takesField = ({ name }: Column) => name === field || (new Blob([name]).size >= 60 && field.startsWith(name));
+      if (columns?.some(takesField) ?? true) throw error;
+    }
   }
 
   async #persist(path: string, body: string): Promise<Ack> {
@@ -248,7 +272,7 @@ export class Live {
 
   #change(view: string, delta: Delta): void {
     const { key, held } = this.#views.get(view)!;
-    for (const identity of (delta.delete ?? []).map(stringify)) {
+    for (const identity of (delta.delete ?? []).map((row) => stringify(row))) {
       const copies = held.get(identity)!;
       copies.pop();
       if (copies.length === 0) held.delete(identity);
@@ -352,9 +376,15 @@ function parse<T>(text: string): T {
 /** The results of `kindOf` for which JSON.stringify needs no fields. */
 const PLAIN_KINDS = ["", "Null", "Object", "Array", "String", "Number", "Boolean"];
 
-/** JSON.stringify would refuse a bigint, turn NaN and an invalid date into null, and bytes or a Map into some object. */
-function stringify(value: unknown): string {
+/**
+ * JSON.stringify would refuse a bigint, turn NaN and an invalid date into null, -0 into 0, and bytes or a Map into some object.
+ * A value that has no form in JSON is an error. With `unfit`, that is not thrown, but noted under the row's field that holds it.
+ */
+function stringify(value: unknown, unfit?: Map<string, FreshetError>): string {
+  let row: unknown, field: string | undefined;
   const replace = function (this: Row, key: string, it: unknown) {
+    if (this === row) field = key;
+    row ??= it;
     // `it` is what `toJSON` has made of this.
     const given = this[key];
     const [kind, madeKind] = [kindOf(given), kindOf(it)];
@@ -363,9 +393,13 @@ function stringify(value: unknown): string {
     // What a Blob, a Promise or a Map holds is in none of its fields, so it would be sent as {}.
     const isOpaque = !PLAIN_KINDS.includes(madeKind) && Object.keys(it as object).length === 0;
     if (isOpaque || ArrayBuffer.isView(it) || madeKind === "Map" || madeKind === "Set" || (kind === "Date" && it === null)) {
-      throw new FreshetError("invalid_value", `This ${it === null ? kind : madeKind} has no form in JSON.`);
+      const error = new FreshetError("invalid_value", `This ${it === null ? kind : madeKind} has no form in JSON.`);
+      if (!unfit || field === undefined) throw error;
+      unfit.set(field, error);
+      return null;
     }
     if (madeKind === "Number") it = Number(it);
+    if (Object.is(it, -0)) return { [WRAPPER]: "-0" };
     if (typeof it === "bigint") return { [WRAPPER]: String(it) };
     return typeof it === "number" && !Number.isFinite(it) ? String(it) : it;
   };

@@ -82,8 +82,9 @@ assert seen == ["Bearer secret", None], seen"#;
     succeeds(Command::new("python3").env("PYTHONPATH", in_repository("clients/python")).args(["-c", script]));
 }
 
-/// Also `typescript_empty_list_hides_rows`, `typescript_stores_json_of_bytes`, `typescript_misses_foreign_bytes` and
-/// `typescript_stores_blob_as_braces`.
+/// Also `typescript_empty_list_hides_rows`, `typescript_stores_json_of_bytes`, `typescript_misses_foreign_bytes`,
+/// `typescript_stores_blob_as_braces`, `typescript_send_throws`, `typescript_refuses_ignored_field` and
+/// `typescript_drops_sign_of_zero`.
 #[tokio::test]
 async fn typescript_rounds_json_integers() {
     let (built, (_directory, cluster)) = (tempfile::tempdir().unwrap(), cluster(|layout| layout).await);

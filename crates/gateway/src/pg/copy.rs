@@ -88,11 +88,8 @@ pub fn to_csv(format: &CopyFormat, columns: &[Column], zone: &Zone, mut rest: &[
             ends_row = rest.first() != Some(&format.delimiter);
             let separator;
             (separator, rest) = rest.split_at(if rest.starts_with(b"\r\n") { 2 } else { rest.len().min(1) });
-            // A stray carriage return is part of a value, and must not make two rows of one.
-            if ends_row
-                && !separator.is_empty()
-                && *first_newline.get_or_insert(separator == b"\r") != (separator == b"\r")
-            {
+            // A stray carriage return or newline is part of a value, and must neither be dropped nor make two rows of one.
+            if ends_row && !separator.is_empty() && *first_newline.get_or_insert(separator) != separator {
                 return Err(refusal(
                     "22P04",
                     format!("row {number} or the one before has a literal carriage return or newline"),
@@ -197,12 +194,25 @@ mod tests {
     }
 
     #[test]
+    fn copy_takes_stray_newline_for_row() {
+        let columns = [Column { name: "a".into(), ty: Type::Text }];
+        for csv in [false, true] {
+            let format = CopyFormat { csv, binary: false, header: false, delimiter: b',', null: String::new() };
+            let convert = |data: &str| to_csv(&format, &columns, &"UTC".parse().unwrap(), data.as_bytes()).ok();
+            for unsound in ["x\r\ny\nz\r\n", "x\ny\r\nz\n", "x\r\ny\n"] {
+                assert_eq!(convert(unsound), None, "{unsound:?}");
+            }
+            assert_eq!(convert("x\r\ny\r\n\\.\n").unwrap(), b"\"a\"\n\"x\"\n\"y\"\n");
+        }
+    }
+
+    #[test]
     fn copy_splits_or_skips_rows() {
         let columns = [Column { name: "a".into(), ty: Type::Text }];
         for csv in [false, true] {
             let format = CopyFormat { csv, binary: false, header: false, delimiter: b',', null: String::new() };
             let convert = |data: &str| to_csv(&format, &columns, &"UTC".parse().unwrap(), data.as_bytes()).ok();
-            for sound in ["x\ny", "x\r\ny\n", "x\ry\r", "x\ny\n\\.\n\n", "x\ny\n\\.\n\\.\n"] {
+            for sound in ["x\ny", "x\r\ny\r\n", "x\ry\r", "x\ny\n\\.\n\n", "x\ny\n\\.\n\\.\n"] {
                 assert_eq!(convert(sound).unwrap(), b"\"a\"\n\"x\"\n\"y\"\n");
             }
             for unsound in ["x\ry\nz\n", "x\ny\rz\n", "x\n\\.\ny\n"] {

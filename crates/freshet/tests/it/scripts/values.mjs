@@ -60,3 +60,33 @@ const sent = await client.producer().send("t", [{ id: 4, doc: plain }]);
 assert.deepEqual(await client.sql("SELECT doc FROM t WHERE id = 4", sent.epoch), [
   { doc: { empty: {}, bare: {}, none: [], text: "", yes: true, odd: "NaN" } },
 ]);
+
+// A value that can't be sent rejects the promise, unless the table ignores its field.
+const [producer, longName] = [client.producer(), "n".repeat(70)];
+await client.sql(`CREATE TABLE "Odd" (id INT PRIMARY KEY, doc JSONB, ${longName} TEXT)`);
+const circle = {};
+circle.doc = circle;
+await assert.rejects(producer.send("Odd", [circle]), TypeError);
+for (const row of [{ id: 1, other: new Set(), doc: [new Set()] }, { id: 1, [longName]: new Map() }, new Map()]) {
+  await assert.rejects(producer.send("Odd", [{ id: 2 }, row]), { code: "invalid_value" });
+}
+await assert.rejects(producer.send("missing", [{ id: 1, other: new Set() }]), { code: "invalid_value" });
+const acks = await Promise.all([
+  producer.send("Odd", [{ id: 1, other: { doc: new Map() }, doc: 1, when: new Date("never") }, { id: 3, tags: new Set() }]),
+  producer.send("Odd", [{ id: 1, doc: 2 }]),
+]);
+assert.deepEqual(await client.sql('SELECT id, doc FROM "Odd" ORDER BY id', acks[1].epoch), [{ id: 1, doc: 2 }, { id: 3, doc: null }]);
+
+// A zero keeps its sign, and a subscriber tells the two apart.
+await client.sql("CREATE TABLE zeros (id INT PRIMARY KEY, f FLOAT8); CREATE MATERIALIZED VIEW signs AS SELECT f FROM zeros");
+let last = await producer.send("zeros", [{ id: -0, f: -0 }]);
+assert.deepEqual(await client.sql(sql`SELECT * FROM zeros WHERE id = ${-0}`, last.epoch), [{ id: 0, f: -0 }]);
+const steps = [() => producer.send("zeros", [{ id: 1, f: 0 }]), () => producer.send("zeros", [{ id: 0 }], { delete: true })];
+for await (const live of client.live(["signs"])) {
+  if (live.epoch < last.epoch) continue;
+  if (steps.length === 0) {
+    assert.deepEqual(live.rows("signs"), [{ f: 0 }]);
+    break;
+  }
+  last = await steps.shift()();
+}

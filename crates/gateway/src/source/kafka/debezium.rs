@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use freshet_formats::write_value;
-use freshet_plan::{Column, Declared, Table, Type, Value};
+use freshet_plan::{Column, Declared, Element, Table, Type, Value};
 use freshet_protocol::work::Operation;
 use serde::Deserialize;
 use serde_json::Value as Json;
@@ -18,6 +18,7 @@ use serde_json::value::RawValue;
 
 use super::avro::{decimal_text, temporal};
 use super::spelling::{self, Spelling, USUAL};
+use super::unit::{self, MILLISECONDS_MAX};
 use crate::source::postgres::values;
 
 /// Debezium's placeholder for a large (TOASTed) value that an update did not change.
@@ -27,9 +28,8 @@ const UNAVAILABLE_BYTES: [&str; 2] =
     ["X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "5f5f646562657a69756d5f756e617661696c61626c655f76616c7565"];
 /// The same placeholder, in a column that is an array of UUIDs.
 const UNAVAILABLE_UUIDS: &str = r#"["b68a35a7-17ad-35b3-af2a-ae46edb4545a"]"#;
-/// Without a schema, a timestamp below this is taken for milliseconds (up to the year 5138) and any other for
-/// microseconds (from March 1973).
-const MILLISECONDS_MAX: u64 = 100_000_000_000_000;
+const UNKNOWN_UNIT: &str =
+    "without the event's schema, the unit of this timestamp is not known; have the connector send schemas";
 /// The start of the year 10000, in milliseconds.
 const END_MILLISECONDS: i64 = 253_402_300_800_000;
 const DAY_MILLISECONDS: i64 = 86_400_000;
@@ -146,11 +146,12 @@ impl Reader {
             let fields = event.get(name).and_then(|part| serde_json::from_str::<Fields>(part.get()).ok());
             fields.ok_or_else(|| format!("the event has no row in \"{name}\""))
         };
+        let source = event.get("source").copied();
         match event.get("op").map(|op| op.get()) {
-            Some(r#""d""#) => row(&part("before")?, hints, table, true),
+            Some(r#""d""#) => row(&part("before")?, hints, source, table, true),
             Some(op @ (r#""c""# | r#""r""# | r#""u""#)) => {
                 let after = part("after")?;
-                let change = row(&after, hints, table, false)?;
+                let change = row(&after, hints, source, table, false)?;
                 if op == r#""u""# {
                     let before = part("before").unwrap_or_default();
                     let differs = |at: &usize| {
@@ -172,7 +173,7 @@ impl Reader {
     /// Reads the key of a tombstone (a record without a value).
     pub fn key(&mut self, json: &[u8], hints: Option<&Hints>, table: &Table) -> Result<Change, String> {
         let (key, connect) = self.payload(json)?;
-        row(&key, hints.or(connect).unwrap_or(&Hints::default()), table, true)
+        row(&key, hints.or(connect).unwrap_or(&Hints::default()), None, table, true)
     }
 
     fn payload<'a>(&mut self, json: &'a [u8]) -> Result<(Fields<'a>, Option<&Hints>), String> {
@@ -198,7 +199,13 @@ fn without_schema(json: &[u8]) -> Result<(Fields<'_>, Option<&RawValue>), String
 
 /// Converts a row to JSON that Freshet reads. Columns whose values are unavailable are left out, which makes it an
 /// update. A delete has only the key.
-fn row(fields: &Fields, hints: &Hints, table: &Table, is_delete: bool) -> Result<Change, String> {
+fn row(
+    fields: &Fields,
+    hints: &Hints,
+    source: Option<&RawValue>,
+    table: &Table,
+    is_delete: bool,
+) -> Result<Change, String> {
     let (mut out, mut kept, mut spelling) = (vec![b'{'], 0, None);
     for (index, column) in table.live_columns() {
         let is_key = table.key.as_ref().is_some_and(|key| key.contains(&index));
@@ -211,8 +218,11 @@ fn row(fields: &Fields, hints: &Hints, table: &Table, is_delete: bool) -> Result
         let is_kept = is_unavailable(json, hint);
         if !is_kept {
             write(json, column.ty, hint, &mut converted).map_err(in_column)?;
+            let declared = table.declared.get(&index);
+            if has_doubtful_unit(json, column.ty, declared, hint, source) {
+                return Err(in_column(UNKNOWN_UNIT.to_owned()));
+            }
             if is_key {
-                let declared = table.declared.get(&index);
                 check_key(json, column, declared, hint)?;
                 spelling = match is_usual(json, column.ty, declared, hint) {
                     None => spelling,
@@ -243,6 +253,28 @@ fn row(fields: &Fields, hints: &Hints, table: &Table, is_delete: bool) -> Result
         _ => Operation::Update { kept },
     };
     Ok(Change { operation, row: out, spelling, changes_key: false })
+}
+
+/// Whether this is a timestamp whose unit is likely to be guessed wrongly, or an array with one.
+fn has_doubtful_unit(
+    json: &str,
+    ty: Type,
+    declared: Option<&Declared>,
+    hint: &Hint,
+    source: Option<&RawValue>,
+) -> bool {
+    match ty {
+        Type::Timestamp | Type::TimestampTz if hint.name.is_empty() => {
+            json.parse().is_ok_and(|count| unit::is_doubtful(count, declared, source))
+        }
+        Type::Array(element @ (Element::Timestamp | Element::TimestampTz)) => {
+            let none = Hint::default();
+            let hint = hint.items.as_deref().unwrap_or(&none);
+            let items = serde_json::from_str::<Vec<&RawValue>>(json).unwrap_or_default();
+            items.iter().any(|item| has_doubtful_unit(item.get(), element.ty(), declared, hint, source))
+        }
+        _ => false,
+    }
 }
 
 /// Whether a value of a key is in the one spelling that is usual for all values that equal it. `None` if no two keys of
@@ -376,7 +408,7 @@ fn convert(json: &str, ty: Type, hint: &Hint) -> Result<Option<(Value, Type)>, S
                 && ((END_MILLISECONDS - DAY_MILLISECONDS..END_MILLISECONDS).contains(&count)
                     || count >= END_MILLISECONDS * 1000) =>
         {
-            Err("without the event's schema, the unit of this timestamp is not known".to_owned())
+            Err(UNKNOWN_UNIT.to_owned())
         }
         (Type::Time | Type::Timestamp | Type::TimestampTz, Ok(count)) => {
             temporal(micros(count, ty, hint), ty).map(Some)
@@ -437,6 +469,75 @@ mod tests {
         let is_read = |json| convert(json, Type::Timestamp, &Hint::default()).is_ok();
         assert!(["1799049600000", "1799049600000000", "253402300799999999"].into_iter().all(is_read));
         assert!(!["253402214400000", "253402300799999", "1799049600000000000"].into_iter().any(is_read));
+    }
+
+    /// A function from a count in an event without a schema to the microseconds that a column of this type gets.
+    fn timestamps(ty: &str, connector: &str) -> impl Fn(i64) -> Option<i64> + use<> {
+        let mut catalog = Catalog::default();
+        let statements = freshet_sql::parse(&format!("CREATE TABLE t (id INT PRIMARY KEY, at {ty})")).unwrap();
+        freshet_sql::define(&mut catalog, &statements).unwrap();
+        let (is_array, source) = (ty.ends_with("[]"), format!(r#"{{"connector": "{connector}"}}"#));
+        move |count| {
+            let at = if is_array { format!("[null, {count}]") } else { count.to_string() };
+            let event = format!(r#"{{"op": "c", "source": {source}, "after": {{"id": 1, "at": {at}}}}}"#);
+            Reader::default().event(event.as_bytes(), None, catalog.tables.values().next().unwrap()).ok()?;
+            Some(micros(count, Type::Timestamp, &Hint::default()))
+        }
+    }
+
+    fn instant(text: &str) -> i64 {
+        let Ok(Value::Int(micros)) = freshet_scalar::parse(text, Type::Timestamp) else { panic!("{text}") };
+        micros
+    }
+
+    #[test]
+    fn debezium_timestamp_has_wrong_unit() {
+        use freshet_scalar::calendar::{DAY, HOUR};
+        let read = timestamps("timestamp", "sqlserver");
+        // The hours of these years that are stored as another time, if `to_count` is how the source counts them.
+        let altered = |to_count: fn(i64) -> i64| {
+            let times = (instant("1950-01-01")..instant("1990-01-01")).step_by(HOUR as usize);
+            Vec::from_iter(times.filter(|time| read(to_count(*time)).is_some_and(|stored| stored != *time)))
+        };
+        let near_1970 = instant("1969-10-30 21:48")..instant("1970-03-26 00:09");
+        let far = |to_count| {
+            let far = altered(to_count).into_iter().filter(|time| !near_1970.contains(time));
+            Vec::from_iter(far.map(|time| freshet_scalar::print(&Value::Int(time), Type::Timestamp)))
+        };
+        assert_eq!(altered(|time| time / 1000), [0; 0]);
+        assert_eq!([far(|time| time), far(|time| time * 1000)], [[""; 0]; 2]);
+        assert_eq!([altered(|time| time).len(), altered(|time| time * 1000).len()], [3506, 3455]);
+
+        for time in (instant("1800-01-01")..instant("2200-01-01")).step_by(DAY as usize) {
+            assert_eq!(read(time / 1000), Some(time));
+            assert!(time.unsigned_abs() < MILLISECONDS_MAX || read(time) == Some(time), "{time}");
+        }
+    }
+
+    #[test]
+    fn debezium_keeps_timestamps_of_unusual_years() {
+        let plain = timestamps("timestamp", "");
+        for text in ["0001-01-01", "1000-01-01", "1753-01-01", "2999-12-31 23:59:59", "3000-01-01", "4712-12-31"] {
+            let time = instant(text);
+            assert_eq!([plain(time / 1000), plain(time)], [Some(time); 2], "{text}");
+        }
+        for time in ["9000-01-01", "9999-01-01", "9999-09-09", "9999-12-31 23:59:59.999999"].map(instant) {
+            assert_eq!([plain(time / 1000), plain(time)], [None, Some(time)]);
+        }
+        for time in ["1564-04-23", "2345-06-07 08:09:10"].map(instant) {
+            for (ty, connector, expected) in [
+                ("timestamp", "oracle", [false, false]),
+                ("timestamp[]", "oracle", [false, false]),
+                ("timestamp", "postgresql", [false, true]),
+                ("timestamp(4)", "oracle", [false, true]),
+                ("timestamp(3)", "oracle", [true, true]),
+                ("timestamptz(0)[]", "oracle", [true, true]),
+            ] {
+                let stored = [time / 1000, time].map(timestamps(ty, connector));
+                assert_eq!(stored, expected.map(|is_read| is_read.then_some(time)), "{ty} from {connector}");
+            }
+        }
+        assert_eq!([i64::MIN, i64::MAX].map(plain), [None; 2]);
     }
 
     #[test]

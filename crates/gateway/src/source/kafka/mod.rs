@@ -20,6 +20,7 @@ mod records;
 mod registry;
 mod schema;
 mod spelling;
+mod unit;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
