@@ -557,6 +557,21 @@ async fn pg_inherited_rows_are_skipped() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pg_bit_domain_key_is_refused() {
+    let source = "CREATE DOMAIN flag AS bit(1); CREATE TABLE t (id flag PRIMARY KEY); INSERT INTO t VALUES ('0')";
+    let (_postgres, _directory, cluster) = following(source, "id BOOLEAN PRIMARY KEY").await;
+    until_rows(&cluster, "SELECT id FROM t", json!([[false]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_keys_merge_under_nested_domains() {
+    let source = "CREATE DOMAIN words AS text[]; CREATE DOMAIN phrase AS words; CREATE TABLE t (id phrase PRIMARY KEY)";
+    let (postgres, _directory, cluster) = following(source, "id NUMERIC(9, 2)[] PRIMARY KEY").await;
+    postgres.sql("INSERT INTO t VALUES ('{1.0}'), ('{1.00}')");
+    until_problem(&cluster, &["another row may have"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn pg_partition_with_own_identity() {
     let (postgres, _directory, cluster) = following(PARTITIONED, ID_AND_V).await;
     postgres.sql(

@@ -154,10 +154,15 @@ pub(super) async fn inspect(
                          SELECT FROM pg_type item WHERE item.typoutput = 'bpcharout'::regproc
                          AND item.oid IN (t.typelem, (SELECT typelem FROM pg_type WHERE oid = t.typbasetype))),
                      'is_textual', EXISTS (
-                         SELECT FROM pg_type item WHERE item.typcategory NOT IN ('A', 'B', 'D', 'N', 'T')
+                         WITH RECURSIVE layer (oid, typmod) AS (
+                             SELECT t.oid, a.atttypmod
+                             UNION
+                             SELECT coalesce(nullif(typbasetype, 0), typelem), greatest(typmod, typtypmod)
+                             FROM layer JOIN pg_type USING (oid))
+                         SELECT FROM layer JOIN pg_type item USING (oid)
+                         WHERE item.typtype <> 'd' AND item.typcategory NOT IN ('A', 'B', 'D', 'N', 'T')
                          AND item.typoutput NOT IN ('jsonb_out'::regproc, 'byteaout'::regproc)
-                         AND (item.oid <> 'bit'::regtype OR a.atttypmod < 0)
-                         AND item.oid IN (t.oid, t.typelem, (SELECT typelem FROM pg_type WHERE oid = t.typbasetype))),
+                         AND (item.oid <> 'bit'::regtype OR layer.typmod < 0)),
                      'history', concat_ws(':', a.attnum, a.atttypid, a.atttypmod, a.xmin,
                          CASE WHEN t.typnamespace <> 'pg_catalog'::regnamespace THEN ({TYPE_DEFINITION}) END))
                  FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
