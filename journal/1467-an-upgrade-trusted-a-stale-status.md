@@ -8,6 +8,6 @@ And a gateway answers with the last status that it has heard, which it calls hea
 
 **Fix.** The leader counts before it makes a status. The command waits for 1.5 s before it asks, so a healthy status is one that the gateway has heard since the command began.
 
-**Tests.** `status_names_stale_common_format` in `coordinator/src/node.rs`, and `upgrade_trusts_stale_status` in `freshet/src/upgrade.rs`. The fix was not tried between two builds.
+**Tests.** `status_names_stale_common_format` in `coordinator/src/node.rs`, and `upgrade_trusts_stale_status` in `freshet/src/upgrade.rs`. [2024](2024-a-review-of-six-fixes.md) tried it between two builds.
 
 **Cost.** The command takes 1.5 s longer, and the leader goes through its connections at each tick. As before, a node that is not connected is not checked.
