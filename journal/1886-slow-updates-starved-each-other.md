@@ -10,6 +10,7 @@ Case: `security.slow_updates_starve_each_other`.
 
 **Test.** The case's name, in the gateway's `writes.rs`. It measures the machine to make its statements long enough to show the bug.
 That is a weak guard, since a statement can slip through between two locks. In its one run without the fix, on a loaded machine, the test took 60 s in place of 24 s, and still passed. The case stood without the fix, and is gone with it.
+So the rule itself now has a test of the same name in `gateway/src/sql/write.rs`, which needs no clock.
 
 **Cost.** A statement that was slow only once has one more attempt without a lock.
 

@@ -9,6 +9,7 @@ use freshet_rows::Codec;
 use freshet_rows::lookup::{Condition, Lookup, RowLayout, SortColumn, Test};
 use freshet_scalar::{can_fail, fold, text};
 
+use crate::arrangement::Probe;
 use crate::conditions;
 use crate::page::Paging;
 use crate::stage::Stage;
@@ -39,6 +40,8 @@ pub struct Query {
     pub(crate) body: Body,
     /// So many of the lookup's first conditions come from the row filter.
     filter_conditions: usize,
+    /// The only conditions that may choose which changes are looked at, if hidden ones can be among those.
+    probed: Option<Lookup>,
 }
 
 pub(crate) enum Body {
@@ -164,6 +167,7 @@ impl Query {
             first_stages,
             body,
             filter_conditions,
+            probed: None,
         }
     }
 
@@ -171,13 +175,46 @@ impl Query {
     /// would otherwise tell her which hidden rows pass them.
     #[must_use]
     pub fn filtering_first(mut self, indexed: &[usize]) -> Query {
-        if !self.needs_no_rows()
-            && let Some(Stage::Hide(filter)) = self.first_stages.first_mut()
-        {
-            let conditions = &mut self.lookup.conditions;
-            filter.then_test(conditions.extract_if(self.filter_conditions.., |it| !indexed.contains(&it.column)));
+        let is_late = |it: &Condition| !indexed.contains(&it.column) && it.test != conditions::impossible().test;
+        if let Some(Stage::Hide(filter)) = self.first_stages.first_mut() {
+            filter.then_test(self.lookup.conditions.extract_if(self.filter_conditions.., |it| is_late(it)));
+        }
+        // A probe always searches by a condition that has one value, so it passes over the rows that fail it.
+        let is_equality = |it: &Condition| matches!(&it.test, Test::OneOf(values) if values.len() == 1);
+        let (of_filter, own) = self.lookup.conditions.split_at(self.filter_conditions);
+        if self.finds_hidden_rows() || !of_filter.iter().all(is_equality) {
+            let conditions = of_filter.iter().chain(own.iter().filter(|it| !is_late(it))).cloned().collect();
+            self.probed = Some(Lookup { conditions, ..Lookup::default() });
         }
         self
+    }
+
+    /// Selects the lookup's rows from runs of changes. `has_bound` is whether its window has one.
+    pub fn probe(&self, has_bound: bool) -> Probe {
+        Probe::new(self.probed.as_ref().unwrap_or(&self.lookup), has_bound && self.probes_by_bound())
+    }
+
+    /// Whether a window's bound may choose which changes are looked at. The reader chooses the order and the bound, so they
+    /// must meet no hidden row either.
+    pub fn probes_by_bound(&self) -> bool {
+        self.probed.is_none()
+    }
+
+    /// Calls `keep` with the changes in `rows` that pass the lookup, are visible and sort up to the bound, tested in that
+    /// order.
+    pub fn select_visible(&self, probe: &Probe, bound: Option<&[u8]>, rows: &[u8], mut keep: impl FnMut(&[u8], i64)) {
+        let mut sort_key = Vec::new();
+        let keep_within = |row: &[u8], count| {
+            let is_within = bound.is_none_or(|bound| {
+                sort_key.clear();
+                self.layout.write_sort_key(row, &self.lookup.order, &mut sort_key);
+                *sort_key <= *bound
+            });
+            if is_within {
+                keep(row, count);
+            }
+        };
+        self.pass_visible(|offer| probe.select((&self.lookup, &self.layout), None, (rows, None), offer), keep_within);
     }
 
     /// Whether its conditions alone say that it needs no rows.
@@ -342,14 +379,15 @@ mod tests {
 
     use super::*;
 
+    fn compare(column: usize, comparison: Comparison, value: i64) -> Expr {
+        let args = vec![Expr::column(column, Type::Int4), Expr::literal(Value::Int(value), Type::Int4)];
+        Expr { kind: ExprKind::Call(Function::Compare(comparison), args), ty: Type::Bool }
+    }
+
     #[test]
     fn hidden_value_by_time() {
         let (view, types) = (ViewId(1), vec![Type::Int4; 3]);
         let columns = ["id", "owner", "salary"].map(|name| Column { name: name.into(), ty: Type::Int4 });
-        let compare = |column, comparison, value| {
-            let args = vec![Expr::column(column, Type::Int4), Expr::literal(Value::Int(value), Type::Int4)];
-            Expr { kind: ExprKind::Call(Function::Compare(comparison), args), ty: Type::Bool }
-        };
         let wanted = Expr::all(vec![compare(0, Comparison::Eq, 1), compare(2, Comparison::Gt, 100)]).unwrap();
         let source = Plan { op: Op::View(view), inputs: Vec::new(), types: types.clone() };
         let plan = Plan { op: Op::Filter(wanted), inputs: vec![source], types: types.clone() };
@@ -366,6 +404,37 @@ mod tests {
         let mut kept = Vec::new();
         query.pass_visible(|offer| rows.iter().for_each(|row| offer(row, 1)), |row, _| kept.push(row.to_vec()));
         assert_eq!(kept, rows[3..]);
+    }
+
+    /// Also `sorted_changes_tell_hidden_value_by_time`.
+    #[test]
+    fn page_tells_hidden_value_by_time() {
+        let (view, types) = (ViewId(1), vec![Type::Int4; 3]);
+        let columns = ["id", "owner", "salary"].map(|name| Column { name: name.into(), ty: Type::Int4 });
+        let source = Plan { op: Op::View(view), inputs: Vec::new(), types: types.clone() };
+        let op = Op::Filter(compare(2, Comparison::Gt, 100));
+        let plan = Plan { op, inputs: vec![source.clone()], types: types.clone() };
+        let query = |plan: &Plan, comparison| {
+            let mut query = Query::new(plan, Source::View(view), &columns, Some(&compare(1, comparison, 5)));
+            query.lookup.order = vec![SortColumn::ascending(2)];
+            query.filtering_first(&[0])
+        };
+        for (comparison, meets_hidden_rows) in
+            [(Comparison::NotEq, true), (Comparison::Lt, true), (Comparison::Eq, false)]
+        {
+            let of_policy = query(&source, comparison).probe(false);
+            for has_bound in [false, true] {
+                assert_eq!(query(&plan, comparison).probe(has_bound).key() == of_policy.key(), meets_hidden_rows);
+            }
+        }
+
+        let row = |values: [i64; 3]| Codec::rows(&types).encode_values(&values.map(Value::Int));
+        let rows = [[1, 5, 150], [2, 7, 50], [3, 7, 150], [4, 7, 200], [5, 7, 201]].map(row);
+        let changes: freshet_rows::Changes = rows.iter().map(|row| (&row[..], 1)).collect();
+        let (query, mut bound, mut kept) = (query(&plan, Comparison::NotEq), Vec::new(), Vec::new());
+        query.layout.write_sort_key(&rows[3], &query.lookup.order, &mut bound);
+        query.select_visible(&query.probe(true), Some(&bound), changes.as_bytes(), |row, _| kept.push(row.to_vec()));
+        assert_eq!(kept, rows[2..4]);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_limits::{Claim, supervise};
-use freshet_live::{Arrangement, Evaluator, Probe, Query, Stall};
+use freshet_live::{Arrangement, Evaluator, Probe, Stall};
 use freshet_protocol::results::{Failure, OnError, ViewError};
 use freshet_protocol::{Epoch, Timestamp};
 use freshet_rows::Changes;
@@ -108,7 +108,7 @@ impl Instance {
             evaluator: None,
             own_error: None,
             is_source_in_error: false,
-            probe: Probe::new(&live.query.lookup, false).into(),
+            probe: live.query.probe(false).into(),
             memory: QueryMemory::new(&live.shared),
             solvent_at: Instant::now(),
         };
@@ -117,7 +117,7 @@ impl Instance {
             let (read_at, found) = live.read(&lookup, epoch, on_error).await?;
             instance.memory.force(found.as_ref().map_or(0, |found| found.rows.as_bytes().len()));
             let has_bound = found.as_ref().is_ok_and(|found| found.bound.is_some());
-            instance.probe = Probe::new(&lookup, has_bound).into();
+            instance.probe = live.query.probe(has_bound).into();
             let (error_then, since) = live.source_epochs(epoch, read_at, &instance.probe).await?;
             let Collected { mut rows, bound } = match (found, error_then) {
                 (Err(error), _) if read_at == epoch => {
@@ -334,8 +334,8 @@ impl Instance {
     }
 
     fn follow_bound(&mut self, live: &LiveQuery, evaluator: &Evaluator) {
-        if evaluator.bound().is_some() != self.probe.has_bound() {
-            self.probe = Probe::new(&live.query.lookup, evaluator.bound().is_some()).into();
+        if live.query.probes_by_bound() && evaluator.bound().is_some() != self.probe.has_bound() {
+            self.probe = live.query.probe(evaluator.bound().is_some()).into();
         }
     }
 
@@ -427,12 +427,6 @@ impl Selection {
         Selection { changes: Changes::default(), bytes: 0, bytes_max }
     }
 
-    /// Adds the visible ones of the rows that `offer` gives.
-    fn with_visible(mut self, query: &Query, offer: impl FnOnce(&mut dyn FnMut(&[u8], i64))) -> Selection {
-        query.pass_visible(offer, |row, count| self.add(row, count));
-        self
-    }
-
     fn add(&mut self, row: &[u8], count: i64) {
         self.bytes += row.len() + CHANGE_OVERHEAD_BYTES;
         if self.bytes <= self.bytes_max {
@@ -482,7 +476,7 @@ impl LiveQuery {
 
     async fn fill(
         &self,
-        selection: Selection,
+        mut selection: Selection,
         probe: &Arc<Probe>,
         bound: Option<&[u8]>,
         source: &SourceEpoch,
@@ -490,16 +484,15 @@ impl LiveQuery {
         if !self.query.finds_hidden_rows() {
             return self.fill_unfiltered(selection, probe, bound, source).await;
         }
-        let few = self.fill_unfiltered(Selection::up_to(UNCLAIMED_BYTES_MAX), probe, bound, source).await;
+        let few = self.fill_unfiltered(Selection::up_to(UNCLAIMED_BYTES_MAX), probe, None, source).await;
         if few.bytes == 0 {
             return selection;
         }
         let rows = if few.bytes <= UNCLAIMED_BYTES_MAX { few.changes.into_bytes() } else { source.changes.clone() };
         let (query, probe, bound) = (self.query.clone(), probe.clone(), bound.map(<[u8]>::to_vec));
         Box::pin(self.filtering(rows.len(), move || {
-            selection.with_visible(&query, |offer| {
-                probe.select((&query.lookup, &query.layout), bound.as_deref(), (&rows, None), offer)
-            })
+            query.select_visible(&probe, bound.as_deref(), &rows, |row, count| selection.add(row, count));
+            selection
         }))
         .await
     }

@@ -221,7 +221,7 @@ impl Shared {
         on_error: OnError,
     ) -> (Epoch, Result<Collected, Unread>) {
         let ((reply, found), place) = (oneshot::channel(), Place { source, pools: route.pools().collect(), on_error });
-        let (probe, collector) = (Probe::new(lookup, false), Collector::new(lookup.clone(), query.layout.clone()));
+        let (probe, collector) = (query.probe(false), Collector::new(lookup.clone(), query.layout.clone()));
         let request =
             ScanRequest { least, query: query.clone(), probe, collector, memory: QueryMemory::new(self), reply };
         if self.live.lookups.scans.push(&place, request, SCANS_IN_FLIGHT_MAX) {

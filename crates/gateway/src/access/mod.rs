@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, SystemTime};
 
 use freshet_delivery::Version;
-use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token};
+use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token, cut_name};
 use freshet_protocol::gateway::TOKEN_PREFIX;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Epoch, Timestamp, ViewId};
@@ -274,10 +274,15 @@ impl Gateway {
             if catalog.tokens.len() >= TOKENS_MAX {
                 return Err(Error::new(Kind::Invalid, "program_limit_exceeded", "there are too many tokens"));
             }
-            let taken =
-                |_| Error::new(Kind::Invalid, "duplicate_object", format!("there is a token \"{name}\" already"));
+            // A policy on a column of the type `name` could not tell two tokens apart whose names are cut alike.
+            if let Some(taken) = catalog.tokens.keys().find(|other| cut_name(other) == cut_name(&name)) {
+                let why = if *taken == name { "" } else { ", and names must differ within their first 63 bytes" };
+                let message = format!("there is a token \"{taken}\" already{why}");
+                return Err(Error::new(Kind::Invalid, "duplicate_object", message));
+            }
             let token = Token { digest, rights: rights.clone(), expires, created: catalog.version };
-            catalog.tokens.insert(name.clone(), token).map(taken).map_or(Ok(true), Err)
+            catalog.tokens.insert(name.clone(), token);
+            Ok(true)
         };
         self.change_catalog(Planner::Own, create).await?;
         Ok(secret)

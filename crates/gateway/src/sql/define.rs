@@ -100,8 +100,10 @@ impl Gateway {
             let step = step.clone().map(|step| step.based_on(catalog)).transpose()?;
             let stops = gateway.stopped(catalog).into_stops();
             let earlier = relations_of(catalog).collect();
-            let old_names = matches!(step, Some(Step::End(..)))
-                .then(|| (catalog.former_names.clone(), catalog.vacated_names.clone()));
+            let old_names = matches!(step, Some(Step::End(..))).then(|| {
+                super::takeover::forget_names_given_up(catalog);
+                (catalog.former_names.clone(), catalog.vacated_names.clone())
+            });
             let defined = freshet_sql::define_request(catalog, &statements, &stops)?;
             let mut found = BTreeSet::new();
             if builds && !defined.has_changed {

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use freshet_delivery::{Route, Version};
-use freshet_live::{EncodedRowFilter, common_lookup};
+use freshet_live::{EncodedRowFilter, common_lookup, lookup_before_filter};
 use freshet_plan::{Catalog, Op, Plan, Relation};
 use freshet_protocol::gateway::{Keys, Sealed};
 use freshet_protocol::results::{Question, Source};
@@ -257,10 +257,12 @@ async fn keys_read(
     (table, lookup): (Source, Lookup),
     epoch: Epoch,
 ) -> Option<Keys> {
-    let keys = IndexLayout::of(&version.catalog, table)?.keys(&lookup)?;
+    let layout = IndexLayout::of(&version.catalog, table)?;
+    let keys = layout.keys(&lookup)?;
     if let Some(predicate) = running.grant().row_filter(&version.catalog, table) {
         let at = running.gateway().uplink.cluster().at_or_after(epoch)?;
-        let found = running.look_up(version, table, &lookup, at).await.ok()??.rows.into_bytes();
+        let asked = lookup_before_filter(&lookup, &predicate, &layout.key);
+        let found = running.look_up(version, table, &asked, at).await.ok()??.rows.into_bytes();
         let types: Vec<_> = version.catalog.describe(table.into()).1.iter().map(|column| column.ty).collect();
         let count = move || {
             let (filter, mut visible) = (EncodedRowFilter::new(&types, &predicate), 0);

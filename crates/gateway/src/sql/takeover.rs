@@ -96,6 +96,14 @@ impl Step {
     }
 }
 
+/// For an undo: forgets the names that views have given up during the script, since a token for one could go on reading under it.
+pub(super) fn forget_names_given_up(catalog: &mut Catalog) {
+    let Some(script) = &catalog.script else { return };
+    for (name, _) in catalog.former_names.extract_if(.., |_, former| former.given_up >= script.began) {
+        catalog.vacated_names.remove(&name);
+    }
+}
+
 /// Whether the statements only create, neither name nor read a table or view that the script names, and leave it both its way back
 /// and its way on.
 fn is_apart_from_script(catalog: &Catalog, script: &Script, statements: &[Statement]) -> bool {
@@ -215,7 +223,13 @@ impl Gateway {
 
     /// Takes this runner's script out of the catalog.
     pub(super) async fn end_script(&self, runner: RunnerId) -> Result<Epoch> {
+        self.end_script_after(runner, |_| {}).await
+    }
+
+    /// The same, together with a last change.
+    pub(super) async fn end_script_after(&self, runner: RunnerId, change: fn(&mut Catalog)) -> Result<Epoch> {
         let end = move |catalog: &mut Catalog| {
+            change(catalog);
             catalog.script.take_if(|script| script.runner == runner).map(|_| true).ok_or_else(taken_over)
         };
         self.change_catalog(Planner::Own, end).await

@@ -186,7 +186,9 @@ impl Session {
             }
         }
         match session.parse(sql.clone()).await? {
-            none if none.is_empty() => drop(self.gateway.end_script(runner.id).await?),
+            none if none.is_empty() => {
+                self.gateway.end_script_after(runner.id, super::takeover::forget_names_given_up).await?;
+            }
             statements => {
                 drop(session.define(statements.into(), Some(Step::End(runner.id, unwritten, originals))).await?)
             }

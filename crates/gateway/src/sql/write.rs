@@ -151,8 +151,7 @@ impl Session {
             // A conflict in spite of a lock means that the statement finds other rows each time.
             let keys = if lock.take().is_some() { Keys::Any } else { keys };
             let is_limited = running.grant().reader().is_some();
-            // Its lock would expire before it is done, and until then only turn away another statement that is.
-            if is_limited && began.elapsed() > LIMITED_LOCK_TIME_MAX {
+            if !is_worth_a_lock(is_limited, began.elapsed()) {
                 continue;
             }
             lock = gateway.lock(write.table, keys).await;
@@ -232,6 +231,12 @@ impl Session {
     }
 }
 
+/// Whether a statement whose last attempt took so long asks for a lock. One that would expire before the statement is done
+/// could only turn away another statement that is.
+fn is_worth_a_lock(is_limited: bool, last_attempt: Duration) -> bool {
+    !is_limited || last_attempt <= LIMITED_LOCK_TIME_MAX
+}
+
 /// These relations, and all that they are computed from.
 pub(super) fn relations_behind(catalog: &Catalog, relations: impl Iterator<Item = Relation>) -> BTreeSet<Relation> {
     let (mut seen, mut unvisited) = (BTreeSet::new(), Vec::from_iter(relations));
@@ -276,4 +281,16 @@ fn check_distinct(table: &Table, batches: &[Batch]) -> Result<()> {
     let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
     Err(Error { sqlstate: "21000", ..Error::new(Kind::Invalid, "cardinality_violation", message) }
         .hint("Nothing was applied. Give each key only one row in the statement."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_updates_starve_each_other() {
+        let (quick, slow) = (LIMITED_LOCK_TIME_MAX / 2, LIMITED_LOCK_TIME_MAX * 2);
+        assert!(!is_worth_a_lock(true, slow), "its lock would expire");
+        assert!(is_worth_a_lock(true, quick) && is_worth_a_lock(false, slow), "producers would starve it");
+    }
 }

@@ -338,6 +338,25 @@ async fn undone_rename_leaves_its_name_no_more() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn undone_renames_leave_the_name_between() {
+    let ddl = "CREATE TABLE t (id INT); INSERT INTO t VALUES (0); CREATE MATERIALIZED VIEW secret AS SELECT id FROM t";
+    let cluster = Cluster::start(ddl).await;
+    for (between, last) in [("shown", "last"), ("aside", "secret")] {
+        let script = format!(
+            "ALTER MATERIALIZED VIEW secret RENAME TO {between}; ALTER MATERIALIZED VIEW {between} RENAME TO {last};
+             INSERT INTO t SELECT 1 / id FROM t; DROP TABLE t CASCADE"
+        );
+        assert_eq!(cluster.post(1, "/v1/sql", "text/plain", script).await.0, 400);
+    }
+    for (name, is_known) in [("shown", false), ("aside", false), ("last", false), ("secret", true)] {
+        for subject in [format!("views={name}"), format!("query.q=SELECT+id+FROM+{name}")] {
+            let (status, reply) = cluster.get(1, &format!("/v1/fetch?{subject}&after=1")).await;
+            assert_eq!(status == 200, is_known, "{subject}: {reply}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn resent_create_waits_for_its_backfill_on_a_new_gateway() {
     let ddl = "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100000)";
     let mut cluster = Cluster::start(ddl).await;

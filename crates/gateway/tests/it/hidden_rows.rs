@@ -113,3 +113,18 @@ async fn bad_records_escape_policy() {
         after = format!("&after={}", reply["epoch"]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_token_names_share_rows() {
+    let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY, owner NAME)").await;
+    let create = async |length: usize, end: &str| {
+        let token = Token { name: "x".repeat(length) + end, subscribe: vec!["t".into()], ..Token::default() };
+        cluster.client(0).create_token(&token).await
+    };
+    create(63, "a").await.unwrap();
+    create(62, "ba").await.unwrap();
+    for end in ["b", ""] {
+        let refusal = create(63, end).await.unwrap_err().to_string();
+        assert!(refusal.contains("first 63 bytes"), "{refusal}");
+    }
+}

@@ -160,6 +160,7 @@ async fn cursors_take_all_turns() {
     psycopg_passes("cursors_take_all_turns").await;
 }
 
+/// Also `transaction_tells_hidden_value_by_time`.
 #[tokio::test(flavor = "multi_thread")]
 async fn conflict_tells_hidden_key() {
     let schema = "CREATE TABLE t (id INT PRIMARY KEY, owner TEXT); CREATE POLICY own ON t USING (owner = current_user)";
@@ -167,7 +168,9 @@ async fn conflict_tells_hidden_key() {
     let address = listen(&mut cluster, |options| options.token = Some(ROOT.into())).await;
     let token = Token { name: "eve".into(), subscribe: vec!["t".into()], ingest: vec!["t".into()], ..Token::default() };
     let secret = cluster.client(0).create_token(&token).await.unwrap();
-    succeeds(psycopg("conflict_tells_hidden_key", &conninfo(address, &format!("password='{secret}'")))).await;
+    for case in ["conflict_tells_hidden_key", "transaction_tells_hidden_value_by_time"] {
+        succeeds(psycopg(case, &conninfo(address, &format!("password='{secret}'")))).await;
+    }
 }
 
 /// Also `parameters_stall_gateway` and `one_token_takes_all_seats`.

@@ -391,6 +391,16 @@ def conflict_tells_hidden_key():
         refused(psycopg.errors.SerializationFailure, db.execute, f"SELECT id FROM t WHERE id IN ({keys})")
 
 
+def transaction_tells_hidden_value_by_time():
+    """Only the key decides which rows the check for conflicts reads, so it finds her row although that fails her condition."""
+    db, other = connect(), connect()
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    db.execute("TABLE t")
+    other.execute("INSERT INTO t VALUES (2, 'boss')")
+    db.execute("INSERT INTO t VALUES (1, 'eve')")
+    assert db.execute("SELECT id FROM t WHERE id = 1 AND owner > 'f'").fetchall() == []
+
+
 def revoked_token_keeps_seats():
     """The token may read `t` with one statement at a time. It is revoked once this has printed a line."""
     links = [connect() for _ in range(8)]

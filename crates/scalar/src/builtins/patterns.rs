@@ -57,14 +57,26 @@ fn check_complexity(source: &str, ignore_case: bool) -> Result<()> {
     Code::InvalidRegex.unless(is_simple, "regular expression is too complex")
 }
 
+/// Announces the memory of an expression's syntax tree, since the parser has no interruption point.
+fn before_parsing(source: &str) {
+    const BYTES_PER_ITEM: usize = 160;
+    const BYTES_PER_CLASS: usize = 512;
+    // An escape such as `\x{6b}` is one item.
+    let items = source.len().saturating_sub(5 * source.matches(r"\x{").count());
+    freshet_limits::before_allocating(items * BYTES_PER_ITEM + source.matches('[').count() * BYTES_PER_CLASS);
+}
+
 fn compile(source: &str, ignore_case: bool) -> Result<Regex> {
     check_complexity(source, ignore_case)?;
-    freshet_limits::interruption_point();
     let invalid = || Code::InvalidRegex.error(format!("invalid regular expression: {}", quoted(source)));
     let source = match source.strip_prefix("(?i)").or(ignore_case.then_some(source)) {
-        Some(source) => &in_either_case(source).ok_or_else(invalid)?,
+        Some(source) => {
+            before_parsing(source);
+            &in_either_case(source).ok_or_else(invalid)?
+        }
         None => source,
     };
+    before_parsing(source);
     // That crate is asked for no groups, but makes room for each of them in each state.
     const GROUPS_TIMES_BYTES_MAX: usize = 64 << 20;
     let groups = source.matches('(').count() - source.matches("(?:").count();
@@ -93,6 +105,7 @@ impl FromStr for Like {
         while let Some(c) = chars.next() {
             match c {
                 '%' | '_' => {
+                    freshet_limits::note_copied(size_of::<String>());
                     runs.push(std::mem::take(&mut run));
                     wildcards.push(c);
                 }
@@ -378,4 +391,21 @@ impl Posix {
 fn first_group<'a>(regex: &Regex, s: &'a str) -> Option<&'a str> {
     let groups = regex.groups_at(s, 0)?;
     groups.get(usize::from(groups.count() > 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spelled_out_cases_outgrow_gateway() {
+        let fits = |source: String, ignore_case| {
+            let check = |bytes| if bytes < 1 << 20 { Ok(()) } else { Err(()) };
+            freshet_limits::supervise(check, || compile(&source, ignore_case).is_ok()) == Ok(true)
+        };
+        assert!(fits("k".repeat(2000), false) && fits("k".repeat(200), true));
+        assert!(!fits("k".repeat(2000), true) && !fits("[ab]".repeat(2000), false));
+        // This one would be refused as too long, but only after all its runs have been collected.
+        assert!(freshet_limits::supervise(|_| Err(()), || "_".repeat(300_000).parse::<Like>().is_ok()).is_err());
+    }
 }
