@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal, Write};
 use std::os::fd::AsFd;
 
 use anyhow::{Context, Result};
+use freshet_limits::BackgroundRuntime;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -50,14 +51,14 @@ pub fn run(logs: &LogFlags, threads: Option<usize>, command: impl Future<Output 
     if threads == Some(1) {
         runtime.max_blocking_threads(FILE_THREADS_MAX);
     }
-    let runtime = runtime.enable_all().build()?;
+    let runtime = BackgroundRuntime::build(runtime.enable_all())?;
     let outcome = runtime.block_on(async {
         // A write beyond a limit on the size of files, such as `ulimit -f`, then fails and does not kill the process.
         let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
         command.await
     });
     // A blocked read of standard input, or a long computation, must not hold up the exit.
-    runtime.shutdown_background();
+    drop(runtime);
     log.finish();
     outcome
 }

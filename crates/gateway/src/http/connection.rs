@@ -12,14 +12,14 @@ use axum::Router;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::IntoResponse;
-use freshet_limits::Budget;
+use freshet_limits::{BackgroundRuntime, Budget};
 use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -46,7 +46,8 @@ const RESERVED_SHARE: usize = 32;
 
 pub(crate) struct Server {
     listener: Listener,
-    threads: Threads,
+    /// Dropping it drops all subscribers, who resume on another gateway.
+    threads: BackgroundRuntime,
     front: Arc<Front>,
 }
 
@@ -63,18 +64,9 @@ struct Front {
     stopping: CancellationToken,
 }
 
-/// Dropping it drops all subscribers, who resume on another gateway.
-struct Threads(Option<Runtime>);
-
-impl Drop for Threads {
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
-    }
-}
-
 /// They need I/O of their own, because a subscription may read a catalog from the store over a new connection.
-fn start_delivery_threads(count: usize) -> std::io::Result<Runtime> {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(count).thread_name("delivery").enable_all().build()
+fn start_delivery_threads(count: usize) -> std::io::Result<BackgroundRuntime> {
+    BackgroundRuntime::build(Builder::new_multi_thread().worker_threads(count).thread_name("delivery").enable_all())
 }
 
 impl Server {
@@ -90,7 +82,7 @@ impl Server {
             delivery_threads: threads.handle().clone(),
             stopping: CancellationToken::new(),
         };
-        Ok(Server { listener, threads: Threads(Some(threads)), front: front.into() })
+        Ok(Server { listener, threads, front: front.into() })
     }
 
     /// After `shutdown`, requests that are under way get `grace` to finish.

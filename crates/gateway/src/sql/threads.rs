@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use freshet_limits::{Budget, Claim, Exhausted, Owner, supervise};
-use tokio::runtime::{Builder, Runtime};
+use freshet_limits::{BackgroundRuntime, Budget, Claim, Exhausted, Owner, supervise};
+use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 
 use super::fair::{Permit, Permits, Share};
@@ -41,8 +41,8 @@ const MEMORY_RETRY_PAUSE: Duration = Duration::from_millis(20);
 const STACK_KEPT_BYTES: usize = 256 * 1024;
 
 pub(crate) struct StatementThreads {
-    /// Only its pool of blocking threads is used. `None` while it is being dropped.
-    pool: Option<Runtime>,
+    /// Only its pool of blocking threads is used.
+    pool: BackgroundRuntime,
     cores: Permits,
     long_pieces: Permits,
     time_limit: Duration,
@@ -68,20 +68,12 @@ impl StatementThreads {
         let (mut pool, threads) = (Builder::new_current_thread(), long + spare + long / 2);
         pool.thread_name("statement").max_blocking_threads(threads).thread_stack_size(freshet_sql::STACK_BYTES);
         StatementThreads {
-            pool: Some(pool.build().expect("a runtime without drivers needs nothing of the system")),
+            pool: BackgroundRuntime::build(&mut pool).expect("a runtime without drivers needs nothing of the system"),
             cores: Permits::new(cores, 0),
             long_pieces: Permits::new(long, spare),
             time_limit,
             memory,
             administrators: Shares::default(),
-        }
-    }
-}
-
-impl Drop for StatementThreads {
-    fn drop(&mut self) {
-        if let Some(pool) = self.pool.take() {
-            pool.shutdown_background();
         }
     }
 }
@@ -135,7 +127,7 @@ impl Running {
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         let (statement, abandoned) = (self.clone(), CancellationToken::new());
         let _abandon_on_drop = abandoned.clone().drop_guard();
-        let pool = self.threads().pool.as_ref().expect("the gateway is held");
+        let pool = &self.threads().pool;
         let piece = pool.spawn_blocking(move || {
             let mut supervisor = Supervisor::new(statement, abandoned);
             supervisor.check_wanted()?;
