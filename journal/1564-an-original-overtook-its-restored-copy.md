@@ -13,4 +13,4 @@ If the original had once been restored itself, the copy began only one or two bi
 
 **Cost.** A restored cluster's epochs have 14 digits. They pass 2^53, which JavaScript holds exactly, after about 900 restores of one restored cluster from another.
 
-**What is left.** No margin covers every outage, and the interface lets a gateway only wait for an epoch that is ahead. Two copies of one backup are apart only by the time between their starts, as before.
+**What is left.** No margin covers every outage, and the interface lets a gateway only wait for an epoch that is ahead. [2160](2160-an-epoch-far-ahead-of-a-restored-cluster.md) has since made an exception for restored clusters. Two copies of one backup are apart only by the time between their starts, as before.

@@ -17,3 +17,11 @@ That case has another cause, the limit that is halved on purpose. It and `culpri
 | [1794](1794-an-implied-name-halved-a-script-that-moves-rows.md) | The name is taken by a view, by an index, or with `IF NOT EXISTS`. The script implies it by a rename, by an index, after a replacement, before a third change, or through a name that is cut to 63 bytes. | All eight scripts applied whole. |
 | [1797](1797-a-drop-waited-for-lanes-that-take-turns.md) | 2 and 16 threads, two workers, and `DROP TABLE .. CASCADE`. | Each `DROP` got through. |
 | [1798](1798-a-flood-among-large-cheap-batches.md) | A flood beside one large batch, for four kinds of view. | Three were stopped: see [2101](2101-a-flood-beside-one-large-batch.md). |
+
+## An independent check of the changed cases
+
+Both are as strict as before.
+
+- `runaway_stops_slow_neighbour` has the same limit, the same calibration and the same verdict. Every run in which the view is stopped still fails: the new assertion only reports some of those as "could not run", with exit code 2. The wait for a checkpoint only keeps the timed input out of the replay.
+  The case passed when it was run again, and `two_runaways_stop_slow_neighbour` stood with the same code. One weakness is in the label alone: a view that was wrongly stopped after it had run twice could be reported as "could not run".
+- `takeover_stops_table` keeps its condition and adds two. It still stands on `e426007a`, which lacks the fix.

@@ -9,7 +9,7 @@ import time
 from delivery import SMALL_GATEWAY
 from promises import THROTTLE, original_overtakes_restored_cluster, send_csv
 from rig import CASES, NO_ANSWER, Cluster, bug, main, spawn, until
-from workers import RUNAWAY_S, SLACK_MIB, Bystander, answer, cluster_of, load, noise, stops, with_failing_disk
+from workers import RUNAWAY_S, SLACK_MIB, Bystander, answer, cluster_of, costly, load, noise, stops, with_failing_disk
 
 
 @bug
@@ -22,6 +22,20 @@ def slow_view_holds_up_its_pool(size=5000):  # Control: 1.
         until(lambda: time.time() - bystander.since > 15, 20)
         waited = bystander.longest_wait()
         return waited > RUNAWAY_S, f"an unrelated view waited for at least {waited} s; stopped: {stops(cluster)}"
+
+
+@bug
+def spinner_among_cheap_batches_holds_up_its_pool(cheap_batches=12):  # Control: 0.
+    """P36, P58. A view over a retention that spins on one large batch is given the time for the cheap batches of that epoch too."""
+    with Cluster(workers=1, flags={"coordinator": ["--epoch-interval", "1s"]}) as cluster, Bystander(cluster) as bystander:
+        cluster.run(f"""CREATE TABLE t (id INT) WITH (retention = '1 hour');
+                        CREATE MATERIALIZED VIEW v AS SELECT max({costly('id')}) FROM t WHERE id > 0""")
+        batches = [[0] * 1000] * cheap_batches + [range(10_000, 30_000)]
+        for thread in [spawn(lambda ids=ids: load(cluster, "t", "id", map(str, ids))) for ids in batches]:
+            thread.join()
+        until(lambda: stops(cluster), 30)
+        waited = bystander.longest_wait()
+        return waited > 2 * RUNAWAY_S, f"an unrelated view waited for at least {waited} s; stopped: {stops(cluster)}"
 
 
 @bug

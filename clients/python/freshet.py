@@ -99,7 +99,7 @@ class Client:
                         raise Error(message["reason"], f"The subscription has ended: {why}.")
                     # Progress before the first snapshot only says that the gateway is alive.
                     if after is not None or message["type"] == "snapshot":
-                        after = max(after or 0, message["epoch"])
+                        after = _epoch_after(message, after or 0)
                         yield message
                 time.sleep(RETRY_PAUSE_SECONDS)
             except Unavailable as error:
@@ -208,7 +208,12 @@ class Live:
                     held.setdefault(json.dumps(row), []).append(row)
                 else:
                     held[json.dumps([row[column] for column in key])] = [row]
-        self.epoch, self.lag_ms = max(self.epoch, message["epoch"]), message["lag_ms"]
+        self.epoch, self.lag_ms = _epoch_after(message, self.epoch), message["lag_ms"]
+
+
+def _epoch_after(message: dict, held: int) -> int:
+    """A snapshot's epoch may be lower than the one that is held, if it is from a restored cluster."""
+    return message["epoch"] if message["type"] == "snapshot" else max(held, message["epoch"])
 
 
 def _as_query(text: str | Query) -> Query:

@@ -145,7 +145,7 @@ export class Client {
           }
           // Progress before the first snapshot only says that the gateway is alive.
           if (after === undefined && message.type === "progress") continue;
-          after = Math.max(after ?? 0, message.epoch);
+          after = epochAfter(message, after ?? 0);
           yield message;
         }
         await sleep(RETRY_PAUSE_MS);
@@ -267,7 +267,7 @@ export class Live {
         else this.#change(name, delta);
       }
     }
-    [this.epoch, this.lagMs] = [Math.max(this.epoch, message.epoch), message.lag_ms];
+    [this.epoch, this.lagMs] = [epochAfter(message, this.epoch), message.lag_ms];
   }
 
   #change(view: string, delta: Delta): void {
@@ -421,4 +421,9 @@ function named(columns: Column[], rows: unknown[][]): Row[] {
 
 function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
+}
+
+/** A snapshot's epoch may be lower than the one that is held, if it is from a restored cluster. */
+function epochAfter(message: Message, held: number): number {
+  return message.type === "snapshot" ? message.epoch : Math.max(held, message.epoch);
 }

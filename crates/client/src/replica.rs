@@ -32,7 +32,8 @@ pub struct View {
 
 impl Replica {
     /// A copy that allows for different rows with the same JSON, as with NULL and JSON's null. The default one takes a
-    /// change that it can't see for a [`Breach`].
+    /// change that it can't see for a [`Breach`]. Nor does it take a snapshot of a lower epoch for one, which a restored
+    /// cluster may send.
     pub fn lenient() -> Replica {
         Replica { is_lenient: true, ..Replica::default() }
     }
@@ -49,9 +50,10 @@ impl Replica {
 
     /// Applies the next message of the subscription. After an error, the copy can't be relied on.
     pub fn apply(&mut self, message: &Message) -> Result<(), Breach> {
+        let may_go_back = self.is_lenient && matches!(message, Message::Snapshot { .. });
         match (message, self.epoch) {
             (Message::End { .. }, _) => return Ok(()),
-            (_, Some(held)) if message.epoch() < held => {
+            (_, Some(held)) if message.epoch() < held && !may_go_back => {
                 return Err(Breach(format!("epoch {} came after epoch {held}", message.epoch())));
             }
             (Message::Snapshot { views, .. }, _) => {

@@ -90,7 +90,10 @@ impl Delivery {
         if !informed || interest.views.iter().any(|name| version.find(name).is_none()) {
             version = self.catalogs().certain().await?;
         }
-        let held = interest.after.map(|after| self.0.uplink.cluster().numbering.epoch(after));
+        let held = interest.after.map(|after| {
+            let cluster = self.0.uplink.cluster();
+            cluster.numbering.held_epoch(after, cluster.sealed_epoch().unwrap_or_default())
+        });
         let after = held.map(|(Ok(epoch) | Err(epoch))| epoch);
         let mut resolved = self.0.resolve(interest.clone(), after, &version, false).await;
         if let Err(Refusal::Query { may_pass: false, .. } | Refusal::NoSuchRelation { .. }) = resolved {

@@ -24,7 +24,7 @@ mod view_set;
 pub mod work;
 
 pub use ids::*;
-pub use numbering::Numbering;
+pub use numbering::{Numbering, RESTORE_LEAP_MIN};
 pub use objects::*;
 pub use time::*;
 pub use view_set::ViewSet;

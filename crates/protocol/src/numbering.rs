@@ -14,6 +14,10 @@ use crate::{Epoch, PublicEpoch, Timestamp};
 
 /// The gap is smaller than this if the clock is behind the last epoch's number, which may be by decades.
 const GAP_MAX_IF_BEHIND: i64 = 1_000_000_000;
+/// A restore makes the epochs themselves leap by at least this much, which is years of a cluster's epochs.
+pub const RESTORE_LEAP_MIN: u64 = 1_000_000_000;
+/// No client has a reason to wait for an epoch that is this far ahead, which is hours away at the least.
+const WAITING_MAX: u64 = 10_000_000;
 
 /// The gaps in the public numbers, oldest first. It never changes for an epoch that has been sealed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,6 +61,23 @@ impl Numbering {
             _ => Ok(epoch),
         }
     }
+
+    /// As [`Numbering::epoch`], for the number that a subscriber holds. No gap may be missing up to the `newest` epoch.
+    ///
+    /// The original of a restored cluster goes on leaving gaps, and so may get beyond any that the restore has left. A
+    /// number that is far ahead of a restored cluster therefore counts as one in that gap.
+    pub fn held_epoch(&self, public: PublicEpoch, newest: Epoch) -> Result<Epoch, Epoch> {
+        let epoch = self.epoch(public)?;
+        let is_far_ahead = epoch.0.saturating_sub(newest.0) > WAITING_MAX;
+        self.last_before_restore(newest).filter(|_| is_far_ahead).map_or(Ok(epoch), Err)
+    }
+
+    /// The last epoch of the backup that the cluster was last restored from. A gap and a leap follow it.
+    fn last_before_restore(&self, newest: Epoch) -> Option<Epoch> {
+        let mut later = newest;
+        let leaps = |last: &Epoch| std::mem::replace(&mut later, *last).0.saturating_sub(last.0) >= RESTORE_LEAP_MIN;
+        self.0.iter().rev().map(|gap| gap.after).find(leaps)
+    }
 }
 
 #[cfg(test)]
@@ -73,6 +94,21 @@ mod tests {
         let epochs = [Ok(0), Ok(1), Ok(2), Err(2), Err(2), Ok(3), Ok(4), Err(4), Ok(5), Ok(6)];
         for (public, epoch) in (0..).zip(epochs) {
             assert_eq!(numbering.epoch(PublicEpoch(public)), epoch.map(Epoch).map_err(Epoch));
+        }
+    }
+
+    #[test]
+    fn long_outage_overtakes_restored_cluster() {
+        let (mut numbering, far) = (Numbering::default(), PublicEpoch(1 << 50));
+        numbering.skip(Epoch(3), 1 << 45);
+        assert!(numbering.held_epoch(far, Epoch(9)).is_ok(), "a cluster that was never restored waits");
+        for last in [9, 2 * RESTORE_LEAP_MIN] {
+            let newest = Epoch(last + RESTORE_LEAP_MIN + 5);
+            numbering.skip(Epoch(last), 1 << 40);
+            numbering.skip(Epoch(last + RESTORE_LEAP_MIN), 7);
+            assert_eq!(numbering.held_epoch(far, newest), Err(Epoch(last)));
+            let soon = Epoch(newest.0 + 1000);
+            assert_eq!(numbering.held_epoch(numbering.public(soon), newest), Ok(soon));
         }
     }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::work::Work;
-use freshet_protocol::{Epoch, Kind, ObjectKey, PublicEpoch, Timestamp};
+use freshet_protocol::{Epoch, Kind, ObjectKey, PublicEpoch, RESTORE_LEAP_MIN, Timestamp};
 use freshet_store::{ClusterId, Found, Identity, OpenError, Store, StoreError};
 use futures::future::select_all;
 use futures::{StreamExt, stream};
@@ -24,9 +24,7 @@ use crate::Config;
 
 /// Objects in flight. Each is held in memory whole.
 const COPIES_MAX: usize = 8;
-/// A restored cluster's epochs begin at least this far beyond the backup's, which is years of the original's epochs.
-const EPOCH_GAP_MIN: u64 = 1_000_000_000;
-/// Its public numbers also skip as many as the original would in an outage of 100 days. They stay below 2^53, and so are
+/// A restored cluster's public numbers skip as many as the original would in an outage of 100 days. They stay below 2^53, and so are
 /// exact in JavaScript, for about a thousand restores of one restored cluster from another.
 const PUBLIC_GAP: u64 = 100 * 24 * 3600 * 1_000_000;
 /// The number of a restored cluster's first entry. All restores into a store compete for the snapshot of that number.
@@ -275,7 +273,7 @@ impl Ledger {
     pub(super) fn begin_new_cluster(&mut self, now: Timestamp) {
         let newest = self.sealed();
         let millis = now.0.max(0) as u64 / 1000;
-        let shift = millis.saturating_sub(newest.epoch.0).max(EPOCH_GAP_MIN + millis % EPOCH_GAP_MIN);
+        let shift = millis.saturating_sub(newest.epoch.0).max(RESTORE_LEAP_MIN + millis % RESTORE_LEAP_MIN);
         let oldest_unpaged = self.epochs.front().map_or(newest.epoch.next(), |work| work.epoch);
         let renumber = |epoch: Epoch| Epoch(epoch.0 + shift);
         // Pages keep their numbers, so only what points beyond them changes.

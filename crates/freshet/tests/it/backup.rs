@@ -107,6 +107,20 @@ async fn a_backup_under_load_restores_beside_its_original_from_s3() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn long_outage_overtakes_restored_cluster() {
+    let (directory, cluster) = cluster(|layout| layout).await;
+    let (original, views, far_ahead) = (cluster.client(), ["totals".into()], Some(1 << 52));
+    original.sql(SCHEMA).await.unwrap();
+    assert!(original.fetch(&views, far_ahead, Duration::from_millis(100)).await.unwrap().is_empty());
+    for arguments in ["backup --store store --to backup", "restore --from backup --store new"] {
+        succeeds(freshet(arguments).current_dir(&directory));
+    }
+    let second = start_beside(directory.path(), directory.path().join("new").to_str().unwrap(), &[]).await;
+    let resumed = second.client().fetch(&views, far_ahead, PATIENCE).await.unwrap();
+    assert!(matches!(resumed[..], [Message::Snapshot { .. }, ..]), "{resumed:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_copy_made_by_hand_is_restored_and_nothing_is_overwritten() {
     let environment = vec![("FRESHET_CHECKPOINT_INTERVAL".into(), "1000s".into())];
     let (directory, mut cluster) = cluster(|layout| Layout { environment, ..layout }).await;
