@@ -559,3 +559,31 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1914](1914-a-takeover-stops-a-table.md) A takeover stops a table
 - [1915](1915-a-subquery-took-one-long-name-for-another.md) A subquery took one long name for another
 - [1916](1916-a-review-of-1725-1726-and-1912.md) A review of 1725, 1726 and 1912
+- [2020](2020-doubtful-units-go-to-the-errors.md) A timestamp whose unit is doubtful goes to the table of errors
+- [2021](2021-typescripts-send-threw-and-refused-too-much.md) The TypeScript client's `send` threw, refused too much, and dropped a sign
+- [2022](2022-copy-took-a-stray-newline-for-a-row.md) `COPY` took a stray newline for the end of a row
+- [2023](2023-domains-hid-a-keys-type.md) Domains hid a key's type
+- [2024](2024-a-review-of-six-fixes.md) A review of six fixes
+- [2040](2040-a-scan-hides-the-key-and-refuses-lookups.md) A scan hides the key, and refuses lookups
+- [2041](2041-three-more-ways-to-time-a-hidden-value.md) Three more ways to time a hidden value
+- [2042](2042-long-names-of-tokens-shared-rows.md) Long names of tokens shared rows
+- [2043](2043-a-patterns-syntax-tree-outgrew-a-gateway.md) A pattern's syntax tree outgrew a gateway
+- [2044](2044-undone-renames-left-the-name-between.md) Undone renames left the name between
+- [2045](2045-an-attack-on-four-fixes.md) An attack on four fixes
+- [2080](2080-a-drop-gives-up-a-rebuilt-join.md) A damaged batch outlasted the view that had a join rebuilt
+- [2081](2081-a-drop-raced-with-the-end-of-a-backfill.md) A `DROP TABLE` at the end of a backfill made an older view wrong
+- [2082](2082-a-truncate-waits-with-its-pool.md) A `TRUNCATE` waits with its pool
+- [2083](2083-a-cache-passed-its-size-by-some-pages.md) A cache passed its size by some pages
+- [2084](2084-typescript-stored-a-blob-as-braces.md) The TypeScript client stored a `Blob` as `{}`
+- [2100](2100-a-takeover-stopped-a-table.md) A takeover stopped a table
+- [2101](2101-a-flood-beside-one-large-batch.md) A flood beside one large batch stops a view
+- [2102](2102-a-slow-neighbour-that-needed-the-whole-limit.md) A slow neighbour that needed the whole limit
+- [2120](2120-more-ways-in-which-a-cut-name-misled.md) More ways in which a cut name misled
+- [2121](2121-a-review-of-parameters-and-of-trimmed-steps.md) A review of parameters' types and of trimmed steps
+- [2140](2140-ten-caveats-that-are-bugs.md) Ten caveats that are open bugs
+- [2141](2141-the-seventh-check.md) The seventh check
+- [2160](2160-an-epoch-far-ahead-of-a-restored-cluster.md) An epoch that is far ahead of a restored cluster
+- [2161](2161-an-attack-on-2100-and-2101.md) An attack on 2100 and 2101
+- [2162](2162-four-known-issues-that-stay-open.md) Four known issues that stay open
+- [2200](2200-a-test-took-a-true-status-for-a-failure.md) A test took a true status for a failure
+- [2201](2201-a-command-died-of-a-segmentation-fault-as-it-exited.md) A command died of a segmentation fault as it exited
