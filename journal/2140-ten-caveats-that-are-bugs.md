@@ -19,6 +19,7 @@ All stood on `e426007a`. The controls that the cases name did not. **This review
 
 **The costly condition.** A join that up to eight views share keeps only the rows that pass one of their conditions. `implied`, in `sharing/src/predicates.rs`, makes that one expression, whose time is charged to all of them.
 Charging it rightly is not enough, since it would go on running after one view was stopped. Leaving out the conditions that call functions of text would end the bug, but would widen joins that such conditions keep small today.
+[Two attempts](2221-two-attempts-at-a-costly-shared-condition.md) have since measured that.
 
 **The slow worker.** The rule of [1910](1910-one-better-report-acquitted-a-slow-worker.md) applies only once an epoch has waited for half a second. Until then a worker must seem slow in every report for 3 s, and on a crowded machine some reports say less.
 It was kept for up to 40 s, while results took at most 0.9 s, so P39 itself held. In one such run it was really stopped for 75% of the time. With a limiter of real-time priority it was relieved after 5 to 9 s, and so it was within 15 s whenever results were late.
