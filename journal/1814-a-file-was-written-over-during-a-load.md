@@ -10,4 +10,4 @@ Case: `sources.ingest_splices_overwritten_file`.
 
 **Test.** `ingest_splices_overwritten_file`, in `freshet/src/ingest/files.rs`.
 
-**Cost.** Up to 64 KiB more are read from the kernel's cache each time. A change that leaves those bytes as they were goes unnoticed, since it can't be told from one that was made before the load came that far.
+**Cost.** Up to 64 KiB more are read from the kernel's cache each time. A change that left those bytes as they were went unnoticed, until [2062](2062-a-load-spliced-two-similar-versions.md).

@@ -29,7 +29,7 @@ impl File {
     pub async fn open(&self) -> Result<Box<dyn Contents>> {
         Ok(match &self.object {
             Some((bucket, object)) => Box::new(ObjectReader::new(bucket.clone(), object.clone())),
-            None if self.local_path().is_file() => Box::new(LocalReader::new(std::fs::File::open(self.local_path())?)),
+            None if self.local_path().is_file() => Box::new(LocalReader::new(std::fs::File::open(self.local_path())?)?),
             None => Box::new(tokio::fs::File::open(self.local_path()).await?),
         })
     }
@@ -115,7 +115,7 @@ async fn find_objects(location: &str, files: &mut Vec<File>) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use object_store::memory::InMemory;
-    use tokio::io::AsyncReadExt;
+    use tokio::io::{AsyncReadExt, AsyncSeekExt};
 
     use super::*;
 
@@ -129,6 +129,26 @@ mod tests {
             contents.read_exact(&mut [0; 9]).await.unwrap();
             std::fs::write(&written, new).unwrap();
             assert_eq!(contents.read_to_end(&mut Vec::new()).await.is_ok(), is_sound);
+        }
+    }
+
+    /// The versions differ only in their first byte, and in how long they are.
+    #[tokio::test]
+    async fn ingest_splices_edited_file() {
+        let version = |first: u8, bytes: usize| [vec![first], vec![0; bytes]].concat();
+        for (first, seeks) in [(1, false), (1, true), (2, false), (2, true)] {
+            let written = NamedTempFile::new().unwrap();
+            std::fs::write(&written, version(1, 400_000)).unwrap();
+            let mut contents = find(written.path().to_str().unwrap()).await.unwrap()[0].open().await.unwrap();
+            contents.read_exact(&mut vec![0; 200_000]).await.unwrap();
+            std::fs::write(&written, version(first, 400_001)).unwrap();
+            let outcome = if seeks {
+                contents.seek(std::io::SeekFrom::Start(300_000)).await.unwrap();
+                contents.read_exact(&mut [0; 10]).await
+            } else {
+                contents.read_to_end(&mut Vec::new()).await
+            };
+            assert_eq!(outcome.is_ok(), first == 1);
         }
     }
 
