@@ -25,3 +25,7 @@ But `progress` says that nothing has changed up to its epoch, which means nothin
 
 **A fourth look** tried a new type of message, such as `waiting`. The acceptance tests would skip it, but the interface says that a snapshot is "the first message", and a client that is written from it need not know another type.
 Holding back the reply's head until there is a snapshot gives her no message either. We agree that no fix is possible while the interface has both sentences.
+
+**A fifth look** asked whether the interface allows a clear error. It does: the acceptance tests take status 503 from a subscription, and they excuse silence before a snapshot, "which may need the workers".
+We did not build it. Whether to refuse must be decided within a second, before anybody knows whether the workers will be back in the next one. So each failover of 2 s would refuse subscribers who now get their rows,
+and neither `EventSource`, `curl` nor a `SUBSCRIBE` in `psql` tries again. Refusing only while a pool has no worker would leave every other stall silent.

@@ -12,4 +12,4 @@ The queries of a poller who is behind are kept for 10 s after her call even if m
 
 **Test.** `lagging_poller_starves` in `crates/freshet/tests/it/large_epochs.rs`.
 
-**Cost.** On a full gateway, a call can take up to 20 s whatever its `wait_ms`.
+**Cost.** On a full gateway, a call can take up to 20 s whatever its `wait_ms`. That was a bug, and [2060](2060-a-poll-outlasted-its-wait.md) has its fix.

@@ -29,6 +29,7 @@ mod live;
 mod message;
 mod origin;
 mod pacer;
+mod polls;
 mod pools;
 mod recall;
 mod relay;
@@ -72,6 +73,7 @@ struct Shared {
     recall: recall::Recall,
     relay_turns: relay::Turns,
     live: live::LiveQueries,
+    room_waits: polls::RoomWaits,
     visible: watch::Sender<pools::Visible>,
     /// Stands for a pool's newest published epoch before its first: epoch 0, as of when this gateway started.
     nothing: Sealed,
@@ -96,6 +98,7 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
         recall,
         relay_turns: relay::Turns::default(),
         live: live::LiveQueries::default(),
+        room_waits: polls::RoomWaits::default(),
         visible: watch::Sender::new(visible),
         nothing,
         pacer: pacer::Pacer::default(),
@@ -110,6 +113,7 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
             pools::end_orphans(&shared),
             shared.pacer.run(shared.visible.subscribe(), message_rate),
             shared.live.sweep(&shared),
+            shared.room_waits.sweep(),
             shared.catalogs.serve_checks(),
             wants.serve(&shared)
         );

@@ -4,6 +4,7 @@
 //! only when a message is handed out, so every future here is safe to cancel.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use crate::delta::Filter;
 use crate::live::{Following, Need};
 use crate::origin::{Origin, Renewal};
 use crate::pacer::{TURN_GAP_MAX, Ticket};
+use crate::polls::RoomWait;
 use crate::recall::SPARING;
 use crate::relay::{self, Readiness, Relay};
 use crate::ring::{Coverage, End};
@@ -91,6 +93,8 @@ pub struct Subscription {
     recalling_until: Instant,
     /// Since when there has been no room for its next delta.
     cramped_since: Option<Instant>,
+    /// Since when a poller's earlier calls have had no room for a deferred part. Her next prepared delta takes this over.
+    deferred_since: Option<Instant>,
     /// Its next delta, if that waits for a deferred part.
     prepared: Option<Box<Prepared>>,
     /// Its last delta was such a one, or had all that a live query computes at a time. Those may have one epoch each, so one
@@ -161,6 +165,7 @@ impl Subscription {
             looked: Instant::now(),
             recalling_until: Instant::now(),
             cramped_since: None,
+            deferred_since: None,
             prepared: None,
             was_cut_short: false,
             needs_relay: false,
@@ -252,7 +257,13 @@ impl Subscription {
     pub async fn poll(&mut self, wait: Duration) -> Option<Message> {
         self.keep_queries(false);
         let shown = self.shown().epoch;
-        let message = self.poll_for_news(wait).await;
+        self.resume_room_wait();
+        let mut room_wait = self.room_wait();
+        let had_waited = !room_wait.is_none();
+        let message = self.poll_for_news(wait, &mut room_wait).await;
+        if message.is_none() && (had_waited || !room_wait.is_none()) {
+            self.shared.room_waits.keep(self.poller(), room_wait);
+        }
         let is_up_to_date = match self.position {
             Position::Resumed(held) | Position::Holding(held) => held >= shown,
             Position::Empty | Position::Stranded(_) => false,
@@ -260,6 +271,30 @@ impl Subscription {
         };
         self.keep_queries(!is_up_to_date);
         message
+    }
+
+    /// It is the same for the calls that ask for the same delta.
+    fn poller(&self) -> u64 {
+        let followed = self.followed.iter().map(|Followed { channel, live, filter, .. }| {
+            (channel.id, live.as_ref().map(|live| live.definition()), &filter.columns, &filter.values)
+        });
+        foldhash::quality::FixedState::default().hash_one((self.epoch(), followed.collect::<Vec<_>>()))
+    }
+
+    fn room_wait(&self) -> RoomWait {
+        let part = self.prepared.as_ref().map(|prepared| prepared.since).or(self.deferred_since);
+        RoomWait { whole: self.cramped_since, part }
+    }
+
+    /// Goes on with the wait for room in which a poller's last call ended.
+    fn resume_room_wait(&mut self) {
+        let waits = &self.shared.room_waits;
+        let Some((wait, left)) = (!waits.is_empty()).then(|| waits.get(self.poller())).flatten() else { return };
+        self.deferred_since = wait.part;
+        // However long she was away, she is offered her delta one view at a time before she gets a snapshot.
+        self.cramped_since = wait.whole.map(|since| {
+            if left - since < DEFERRAL_DELAY { since.max(Instant::now() - DEFERRAL_DELAY) } else { since }
+        });
     }
 
     /// Keeps a poller's live queries for her next call. If more `is_owed` to her, so are the changes that she needs.
@@ -272,7 +307,8 @@ impl Subscription {
         }
     }
 
-    async fn poll_for_news(&mut self, mut wait: Duration) -> Option<Message> {
+    /// `room_wait` is kept up to date for her next call.
+    async fn poll_for_news(&mut self, wait: Duration, room_wait: &mut RoomWait) -> Option<Message> {
         let (start, held) = (Instant::now(), self.held());
         loop {
             let shown = self.target.clone().unwrap_or_else(|| self.shown());
@@ -291,9 +327,9 @@ impl Subscription {
                 Step::Idle => None,
                 Step::Lacking(recalled) => Some(recalled),
             };
-            // Her next call would begin to wait for room afresh, and so never come to the ways of doing without.
-            if let Some(since) = self.cramped_since {
-                wait = wait.max((since - start).min(RECALL_WAIT_MAX) + ROOM_WAIT_MAX + RECALL_WAIT_MAX);
+            // If she has waited in vain and her snapshot is not ready either, her next call must not wait again.
+            if !matches!(self.position, Position::Stranded(_)) {
+                *room_wait = self.room_wait();
             }
             let patience = if recalled.is_some() { wait.max(RECALL_WAIT_MAX) } else { wait };
             timeout_at(start + patience, self.wait(recalled)).await.ok()?;
@@ -528,7 +564,8 @@ impl Subscription {
             let Some(delta) = changes.net(followed.output(), &followed.filter).await else { continue };
             deltas.extend(delta.visible().await.map(|delta| (followed.name.clone(), delta)));
         }
-        let prepared = Prepared { after, upto, deltas, deferred, errors, since: Instant::now() };
+        let since = self.deferred_since.take().unwrap_or_else(Instant::now);
+        let prepared = Prepared { after, upto, deltas, deferred, errors, since };
         if prepared.deferred.is_empty() {
             self.was_cut_short = is_cut_short;
             return self.begin(prepared);

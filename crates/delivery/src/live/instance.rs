@@ -24,7 +24,7 @@ use futures::future::Either;
 use tokio::time::Instant;
 
 use super::arrangements::SharedArrangement;
-use super::memory::{BLAMELESS_BYTES_MAX, QueryMemory, RETRY_PAUSE, ROOM_WAIT_MAX};
+use super::memory::{BLAMELESS_BYTES_MAX, Denied, QueryMemory, RETRY_PAUSE, ROOM_WAIT_MAX};
 use super::parts::{Parts, WholeEpoch};
 use super::threads::acquire;
 use super::{LiveQuery, PLAN_BYTES_FREE};
@@ -96,7 +96,7 @@ impl SourceEpoch {
 /// What a query needs of one epoch's changes.
 enum Selected {
     All(Changes, Option<QueryMemory>),
-    /// The query could be ended for the memory that they take at once. They must be selected part by part.
+    /// They take too much memory at once, or there is none for them. They must be selected part by part.
     TooMany(WholeEpoch),
 }
 
@@ -146,9 +146,7 @@ impl Instance {
                         rows = Box::pin(instance.take_back_in_parts(live, rows, bound.as_deref(), whole)).await?;
                     }
                 }
-                if instance.memory.resize(rows.as_bytes().len(), ROOM_WAIT_MAX).await.is_err() {
-                    return Err(live.out_of_memory());
-                }
+                instance.memory.resize(rows.as_bytes().len(), ROOM_WAIT_MAX).await.map_err(|why| live.denied(why))?;
             }
             let (query, time) = (live.query.clone(), live.time_of(epoch));
             let started = instance.run(live, rows.as_bytes().len(), move || {
@@ -326,7 +324,7 @@ impl Instance {
     /// Takes in an evaluator that has changed.
     async fn put_back(&mut self, live: &LiveQuery, mut evaluator: Box<Evaluator>) -> Result<(), Halt> {
         let bytes = live.query.bytes.clamp(QUERY_BYTES, PLAN_BYTES_FREE) + evaluator.bytes();
-        self.memory.resize(bytes, ROOM_WAIT_MAX).await.map_err(|_| live.out_of_memory())?;
+        self.memory.resize(bytes, ROOM_WAIT_MAX).await.map_err(|why| live.denied(why))?;
         self.follow_bound(live, &evaluator);
         self.own_error = evaluator.error().map(Arc::new);
         self.evaluator = Some(evaluator);
@@ -463,13 +461,12 @@ impl LiveQuery {
         if few.bytes <= UNCLAIMED_BYTES_MAX {
             return Ok(Selected::All(few.changes, None));
         }
-        if few.bytes > BLAMELESS_BYTES_MAX {
-            let changes = source.changes.clone();
-            return Ok(Selected::TooMany(WholeEpoch { changes, selected_bytes: few.bytes, _loaded: loaded }));
-        }
         let (bytes, mut memory) = (few.bytes, QueryMemory::new(&self.shared));
         drop(few);
-        Box::pin(memory.resize(bytes, ROOM_WAIT_MAX)).await.map_err(|_| self.out_of_memory())?;
+        if bytes > BLAMELESS_BYTES_MAX || Box::pin(memory.resize(bytes, ROOM_WAIT_MAX)).await.is_err() {
+            let changes = source.changes.clone();
+            return Ok(Selected::TooMany(WholeEpoch { changes, selected_bytes: bytes, _loaded: loaded }));
+        }
         let all = Selection { changes: Changes::with_capacity(bytes), ..Selection::up_to(usize::MAX) };
         Ok(Selected::All(Box::pin(self.fill(all, probe, bound, source)).await.changes, Some(memory)))
     }
@@ -676,6 +673,13 @@ impl LiveQuery {
 
     fn out_of_memory(&self) -> Halt {
         self.too_costly(super::lookups::TOO_MANY_ROWS)
+    }
+
+    fn denied(&self, why: Denied) -> Halt {
+        match why {
+            Denied::TooCostly => self.out_of_memory(),
+            Denied::Crowded => Halt::Lost,
+        }
     }
 
     fn met_a_bug(&self) -> Halt {

@@ -17,7 +17,7 @@ use freshet_rows::{Changes, vnode_of};
 use freshet_uplink::{Contents, Unread};
 use tokio::sync::oneshot;
 
-use super::memory::QueryMemory;
+use super::memory::{Denied, QueryMemory};
 use crate::{Delivery, Route, Shared, Version, compute, lock};
 
 pub(super) const TOO_MANY_ROWS: &str = "it needs more rows than this gateway has memory for";
@@ -285,13 +285,16 @@ async fn scan_together(
         });
         for mut request in collected.await {
             // The others would have to wait with one that is too costly.
-            if request.memory.resize(request.collector.bytes(), Duration::ZERO).await.is_ok() {
-                requests.push(request);
-            } else {
-                let view = source.changes_id().expect("a live query reads no late rows");
-                let failure =
-                    Failure::stopped(view, "query_too_costly", &format!("a live query was ended: {TOO_MANY_ROWS}"));
-                request.reply.send((epoch, Err(Unread::Failed(failure)))).ok();
+            match request.memory.resize(request.collector.bytes(), Duration::ZERO).await {
+                Ok(()) => requests.push(request),
+                // It reads a later epoch.
+                Err(Denied::Crowded) => _ = request.reply.send((epoch, Err(Unread::TooOld))),
+                Err(Denied::TooCostly) => {
+                    let view = source.changes_id().expect("a live query reads no late rows");
+                    let failure =
+                        Failure::stopped(view, "query_too_costly", &format!("a live query was ended: {TOO_MANY_ROWS}"));
+                    request.reply.send((epoch, Err(Unread::Failed(failure)))).ok();
+                }
             }
         }
         // One that needs no rows only wanted to know whether the view is in error, which the first pages tell.

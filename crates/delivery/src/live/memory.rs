@@ -1,8 +1,8 @@
 //! Decides whether a live query that needs more memory gets it, waits for it, or is too costly.
 //!
 //! The budget is shared with the views' changes and snapshots, which fill it now and then. That is no query's fault, so it
-//! waits. It is too costly only if it is large itself: beyond one query's share, or among the large ones when the live
-//! queries together have filled the budget.
+//! waits, or starts afresh. It is too costly only if it is large itself: beyond one query's share, or among the large ones
+//! when the live queries alone need more than the whole budget.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,8 +26,14 @@ pub(super) const ROOM_WAIT_MAX: Duration = Duration::from_secs(3);
 const OVERDRAFT_WAIT_MAX: Duration = Duration::from_secs(30);
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// The query needs more memory than it may have.
-pub(super) struct TooCostly;
+/// Why a query does not get the memory.
+#[derive(Debug, PartialEq)]
+pub(super) enum Denied {
+    /// It needs more than it may have.
+    TooCostly,
+    /// Changes, snapshots and messages have held the memory for too long. It must let go of its own, and try again.
+    Crowded,
+}
 
 /// A lack of memory that a query has waited for in vain. Those that come soon after it need not wait again.
 #[derive(Clone, Copy)]
@@ -66,9 +72,10 @@ impl QueryMemory {
 
     /// Waits for room. A query that is to blame for the shortage waits only for `patience`. Any other overdraws the budget in
     /// the end, since that may be full of results and changes which are let go only when the waiting queries have gone on.
-    pub async fn resize(&mut self, bytes: usize, patience: Duration) -> Result<(), TooCostly> {
+    /// Once the queries have half of the budget, the large ones keep within the overdraft.
+    pub async fn resize(&mut self, bytes: usize, patience: Duration) -> Result<(), Denied> {
         if bytes > self.bytes_max() {
-            return Err(TooCostly);
+            return Err(Denied::TooCostly);
         }
         self.wanted.force(bytes);
         let (mut began, mut blamed_since) = (None, None);
@@ -86,12 +93,15 @@ impl QueryMemory {
                 let ongoing = shortage.filter(|it| it.overdrawn.elapsed() < ROOM_WAIT_MAX);
                 let began = *began.get_or_insert(ongoing.map_or_else(Instant::now, |it| it.began));
                 if began.elapsed() >= if fits_overdraft { ROOM_WAIT_MAX } else { OVERDRAFT_WAIT_MAX } {
+                    if !fits_overdraft && self.wanted.budget().claimed() > self.bytes_max() && self.is_large() {
+                        return Err(Denied::Crowded);
+                    }
                     *shortage = Some(Shortage { began, overdrawn: Instant::now() });
                     self.held.force(bytes);
                     break;
                 }
             } else if blamed_since.get_or_insert_with(Instant::now).elapsed() >= patience {
-                return Err(TooCostly);
+                return Err(Denied::TooCostly);
             }
             Box::pin(sleep(RETRY_PAUSE)).await;
         }
@@ -100,11 +110,55 @@ impl QueryMemory {
 
     /// Whether a shortage of memory is due to the live queries, and this is one of the large ones.
     pub fn is_to_blame(&self) -> bool {
-        self.wanted.budget().claimed() > self.bytes_max() && self.is_large()
+        self.wanted.budget().claimed() > self.held.budget().capacity() && self.is_large()
     }
 
     fn is_large(&self) -> bool {
         let equal_share = self.bytes_max() / self.shared.live.len().max(1);
         self.wanted.bytes() > equal_share.clamp(SMALL_BYTES_MAX, BLAMELESS_BYTES_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU32;
+    use std::task::{Context, Poll};
+
+    use freshet_limits::Budget;
+    use freshet_net::{Clock, Event, Network, Transport};
+    use freshet_protocol::{Message, Peer, Timestamp};
+    use freshet_store::Store;
+
+    use super::*;
+
+    struct Silence;
+
+    impl Transport for Silence {
+        fn send(&mut self, _: &Peer, _: Message) {}
+
+        fn close(&mut self, _: &Peer) {}
+
+        fn poll_event(&mut self, _: &mut Context<'_>) -> Poll<Event> {
+            Poll::Pending
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn live_query_is_ended_for_others() {
+        let store = Store::over(Arc::new(object_store::memory::InMemory::new()), 0);
+        let clock = Clock::Simulated { origin: Timestamp(0), at: Instant::now() };
+        let (uplink, _) = freshet_uplink::connect("g".into(), store, Network::over(Silence), clock);
+        let shared = crate::start(uplink, NonZeroU32::MAX, Budget::new(96 << 20)).0.0;
+        let [mut first, mut second, mut third] = [(); 3].map(|()| QueryMemory::new(&shared));
+        let mut changes = shared.memory.main.claim();
+        first.force(30 << 20);
+        second.force(30 << 20);
+
+        changes.force(60 << 20);
+        assert_eq!(second.resize(31 << 20, ROOM_WAIT_MAX).await, Ok(()));
+        changes.force(100 << 20);
+        assert_eq!(second.resize(32 << 20, ROOM_WAIT_MAX).await, Err(Denied::Crowded));
+        changes.force(0);
+        assert_eq!(third.resize(40 << 20, ROOM_WAIT_MAX).await, Err(Denied::TooCostly));
     }
 }

@@ -316,6 +316,10 @@ impl LiveQuery {
         Following::new(created)
     }
 
+    pub fn definition(&self) -> &Definition {
+        &self.identity.0
+    }
+
     fn share(&self) -> Share {
         lock(&self.share).clone()
     }

@@ -57,6 +57,8 @@ pub struct World {
     pub failure: Option<Failure>,
     /// The coordinator does not answer the gateway's requests.
     pub ignores_requests: bool,
+    /// The next epoch adds a thousand rows to this view.
+    pub growing_view: Option<ViewId>,
     pub questions: usize,
     /// The gateway's, once it has connected.
     pub uplink: Option<freshet_uplink::Uplink>,
@@ -110,6 +112,7 @@ pub async fn start_with_memory(seed: u64, memory: Budget) -> (Handle, Delivery) 
         page_delay_epochs: 0,
         failure: None,
         ignores_requests: false,
+        growing_view: None,
         questions: 0,
         uplink: None,
         reserved: Mutex::default(),
@@ -187,6 +190,9 @@ impl World {
                 _ = if value == 0 { rows.remove(&key) } else { rows.insert(key, value) };
             }
         }
+        if let Some(view) = self.growing_view.take() {
+            views[view.0 as usize].extend((-1000..0).map(|key| (key, 1)));
+        }
         self.history.push(views);
         self.done = if self.stalled { self.done } else { epoch };
         let sealed = Sealed { epoch, time: self.clock.now(), catalog: self.catalog, building: Default::default() };
@@ -223,7 +229,7 @@ impl World {
 
     /// Keys move between workers with each generation, and every third view's contents come in two pages.
     fn reply(&self, peer: &Peer, query: &Query) -> Reply {
-        let owner = |key: i64| Peer::Dialed(((key + query.generation.0 as i64) % WORKERS).to_string().into());
+        let owner = |key: i64| Peer::Dialed((key + query.generation.0 as i64).rem_euclid(WORKERS).to_string().into());
         let rows = |view: ViewId, epoch: u64, count: i64| {
             let owned = self.history[epoch as usize][view.0 as usize].iter().filter(|(key, _)| owner(**key) == *peer);
             owned.map(move |(key, value)| {
