@@ -9,6 +9,7 @@ Case: `statements.copy_takes_stray_newline_for_row`.
 **Fix.** All rows must end as the first does. The marker `\.` may still end in any way, since a client may add it.
 
 **Tests.** `copy_takes_stray_newline_for_row`, in the gateway's `pg/copy.rs`. The test `copy_splits_or_skips_rows` had a mixed input among its sound ones, which now ends both lines in CRLF.
+An independent review confirmed that the test was wrong, and is as strict as before: PostgreSQL 15 refuses that input, the new test requires that Freshet does, and CRLF is still among the sound inputs.
 
 **Cost.** Files with LF and with CRLF that were joined into one are refused, as by PostgreSQL. A batch of CSV over HTTP may still mix the two, as most readers of CSV allow.
 

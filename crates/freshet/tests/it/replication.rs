@@ -635,6 +635,15 @@ async fn pg_char_keeps_padding() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pg_char_keeps_padding_under_nested_domains() {
+    let table = "CREATE DOMAIN codes AS CHAR(3)[]; CREATE DOMAIN route AS codes;
+        CREATE TABLE t (id INT PRIMARY KEY, v route); INSERT INTO t VALUES (1, '{a}')";
+    let (postgres, _directory, cluster) = following(table, "id INT PRIMARY KEY, v TEXT[]").await;
+    postgres.sql("INSERT INTO t VALUES (2, '{b}')");
+    until_rows(&cluster, "SELECT v::text FROM t ORDER BY id", json!([["{a}"], ["{b}"]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn keys_that_round_to_one_value_are_a_problem() {
     let table = "CREATE TABLE t (id NUMERIC PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1.5, 'exact')";
     let (postgres, _directory, cluster) = following(table, "id NUMERIC(9, 2) PRIMARY KEY, v TEXT").await;

@@ -146,7 +146,7 @@ impl Reader {
             let fields = event.get(name).and_then(|part| serde_json::from_str::<Fields>(part.get()).ok());
             fields.ok_or_else(|| format!("the event has no row in \"{name}\""))
         };
-        let source = event.get("source").copied();
+        let source = Some(event.get("source").copied().unwrap_or(RawValue::NULL));
         match event.get("op").map(|op| op.get()) {
             Some(r#""d""#) => row(&part("before")?, hints, source, table, true),
             Some(op @ (r#""c""# | r#""r""# | r#""u""#)) => {
@@ -198,7 +198,7 @@ fn without_schema(json: &[u8]) -> Result<(Fields<'_>, Option<&RawValue>), String
 }
 
 /// Converts a row to JSON that Freshet reads. Columns whose values are unavailable are left out, which makes it an
-/// update. A delete has only the key.
+/// update. A delete has only the key. Only a tombstone has no `source`.
 fn row(
     fields: &Fields,
     hints: &Hints,
@@ -219,7 +219,8 @@ fn row(
         if !is_kept {
             write(json, column.ty, hint, &mut converted).map_err(in_column)?;
             let declared = table.declared.get(&index);
-            if has_doubtful_unit(json, column.ty, declared, hint, source) {
+            // A tombstone must find the row of any event whose `source` confirmed the unit.
+            if source.is_some_and(|source| has_doubtful_unit(json, column.ty, declared, hint, source)) {
                 return Err(in_column(UNKNOWN_UNIT.to_owned()));
             }
             if is_key {
@@ -256,13 +257,7 @@ fn row(
 }
 
 /// Whether this is a timestamp whose unit is likely to be guessed wrongly, or an array with one.
-fn has_doubtful_unit(
-    json: &str,
-    ty: Type,
-    declared: Option<&Declared>,
-    hint: &Hint,
-    source: Option<&RawValue>,
-) -> bool {
+fn has_doubtful_unit(json: &str, ty: Type, declared: Option<&Declared>, hint: &Hint, source: &RawValue) -> bool {
     match ty {
         Type::Timestamp | Type::TimestampTz if hint.name.is_empty() => {
             json.parse().is_ok_and(|count| unit::is_doubtful(count, declared, source))
@@ -538,6 +533,21 @@ mod tests {
             }
         }
         assert_eq!([i64::MIN, i64::MAX].map(plain), [None; 2]);
+    }
+
+    #[test]
+    fn debezium_tombstone_misses_unusual_time() {
+        let mut catalog = Catalog::default();
+        let statements = freshet_sql::parse("CREATE TABLE t (at TIMESTAMP PRIMARY KEY)").unwrap();
+        freshet_sql::define(&mut catalog, &statements).unwrap();
+        let (table, mut reader) = (catalog.tables.values().next().unwrap(), Reader::default());
+        let key = format!(r#"{{"at": {}}}"#, instant("2345-06-07"));
+        let mut insert = |source: &str| {
+            reader.event(format!(r#"{{"op": "c", {source} "after": {key}}}"#).as_bytes(), None, table).ok()
+        };
+        assert!(insert("").is_none());
+        let inserted = insert(r#""source": {"connector": "postgresql"},"#).unwrap();
+        assert_eq!(reader.key(key.as_bytes(), None, table).unwrap().row, inserted.row);
     }
 
     #[test]

@@ -60,8 +60,11 @@ pub(super) fn chunks<'a>(
         avro,
         debezium: source.debezium.then(debezium::Reader::default),
     };
+    let mut previous = None;
     std::iter::from_fn(move || {
-        let chunk = (!records.is_empty()).then(|| first_chunk(&mut translator, partition, records, conflicts))?;
+        let chunk =
+            (!records.is_empty()).then(|| first_chunk(&mut translator, partition, previous, records, conflicts))?;
+        previous = chunk.records.last();
         records = &records[chunk.records.len()..];
         Some(chunk)
     })
@@ -93,14 +96,19 @@ pub(super) fn event_times(
 fn first_chunk<'a>(
     translator: &mut Translator,
     partition: i32,
+    previous: Option<&Record>,
     records: &'a [Record],
     conflicts: &[(i32, u64)],
 ) -> Chunk<'a> {
     let (table, is_debezium) = (translator.table, translator.debezium.is_some());
     let mut errors = Vec::new();
     let mut refuse = |record: &Record, why: String| {
-        // Debezium sends a delete event before each tombstone, so nothing is lost if the tombstone's key can't be read.
-        if record.value.is_some() || !is_debezium {
+        // Debezium sends a delete event before each tombstone, which then adds nothing. But compaction removes that event.
+        let before = records[..records.partition_point(|other| other.offset < record.offset)].last().or(previous);
+        let is_redundant = is_debezium
+            && record.value.is_none()
+            && before.is_some_and(|before| before.key == record.key && before.offset + 1 == record.offset);
+        if !is_redundant {
             errors.push(error_row(partition, record, shortened(&why)));
         }
     };
@@ -339,6 +347,28 @@ mod tests {
         found.sort_by_key(|(_, id, _)| id.clone());
         expected.sort_by_key(|(_, id, _)| id.clone());
         assert_eq!(found, expected);
+    }
+
+    #[test]
+    fn debezium_tombstone_is_skipped_after_compaction() {
+        let options = "kafka_brokers = 'nowhere', kafka_topic = 't', envelope = 'debezium'";
+        let statements = freshet_sql::parse(&format!("CREATE TABLE t (id INT PRIMARY KEY) WITH ({options})")).unwrap();
+        let mut catalog = Catalog::default();
+        freshet_sql::define(&mut catalog, &statements).unwrap();
+        let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
+        let (insert, delete) = (r#"{"op": "c", "after": {"id": 1}}"#, r#"{"op": "d", "before": {"id": 1}}"#);
+        let refused = |values: &[(u64, Option<&str>)]| {
+            let record = |&(offset, value): &(u64, Option<&str>)| Record {
+                offset,
+                timestamp: 0,
+                key: Some("Struct{id=1}".into()),
+                value: value.map(|value| value.to_owned().into()),
+            };
+            let records = Vec::from_iter(values.iter().map(record));
+            chunks((&catalog.tables[id], source), &Schemas::new(), 0, &records, &[]).flat_map(|it| it.errors).count()
+        };
+        assert_eq!(refused(&[(0, Some(insert)), (1, Some(delete)), (2, None)]), 0);
+        assert_eq!([refused(&[(0, Some(insert)), (2, None)]), refused(&[(2, None)])], [1, 1]);
     }
 
     /// How many of these events would replace the first one's row. Each is given by its record's key and its row.

@@ -14,7 +14,7 @@ pub(super) const MILLISECONDS_MAX: u64 = 100_000_000_000_000;
 const USUAL_YEARS: std::ops::Range<i64> = -62_091 * DAY..84_006 * DAY;
 
 /// Whether the guess is likely to be wrong for this count. `source` is the event's field of that name.
-pub(super) fn is_doubtful(count: i64, declared: Option<&Declared>, source: Option<&RawValue>) -> bool {
+pub(super) fn is_doubtful(count: i64, declared: Option<&Declared>, source: &RawValue) -> bool {
     let is_unusual = |micros| !USUAL_YEARS.contains(&micros) && !is_placeholder(micros);
     if count.unsigned_abs() < MILLISECONDS_MAX {
         // Debezium sends a column of up to three places in milliseconds.
@@ -40,11 +40,11 @@ fn is_placeholder(micros: i64) -> bool {
 }
 
 /// PostgreSQL, MySQL and MariaDB have no column that is finer than a microsecond.
-fn may_have_nanoseconds(source: Option<&RawValue>) -> bool {
+fn may_have_nanoseconds(source: &RawValue) -> bool {
     #[derive(Deserialize)]
     struct Source {
         connector: String,
     }
-    let source = source.and_then(|source| serde_json::from_str::<Source>(source.get()).ok());
-    !source.is_some_and(|source| matches!(&*source.connector, "postgresql" | "mysql" | "mariadb"))
+    let source = serde_json::from_str::<Source>(source.get());
+    !source.is_ok_and(|source| matches!(&*source.connector, "postgresql" | "mysql" | "mariadb"))
 }

@@ -114,6 +114,15 @@ const TYPE_DEFINITION: &str = "
               WHERE attrelid = part.typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)) ORDER BY part.oid)
     FROM part";
 
+/// The start of a subquery over the type `t` of the column `a`, and each type beneath it through domains and arrays.
+const TYPE_LAYERS: &str = "
+    WITH RECURSIVE layer (oid, typmod) AS (
+        SELECT t.oid, a.atttypmod
+        UNION
+        SELECT coalesce(nullif(typbasetype, 0), typelem), greatest(typmod, typtypmod)
+        FROM layer JOIN pg_type USING (oid))
+    SELECT FROM layer JOIN pg_type item USING (oid)";
+
 /// Inspects all tables that follow a database. This fails only if the query does.
 ///
 /// The query takes no locks on the tables, and sees the definitions as the connection's snapshot has them.
@@ -150,16 +159,10 @@ pub(super) async fn inspect(
                  SELECT json_build_object(
                      'name', a.attname, 'is_generated', a.attgenerated <> '',
                      'is_padded', t.typoutput = 'bpcharout'::regproc,
-                     'has_padded_items', EXISTS (
-                         SELECT FROM pg_type item WHERE item.typoutput = 'bpcharout'::regproc
-                         AND item.oid IN (t.typelem, (SELECT typelem FROM pg_type WHERE oid = t.typbasetype))),
+                     'has_padded_items', t.typcategory = 'A' AND EXISTS (
+                         {TYPE_LAYERS} WHERE item.typoutput = 'bpcharout'::regproc),
                      'is_textual', EXISTS (
-                         WITH RECURSIVE layer (oid, typmod) AS (
-                             SELECT t.oid, a.atttypmod
-                             UNION
-                             SELECT coalesce(nullif(typbasetype, 0), typelem), greatest(typmod, typtypmod)
-                             FROM layer JOIN pg_type USING (oid))
-                         SELECT FROM layer JOIN pg_type item USING (oid)
+                         {TYPE_LAYERS}
                          WHERE item.typtype <> 'd' AND item.typcategory NOT IN ('A', 'B', 'D', 'N', 'T')
                          AND item.typoutput NOT IN ('jsonb_out'::regproc, 'byteaout'::regproc)
                          AND (item.oid <> 'bit'::regtype OR layer.typmod < 0)),
