@@ -32,14 +32,13 @@ impl Default for Budget {
 }
 
 impl Budget {
-    /// The reserve of each channel of a stage. All 256 possible stages need one, but few dataflows have more than
-    /// eight. So the first 8 stages share two thirds of a link's part, the next 16 a quarter, and the other 232 the
-    /// rest.
+    /// The reserve of each channel of a stage. All possible stages need one, but few dataflows have more than
+    /// eight. So the first 8 stages share two thirds of a link's part, the next 16 a quarter, and the others the rest.
     pub(crate) fn reserve(&self, route: &Route, level: Level) -> u64 {
         let parts = match level.0 {
             0..8 => 12,
             8..24 => 64,
-            24.. => 232 * 12,
+            24.. => u64::from(Level::COUNT - 24) * 12,
         };
         (self.reserved / route.inbound_max().max(1) as u64 / parts).max(1)
     }

@@ -197,6 +197,9 @@ impl Exchange {
             label.origin.max(label.destination).index() < self.route.members()
                 && (0..=hop).fold(label.origin, |at, hop| self.route.next(at, label.destination, hop)) == self.me
         };
+        if level.0 >= Level::COUNT {
+            return Err(ExchangeError::Malformed);
+        }
         if self.inbound.binary_search(&channel.link()).is_err() || !cargo.labels.iter().all(is_on_route) {
             return Err(ExchangeError::Misrouted);
         }

@@ -49,8 +49,14 @@ number! {
 }
 number! {
     /// The operators between two shuffles. Level 0 reads the input.
-    Level(u8)
+    Level(u16)
 }
+
+impl Level {
+    /// How many levels a dataflow may have.
+    pub const COUNT: u16 = 1024;
+}
+
 number! {
     /// The unit of placement: a share of every operator's keys.
     Vnode(u16)

@@ -23,12 +23,31 @@ pub const DEPTH_MAX: usize = 200;
 /// The most operators in a plan, with plain views and CTEs inlined.
 pub const OPERATORS_MAX: usize = 5_000;
 
-/// How many times [`OPERATORS_MAX`] and [`WORK_MAX`] a statement may take if it defers the errors of its subqueries.
-pub const ROOM_FOR_ERRORS: usize = 4;
+/// How many times its limits a statement may take, since it defers the errors of its subqueries.
+#[derive(Clone, Copy)]
+pub struct Room {
+    pub operators: usize,
+    /// For the operators on top of each other.
+    pub depth: usize,
+    /// For those of them that have state. Each follows a shuffle or two, and a dataflow can have only
+    /// [`freshet_protocol::Level::COUNT`] of those.
+    pub stages: usize,
+    pub expr_depth: usize,
+}
 
-/// How many times [`DEPTH_MAX`] the operators of such a statement may be deep. With its expressions, that must stay below
-/// the 1,000 levels that a plan's decoder accepts.
-pub const DEPTH_ROOM_FOR_ERRORS: usize = 3;
+impl Room {
+    pub const NONE: Self = Self { operators: 1, depth: 1, stages: 1, expr_depth: 1 };
+    pub const FOR_WITNESSES: Self = Self { operators: 4, depth: 3, ..Self::NONE };
+    /// This is the last attempt, so it is meant to fit what would be within the limits if it deferred no errors.
+    pub const FOR_CARRIED_ERRORS: Self = Self { operators: 8, depth: 8, stages: 3, expr_depth: 2 };
+}
+
+/// How many times [`WORK_MAX`] a statement may take if it defers the errors of its subqueries.
+const WORK_ROOM_FOR_ERRORS: usize = 4;
+
+/// How deep the finished plan's operators and expressions may be together, with any [`Room`]. A plan's decoder accepts
+/// 1,000 levels.
+pub const NESTING_MAX: usize = 990;
 
 /// The most grouping sets, which is a `CUBE` of eight columns. Each set is an aggregate of its own.
 pub const GROUPING_SETS_MAX: usize = 256;
@@ -69,7 +88,7 @@ impl Budget {
     }
 
     pub fn with_room_for_errors() -> Self {
-        Self(Cell::new(ROOM_FOR_ERRORS * WORK_MAX))
+        Self(Cell::new(WORK_ROOM_FOR_ERRORS * WORK_MAX))
     }
 
     pub fn spend(&self, nodes: usize) -> Result<()> {

@@ -234,7 +234,7 @@ mod tests {
         find(Epoch(1), &milestones, &timelines).into_iter().map(describe).collect()
     }
 
-    fn stage(level: u8) -> Activity {
+    fn stage(level: u16) -> Activity {
         Activity::Stage(Epoch(1), Level(level), None)
     }
 

@@ -290,7 +290,7 @@ impl Bench {
                     let work = Work { inputs, ..work.clone() };
                     cost.time(me, || engine.begin(&work, slices))
                 } else {
-                    cost.time(me, || engine.resume(work.epoch, Level(level as u8), payloads))
+                    cost.time(me, || engine.resume(work.epoch, Level(level as u16), payloads))
                 };
                 cost.note_hotspot(me, engine.take_hotspot());
                 match step.unwrap() {

@@ -9,7 +9,7 @@ use freshet_operators::{Built, Input};
 use freshet_plan::{Catalog, Expr, Graph, Node, NodeId, Op, Selection, Stream, Table, Task, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::Source;
-use freshet_protocol::{CatalogVersion, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Level, TableId, ViewId};
 use freshet_rows::lookup::IndexLayout;
 use freshet_sharing::narrowing::narrowings;
 
@@ -101,7 +101,7 @@ impl Circuit {
         let mut circuit = compiler.circuit;
         circuit.costs = Costs::new(&circuit.vertices);
         circuit.wiring = Arc::new(Wiring::of(&circuit));
-        let too_deep = circuit.vertices.iter().filter(|vertex| vertex.level >= u8::MAX.into());
+        let too_deep = circuit.vertices.iter().filter(|vertex| vertex.level + 1 >= Level::COUNT.into());
         let too_deep: Vec<_> = too_deep.filter_map(|vertex| vertex.view).collect();
         if too_deep.is_empty() { Ok(circuit) } else { Err(broken(too_deep, TOO_DEEP)) }
     }

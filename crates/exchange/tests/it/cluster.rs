@@ -17,7 +17,7 @@ pub struct Cluster {
     pub begun: Vec<usize>,
     open: Vec<BTreeMap<usize, Level>>,
     /// The epochs, with their numbers of levels.
-    epochs: Vec<(Epoch, u8)>,
+    epochs: Vec<(Epoch, u16)>,
     sizes: Sizes,
     links: BTreeMap<(usize, usize), VecDeque<Bytes>>,
     busy_links: Vec<(usize, usize)>,
@@ -27,7 +27,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(route: Route, budget: Budget, epochs: Vec<(Epoch, u8)>, sizes: Sizes) -> Self {
+    pub fn new(route: Route, budget: Budget, epochs: Vec<(Epoch, u16)>, sizes: Sizes) -> Self {
         let members = route.members();
         Self {
             exchanges: (0..members).map(|rank| Exchange::new(Rank(rank as u16), route.clone(), budget)).collect(),
@@ -58,7 +58,7 @@ impl Cluster {
     /// Begins the worker's next epoch, unless `open_max` are open. A change of depth waits for all earlier epochs.
     pub fn begin(&mut self, worker: usize, open_max: usize) -> bool {
         let index = self.begun[worker];
-        let fits = |&(_, levels): &(Epoch, u8)| self.open[worker].keys().all(|&open| self.epochs[open].1 == levels);
+        let fits = |&(_, levels): &(Epoch, u16)| self.open[worker].keys().all(|&open| self.epochs[open].1 == levels);
         let begins = self.open[worker].len() < open_max && self.epochs.get(index).is_some_and(fits);
         if begins {
             self.begun[worker] += 1;
@@ -183,6 +183,6 @@ pub fn any_route(members: usize, rng: &mut StdRng) -> Route {
 }
 
 /// Epochs 1 to `count`, all with the same number of stages.
-pub fn epochs(count: u64, levels: u8) -> Vec<(Epoch, u8)> {
+pub fn epochs(count: u64, levels: u16) -> Vec<(Epoch, u16)> {
     (1..=count).map(|epoch| (Epoch(epoch), levels)).collect()
 }

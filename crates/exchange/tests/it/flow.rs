@@ -18,7 +18,7 @@ fn skewed(seed: u64, most: usize) -> Sizes {
 }
 
 /// Epochs that skip numbers and differ in their number of stages.
-fn uneven_epochs(rng: &mut StdRng) -> Vec<(Epoch, u8)> {
+fn uneven_epochs(rng: &mut StdRng) -> Vec<(Epoch, u16)> {
     let (mut epoch, mut levels) = (0, 3);
     let next = |_| {
         epoch += rng.random_range(1..4);

@@ -42,7 +42,10 @@ pub fn fold(expr: Expr) -> Expr {
             }
         }
         Function::Cast if args[0].ty == ty => return args.remove(0),
-        _ if is_strict(&function, &args) && args.iter().any(|arg| is(arg, Value::Null)) => {
+        _ if is_strict(&function, &args)
+            && args.iter().any(|arg| is(arg, Value::Null))
+            && !args.iter().any(always_fails) =>
+        {
             return Expr::literal(Value::Null, ty);
         }
         _ => {}
@@ -54,6 +57,18 @@ pub fn fold(expr: Expr) -> Expr {
     match is_constant.then(|| constant(&call)) {
         Some(Ok(value)) if text_bytes(&value) <= bytes_max => Expr::literal(value, ty),
         _ => call,
+    }
+}
+
+/// Whether a folded expression computes a constant that fails, whatever the row. A NULL beside it does not hide that error.
+fn always_fails(expr: &Expr) -> bool {
+    let ExprKind::Call(function, args) = &expr.kind else { return false };
+    if args.iter().all(is_literal) {
+        return constant(expr).is_err();
+    }
+    match function {
+        Function::Case | Function::Coalesce => always_fails(&args[0]),
+        _ => (*function == Function::Cast || is_strict(function, args)) && args.iter().any(always_fails),
     }
 }
 

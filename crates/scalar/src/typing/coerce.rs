@@ -55,6 +55,10 @@ pub(super) fn widens(from: Type, to: Type) -> bool {
     context(from, to) == Some(Context::Implicit)
 }
 
+pub(super) fn is_instant(ty: Type) -> bool {
+    matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz)
+}
+
 pub(super) fn is_literal(expr: &Expr) -> bool {
     matches!(expr.kind, ExprKind::Literal(_))
 }
@@ -235,7 +239,6 @@ pub fn comparable(left: Expr, right: Expr) -> Result<(Expr, Expr)> {
 /// change its value.
 pub(super) fn exactly_as(literal: &Expr, ty: Type) -> Option<Expr> {
     let is_exact = |ty| width(ty).is_some_and(|width| Some(width) <= self::width(numeric(DIGITS_MAX)));
-    let is_instant = |ty| matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz);
     let related = is_exact(literal.ty) && is_exact(ty) || is_instant(literal.ty) && is_instant(ty) && is_in_utc();
     if !(is_literal(literal) && related) {
         return None;

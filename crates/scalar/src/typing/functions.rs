@@ -4,7 +4,8 @@
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
 use super::coerce::{
-    cast, cast_to_numeric, coerce, common_type, comparable, exactly_as, is_unknown, unify, unify_to_compare, width,
+    cast, cast_to_numeric, coerce, common_type, comparable, exactly_as, is_instant, is_unknown, unify,
+    unify_to_compare, width,
 };
 use super::nested::{array_function, json_function, plain};
 use super::operators::binary;
@@ -97,12 +98,19 @@ pub fn case(branches: Vec<(Expr, Expr)>, otherwise: Option<Expr>) -> Result<Expr
 
 /// `expr IN (list)`. An item is a constant here if all columns that it reads are the same for all rows, as `is_fixed` says.
 pub fn in_list(expr: Expr, list: Vec<Expr>, is_fixed: impl Fn(usize) -> bool) -> Result<Expr> {
-    // PostgreSQL converts the constants to their common type with the value, if there are several. That only matters where
-    // it rounds them to a `real`.
+    // PostgreSQL converts the constants to their common type with the value, if there are several, and compares any other
+    // item by itself. That matters where it rounds a constant to a `real`, and for the type that a quoted one is read as.
     let is_constant = |item: &Expr| item.columns().into_iter().all(&is_fixed);
     let constants: Vec<Expr> = list.iter().filter(|item| is_constant(item)).cloned().collect();
-    let rounds = constants.len() > 1 && common_type(&[vec![expr.clone()], constants].concat()) == Ok(Type::Float4);
-    let convert = |item: Expr| if rounds && is_constant(&item) { coerce(item, Type::Float4) } else { Ok(item) };
+    let common = (constants.len() > 1).then(|| common_type(&[vec![expr.clone()], constants].concat()).ok()).flatten();
+    let (own, is_quoted) = (expr.ty, is_unknown(&expr));
+    let convert = |item: Expr| match common.filter(|_| is_constant(&item)) {
+        Some(Type::Float4) => coerce(item, Type::Float4),
+        Some(ty) if ty.is_numeric() && is_unknown(&item) => cast_to_numeric(item),
+        Some(ty) if is_unknown(&item) || is_quoted && is_instant(ty) => coerce(item, ty),
+        None if is_unknown(&item) && is_instant(own) => coerce(item, own),
+        _ => Ok(item),
+    };
     equals_any(expr, list.into_iter().map(convert).collect::<Result<_>>()?)
 }
 
@@ -114,12 +122,13 @@ pub(super) fn equals_any(expr: Expr, mut list: Vec<Expr>) -> Result<Expr> {
     let (mut expr, mut list) = (plain(expr)?, list.into_iter().map(plain).collect::<Result<Vec<_>>>()?);
     // A `real` is compared with any other number in `double precision`.
     let has = |is_wanted: fn(Type) -> bool| list.iter().chain([&expr]).any(|it| is_wanted(it.ty));
-    if has(|ty| ty == Type::Float4) && has(|ty| ty != Type::Float4 && width(ty).is_some()) {
-        if is_unknown(&expr) {
-            // It takes the type of each item in turn.
-            let each = list.into_iter().map(|item| binary("=", expr.clone(), item));
-            return Ok(Expr::call(Function::Or, each.collect::<Result<_>>()?, Type::Bool));
-        }
+    let widens_reals = has(|ty| ty == Type::Float4) && has(|ty| ty != Type::Float4 && width(ty).is_some());
+    if is_unknown(&expr) && (widens_reals || has(is_instant) && list.iter().any(|item| item.ty != list[0].ty)) {
+        // It takes the type of each item in turn.
+        let each = list.into_iter().map(|item| binary("=", expr.clone(), item));
+        return Ok(Expr::call(Function::Or, each.collect::<Result<_>>()?, Type::Bool));
+    }
+    if widens_reals {
         let is_real = expr.ty == Type::Float4;
         let read = |item: Expr| if is_real && is_unknown(&item) { coerce(item, Type::Float4) } else { Ok(item) };
         list = list.into_iter().map(read).collect::<Result<_>>()?;

@@ -136,7 +136,7 @@ impl Model {
     /// Sends the records on, unless `level` was the dataflow's last.
     fn pass(&mut self, epoch: Epoch, level: Level, records: Vec<Record>) -> Option<Step> {
         let depth = self.views().map(|view| view.stages + u8::from(view.table == KEYED)).max().unwrap_or(1);
-        if level.0 == depth {
+        if level.0 == u16::from(depth) {
             assert!(records.is_empty());
             return None;
         }

@@ -28,7 +28,7 @@ impl Binder<'_> {
     /// an operand, so an expression can be far larger than its text.
     pub(super) fn charge(&self, expr: Expr) -> Result<Expr> {
         self.context.budget.spend(exprs::size(&expr))?;
-        check_depth(exprs::depth(&expr))?;
+        self.context.check_expr_depth(&expr)?;
         Ok(expr)
     }
 
@@ -268,10 +268,9 @@ impl Binder<'_> {
     }
 
     fn in_list(&mut self, left: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
-        let (is_scalar, mut left) = (!is_row(left), self.row(left)?);
-        let rows = list.iter().map(|item| self.row_near(item, &left)).collect::<Result<Vec<_>>>()?;
-        if is_scalar && left.len() == 1 {
-            let mut items = rows.concat();
+        let (written, mut left) = (left, self.row(left)?);
+        if !is_row(written) && left.len() == 1 {
+            let mut items = self.listed(written, &left, list)?;
             let (value, mut alternatives) = (left.remove(0), Vec::new());
             let fixed = items.iter().flat_map(Expr::columns).filter(|id| self.is_fixed(*id)).collect();
             for item in self.context.take_unlisted(&value, &mut items, &fixed) {
@@ -283,8 +282,35 @@ impl Binder<'_> {
             }
             return Ok(or(alternatives));
         }
+        let rows = list.iter().map(|item| self.row_near(item, &left)).collect::<Result<Vec<_>>>()?;
         let equal = |row| self.charge(compare_rows(left.clone(), Comparison::Eq, row)?);
         Ok(or(rows.into_iter().map(equal).collect::<Result<_>>()?))
+    }
+
+    /// Binds the items of a list for one value. A parameter among them takes the type that the value and the list's
+    /// constants have in common, and a value that is a parameter takes that of all items.
+    fn listed(&mut self, written: &ast::Expr, value: &[Expr], list: &[ast::Expr]) -> Result<Vec<Expr>> {
+        let mut constants = value.to_vec();
+        let mut items = Vec::new();
+        for item in list {
+            items.push(match parameter_index(item) {
+                Some(_) => self.expr(item)?,
+                None => self.row_near(item, value)?.remove(0),
+            });
+        }
+        if list.iter().chain([written]).all(|it| parameter_index(it).is_none()) {
+            return Ok(items);
+        }
+        let common = |exprs: &[Expr]| scalar::common_type(exprs).ok().filter(|ty| *ty != Type::Text);
+        constants.extend(items.iter().filter(|item| item.columns().into_iter().all(|id| self.is_fixed(id))).cloned());
+        let ty = common(&constants).unwrap_or(value[0].ty);
+        for (item, bound) in list.iter().zip(&mut items).filter(|(item, _)| parameter_index(item).is_some()) {
+            *bound = self.expr_near(item, ty)?;
+        }
+        if let Some(ty) = common(&items) {
+            self.infer(written, ty);
+        }
+        Ok(items)
     }
 
     /// Whether a column is an outer query's, or the result of a subquery or function that reads nothing of this query's rows.

@@ -9,7 +9,7 @@ use sqlparser::ast::{self, BinaryOperator, FunctionArguments, UnaryOperator};
 
 use super::expr::{chain, compare_rows, comparison, row_fields};
 use super::{Binder, Query, guards};
-use crate::optimize::deferral::{Deferral, Deferred};
+use crate::optimize::deferral::{Deferral, Deferred, Rows};
 use crate::optimize::opposite;
 use crate::rel::exprs::replace;
 use crate::rel::exprs::{
@@ -141,7 +141,8 @@ impl Binder<'_> {
         // Nor could a row of an enclosing subquery carry the error of its operand through one.
         let is_in_subquery = self.levels.len() > 1 && self.context.deferring == Deferring::InRows;
         if is_in_subquery && on.iter().any(scalar::can_fail)
-            || !outer.is_empty() && self.deferral(false, outer).defer(&mut rel.clone(), read, true)?.is_some()
+            || !outer.is_empty()
+                && self.deferral(false, outer).defer(&mut rel.clone(), read, Rows::AtMostOne)?.is_some()
         {
             let exists = self.exists(rel.filter(on))?;
             return Ok(Conjunct::Predicate(if negated { not(exists) } else { exists }));
@@ -162,7 +163,9 @@ impl Binder<'_> {
         let spellings = results.iter().filter_map(|var| self.context.spelling_of(var.id));
         let read = results.iter().copied().chain(spellings).map(|var| var.id).collect();
         let mut results: Vec<Expr> = results.iter().map(|var| var.expr()).collect();
-        if let Some(Deferred { witness, raise }) = self.deferral(self.is_trying, outer).defer(&mut rel, read, true)? {
+        if let Some(Deferred { witness, raise }) =
+            self.deferral(self.is_trying, outer).defer(&mut rel, read, Rows::AtMostOne)?
+        {
             match witness {
                 Some(witness) if is_correlated || self.context.is_frugal() => self.add_attachment(witness)?,
                 // As one row, the two remain a bound that the outer rows can be compared with cheaply.

@@ -34,6 +34,12 @@ pub fn rewrite_as_of(context: &Context, rel: &mut Rel, outer: &Ids) {
 
 /// The same rewrite for `SELECT max(at) .. WHERE at <= t.at`. Where the aggregate would be NULL, the result has no row.
 pub fn extreme_as_of(context: &Context, rel: &Rel, outer: &Ids) -> Option<Rel> {
+    let (top, time) = extreme_as_limit(rel)?;
+    Some(spans(context, &top, &rel.inputs[0], outer)?.map(vec![(rel.defines[0], time)]))
+}
+
+/// For an aggregate that is only one `min` or `max`, the limit that finds its row, and its argument.
+pub fn extreme_as_limit(rel: &Rel) -> Option<(TopN, Expr)> {
     let Op::Aggregate(aggregate) = &rel.op else { return None };
     let ([], [AggregateCall { function, arg: Some(time), filter: None, .. }]) =
         (&aggregate.group[..], &aggregate.calls[..])
@@ -42,7 +48,7 @@ pub fn extreme_as_of(context: &Context, rel: &Rel, outer: &Ids) -> Option<Rel> {
     };
     let descending = [AggregateFunction::Min, AggregateFunction::Max].iter().position(|it| it == function)? == 1;
     let top = TopN::first(Vec::new(), vec![SortKey { descending, ..ascending(time.clone()) }]);
-    Some(spans(context, &top, &rel.inputs[0], outer)?.map(vec![(rel.defines[0], time.clone())]))
+    Some((top, time.clone()))
 }
 
 fn spans(context: &Context, top: &TopN, input: &Rel, outer: &Ids) -> Option<Rel> {

@@ -60,6 +60,13 @@ pub struct Deferred {
     pub raise: Expr,
 }
 
+/// How many rows a subquery can have.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rows {
+    AtMostOne,
+    Many,
+}
+
 /// Some rows on their way up through the subquery, which have failed.
 struct Witness {
     rel: Rel,
@@ -76,9 +83,9 @@ pub fn defer_lateral_errors(context: &Context, mut rel: Rel) -> Result<Rel> {
     let (Some(JoinKind::Inner | JoinKind::Left), [left, right]) = (rel.join_kind(), &mut rel.inputs[..]) else {
         return Ok(rel);
     };
-    let (outer, mut rows) = (right.free(), right);
+    let (outer, mut rows) = (right.free(), &*right);
     while matches!(rows.op, Op::Project(_) | Op::Filter(_)) {
-        rows = &mut rows.inputs[0];
+        rows = &rows.inputs[0];
     }
     let blocking = |rel: &Rel| match rel.op {
         Op::Aggregate(_) | Op::TopN(_) | Op::Window(_) | Op::Union => 1,
@@ -88,16 +95,28 @@ pub fn defer_lateral_errors(context: &Context, mut rel: Rel) -> Result<Rel> {
     if rows.sum(&blocking) == 0 || rows.free().is_disjoint(&left.ids()) {
         return Ok(rel);
     }
+    if context.deferring == Deferring::InRows {
+        return carry::carry_out_of_lateral(context, rel);
+    }
+    let mut rows = right;
+    while is_harmless(rows) {
+        rows = &mut rows.inputs[0];
+    }
     let mut deferral = Deferral::new(context, false, outer, BTreeMap::new());
     deferral.name_columns(left);
     let mut softened = rows.clone();
     softened.settle_ties(context);
-    if let Some(Deferred { witness: Some(witness), raise }) = deferral.defer(&mut softened, rows.ids(), false)? {
+    if let Some(Deferred { witness: Some(witness), raise }) = deferral.defer(&mut softened, rows.ids(), Rows::Many)? {
         *rows = softened;
         // A filter would not do, since its errors count only for the rows that find a match in the subquery.
         left.update(|left| left.join(JoinKind::Anti, witness.filter(vec![is_not_null(raise)]), Vec::new()));
     }
     Ok(rel)
+}
+
+/// Whether the topmost operator is a filter or a projection that can't fail.
+fn is_harmless(rel: &Rel) -> bool {
+    matches!(rel.op, Op::Project(_) | Op::Filter(_)) && !rel.exprs().into_iter().any(can_fail)
 }
 
 impl<'a> Deferral<'a> {
@@ -107,11 +126,9 @@ impl<'a> Deferral<'a> {
     }
 
     /// Changes `rel`, of which only the `results` are read. `None` if nothing in it can fail.
-    pub fn defer(mut self, rel: &mut Rel, results: Ids, has_one_row: bool) -> Result<Option<Deferred>> {
-        match self.context.deferring {
-            Deferring::Fully => {}
-            Deferring::InRows | Deferring::Frugally => rel.settle_ties(self.context),
-            Deferring::Never => return Ok(None),
+    pub fn defer(mut self, rel: &mut Rel, results: Ids, rows: Rows) -> Result<Option<Deferred>> {
+        if self.context.is_frugal() {
+            rel.settle_ties(self.context);
         }
         self.name_columns(rel);
         let read = rel.all_exprs_mut().into_iter().flat_map(|expr| expr.columns()).chain(results.clone()).collect();
@@ -119,13 +136,12 @@ impl<'a> Deferral<'a> {
         self.express_errors(rel)?;
         let mut errors = Vec::new();
         if self.context.deferring == Deferring::InRows {
-            errors.extend(self.carry_errors(rel, &results, has_one_row)?);
+            errors.extend(self.carry_errors(rel, &results, rows)?);
         }
-        let mut witnesses = if has_one_row {
-            let needed = results.iter().copied().chain(errors.iter().flat_map(Expr::columns)).collect();
-            self.add_columns(rel, needed, &mut errors)?
-        } else {
-            self.soften(rel, results.clone())?
+        let needed = results.iter().copied().chain(errors.iter().flat_map(Expr::columns)).collect();
+        let mut witnesses = match rows {
+            Rows::AtMostOne => self.add_columns(rel, needed, &mut errors)?,
+            Rows::Many => self.soften(rel, needed)?,
         };
         for mut witness in self.general.take() {
             // What else fails among its rows is raised by other witnesses.

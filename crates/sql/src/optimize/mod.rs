@@ -31,7 +31,7 @@ use push_down::push_down;
 use trim::JoinOrder;
 
 use crate::Result;
-use crate::limits::{OPERATORS_MAX, ROOM_FOR_ERRORS, check_depth, too_complex};
+use crate::limits::{NESTING_MAX, OPERATORS_MAX, check_depth, too_complex};
 use crate::rel::{Context, Rel, Var, exprs, ids, op_exprs};
 
 /// The result of optimizing one query.
@@ -197,19 +197,21 @@ impl Optimizer<'_, '_> {
 
 fn check_size(context: &Context, rel: &Rel) -> Result<()> {
     context.check_depth(rel.depth())?;
-    let operators_max = OPERATORS_MAX * if context.is_frugal() { ROOM_FOR_ERRORS } else { 1 };
+    let operators_max = OPERATORS_MAX * context.room().operators;
     if rel.sum(&|_| 1) > operators_max { Err(too_complex("needs too many operators")) } else { Ok(()) }
 }
 
-/// `stages` counts the operators with state above this one. They get no more room for errors, since each follows a shuffle,
-/// and a view can have only 254 of those.
+/// `stages` counts the operators with state above this one.
 fn check_plan(context: &Context, plan: &Plan, depth: usize, stages: usize) -> Result<()> {
     let has_state = matches!(plan.op, Op::Join(_) | Op::Aggregate(_) | Op::TopN(_) | Op::Window(_));
     let stages = stages + usize::from(has_state);
     context.check_depth(depth)?;
-    check_depth(stages)?;
+    check_depth(stages.div_ceil(context.room().stages))?;
+    if depth + op_exprs(&plan.op).into_iter().map(exprs::depth).max().unwrap_or(0) > NESTING_MAX {
+        return Err(too_complex("is nested too deeply"));
+    }
     for expr in op_exprs(&plan.op) {
-        check_depth(exprs::depth(expr))?;
+        context.check_expr_depth(expr)?;
         freshet_scalar::check_constants(expr)?;
     }
     plan.inputs.iter().try_for_each(|input| check_plan(context, input, depth + 1, stages))

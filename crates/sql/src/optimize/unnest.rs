@@ -5,17 +5,20 @@
 //! (NULLs included) are the correlated relation's rows for that value. There may be rows for other values too.
 
 use freshet_plan::{AggregateFunction, Comparison, Expr, JoinKind, Op};
+use freshet_scalar::can_fail;
 
 use super::decorrelate::hoistable;
 use crate::Result;
 use crate::rel::exprs::{bigint, coalesce, compare, equalities, is_not_null, reads_any, same};
-use crate::rel::{Context, Ids, Rel, Var, ids};
+use crate::rel::{Context, Deferring, Ids, Rel, Var, ids};
 
 pub struct Unnester<'a> {
     context: &'a Context<'a>,
     /// A relation that has every value of the outer variables, and possibly others.
     source: &'a Rel,
     outer: Vec<Var>,
+    /// Whether the domain is to be computed from as small a part of `source` as possible. See [`recomputed`].
+    recomputes: bool,
 }
 
 impl<'a> Unnester<'a> {
@@ -25,7 +28,10 @@ impl<'a> Unnester<'a> {
         if !smallest_source(left, &ids(&outer)).is_repeatable() {
             left.settle_ties(context);
         }
-        Self { context, source: smallest_source(left, &ids(&outer)), outer }
+        // The domain gains values that way, which must not make anything fail.
+        let recomputes = context.deferring == Deferring::InRows
+            && right.sum(&|rel| rel.exprs().into_iter().filter(|it| can_fail(it)).count()) == 0;
+        Self { context, source: smallest_source(left, &ids(&outer)), outer, recomputes }
     }
 
     /// The condition for joining the outer side with an unnested relation.
@@ -50,7 +56,11 @@ impl<'a> Unnester<'a> {
     fn domain(&self) -> Result<(Rel, Vec<Var>)> {
         let copies = self.fresh_copies();
         let group = copies.iter().zip(&self.outer).map(|(copy, var)| (*copy, var.expr())).collect();
-        Ok((self.context.copy(self.source)?.aggregate(group, Vec::new()), copies))
+        let source = match self.recomputes {
+            true => recomputed(self.context, self.source, &ids(&self.outer))?,
+            false => self.context.copy(self.source)?,
+        };
+        Ok((source.aggregate(group, Vec::new()), copies))
     }
 
     fn with_copies(&self, expr: &Expr, copies: &[Var]) -> Expr {
@@ -174,6 +184,20 @@ pub fn group_by_outer(unnester: &Unnester, mut rel: Rel) -> Result<(Rel, Vec<Var
     }
     let (grouped, copies) = unnester.unnest_unary(rel)?;
     Ok((grouped, copies, counts))
+}
+
+/// A copy of the [`smallest_source`]. If that ends in a projection which can't fail, the copy projects the smallest source
+/// of what it reads. A subquery with a computed key would otherwise copy all subqueries before it, and double the plan.
+fn recomputed(context: &Context, rel: &Rel, vars: &Ids) -> Result<Rel> {
+    let source = smallest_source(rel, vars);
+    let Op::Project(exprs) = &source.op else { return context.copy(source) };
+    let needed = source.defines.iter().copied().zip(exprs.iter().cloned()).filter(|(var, _)| vars.contains(&var.id));
+    let needed: Vec<_> = needed.collect();
+    if needed.iter().any(|(_, expr)| can_fail(expr)) {
+        return context.copy(source);
+    }
+    let read: Ids = needed.iter().flat_map(|(_, expr)| expr.columns()).chain(vars.iter().copied()).collect();
+    Ok(recomputed(context, &source.inputs[0], &(&read & &source.inputs[0].ids()))?.map(needed))
 }
 
 /// The smallest part of `rel` that has all its values of `vars`.

@@ -22,7 +22,7 @@ use freshet_plan::{Aggregate, AggregateCall, Counting, Expr, Join, JoinKind, Op,
 pub use nulls::{is_null_with, is_null_without_row, never_null, rejects_nulls};
 pub use visit::{op_exprs, op_exprs_mut};
 
-use crate::limits::{Budget, DEPTH_ROOM_FOR_ERRORS, check_depth};
+use crate::limits::{Budget, Room, check_depth};
 use crate::{Condition, Result};
 
 pub type Ids = BTreeSet<usize>;
@@ -52,7 +52,6 @@ pub enum Deferring {
     Frugally,
     /// As [`Self::Frugally`], but rows carry their errors through most operators, and so need few witnesses.
     InRows,
-    Never,
 }
 
 /// What all stages of planning one statement share.
@@ -92,7 +91,7 @@ impl<'a> Context<'a> {
     }
 
     /// Plans in a new context. Deferring errors makes a plan larger, so a statement that is too complex with it is planned
-    /// again with less of it.
+    /// again in a way that takes less room, and is allowed more.
     pub fn planning<T>(catalog: &'a freshet_plan::Catalog, plan: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
         let mut context = Self::new(catalog);
         let with_room = |deferring| Self { deferring, budget: Budget::with_room_for_errors(), ..Self::new(catalog) };
@@ -110,7 +109,7 @@ impl<'a> Context<'a> {
             context = match context.deferring {
                 Deferring::Fully => with_room(Deferring::Frugally),
                 Deferring::Frugally => with_room(Deferring::InRows),
-                _ => Self { deferring: Deferring::Never, ..Self::new(catalog) },
+                Deferring::InRows => return planned,
             };
         }
     }
@@ -121,7 +120,19 @@ impl<'a> Context<'a> {
 
     /// Refuses a relation or a plan with so many operators on top of each other.
     pub fn check_depth(&self, depth: usize) -> Result<()> {
-        check_depth(if self.is_frugal() { depth.div_ceil(DEPTH_ROOM_FOR_ERRORS) } else { depth })
+        check_depth(depth.div_ceil(self.room().depth))
+    }
+
+    pub fn check_expr_depth(&self, expr: &Expr) -> Result<()> {
+        check_depth(exprs::depth(expr).div_ceil(self.room().expr_depth))
+    }
+
+    pub fn room(&self) -> Room {
+        match self.deferring {
+            Deferring::Fully => Room::NONE,
+            Deferring::Frugally => Room::FOR_WITNESSES,
+            Deferring::InRows => Room::FOR_CARRIED_ERRORS,
+        }
     }
 
     pub fn var(&self, ty: Type) -> Var {

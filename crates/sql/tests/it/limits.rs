@@ -154,6 +154,60 @@ fn unasked_row_of_many_subqueries_fails() {
     assert!(cluster.run(&query).is_err_and(|error| error.0.contains("division by zero")));
 }
 
+/// None of these plans has room for a witness of each error. A row fails in them only for the `id` 2.
+#[test]
+fn unasked_row_fails_in_deepest_plan() {
+    let mut cluster = Cluster::new(0, Vec::new());
+    let tables = ["t (id INT PRIMARY KEY)", "u (k INT PRIMARY KEY, b INT, at DATE)"];
+    for table in tables {
+        cluster.run(&format!("CREATE TABLE {table}")).unwrap();
+    }
+    cluster.run("INSERT INTO u VALUES (1, 2, '2020-01-01'), (2, 0, '2020-01-01')").unwrap();
+    let repeated =
+        |count, part: &str| list(count, " ", |n| part.replace('#', &(n + 1).to_string()).replace('@', &n.to_string()));
+    let chain = |count, select: &str, outputs: &str| {
+        let steps = repeated(count, &format!(", c# AS (SELECT {select} FROM c@)"));
+        let first = "c0 AS (SELECT id, date '2021-01-01' AS d FROM t)";
+        format!("WITH {first} {steps} SELECT (SELECT sum(2 / b) FROM u WHERE k = id) {outputs} FROM c{count}")
+    };
+    let lateral = |join: &str| format!("SELECT k20 FROM (SELECT id AS k0 FROM t) t {}", repeated(20, join));
+    let latest = ", (SELECT # / b FROM u WHERE k <= id AND # / b >= 0 ORDER BY k DESC LIMIT 1) AS a#";
+    let earlier = "FROM u WHERE k = id AND at <= d AND 2 / b > 0";
+    let queries = [
+        chain(0, "", &repeated(100, latest)),
+        chain(170, "max(id) AS id", &repeated(15, latest)),
+        // This one has more than 256 stages.
+        format!(
+            "WITH b0 AS (TABLE t) {} SELECT (SELECT sum(2 / b) FROM u WHERE k = id) FROM b195",
+            repeated(195, ", b# AS (SELECT max(id) AS id FROM b@)").replacen(
+                "max(id) AS id",
+                "(SELECT max(k) FROM u WHERE k * 2 - k = id) AS id",
+                65
+            )
+        ),
+        chain(20, &format!("id, (SELECT at {earlier} ORDER BY at DESC LIMIT 1) AS d"), ", d"),
+        chain(20, &format!("id, (SELECT max(at) {earlier}) AS d"), ", d"),
+        lateral(", LATERAL (SELECT max(2 / b) AS k# FROM u WHERE k = k@) l#"),
+        lateral("JOIN LATERAL (SELECT 2 / b AS k# FROM u WHERE k = k@ AND 2 / b > 0 LIMIT 2) l# ON true"),
+        lateral("LEFT JOIN LATERAL (SELECT 2 / b AS k# FROM u WHERE k = k@ ORDER BY 1 LIMIT 1) l# ON k# > 0"),
+        format!(
+            "SELECT (SELECT count(*) FROM u x WHERE k = id {}) FROM t",
+            repeated(110, "AND EXISTS (SELECT FROM u WHERE k = # * 2 / x.b / # AND 2 / b > 0)")
+        ),
+    ];
+    cluster.run("INSERT INTO t VALUES (1)").unwrap();
+    for (at, query) in queries.iter().enumerate() {
+        cluster.run(&format!("CREATE MATERIALIZED VIEW v{at} (n) AS {query}")).unwrap();
+        let Ok(Output::Rows { rows, .. }) = cluster.run(&format!("SELECT n FROM v{at}")) else { panic!("v{at} fails") };
+        assert_eq!(rows, [["1"]], "v{at}");
+    }
+    cluster.run("INSERT INTO t VALUES (2)").unwrap();
+    for at in 0..queries.len() {
+        let outcome = cluster.run(&format!("SELECT n FROM v{at}"));
+        assert!(outcome.is_err_and(|error| error.0.contains("division by zero")), "v{at}");
+    }
+}
+
 /// Each of these subqueries is too large for a witness of each error. A row fails in it only for the `id` 2.
 #[test]
 fn unasked_row_of_vast_subquery_fails() {

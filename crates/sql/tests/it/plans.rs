@@ -169,6 +169,20 @@ fn parameter_between_takes_two_types() {
 }
 
 #[test]
+fn listed_parameter_takes_wrong_type() {
+    let lists = [
+        ("1000 IN ($1, NULL::numeric)", Type::VarNumeric),
+        ("d IN ($1, timestamp '2021-01-01')", Type::Timestamp),
+        ("d IN ($1, t)", Type::Date),
+        ("$1 IN (1, 2::bigint)", Type::Int8),
+    ];
+    for (list, ty) in lists {
+        let query = format!("SELECT {list} FROM (VALUES (date '2020-01-01', timestamp '2021-01-01')) v (d, t)");
+        assert_eq!(describe(&catalog(), &parse(&query).unwrap()[0], &[]).unwrap().parameters, [ty], "{list}");
+    }
+}
+
+#[test]
 fn resumed_cut_name_means_another_table() {
     let (mut catalog, whole) = (Catalog::default(), "a".repeat(64));
     define(&mut catalog, &parse(&format!("CREATE TABLE {whole} (id INT PRIMARY KEY)")).unwrap()).unwrap();

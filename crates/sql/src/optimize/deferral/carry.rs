@@ -8,20 +8,21 @@
 //! filter that then gets a witness.
 
 use freshet_plan::{
-    AggregateFunction, Comparison, Counting, Expr, ExprKind, Function, JoinKind, Op, Type, Value, WindowCall,
+    AggregateFunction, Comparison, Counting, Expr, ExprKind, Function, JoinKind, Op, TopN, Type, Value, WindowCall,
 };
 use freshet_rows::array::NULL_ITEM;
 use freshet_scalar::{can_fail, cast};
 
-use super::{Deferral, Witness, first_of, without_raises};
+use super::{Deferral, Deferred, Rows, Witness, first_of, is_harmless, is_time, without_raises};
 use crate::Result;
+use crate::optimize::as_of::extreme_as_limit;
 use crate::optimize::push_down::push_down;
 use crate::optimize::trim::{JoinOrder, trim};
 use crate::rel::exprs::{
-    WHOLE_PARTITION, aggregate, and, as_key, ascending, boolean, compare, equalities, if_else, integer, is_not_null,
-    is_null, is_over, not, null, or, reads_any, reads_only, same, text,
+    WHOLE_PARTITION, aggregate, and, args, as_key, ascending, boolean, compare, equalities, if_else, integer,
+    is_not_null, is_null, is_over, not, null, or, reads_any, reads_only, same, text,
 };
-use crate::rel::{Ids, Rel, Var, ids};
+use crate::rel::{Context, Ids, Rel, Var, ids};
 
 /// The errors that a relation's rows carry.
 #[derive(Default)]
@@ -44,18 +45,53 @@ impl Carried {
     }
 }
 
+/// Changes a lateral join so that the right side's rows carry their errors through it, and raise them above it.
+pub(super) fn carry_out_of_lateral(context: &Context, join: Rel) -> Result<Rel> {
+    let is_inner = join.join_kind() == Some(JoinKind::Inner);
+    let (mut rows, mut on_top) = (context.copy(&join.inputs[1])?, Vec::new());
+    while is_inner && is_harmless(&rows) {
+        let input = rows.inputs.remove(0);
+        on_top.push(std::mem::replace(&mut rows, input));
+    }
+    let mut deferral = Deferral::new(context, false, rows.free(), Default::default());
+    deferral.name_columns(&join.inputs[0]);
+    let columns = rows.columns();
+    let Some(Deferred { witness, raise }) = deferral.defer(&mut rows, ids(&columns), Rows::Many)? else {
+        return Ok(join);
+    };
+    let (left, _, mut on) = join.into_sides();
+    let left = witness.into_iter().fold(left, |left, witness| left.join(JoinKind::Inner, witness, Vec::new()));
+
+    // Each column raises the error too, so that no later condition can drop a row for a value that means nothing.
+    let (own, renumbered) = (ids(&columns), context.renumbering(&ids(&columns)));
+    rows.rename(&renumbered);
+    let unless_failed = |value: Expr| if_else(raise.clone(), null(value.ty), value).remap(&renumbered);
+    let columns = columns.into_iter().map(|var| (var, unless_failed(var.expr()))).collect();
+
+    // An inner join becomes a left one, since the filter that raises the errors must not move into the subquery.
+    let (mut is_kept, mut matching) = (boolean(true), Vec::new());
+    if !is_inner {
+        let has_failed = || is_not_null(args(&raise)[0].clone());
+        let lenient = |it: Expr| if reads_any(&it, &own) { or(vec![has_failed(), it]).remap(&renumbered) } else { it };
+        matching.extend(on.drain(..).map(lenient));
+    } else if !rows.has_exactly_one_row() {
+        is_kept = is_not_null(context.name(&mut rows, [boolean(true)])[0].expr());
+    }
+    let joined = left.join(JoinKind::Left, rows, matching).filter(vec![unless_failed(is_kept)]).map(columns);
+    Ok(on_top.into_iter().rev().fold(joined, |rel, top| rel.then(top.op, top.defines)).filter(on))
+}
+
 impl Deferral<'_> {
-    /// If the subquery `has_one_row`, this returns the error that is in it. Otherwise errors are raised at its top.
-    pub(super) fn carry_errors(&self, rel: &mut Rel, results: &Ids, has_one_row: bool) -> Result<Option<Expr>> {
+    /// Returns the column that has each row's error.
+    pub(super) fn carry_errors(&self, rel: &mut Rel, results: &Ids, rows: Rows) -> Result<Option<Expr>> {
         // Afterwards all that is computed is needed, and each condition is at the join whose key it may be.
         let trimmed = |rel| trim(self.context, JoinOrder::Open, rel, results.clone());
         rel.update(|rel| trimmed(push_down(trimmed(rel))));
-        let mut carried = self.carry(rel)?;
-        if !has_one_row {
-            self.raise(rel, carried);
-            return Ok(None);
+        if rows == Rows::AtMostOne {
+            self.limit_extreme(rel);
         }
-        if !carried.errors.is_empty() && !rel.has_exactly_one_row() {
+        let mut carried = self.carry(rel)?;
+        if rows == Rows::AtMostOne && !carried.errors.is_empty() && !rel.has_exactly_one_row() && !is_first_row(rel) {
             // Rows that fail may have passed the condition that leaves only one.
             let mut kept = rel.columns();
             kept.retain(|var| results.contains(&var.id));
@@ -67,6 +103,20 @@ impl Deferral<'_> {
         }
         self.materialize(rel, &mut carried);
         Ok(carried.errors.pop())
+    }
+
+    /// Writes `SELECT max(at) .. WHERE at <= t.at` with a limit. A second call, for its error, would keep it from being
+    /// recognized as an as-of lookup. The result has no row where the aggregate is NULL.
+    fn limit_extreme(&self, rel: &mut Rel) {
+        let can_fail = rel.sum(&|rel| rel.exprs().into_iter().filter(|it| self.is_deferred(it, false)).count()) > 0;
+        let Some((top, time)) = extreme_as_limit(rel).filter(|(_, time)| can_fail && is_time(time.ty)) else { return };
+        if time.as_column().is_some() && may_be_as_of(rel) {
+            // A row whose time is NULL since it has failed is kept by the filter.
+            let (result, present) = (rel.defines[0], is_not_null(time.clone()));
+            rel.update(|rel| {
+                rel.into_input().filter(vec![present]).then(Op::TopN(top), Vec::new()).map(vec![(result, time)])
+            });
+        }
     }
 
     /// Makes the rows that have failed raise their errors. Once that is softened, it drops them.
@@ -123,7 +173,9 @@ impl Deferral<'_> {
             }
             Op::Join(_) => self.carry_through_join(rel, below.remove(0), below.remove(0), first_lateral)?,
             Op::Project(_) | Op::Aggregate(_) | Op::Window(_) => self.carry_through(rel, below.remove(0)),
-            Op::TopN(_) if !may_be_as_of(rel) => self.carry_through(rel, below.remove(0)),
+            Op::TopN(top) if !may_be_as_of(rel) || !self.loses_time(top, &below[0]) => {
+                self.carry_through(rel, below.remove(0))
+            }
             Op::Series { .. } | Op::Unnest(_) => self.carry_through_items(rel, below.remove(0))?,
             Op::Union if below.iter().any(|carried| !carried.errors.is_empty()) => {
                 let (error, mut lost) = (*rel.defines.push_mut(self.context.var(Type::Text)), Ids::new());
@@ -139,6 +191,12 @@ impl Deferral<'_> {
                 Carried::default()
             }
         })
+    }
+
+    /// Whether a limit is first ordered by a time that is unknown in a row that fails.
+    fn loses_time(&self, top: &TopN, carried: &Carried) -> bool {
+        let time = top.order.first().map(|key| &key.expr).filter(|it| is_time(it.ty));
+        time.is_some_and(|it| reads_any(it, &carried.lost) || self.is_deferred(it, false))
     }
 
     /// For an operator with one input and no condition.
@@ -159,6 +217,12 @@ impl Deferral<'_> {
             Op::Window(window) => all_but(&window.partition),
             _ => unreachable!("it has no condition"),
         };
+        // A limit prefers the rows that have failed. An as-of lookup needs its own order to be cheap, so it does that only
+        // among the rows that are tied on the keys which it knows. It then fails as a scan of an index would.
+        let known_keys = match &rel.op {
+            Op::TopN(top) if may_be_as_of(rel) => top.order.iter().take_while(|key| !is_lost(&key.expr)).count(),
+            _ => 0,
+        };
         carried.errors.extend(self.soften_exprs(rel, &mut ids(&rel.defines), false));
         if carried.errors.is_empty() {
             return carried;
@@ -178,7 +242,7 @@ impl Deferral<'_> {
             }
             Op::TopN(top) => {
                 self.materialize(&mut rel.inputs[0], &mut carried);
-                top.order.insert(0, ascending(is_null(carried.errors[0].clone())));
+                top.order.insert(known_keys, ascending(is_null(carried.errors[0].clone())));
             }
             _ => {}
         }
@@ -374,6 +438,15 @@ impl Deferral<'_> {
             joined.filter(Vec::from_iter(drops_unmatched.then(|| or(vec![is_not_null(is_matched.expr()), is_kept]))))
         });
         self.carry_through_filter(rel, correlated, carried)
+    }
+}
+
+/// Whether a limit leaves the relation at most one row.
+fn is_first_row(rel: &Rel) -> bool {
+    match &rel.op {
+        Op::Project(_) | Op::Filter(_) => is_first_row(&rel.inputs[0]),
+        Op::TopN(top) => top.partition.is_empty() && top.limit == Some(1) && top.counting == Counting::Rows,
+        _ => false,
     }
 }
 
