@@ -559,6 +559,9 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [1914](1914-a-takeover-stops-a-table.md) A takeover stops a table
 - [1915](1915-a-subquery-took-one-long-name-for-another.md) A subquery took one long name for another
 - [1916](1916-a-review-of-1725-1726-and-1912.md) A review of 1725, 1726 and 1912
+- [2000](2000-no-plan-without-deferral.md) No plan is made without deferring its errors
+- [2001](2001-the-top-of-a-lateral-subquery.md) The top of a lateral subquery
+- [2002](2002-using-null-and-the-types-of-a-list.md) `USING`, a NULL beside an error, and the types of a list
 - [2020](2020-doubtful-units-go-to-the-errors.md) A timestamp whose unit is doubtful goes to the table of errors
 - [2021](2021-typescripts-send-threw-and-refused-too-much.md) The TypeScript client's `send` threw, refused too much, and dropped a sign
 - [2022](2022-copy-took-a-stray-newline-for-a-row.md) `COPY` took a stray newline for the end of a row
@@ -570,6 +573,10 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2043](2043-a-patterns-syntax-tree-outgrew-a-gateway.md) A pattern's syntax tree outgrew a gateway
 - [2044](2044-undone-renames-left-the-name-between.md) Undone renames left the name between
 - [2045](2045-an-attack-on-four-fixes.md) An attack on four fixes
+- [2060](2060-a-poll-outlasted-its-wait.md) A poll outlasted its wait
+- [2061](2061-a-live-query-was-ended-for-others.md) A live query was ended for memory that others held
+- [2062](2062-a-load-spliced-two-similar-versions.md) A load spliced two similar versions of a file
+- [2063](2063-a-review-of-delivery-and-three-fixes.md) A review of delivery, and of three fixes
 - [2080](2080-a-drop-gives-up-a-rebuilt-join.md) A damaged batch outlasted the view that had a join rebuilt
 - [2081](2081-a-drop-raced-with-the-end-of-a-backfill.md) A `DROP TABLE` at the end of a backfill made an older view wrong
 - [2082](2082-a-truncate-waits-with-its-pool.md) A `TRUNCATE` waits with its pool
@@ -587,3 +594,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2162](2162-four-known-issues-that-stay-open.md) Four known issues that stay open
 - [2200](2200-a-test-took-a-true-status-for-a-failure.md) A test took a true status for a failure
 - [2201](2201-a-command-died-of-a-segmentation-fault-as-it-exited.md) A command died of a segmentation fault as it exited
+- [2220](2220-a-review-of-2080-to-2084.md) A review of 2080 to 2084
+- [2221](2221-two-attempts-at-a-costly-shared-condition.md) Two attempts at a costly condition below a shared join
+- [2240](2240-debeziums-tombstones-were-skipped.md) Debezium's tombstones were skipped in silence
+- [2241](2241-nested-domains-kept-their-padding.md) Nested domains kept the padding of an array's items
+- [2242](2242-a-review-of-sources-and-loaders.md) A review of 2020 to 2023
