@@ -18,3 +18,6 @@ The test of `view_by_cut_name_changes_its_table` made the table `C` beside `Cx`,
 **What held.** About 100 statements with long names were compared with PostgreSQL 15, with aliases, windows, indexes, renames and characters of two bytes.
 So were about 1,000 random writes and changes of definitions, each followed by queries. Their tables had long names, and keys and columns of the types `numeric`, `bpchar`, `name` and arrays, with views, indexes and restarts.
 Long names also worked in a staged replacement, a policy, an ingest, a filter and a followed table. Kafka was not tried.
+
+**The changed test is justified,** by [an independent review](2181-a-long-name-that-could-mean-two-tables.md). PostgreSQL refuses that table too, and the old test required the state in which a second `DROP` lost a table.
+The last query is unchanged, and still fails if a view keeps the cut name, since three relations then begin alike. Only the `INSERT` into the refused table is gone.

@@ -8,7 +8,7 @@ Case: `views.typeof_numeric_has_its_scale`. It said `numeric(6,2)` where Postgre
 
 ## A parameter takes two kinds of text
 
-Case: `views.parameter_takes_two_kinds_of_text`, which stands.
+Case: `views.parameter_takes_two_kinds_of_text`, which [2180](2180-a-parameters-first-use-settles-its-type.md) has fixed since.
 
 **How it shows.** With the value `'a '`, `$1 = a_char AND $1 = a_text` compares the text with `'a '`. PostgreSQL has made the parameter a `char(n)` by then, and compares it with `'a'`. A `name` and a value of over 63 bytes differ in the same way.
 So can a parameter that is cast after another use, as in `$1 = ANY ('{}'::date[])` beside `$1::text`, which keeps the value's own text.

@@ -71,8 +71,8 @@ impl Parameter {
         let Parameter::Typed(value, ty @ (Type::Text | Type::Array(Element::Text))) = self else { return self };
         match (oid, value) {
             (BPCHAR | BPCHAR_ARRAY, value) => Parameter::Declared(value, ty, Some(Declared::Char(None))),
+            (0, Value::Text(text)) if crate::bind::has_several_readings(&text) => Parameter::Unknown(Some(text)),
             (_, value) if freshet_scalar::unpadded(value.clone(), ty) == value => Parameter::Typed(value, ty),
-            (0, Value::Text(text)) => Parameter::Unknown(Some(text)),
             (0, value) => Parameter::Typed(value, ty),
             (VARCHAR | VARCHAR_ARRAY, value) => Parameter::Declared(value, ty, Some(Declared::Varchar(None))),
             (_, value) => Parameter::Declared(value, ty, None),

@@ -67,7 +67,9 @@ impl Environment<'_> {
                 context.reader = Some(self.reader);
                 let mut binder = Binder::new(context, &find, parameters.clone());
                 binder.quotes_parameters = quotes_parameters;
-                let command = statement::plan(context, &mut binder, &syntax::parse_statement(statement.sql())?)?;
+                let syntax = syntax::parse_statement(statement.sql())?;
+                binder.settle_parameters(statement.sql(), &syntax);
+                let command = statement::plan(context, &mut binder, &syntax)?;
                 let inferred = if let Parameters::Inferred(types) = binder.parameters { types } else { Vec::new() };
                 Ok((command, inferred.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect()))
             })

@@ -50,6 +50,7 @@ conditions! {
     AMBIGUOUS_COLUMN "42702" "ambiguous_column",
     UNDEFINED_COLUMN "42703" "undefined_column",
     UNDEFINED_OBJECT "42704" "undefined_object",
+    AMBIGUOUS_ALIAS "42P09" "ambiguous_alias",
     DUPLICATE_ALIAS "42712" "duplicate_alias",
     GROUPING "42803" "grouping_error",
     DATATYPE_MISMATCH "42804" "datatype_mismatch",

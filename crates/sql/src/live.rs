@@ -42,7 +42,8 @@ pub fn bind_live(
     resumes: bool,
 ) -> Result<LiveSelect> {
     let bind = |quotes_parameters| {
-        let Syntax::Query(query) = parse_statement(statement.sql())? else {
+        let syntax = parse_statement(statement.sql())?;
+        let Syntax::Query(query) = &syntax else {
             return Err(refusal(statement.tag()));
         };
         let (mut context, vacated) = (Context::new(catalog), Cell::new(None));
@@ -55,7 +56,8 @@ pub fn bind_live(
         context.reader = Some(reader);
         let mut binder = Binder::new(&context, &find, Parameters::Given(parameters));
         binder.quotes_parameters = quotes_parameters;
-        let bound = binder.query(&query)?;
+        binder.settle_parameters(statement.sql(), &syntax);
+        let bound = binder.query(query)?;
         check_one_select(statement.sql())?;
         // The query is bound again whenever its reader resumes, and by then a cut name may mean another relation.
         if binder.mentions.iter().any(|mention| mention.is_cut) {

@@ -1,10 +1,11 @@
 //! The syntax of arrays and JSON: constructors, subscripts, `ANY` and `ALL`, and the functions that yield their items as rows.
 
-use freshet_plan::{AggregateFunction, Element, Expr, Op, SortKey, Type, Value};
+use freshet_plan::{AggregateFunction, Declared, Element, Expr, Op, SortKey, Type, Value};
 use freshet_scalar::{self as scalar, binary, nested, resolve};
 use sqlparser::ast::{self, AccessExpr, Subscript};
 
 use super::expr::{is_row, row_fields};
+use super::first_use::Taken;
 use super::function::Call;
 use super::table_function::series_order;
 use super::{Binder, Clause, Query};
@@ -128,7 +129,7 @@ impl Binder<'_> {
 
     /// `ARRAY(query)`, in the query's order.
     pub(super) fn array_of_query(&mut self, query: &ast::Query) -> Result<Expr> {
-        let Query { rel, mut outputs, order, .. } = self.query(query)?;
+        let Query { rel, mut outputs, order, .. } = self.inner_query(query)?;
         Condition::SYNTAX.unless(outputs.len() == 1, "subquery must return only one column")?;
         let order = [order, self.yielding_order(&rel)?].concat();
         let call = super::aggregate::array_agg(nested::plain(outputs.remove(0))?, order)?;
@@ -214,11 +215,16 @@ impl Binder<'_> {
         };
         if let Type::Array(element) = list.ty {
             self.infer(left, element.ty());
+            let kind = self.context.declared(&list).filter(|it| !matches!(it, Declared::Varchar(_)));
+            self.context.note_taken(&value, Taken::As(kind));
         }
         // Without items, only the array's type tells what the value must be.
-        let Some(items) = items.filter(|items: &Vec<Expr>| !items.is_empty() || list.ty == Type::Text) else {
+        let Some(mut items) = items.filter(|items: &Vec<Expr>| !items.is_empty() || list.ty == Type::Text) else {
             return Ok(nested::quantified(value, &op, list, all)?);
         };
+        if matches!(array, ast::Expr::Array(_)) {
+            self.context.trim_alike(&mut items);
+        }
         // An array of nothing but bare constants is one of `text`.
         let is_of_text = matches!(array, ast::Expr::Array(_)) && items.iter().all(|item| as_literal(item).is_some());
         let value = if is_of_text { self.context.redeclared(value, None) } else { value };

@@ -3,9 +3,11 @@
 
 use freshet_plan::{Comparison, Element, Expr, Function, Type, Value};
 use freshet_scalar::{self as scalar, binary, nested};
-use sqlparser::ast::{self, BinaryOperator, FunctionArguments, UnaryOperator};
+use sqlparser::ast::{self, BinaryOperator, FunctionArguments, Spanned, UnaryOperator};
+use sqlparser::tokenizer::Span;
 
 use super::Binder;
+use super::first_use::Taken;
 use super::function::positional;
 use super::literal::{self, cast, literal};
 use super::parameter::parameter_index;
@@ -21,6 +23,7 @@ impl Binder<'_> {
     pub(super) fn expr(&mut self, written: &ast::Expr) -> Result<Expr> {
         let mut expr = self.nested(|binder| binder.expr_unchecked(written))?;
         self.context.trim_operands(&mut expr);
+        exprs::args(&expr).iter().for_each(|arg| self.context.note_taken(arg, Taken::As(None)));
         self.charge(expr)
     }
 
@@ -50,7 +53,7 @@ impl Binder<'_> {
             },
             E::Nested(inner) => self.expr(inner)?,
             E::Value(_) | E::TypedString(_) | E::Interval(_) => match parameter_index(written) {
-                Some(index) => self.parameter(index)?,
+                Some(index) => self.parameter(index, written.span())?,
                 None => literal(written)?,
             },
             E::Cast { kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None } => {
@@ -94,8 +97,12 @@ impl Binder<'_> {
                 Expr::call(function, operands.collect::<Result<_>>()?, Type::Bool)
             }
             E::BinaryOp { left, op, right } => self.binary(left, op, right)?,
-            E::IsNull(row) => and(self.row(row)?.into_iter().map(is_null).collect()),
-            E::IsNotNull(row) => and(self.row(row)?.into_iter().map(exprs::is_not_null).collect()),
+            E::IsNull(row) | E::IsNotNull(row) => {
+                let test = if matches!(written, E::IsNull(_)) { is_null } else { exprs::is_not_null };
+                let fields = self.row(row)?;
+                fields.iter().for_each(|field| self.context.note_taken(field, Taken::Not));
+                and(fields.into_iter().map(test).collect())
+            }
             E::IsUnknown(expr) | E::IsNotUnknown(expr) => {
                 negate(matches!(written, E::IsNotUnknown(_)), is_null(self.condition(expr)?))
             }
@@ -168,7 +175,11 @@ impl Binder<'_> {
                 nested::array(items)?
             });
         }
-        let operand = self.expr_near(operand, ty)?;
+        let operand = match self.later_use(operand) {
+            Some(typed) if ty == Type::Text => typed.clone(),
+            _ => self.expr_near(operand, ty)?,
+        };
+        self.context.note_taken(&operand, Taken::As(super::declared(written)));
         check(operand.ty)?;
         let operand = if operand.ty != ty && matches!(ty, Type::Text | Type::Bytea) {
             self.context.printed(operand)
@@ -260,7 +271,10 @@ impl Binder<'_> {
         };
         let low = self.operands(value, low)?;
         // A parameter has got its type from the first bound by now.
-        let value = if parameter_index(value).is_some() { self.row(value)? } else { low.0.clone() };
+        let value = match parameter_index(value) {
+            Some(index) => vec![self.parameter(index, Span::new(value.span().end, value.span().end))?],
+            None => low.0.clone(),
+        };
         let high = (value.clone(), self.row_near(high, &value)?);
         let compare = |(value, bound): &(Vec<_>, Vec<_>), how| compare_rows(value.clone(), how, bound.clone());
         let within = |low, high| Ok(and(vec![compare(low, Comparison::GtEq)?, compare(high, Comparison::LtEq)?]));
@@ -342,12 +356,15 @@ impl Binder<'_> {
         {
             return self.over_array(left, &op, array, true);
         }
+        let before = self.context.uses_met();
         let pattern = match escape {
             _ if any => return self.over_array(left, &op, pattern, false),
             Some(escape) => self.call("like_escape", &[pattern, escape])?,
             None => self.expr(pattern)?,
         };
-        Ok(binary(op, self.expr(left)?, pattern)?)
+        let (after, left) = (self.context.uses_met(), self.expr(left)?);
+        self.context.met_sooner(before, after);
+        Ok(binary(op, left, pattern)?)
     }
 
     fn case(
@@ -360,7 +377,18 @@ impl Binder<'_> {
         let mut branches = Vec::new();
         for ast::CaseWhen { condition, result } in whens {
             let condition = match &operand {
-                Some(operand) => binary("=", self.charge(operand.clone())?, self.expr_near(condition, operand.ty)?)?,
+                Some(operand) => {
+                    let (mut operand, other) = (operand.clone(), self.expr_near(condition, operand.ty)?);
+                    // A bare constant is a `text` here, whichever kind of text it is compared with.
+                    if exprs::as_literal(&operand).is_some()
+                        && operand.ty == Type::Text
+                        && self.context.declared(&other).is_some()
+                    {
+                        self.context.note_taken(&operand, Taken::As(None));
+                        operand = super::padding::constant(operand, None);
+                    }
+                    binary("=", self.charge(operand)?, other)?
+                }
                 None => self.condition(condition)?,
             };
             branches.push((condition, self.expr(result)?));

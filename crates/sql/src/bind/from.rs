@@ -1,10 +1,11 @@
 //! `FROM`: tables, views, subqueries and the joins between them.
 
-use freshet_plan::{Column, Declared, Expr, JoinKind, Op, Relation, Type};
+use freshet_plan::{Column, Declared, Expr, JoinKind, Op, Relation, Type, cut_name};
 use freshet_scalar as scalar;
 use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, Spanned, TableFactor};
 
 use super::expr::chain;
+use super::first_use::Taken;
 use super::query::alias_columns;
 use super::scope::{Named, Scope};
 use super::{Binder, Mention, Parameters, Query};
@@ -78,7 +79,7 @@ impl Binder<'_> {
                 let (rel, mut scope) = self.aliased(query, Some(call.name), call.alias.as_ref())?;
                 scope.positions.clone_from(&scope.order);
                 if let [Named { table: Some(name), var, .. }] = &scope.columns[..] {
-                    scope.scalars.push((freshet_plan::cut_name(name).to_owned(), *var));
+                    scope.scalars.push((cut_name(name).to_owned(), *var));
                 }
                 return Ok((rel, scope));
             }
@@ -89,6 +90,7 @@ impl Binder<'_> {
     fn aliased(&self, mut query: Query, name: Option<String>, alias: Option<&ast::TableAlias>) -> Result<Tables> {
         query.rename(&alias.map(alias_columns).unwrap_or_default())?;
         let name = alias.map(|alias| whole_identifier(&alias.name)).or(name);
+        query.outputs.iter().for_each(|output| self.context.note_taken(output, Taken::As(None)));
         let vars = self.context.name_spelled(&mut query.rel, query.outputs);
         let positions = self.yielding_order(&query.rel)?;
         Ok((query.rel, Scope { order: query.order, positions, ..Scope::new(name.as_deref(), query.names, &vars) }))
@@ -97,10 +99,18 @@ impl Binder<'_> {
     /// Binds the name of a CTE, a table or a view. A plain view is expanded. For `is_own_alias`, see [`Mention`].
     pub(super) fn relation(&mut self, written: &ast::ObjectName, is_own_alias: bool) -> Result<Query> {
         let name = relation_name(written)?;
-        if let Some(query) = if written.0.len() == 1 { self.cte(freshet_plan::cut_name(&name))? } else { None } {
+        let (catalog, cut) = (self.context.catalog, cut_name(&name));
+        if let Some(query) = if written.0.len() == 1 { self.cte(cut)? } else { None } {
+            let is_other = cut != name
+                && !self.long_cte_names.contains(&name)
+                && self.long_cte_names.iter().any(|it| cut_name(it) == cut);
+            if is_other && ((self.find)(&name).is_some() || catalog.find_late_rows(self.find, &name).is_some()) {
+                return Err(Condition::AMBIGUOUS_ALIAS
+                    .error(format!("table reference \"{name}\" is ambiguous"))
+                    .hint("Give the WITH query a name that differs within its first 63 bytes."));
+            }
             return Ok(query);
         }
-        let catalog = self.context.catalog;
         let is_cut = catalog.whole_name(&name) != name;
         let name = catalog.whole_name(&name).to_owned();
         let late = || catalog.find_late_rows(self.find, &name).map(|id| (Relation::Table(id), true));

@@ -9,6 +9,7 @@ use sqlparser::ast::{
 
 use super::aggregate::{aggregate_names, is_aggregate};
 use super::expr::row_fields;
+use super::first_use::Taken;
 use super::literal::{cast, named_type};
 use super::names::trim_function;
 use super::{Binder, Clause};
@@ -148,7 +149,8 @@ impl Binder<'_> {
                 | "json_build_array" | "jsonb_build_array",
                 args,
             ) => {
-                let args = args.iter().map(|arg| self.json_argument(arg)).collect::<Result<_>>()?;
+                let args = args.iter().map(|arg| self.json_argument(arg)).collect::<Result<Vec<_>>>()?;
+                args.iter().for_each(|arg| self.context.note_taken(arg, Taken::Not));
                 Ok(scalar::resolve(name.trim_start_matches("row_"), args)?)
             }
             ("localtimestamp", []) => Ok(scalar::cast(self.now()?, Type::Timestamp)?),
@@ -173,7 +175,11 @@ impl Binder<'_> {
                 }))
             }
 
-            ("name", [arg]) => Ok(super::padding::as_name(scalar::cast(self.expr(arg)?, Type::Text)?)),
+            ("name", [arg]) => {
+                let arg = self.expr(arg)?;
+                self.context.note_taken(&arg, Taken::As(Some(Declared::Name)));
+                Ok(super::padding::as_name(scalar::cast(arg, Type::Text)?))
+            }
             (_, [arg]) if let Some(ty) = named_type(name) => Ok(scalar::cast(self.expr(arg)?, ty)?),
             ("grouping", args @ [_, ..]) => self.grouping(args),
             ("generate_series", args) => {
@@ -210,6 +216,22 @@ impl Binder<'_> {
             "array_to_string" => 0..args.len().min(1),
             _ => 0..0,
         };
+        match (name, &args[..]) {
+            ("concat" | "concat_ws" | "format", _) => {
+                printed.clone().for_each(|at| self.context.note_taken(&args[at], Taken::Not))
+            }
+            ("array_position" | "array_positions" | "array_remove" | "array_replace" | "array_append", [array, ..])
+            | ("array_prepend", [_, array])
+                if array.ty == Type::Array(freshet_plan::Element::Text) =>
+            {
+                args.iter().for_each(|item| self.context.note_taken(item, Taken::As(self.context.declared(array))))
+            }
+            _ => {}
+        }
+        // It is resolved as a subscript, whose operands say nothing about its own.
+        if let ("array_position", [Expr { ty: Type::Array(element), .. }, _]) = (name, &args[..]) {
+            self.infer(written[1], element.ty());
+        }
         printed.for_each(|at| args[at] = self.context.printed(args[at].clone()));
         self.with_parameters(written, args, |args| scalar::resolve(name, args))
     }

@@ -8,6 +8,7 @@ mod aggregate;
 mod array;
 mod bits;
 mod expr;
+mod first_use;
 mod from;
 mod function;
 mod grouping;
@@ -38,6 +39,7 @@ use sqlparser::ast;
 use sqlparser::tokenizer::Span;
 
 use array::Unnesting;
+pub use first_use::{Trial, has_several_readings};
 pub use literal::{data_type, literal, named_type};
 pub use padding::declared;
 pub use parameter::with_either_typing;
@@ -61,6 +63,8 @@ pub struct Binder<'a> {
     pub parameters: Parameters<'a>,
     /// The types that the first uses of given parameters have settled on, by the parameters' positions.
     parameter_types: BTreeMap<usize, Type>,
+    /// For each use of a parameter after the one that settles its type, the value in that type. See [`first_use`].
+    later_uses: BTreeMap<Span, Expr>,
     /// Whether every parameter that can be is read as a quoted literal. See [`with_either_typing`].
     pub quotes_parameters: bool,
     /// How many calls of `set_config` have changed a setting.
@@ -68,6 +72,8 @@ pub struct Binder<'a> {
     /// The queries around the current position, outermost first.
     levels: Vec<Level>,
     ctes: Vec<Cte>,
+    /// The whole names of the `WITH` queries whose names were cut.
+    long_cte_names: BTreeSet<String>,
     reads: BTreeSet<Relation>,
     /// Where the SQL names each relation that it reads.
     pub mentions: Vec<Mention>,
@@ -150,6 +156,8 @@ struct Level {
     /// The calls of `grouping()`, with their arguments.
     groupings: Vec<(Var, Vec<Expr>)>,
     windows: Vec<WindowUse>,
+    /// The uses of parameters that a trial has met in windows' definitions. PostgreSQL comes to those last.
+    uses_in_windows: Vec<usize>,
     named_windows: Vec<(String, ast::WindowSpec)>,
     /// A `generate_series` in the select list.
     series: Option<(Var, Op)>,
@@ -174,10 +182,12 @@ impl<'a> Binder<'a> {
             find,
             parameters,
             parameter_types: BTreeMap::new(),
+            later_uses: BTreeMap::new(),
             quotes_parameters: false,
             settings_changed: 0,
             levels: Vec::new(),
             ctes: Vec::new(),
+            long_cte_names: BTreeSet::new(),
             reads: BTreeSet::new(),
             mentions: Vec::new(),
             outer_names: RefCell::default(),

@@ -16,6 +16,7 @@ use freshet_scalar::{nested, resolve};
 use sqlparser::ast::{CharacterLength, DataType};
 
 use super::Query;
+use super::first_use::Taken;
 use crate::rel::exprs::{self, aggregate, args, as_literal, if_else, integer, is_null, not, null, same};
 use crate::rel::{Context, Ids, Rel, Var};
 use crate::syntax::builtin_name;
@@ -80,6 +81,7 @@ pub(super) fn constant(literal: Expr, declared: Option<Declared>) -> Expr {
     match declared {
         Some(Declared::Char(_)) => trimmed(with_own_length(retyped(literal))),
         Some(Declared::Varchar(_)) => retyped(retyped(literal)),
+        Some(Declared::Name) => as_name(literal),
         _ => retyped(literal),
     }
 }
@@ -364,6 +366,7 @@ impl Context<'_> {
     pub(super) fn trim_alike(&self, values: &mut [Expr]) {
         let common = self.common(&*values);
         for value in values.iter_mut().filter(|value| is_textual(value.ty)) {
+            self.note_taken(value, Taken::As(common));
             match (common, self.declared(value), as_literal(value)) {
                 (Some(Declared::Char(_)), Some(Declared::Char(_)), _) => {}
                 (Some(Declared::Name), Some(Declared::Name), _) => {}
@@ -391,6 +394,7 @@ impl Context<'_> {
             return;
         }
         let wanted = self.common([value].into_iter().chain(items.iter().filter(|item| is_constant(item))));
+        items.iter().for_each(|item| self.note_taken(item, Taken::As(wanted)));
         for item in items.iter_mut().filter(|item| is_constant(item) && as_literal(item).is_none()) {
             *item = match wanted {
                 Some(Declared::Char(_)) => trimmed(item.clone()),
@@ -405,6 +409,7 @@ impl Context<'_> {
         if self.compare_padded(values) {
             values.iter_mut().for_each(|value| self.trim(value));
         } else if self.common(&*values) == Some(Declared::Name) {
+            values.iter().for_each(|value| self.note_taken(value, Taken::As(Some(Declared::Name))));
             for Expr { kind, ty } in values.iter_mut().filter(|value| is_textual(value.ty)) {
                 if let ExprKind::Literal(value) = kind {
                     *value = freshet_scalar::as_name(std::mem::replace(value, Value::Null), *ty);
@@ -451,6 +456,7 @@ impl Context<'_> {
     }
 
     fn trim(&self, expr: &mut Expr) {
+        self.note_taken(expr, Taken::As(Some(Declared::Char(None))));
         if let ExprKind::Literal(value) = &mut expr.kind {
             *value = freshet_scalar::unpadded(std::mem::replace(value, Value::Null), expr.ty);
         } else if matches!(self.declared(expr), Some(Declared::Varchar(_))) {

@@ -5,7 +5,8 @@
 
 use freshet_plan::{Expr, Function, Type, Value};
 use freshet_scalar as scalar;
-use sqlparser::ast;
+use sqlparser::ast::{self, Spanned};
+use sqlparser::tokenizer::Span;
 
 use super::{Binder, Parameters};
 use crate::limits::PARAMETERS_MAX;
@@ -26,7 +27,10 @@ impl Binder<'_> {
         let expr = self.expr(written)?;
         self.infer(written, ty);
         // A number that a client has read from a `real` equals it again only as a `real`.
-        let fits = || !matches!(ty, Type::Text | Type::Float4) && scalar::assign(Expr::column(0, expr.ty), ty).is_ok();
+        let fits = || match ty {
+            Type::Text => self.later_use(written).is_some_and(|typed| typed.ty == Type::Text),
+            _ => ty != Type::Float4 && scalar::assign(Expr::column(0, expr.ty), ty).is_ok(),
+        };
         Ok(self.quoted(written).filter(|_| !fits()).unwrap_or(expr))
     }
 
@@ -51,7 +55,12 @@ impl Binder<'_> {
         };
         if exprs::args(&call).len() == written.len() {
             for (written, arg) in written.iter().zip(exprs::args(&call)) {
-                self.infer(written, arg.ty);
+                // The call may be one of another function, with other arguments, as that of `array_position` is.
+                let is_itself =
+                    |quoted| scalar::cast(quoted, arg.ty).is_ok_and(|it| scalar::fold(it) == scalar::fold(arg.clone()));
+                if self.context.trial.is_none() || arg.ty.is_numeric() || self.quoted(written).is_some_and(is_itself) {
+                    self.infer(written, arg.ty);
+                }
             }
         }
         Ok(call)
@@ -63,6 +72,7 @@ impl Binder<'_> {
         // Drop a numeric's precision and scale, so that the parameter is not rounded to those of what it is compared
         // with.
         let ty = scalar::oid::type_of(scalar::oid::oid_of(ty)).unwrap_or(ty);
+        self.context.note_type(written, ty);
         match &mut self.parameters {
             Parameters::Inferred(types) => types[index].get_or_insert(ty),
             Parameters::Given(_) => self.parameter_types.entry(index).or_insert(ty),
@@ -72,10 +82,14 @@ impl Binder<'_> {
     /// The expression as a quoted literal, if it is a parameter that may be read as one.
     pub(super) fn quoted(&self, written: &ast::Expr) -> Option<Expr> {
         let Parameters::Given(given) = &self.parameters else { return None };
-        match given.get(parameter_index(written)?)? {
-            Parameter::Literal(value) | Parameter::Unknown(Some(value)) => Some(text(value)),
-            _ => None,
-        }
+        let index = parameter_index(written)?;
+        let (Parameter::Literal(value) | Parameter::Unknown(Some(value))) = given.get(index)? else { return None };
+        Some(text(self.context.marked(index, written.span(), value).as_ref().unwrap_or(value)))
+    }
+
+    /// The parameter in the type that an earlier use has given it, if the expression is one and that matters.
+    pub(super) fn later_use(&self, written: &ast::Expr) -> Option<&Expr> {
+        parameter_index(written).and_then(|_| self.later_uses.get(&written.span()))
     }
 
     fn is_declared_text(&self, written: &ast::Expr) -> bool {
@@ -85,7 +99,10 @@ impl Binder<'_> {
         })
     }
 
-    pub(super) fn parameter(&mut self, index: usize) -> Result<Expr> {
+    pub(super) fn parameter(&mut self, index: usize, span: Span) -> Result<Expr> {
+        if let Some(typed) = self.later_uses.get(&span).filter(|typed| typed.ty == Type::Text) {
+            return Ok(typed.clone());
+        }
         match &mut self.parameters {
             Parameters::Inferred(types) => {
                 types.resize(types.len().max(index + 1), None);
@@ -99,6 +116,8 @@ impl Binder<'_> {
                 }
                 Some(Parameter::Unknown(None)) => Ok(null(Type::Text)),
                 Some(parameter @ (Parameter::Literal(value) | Parameter::Unknown(Some(value)))) => {
+                    let marked = self.context.marked(index, span, value);
+                    let value = marked.as_ref().unwrap_or(value);
                     let typed = match (parameter, self.parameter_types.get(&index)) {
                         _ if self.quotes_parameters => None,
                         (Parameter::Literal(_), _) => match value.parse() {

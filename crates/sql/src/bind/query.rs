@@ -151,6 +151,7 @@ impl Binder<'_> {
         let first = self.ctes.len();
         for cte in &with.cte_tables {
             let name = identifier(&cte.alias.name);
+            self.long_cte_names.extend(Some(crate::syntax::whole_identifier(&cte.alias.name)).filter(|it| *it != name));
             let is_new = self.ctes[first..].iter().all(|other| other.name != name);
             Condition::DUPLICATE_ALIAS
                 .unless(is_new, format_args!("WITH query name \"{name}\" specified more than once"))?;

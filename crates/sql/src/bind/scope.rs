@@ -1,6 +1,6 @@
 //! The columns that a `FROM` clause makes visible, and how a name finds one.
 
-use freshet_plan::{Expr, SortKey, cut_name, may_be_cut};
+use freshet_plan::{Expr, LATE_SUFFIX, SortKey, cut_name, may_be_cut};
 use sqlparser::ast;
 
 use super::{Binder, Query};
@@ -121,9 +121,40 @@ impl Binder<'_> {
         tables().find(|table| cut_name(table) == cut_name(written)).unwrap_or(written)
     }
 
+    /// As [`Self::table_meant`], but refuses a name of which it is unclear whether it is whole or cut.
+    fn qualifier<'a>(&'a self, written: &'a str) -> Result<&'a str> {
+        let meant = self.table_meant(written);
+        if !may_be_cut(cut_name(written)) {
+            return Ok(meant);
+        }
+        // A table's late rows and bad records are other relations, even if its name is all that is left of theirs.
+        let is_cut_from = |cut: &str, whole: &str| {
+            cut == cut_name(whole)
+                && !cut.ends_with(LATE_SUFFIX)
+                && !["", LATE_SUFFIX, "_errors"].contains(&&whole[cut.len()..])
+        };
+        let is_rival = |other: &str| match meant == written {
+            true => is_cut_from(other, written) || is_cut_from(written, other),
+            false => other != meant && cut_name(other) == cut_name(written),
+        };
+        for level in self.levels.iter().rev() {
+            let mut tables = level.scope.columns.iter().filter_map(|column| column.table.as_deref());
+            let is_last = level.scope.all(Some(meant)).next().is_some();
+            if !(is_last && meant == written) && tables.any(is_rival) {
+                return Err(Condition::AMBIGUOUS_ALIAS
+                    .error(format!("table reference \"{written}\" is ambiguous"))
+                    .hint("Give the tables aliases that differ within their first 63 bytes."));
+            }
+            if is_last {
+                break;
+            }
+        }
+        Ok(meant)
+    }
+
     /// Resolves a column's name. The innermost query that has the column, or its table, decides.
     pub(super) fn column(&self, table: Option<&str>, name: &str) -> Result<Expr> {
-        let table = table.map(|table| self.table_meant(table));
+        let table = table.map(|table| self.qualifier(table)).transpose()?;
         let scopes = || self.levels.iter().rev().map(|level| &level.scope);
         for (distance, scope) in scopes().enumerate() {
             match (scope.find(table, name)?, table) {
@@ -151,9 +182,10 @@ impl Binder<'_> {
     /// The table that a bare name refers to, unless a column has that name.
     pub(super) fn table_named(&self, written: &ast::Expr) -> Option<String> {
         let ast::Expr::Identifier(name) = written else { return None };
-        let (table, name) = (self.table_meant(&whole_identifier(name)).to_owned(), identifier(name));
+        let (table, name) = (whole_identifier(name), identifier(name));
         let columns = || self.levels.iter().flat_map(|level| &level.scope.columns);
-        let is_table = columns().any(|column| column.table.as_ref() == Some(&table));
+        let meant = self.table_meant(&table);
+        let is_table = columns().any(|column| column.table.as_deref() == Some(meant));
         (is_table && columns().all(|column| column.name != name) && self.column(None, &name).is_err()).then_some(table)
     }
 
@@ -165,7 +197,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn wildcard(&self, table: Option<&str>) -> Result<Vec<(String, Expr)>> {
-        let table = table.map(|table| self.table_meant(table));
+        let table = table.map(|table| self.qualifier(table)).transpose()?;
         let reach = if table.is_some() { self.levels.len() } else { 1 };
         let scopes = self.levels.iter().rev().take(reach).map(|level| &level.scope);
         let columns = |scope: &Scope| scope.all(table).map(|it| (it.name.clone(), it.var.expr())).collect::<Vec<_>>();

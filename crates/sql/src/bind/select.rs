@@ -35,15 +35,26 @@ impl Binder<'_> {
         refuse(is_foreign, "this clause of another dialect")?;
         let (rel, scope) = self.tables(&select.from)?;
         self.within(scope, |binder| {
+            let before_filter = binder.context.uses_met();
             let rel = binder.filter(rel, select.selection.as_ref())?;
-            binder.outputs(rel, select, order_by)
+            binder.outputs(rel, select, order_by, before_filter)
         })
     }
 
-    fn outputs(&mut self, mut rel: Rel, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Query> {
+    /// `before_filter` is how many uses of parameters a trial had met before `WHERE`.
+    fn outputs(
+        &mut self,
+        mut rel: Rel,
+        select: &ast::Select,
+        order_by: &[ast::OrderByExpr],
+        before_filter: usize,
+    ) -> Result<Query> {
+        let after_filter = self.context.uses_met();
         self.name_windows(&select.named_window)?;
         self.level().clause = Clause::Output;
         let (names, mut outputs) = self.select_list(&select.projection)?;
+        self.context.met_sooner(before_filter, after_filter);
+        let before_keys = self.context.uses_met();
         self.separate_keys(&mut rel, &select.group_by, &names, &mut outputs)?;
         let mut order = Vec::new();
         for key in order_by {
@@ -57,9 +68,12 @@ impl Binder<'_> {
         let distinct_on = distinct_on.iter().map(|expr| self.key_fields(expr, &names, &outputs));
         let mut distinct_on = distinct_on.collect::<Result<Vec<_>>>()?.concat();
         self.level().clause = Clause::Having;
+        let after_keys = self.context.uses_met();
         let mut having = self.conjuncts(select.having.as_ref())?;
+        self.context.met_sooner(before_keys, after_keys);
         self.level().clause = Clause::Other;
         let sets = self.grouping_sets(&select.group_by, &names, &outputs)?;
+        self.context.meet(&self.level().uses_in_windows);
 
         let level = self.level();
         if sets.is_some() || select.having.is_some() || !level.aggregates.is_empty() || !level.groupings.is_empty() {

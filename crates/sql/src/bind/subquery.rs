@@ -104,7 +104,7 @@ impl Binder<'_> {
                 return self.conjunct(expr, !negated, conjuncts);
             }
             (ast::Expr::Exists { subquery, negated: not_exists }, _) => {
-                let rel = without_limit(self.query(subquery)?.rel);
+                let rel = without_limit(self.inner_query(subquery)?.rel);
                 conjuncts.push(self.semi_join(negated != *not_exists, rel, Vec::new())?);
             }
             (_, Some(any)) if any.comparison == Comparison::Eq => {
@@ -289,7 +289,7 @@ impl Binder<'_> {
                 self.array_of_query(query)?
             }
             (ast::Expr::Exists { subquery, negated }, _) => {
-                let rel = without_limit(self.query(subquery)?.rel);
+                let rel = without_limit(self.inner_query(subquery)?.rel);
                 negate(*negated, self.exists(rel)?)
             }
             (_, Some(any)) => negate(any.negated, self.any(&any)?),
@@ -317,7 +317,7 @@ impl Binder<'_> {
 
     /// The columns of a query that must not have more than one row.
     pub(super) fn only_row(&mut self, query: &ast::Query) -> Result<Vec<Expr>> {
-        let Query { mut rel, outputs, names, .. } = self.query(query)?;
+        let Query { mut rel, outputs, names, .. } = self.inner_query(query)?;
         if self.level().clause == super::Clause::Output {
             self.level().subquery_names.extend(names.into_iter().next().map(|name| (query.clone(), name)));
         }
@@ -368,7 +368,7 @@ impl Binder<'_> {
 
     /// Binds the subquery of an `ANY`. Returns its rows, and the comparison of the left operand with one of them.
     fn compared(&mut self, any: &Any) -> Result<(Rel, Expr)> {
-        let Query { mut rel, outputs, .. } = self.query(any.query)?;
+        let Query { mut rel, outputs, .. } = self.inner_query(any.query)?;
         let right: Vec<Expr> = self.context.name(&mut rel, outputs).into_iter().map(|var| var.expr()).collect();
         let fields = row_fields(any.left);
         Condition::SYNTAX.unless(fields.len() == right.len(), "subquery has the wrong number of columns")?;

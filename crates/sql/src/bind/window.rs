@@ -80,7 +80,10 @@ impl Binder<'_> {
         Condition::WINDOWING.unless(is_allowed, "window functions are allowed only in the select list and ORDER BY")?;
         // Its arguments may hold aggregates, but no windows.
         self.level().clause = Clause::Having;
-        let value = self.over(window).and_then(|over| self.window_value(call, &over));
+        let (before, over) = (self.context.uses_met(), self.over(window));
+        let uses = self.context.put_off(before);
+        self.level().uses_in_windows.extend(uses);
+        let value = over.and_then(|over| self.window_value(call, &over));
         self.level().clause = Clause::Output;
         value
     }

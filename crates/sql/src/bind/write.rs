@@ -1,7 +1,7 @@
 //! `INSERT`, `UPDATE` and `DELETE`, each as the query for the batch that it ingests.
 
 use freshet_plan::{
-    Comparison, Declared, Expr, JoinKind, KafkaSource, Op, Relation, SortKey, Table, TableSource, TopN,
+    Comparison, Declared, Expr, JoinKind, KafkaSource, Op, Relation, SortKey, Table, TableSource, TopN, Type,
 };
 use freshet_protocol::TableId;
 use freshet_scalar as scalar;
@@ -10,6 +10,7 @@ use sqlparser::ast::{
     UpdateTableFromKind,
 };
 
+use super::first_use::Taken;
 use super::scope::Scope;
 use super::{Binder, Query};
 use crate::error::refuse;
@@ -61,6 +62,7 @@ impl<'a> Binder<'a> {
             {
                 let rows = values.rows.iter().zip(0..).map(|(row, position)| {
                     check(row.len())?;
+                    self.context.next_part();
                     let mut row = self.values_row(row, |binder, at, value| binder.stored(value, table, targets[at]))?;
                     row.outputs.extend(keeps_first.then(|| bigint(position)));
                     Ok(row)
@@ -74,8 +76,12 @@ impl<'a> Binder<'a> {
         check(outputs.len())?;
         let mut row: Vec<Expr> = table.columns.iter().map(|column| null(column.ty)).collect();
         for (output, at) in outputs.into_iter().zip(targets) {
+            if table.columns[at].ty == Type::Text {
+                self.context.note_taken(&output, Taken::Last(table.declared.get(&at).copied()));
+            }
             row[at] = assign(output, table, at)?;
         }
+        self.context.next_part();
         self.context.spell_row(table, &mut row);
         match &insert.on {
             None => Ok((id, rel, row)),
@@ -128,9 +134,12 @@ impl<'a> Binder<'a> {
         self.within(scope, |binder| {
             let mut is_changed = boolean(false);
             if let OnConflictAction::DoUpdate(update) = &conflict.action {
+                let before = binder.context.uses_met();
                 is_changed =
                     update.selection.as_ref().map_or(Ok(boolean(true)), |condition| binder.condition(condition))?;
+                let after = binder.context.uses_met();
                 binder.assign_all(&update.assignments, table, &mut changed)?;
+                binder.context.met_sooner(before, after);
             }
             binder.context.spell_row(table, &mut changed);
             binder.attach(&mut rel, changed.iter().chain([&is_changed]))?;
@@ -231,6 +240,10 @@ impl<'a> Binder<'a> {
             }
             _ => {
                 let typed = self.expr_near(value, table.columns[at].ty)?;
+                self.context.note_taken(&typed, Taken::Last(table.declared.get(&at).copied()));
+                if typed.ty == Type::Text && self.later_use(value).is_some() {
+                    return assign(typed, table, at);
+                }
                 // The type that a parameter has elsewhere in the statement may hold less of it than this column.
                 let exact = self.quoted(value).and_then(|quoted| assign(quoted, table, at).ok());
                 exact.map_or_else(|| assign(typed, table, at), Ok)
@@ -247,7 +260,7 @@ fn assign(value: Expr, table: &Table, at: usize) -> Result<Expr> {
     match table.declared.get(&at) {
         Some(Declared::Char(_)) => Ok(super::padding::trimmed(super::padding::without_length(assigned))),
         Some(Declared::Varchar(Some(length))) => Ok(super::padding::sized("fitted", assigned, *length)),
-        Some(Declared::Places(places)) if matches!(column.ty, freshet_plan::Type::Array(_)) => {
+        Some(Declared::Places(places)) if matches!(column.ty, Type::Array(_)) => {
             Ok(super::padding::sized("items with places", assigned, (*places).into()))
         }
         Some(Declared::Places(places)) => super::literal::round_seconds(assigned, (*places).into()),

@@ -71,6 +71,8 @@ pub struct Context<'a> {
     pub has_deferred: Cell<bool>,
     /// Whether the statement has been found to ask for a type's name, so that every cast between kinds of text counts.
     pub asks_for_types: Cell<bool>,
+    /// The uses of parameters, if the statement is only bound to find those.
+    pub trial: Option<RefCell<crate::bind::Trial>>,
     next_id: Cell<usize>,
 }
 
@@ -86,6 +88,7 @@ impl<'a> Context<'a> {
             deferring: Deferring::Fully,
             has_deferred: Cell::new(false),
             asks_for_types: Cell::new(false),
+            trial: None,
             next_id: Cell::new(0),
         }
     }

@@ -192,3 +192,35 @@ fn resumed_cut_name_means_another_table() {
     };
     assert!(is_live(&whole) && !is_live(&whole[..63]));
 }
+
+#[test]
+fn parameter_takes_two_kinds_of_text() {
+    let mut catalog = Catalog::default();
+    let table = "CREATE TABLE t (id INT PRIMARY KEY, c CHAR(4), n NAME, t TEXT)";
+    define(&mut catalog, &parse(table).unwrap()).unwrap();
+    let plan = |sql: &str, value: &str| {
+        bind(&catalog, &parse(sql).unwrap()[0], &[Parameter::Unknown(Some(value.to_owned()))]).expect(sql)
+    };
+    let long = "n".repeat(64);
+    // Each statement with a value, and with what PostgreSQL makes of that.
+    for (sql, given, settled) in [
+        ("SELECT id FROM t WHERE c = $1 OR t = $1", "a ", "a"),
+        ("SELECT c IN ($1, 'b') FROM t WHERE t = $1", "a ", "a"),
+        ("SELECT rank() OVER (ORDER BY t = $1) FROM t WHERE c = $1", "a ", "a"),
+        ("SELECT $1 BETWEEN c AND t FROM t", "a ", "a"),
+        ("SELECT id FROM t WHERE n = $1 OR t = $1", &long, &long[..63]),
+        ("SELECT id FROM t WHERE id = $1 OR t = $1::text", "05", "5"),
+        ("UPDATE t SET t = $1 WHERE c = $1", "a ", "a"),
+    ] {
+        assert_eq!(plan(sql, given), plan(sql, settled), "{sql}");
+    }
+    for sql in ["SELECT t = $1 FROM t WHERE c = $1", "INSERT INTO t (id, c, t) VALUES (1, $1, $1)"] {
+        assert_ne!(plan(sql, "a "), plan(sql, "a"), "{sql}");
+    }
+}
+
+#[test]
+fn array_position_takes_a_number() {
+    let statement = &parse("SELECT array_position(ARRAY['a', 'b'], $1)").unwrap()[0];
+    assert_eq!(describe(&catalog(), statement, &[]).unwrap().parameters, [Type::Text]);
+}
