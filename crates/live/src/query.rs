@@ -374,6 +374,9 @@ pub fn is_light_plan(plan: &Plan) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+    use std::rc::Rc;
+
     use freshet_plan::Comparison;
     use freshet_protocol::ViewId;
 
@@ -435,6 +438,22 @@ mod tests {
         query.layout.write_sort_key(&rows[3], &query.lookup.order, &mut bound);
         query.select_visible(&query.probe(true), Some(&bound), changes.as_bytes(), |row, _| kept.push(row.to_vec()));
         assert_eq!(kept, rows[2..4]);
+
+        // Running the policy passes interruption points, whose number stands in for its time.
+        let hidden: freshet_rows::Changes = [(&rows[0][..], 1)].into_iter().collect();
+        let [short, beyond] = [&rows[1], &rows[3]].map(|last| {
+            let (points, mut bound) = (Rc::new(Cell::new(0)), Vec::new());
+            query.layout.write_sort_key(last, &query.lookup.order, &mut bound);
+            let counted = points.clone();
+            let count = move |_| {
+                counted.update(|points| points + 1);
+                Ok::<_, ()>(())
+            };
+            let select = || query.select_visible(&query.probe(true), Some(&bound), hidden.as_bytes(), |_, _| {});
+            freshet_limits::supervise(count, select).unwrap();
+            points.get()
+        });
+        assert!(short > 0 && short == beyond, "the policy passed {short} and {beyond} points");
     }
 
     #[test]
