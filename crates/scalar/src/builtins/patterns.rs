@@ -399,12 +399,15 @@ mod tests {
 
     #[test]
     fn spelled_out_cases_outgrow_gateway() {
+        let check = |bytes| if bytes < 1 << 20 { Ok(()) } else { Err(()) };
         let fits = |source: String, ignore_case| {
-            let check = |bytes| if bytes < 1 << 20 { Ok(()) } else { Err(()) };
             freshet_limits::supervise(check, || compile(&source, ignore_case).is_ok()) == Ok(true)
         };
         assert!(fits("k".repeat(2000), false) && fits("k".repeat(200), true));
         assert!(!fits("k".repeat(2000), true) && !fits("[ab]".repeat(2000), false));
+        // An open group is found only at the end of the parse that precedes spelling out the cases.
+        let unclosed = || compile(&("k".repeat(20_000) + "("), true).is_ok();
+        assert!(freshet_limits::supervise(check, unclosed).is_err());
         // This one would be refused as too long, but only after all its runs have been collected.
         assert!(freshet_limits::supervise(|_| Err(()), || "_".repeat(300_000).parse::<Like>().is_ok()).is_err());
     }
