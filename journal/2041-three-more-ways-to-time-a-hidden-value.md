@@ -13,4 +13,4 @@ The check for conflicts looks rows up by the policy's conditions and the key.
 
 **Tests.** `page_tells_hidden_value_by_time` in `live/src/query.rs`, and `transaction_tells_hidden_value_by_time` in the gateway's `psycopg_client.py`.
 
-**Cost.** Under a policy that is more than equalities, a live query looks at more changes, and a page runs the policy on changes beyond its window. That was not measured. Nothing changes under `tenant = claim`.
+**Cost.** Under a policy that is more than equalities, a live query looks at more changes, and a page runs the policy on changes beyond its window. That took about 0.1 µs for each page and change in [2260](2260-a-review-of-2041-to-2044-and-2201.md). Nothing changes under `tenant = claim`.

@@ -11,3 +11,4 @@ Case: `security.long_token_names_share_rows`, which [1916](1916-a-review-of-1725
 **Test.** The case's name, in the gateway's `hidden_rows.rs`.
 
 **Cost.** Two such tokens can no longer exist together. A name of 64 bytes is still allowed.
+A pair that was made before this fix is not detected, so revoke one of the two.

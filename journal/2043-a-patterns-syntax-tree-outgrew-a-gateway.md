@@ -10,4 +10,5 @@ Case: `security.spelled_out_cases_outgrow_gateway`, found by an attack on [1723]
 
 **Test.** The case's name, in `scalar/src/builtins/patterns.rs`.
 
-**Cost.** The estimate can be about twice the truth, so a pattern of over 100 kB may be refused for memory somewhat sooner.
+**Cost.** The estimate can be about twice the truth, so a huge pattern is refused for memory somewhat sooner.
+If case is ignored, a gateway of 256 MiB now refuses an alternation of 64 kB in a `SELECT` and one of 48 kB in a live query, and a worker of 64 MiB stops a view for one of 120 kB. Each had just fitted before.
