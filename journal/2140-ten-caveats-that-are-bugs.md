@@ -34,4 +34,4 @@ The older case stands only if results are late too, and so did not show this.
 | P66 | The promise. A `SUBSCRIBE` whose columns change fails and is run again, but gets no `end` ([1500](1500-a-query-that-no-longer-fits-is-in-error.md)). |
 | P76 | The promise, but for a copy in the original's place that nothing can tell from the original. Nodes start on that. It does no harm, as the scenario `rewound` checks. |
 
-Three more admitted weaknesses got no case, and are listed as [suspected](../docs/explanation/verification.md#suspected-and-not-reproduced).
+Three more admitted weaknesses got no case then. [2281](2281-three-suspicions-are-bugs.md) has since confirmed them.

@@ -177,6 +177,55 @@ def broadcast_side_stays_in_memory(condition="a.n > b.id"):  # Control: "a.n = b
         return batches < 20 or bool(stops(cluster)), f"{3 * batches} of 60 MB got in; the bottleneck: {cluster.status()['bottleneck']}; stopped: {stops(cluster)}"
 
 
+@bug
+def spinner_on_swapped_memory_holds_up_its_pool(memory="32MiB"):  # Control: "2GiB".
+    """P58. Swapping is not charged to a view, so one that spins on rows which do not fit into memory is stopped very late."""
+    with cluster_of(1, "--memory", memory, "--cache-size", "2GiB") as cluster, Bystander(cluster) as bystander:
+        wide = "(SELECT k, repeat('x', 4000 * k) || id AS body FROM t)"
+        cluster.run(f"""CREATE TABLE t (id INT, k INT); CREATE MATERIALIZED VIEW v AS
+                        SELECT count(*) FROM {wide} a JOIN {wide} b USING (k) WHERE greatest(a.body, b.body) = ''""")
+        assert load(cluster, "t", "id,k", (f"{n},1" for n in range(70_000)))
+        until(lambda: stops(cluster), 25)
+        waited = bystander.longest_wait()
+        return waited > 2 * RUNAWAY_S, f"an unrelated view waited for at least {waited} s; stopped: {stops(cluster)}"
+
+
+@bug
+def full_disk_stops_star_sharer(has_hog=True):  # Control: False.
+    """P57. A star join's state is divided equally among its views, so a full disk stops one that wants a single row of it."""
+    with cluster_of(1, "--memory", "32MiB", "--cache-size", "32MiB") as cluster:
+        query = """SELECT count(*), max(a.body || b.name || c.name) FROM a JOIN b ON b.id = a.b JOIN c ON c.id = a.c
+                   WHERE a.at > (SELECT at FROM clock)"""
+        cluster.run("""CREATE TABLE a (at INT, b INT, c INT, body TEXT); CREATE TABLE clock (id INT PRIMARY KEY, at INT);
+                       CREATE TABLE b (id INT PRIMARY KEY, name TEXT); CREATE TABLE c (id INT PRIMARY KEY, name TEXT)""")
+        if has_hog:
+            cluster.run(f"CREATE MATERIALIZED VIEW hog AS {query}")
+        cluster.run(f"CREATE MATERIALIZED VIEW small AS {query} AND length(a.body) < 10")
+        cluster.run("INSERT INTO a VALUES (1, 1, 1, 'short'); INSERT INTO clock VALUES (1, 0)")
+        deadline = time.time() + 30
+        while not stops(cluster) and time.time() < deadline:
+            load(cluster, "a", "at,b,c,body", (f"1,{n},{n},{noise(200)}" for n in range(2, 5000)), patience=3)
+        return "small" in stops(cluster), f"stopped first: {stops(cluster)}"
+
+
+@bug
+def early_deaths_never_stop_view(spare_mib=20):  # Control: 200.
+    """P58. A view is suspected once it has taken 32 MiB, so it is not stopped if the kernel always kills its worker before that."""
+    with cluster_of(1, "--memory", "64GiB") as cluster:
+        cluster.run("CREATE TABLE t (id INT, n INT); CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', n) FROM t")
+        limit = cluster.peak_mib("w1") + spare_mib
+        cluster.run("INSERT INTO t SELECT generate_series(1, 5000), 100000")
+        deaths, deadline = 0, time.time() + 30
+        while deaths < 15 and time.time() < deadline:
+            if cluster.peak_mib("w1") > limit:
+                cluster.restart("w1")
+                deaths += 1
+            time.sleep(0.001)
+        stopped = stops(cluster)
+        cluster.run("DROP MATERIALIZED VIEW v")
+        return deaths == 15 and not stopped, f"{deaths} deaths at {limit} MiB; stopped: {stopped}"
+
+
 if __name__ == "__main__":
     for name in [name for name, case in CASES.items() if case.__module__ != __name__]:  # Those of the imported files.
         del CASES[name]
