@@ -285,6 +285,10 @@ impl Binder<'_> {
         let (written, mut left) = (left, self.row(left)?);
         if !is_row(written) && left.len() == 1 {
             let mut items = self.listed(written, &left, list)?;
+            if parameter_index(written).is_some() {
+                // It has its type by now. A quoted constant would take that of each item in turn.
+                left = self.row(written)?;
+            }
             let (value, mut alternatives) = (left.remove(0), Vec::new());
             let fixed = items.iter().flat_map(Expr::columns).filter(|id| self.is_fixed(*id)).collect();
             for item in self.context.take_unlisted(&value, &mut items, &fixed) {

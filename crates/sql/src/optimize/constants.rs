@@ -3,6 +3,8 @@
 //!
 //! Plain tables get no such filter, because views that join the same tables share the join, and filter after it.
 
+use std::collections::HashMap;
+
 use freshet_plan::{Comparison, Expr, JoinKind, Op, Value};
 use freshet_scalar::{can_fail, fold};
 
@@ -19,9 +21,10 @@ pub fn spread_constants(rel: Rel) -> Rel {
     };
     for &(from, to) in directions {
         let (known, other) = (&rel.inputs[from], &rel.inputs[to]);
+        let mut found = Found::new();
         let implied = |conjunct: &Expr| {
             let key = as_key(conjunct, &known.ids(), &other.ids()).filter(|key| !can_fail(key.right))?;
-            Some(compare(key.right.clone(), Comparison::Eq, constant(known, key.left)?))
+            Some(compare(key.right.clone(), Comparison::Eq, constant(known, key.left, &mut found)?))
         };
         if other.is_computed() || has_product(other) {
             let filter = rel.conjuncts().iter().filter_map(implied).collect();
@@ -40,16 +43,25 @@ fn has_product(rel: &Rel) -> bool {
     is_product || rel.inputs.iter().any(has_product)
 }
 
+/// The answers of [`column_constant`] so far, by relation and column. Without them, a chain of projections that each read
+/// a column twice would take exponential time.
+type Found = HashMap<(*const Rel, usize), Option<Expr>>;
+
 /// The constant that an expression equals in all rows of `rel`, if there is one and it is not NULL.
-fn constant(rel: &Rel, expr: &Expr) -> Option<Expr> {
-    let value = fold(replace(expr, &mut |part| column_constant(rel, part)));
+fn constant(rel: &Rel, expr: &Expr, found: &mut Found) -> Option<Expr> {
+    let value = fold(replace(expr, &mut |part| column_constant(rel, part, found)));
     as_literal(&value).is_some_and(|value| *value != Value::Null).then_some(value)
 }
 
-fn column_constant(rel: &Rel, column: &Expr) -> Option<Expr> {
+fn column_constant(rel: &Rel, column: &Expr, found: &mut Found) -> Option<Expr> {
     let id = column.as_column().filter(|_| column.ty.has_one_form())?;
-    let defined =
-        |exprs: &[Expr]| constant(&rel.inputs[0], exprs.get(rel.defines.iter().position(|var| var.id == id)?)?);
+    let key = (std::ptr::from_ref(rel), id);
+    if let Some(value) = found.get(&key) {
+        return value.clone();
+    }
+    freshet_limits::interruption_point();
+    let mut defined =
+        |exprs: &[Expr]| constant(&rel.inputs[0], exprs.get(rel.defines.iter().position(|var| var.id == id)?)?, found);
     let (own, inputs) = match &rel.op {
         Op::Filter(_) => {
             let conjuncts = rel.conjuncts();
@@ -63,5 +75,7 @@ fn column_constant(rel: &Rel, column: &Expr) -> Option<Expr> {
         Op::Join(join) if join.kind == JoinKind::Left => (None, &rel.inputs[..1]),
         _ => (None, rel.visible_inputs()),
     };
-    own.or_else(|| inputs.iter().find_map(|input| column_constant(input, column)))
+    let value = own.or_else(|| inputs.iter().find_map(|input| column_constant(input, column, found)));
+    found.insert(key, value.clone());
+    value
 }

@@ -154,6 +154,14 @@ fn unasked_row_of_many_subqueries_fails() {
     assert!(cluster.run(&query).is_err_and(|error| error.0.contains("division by zero")));
 }
 
+/// This does not end if the search for a key's constant follows each of the 2^60 paths to the table.
+#[test]
+fn repeated_column_hangs_planner() {
+    let steps = list(60, " ", |n| format!(", c{} AS (SELECT a + b AS a, a - b AS b FROM c{n} LIMIT 9)", n + 1));
+    let first = "c0 AS (SELECT id AS a, id + 1 AS b FROM users)";
+    create(view(format!("WITH {first} {steps} SELECT (SELECT count(*) FROM users WHERE id = a) FROM c60"))).unwrap();
+}
+
 /// None of these plans has room for a witness of each error. A row fails in them only for the `id` 2.
 #[test]
 fn unasked_row_fails_in_deepest_plan() {

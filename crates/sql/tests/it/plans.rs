@@ -169,6 +169,20 @@ fn parameter_between_takes_two_types() {
 }
 
 #[test]
+fn parameter_before_list_takes_two_types() {
+    let plan = |value: &str, parameters: &[Parameter]| {
+        let rows = "(VALUES (date '2020-01-01'), (date '2020-01-02')) v (d)";
+        let query =
+            format!("EXPLAIN SELECT {value} IN (d, timestamp '2021-01-01', timestamp '2022-01-01') FROM {rows}");
+        let command = bind(&catalog(), &parse(&query).unwrap()[0], parameters).unwrap();
+        let Command::Explain(Explain::Text(plan)) = command else { panic!("it is not explained") };
+        plan
+    };
+    let parameter = Parameter::Unknown(Some("2020-01-01 10:00".to_owned()));
+    assert_eq!(plan("$1", &[parameter]), plan("timestamp '2020-01-01 10:00'", &[]));
+}
+
+#[test]
 fn listed_parameter_takes_wrong_type() {
     let lists = [
         ("1000 IN ($1, NULL::numeric)", Type::VarNumeric),
