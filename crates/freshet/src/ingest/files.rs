@@ -152,6 +152,21 @@ mod tests {
         }
     }
 
+    /// If the file ended within a row, the rest of that row is not passed over in silence.
+    #[tokio::test]
+    async fn ingest_follows_growing_file() {
+        for (first, rest) in [("1\n", ""), ("1", "2\n")] {
+            let written = NamedTempFile::new().unwrap();
+            std::fs::write(&written, first).unwrap();
+            let mut contents = find(written.path().to_str().unwrap()).await.unwrap()[0].open().await.unwrap();
+            let mut read = String::new();
+            contents.read_to_string(&mut read).await.unwrap();
+            std::fs::write(&written, format!("{first}2\n")).unwrap();
+            contents.read_to_string(&mut read).await.unwrap();
+            assert_eq!(read, format!("{first}{rest}"));
+        }
+    }
+
     #[tokio::test]
     async fn ingest_splices_replaced_object() {
         let (bucket, key, bytes) = (Arc::new(InMemory::new()), "rows.csv".into(), 9 << 20);

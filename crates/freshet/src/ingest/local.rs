@@ -24,6 +24,8 @@ pub struct LocalReader {
     runs: Vec<(Range<u64>, Xxh3)>,
     /// The file's [`stamp`] when it last had all of those.
     checked: Stamp,
+    /// Where the file was first seen to end with a line break. It is read no further, or a load might follow a log for ever.
+    end: Option<u64>,
 }
 
 type Stamp = (u64, i64, i64);
@@ -39,10 +41,20 @@ fn written_over() -> io::Error {
 
 impl LocalReader {
     pub fn new(file: File) -> io::Result<LocalReader> {
-        Ok(LocalReader { checked: stamp(&file)?, file, position: 0, last: (0, Vec::new()), runs: Vec::new() })
+        Ok(LocalReader {
+            checked: stamp(&file)?,
+            file,
+            position: 0,
+            last: (0, Vec::new()),
+            runs: Vec::new(),
+            end: None,
+        })
     }
 
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        if out.is_empty() || self.end == Some(self.position) {
+            return Ok(0);
+        }
         let len = self.file.read_at(out, self.position)?;
         let (start, last) = &mut self.last;
         let mut present = vec![0; last.len()];
@@ -67,6 +79,9 @@ impl LocalReader {
         // One who seeks may never come to the end.
         if len == 0 || self.runs.len() > 1 {
             self.check_runs()?;
+        }
+        if len == 0 && matches!(self.last.1.last(), Some(b'\n' | b'\r')) {
+            self.end = Some(self.position);
         }
         Ok(len)
     }
