@@ -170,11 +170,11 @@ fn parameter_between_takes_two_types() {
 
 #[test]
 fn parameter_before_list_takes_two_types() {
+    let mut catalog = Catalog::default();
+    define(&mut catalog, &parse("CREATE TABLE days (d DATE)").unwrap()).unwrap();
     let plan = |value: &str, parameters: &[Parameter]| {
-        let rows = "(VALUES (date '2020-01-01'), (date '2020-01-02')) v (d)";
-        let query =
-            format!("EXPLAIN SELECT {value} IN (d, timestamp '2021-01-01', timestamp '2022-01-01') FROM {rows}");
-        let command = bind(&catalog(), &parse(&query).unwrap()[0], parameters).unwrap();
+        let query = format!("EXPLAIN SELECT {value} IN (d, timestamp '2021-01-01', timestamp '2022-01-01') FROM days");
+        let command = bind(&catalog, &parse(&query).unwrap()[0], parameters).unwrap();
         let Command::Explain(Explain::Text(plan)) = command else { panic!("it is not explained") };
         plan
     };
