@@ -109,10 +109,7 @@ fn run_calls(campaign: &Campaign, server: &Server, generate: fn(&mut SmallRng) -
 }
 
 fn compare(call: &Call, session: &mut Session, tally: &mut Tally) -> Option<String> {
-    let sql = &call.sql;
-    let theirs =
-        session.types(sql).and_then(|mut types| Ok((session.query(sql)?.remove(0).remove(0), types.remove(0))));
-    let outcome = match (ours(call), theirs) {
+    let outcome = match (ours(call), theirs(call, session)) {
         // An offset with seconds, as zones had before 1900, can't be read back.
         (Ok((_, Type::TimestampTz)), Ok((Some(value), _)))
             if call.zone != "UTC" && freshet_scalar::parse(&value, Type::TimestampTz).is_err() =>
@@ -138,6 +135,24 @@ fn compare(call: &Call, session: &mut Session, tally: &mut Tally) -> Option<Stri
     };
     tally.add(outcome, 1);
     None
+}
+
+/// A quoted literal has the effect of a parameter without a type, except before `BETWEEN`. That compares it twice, and a
+/// literal takes a type for each comparison while a parameter keeps the first. So there, PostgreSQL gets the parameter too.
+fn theirs(call: &Call, session: &mut Session) -> Result<(Option<String>, String), Refusal> {
+    let mut sql = call.sql.clone();
+    let is_compared_twice =
+        |literal: &Range<usize>| sql[literal.start..].starts_with('\'') && sql[literal.end..].starts_with(" BETWEEN ");
+    let Some(literal) = call.parameter.clone().filter(is_compared_twice) else {
+        let ty = session.types(&sql)?.remove(0);
+        return Ok((session.query(&sql)?.remove(0).remove(0), ty));
+    };
+    sql.replace_range(literal.clone(), "$1");
+    let ty = session.types(&sql)?.remove(0);
+    session.query(&format!("PREPARE twice AS {sql}"))?;
+    let rows = session.query(&format!("EXECUTE twice({})", &call.sql[literal]));
+    session.query("DEALLOCATE twice")?;
+    Ok((rows?.remove(0).remove(0), ty))
 }
 
 fn is_beyond_our_limits(ours: &Refusal, value: &str, ty: &str) -> bool {

@@ -124,3 +124,14 @@ fn workloads_can_be_planned_and_run() -> anyhow::Result<()> {
     }
     Ok(())
 }
+
+/// PostgreSQL was once given a literal there, which takes the type of each bound in turn.
+#[test]
+fn a_parameter_before_between_keeps_the_type_of_the_first_bound() -> anyhow::Result<()> {
+    let server = Server::start()?;
+    for seed in [213_153, 224_184] {
+        let report = expressions::run_in_sessions(&Campaign { seeds: seed..seed + 1, ..seeds(1) }, &server)?;
+        assert_clean(&report, &[]);
+    }
+    Ok(())
+}
