@@ -13,5 +13,4 @@
 
 **Cost.** None.
 
-**What is left.** Our types do not say whether a `numeric` has a declared precision in PostgreSQL's sense, so the binder judges by where the column comes from. That is wrong for `+price`, for a cast to a precision of 38, and for a materialized view's `max(price)` or `numeric(38, s)` column (`using_misjudges_a_precision`).
-The value shown is then the other side's, which is equal but has other trailing zeros. An exact answer needs one more fact about each expression and each view's column in the catalog, and there was no time to add it.
+**What was left.** The binder judged by where a column comes from whether it has a declared precision, which was sometimes wrong. [2340](2340-which-numbers-have-a-declared-precision.md) fixes that.

@@ -310,6 +310,9 @@ pub enum Declared {
     /// A column without a name, which has the values of the one at this position with their trailing spaces. That one is a
     /// `char(n)` whose values have several lengths. In a view, such columns come after all others.
     SpellingOf(usize),
+    /// Whether a view's `numeric` has a declared precision in PostgreSQL's sense. It is stored only where the type suggests
+    /// otherwise: a computed number usually has the greatest precision, and a declared one a smaller.
+    Precision(bool),
 }
 
 impl Declared {

@@ -108,6 +108,7 @@ impl Binder<'_> {
             return super::padding::trimmed(self.unnest(&spelled));
         }
         let (item, position) = (self.context.var_from(element.ty(), [array]), self.context.var(Type::Int8));
+        self.context.note_precision(item, false);
         let unnesting = self.level().unnesting.get_or_insert(Unnesting { arrays: Vec::new(), position });
         super::aggregate::register(&mut unnesting.arrays, item, array.clone())
     }
@@ -134,7 +135,9 @@ impl Binder<'_> {
         let order = [order, self.yielding_order(&rel)?].concat();
         let call = super::aggregate::array_agg(nested::plain(outputs.remove(0))?, order)?;
         let empty = Expr::literal(Value::Bytes(Vec::new()), call.ty);
-        Ok(coalesce(self.summarize(rel, vec![call])?.remove(0), empty))
+        let has_precision = self.context.share_precision(&call.arg);
+        let array = coalesce(self.summarize(rel, vec![call])?.remove(0), empty);
+        Ok(self.context.with_precision(array, has_precision))
     }
 
     /// The order in which the set-returning functions on top of a relation yield its rows: one input row after another.

@@ -52,12 +52,14 @@ impl Binder<'_> {
                 _ => return Err(Error::unsupported(written)),
             },
             E::Nested(inner) => self.expr(inner)?,
-            E::Value(_) | E::TypedString(_) | E::Interval(_) => match parameter_index(written) {
+            E::TypedString(typed) => self.context.as_written(literal(written)?, &typed.data_type),
+            E::Value(_) | E::Interval(_) => match parameter_index(written) {
                 Some(index) => self.parameter(index, written.span())?,
                 None => literal(written)?,
             },
             E::Cast { kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None } => {
-                self.cast(expr, data_type)?
+                let cast = self.cast(expr, data_type)?;
+                self.context.as_written(cast, data_type)
             }
             E::Cast { kind: ast::CastKind::TryCast, expr, data_type, format: None } => {
                 self.or_null(|binder| binder.cast(expr, data_type))?
@@ -69,7 +71,10 @@ impl Binder<'_> {
             }
             E::UnaryOp { op: UnaryOperator::Not, expr } => not(self.condition(expr)?),
             E::UnaryOp { op: UnaryOperator::Minus, expr } => self.negative(expr)?,
-            E::UnaryOp { op, expr } => scalar::unary(&op.to_string(), self.expr(expr)?)?,
+            E::UnaryOp { op, expr } => {
+                let result = scalar::unary(&op.to_string(), self.expr(expr)?)?;
+                self.context.with_precision(result, false)
+            }
             E::BinaryOp { left, op: BinaryOperator::Overlaps, right } => self.overlaps(left, right)?,
             E::IsJson { expr, kind, unique_keys: None, negated } => {
                 let value = scalar::cast(self.expr(expr)?, Type::Text)?;

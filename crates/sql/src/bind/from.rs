@@ -1,6 +1,6 @@
 //! `FROM`: tables, views, subqueries and the joins between them.
 
-use freshet_plan::{Column, Declared, Expr, JoinKind, Op, Relation, Type, cut_name};
+use freshet_plan::{Column, Declared, Expr, JoinKind, Op, Relation, cut_name};
 use freshet_scalar as scalar;
 use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, Spanned, TableFactor};
 
@@ -215,19 +215,21 @@ impl Binder<'_> {
             let (given, mut pair) = (pair.clone(), scalar::unify(pair)?);
             // An inner join shows the right value if that one alone needs no conversion, not even the loss of a declared
             // size. It matters where equal values can be spelled differently.
-            let is_converted = |at: usize, side: &Rel| {
-                scalar::oid::oid_of(given[at].ty) != scalar::oid::oid_of(pair[at].ty) || has_precision(side, &given[at])
+            let is_converted = |at: usize| {
+                scalar::oid::oid_of(given[at].ty) != scalar::oid::oid_of(pair[at].ty)
+                    || self.context.has_precision(&given[at])
             };
             let shows_right = match [0, 1].map(|at| self.context.declared_exactly(&given[at])) {
                 [Some(Declared::Char(Some(_))), Some(Declared::Char(None))] => true,
-                _ => !pair[0].ty.has_one_form() && is_converted(0, &left) && !is_converted(1, &right),
+                _ => !pair[0].ty.has_one_form() && is_converted(0) && !is_converted(1),
             };
             self.context.trim_alike(&mut pair);
-            merged.push(match kind {
+            let value = match kind {
                 JoinKind::Full => coalesce(pair.remove(0), pair.remove(0)),
                 JoinKind::Inner => pair.remove(usize::from(shows_right)),
                 _ => pair.remove(usize::from(mirrored)),
-            });
+            };
+            merged.push(self.context.with_precision(value, self.context.share_precision(&given)));
         }
         let mut rel = left.join(kind, right, on);
         let vars = self.context.name_spelled(&mut rel, merged);
@@ -273,25 +275,6 @@ impl Binder<'_> {
             on.push(condition);
         }
         Ok(left.join(kind, right, on))
-    }
-}
-
-/// Whether a column of `rel` is a `numeric(p, s)` in PostgreSQL, or an array of them. A computed number has no declared
-/// precision there, and the greatest one here.
-fn has_precision(rel: &Rel, column: &Expr) -> bool {
-    fn origin(rel: &Rel, id: usize) -> Option<(&Rel, usize)> {
-        let own = rel.defines.iter().position(|var| var.id == id).map(|at| (rel, at));
-        own.or_else(|| rel.inputs.iter().find_map(|input| origin(input, id)))
-    }
-    let ty = if let Type::Array(element) = column.ty { element.ty() } else { column.ty };
-    let Type::Numeric { precision, .. } = ty else { return false };
-    let Some((origin, at)) = column.as_column().and_then(|id| origin(rel, id)) else { return precision < 38 };
-    match &origin.op {
-        Op::Table(_) | Op::Late(_) => true,
-        Op::Project(exprs) => has_precision(&origin.inputs[0], &exprs[at]),
-        Op::Aggregate(it) => it.group.get(at).is_some_and(|key| has_precision(&origin.inputs[0], key)),
-        Op::Window(_) | Op::Unnest(_) => false,
-        _ => precision < 38,
     }
 }
 

@@ -18,6 +18,7 @@ mod names;
 mod padding;
 mod parameter;
 mod policy;
+mod precision;
 mod query;
 mod recursion;
 mod regression;

@@ -17,6 +17,7 @@ use sqlparser::ast::{CharacterLength, DataType};
 
 use super::Query;
 use super::first_use::Taken;
+use super::precision::has_fixed_scale;
 use crate::rel::exprs::{self, aggregate, args, as_literal, if_else, integer, is_null, not, null, same};
 use crate::rel::{Context, Ids, Rel, Var};
 use crate::syntax::builtin_name;
@@ -101,7 +102,7 @@ pub(super) fn without_length(text: Expr) -> Expr {
     if cut_to(&text).is_some() { retyped(text) } else { text }
 }
 
-fn retyped(value: Expr) -> Expr {
+pub(super) fn retyped(value: Expr) -> Expr {
     let ty = value.ty;
     Expr::call(Function::Cast, vec![value], ty)
 }
@@ -231,13 +232,14 @@ impl Context<'_> {
     pub fn var_from<'e>(&self, ty: Type, sources: impl IntoIterator<Item = &'e Expr>) -> Var {
         let var = self.var(ty);
         let sources = Vec::from_iter(sources);
+        self.note_precision(var, self.share_precision(sources.clone()));
         let declared = self.common(sources.clone()).filter(|_| is_textual(ty)).map(|it| self.exactly(it, sources));
         self.declared.borrow_mut().extend(declared.map(|declared| (var.id, declared)));
         var
     }
 
     pub(super) fn var_of_aggregate(&self, call: &AggregateCall) -> Var {
-        self.var_from(call.ty, self.picked_by(call))
+        self.note_precision(self.var_from(call.ty, self.picked_by(call)), false)
     }
 
     /// The value with its spaces, if it is a `char(n)` of several lengths and those are known.
@@ -255,6 +257,9 @@ impl Context<'_> {
 
     /// Tells what is declared of a table's or a view's columns, for which these variables stand.
     pub(super) fn declare(&self, relation: Relation, vars: &[Var]) {
+        if let Relation::Table(_) = relation {
+            vars.iter().for_each(|var| _ = self.note_precision(*var, has_fixed_scale(var.ty)));
+        }
         for (at, declared) in self.catalog.declared(relation) {
             match declared {
                 Declared::SpellingOf(of) => _ = self.spellings.borrow_mut().insert(vars[*of].id, vars[*at]),
@@ -352,14 +357,15 @@ impl Context<'_> {
     }
 
     pub(super) fn var_of_window(&self, call: &WindowCall, ty: Type) -> Var {
-        match call {
+        let var = match call {
             WindowCall::Aggregate(call, _) => self.var_from(ty, self.picked_by(call)),
             WindowCall::Shift { arg, default, .. } => self.var_from(ty, [arg, default]),
             WindowCall::FirstValue(arg, _) | WindowCall::LastValue(arg, _) | WindowCall::NthValue(arg, ..) => {
                 self.var_from(ty, [arg])
             }
             _ => self.var(ty),
-        }
+        };
+        self.note_precision(var, false)
     }
 
     /// Converts values to their common type, if that is `char(n)` or `name`.

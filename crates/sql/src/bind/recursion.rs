@@ -28,6 +28,7 @@ impl Binder<'_> {
         };
         let mut first = self.body(left)?;
         first.rename(&alias_columns(&cte.alias))?;
+        let has_precision: Vec<_> = first.outputs.iter().map(|output| self.context.has_precision(output)).collect();
         // The step may give a `numeric` any scale.
         for output in &mut first.outputs {
             let ty = match output.ty {
@@ -39,7 +40,10 @@ impl Binder<'_> {
         }
         let (columns, keeps_repeats) = (first.columns(), *set_quantifier == SetQuantifier::All);
 
-        let kinds: Vec<_> = first.outputs.iter().map(|output| self.context.declared_exactly(output)).collect();
+        let kind = |(output, has_precision): (_, bool)| {
+            self.context.declared_exactly(output).or(has_precision.then_some(Declared::Precision(true)))
+        };
+        let kinds: Vec<_> = first.outputs.iter().zip(has_precision).map(kind).collect();
 
         let outer = first.rel.free();
         if !outer.is_empty() {

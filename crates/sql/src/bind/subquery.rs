@@ -344,7 +344,8 @@ impl Binder<'_> {
         let is_single = scalar::resolve("single_row", row.split_off(row.len() - 1))?;
         let finish = |((output, picked), value): ((&Expr, &Expr), Expr)| {
             let checked = if_else(is_single.clone(), value, null(picked.ty));
-            replace(output, &mut |part| (part == picked).then(|| checked.clone()))
+            let value = replace(output, &mut |part| (part == picked).then(|| checked.clone()));
+            self.context.with_precision(value, self.context.has_precision(output))
         };
         Ok(outputs.iter().zip(&picked).zip(row).map(finish).collect())
     }

@@ -252,8 +252,9 @@ impl<'a> Definer<'a> {
         let mentions = std::mem::take(&mut binder.mentions);
         let outer_names = binder.outer_names.take();
         let reads = binder.into_reads();
+        let declared = |value| context.declared_exactly(value).or_else(|| context.declared_precision(value));
         let mut declared: BTreeMap<_, _> =
-            (0..).zip(&query.outputs).filter_map(|(at, it)| Some((at, context.declared_exactly(it)?))).collect();
+            (0..).zip(&query.outputs).filter_map(|(at, it)| Some((at, declared(it)?))).collect();
         for at in (0..columns.len()).filter(|_| plans) {
             if let Some(spelled) = context.spelled(&query.outputs[at]) {
                 declared.insert(columns.len(), freshet_plan::Declared::SpellingOf(at));
