@@ -23,6 +23,7 @@ impl Binder<'_> {
     pub(super) fn expr(&mut self, written: &ast::Expr) -> Result<Expr> {
         let mut expr = self.nested(|binder| binder.expr_unchecked(written))?;
         self.context.trim_operands(&mut expr);
+        self.context.note_common_type(written, expr.ty);
         exprs::args(&expr).iter().for_each(|arg| self.context.note_taken(arg, Taken::As(None)));
         self.charge(expr)
     }
@@ -180,10 +181,12 @@ impl Binder<'_> {
                 nested::array(items)?
             });
         }
-        let operand = match self.later_use(operand) {
+        let bound = match self.later_use(operand) {
             Some(typed) if ty == Type::Text => typed.clone(),
             _ => self.expr_near(operand, ty)?,
         };
+        self.context.note_cast(operand);
+        let operand = bound;
         self.context.note_taken(&operand, Taken::As(super::declared(written)));
         check(operand.ty)?;
         let operand = if operand.ty != ty && matches!(ty, Type::Text | Type::Bytea) {
@@ -330,7 +333,8 @@ impl Binder<'_> {
         for (item, bound) in list.iter().zip(&mut items).filter(|(item, _)| parameter_index(item).is_some()) {
             *bound = self.expr_near(item, ty)?;
         }
-        if let Some(ty) = common(&items) {
+        // A second attempt leaves it a text, which another use may need.
+        if let Some(ty) = common(&items).filter(|_| !self.quotes_parameters) {
             self.infer(written, ty);
         }
         Ok(items)

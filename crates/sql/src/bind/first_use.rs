@@ -13,6 +13,7 @@ use freshet_scalar as scalar;
 use sqlparser::ast::{self, Spanned};
 use sqlparser::tokenizer::Span;
 
+use super::parameter::{of_any_size, parameter_index};
 use super::{Binder, Parameters, Query, padding};
 use crate::rel::Context;
 use crate::rel::exprs::{as_literal, text};
@@ -21,6 +22,9 @@ use crate::{Environment, Parameter, Result};
 
 /// The length of the white space that a trial appends to a value, in order to tell its uses apart.
 const MARK_BYTES: usize = 32;
+
+/// The value that a trial gives to a parameter of a statement that is only described.
+pub const STAND_IN: &str = "0";
 
 /// What a use makes of a parameter.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,6 +43,8 @@ struct Use {
     part: usize,
     ty: Option<Type>,
     taken: Option<Taken>,
+    /// Whether it is the operand of a cast.
+    is_cast: bool,
 }
 
 /// The uses that a trial has met.
@@ -62,7 +68,7 @@ impl Context<'_> {
         let Trial { indexes, uses, by_span, by_mark, order, part } = &mut *trial;
         indexes.get(&index)?;
         let at = *by_span.entry(span).or_insert_with(|| {
-            uses.push(Use { index, span, part: *part, ty: None, taken: None });
+            uses.push(Use { index, span, part: *part, ty: None, taken: None, is_cast: false });
             *order.push_mut(uses.len() - 1)
         });
         let mark: String = (0..MARK_BYTES).map(|bit| if (at + 1) >> bit & 1 == 1 { '\t' } else { ' ' }).collect();
@@ -84,6 +90,30 @@ impl Context<'_> {
         let trial = &mut *trial.borrow_mut();
         if let Some(at) = trial.by_span.get(&written.span()) {
             trial.uses[*at].ty.get_or_insert(ty);
+        }
+    }
+
+    /// In a trial, notes the type of the parameters among a `CASE`'s results or an array's items.
+    pub(super) fn note_common_type(&self, written: &ast::Expr, ty: Type) {
+        let (items, ty): (Vec<_>, _) = match (written, ty) {
+            _ if self.trial.is_none() => return,
+            (ast::Expr::Case { conditions, else_result, .. }, _) => {
+                (conditions.iter().map(|when| &when.result).chain(else_result.as_deref()).collect(), ty)
+            }
+            (ast::Expr::Array(array), Type::Array(element)) => (array.elem.iter().collect(), element.ty()),
+            _ => return,
+        };
+        if ty != Type::Text {
+            let parameters = items.into_iter().filter(|item| parameter_index(item).is_some());
+            parameters.for_each(|item| self.note_type(item, of_any_size(ty)));
+        }
+    }
+
+    pub(super) fn note_cast(&self, operand: &ast::Expr) {
+        let (Some(trial), Some(_)) = (&self.trial, parameter_index(operand)) else { return };
+        let trial = &mut *trial.borrow_mut();
+        if let Some(at) = trial.by_span.get(&operand.span()) {
+            trial.uses[*at].is_cast = true;
         }
     }
 
@@ -119,10 +149,27 @@ impl Binder<'_> {
         Ok(query)
     }
 
-    /// Fills in [`Binder::later_uses`]. If the trial fails, each use is left to read the value for itself.
+    /// Binds a clause that PostgreSQL comes to later. A trial forgets the types that it gives to parameters, and returns
+    /// them for [`Self::recall`].
+    pub(super) fn ahead<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, BTreeMap<usize, Type>)> {
+        let known = self.context.trial.as_ref().map(|_| self.parameter_types.clone());
+        let bound = bind(self)?;
+        Ok((bound, known.map(|known| std::mem::replace(&mut self.parameter_types, known)).unwrap_or_default()))
+    }
+
+    pub(super) fn recall(&mut self, mut types: BTreeMap<usize, Type>) {
+        if !types.is_empty() {
+            types.append(&mut self.parameter_types);
+            self.parameter_types = types;
+        }
+    }
+
+    /// Fills in [`Binder::later_uses`], and the type of each parameter that is used both as a text and otherwise. If the trial fails, each use is left to read the value for itself.
     pub fn settle_parameters(&mut self, sql: &str, syntax: &Syntax) {
-        let (Parameters::Given(given @ [_, ..]), false) = (&self.parameters, self.quotes_parameters) else { return };
-        let (given, indexes) = (*given, doubtful(sql, given));
+        if self.quotes_parameters || matches!(self.parameters, Parameters::Given([])) {
+            return;
+        }
+        let indexes = doubtful(sql, &self.parameters);
         if indexes.is_empty() {
             return;
         }
@@ -136,7 +183,7 @@ impl Binder<'_> {
         (context.environment, context.reader) = (environment.as_ref(), self.context.reader);
         context.trial = Some(RefCell::new(Trial { indexes, ..Trial::default() }));
         context.asks_for_types.set(true);
-        let mut binder = Binder::new(&context, self.find, Parameters::Given(given));
+        let mut binder = Binder::new(&context, self.find, self.parameters.clone());
         let is_bound = match syntax {
             Syntax::Query(query) | Syntax::ExplainQuery(query) => binder
                 .query(query)
@@ -149,10 +196,15 @@ impl Binder<'_> {
         };
         let Some(trial) = context.trial.as_ref().filter(|_| is_bound).map(RefCell::take) else { return };
         let mut uses = BTreeMap::<usize, Vec<&Use>>::new();
-        for it in trial.order.iter().map(|at| &trial.uses[*at]).filter(|it| it.taken != Some(Taken::Not)) {
+        for it in trial.order.iter().map(|at| &trial.uses[*at]) {
             uses.entry(it.index).or_default().push(it);
         }
-        for (index, uses) in uses {
+        for (index, mut uses) in uses {
+            if let Some(ty) = contested_type(&uses) {
+                self.settle(index, ty);
+            }
+            uses.retain(|it| it.taken != Some(Taken::Not));
+            let (Parameters::Given(given), false) = (&self.parameters, uses.is_empty()) else { continue };
             let Parameter::Unknown(Some(value)) = &given[index] else { continue };
             let first_part = uses.partition_point(|it| it.part == uses[0].part);
             let first = uses[..first_part].iter().position(|it| !matches!(it.taken, Some(Taken::Last(_))));
@@ -165,6 +217,11 @@ impl Binder<'_> {
 }
 
 impl Use {
+    /// The type that this use would give, if that is known.
+    fn given_type(&self) -> Option<Type> {
+        self.ty.or(self.taken.map(|_| Type::Text))
+    }
+
     /// The value in the type that this use gives it, unless that can make no difference.
     fn typed(&self, value: &str) -> Option<Expr> {
         match (self.ty.unwrap_or(Type::Text), self.taken) {
@@ -177,22 +234,35 @@ impl Use {
     }
 }
 
+/// The type that the first of a parameter's uses gives it, if one of them wants a text and another does not.
+fn contested_type(uses: &[&Use]) -> Option<Type> {
+    let at = uses.iter().position(|it| it.taken != Some(Taken::Not))?;
+    let ty = uses[at].given_type().filter(|_| !matches!(uses[at].taken, Some(Taken::Last(_))))?;
+    let is_rival = |it: &&&Use| it.given_type().is_some_and(|other| (other == Type::Text) != (ty == Type::Text));
+    let mut rivals = uses[at..].iter().filter(is_rival).peekable();
+    // Only a cast makes something else of a text. Without one PostgreSQL refuses the statement, and has no type for it.
+    (rivals.peek().is_some() && (ty != Type::Text || rivals.all(|it| it.is_cast))).then_some(ty)
+}
+
 /// Whether a `text`, a `char(n)` and a `name` would not all hold this value alike.
 pub fn has_several_readings(value: &str) -> bool {
     value.ends_with(' ') || value.len() > NAME_BYTES_MAX
 }
 
 /// The parameters without a type that the SQL seems to use several times, and whose uses may read them differently.
-fn doubtful(sql: &str, given: &[Parameter]) -> BTreeSet<usize> {
+fn doubtful(sql: &str, parameters: &Parameters) -> BTreeSet<usize> {
     let sql = sql.to_ascii_lowercase();
-    let (has_cast, has_between) = (sql.contains("::") || sql.contains("cast"), sql.contains("between"));
+    let converts = ["::", "cast", "||", "concat", "format"].iter().any(|word| sql.contains(word));
+    let has_between = sql.contains("between");
     let mut seen = BTreeSet::new();
-    let is_doubtful = |index: &usize| match given.get(*index) {
-        Some(Parameter::Unknown(Some(value))) => {
-            let is_repeated = !seen.insert(*index);
-            is_repeated && has_cast || (is_repeated || has_between) && has_several_readings(value)
-        }
-        _ => false,
+    let is_doubtful = |index: &usize| {
+        let value = match parameters {
+            Parameters::Given(given) if let Some(Parameter::Unknown(Some(value))) = given.get(*index) => value,
+            Parameters::Inferred(types) if types.get(*index).is_none_or(Option::is_none) => STAND_IN,
+            _ => return false,
+        };
+        let is_repeated = !seen.insert(*index);
+        is_repeated && converts || (is_repeated || has_between) && has_several_readings(value)
     };
     let index = |rest: &str| rest.split(|it: char| !it.is_ascii_digit()).next()?.parse::<usize>().ok()?.checked_sub(1);
     sql.split('$').skip(1).filter_map(index).filter(is_doubtful).collect()

@@ -8,6 +8,7 @@ use freshet_scalar as scalar;
 use sqlparser::ast::{self, Spanned};
 use sqlparser::tokenizer::Span;
 
+use super::first_use::STAND_IN;
 use super::{Binder, Parameters};
 use crate::limits::PARAMETERS_MAX;
 use crate::rel::exprs::{self, null, text};
@@ -26,6 +27,10 @@ impl Binder<'_> {
     pub(super) fn expr_near(&mut self, written: &ast::Expr, ty: Type) -> Result<Expr> {
         let expr = self.expr(written)?;
         self.infer(written, ty);
+        if ty != Type::Text && matches!(self.parameters, Parameters::Inferred(_)) && self.quoted(written).is_some() {
+            // The value that stands in for it in a trial need not be one of this type.
+            return Ok(null(ty));
+        }
         // A number that a client has read from a `real` equals it again only as a `real`.
         let fits = || match ty {
             Type::Text => self.later_use(written).is_some_and(|typed| typed.ty == Type::Text),
@@ -58,7 +63,8 @@ impl Binder<'_> {
                 // The call may be one of another function, with other arguments, as that of `array_position` is.
                 let is_itself =
                     |quoted| scalar::cast(quoted, arg.ty).is_ok_and(|it| scalar::fold(it) == scalar::fold(arg.clone()));
-                if self.context.trial.is_none() || arg.ty.is_numeric() || self.quoted(written).is_some_and(is_itself) {
+                let is_on_trial = self.context.trial.is_some() && self.quoted(written).is_some();
+                if !is_on_trial || arg.ty.is_numeric() || self.quoted(written).is_some_and(is_itself) {
                     self.infer(written, arg.ty);
                 }
             }
@@ -69,20 +75,28 @@ impl Binder<'_> {
     /// Records `ty` as the expression's type, if it is a parameter whose type is not known yet.
     pub(super) fn infer(&mut self, written: &ast::Expr, ty: Type) {
         let Some(index) = parameter_index(written) else { return };
-        // Drop a numeric's precision and scale, so that the parameter is not rounded to those of what it is compared
-        // with.
-        let ty = scalar::oid::type_of(scalar::oid::oid_of(ty)).unwrap_or(ty);
+        let ty = of_any_size(ty);
         self.context.note_type(written, ty);
+        self.settle(index, ty);
+    }
+
+    /// Gives a parameter its type, unless it has one.
+    pub(super) fn settle(&mut self, index: usize, ty: Type) {
         match &mut self.parameters {
-            Parameters::Inferred(types) => types[index].get_or_insert(ty),
-            Parameters::Given(_) => self.parameter_types.entry(index).or_insert(ty),
+            Parameters::Inferred(types) if self.context.trial.is_none() => {
+                types.resize(types.len().max(index + 1), None);
+                types[index].get_or_insert(ty)
+            }
+            _ => self.parameter_types.entry(index).or_insert(ty),
         };
     }
 
     /// The expression as a quoted literal, if it is a parameter that may be read as one.
     pub(super) fn quoted(&self, written: &ast::Expr) -> Option<Expr> {
-        let Parameters::Given(given) = &self.parameters else { return None };
         let index = parameter_index(written)?;
+        let Parameters::Given(given) = &self.parameters else {
+            return self.context.marked(index, written.span(), STAND_IN).map(|marked| text(&marked));
+        };
         let (Parameter::Literal(value) | Parameter::Unknown(Some(value))) = given.get(index)? else { return None };
         Some(text(self.context.marked(index, written.span(), value).as_ref().unwrap_or(value)))
     }
@@ -106,7 +120,9 @@ impl Binder<'_> {
         match &mut self.parameters {
             Parameters::Inferred(types) => {
                 types.resize(types.len().max(index + 1), None);
-                Ok(null(types[index].unwrap_or(Type::Text)))
+                let ty = types[index].or(self.parameter_types.get(&index).copied()).unwrap_or(Type::Text);
+                let marked = self.context.marked(index, span, STAND_IN).filter(|_| ty == Type::Text);
+                Ok(marked.map_or(null(ty), |marked| text(&marked)))
             }
             Parameters::Given(given) => match given.get(index) {
                 Some(Parameter::Typed(value, ty)) => Ok(Expr::literal(value.clone(), *ty)),
@@ -134,6 +150,11 @@ impl Binder<'_> {
             },
         }
     }
+}
+
+/// Drops a numeric's precision and scale, so that a parameter is not rounded to those of what it is compared with.
+pub(super) fn of_any_size(ty: Type) -> Type {
+    scalar::oid::type_of(scalar::oid::oid_of(ty)).unwrap_or(ty)
 }
 
 pub fn parameter_index(written: &ast::Expr) -> Option<usize> {

@@ -238,3 +238,28 @@ fn array_position_takes_a_number() {
     let statement = &parse("SELECT array_position(ARRAY['a', 'b'], $1)").unwrap()[0];
     assert_eq!(describe(&catalog(), statement, &[]).unwrap().parameters, [Type::Text]);
 }
+
+#[test]
+fn parameter_is_both_text_and_number() {
+    let mut catalog = Catalog::default();
+    define(&mut catalog, &parse("CREATE TABLE t (id INT PRIMARY KEY, t TEXT)").unwrap()).unwrap();
+    // Each statement with the type that its parameter has in PostgreSQL.
+    for (sql, ty) in [
+        ("SELECT $1 || 'x' FROM t WHERE id = $1::int", Type::Text),
+        ("SELECT t FROM t WHERE t LIKE $1 OR id = $1::int OR t = $1 || 'x'", Type::Text),
+        ("SELECT id = $1 FROM t WHERE t = $1::text", Type::Int4),
+        ("SELECT id = $1 FROM t WHERE t = concat($1, 'x')", Type::Int4),
+        ("SELECT CASE WHEN id = 1 THEN $1 ELSE id END, $1 || 'x' FROM t", Type::Int4),
+    ] {
+        let statement = &parse(sql).unwrap()[0];
+        assert_eq!(describe(&catalog, statement, &[]).expect(sql).parameters, [ty], "{sql}");
+        let plan = |value: &str| bind(&catalog, statement, &[Parameter::Unknown(Some(value.to_owned()))]).expect(sql);
+        assert_eq!(plan("05") == plan("5"), ty == Type::Int4, "{sql}");
+    }
+}
+
+#[test]
+fn listed_parameter_is_not_described() {
+    let statement = &parse("SELECT $1 IN (5, 6), upper($1)").unwrap()[0];
+    assert_eq!(describe(&catalog(), statement, &[]).unwrap().parameters, [Type::Text]);
+}
