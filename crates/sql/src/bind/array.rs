@@ -227,6 +227,7 @@ impl Binder<'_> {
         };
         if matches!(array, ast::Expr::Array(_)) {
             self.context.trim_alike(&mut items);
+            self.context.unpad_alike(&value, &mut items);
         }
         // An array of nothing but bare constants is one of `text`.
         let is_of_text = matches!(array, ast::Expr::Array(_)) && items.iter().all(|item| as_literal(item).is_some());

@@ -384,6 +384,19 @@ impl Context<'_> {
         }
     }
 
+    /// Gives an array's items their common type, if that is `text` or `varchar` and a `char(n)` is among them or is
+    /// compared with them. Otherwise each comparison would decide for itself whether trailing spaces count.
+    pub(super) fn unpad_alike(&self, value: &Expr, items: &mut [Expr]) {
+        let has_padded = self.kinds(items.iter().chain([value])).any(|kind| kind.is_some_and(|it| it.is_padded()));
+        let (common, has_type) = (self.common(&*items), self.kinds(&*items).next().is_some());
+        if has_padded && has_type && matches!(common, None | Some(Declared::Varchar(_))) {
+            for item in items.iter_mut().filter(|item| item.ty == Type::Text) {
+                let is_bare = as_literal(item).is_some();
+                *item = if is_bare { constant(item.clone(), common) } else { self.redeclared(item.clone(), common) };
+            }
+        }
+    }
+
     /// Takes the items out of an `IN` list that must be compared one by one. Those are all but its constants, if a
     /// `char(n)` is among the values, since each pair then decides for itself whether trailing spaces count.
     /// A constant reads only the `fixed` columns.
