@@ -30,4 +30,4 @@ Case: `views.parameter_takes_type_of_later_use`. The remaining 36 are of three k
 - **Other types than text are still inferred in the binder's order.** In `SELECT $1 || 'x' .. WHERE $1::numeric > 1`, the parameter becomes a number, so `'05.50'` loses its zero. Describing a statement has no values, and so no trial.
 - **Some uses give no type here,** such as `$1 IN (5, 6)` and a branch of `CASE`. A later `$1::text` keeps the value's own spelling.
 
-There was no time to try the last two.
+[2360](2360-a-parameter-as-text-and-number.md) has fixed most of the last two since.

@@ -7,7 +7,7 @@ Where one of them only says that nothing was built, the reason was a lack of tim
 
 | Case | How | Page |
 | --- | --- | --- |
-| `parameter_takes_type_of_later_use` | The trial binding fails for a repeated key. There was no time for the other types. | [2180](2180-a-parameters-first-use-settles-its-type.md) |
+| `parameter_takes_type_of_later_use` | The trial binding fails for a repeated key. Most uses as another type are fixed, and there was no time for the rest. | [2180](2180-a-parameters-first-use-settles-its-type.md), [2360](2360-a-parameter-as-text-and-number.md) |
 | `hidden_key_by_time` | A scan closed the leak, but got half of all lookups refused. | [2040](2040-a-scan-hides-the-key-and-refuses-lookups.md) |
 | `small_worker_falls_behind` | Four savings were not enough for one worker. Given the state anyway, it was 23 s late. | [1770](1770-a-small-worker-swapped-for-nothing.md) |
 | `full_swap_passes_memory` | With the delays of a store, paging took the worker to a gigabyte. There was no time for sorted runs within an epoch. | [1772](1772-three-limits-that-stay.md) |
