@@ -10,7 +10,7 @@ Case: `views.parameter_is_both_text_and_number`. It is the part of `parameter_ta
 If one use wants a text and another does not, the real binding begins with the first one's type. A text is settled only if each other type comes from a cast, as PostgreSQL requires. Nothing is refused for it.
 
 **Test.** The case's name in `sql/tests/it/plans.rs`. Statements with two uses were run with and without a description, and their rows and parameter types were compared with PostgreSQL 15's.
-Of 7,284 results that it gives, 1,162 differed before and NEWWRONG do now. None that was right became wrong or an error, and none of 6,343 that PostgreSQL refuses changed.
+Of 7,284 results that it gives, 1,162 differed before and 314 do now. None that was right became wrong or an error, and none of 6,343 that PostgreSQL refuses changed.
 
 **Cost.** A statement that repeats a parameter without a type is now also bound twice if it has `||`, `concat` or `format`, and when it is described. A driver may be told another type for such a parameter than before, which is then PostgreSQL's.
 
