@@ -4,8 +4,8 @@ use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
 use super::check::sample;
 use super::{cast, constant, magnitude};
-use crate::builtins;
 use crate::calendar::EARLIEST_TIMESTAMP;
+use crate::{Code, builtins};
 
 /// A call is not folded if its result is this many bytes longer than its arguments. Otherwise a short statement could
 /// produce a huge plan.
@@ -64,7 +64,11 @@ pub fn fold(expr: Expr) -> Expr {
 fn always_fails(expr: &Expr) -> bool {
     let ExprKind::Call(function, args) = &expr.kind else { return false };
     if args.iter().all(is_literal) {
-        return constant(expr).is_err();
+        // PostgreSQL does not fold what may depend on the connection's settings, and has other limits.
+        let takes = |ty| args.iter().any(|arg| arg.ty == ty);
+        let is_time = matches!(expr.ty, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval);
+        let uses_settings = takes(Type::TimestampTz) || takes(Type::Text) && is_time;
+        return !uses_settings && constant(expr).is_err_and(|error| error.code != Code::LimitExceeded);
     }
     match function {
         Function::Case | Function::Coalesce => always_fails(&args[0]),
