@@ -592,10 +592,26 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2160](2160-an-epoch-far-ahead-of-a-restored-cluster.md) An epoch that is far ahead of a restored cluster
 - [2161](2161-an-attack-on-2100-and-2101.md) An attack on 2100 and 2101
 - [2162](2162-four-known-issues-that-stay-open.md) Four known issues that stay open
+- [2180](2180-a-parameters-first-use-settles-its-type.md) A parameter's first use settles its type
+- [2181](2181-a-long-name-that-could-mean-two-tables.md) A long name that could mean two tables
 - [2200](2200-a-test-took-a-true-status-for-a-failure.md) A test took a true status for a failure
 - [2201](2201-a-command-died-of-a-segmentation-fault-as-it-exited.md) A command died of a segmentation fault as it exited
+- [2202](2202-a-null-failed-beside-a-constant.md) A NULL failed beside a constant that PostgreSQL does not compute
 - [2220](2220-a-review-of-2080-to-2084.md) A review of 2080 to 2084
 - [2221](2221-two-attempts-at-a-costly-shared-condition.md) Two attempts at a costly condition below a shared join
 - [2240](2240-debeziums-tombstones-were-skipped.md) Debezium's tombstones were skipped in silence
 - [2241](2241-nested-domains-kept-their-padding.md) Nested domains kept the padding of an array's items
 - [2242](2242-a-review-of-sources-and-loaders.md) A review of 2020 to 2023
+- [2260](2260-a-review-of-2041-to-2044-and-2201.md) A review of 2041 to 2044, and of 2201
+- [2280](2280-an-attack-on-2160.md) An attack on 2160
+- [2281](2281-three-suspicions-are-bugs.md) Three suspicions are bugs
+- [2282](2282-why-each-known-issue-is-open.md) Why each known issue is open
+- [2300](2300-a-load-followed-a-growing-file.md) A load followed a growing file for ever
+- [2301](2301-a-review-of-polls-and-crowded-live-queries.md) A review of polls and crowded live queries
+- [2302](2302-a-lone-query-is-told-to-retry.md) A lone query is told to try again
+- [2320](2320-a-repeated-column-hung-the-planner.md) A repeated column hung the planner
+- [2321](2321-a-parameter-before-a-list-took-two-types.md) A parameter before a list took two types
+- [2322](2322-a-review-of-deep-plans-and-tombstones.md) A review of 2000 to 2002, and of 2240
+- [2340](2340-which-numbers-have-a-declared-precision.md) Which numbers have a declared precision
+- [2341](2341-a-parameter-before-between.md) The fuzzer misjudged a parameter before `BETWEEN`
+- [2360](2360-a-parameter-as-text-and-number.md) A parameter that is both a text and a number
