@@ -8,7 +8,7 @@ That was so before 2062 too, but since then the load also read the whole file ag
 **Cause.** At the file's end, the load sent the batch that it had, and read on. It ended only if nothing had been added in the meantime.
 
 **Fix.** Once the load has come to the file's end, and that is a line break, it reads no further.
-If the file ends within a row, it reads on as before, since it would otherwise pass over the rest of that row in silence.
+If the file ends within a row, it reads on as before, since it would otherwise pass over the rest of that row in silence. That cut the row in two, and [2380](2380-a-load-cut-the-rows-of-a-growing-file.md) changes it.
 
 **Test.** `ingest_follows_growing_file`, in `freshet/src/ingest/files.rs`.
 

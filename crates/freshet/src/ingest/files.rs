@@ -135,7 +135,7 @@ mod tests {
     /// The versions differ only in their first byte, and in how long they are.
     #[tokio::test]
     async fn ingest_splices_edited_file() {
-        let version = |first: u8, bytes: usize| [vec![first], vec![0; bytes]].concat();
+        let version = |first: u8, bytes: usize| [vec![first], vec![b'\n'; bytes]].concat();
         for (first, seeks) in [(1, false), (1, true), (2, false), (2, true)] {
             let written = NamedTempFile::new().unwrap();
             std::fs::write(&written, version(1, 400_000)).unwrap();
@@ -152,18 +152,31 @@ mod tests {
         }
     }
 
-    /// If the file ended within a row, the rest of that row is not passed over in silence.
     #[tokio::test]
     async fn ingest_follows_growing_file() {
-        for (first, rest) in [("1\n", ""), ("1", "2\n")] {
+        let written = NamedTempFile::new().unwrap();
+        std::fs::write(&written, "1\n").unwrap();
+        let mut contents = find(written.path().to_str().unwrap()).await.unwrap()[0].open().await.unwrap();
+        let mut read = String::new();
+        contents.read_to_string(&mut read).await.unwrap();
+        std::fs::write(&written, "1\n2\n").unwrap();
+        contents.read_to_string(&mut read).await.unwrap();
+        assert_eq!(read, "1\n");
+    }
+
+    /// The file grows before its end is read, or after that.
+    #[tokio::test]
+    async fn ingest_cuts_row_of_growing_file() {
+        for (is_read_first, grown) in [(false, "12"), (true, "12\n")] {
             let written = NamedTempFile::new().unwrap();
-            std::fs::write(&written, first).unwrap();
+            std::fs::write(&written, "1").unwrap();
             let mut contents = find(written.path().to_str().unwrap()).await.unwrap()[0].open().await.unwrap();
-            let mut read = String::new();
-            contents.read_to_string(&mut read).await.unwrap();
-            std::fs::write(&written, format!("{first}2\n")).unwrap();
-            contents.read_to_string(&mut read).await.unwrap();
-            assert_eq!(read, format!("{first}{rest}"));
+            if is_read_first {
+                assert_eq!(contents.read_to_end(&mut Vec::new()).await.unwrap(), 1);
+            }
+            std::fs::write(&written, grown).unwrap();
+            let error = contents.read_to_end(&mut Vec::new()).await.unwrap_err();
+            assert!(error.to_string().contains("within a row"), "{error}");
         }
     }
 

@@ -24,8 +24,10 @@ pub struct LocalReader {
     runs: Vec<(Range<u64>, Xxh3)>,
     /// The file's [`stamp`] when it last had all of those.
     checked: Stamp,
-    /// Where the file was first seen to end with a line break. It is read no further, or a load might follow a log for ever.
+    /// Where the file was first seen to end. It is read no further, or a load might follow a log for ever.
     end: Option<u64>,
+    /// The file's length when it was opened.
+    first_len: u64,
 }
 
 type Stamp = (u64, i64, i64);
@@ -43,6 +45,7 @@ impl LocalReader {
     pub fn new(file: File) -> io::Result<LocalReader> {
         Ok(LocalReader {
             checked: stamp(&file)?,
+            first_len: file.metadata()?.len(),
             file,
             position: 0,
             last: (0, Vec::new()),
@@ -52,8 +55,11 @@ impl LocalReader {
     }
 
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        if out.is_empty() || self.end == Some(self.position) {
+        if out.is_empty() {
             return Ok(0);
+        }
+        if self.end == Some(self.position) {
+            return self.check_end().map(|()| 0);
         }
         let len = self.file.read_at(out, self.position)?;
         let (start, last) = &mut self.last;
@@ -80,10 +86,21 @@ impl LocalReader {
         if len == 0 || self.runs.len() > 1 {
             self.check_runs()?;
         }
-        if len == 0 && matches!(self.last.1.last(), Some(b'\n' | b'\r')) {
+        if len == 0 {
             self.end = Some(self.position);
+            self.check_end()?;
         }
         Ok(len)
+    }
+
+    /// A last line without a line break is a row only in a file that does not grow. Otherwise it may be a part of one.
+    fn check_end(&self) -> io::Result<()> {
+        if matches!(self.last.1.last(), None | Some(b'\n' | b'\r')) || self.file.metadata()?.len() == self.first_len {
+            return Ok(());
+        }
+        Err(io::Error::other(
+            "it is still being written, and ended within a row; load it when it is complete, or pipe it in",
+        ))
     }
 
     /// If the file has been written to, it reads all runs again. Two versions may agree in the bytes that were last read.
