@@ -157,7 +157,11 @@ pub(super) fn of_any_size(ty: Type) -> Type {
     scalar::oid::type_of(scalar::oid::oid_of(ty)).unwrap_or(ty)
 }
 
-pub fn parameter_index(written: &ast::Expr) -> Option<usize> {
+/// The index of the parameter that an expression is, in however many parentheses.
+pub fn parameter_index(mut written: &ast::Expr) -> Option<usize> {
+    while let ast::Expr::Nested(inner) = written {
+        written = inner;
+    }
     let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = written else {
         return None;
     };

@@ -179,7 +179,9 @@ fn parameter_before_list_takes_two_types() {
         plan
     };
     let parameter = Parameter::Unknown(Some("2020-01-01 10:00".to_owned()));
-    assert_eq!(plan("$1", &[parameter]), plan("timestamp '2020-01-01 10:00'", &[]));
+    for written in ["$1", "($1)", "(($1))"] {
+        assert_eq!(plan(written, std::slice::from_ref(&parameter)), plan("timestamp '2020-01-01 10:00'", &[]));
+    }
 }
 
 #[test]
