@@ -15,3 +15,5 @@ EXECUTE a('46341');                                              -- false
 **Test.** `a_parameter_before_between_keeps_the_type_of_the_first_bound` runs the two seeds.
 
 **Cost.** None.
+
+**Review.** An independent review found that the old comparison was wrong and that the new one is as strict. It changes only what PostgreSQL is asked, which is now the statement that Freshet gets, and the rules for comparing the answers are untouched. The test passes, and the seeds 210000 to 229999 have no finding.

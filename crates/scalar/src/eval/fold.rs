@@ -67,7 +67,8 @@ fn always_fails(expr: &Expr) -> bool {
         // PostgreSQL does not fold what may depend on the connection's settings, and has other limits.
         let takes = |ty| args.iter().any(|arg| arg.ty == ty);
         let is_time = matches!(expr.ty, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval);
-        let uses_settings = takes(Type::TimestampTz) || takes(Type::Text) && is_time;
+        let is_read_as_array = *function == Function::Cast && matches!(expr.ty, Type::Array(_));
+        let uses_settings = takes(Type::TimestampTz) || takes(Type::Text) && (is_time || is_read_as_array);
         return !uses_settings && constant(expr).is_err_and(|error| error.code != Code::LimitExceeded);
     }
     match function {
