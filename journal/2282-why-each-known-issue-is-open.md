@@ -29,7 +29,6 @@ Where one of them only says that nothing was built, the reason was a lack of tim
 
 | Case | What a fix needs | Page |
 | --- | --- | --- |
-| `parameter_before_list_takes_type_of_column` | Taking the type from the list's constants alone, without refusing values that are accepted today. | [2381](2381-a-parameter-in-parentheses.md) |
 | `null_beside_failing_constant_differs` | Knowing of each call whether PostgreSQL folds it, and keeping that through folding. | [2400](2400-a-review-of-2340-and-2202.md) |
 | `short_poll_waits_for_rows` | Keeping a poller's whole message until she returns. | [2060](2060-a-poll-outlasted-its-wait.md) |
 | `culprits_one_by_one`, `two_runaways_stop_slow_neighbour`, `slow_view_holds_up_its_pool` | A view that can fall behind its pool alone. | [1795](1795-four-known-issues-looked-at-again.md), [2140](2140-ten-caveats-that-are-bugs.md) |

@@ -16,3 +16,5 @@ A file that does not grow at all during the load can't be told from a complete o
 **Cost.** A load also fails if its file is completed meanwhile, and has no line break at its end. Batches that were sent before the failure stay stored, as with any other.
 
 **What held.** Standard input and `/dev/stdin` with pauses within a row, a last line without a break, and a quoted line break at the end all gave the right rows. A quote that is still open at the end fails the load. A second run with `--producer` stores nothing twice, and is refused if the file has grown.
+
+**A second reader** checked the two changed tests. `ingest_splices_edited_file` has the same assertions. The half that left `ingest_follows_growing_file` expected the load to read on within a row, which stored that row in two parts; the new test demands an error for the same file.

@@ -314,7 +314,8 @@ impl Binder<'_> {
     }
 
     /// Binds the items of a list for one value. A parameter among them takes the type that the value and the list's
-    /// constants have in common, and a value that is a parameter takes that of all items.
+    /// constants have in common, and so does a value that is a parameter if there are several. Otherwise it takes that
+    /// of all items.
     fn listed(&mut self, written: &ast::Expr, value: &[Expr], list: &[ast::Expr]) -> Result<Vec<Expr>> {
         let mut constants = value.to_vec();
         let mut items = Vec::new();
@@ -333,8 +334,15 @@ impl Binder<'_> {
         for (item, bound) in list.iter().zip(&mut items).filter(|(item, _)| parameter_index(item).is_some()) {
             *bound = self.expr_near(item, ty)?;
         }
+        let of_items = common(&items);
+        let ty = match (common(&constants).filter(|_| constants.len() > 2), of_items) {
+            (Some(ty @ Type::Int8), Some(Type::Float8)) | (Some(ty), Some(Type::Float4)) => Some(ty),
+            // The wider type holds all those integers, so it gives the same answers and refuses fewer values.
+            (None | Some(Type::Int2 | Type::Int4 | Type::Int8), _) => of_items,
+            (of_constants, _) => of_constants,
+        };
         // A second attempt leaves it a text, which another use may need.
-        if let Some(ty) = common(&items).filter(|_| !self.quotes_parameters) {
+        if let Some(ty) = ty.filter(|_| !self.quotes_parameters) {
             self.infer(written, ty);
         }
         Ok(items)

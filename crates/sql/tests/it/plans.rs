@@ -199,6 +199,21 @@ fn listed_parameter_takes_wrong_type() {
 }
 
 #[test]
+fn parameter_before_list_takes_type_of_column() {
+    let lists = [
+        ("date '2020-01-01', date '2020-01-02', t", Type::Date),
+        ("t, date '2020-01-01', '2020-01-02'", Type::Date),
+        ("0.1::real, 0.2::real, f", Type::Float4),
+        ("1, 2, f::real", Type::Int4),
+        ("1, 2, f", Type::Float8),
+    ];
+    for (list, ty) in lists {
+        let query = format!("SELECT $1 IN ({list}) FROM (VALUES (timestamp '2021-01-01', 1::float8)) v (t, f)");
+        assert_eq!(describe(&catalog(), &parse(&query).unwrap()[0], &[]).unwrap().parameters, [ty], "{list}");
+    }
+}
+
+#[test]
 fn resumed_cut_name_means_another_table() {
     let (mut catalog, whole) = (Catalog::default(), "a".repeat(64));
     define(&mut catalog, &parse(&format!("CREATE TABLE {whole} (id INT PRIMARY KEY)")).unwrap()).unwrap();
