@@ -8,6 +8,7 @@ Where one of them only says that nothing was built, the reason was a lack of tim
 | Case | How | Page |
 | --- | --- | --- |
 | `parameter_takes_type_of_later_use` | The trial binding fails for a repeated key. Most uses as another type are fixed, and there was no time for the rest. | [2180](2180-a-parameters-first-use-settles-its-type.md), [2360](2360-a-parameter-as-text-and-number.md) |
+| `null_hides_failing_constant`, `null_beside_failing_constant_differs` | Three rules each failed some statements that work here and in PostgreSQL. | [2202](2202-a-null-failed-beside-a-constant.md) |
 | `hidden_key_by_time` | A scan closed the leak, but got half of all lookups refused. | [2040](2040-a-scan-hides-the-key-and-refuses-lookups.md) |
 | `small_worker_falls_behind` | Four savings were not enough for one worker. Given the state anyway, it was 23 s late. | [1770](1770-a-small-worker-swapped-for-nothing.md) |
 | `full_swap_passes_memory` | With the delays of a store, paging took the worker to a gigabyte. There was no time for sorted runs within an epoch. | [1772](1772-three-limits-that-stay.md) |
@@ -29,7 +30,6 @@ Where one of them only says that nothing was built, the reason was a lack of tim
 
 | Case | What a fix needs | Page |
 | --- | --- | --- |
-| `null_beside_failing_constant_differs` | Knowing of each call whether PostgreSQL folds it, and keeping that through folding. | [2400](2400-a-review-of-2340-and-2202.md) |
 | `short_poll_waits_for_rows` | Keeping a poller's whole message until she returns. | [2060](2060-a-poll-outlasted-its-wait.md) |
 | `culprits_one_by_one`, `two_runaways_stop_slow_neighbour`, `slow_view_holds_up_its_pool` | A view that can fall behind its pool alone. | [1795](1795-four-known-issues-looked-at-again.md), [2140](2140-ten-caveats-that-are-bugs.md) |
 | `large_batch_stops_flooded_view`, `spinner_among_cheap_batches_holds_up_its_pool` | Rows that know their batch. | [2101](2101-a-flood-beside-one-large-batch.md), [2161](2161-an-attack-on-2100-and-2101.md) |

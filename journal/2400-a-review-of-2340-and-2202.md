@@ -11,4 +11,4 @@ An independent review ran about 900 statements on PostgreSQL 15, on a build from
 - `NULL::numeric + extract(epoch FROM timestamptz '2020-01-01') / 0` fails, although PostgreSQL gives NULL, as we did before [2002](2002-using-null-and-the-types-of-a-list.md). We fold the `extract`, which PostgreSQL does not, and then see a constant division by zero.
 - `NULL::timestamp < date_trunc('x', timestamp '2020-01-01')` and `NULL::text || repeat('a', 2000000000)` give NULL, as they always have, although PostgreSQL fails.
 
-Each takes a constant that can never be computed. An exact rule must know of each call whether PostgreSQL folds it, and keep that through folding. There was no time for that.
+Each takes a constant that can never be computed. An exact rule must know of each call whether PostgreSQL folds it, and keep that through folding. So the whole rule was undone, as 2202 now describes.

@@ -597,6 +597,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2200](2200-a-test-took-a-true-status-for-a-failure.md) A test took a true status for a failure
 - [2201](2201-a-command-died-of-a-segmentation-fault-as-it-exited.md) A command died of a segmentation fault as it exited
 - [2202](2202-a-null-failed-beside-a-constant.md) A NULL failed beside a constant that PostgreSQL does not compute
+- [2203](2203-a-parameter-before-a-list-took-a-columns-type.md) A parameter before a list took a column's type
 - [2220](2220-a-review-of-2080-to-2084.md) A review of 2080 to 2084
 - [2221](2221-two-attempts-at-a-costly-shared-condition.md) Two attempts at a costly condition below a shared join
 - [2240](2240-debeziums-tombstones-were-skipped.md) Debezium's tombstones were skipped in silence
@@ -615,3 +616,6 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2340](2340-which-numbers-have-a-declared-precision.md) Which numbers have a declared precision
 - [2341](2341-a-parameter-before-between.md) The fuzzer misjudged a parameter before `BETWEEN`
 - [2360](2360-a-parameter-as-text-and-number.md) A parameter that is both a text and a number
+- [2380](2380-a-load-cut-the-rows-of-a-growing-file.md) A load cut the rows of a growing file
+- [2381](2381-a-parameter-in-parentheses.md) A parameter in parentheses took two types
+- [2400](2400-a-review-of-2340-and-2202.md) A review of 2340 and 2202

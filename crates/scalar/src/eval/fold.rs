@@ -4,8 +4,8 @@ use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
 use super::check::sample;
 use super::{cast, constant, magnitude};
+use crate::builtins;
 use crate::calendar::EARLIEST_TIMESTAMP;
-use crate::{Code, builtins};
 
 /// A call is not folded if its result is this many bytes longer than its arguments. Otherwise a short statement could
 /// produce a huge plan.
@@ -42,10 +42,7 @@ pub fn fold(expr: Expr) -> Expr {
             }
         }
         Function::Cast if args[0].ty == ty => return args.remove(0),
-        _ if is_strict(&function, &args)
-            && args.iter().any(|arg| is(arg, Value::Null))
-            && !args.iter().any(always_fails) =>
-        {
+        _ if is_strict(&function, &args) && args.iter().any(|arg| is(arg, Value::Null)) => {
             return Expr::literal(Value::Null, ty);
         }
         _ => {}
@@ -57,23 +54,6 @@ pub fn fold(expr: Expr) -> Expr {
     match is_constant.then(|| constant(&call)) {
         Some(Ok(value)) if text_bytes(&value) <= bytes_max => Expr::literal(value, ty),
         _ => call,
-    }
-}
-
-/// Whether a folded expression computes a constant that fails, whatever the row. A NULL beside it does not hide that error.
-fn always_fails(expr: &Expr) -> bool {
-    let ExprKind::Call(function, args) = &expr.kind else { return false };
-    if args.iter().all(is_literal) {
-        // PostgreSQL does not fold what may depend on the connection's settings, and has other limits.
-        let takes = |ty| args.iter().any(|arg| arg.ty == ty);
-        let is_time = matches!(expr.ty, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval);
-        let is_read_as_array = *function == Function::Cast && matches!(expr.ty, Type::Array(_));
-        let uses_settings = takes(Type::TimestampTz) || takes(Type::Text) && (is_time || is_read_as_array);
-        return !uses_settings && constant(expr).is_err_and(|error| error.code != Code::LimitExceeded);
-    }
-    match function {
-        Function::Case | Function::Coalesce => always_fails(&args[0]),
-        _ => (*function == Function::Cast || is_strict(function, args)) && args.iter().any(always_fails),
     }
 }
 
