@@ -7,7 +7,7 @@ Where one of them only says that nothing was built, the reason was a lack of tim
 
 | Case | How | Page |
 | --- | --- | --- |
-| `parameter_takes_type_of_later_use` | The trial binding fails for a repeated key. Most uses as another type are fixed, and there was no time for the rest. | [2180](2180-a-parameters-first-use-settles-its-type.md), [2360](2360-a-parameter-as-text-and-number.md) |
+| `parameter_takes_type_of_later_use` | The trial binding fails for a repeated key. Most uses as another type are fixed. The last attempt missed some arrays, `uuid`s and texts beside a `jsonb`. | [2180](2180-a-parameters-first-use-settles-its-type.md), [2360](2360-a-parameter-as-text-and-number.md), [2420](2420-indirect-first-uses-of-a-parameter.md) |
 | `null_hides_failing_constant`, `null_beside_failing_constant_differs` | Three rules each failed some statements that work here and in PostgreSQL. | [2202](2202-a-null-failed-beside-a-constant.md) |
 | `hidden_key_by_time` | A scan closed the leak, but got half of all lookups refused. | [2040](2040-a-scan-hides-the-key-and-refuses-lookups.md) |
 | `small_worker_falls_behind` | Four savings were not enough for one worker. Given the state anyway, it was 23 s late. | [1770](1770-a-small-worker-swapped-for-nothing.md) |

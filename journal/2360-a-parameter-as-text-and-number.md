@@ -16,12 +16,20 @@ Of 7,284 results that it gives, 1,162 differed before and 314 do now. None that 
 
 ## What stands
 
-The case `views.parameter_takes_type_of_later_use` now shows the first two of these.
+[2420](2420-indirect-first-uses-of-a-parameter.md) has since fixed most of the last three of these.
 
 - The repeated key of 2180.
 - A first use that gives no type here: before `ANY (ARRAY[..])`, in a `UNION`, as the default of `lag`, or as the item of `array_append`. Each needs a rule of its own, and there was no time for those.
 - A value that the trial's white space makes invalid, such as a `uuid`. The trial then fails, and the types are inferred as before.
 - A parameter that is stored in a text column as it is keeps its spelling, although `WHERE` has made it a number. And a later `||` with a `jsonb` reads a text as `jsonb`.
+
+## An independent review of this fix
+
+It ran 8,046 statements over 16 column types, with and without a description: upserts and updates with a repeated parameter, `$1 IS NULL OR x = $1`, `LIKE '%' || $1 || '%'`, `LIMIT` and others.
+PostgreSQL 15 answers 5,550 of them. None that had its answer before 2180 became wrong or was refused.
+
+The change of the case `views.parameter_takes_type_of_later_use` is justified. Its statement with `||` moved unchanged to a case that must pass, and its statement with `IN` now gives PostgreSQL's answer.
+No case had that statement any more, so `views.parameter_forgets_an_indirect_first_use` now has it.
 
 ## The review of 2180 and 2181
 

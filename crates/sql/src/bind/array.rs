@@ -205,7 +205,7 @@ impl Binder<'_> {
         array: &ast::Expr,
         all: bool,
     ) -> Result<Expr> {
-        let (value, op) = (self.expr(left)?, op.to_string());
+        let (mut value, op) = (self.expr(left)?, op.to_string());
         // Each item of `ARRAY['2027-01-04', ..]` can still take the type of the value.
         let (list, items) = if let ast::Expr::Array(listed) = array {
             (
@@ -226,6 +226,7 @@ impl Binder<'_> {
             return Ok(nested::quantified(value, &op, list, all)?);
         };
         if matches!(array, ast::Expr::Array(_)) {
+            self.context.note_type_among(left, &mut value, &items);
             self.context.trim_alike(&mut items);
             self.context.unpad_alike(&value, &mut items);
         }

@@ -8,7 +8,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Declared, Expr, NAME_BYTES_MAX, Type, Value};
+use freshet_plan::{Declared, Expr, Function, NAME_BYTES_MAX, Type, Value};
 use freshet_scalar as scalar;
 use sqlparser::ast::{self, Spanned};
 use sqlparser::tokenizer::Span;
@@ -16,7 +16,7 @@ use sqlparser::tokenizer::Span;
 use super::parameter::{of_any_size, parameter_index};
 use super::{Binder, Parameters, Query, padding};
 use crate::rel::Context;
-use crate::rel::exprs::{as_literal, text};
+use crate::rel::exprs::{as_literal, null, text};
 use crate::syntax::Syntax;
 use crate::{Environment, Parameter, Result};
 
@@ -106,6 +106,41 @@ impl Context<'_> {
         if ty != Type::Text {
             let parameters = items.into_iter().filter(|item| parameter_index(item).is_some());
             parameters.for_each(|item| self.note_type(item, of_any_size(ty)));
+        }
+    }
+
+    /// In a trial, notes that a parameter takes the type that these values have in common, unless that is a text.
+    /// It becomes a NULL, since its value in the trial need not be one of that type.
+    pub(super) fn note_type_among(&self, written: &ast::Expr, bound: &mut Expr, values: &[Expr]) {
+        if self.trial.is_some()
+            && parameter_index(written).is_some()
+            && let Ok(ty) = scalar::common_type(values)
+            && !matches!(ty, Type::Text | Type::Array(_))
+        {
+            self.note_type(written, of_any_size(ty));
+            *bound = null(ty);
+        }
+    }
+
+    /// In a trial, notes the types of the parameters that are columns of a set operation. Its branches are matched from
+    /// the left, so those after a parameter's own do not count, except for the second.
+    pub(super) fn note_branches(&self, written: &[&ast::SetExpr], branches: &mut [Query]) {
+        for (position, mut branch) in written.iter().copied().enumerate().filter(|_| self.trial.is_some()) {
+            while let ast::SetExpr::Query(query) = branch {
+                branch = &query.body;
+            }
+            let ast::SetExpr::Select(select) = branch else { continue };
+            let items = select.projection.iter().map_while(|item| match item {
+                ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+                _ => None,
+            });
+            for (at, item) in items.enumerate().filter(|(_, item)| parameter_index(item).is_some()) {
+                let column = branches[..=position.max(1)].iter().filter_map(|it| it.outputs.get(at).cloned());
+                let column = Vec::from_iter(column);
+                if let Some(bound) = branches[position].outputs.get_mut(at) {
+                    self.note_type_among(item, bound, &column);
+                }
+            }
         }
     }
 
@@ -208,8 +243,14 @@ impl Binder<'_> {
             let Parameter::Unknown(Some(value)) = &given[index] else { continue };
             let first_part = uses.partition_point(|it| it.part == uses[0].part);
             let first = uses[..first_part].iter().position(|it| !matches!(it.taken, Some(Taken::Last(_))));
-            if let Some(typed) = uses[first.unwrap_or(0)].typed(value) {
-                let later = &uses[first.map_or(first_part, |first| first + 1)..];
+            let (settling, later) = (uses[first.unwrap_or(0)], &uses[first.map_or(first_part, |first| first + 1)..]);
+            if settling.given_type() == Some(Type::Text) {
+                // Beside a `jsonb`, a text literal would be read as one, and the result of a cast is not.
+                let as_text = Expr::call(Function::Cast, vec![text(value)], Type::Text);
+                let misread = later.iter().filter(|it| it.ty == Some(Type::Jsonb) && !it.is_cast);
+                self.later_uses.extend(misread.map(|it| (it.span, as_text.clone())));
+            }
+            if let Some(typed) = settling.typed(value) {
                 self.later_uses.extend(later.iter().map(|it| (it.span, typed.clone())));
             }
         }
@@ -252,7 +293,7 @@ pub fn has_several_readings(value: &str) -> bool {
 /// The parameters without a type that the SQL seems to use several times, and whose uses may read them differently.
 fn doubtful(sql: &str, parameters: &Parameters) -> BTreeSet<usize> {
     let sql = sql.to_ascii_lowercase();
-    let converts = ["::", "cast", "||", "concat", "format"].iter().any(|word| sql.contains(word));
+    let converts = ["::", "cast", "||", "concat", "format", "insert", "update"].iter().any(|word| sql.contains(word));
     let has_between = sql.contains("between");
     let mut seen = BTreeSet::new();
     let is_doubtful = |index: &usize| {

@@ -27,8 +27,12 @@ impl Binder<'_> {
     pub(super) fn expr_near(&mut self, written: &ast::Expr, ty: Type) -> Result<Expr> {
         let expr = self.expr(written)?;
         self.infer(written, ty);
-        if ty != Type::Text && matches!(self.parameters, Parameters::Inferred(_)) && self.quoted(written).is_some() {
-            // The value that stands in for it in a trial need not be one of this type.
+        // The value that stands in for it in a trial need not be one of this type, and a marked one is no `uuid`.
+        let is_unreadable = match self.parameters {
+            Parameters::Inferred(_) => ty != Type::Text,
+            Parameters::Given(_) => ty == Type::Uuid && self.context.trial.is_some(),
+        };
+        if is_unreadable && self.quoted(written).is_some() {
             return Ok(null(ty));
         }
         // A number that a client has read from a `real` equals it again only as a `real`.

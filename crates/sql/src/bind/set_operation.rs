@@ -26,8 +26,9 @@ impl Binder<'_> {
             first = left;
             others.push(right);
         }
-        let branches = [first].into_iter().chain(others.into_iter().rev()).map(|branch| self.body(branch));
-        let mut branches = branches.collect::<Result<Vec<_>>>()?;
+        let written: Vec<_> = [first].into_iter().chain(others.into_iter().rev()).collect();
+        let mut branches = written.iter().map(|branch| self.body(branch)).collect::<Result<Vec<_>>>()?;
+        self.context.note_branches(&written, &mut branches);
         let vars = self.align(&mut branches, &format!("{op} query"))?;
         let mut outputs: Vec<Expr> = vars.iter().map(|var| var.expr()).collect();
         let vars = self.context.spell_branches(&vars, &mut branches);

@@ -240,7 +240,14 @@ impl<'a> Binder<'a> {
             }
             _ => {
                 let typed = self.expr_near(value, table.columns[at].ty)?;
-                self.context.note_taken(&typed, Taken::Last(table.declared.get(&at).copied()));
+                let marked = self.quoted(value).filter(|_| typed.ty == Type::Uuid);
+                let taken = Taken::Last(table.declared.get(&at).copied());
+                self.context.note_taken(marked.as_ref().unwrap_or(&typed), taken);
+                if let Some(settled) = self.later_use(value).filter(|it| it.ty != Type::Text)
+                    && table.columns[at].ty == Type::Text
+                {
+                    return assign(settled.clone(), table, at);
+                }
                 if typed.ty == Type::Text && self.later_use(value).is_some() {
                     return assign(typed, table, at);
                 }

@@ -280,3 +280,28 @@ fn listed_parameter_is_not_described() {
     let statement = &parse("SELECT $1 IN (5, 6), upper($1)").unwrap()[0];
     assert_eq!(describe(&catalog(), statement, &[]).unwrap().parameters, [Type::Text]);
 }
+
+#[test]
+fn parameter_forgets_an_indirect_first_use() {
+    let mut catalog = Catalog::default();
+    let table = "CREATE TABLE t (id INT PRIMARY KEY, t TEXT, u UUID, j JSONB)";
+    define(&mut catalog, &parse(table).unwrap()).unwrap();
+    let plan = |sql: &str, value: &str| {
+        bind(&catalog, &parse(sql).unwrap()[0], &[Parameter::Unknown(Some(value.to_owned()))]).expect(sql)
+    };
+    for sql in [
+        "SELECT $1 = ANY (ARRAY[5, 6]), $1::text",
+        "SELECT $1::text FROM (SELECT id FROM t UNION SELECT $1) AS ids",
+        "SELECT lag(id, 1, $1) OVER (ORDER BY id), $1::text FROM t",
+        "SELECT array_append(ARRAY[id], $1), $1::text FROM t",
+        "UPDATE t SET t = $1 WHERE id = $1",
+    ] {
+        assert!(plan(sql, "05") == plan(sql, "5"), "{sql}");
+    }
+    let (sql, uuid) = ("SELECT u = $1 FROM t WHERE t = $1::text", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11");
+    for sql in [sql, "SELECT $1 = ANY (ARRAY[u]), $1::text FROM t"] {
+        assert!(plan(sql, uuid) == plan(sql, &uuid.to_uppercase()), "{sql}");
+    }
+    let sql = "SELECT length($1), j || $1 FROM t";
+    assert!(plan(sql, "[1, 2 ]") != plan(sql, "[1 , 2]"));
+}
