@@ -8,6 +8,8 @@ Case: `views.parameter_before_list_takes_type_of_column`.
 
 **Fix.** So do we, unless that type is an integer and the type of all items holds each of its values. There the wider type gives the same answers, and also takes values that work today and that PostgreSQL refuses.
 
+Quoted constants have no say in that type. [A review](2440-a-review-of-four-small-changes.md) found that a `'NaN'` among them had made it fall back to the columns.
+
 **Test.** That of the case's name, in `sql/tests/it/plans.rs`.
 
 **Cost.** A fraction is refused before a list of several integers and a `real` column, as it is in PostgreSQL.

@@ -12,6 +12,7 @@ A file that does not grow at all during the load can't be told from a complete o
 
 **Tests.** That of the case's name, in `freshet/src/ingest/files.rs`. It replaces the half of `ingest_follows_growing_file` that expected the load to read on.
 `ingest_splices_edited_file` there now fills its file with line breaks in place of zeros, since the file grows and must end with a whole row.
+The case allows one part of a row, since a load can end before the file has grown at all.
 
 **Cost.** A load also fails if its file is completed meanwhile, and has no line break at its end. Batches that were sent before the failure stay stored, as with any other.
 

@@ -5,9 +5,9 @@ An independent review tried to break 2203, 2381, 2380 and the undo in 2202. It c
 **[2203](2203-a-parameter-before-a-list-took-a-columns-type.md).** We ran 4,338 random lists and 96 chosen ones, with `IN` and `NOT IN`. They had numbers of all types and several scales, dates, times, kinds of text, NULLs, quoted items, parameters, NaN and columns.
 Of the random ones, 536 agree with PostgreSQL only now. In 18 we now give an answer where PostgreSQL and the earlier build both give an error.
 
-One wrong answer is left, and there was no time to fix it. If `r` is a `real` column that holds 0.1, then `$1 IN ('NaN', 1.5, r)` is true for `'0.1'`, and false in PostgreSQL. The same goes for `'Infinity'`.
-The earlier build gives the same answer. It refused two longer lists of this kind, such as `('NaN', 1.5::numeric(3,1), r, NULL::int)`, which now give that wrong answer too.
-PostgreSQL makes the parameter a `numeric` here. Ours can't be NaN or infinite, and the parameter seems to be read as a `real` instead. With `$1::numeric` the answer is right.
+One wrong answer was left, which 2203 now fixes too. If `r` is a `real` column that holds 0.1, then `$1 IN ('NaN', 1.5, r)` was true for `'0.1'`, and false in PostgreSQL. The same goes for `'Infinity'`.
+The earlier build gives the same answer. It refused two longer lists of this kind, such as `('NaN', 1.5::numeric(3,1), r, NULL::int)`, which then gave that wrong answer too.
+PostgreSQL makes the parameter a `numeric` here. Ours can't be NaN or infinite, and the parameter was read as a `real` instead. With `$1::numeric` the answer is right.
 
 **[2381](2381-a-parameter-in-parentheses.md).** A third of those lists had `($1)`. We also put `($1)` and `(($1))` in 30 other places, such as casts, calls, `LIMIT`, subscripts, `BETWEEN` and `ANY`, with five values each.
 All gave PostgreSQL's answer or failed as they do there, except that `CASE ($1) WHEN 1` is accepted, as it was before.

@@ -335,7 +335,10 @@ impl Binder<'_> {
             *bound = self.expr_near(item, ty)?;
         }
         let of_items = common(&items);
-        let ty = match (common(&constants).filter(|_| constants.len() > 2), of_items) {
+        // A quoted constant has no say, and may be one that only PostgreSQL's `numeric` holds, such as 'NaN'.
+        let are_several = constants.len() > 2;
+        constants.retain(|constant| constant.ty != Type::Text);
+        let ty = match (common(&constants).filter(|_| are_several), of_items) {
             (Some(ty @ Type::Int8), Some(Type::Float8)) | (Some(ty), Some(Type::Float4)) => Some(ty),
             // The wider type holds all those integers, so it gives the same answers and refuses fewer values.
             (None | Some(Type::Int2 | Type::Int4 | Type::Int8), _) => of_items,

@@ -206,6 +206,7 @@ fn parameter_before_list_takes_type_of_column() {
         ("0.1::real, 0.2::real, f", Type::Float4),
         ("1, 2, f::real", Type::Int4),
         ("1, 2, f", Type::Float8),
+        ("'NaN', 1.5, f::real", Type::VarNumeric),
     ];
     for (list, ty) in lists {
         let query = format!("SELECT $1 IN ({list}) FROM (VALUES (timestamp '2021-01-01', 1::float8)) v (t, f)");
