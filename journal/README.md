@@ -619,3 +619,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2380](2380-a-load-cut-the-rows-of-a-growing-file.md) A load cut the rows of a growing file
 - [2381](2381-a-parameter-in-parentheses.md) A parameter in parentheses took two types
 - [2400](2400-a-review-of-2340-and-2202.md) A review of 2340 and 2202
+- [2420](2420-indirect-first-uses-of-a-parameter.md) Indirect first uses of a parameter
+- [2440](2440-a-review-of-four-small-changes.md) A review of four small changes
