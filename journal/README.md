@@ -598,6 +598,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2201](2201-a-command-died-of-a-segmentation-fault-as-it-exited.md) A command died of a segmentation fault as it exited
 - [2202](2202-a-null-failed-beside-a-constant.md) A NULL failed beside a constant that PostgreSQL does not compute
 - [2203](2203-a-parameter-before-a-list-took-a-columns-type.md) A parameter before a list took a column's type
+- [2204](2204-the-fuzzer-broke-its-own-rule.md) The fuzzer broke its own rule
+- [2205](2205-a-drain-was-lost-with-a-connection.md) A drain was lost with a connection
 - [2220](2220-a-review-of-2080-to-2084.md) A review of 2080 to 2084
 - [2221](2221-two-attempts-at-a-costly-shared-condition.md) Two attempts at a costly condition below a shared join
 - [2240](2240-debeziums-tombstones-were-skipped.md) Debezium's tombstones were skipped in silence
@@ -621,3 +623,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2400](2400-a-review-of-2340-and-2202.md) A review of 2340 and 2202
 - [2420](2420-indirect-first-uses-of-a-parameter.md) Indirect first uses of a parameter
 - [2440](2440-a-review-of-four-small-changes.md) A review of four small changes
+- [2460](2460-a-review-of-the-last-changes-to-parameters.md) A review of the last changes to parameters

@@ -60,7 +60,9 @@ impl Leader {
             Request::Drain(ticket, name) => {
                 let mut running = false;
                 for roster in self.pools.values_mut().map(|pool| &mut pool.steering.roster) {
-                    running |= roster.get(&name).is_some_and(|known| known.peer.is_some());
+                    let connected = roster.get(&name).filter(|known| known.peer.is_some());
+                    running |= connected.is_some();
+                    self.drains.extend(connected.map(|known| known.identity.incarnation));
                     roster.order(&name, Order::Drain);
                 }
                 let verdict = if running { Verdict::Applied(sealed) } else { Verdict::Unknown };

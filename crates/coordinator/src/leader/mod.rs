@@ -56,6 +56,8 @@ pub struct Leader {
     promised: Vec<(Asker, Verdict)>,
     withheld: VecDeque<gateways::Withheld>,
     page: Option<PageRef>,
+    /// For the next entry, as in [`Record::Drain`].
+    drains: Vec<u64>,
     leading_since: Instant,
     ticked: Instant,
     proposed: Instant,
@@ -100,6 +102,7 @@ impl Leader {
             promised: Vec::new(),
             withheld: VecDeque::new(),
             page: None,
+            drains: Vec::new(),
             timings: Timings::default(),
             leading_since: now,
             ticked: now,
@@ -200,6 +203,7 @@ impl Leader {
             for pool in self.pools.values_mut() {
                 pool.steering.roster.forget_departed(now, self.ledger.pool(&pool.name).members);
                 pool.steering.roster.tick_all(now, sure);
+                pool.steering.roster.remind_to_drain(|incarnation| self.ledger.drained_workers.contains(&incarnation));
                 if now - self.committed > DISMISS_AFTER {
                     pool.steering.roster.dismiss(self.ledger.pool(&pool.name).members, true);
                 }
@@ -233,6 +237,7 @@ impl Leader {
     }
 
     fn entry(&mut self, now: Instant, mut records: Vec<Record>) -> Entry {
+        records.extend(self.drains.drain(..).map(Record::Drain));
         records.extend(self.slow_store.map(Record::SlowStore));
         self.promised = std::mem::take(&mut self.sealer.verdicts);
         self.proposed = now;
@@ -274,7 +279,8 @@ impl Leader {
                 | Record::Yielding(_)
                 | Record::Interrupted
                 | Record::SlowStore(_)
-                | Record::Skipped(_) => {}
+                | Record::Skipped(_)
+                | Record::Drain(_) => {}
             }
         }
         for pool in self.pools.values_mut() {
@@ -465,6 +471,30 @@ mod tests {
             assert_eq!(leader.status(now).rebalances.len(), usize::from(catches_up));
             let listed = Leader::new(config(), now, leader.ledger.clone(), 0).status(now).rebalances;
             assert_eq!(Vec::from_iter(listed.iter().map(|it| it.duration_ms > 0)), [catches_up]);
+        }
+    }
+
+    /// The first order is lost with its connection, and then the leader changes. A new process of that name stays.
+    #[test]
+    fn drain_is_lost_with_a_connection() {
+        let (now, config) = (Instant::now(), || Config::new("c".into(), "host:1".into()));
+        let hello = |incarnation| {
+            let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
+            let worker = Identity { name, address, pool, incarnation, threads: 1, memory_budget: 1 << 30 };
+            Message::Report(Report::Hello(worker.into(), Progress::default()))
+        };
+        let mut leader = Leader::new(config(), now, Ledger::default(), 0);
+        leader.receive(now, &Peer::Accepted(1), hello(7));
+        leader.receive(now, &Peer::Accepted(2), Message::Request(Request::Drain(1, "w1".into())));
+        let entry = leader.propose(now, Timestamp(0)).expect("a verdict waits");
+        leader.committed(now, &entry);
+
+        for (incarnation, is_told) in [(7, true), (8, false)] {
+            let mut leader = Leader::new(config(), now, leader.ledger.clone(), 0);
+            leader.receive(now, &Peer::Accepted(3), hello(incarnation));
+            leader.tick(now + BULLETIN_INTERVAL);
+            let is_order = |(_, message): &(Peer, Message)| matches!(message, Message::Order(_, Order::Drain));
+            assert_eq!(leader.take_messages().iter().any(is_order), is_told);
         }
     }
 

@@ -49,7 +49,8 @@ impl Entry {
                 | Record::Yielding(_)
                 | Record::Interrupted
                 | Record::SlowStore(_)
-                | Record::Skipped(_) => {}
+                | Record::Skipped(_)
+                | Record::Drain(_) => {}
             }
         }
         extents.iter().map(|extent| extent.object).collect()
@@ -71,6 +72,8 @@ pub enum Record {
     SlowStore(Duration),
     /// The next epoch's public number leaves out this many. See [`Numbering`](freshet_protocol::Numbering).
     Skipped(u64),
+    /// The worker with this incarnation is to hand its vnodes over and leave.
+    Drain(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

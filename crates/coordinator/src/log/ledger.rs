@@ -15,6 +15,8 @@ use super::{Build, Entry, LastWrite, PageRef, PoolState, Reach, Record, Seal};
 
 /// Epochs whose time and catalog a gateway can still learn: longer than any subscriber can resume from.
 const RECENT_EPOCHS_MAX: usize = 2000;
+/// More than the largest cluster has workers.
+const DRAINED_WORKERS_MAX: usize = 2000;
 
 /// A restore renumbers its epochs. An epoch here that is compared with those of `epochs` must be renumbered with them,
 /// in `begin_new_cluster`.
@@ -28,6 +30,8 @@ pub struct Ledger {
     /// checkpoint of the workers with these incarnations.
     pub trusted_since: Epoch,
     pub distrusted_workers: BTreeSet<u64>,
+    /// The incarnations of the latest workers that were asked to drain. The order to one can be lost with its connection.
+    pub drained_workers: VecDeque<u64>,
     pub term: Term,
     pub leader: Name,
     /// What the last leader to write more than its first entry could reach, if it then yielded.
@@ -142,6 +146,11 @@ impl Ledger {
                 Record::Yielding(reach) => (self.yielded, self.is_yielding) = (Some(*reach), true),
                 Record::SlowStore(latency) => self.slow_store = Some(*latency),
                 Record::Skipped(numbers) => self.numbering.skip(self.sealed().epoch, *numbers),
+                Record::Drain(incarnation) => {
+                    self.drained_workers.retain(|earlier| earlier != incarnation);
+                    self.drained_workers.push_front(*incarnation);
+                    self.drained_workers.truncate(DRAINED_WORKERS_MAX);
+                }
                 Record::Interrupted => {
                     self.trusted_since = self.sealed().epoch.next();
                     let workers = self.pools().flat_map(|pool| &pool.members.workers);

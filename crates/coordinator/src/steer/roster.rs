@@ -311,6 +311,12 @@ impl Roster {
         self.outbox.extend(self.process(member).and_then(|known| known.peer.clone()).map(|peer| (peer, order)));
     }
 
+    /// Repeats the order to the workers that were asked to drain, until they report that they do.
+    pub fn remind_to_drain(&mut self, was_asked: impl Fn(u64) -> bool) {
+        let unaware = self.workers.values().filter(|it| !it.progress.draining && was_asked(it.identity.incarnation));
+        self.outbox.extend(unaware.filter_map(|known| Some((known.peer.clone()?, Order::Drain))));
+    }
+
     pub fn tick_all(&mut self, now: Instant, sure: bool) {
         let stamp = (now - self.made).as_millis() as u64;
         self.iter_mut().for_each(|known| _ = known.unanswered.get_or_insert(now));
