@@ -44,4 +44,5 @@ Where one of them only says that nothing was built, the reason was a lack of tim
 | `spinner_on_swapped_memory_holds_up_its_pool` | Charging a view for its own swapping, and not for its neighbours'. Charging all of it passed the case, but was not shown to be safe. | [2281](2281-three-suspicions-are-bugs.md) |
 | `full_disk_stops_star_sharer` | Star joins that can be narrowed and purged. | [2281](2281-three-suspicions-are-bugs.md) |
 | `lone_select_is_told_to_retry` | Telling a statement that is too large by itself from one that others crowd out. | [2302](2302-a-lone-query-is-told-to-retry.md) |
+| `slow_workers_restart_large_epoch` | No second move for slowness within one epoch. | [2206](2206-slow-workers-restart-a-large-epoch.md) |
 | `early_deaths_never_stop_view` | A search for the view by halves. | [2281](2281-three-suspicions-are-bugs.md) |

@@ -600,6 +600,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2203](2203-a-parameter-before-a-list-took-a-columns-type.md) A parameter before a list took a column's type
 - [2204](2204-the-fuzzer-broke-its-own-rule.md) The fuzzer broke its own rule
 - [2205](2205-a-drain-was-lost-with-a-connection.md) A drain was lost with a connection
+- [2206](2206-slow-workers-restart-a-large-epoch.md) Slow workers restart a large epoch
+- [2207](2207-the-sixth-check.md) The sixth check
 - [2220](2220-a-review-of-2080-to-2084.md) A review of 2080 to 2084
 - [2221](2221-two-attempts-at-a-costly-shared-condition.md) Two attempts at a costly condition below a shared join
 - [2240](2240-debeziums-tombstones-were-skipped.md) Debezium's tombstones were skipped in silence

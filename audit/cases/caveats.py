@@ -226,6 +226,26 @@ def early_deaths_never_stop_view(spare_mib=20):  # Control: 200.
         return deaths == 15 and not stopped, f"{deaths} deaths at {limit} MiB; stopped: {stopped}"
 
 
+@bug
+def slow_workers_restart_large_epoch(slowed=3):  # Control: 0.
+    """P40. While several workers are slow in turn, each move for that begins a large epoch again, on workers with less memory."""
+    with Cluster(workers=4, flags={"worker": ["--memory", "64MiB"], "gateway": ["--memory", "2GiB"]}) as cluster:
+        cluster.run("""CREATE TABLE t (id INT PRIMARY KEY);
+                       CREATE MATERIALIZED VIEW wide AS SELECT id, repeat(md5(id::text), 30) AS body FROM t""")
+        assert load(cluster, "t", "id", map(str, range(800_000)))
+        began, turn = time.time(), 0
+        is_shown = lambda: cluster.status().get("visible_epoch", 0) >= cluster.acknowledged
+        while not is_shown() and time.time() < began + 60:
+            turn, names = turn + 1, [f"w{(turn + n) % 4 + 1}" for n in range(slowed)]
+            for _ in range(50):
+                for step, seconds in [(cluster.pause, 0.08), (cluster.wake, 0.02)]:
+                    for name in names:
+                        step(name)
+                    time.sleep(seconds)
+        moves = [move["cause"] for move in cluster.status()["rebalances"] if move["cause"] != "join"]
+        return not is_shown(), f"the epoch is shown after {time.time() - began:.0f} s: {is_shown()}; moves: {moves}; stopped: {stops(cluster)}"
+
+
 if __name__ == "__main__":
     for name in [name for name, case in CASES.items() if case.__module__ != __name__]:  # Those of the imported files.
         del CASES[name]
