@@ -131,7 +131,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         () = &mut stop => return Ok(()),
         joined = join => joined?,
     };
-    Ok(freshet_gateway::serve(options, store, network, stop).await?)
+    Ok(freshet_serve::serve(options, store, network, stop).await?)
 }
 
 fn address(flag: &str, given: &str) -> Result<SocketAddr> {

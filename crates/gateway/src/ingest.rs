@@ -27,7 +27,7 @@ use crate::turns::Turn;
 use crate::{Error, Gateway, Kind, Result};
 
 /// An event time further ahead than this is taken for a mistake, which must not make all other rows late.
-pub(crate) const FUTURE_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
+pub const FUTURE_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 /// While a batch is decoded it may allocate this many times its room, beside its body.
 pub(crate) const WORKING_FACTOR: usize = 2;
 /// The code for a batch that was read for a table which has since been altered, truncated or made anew. Nothing was applied.
@@ -271,7 +271,7 @@ pub(crate) fn table_changed(name: &str) -> Error {
 }
 
 /// The key of each row of a keyed table, as bytes that are equal if the keys are.
-pub(crate) fn encode_keys(table: &Table, columns: &[ArrayRef]) -> freshet_rows::Rows {
+pub fn encode_keys(table: &Table, columns: &[ArrayRef]) -> freshet_rows::Rows {
     let key = table.key.iter().flatten();
     let (types, key): (Vec<_>, Vec<_>) = key.map(|at| (table.columns[*at].ty, columns[*at].clone())).unzip();
     Codec::keys(&types).encode(&key, columns[0].len())
@@ -320,7 +320,7 @@ fn grow(room: &mut Room, bytes: usize) -> Result<()> {
 }
 
 /// Encodes slices for the store. Event times beyond `horizon` do not move the watermark.
-pub(crate) fn pack(
+pub fn pack(
     id: TableId,
     table: &Table,
     operation: Operation,

@@ -1,18 +1,17 @@
 //! The front door: ingest, SQL, subscriptions and status.
 //!
 //! A gateway holds nothing that matters: any request may go to any gateway, and one that dies loses only connections.
-//! [`Gateway`] does the work and knows no protocol; `http` and `pg` are the ways in.
+//! [`Gateway`] does the work and knows no protocol; [`http`] and the crate `pgwire` are the ways in.
 
 mod access;
 mod error;
-mod http;
+pub mod http;
 mod ingest;
 mod limits;
 mod listener;
 mod live;
 mod metrics;
-mod pg;
-mod source;
+pub mod sources;
 mod sql;
 mod status;
 mod stops;
@@ -31,23 +30,17 @@ use freshet_net::{Clock, Network};
 use freshet_protocol::Name;
 use freshet_store::Store;
 use freshet_uplink::Uplink;
-use futures::FutureExt;
-use futures::future::{OptionFuture, join};
 use tokio::sync::watch;
 
 pub use access::{Grant, JwtOptions};
 pub use error::{Error, Kind, Result};
-pub use ingest::{Acknowledgement, Admission, Destination};
-pub use limits::MEMORY_BYTES_MIN;
-use listener::Listener;
+pub use ingest::{Acknowledgement, Admission, Destination, FUTURE_MAX, encode_keys, pack};
+pub use limits::{Cores, MEMORY_BYTES_MIN, Memory, hold_text};
+pub use listener::{Connections, Listener, Place};
 pub use live::LiveSql;
-pub use source::avro_to_json;
-pub use sql::{Outcome, Rows, Session};
+pub use sql::{Outcome, Planner, Rows, Session};
 pub use status::Status;
 pub use tls::load_tls;
-
-/// After a request to stop, how long requests in flight have to finish. An acknowledgement takes far less.
-const GRACE: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct Options {
@@ -94,31 +87,6 @@ pub enum StartError {
     Threads(std::io::Error),
 }
 
-/// Runs a gateway until `shutdown` resolves.
-pub async fn serve(options: Options, store: Store, network: Network, shutdown: impl Future) -> Result<(), StartError> {
-    let exposed = [options.listen].into_iter().chain(options.pg_listen).find(|address| !address.ip().is_loopback());
-    if let Some(address) = exposed.filter(|_| options.token.is_none() && !options.insecure) {
-        return Err(StartError::OpenDoor(address));
-    }
-    let (gateway, background) = Gateway::new(&options, store, network);
-    let connections = listener::Connections::new(options.connections_max, options.memory_bytes);
-    let listen = |address| Listener::bind(address, connections.clone());
-    let pg =
-        options.pg_listen.map(listen).transpose()?.map(|listener| pg::Server::new(gateway.clone(), listener, &options));
-    let http = http::Server::new(gateway, listen(options.listen)?, &options)?;
-    tracing::info!(address = %options.listen, "listening");
-    if exposed.is_some() && options.tls.is_none() {
-        tracing::warn!("rows and tokens cross the network in the clear; give --tls-cert and --tls-key, or use a proxy");
-    }
-
-    let shutdown = shutdown.map(drop).shared();
-    let pg = OptionFuture::from(pg.map(|pg| pg.run(shutdown.clone(), GRACE)));
-    tokio::select! {
-        _ = join(http.run(shutdown, GRACE), pg) => Ok(()),
-        () = background => unreachable!("it runs for as long as the gateway is held"),
-    }
-}
-
 #[derive(Clone)]
 pub struct Gateway(Arc<Parts>);
 
@@ -127,12 +95,12 @@ pub struct Parts {
     pub uplink: Uplink,
     pub delivery: Delivery,
     access: access::Access,
-    memory: limits::Memory,
+    pub memory: Memory,
     /// For decoding batches, and nothing else.
-    cores: limits::Cores,
+    pub cores: Cores,
     turns: Arc<turns::Turns>,
     sql: sql::Limits,
-    source_problems: source::Problems,
+    pub source_problems: sources::Problems,
     /// Why there is no leader, if the store says.
     complaint: watch::Sender<Option<String>>,
     lags: metrics::Lags,
@@ -177,7 +145,7 @@ impl Gateway {
             lags: Default::default(),
         };
         let gateway = Gateway(parts.into());
-        let (secrets, replans) = (options.secrets.clone(), options.replans);
+        let replans = options.replans;
         (gateway.clone(), async move {
             // Apart, so that waking a crowd of subscribers never delays an acknowledgement.
             let mut tasks = tokio::task::JoinSet::new();
@@ -192,7 +160,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().watch_scripts());
             tasks.spawn(gateway.clone().watch_complaints());
             tasks.spawn(gateway.clone().watch_store());
-            tasks.spawn(source::run(gateway, secrets));
+            tasks.spawn(gateway.share_problems());
             tasks.join_all().await;
         })
     }

@@ -15,7 +15,7 @@ const FREE_TEXT_BYTES: usize = 16 * 1024;
 
 /// How `--memory` is divided. The shares are fixed, so that readers can't take what ingestion needs.
 #[derive(Clone)]
-pub(crate) struct Memory {
+pub struct Memory {
     /// Of each of the uplink's two buffers. A batch takes up to [`crate::ingest::WORKING_FACTOR`] times its room.
     pub ingest_buffer_bytes: usize,
     /// The largest message that is taken from a source. It is copied a few times on its way to a batch.
@@ -41,7 +41,7 @@ impl Memory {
 }
 
 /// Makes a claim on [`Memory::text`] cover so many bytes. It does not wait.
-pub(crate) fn hold_text(claim: &mut Claim, bytes: usize) -> Result<()> {
+pub fn hold_text(claim: &mut Claim, bytes: usize) -> Result<()> {
     let refused = |_| Error::overloaded("this gateway holds too much SQL that waits to be run");
     claim.resize(bytes.saturating_sub(FREE_TEXT_BYTES)).map_err(refused)
 }
@@ -62,7 +62,7 @@ impl From<Exhausted> for Error {
 
 /// A number of threads, away from those that serve sockets, for work whose cost is bounded by the size of its input.
 /// Statements, whose cost is not, have [`crate::sql::StatementThreads`].
-pub(crate) struct Cores(Arc<Semaphore>);
+pub struct Cores(Arc<Semaphore>);
 
 impl Cores {
     pub fn new(threads: usize) -> Cores {

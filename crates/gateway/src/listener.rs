@@ -39,7 +39,7 @@ const SPARE_SHARE: usize = 4;
 const ROOM_RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 /// All connections of a gateway.
-pub(crate) struct Connections {
+pub struct Connections {
     places: Arc<Semaphore>,
     /// How many places the queued sockets must leave free, so that other sources can still be heard.
     places_reserved: usize,
@@ -152,7 +152,7 @@ impl Connections {
 }
 
 /// One connection's place among all. It is idle at first.
-pub(crate) struct Place {
+pub struct Place {
     connections: Arc<Connections>,
     source: Source,
     turn: Mutex<Option<Turn>>,
@@ -222,7 +222,7 @@ impl Queued {
     }
 }
 
-pub(crate) struct Listener {
+pub struct Listener {
     listener: TcpListener,
     connections: Arc<Connections>,
     /// The sources are served in rotation. In the kernel's backlog, one source's sockets would hold up all others.

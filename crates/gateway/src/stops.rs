@@ -170,7 +170,7 @@ fn stops_in(pool: &PoolStatus) -> impl Iterator<Item = &StoppedTable> + Clone {
 
 impl Error {
     /// For a write to a stopped table, or a read of it.
-    pub(crate) fn table_stopped(message: impl std::fmt::Display) -> Error {
+    pub fn table_stopped(message: impl std::fmt::Display) -> Error {
         Error { sqlstate: "55000", ..Error::new(Kind::Invalid, TABLE_STOPPED, message) }
             .hint("Its acknowledged batches are kept. ALTER TABLE name RESUME applies them; or TRUNCATE or DROP it.")
     }
@@ -204,7 +204,7 @@ impl Gateway {
     }
 
     /// Whether a pool that holds producers back has stopped one of these tables, by the coordinator's last word.
-    pub(crate) fn has_stopped_any(&self, tables: &[TableId]) -> bool {
+    pub fn has_stopped_any(&self, tables: &[TableId]) -> bool {
         let cluster = self.uplink.cluster();
         let pools = cluster.status().into_iter().flat_map(|status| &status.pools).filter(|pool| pool.backpressure);
         pools.flat_map(|pool| &pool.table_stops).any(|stop| stop.is_stopped() && tables.contains(&stop.table))

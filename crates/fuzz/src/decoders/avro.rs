@@ -48,14 +48,14 @@ pub(super) fn datum(rng: &mut SmallRng) -> bool {
     let (schema, datum) = any(rng.random_range(0..4), rng);
     let schema =
         if rng.random_bool(0.1) { String::from_utf8_lossy(&damaged(schema, rng)).into_owned() } else { schema };
-    let (json, peak) = peak_bytes(|| freshet_gateway::avro_to_json(&schema, &damaged(datum, rng)));
+    let (json, peak) = peak_bytes(|| freshet_sources::avro_to_json(&schema, &damaged(datum, rng)));
     assert!(peak <= PEAK_BYTES_MAX, "it took {peak} bytes");
     json.map(|json| assert!(super::is_json(&json), "a datum is not JSON")).is_ok()
 }
 
 #[cfg(test)]
 mod tests {
-    use freshet_gateway::avro_to_json;
+    use freshet_sources::avro_to_json;
 
     use super::*;
 

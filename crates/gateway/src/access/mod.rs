@@ -379,7 +379,7 @@ impl Grant {
     }
 
     /// Puts a producer's name, or the address of a client without one, in the token's namespace.
-    pub(crate) fn qualify(&self, name: &str) -> String {
+    pub fn qualify(&self, name: &str) -> String {
         let Some(bearer) = self.limited() else { return name.to_owned() };
         let subject = self.claims.as_ref().map_or(String::new(), |claims| format!(":{}", claims.subject));
         format!("{TOKEN_PREFIX}{}{subject}/{name}", bearer.name)
@@ -403,7 +403,7 @@ impl Grant {
     }
 
     /// Resolves when nothing more may be sent to the client, not even the rest of a message.
-    pub(crate) async fn cut_off(&self) {
+    pub async fn cut_off(&self) {
         self.revoked().await;
         Box::pin(tokio::time::sleep(REVOKED_GRACE)).await;
     }
@@ -439,7 +439,7 @@ impl Grant {
     }
 
     /// Counts a PostgreSQL connection among the subject's first few, if it is one of them.
-    pub(crate) fn take_first_seat(&self) -> Option<OwnedSemaphorePermit> {
+    pub fn take_first_seat(&self) -> Option<OwnedSemaphorePermit> {
         self.seat.as_ref()?.quota.first_seats.clone().try_acquire_owned().ok()
     }
 

@@ -44,7 +44,7 @@ const MEMORY_PER_LARGE_BUFFER: usize = 2 << 20;
 /// One connection in this many is never a subscriber's, so that ingestion and the status outlive a crowd.
 const RESERVED_SHARE: usize = 32;
 
-pub(crate) struct Server {
+pub struct Server {
     listener: Listener,
     /// Dropping it drops all subscribers, who resume on another gateway.
     threads: BackgroundRuntime,

@@ -28,7 +28,7 @@ use freshet_protocol::DEFAULT_POOL;
 use freshet_protocol::gateway::Verdict;
 use serde_json::{Value, json};
 
-pub(crate) use connection::Server;
+pub use connection::Server;
 use parameters::{Parameters, number};
 
 use crate::{Error, Gateway, Kind, Options, Result};

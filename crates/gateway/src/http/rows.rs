@@ -15,7 +15,7 @@ use freshet_protocol::work::Operation;
 use super::arrival::Arrival;
 use super::body::Upload;
 use super::{Parameters, invalid};
-use crate::{Acknowledgement, Destination, Error, Gateway, Grant, Kind, Result, source};
+use crate::{Acknowledgement, Destination, Error, Gateway, Grant, Kind, Result, sources};
 
 const BATCH_BYTES_MAX: usize = 64 * 1024 * 1024;
 /// The cluster remembers every producer's name.
@@ -81,8 +81,8 @@ fn destination(table: String, parameters: &Parameters) -> Result<Destination> {
         (Some(producer), _) if !(1..=PRODUCER_BYTES_MAX).contains(&producer.len()) => {
             return Err(invalid(format!("`producer` needs a name of 1 to {PRODUCER_BYTES_MAX} bytes")));
         }
-        (Some(producer), _) if producer.starts_with(source::PRODUCER_PREFIX) => {
-            return Err(invalid(format!("names that start with \"{}\" are Freshet's own", source::PRODUCER_PREFIX)));
+        (Some(producer), _) if producer.starts_with(sources::PRODUCER_PREFIX) => {
+            return Err(invalid(format!("names that start with \"{}\" are Freshet's own", sources::PRODUCER_PREFIX)));
         }
         (Some(producer), Some(seq @ 1..)) => Some(Sequence { producer: producer.into(), first: seq, last: seq }),
         _ => return Err(invalid("`producer` and `seq` go together, and `seq` counts from 1")),

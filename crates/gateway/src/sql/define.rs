@@ -29,12 +29,12 @@ const UNKNOWN: &str = "The change may or may not have been made. Look first, or 
 /// The code with which a draft asks for what the log has kept of stopped views. No client sees it.
 const LACKS_KEPT: &str = "lacks_kept";
 
-pub(crate) trait Change: Fn(&mut Catalog) -> Result<bool> + Send + 'static {}
+pub trait Change: Fn(&mut Catalog) -> Result<bool> + Send + 'static {}
 
 impl<F: Fn(&mut Catalog) -> Result<bool> + Send + 'static> Change for F {}
 
 /// Where a change of the catalog is worked out.
-pub(crate) enum Planner<'a> {
+pub enum Planner<'a> {
     /// On a thread that no statement can hold up. It is for changes without SQL in them, such as revoking a token.
     Own,
     /// On the thread for replans, which may take seconds and so must not hold up either of the others.
@@ -203,7 +203,7 @@ impl Gateway {
     }
 
     /// `change` tells whether it changed anything, and is run again if another change comes first.
-    pub(crate) async fn change_catalog(&self, planner: Planner<'_>, change: impl Change + Clone) -> Result<Epoch> {
+    pub async fn change_catalog(&self, planner: Planner<'_>, change: impl Change + Clone) -> Result<Epoch> {
         self.change_unless_written(planner, change, &[]).await
     }
 

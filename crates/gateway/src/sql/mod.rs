@@ -35,7 +35,7 @@ use freshet_rows::Batch;
 use freshet_sql::{Command, Description, Environment, Explain, Parameter, Settings, Statement};
 use tokio::sync::Mutex;
 
-pub(crate) use define::Planner;
+pub use define::Planner;
 use failure::Effect;
 use fair::Permits;
 use rights::{permit, refuse_blind_insert};
@@ -138,7 +138,7 @@ impl Session {
     }
 
     /// Begins a statement, whose work can then be given to the statements' threads.
-    pub(crate) fn start(&self) -> Result<Running> {
+    pub fn start(&self) -> Result<Running> {
         self.gateway.start_statement(&self.grant)
     }
 

@@ -80,7 +80,7 @@ impl StatementThreads {
 
 /// One running statement. It counts against its token's limit until all its clones and pieces are gone.
 #[derive(Clone)]
-pub(crate) struct Running(Arc<Shared>);
+pub struct Running(Arc<Shared>);
 
 struct Shared {
     gateway: Gateway,

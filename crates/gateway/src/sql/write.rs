@@ -162,7 +162,7 @@ impl Session {
     }
 
     /// Has `ingest` send an admitted batch, and keeps track of whether that changed anything.
-    pub(crate) async fn submit<F: Future<Output = Result<Acknowledgement>>>(
+    pub async fn submit<F: Future<Output = Result<Acknowledgement>>>(
         &mut self,
         mut admission: Admission,
         ingest: impl FnOnce(Admission) -> F,

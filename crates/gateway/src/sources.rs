@@ -1,0 +1,127 @@
+//! What the rest of a gateway knows of the sources that feed its tables: their problems, and their sealed positions.
+//! The crate `sources` does the reading.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use freshet_plan::Catalog;
+use freshet_protocol::gateway::{Batch, Sequence, Verdict};
+use freshet_protocol::{Epoch, TableId};
+use freshet_uplink::Upload;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Error, Gateway, Result};
+
+/// The prefix of the names of sources' producers. No client may use it.
+pub const PRODUCER_PREFIX: &str = "source:";
+/// The low bits of a [`copy_mark`]'s position count the columns that the table had when it was copied.
+pub const COLUMNS_MASK: u64 = 0xffff;
+
+/// After this long a statement that waits for a copy is answered anyway. The copy continues.
+const COPY_WAIT_MAX: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How often the other gateways are told again of problems that last.
+const PROBLEMS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The producer whose position is the fingerprint of a table as it was last copied from PostgreSQL, or 0 if it never was.
+/// Its name has no cluster's id, since a cluster that was restored from a backup must know which tables have rows.
+pub fn copy_mark(slot: u32, table: TableId) -> Arc<str> {
+    format!("{PRODUCER_PREFIX}postgres:{slot}:{}", table.0).into()
+}
+
+/// The problems that keep the running sources from feeding their tables, as the status shows them.
+#[derive(Default)]
+pub struct Problems(Mutex<Vec<Weak<Mutex<Vec<String>>>>>);
+
+impl Problems {
+    fn list(&self) -> Vec<String> {
+        let sources = self.0.lock().unwrap();
+        sources.iter().filter_map(Weak::upgrade).flat_map(|problems| problems.lock().unwrap().clone()).collect()
+    }
+
+    /// Registers the list of one source's problems. It is shown for as long as the source holds it.
+    pub fn add(&self) -> Arc<Mutex<Vec<String>>> {
+        let (problems, mut sources) = (Arc::default(), self.0.lock().unwrap());
+        sources.retain(|source| source.strong_count() > 0);
+        sources.push(Arc::downgrade(&problems));
+        problems
+    }
+}
+
+impl Gateway {
+    /// Often only the gateway that does a source's work can know its problems, and every gateway's status must show them.
+    /// The same goes for a store that does not take its batches.
+    pub(crate) async fn share_problems(self) {
+        let none = freshet_protocol::gateway::Problems::default();
+        let (mut shared, mut shared_at) = (none.clone(), Instant::now());
+        loop {
+            let (of_sources, of_store) = (self.source_problems.list(), self.store_delay());
+            let problems = freshet_protocol::gateway::Problems { of_sources, of_store };
+            if problems != shared || problems != none && shared_at.elapsed() >= PROBLEMS_INTERVAL {
+                self.uplink.share_problems(problems.clone());
+                (shared, shared_at) = (problems, Instant::now());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// The problems that the sources have on any gateway, each once.
+    pub(crate) fn problems_of_sources(&self) -> Vec<String> {
+        let mut problems = BTreeSet::from_iter(self.source_problems.list());
+        problems.extend(self.uplink.cluster().problems().flat_map(|problems| &problems.of_sources).cloned());
+        problems.into_iter().collect()
+    }
+
+    /// A producer's sealed position: the `last` of its newest batch, or the mark that a batch has set for it, or else
+    /// 0.
+    pub async fn position(&self, producer: &Arc<str>) -> Result<u64> {
+        // No batch can start at 0, so this empty one is refused, and the refusal says where the next must start.
+        let sequence = Some(Sequence { producer: producer.clone(), first: 0, last: 0 });
+        match self.offer(Upload { batch: Batch { sequence, ..Batch::default() }, writes: Vec::new() }).await? {
+            Verdict::Gap { expected } => Ok(expected - 1),
+            other => Err(Error::unavailable(format!("the coordinator did not tell a position: {other:?}"))),
+        }
+    }
+
+    /// Offers a source's batch to the coordinator, once there is room for it.
+    pub async fn offer(&self, upload: Upload) -> Result<Verdict> {
+        let sequence = upload.batch.sequence.as_ref().expect("a source's batch has a sequence");
+        let room = self.uplink.admit(sequence.producer.clone(), upload.bytes()).await?;
+        Ok(self.uplink.ingest(upload, room).await?)
+    }
+
+    /// Waits until each table that follows PostgreSQL, and is new or has gained columns since `before`, has its rows or
+    /// a problem.
+    /// Returns an epoch that has those rows, or `None` if there was nothing to wait for.
+    pub(crate) async fn wait_for_copies(&self, before: &Catalog) -> Option<Epoch> {
+        let version = self.delivery.catalogs().newest().await.ok()?;
+        let after = &version.catalog;
+        let width = |catalog: &Catalog, id| catalog.tables.get(id).map(|table| table.live_columns().count());
+        let copies =
+            after.sources.keys().filter(|id| after.followed(**id).is_some() && width(before, id) != width(after, id));
+        let copies: Vec<TableId> = copies.copied().collect();
+        let wait = async {
+            for &id in &copies {
+                while !self.is_copy_settled(id).await.unwrap_or(false) {
+                    sleep(POLL_INTERVAL).await;
+                }
+            }
+        };
+        _ = timeout(COPY_WAIT_MAX, wait).await;
+        self.uplink.cluster().sealed_epoch().filter(|_| !copies.is_empty())
+    }
+
+    async fn is_copy_settled(&self, id: TableId) -> Result<bool> {
+        let version = self.delivery.catalogs().newest().await?;
+        let (Some(table), Some(source)) = (version.catalog.tables.get(&id), version.catalog.followed(id)) else {
+            return Ok(true);
+        };
+        let quoted = format!("\"{}\"", table.name);
+        if self.problems_of_sources().iter().any(|problem| problem.contains(&quoted)) {
+            return Ok(true);
+        }
+        let fingerprint = self.position(&copy_mark(source.database.slot, id)).await?;
+        Ok((fingerprint & COLUMNS_MASK) as usize == table.live_columns().count())
+    }
+}

@@ -1,0 +1,290 @@
+//! Runs a portal: a statement with its parameters and, once it has begun, the rows that it has left.
+
+use std::time::Duration;
+
+use freshet_delivery::Interest;
+use freshet_gateway::{LiveSql, Outcome};
+use freshet_plan::Column;
+use freshet_protocol::PublicEpoch;
+use freshet_sql::{Control, Directive, Parameter, Statement};
+use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
+use pgwire::messages::extendedquery::PortalSuspended;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+
+use super::connection::{Connection, unless_cancelled};
+use super::cursor::Cursor;
+use super::transfer::{Encoding, Limit};
+use super::wire::Result;
+use super::{refusal, values};
+
+/// The most portals that one connection may have open. Each may hold a subscription or a query's result.
+const PORTALS_MAX: usize = 16;
+/// The most bytes in all of a connection's portals, counting statements and parameters. Two of the largest messages
+/// fit.
+const PORTAL_BYTES_MAX: usize = 17 * 1024 * 1024;
+/// The longest interval that a subscription's `every_ms` can ask for.
+const EVERY_MAX: Duration = Duration::from_secs(3600);
+
+pub struct Portal {
+    tag: &'static str,
+    pub state: State,
+    /// The format codes of the result's columns. See [`is_binary`].
+    pub formats: Vec<i16>,
+    /// The columns that the client was told of when it described the statement, unless it has since described the
+    /// portal itself.
+    pub promised: Option<Vec<Column>>,
+    /// Whether the portal outlives its transaction, as with `WITH HOLD`.
+    pub is_held: bool,
+    /// The size of the messages that the portal was made from.
+    pub bytes: usize,
+}
+
+pub enum State {
+    Empty,
+    Bound(Statement, Vec<Parameter>),
+    Open(Cursor),
+    Done,
+}
+
+/// Whether the column or parameter at this position is in binary format. No codes mean text, and a single code applies
+/// to all.
+pub fn is_binary(formats: &[i16], at: usize) -> bool {
+    formats.get(if formats.len() == 1 { 0 } else { at }) == Some(&1)
+}
+
+pub fn gives_rows(statement: &Statement) -> bool {
+    ["SELECT", "SHOW", "EXPLAIN", "SUBSCRIBE", "FETCH"].contains(&statement.tag())
+}
+
+impl Portal {
+    pub fn new(tag: &'static str, state: State) -> Portal {
+        Portal { tag, state, formats: Vec::new(), promised: None, is_held: false, bytes: 0 }
+    }
+
+    pub fn bound(statement: Statement, parameters: Vec<Parameter>) -> Portal {
+        Portal::new(statement.tag(), State::Bound(statement, parameters))
+    }
+
+    pub fn open(tag: &'static str, cursor: Cursor) -> Portal {
+        Portal::new(tag, State::Open(cursor))
+    }
+
+    /// The result's columns. The list is empty unless the portal is open.
+    pub fn columns(&self) -> Vec<Column> {
+        if let State::Open(cursor) = &self.state { cursor.columns.clone() } else { Vec::new() }
+    }
+
+    /// Fails if the columns' types differ from those that the client was told of, as after a view is replaced. The
+    /// client would misread binary values.
+    fn check_promise(&self, columns: &[Column]) -> Result<()> {
+        let oids = |columns: &[Column]| columns.iter().map(|it| values::oid_and_size(it.ty)).collect::<Vec<_>>();
+        match &self.promised {
+            Some(promised) if oids(promised) != oids(columns) => {
+                Err(refusal("0A000", "cached plan must not change result type")
+                    .hint("Prepare the statement again.")
+                    .into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Connection {
+    pub fn take_portal(&mut self, name: &str) -> Result<Portal> {
+        let hint = "A cursor ends with its transaction, at an error, when its query is not read for a minute, and when it is half read while the gateway is short of memory.";
+        Ok(self
+            .portals
+            .remove(name)
+            .ok_or_else(|| refusal("34000", format!("cursor \"{name}\" does not exist")).hint(hint))?)
+    }
+
+    pub fn add_portal(&mut self, name: String, mut portal: Portal) -> Result<()> {
+        if self.portals.contains_key(&name) && !name.is_empty() {
+            return Err(refusal("42P03", format!("cursor \"{name}\" already exists")).into());
+        }
+        self.portals.remove(&name);
+        portal.bytes += name.len();
+        if self.portals.len() >= PORTALS_MAX
+            || self.portals.values().chain([&portal]).map(|it| it.bytes).sum::<usize>() > PORTAL_BYTES_MAX
+        {
+            return Err(refusal("54000", "too many cursors are open").hint("CLOSE some.").into());
+        }
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    /// Describes a portal's result. A query is started here, so that the columns are certain to be those of its rows.
+    pub async fn describe_portal(&mut self, portal: &mut Portal) -> Result<()> {
+        self.begin(portal).await?;
+        portal.promised = None;
+        let columns = match &portal.state {
+            State::Open(cursor) => cursor.columns.clone(),
+            State::Bound(statement, _) if let Some(Directive::Fetch { cursor, .. }) = statement.directive() => {
+                let fetched = self.take_portal(cursor)?;
+                self.portals.entry(cursor.clone()).or_insert(fetched).columns()
+            }
+            _ => return self.wire.send(NoData::new()).await,
+        };
+        self.send_columns(&columns, &portal.formats).await
+    }
+
+    pub async fn send_columns(&mut self, columns: &[Column], formats: &[i16]) -> Result<()> {
+        let field = |(at, column): (usize, &Column)| {
+            let (oid, size) = values::oid_and_size(column.ty);
+            let modifier = freshet_scalar::oid::modifier_of(column.ty);
+            FieldDescription::new(
+                column.name.replace('\0', ""),
+                0,
+                0,
+                oid,
+                size,
+                modifier,
+                is_binary(formats, at).into(),
+            )
+        };
+        self.wire.send(RowDescription::new(columns.iter().enumerate().map(field).collect())).await
+    }
+
+    /// Starts the portal's statement, if it is one that returns rows of its own.
+    async fn begin(&mut self, portal: &mut Portal) -> Result<()> {
+        if let State::Bound(statement, parameters) = &portal.state
+            && gives_rows(statement)
+            && portal.tag != "FETCH"
+        {
+            portal.state = State::Open(self.open(statement, parameters).await?);
+        }
+        Ok(())
+    }
+
+    async fn open(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Cursor> {
+        let Some(Directive::Subscribe(subscribe)) = statement.directive() else {
+            return match unless_cancelled(&self.cancel, &mut self.wire, self.session.run(statement, parameters)).await?
+            {
+                Outcome::Rows(rows) => Ok(Cursor::of_query(rows)),
+                Outcome::Done { .. } => unreachable!("{} gives rows", statement.tag()),
+            };
+        };
+        let live = |query: &Statement| LiveSql {
+            name: "query".into(),
+            sql: query.sql().into(),
+            parameters: parameters.to_vec(),
+        };
+        let queries = Vec::from_iter(subscribe.query.as_ref().map(live));
+        // A cut name may have meant another view in an earlier epoch, so only the whole one can be resumed.
+        let view =
+            if subscribe.after.is_some() { subscribe.view.clone() } else { self.whole_name(&subscribe.view).await? };
+        let interest = Interest {
+            planner: None,
+            views: if queries.is_empty() { vec![view] } else { Vec::new() },
+            after: subscribe.after.map(PublicEpoch),
+            every: Duration::from_millis(subscribe.every_ms.unwrap_or(0)).min(EVERY_MAX),
+            filters: subscribe.filters.clone(),
+        };
+        let subscribing = self.front.gateway.subscribe(&self.grant, interest, queries);
+        Ok(Cursor::of_subscription(unless_cancelled(&self.cancel, &mut self.wire, subscribing).await?))
+    }
+
+    /// Runs a portal. If it reaches the `limit` on rows it is suspended, and the next call continues it.
+    pub async fn run_portal(&mut self, portal: &mut Portal, limit: Option<u64>) -> Result<()> {
+        self.begin(portal).await?;
+        portal.check_promise(&self.columns_of(portal))?;
+        let tag = match std::mem::replace(&mut portal.state, State::Done) {
+            State::Empty => return self.wire.send(EmptyQueryResponse::new()).await,
+            State::Done => return Err(refusal("55000", "the portal has already been run").into()),
+            State::Open(mut cursor) => {
+                let sent = self
+                    .send_rows(&mut cursor, Encoding::Rows(&portal.formats), Limit { rows: limit, waits: true })
+                    .await?;
+                portal.state = State::Open(cursor);
+                if Some(sent) == limit {
+                    return self.wire.send(PortalSuspended::new()).await;
+                }
+                tag_with(portal.tag, sent)
+            }
+            State::Bound(statement, parameters) => {
+                let count = match statement.directive() {
+                    Some(directive) => self.direct(directive, &parameters, &portal.formats).await?,
+                    None => self.change(&statement, &parameters).await?,
+                };
+                tag_with(portal.tag, count)
+            }
+        };
+        self.wire.send(CommandComplete::new(tag)).await
+    }
+
+    fn columns_of(&self, portal: &Portal) -> Vec<Column> {
+        match &portal.state {
+            State::Bound(statement, _) if let Some(Directive::Fetch { cursor, .. }) = statement.directive() => {
+                self.portals.get(cursor).map(Portal::columns).or(portal.promised.clone()).unwrap_or_default()
+            }
+            _ => portal.columns(),
+        }
+    }
+
+    /// Runs a statement that returns no rows. Returns the number of rows that it wrote.
+    async fn change(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<u64> {
+        if let Some(control) = statement.control() {
+            return self.control(control).map(|()| 0);
+        }
+        match unless_cancelled(&self.cancel, &mut self.wire, self.session.run(statement, parameters)).await? {
+            Outcome::Done { rows, .. } => Ok(rows),
+            Outcome::Rows(_) => Ok(0),
+        }
+    }
+
+    fn control(&mut self, control: &Control) -> Result<()> {
+        match control {
+            Control::Commit | Control::Rollback => self.portals.retain(|_, portal| portal.is_held),
+            Control::DiscardAll => {
+                self.portals.clear();
+                self.prepared.clear();
+            }
+            _ => {}
+        }
+        Ok(self.session.settings.apply(control).map_err(freshet_gateway::Error::from)?)
+    }
+
+    /// Carries out a directive. Returns the number of rows sent or received.
+    async fn direct(&mut self, directive: &Directive, parameters: &[Parameter], formats: &[i16]) -> Result<u64> {
+        match directive {
+            Directive::Subscribe(_) => unreachable!("its portal is open"),
+            Directive::Declare { cursor, source, with_hold } => {
+                let portal = Portal::open(source.tag(), self.open(source, parameters).await?);
+                self.add_portal(
+                    cursor.clone(),
+                    Portal { is_held: *with_hold || !self.session.settings.is_in_transaction(), ..portal },
+                )?;
+            }
+            Directive::Fetch { cursor: name, count } => {
+                let mut portal = self.take_portal(name)?;
+                self.begin(&mut portal).await?;
+                let State::Open(cursor) = &mut portal.state else {
+                    return Err(refusal("24000", "the portal has no rows").into());
+                };
+                let sent =
+                    self.send_rows(cursor, Encoding::Rows(formats), Limit { rows: *count, waits: false }).await?;
+                self.portals.insert(name.clone(), portal);
+                return Ok(sent);
+            }
+            Directive::Close(Some(name)) => _ = self.take_portal(name)?,
+            Directive::Close(None) => self.portals.clear(),
+            Directive::Deallocate(Some(name)) => _ = self.prepared.remove(name),
+            Directive::Deallocate(None) => self.prepared.retain(|name, _| name.is_empty()),
+            Directive::CopyIn { table, columns, format } => return self.copy_in(table, columns, format).await,
+            Directive::CopyOut { source, format } => {
+                let cursor = self.open(source, parameters).await?;
+                return self.copy_out(cursor, format).await;
+            }
+        }
+        Ok(0)
+    }
+}
+
+fn tag_with(tag: &str, rows: u64) -> String {
+    match tag {
+        "INSERT" => format!("INSERT 0 {rows}"),
+        "SELECT" | "SUBSCRIBE" => format!("SELECT {rows}"),
+        "UPDATE" | "DELETE" | "FETCH" | "COPY" => format!("{tag} {rows}"),
+        _ => tag.to_owned(),
+    }
+}

@@ -1,0 +1,174 @@
+//! The extended protocol: a statement is prepared, bound to parameters as a portal, and executed.
+//!
+//! Preparing only parses. A portal is planned when it runs, against the catalog of that moment.
+
+use freshet_gateway::{Error, hold_text};
+use freshet_plan::Column;
+use freshet_sql::{Description, Directive, Statement};
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_STATEMENT,
+};
+
+use super::connection::Connection;
+use super::cursor::feed_columns;
+use super::execute::{Portal, State, is_binary};
+use super::wire::Result;
+use super::{refusal, values};
+
+/// The most text in one connection's prepared statements, counting an extra kilobyte for each. Drivers keep about a
+/// hundred statements.
+const PREPARED_BYTES_MAX: usize = 10 * 1024 * 1024;
+/// Larger parameters are parsed on a statement's thread, since that would hold up the threads that serve sockets.
+const INLINE_PARAMETER_BYTES_MAX: usize = 16 * 1024;
+
+pub struct Prepared {
+    /// `None` for an empty query string.
+    statement: Option<Statement>,
+    /// The OIDs of the parameters' types, as the client gave them or was told them. An unknown type is 0.
+    oids: Vec<u32>,
+    /// Those that the client gave.
+    declared: Vec<u32>,
+    /// The columns that the client was told of.
+    promised: Option<Vec<Column>>,
+}
+
+impl Prepared {
+    pub fn size(&self) -> usize {
+        1024 + self.statement.as_ref().map_or(0, |statement| statement.sql().len()) + 8 * self.oids.len()
+    }
+}
+
+fn no_such_statement(name: &str) -> Error {
+    refusal("26000", format!("prepared statement \"{name}\" does not exist"))
+}
+
+impl Connection {
+    pub async fn parse(&mut self, parse: Parse) -> Result<()> {
+        let name = parse.name.unwrap_or_default();
+        if name.is_empty() {
+            self.prepared.remove(&name);
+        } else if self.prepared.contains_key(&name) {
+            return Err(refusal("42P05", format!("prepared statement \"{name}\" already exists")).into());
+        }
+        let mut claim = self.front.gateway.memory.text.claim();
+        hold_text(&mut claim, parse.query.len())?;
+        let mut statements = self.session.parse(parse.query).await?;
+        if statements.len() > 1 {
+            return Err(refusal("42601", "cannot insert multiple commands into a prepared statement").into());
+        }
+        let prepared = Prepared {
+            statement: statements.pop(),
+            oids: parse.type_oids.clone(),
+            declared: parse.type_oids,
+            promised: None,
+        };
+        let held: usize =
+            self.prepared.iter().chain([(&name, &prepared)]).map(|(name, it)| name.len() + it.size()).sum();
+        if held > PREPARED_BYTES_MAX {
+            return Err(refusal("54000", "too many prepared statements").hint("DEALLOCATE some.").into());
+        }
+        self.prepared.insert(name, prepared);
+        self.wire.send(ParseComplete::new()).await
+    }
+
+    pub async fn bind(&mut self, bind: Bind) -> Result<()> {
+        let name = bind.statement_name.unwrap_or_default();
+        let binary = |at| is_binary(&bind.parameter_format_codes, at);
+        let prepared = self.prepared.get(&name).ok_or_else(|| no_such_statement(&name))?;
+        if (0..bind.parameters.len()).any(|at| binary(at) && prepared.oids.get(at).is_none_or(|oid| *oid == 0)) {
+            self.infer(&name).await?;
+        }
+        let (prepared, zone) = (&self.prepared[&name], self.session.settings.time_zone());
+        let read = |(at, bytes): (usize, &Option<bytes::Bytes>)| {
+            let ty = prepared.oids.get(at).copied().and_then(freshet_scalar::oid::type_of);
+            (bytes.clone(), ty, prepared.declared.get(at).copied().unwrap_or(0), binary(at))
+        };
+        let given: Vec<_> = bind.parameters.iter().enumerate().map(read).collect();
+        let parse = move || {
+            let parameters = given.iter().map(|(bytes, ty, oid, binary)| {
+                Ok(values::parameter(bytes.as_deref(), *ty, *binary, &zone)?.declared_as(*oid))
+            });
+            parameters.collect::<freshet_gateway::Result<Vec<_>>>()
+        };
+        let bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
+        let parameters =
+            if bytes <= INLINE_PARAMETER_BYTES_MAX { parse()? } else { self.session.start()?.compute(parse).await? };
+        let mut portal = match &prepared.statement {
+            Some(statement) => Portal::bound(statement.clone(), parameters),
+            None => Portal::new("", State::Empty),
+        };
+        portal.bytes = prepared.size() + bytes;
+        portal.formats = bind.result_column_format_codes;
+        portal.promised = prepared.promised.clone();
+        self.add_portal(bind.portal_name.unwrap_or_default(), portal)?;
+        self.wire.send(BindComplete::new()).await
+    }
+
+    /// Infers the unknown types of a prepared statement's parameters, and returns its result's columns.
+    async fn infer(&mut self, name: &str) -> Result<Vec<Column>> {
+        let prepared = self.prepared.get_mut(name).ok_or_else(|| no_such_statement(name))?;
+        let Some(statement) = &prepared.statement else { return Ok(Vec::new()) };
+        let (source, gives_rows) = match statement.directive() {
+            Some(Directive::Declare { source, .. } | Directive::CopyOut { source, .. }) => (source, false),
+            _ => (statement, true),
+        };
+        let declared = prepared.oids.iter().map(|oid| freshet_scalar::oid::type_of(*oid)).collect();
+        let of_columns = |columns| Description { parameters: Vec::new(), columns };
+        let Description { parameters, columns } = match source.directive() {
+            None => self.session.describe(source.clone(), declared).await?,
+            Some(Directive::Subscribe(freshet_sql::Subscribe { query: Some(query), .. })) => {
+                let Description { parameters, columns } = self.session.describe(query.clone(), declared).await?;
+                Description { parameters, columns: feed_columns(&columns) }
+            }
+            Some(Directive::Subscribe(subscribe)) => {
+                let all = format!("TABLE \"{}\"", subscribe.view.replace('"', "\"\""));
+                let all = self.session.parse(all).await?.remove(0);
+                of_columns(feed_columns(&self.session.describe(all, Vec::new()).await?.columns))
+            }
+            Some(Directive::Fetch { cursor, .. }) => {
+                of_columns(self.portals.get(cursor).map(Portal::columns).unwrap_or_default())
+            }
+            Some(_) => Description::default(),
+        };
+        prepared.oids.resize(prepared.oids.len().max(parameters.len()), 0);
+        for (oid, ty) in prepared.oids.iter_mut().zip(parameters).filter(|(oid, _)| **oid == 0) {
+            *oid = values::oid_and_size(ty).0;
+        }
+        Ok(if gives_rows { columns } else { Vec::new() })
+    }
+
+    pub async fn describe(&mut self, describe: Describe) -> Result<()> {
+        let name = describe.name.unwrap_or_default();
+        if describe.target_type != TARGET_TYPE_BYTE_STATEMENT {
+            let mut portal = self.take_portal(&name)?;
+            self.describe_portal(&mut portal).await?;
+            self.portals.insert(name, portal);
+            return Ok(());
+        }
+        let columns = self.infer(&name).await?;
+        let prepared = self.prepared.get_mut(&name).expect("it was just described");
+        prepared.promised = Some(columns.clone());
+        self.wire.send(ParameterDescription::new(prepared.oids.clone())).await?;
+        if columns.is_empty() { self.wire.send(NoData::new()).await } else { self.send_columns(&columns, &[]).await }
+    }
+
+    /// Runs a portal. If that fails, the portal is closed.
+    pub async fn execute(&mut self, execute: Execute) -> Result<()> {
+        let name = execute.name.unwrap_or_default();
+        let mut portal = self.take_portal(&name)?;
+        self.run_portal(&mut portal, u64::try_from(execute.max_rows).ok().filter(|rows| *rows > 0)).await?;
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    pub async fn close(&mut self, close: Close) -> Result<()> {
+        let name = close.name.unwrap_or_default();
+        if close.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            self.prepared.remove(&name);
+        } else {
+            self.portals.remove(&name);
+        }
+        self.wire.send(CloseComplete::new()).await
+    }
+}

@@ -1,0 +1,161 @@
+//! Reads and writes a socket's messages. `pgwire` encodes them, and this module bounds their sizes and buffers.
+
+use std::io;
+
+use bytes::BytesMut;
+use freshet_gateway::{Error, hold_text};
+use freshet_limits::Budget;
+use futures::future::OptionFuture;
+use pgwire::messages::response::ErrorResponse;
+use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::TlsAcceptor;
+
+/// The largest message: a statement with its parameters, or a piece of a `COPY`.
+const MESSAGE_BYTES_MAX: usize = 8 * 1024 * 1024;
+/// How many bytes are read at a time, and how many are buffered before they are written.
+const PIECE_BYTES: usize = 16 * 1024;
+/// A buffer that a wide row has made larger than this is not kept for the next.
+const KEPT_BYTES_MAX: usize = 4 * PIECE_BYTES;
+
+/// How long a statement runs before a closed socket counts as a hang-up. A client may close its sending side after its
+/// last request, and still wait for the replies.
+const HALF_CLOSE_GRACE: std::time::Duration = std::time::Duration::from_secs(2);
+
+pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+
+impl<S: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for S {}
+
+/// Why a request was not carried out.
+pub enum Fault {
+    /// The client is told, and may go on.
+    Refused(Error),
+    /// The client is told, and the connection ends.
+    Fatal(Error),
+    Gone,
+}
+
+pub type Result<T, E = Fault> = std::result::Result<T, E>;
+
+impl<E: Into<Error>> From<E> for Fault {
+    fn from(error: E) -> Fault {
+        Fault::Refused(error.into())
+    }
+}
+
+fn gone(_: io::Error) -> Fault {
+    Fault::Gone
+}
+
+pub fn violation(message: impl std::fmt::Display) -> Fault {
+    Fault::Fatal(super::refusal("08P01", message).hint("This port speaks PostgreSQL's protocol, version 3."))
+}
+
+pub struct Wire {
+    socket: Box<dyn Socket>,
+    /// The phase of the protocol, which decides which messages are valid.
+    pub stage: DecodeContext,
+    inbound: BytesMut,
+    outbound: BytesMut,
+    /// The memory budget that holds the rows being sent. If the client stalls while that budget is short, it is
+    /// disconnected.
+    pub holding: Option<Budget>,
+}
+
+impl Wire {
+    pub fn new(socket: impl Socket + 'static) -> Wire {
+        Wire {
+            socket: Box::new(socket),
+            stage: DecodeContext::default(),
+            inbound: BytesMut::new(),
+            outbound: BytesMut::new(),
+            holding: None,
+        }
+    }
+
+    /// Answers a request for encryption, with one byte and no message.
+    pub async fn encrypt(&mut self, tls: Option<&TlsAcceptor>) -> Result<()> {
+        // Plaintext that was injected ahead of the handshake must not be taken for encrypted data.
+        if !self.inbound.is_empty() {
+            return Err(violation("data came before the answer to a request for encryption"));
+        }
+        self.socket.write_all(if tls.is_some() { b"S" } else { b"N" }).await.map_err(gone)?;
+        if let Some(tls) = tls {
+            let plain = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
+            self.socket = Box::new(tls.accept(plain).await.map_err(gone)?);
+            self.stage.awaiting_frontend_ssl = false;
+        }
+        Ok(())
+    }
+
+    /// Receives the next request. Before it waits, it flushes all buffered replies. It is safe to cancel.
+    pub async fn receive(&mut self, budget: &Budget) -> Result<Request> {
+        let mut claim = budget.claim();
+        loop {
+            if let Some(request) = Request::decode(&mut self.inbound, &self.stage).map_err(violation)? {
+                if self.inbound.is_empty() {
+                    self.inbound = BytesMut::new();
+                }
+                return Ok(request);
+            }
+            if self.inbound.len() > MESSAGE_BYTES_MAX {
+                return Err(violation("a message can have at most 8 MiB"));
+            }
+            hold_text(&mut claim, self.inbound.len()).map_err(Fault::Fatal)?;
+            self.flush().await?;
+            self.inbound.reserve(PIECE_BYTES);
+            if self.socket.read_buf(&mut self.inbound).await.map_err(gone)? == 0 {
+                return Err(Fault::Gone);
+            }
+        }
+    }
+
+    /// Buffers a message, and flushes once [`PIECE_BYTES`] have gathered. So it waits for a slow reader, and never
+    /// holds much for it.
+    pub async fn send(&mut self, message: impl Message) -> Result<()> {
+        let start = self.outbound.len();
+        if let Err(error) = message.encode(&mut self.outbound) {
+            self.outbound.truncate(start);
+            return Err(super::refusal("54000", error).into());
+        }
+        if self.outbound.len() >= PIECE_BYTES { self.flush().await } else { Ok(()) }
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        let write = async {
+            let is_swollen = self.outbound.len() > KEPT_BYTES_MAX;
+            self.socket.write_all_buf(&mut self.outbound).await?;
+            if is_swollen {
+                self.outbound = BytesMut::new();
+            }
+            self.socket.flush().await
+        };
+        tokio::select! {
+            biased;
+            written = write => written.map_err(gone),
+            Some(()) = OptionFuture::from(self.holding.as_ref().map(Budget::eviction)) => Err(Fault::Gone),
+        }
+    }
+
+    /// Resolves if the client hangs up. Up to [`PIECE_BYTES`] that it sends meanwhile are kept for [`Wire::receive`].
+    pub async fn hung_up(&mut self) {
+        tokio::time::sleep(HALF_CLOSE_GRACE).await;
+        while self.inbound.len() < PIECE_BYTES {
+            if !matches!(self.socket.read_buf(&mut self.inbound).await, Ok(1..)) {
+                return;
+            }
+        }
+        std::future::pending().await
+    }
+
+    pub async fn send_error(&mut self, severity: &str, error: &Error) -> Result<()> {
+        self.send(ErrorResponse::new(fields(severity, error))).await
+    }
+}
+
+/// The fields of an error or a notice, each with the protocol's letter for it.
+pub fn fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
+    let fields =
+        [(b'S', severity), (b'V', severity), (b'C', error.sqlstate), (b'M', &error.message), (b'H', &error.hint)];
+    fields.into_iter().map(|(code, text)| (code, text.replace('\0', ""))).collect()
+}

@@ -1,0 +1,187 @@
+//! A coordinator, two workers and two gateways, over loopback and a store in memory.
+
+use std::future::pending;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_client::{Client, Epoch};
+use freshet_dataflow::Dataflow;
+use freshet_gateway::Options;
+use freshet_net::{Clock, Network};
+use freshet_protocol::Address;
+use freshet_store::Store;
+use freshet_worker::ComputeThread;
+use object_store::memory::InMemory;
+use serde_json::Value;
+use tokio::net::TcpListener;
+
+const SECRET: [u8; 32] = [7; 32];
+const MEMORY: u64 = 1 << 30;
+
+pub struct Cluster {
+    backend: Arc<InMemory>,
+    pub gateways: Vec<SocketAddr>,
+    pub http: reqwest::Client,
+    /// Those of the default pool.
+    pub workers: Vec<tokio::task::AbortHandle>,
+}
+
+impl Cluster {
+    /// Returns once both gateways show what `ddl` has made and written.
+    pub async fn start(ddl: &str) -> Cluster {
+        let mut cluster = Cluster {
+            backend: Arc::default(),
+            gateways: Vec::new(),
+            workers: Vec::new(),
+            http: reqwest::Client::new(),
+        };
+        let (network, address) = listen().await;
+        let mut config = freshet_coordinator::Config::new("c".into(), address);
+        // Tests share the machine, and none of these is about failure detection.
+        (config.epoch_interval, config.failure_timeout) = (Duration::from_millis(20), Duration::from_secs(10));
+        tokio::spawn(freshet_coordinator::run(
+            config,
+            cluster.store(),
+            network,
+            Clock::System,
+            Store::usage,
+            pending(),
+        ));
+        for name in ["w1", "w2"] {
+            let (network, address) = listen().await;
+            let config = freshet_worker::Config::new(name.into(), address, 1, MEMORY);
+            let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY), None).unwrap();
+            let worker = tokio::spawn(freshet_worker::run(config, cluster.store(), network, compute, pending()));
+            cluster.workers.push(worker.abort_handle());
+            cluster.add_gateway(|_| {}).await;
+        }
+        for gateway in 0..2 {
+            while cluster.client(gateway).status().await.unwrap().state != "healthy" {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+        let made = cluster.sql(ddl).await;
+        for gateway in 0..2 {
+            while cluster.client(gateway).status().await.unwrap().visible_epoch < made {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        }
+        cluster
+    }
+
+    /// Adds a worker that the other nodes dial through a relay. Aborting the returned task cuts them off from it.
+    pub async fn add_relayed_worker(&self, pool: &str) -> tokio::task::JoinHandle<()> {
+        let ((network, address), relay) = (listen().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let mut config =
+            freshet_worker::Config::new(pool.into(), relay.local_addr().unwrap().to_string().into(), 1, MEMORY);
+        config.pool = pool.into();
+        let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY), None).unwrap();
+        tokio::spawn(freshet_worker::run(config, self.store(), network, compute, pending()));
+        tokio::spawn(async move {
+            let mut connections = tokio::task::JoinSet::new();
+            while let Ok((mut caller, _)) = relay.accept().await {
+                let mut worker = tokio::net::TcpStream::connect(&*address).await.unwrap();
+                connections.spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut worker).await });
+            }
+        })
+    }
+
+    /// Gives its number.
+    pub async fn add_gateway(&mut self, adjust: impl FnOnce(&mut Options)) -> usize {
+        self.add_gateway_on(&tokio::runtime::Handle::current(), adjust).await
+    }
+
+    async fn add_gateway_on(&mut self, runtime: &tokio::runtime::Handle, adjust: impl FnOnce(&mut Options)) -> usize {
+        let listen = freshet_launch::free_address().unwrap();
+        let mut options = options(listen);
+        options.name = format!("g{}", self.gateways.len()).into();
+        adjust(&mut options);
+        let store = self.store();
+        runtime
+            .spawn(async { freshet_serve::serve(options, store, Network::tcp(None, SECRET), pending::<()>()).await });
+        while tokio::net::TcpStream::connect(listen).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        self.gateways.push(listen);
+        self.gateways.len() - 1
+    }
+
+    /// Adds a gateway that dies at once when the returned runtime is shut down. Also gives its number.
+    pub async fn add_mortal_gateway(&mut self) -> (usize, tokio::runtime::Runtime) {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        (self.add_gateway_on(runtime.handle(), |_| {}).await, runtime)
+    }
+
+    pub fn store(&self) -> Store {
+        Store::over(self.backend.clone(), rand::random())
+    }
+
+    pub fn client(&self, gateway: usize) -> Client {
+        Client::new(&[self.gateways[gateway].to_string()], None).unwrap()
+    }
+
+    pub fn url(&self, gateway: usize, path: &str) -> String {
+        format!("http://{}{path}", self.gateways[gateway])
+    }
+
+    pub async fn sql(&self, statements: &str) -> Epoch {
+        self.client(0).sql(statements).await.unwrap().epoch
+    }
+
+    /// Through the other gateway than [`Cluster::sql`].
+    pub async fn select(&self, query: &str, min_epoch: Epoch) -> Value {
+        self.client(1).select(query, min_epoch).await.unwrap().rows.into()
+    }
+
+    pub async fn get(&self, gateway: usize, path: &str) -> (u16, Value) {
+        answer(self.http.get(self.url(gateway, path))).await
+    }
+
+    pub async fn post(
+        &self,
+        gateway: usize,
+        path: &str,
+        content_type: &str,
+        body: impl Into<reqwest::Body>,
+    ) -> (u16, Value) {
+        answer(self.http.post(self.url(gateway, path)).header("content-type", content_type).body(body)).await
+    }
+}
+
+pub fn options(listen: SocketAddr) -> Options {
+    let delivery_threads = 2.try_into().unwrap();
+    Options {
+        name: "g".into(),
+        listen,
+        pg_listen: None,
+        token: None,
+        jwt: None,
+        insecure: false,
+        tls: None,
+        allowed_origins: Vec::new(),
+        secrets: None,
+        message_rate: 40_000.try_into().unwrap(),
+        connections_max: 500,
+        memory_bytes: 4 << 30,
+        statement_timeout: Duration::from_secs(60),
+        replans: true,
+        delivery_threads,
+        demo: None,
+    }
+}
+
+/// The status and the JSON, which has the one shape if it is an error.
+pub async fn answer(request: reqwest::RequestBuilder) -> (u16, Value) {
+    let response = request.send().await.unwrap();
+    let status = response.status().as_u16();
+    let body: Value = serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
+    assert!(status == 200 || ["code", "message", "hint"].iter().all(|part| body["error"][part].is_string()), "{body}");
+    (status, body)
+}
+
+async fn listen() -> (Network, Address) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (Network::tcp(Some(listener), SECRET), address.into())
+}

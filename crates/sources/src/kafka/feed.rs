@@ -1,0 +1,219 @@
+//! One gateway's task for feeding one table from Kafka: it waits for its turn, finds out where each partition stands,
+//! and runs a [`Reader`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_gateway::Result;
+use freshet_gateway::sources::PRODUCER_PREFIX;
+use freshet_kafka::{Bound, Client, Metadata, Reach};
+use freshet_protocol::gateway::Sequence;
+use freshet_uplink::Upload;
+use futures::future::{join_all, try_join, try_join_all};
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
+
+use super::Topic;
+use super::position::{Position, Progress};
+use super::reader::Reader;
+use super::registry::Registry;
+use crate::Context;
+
+/// How often a gateway checks that the one which reads the topic makes progress, and how often that one *surveys* the
+/// topic for partitions that it does not read yet.
+pub(super) const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The producer that numbers the topic's batches.
+const BATCHES: &str = "batches";
+/// The producers whose positions store the topic's id, and how many partitions it had when it was first seen.
+const TOPIC_ID: &str = "topic";
+const FIRST_PARTITIONS: &str = "partitions";
+/// The producer whose position is 1 once a batch has had a key in an unusual [spelling](super::spelling).
+const UNUSUAL_KEYS: &str = "spellings";
+
+/// What a survey found out about a partition that is not being read.
+#[derive(Clone)]
+pub(super) enum Finding {
+    /// It can be read from this position. Unless the log has that already, it must be sealed first.
+    Readable { position: Position, is_sealed: bool },
+    /// It ends before this offset, up to which it was read. The log does not say so yet.
+    Truncated(u64),
+    /// It can't be read without skipping records, for this reason.
+    Broken(String),
+    /// It can't be read for now, for this reason.
+    Unreachable(String),
+}
+
+pub(super) fn truncation(offset: u64) -> String {
+    format!("it has been truncated: what is left of the records that were read ends before offset {offset}")
+}
+
+/// Compares a partition's progress with the first offset that its broker has. If it `was_added` after the topic was first
+/// seen, all of its records were written while the table existed, so none may be missing.
+fn judge(progress: Progress, start: u64, was_added: bool) -> Finding {
+    let Position { offset, last } = match progress {
+        Progress::Truncated(offset) => return Finding::Broken(truncation(offset)),
+        Progress::At(position) => position,
+        Progress::Unseen => Position { offset: if was_added { 0 } else { start }, last: None },
+    };
+    if offset < start {
+        Finding::Broken(format!("the broker has dropped its records from offset {offset}, which were never read"))
+    } else {
+        let position = Position { offset, last: last.filter(|last| last.offset >= start) };
+        Finding::Readable { position, is_sealed: progress != Progress::Unseen }
+    }
+}
+
+pub(super) struct Feed {
+    pub context: Context,
+    pub topic: Topic,
+    pub client: Arc<Client>,
+    pub registry: Option<Registry>,
+    /// What Freshet's log has recorded under [`TOPIC_ID`] and [`FIRST_PARTITIONS`].
+    topic_id: OnceCell<u64>,
+    first_partitions: OnceCell<u64>,
+}
+
+impl Feed {
+    pub async fn new(context: Context, topic: Topic) -> Result<Feed, String> {
+        let mut settings = topic.source.settings.clone();
+        for (setting, name) in &topic.source.secrets {
+            settings.insert(setting.clone(), context.secret(name).await?);
+        }
+        let registry = match &topic.source.registry {
+            Some(registry) => Some(Registry::new(&context, registry).await?),
+            None => None,
+        };
+        let client =
+            Arc::new(Client::new(&topic.source.topic, &settings, context.gateway.memory.source_message_bytes)?);
+        Ok(Feed { context, topic, client, registry, topic_id: OnceCell::new(), first_partitions: OnceCell::new() })
+    }
+
+    /// Reads the topic whenever no other gateway seems to. It returns only after an error for which the Kafka client
+    /// must be created again.
+    pub async fn follow(self: Arc<Self>) -> Result<Infallible, String> {
+        let mut sequence = self.sequence().await;
+        loop {
+            let has_unusual_keys = self.topic.source.spelling.is_some() && self.patient_mark(UNUSUAL_KEYS).await > 0;
+            Reader::new(self.clone(), sequence, has_unusual_keys).run().await?;
+            self.context.report(Vec::new());
+            sequence = self.sequence().await;
+            loop {
+                sleep(SURVEY_INTERVAL).await;
+                if std::mem::replace(&mut sequence, self.sequence().await) == sequence {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// The number of the topic's last batch.
+    async fn sequence(&self) -> u64 {
+        self.patient_mark(BATCHES).await
+    }
+
+    /// It waits for as long as the cluster gives no answer, which the status shows already.
+    async fn patient_mark(&self, name: &str) -> u64 {
+        loop {
+            match self.mark(name).await {
+                Ok(mark) => return mark,
+                Err(_) => sleep(SURVEY_INTERVAL / 10).await,
+            }
+        }
+    }
+
+    /// Examines the partitions other than those that are being `read`. It runs beside the reading, so that a broker
+    /// that is down delays only its own partitions.
+    pub async fn survey(self: Arc<Self>, read: BTreeSet<i32>) -> Result<Vec<(i32, Finding)>, String> {
+        let partitions = &self.check_topic().await?.partitions;
+        let mut by_leader = BTreeMap::<i32, Vec<i32>>::new();
+        for (partition, leader) in partitions.iter().filter(|(partition, _)| !read.contains(partition)) {
+            by_leader.entry(leader.broker).or_default().push(*partition);
+        }
+        let outcomes = join_all(by_leader.values().map(|group| self.examine(group, partitions.len() as u64))).await;
+        let mut findings = Vec::new();
+        for (group, outcome) in by_leader.into_values().zip(outcomes) {
+            let found = outcome.unwrap_or_else(|why| vec![Finding::Unreachable(why); group.len()]);
+            findings.extend(group.into_iter().zip(found));
+        }
+        Ok(findings)
+    }
+
+    /// Examines some of the topic's `count` partitions.
+    async fn examine(&self, partitions: &[i32], count: u64) -> Result<Vec<Finding>, String> {
+        let first_count = self.first_partitions.get_or_try_init(|| self.pin(FIRST_PARTITIONS, count));
+        let progress = try_join_all(partitions.iter().map(|partition| self.progress(*partition)));
+        let (first_count, progress) = try_join(first_count, progress).await.map_err(|error| error.to_string())?;
+        let starts = self.client.offsets(partitions, Bound::Start).await?;
+        let ends = self.client.offsets(partitions, Bound::End).await?;
+        let mut findings = Vec::new();
+        for (id, progress) in partitions.iter().zip(progress) {
+            findings.push(match progress {
+                // A truncation is final, and a broker may name too low an end. So only a fetch can prove one.
+                Progress::At(Position { offset, .. }) if offset > ends[id] => {
+                    match self.client.reach(*id, offset).await? {
+                        Reach::Reached => judge(progress, starts[id], false),
+                        Reach::Behind => Finding::Unreachable(truncation(offset)),
+                        Reach::OutOfRange => Finding::Truncated(offset),
+                    }
+                }
+                _ => judge(progress, starts[id], *id as u64 >= *first_count),
+            });
+        }
+        Ok(findings)
+    }
+
+    async fn progress(&self, partition: i32) -> Result<Progress> {
+        let marks = try_join(self.mark(partition), self.mark(format!("{partition}:record"))).await?;
+        Ok(Progress::from_marks(marks.into()))
+    }
+
+    /// Asks about the topic, and fails unless it is the one that the table was first fed from.
+    pub async fn check_topic(&self) -> Result<Arc<Metadata>, String> {
+        let metadata = self.client.metadata().await?;
+        // The id is folded to fit a sequence number.
+        let id = ((metadata.topic_id >> 64) ^ metadata.topic_id) as u64 >> 2;
+        if id == 0 {
+            return Ok(metadata);
+        }
+        let first = self.topic_id.get_or_try_init(|| self.pin(TOPIC_ID, id)).await;
+        let first = first.map_err(|error| error.to_string())?;
+        if *first == id { Ok(metadata) } else { Err("it has been deleted and made anew".to_owned()) }
+    }
+
+    /// Records a number in the log, unless one is recorded under that name already. Returns the recorded number.
+    async fn pin(&self, name: &str, number: u64) -> Result<u64> {
+        let mut upload = Upload::default();
+        upload.batch.sequence = Some(Sequence { producer: self.producer(name), first: 1, last: number });
+        if self.context.seal(upload).await? { Ok(number) } else { self.mark(name).await }
+    }
+
+    async fn mark(&self, name: impl Display) -> Result<u64> {
+        self.context.gateway.position(&self.producer(name)).await
+    }
+
+    /// The full name of one of the topic's producers. It contains the id of the dead-letter table, since the table's
+    /// own id changes when it is truncated.
+    fn producer(&self, name: impl Display) -> Arc<str> {
+        format!("{PRODUCER_PREFIX}kafka:{}:{name}", self.topic.source.errors.0).into()
+    }
+
+    /// Has a batch record that the table may have keys in unusual spellings.
+    pub fn note_unusual_keys(&self, upload: &mut Upload) {
+        upload.batch.marks.push((self.producer(UNUSUAL_KEYS), 1));
+    }
+
+    /// The batch with this number, which records this progress and has no writes yet.
+    pub fn batch(&self, number: u64, progress: &[(i32, Progress)]) -> Upload {
+        let mut upload = Upload::default();
+        upload.batch.sequence = Some(Sequence { producer: self.producer(BATCHES), first: number, last: number });
+        for (partition, progress) in progress {
+            let names = [self.producer(partition), self.producer(format!("{partition}:record"))];
+            upload.batch.marks.extend(names.into_iter().zip(progress.to_marks()));
+        }
+        upload
+    }
+}

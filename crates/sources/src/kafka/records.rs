@@ -1,0 +1,466 @@
+//! Turns a partition's records into writes.
+//!
+//! What a record becomes must not depend on how a gateway divides a partition into batches.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, UInt32Array};
+use arrow::compute::take_arrays;
+use arrow::datatypes::TimestampMicrosecondType;
+use foldhash::HashMap;
+use freshet_formats::{Format, RowError, decode};
+use freshet_gateway::encode_keys;
+use freshet_kafka::Record;
+use freshet_plan::{KafkaSource, Table, Value};
+use freshet_protocol::Timestamp;
+use freshet_protocol::work::Operation;
+
+use super::avro::{self, Schemas, WriterSchema};
+use super::debezium::{self, Change, Hints};
+use super::spelling::{CONFLICT, KeyWrite, Spelling};
+use crate::shortened;
+
+/// How many bytes of a bad record are kept in the dead-letter table.
+const KEPT_BYTES_MAX: usize = 64 * 1024;
+/// Records are converted to about this much text and then decoded, so that the text of a whole batch is never in memory.
+const CHUNK_BYTES: usize = 4 * 1024 * 1024;
+/// What a column's value takes once it is decoded, even if the record has no field for it.
+const VALUE_BYTES: usize = 16;
+
+/// Rows that all have the same operation, with all of the table's columns.
+pub(super) type Run = (Operation, Vec<ArrayRef>);
+
+/// What some consecutive records of a partition decode to.
+pub(super) struct Chunk<'a> {
+    records: &'a [Record],
+    /// In the order in which they must be applied.
+    pub runs: Vec<Run>,
+    /// A row of the dead-letter table for each record that can't be decoded.
+    pub errors: Vec<Vec<Value>>,
+    /// The runs' rows once more, if the table keeps the spellings of its keys.
+    pub keys: Vec<KeyWrite>,
+}
+
+/// Decodes a partition's records, one chunk at a time. The `conflicts` are sorted, and become errors.
+pub(super) fn chunks<'a>(
+    (table, source): (&'a Table, &'a KafkaSource),
+    schemas: &'a Schemas,
+    partition: i32,
+    mut records: &'a [Record],
+    conflicts: &'a [(i32, u64)],
+) -> impl Iterator<Item = Chunk<'a>> {
+    let reader = |schema: &'a Result<WriterSchema, String>| avro::Reader::new(schema.as_ref()?);
+    let readers = schemas.iter().map(|(id, schema)| (*id, reader(schema)));
+    let avro = source.registry.as_ref().map(|_| readers.collect());
+    let mut translator = Translator {
+        table,
+        spelling: source.spelling,
+        avro,
+        debezium: source.debezium.then(debezium::Reader::default),
+    };
+    let mut previous = None;
+    std::iter::from_fn(move || {
+        let chunk =
+            (!records.is_empty()).then(|| first_chunk(&mut translator, partition, previous, records, conflicts))?;
+        previous = chunk.records.last();
+        records = &records[chunk.records.len()..];
+        Some(chunk)
+    })
+}
+
+/// Each record's value in the table's watermark column. It is `None` if the record can't move the watermark: if it is
+/// bad, or if that value is NULL or beyond the `horizon`.
+pub(super) fn event_times(
+    (table, source): (&Table, &KafkaSource),
+    schemas: &Schemas,
+    records: &[Record],
+    horizon: Timestamp,
+) -> Vec<Option<Timestamp>> {
+    let column = table.watermark.expect("only a table with a watermark has event times").column;
+    let mut times = Vec::with_capacity(records.len());
+    for Chunk { records, runs, errors, .. } in chunks((table, source), schemas, 0, records, &[]) {
+        // Such a table has no key, so each good record is one row, and the rows are in the records' order.
+        let mut rows = runs.iter().flat_map(|(_, columns)| columns[column].as_primitive::<TimestampMicrosecondType>());
+        let bad: BTreeSet<_> = errors.iter().map(|row| &row[1]).collect();
+        for record in records {
+            let is_bad = bad.contains(&Value::Int(record.offset as i64));
+            let time = if is_bad { None } else { rows.next().expect("a good record is a row").map(Timestamp) };
+            times.push(time.filter(|time| *time <= horizon));
+        }
+    }
+    times
+}
+
+fn first_chunk<'a>(
+    translator: &mut Translator,
+    partition: i32,
+    previous: Option<&Record>,
+    records: &'a [Record],
+    conflicts: &[(i32, u64)],
+) -> Chunk<'a> {
+    let (table, is_debezium) = (translator.table, translator.debezium.is_some());
+    let mut errors = Vec::new();
+    let mut refuse = |record: &Record, why: String| {
+        // Debezium sends a delete event before each tombstone, which then adds nothing. But compaction removes that event.
+        let before = records[..records.partition_point(|other| other.offset < record.offset)].last().or(previous);
+        let is_redundant = is_debezium
+            && record.value.is_none()
+            && before.is_some_and(|before| before.key == record.key && before.offset + 1 == record.offset);
+        if !is_redundant {
+            errors.push(error_row(partition, record, shortened(&why)));
+        }
+    };
+    let mut groups: Vec<Group> = Vec::new();
+    let (mut count, mut bytes) = (0, 0);
+    while let Some(record) = records.get(count).filter(|_| bytes < CHUNK_BYTES) {
+        let is_conflict = conflicts.binary_search(&(partition, record.offset)).is_ok();
+        let line = if is_conflict { Err(CONFLICT.to_owned()) } else { translator.line(record) };
+        count += 1;
+        bytes += match &line {
+            Ok((_, line)) => line.json.len() + table.columns.len() * VALUE_BYTES,
+            Err(why) => record.size() + why.len(),
+        };
+        match line {
+            Err(why) => refuse(record, why),
+            Ok((operation, line)) => match groups.iter_mut().find(|group| group.operation == operation) {
+                Some(group) => group.lines.push(line),
+                None => groups.push(Group { operation, lines: vec![line], columns: Vec::new() }),
+            },
+        }
+    }
+    let mut decoded = Vec::new();
+    for group in groups {
+        decoded.extend(group.decode(table, &mut refuse));
+    }
+    let mut keys = Vec::new();
+    if let Some(column) = translator.spelling {
+        for Group { operation, lines, columns } in &mut decoded {
+            columns[column] = Arc::new(Int64Array::from_iter(lines.iter().map(|line| line.spelling)));
+            let (encoded, is_delete) = (encode_keys(table, columns), *operation == Operation::Delete);
+            for (Line { record, spelling, .. }, key) in lines.iter().zip(encoded.iter()) {
+                keys.push(KeyWrite {
+                    record: (partition, record.offset),
+                    key: key.to_vec(),
+                    spelling: *spelling,
+                    is_delete,
+                });
+            }
+        }
+    }
+    Chunk { records: &records[..count], runs: in_order(table, decoded), errors, keys }
+}
+
+struct Line<'a> {
+    record: &'a Record,
+    /// One line of NDJSON, which is never blank.
+    json: Vec<u8>,
+    spelling: Spelling,
+}
+
+/// Records that have the same operation, each as a line of NDJSON.
+struct Group<'a> {
+    operation: Operation,
+    lines: Vec<Line<'a>>,
+    /// Once the group is decoded, one row for each line.
+    columns: Vec<ArrayRef>,
+}
+
+impl Group<'_> {
+    /// Decodes the lines, and passes those that are not valid rows to `refuse`. Large or wide rows decode into several
+    /// pieces, so this returns one group for each piece, in order.
+    fn decode(mut self, table: &Table, mut refuse: impl FnMut(&Record, String)) -> Vec<Self> {
+        let read = |text: &[u8]| decode(Format::Ndjson, text, table, self.operation);
+        let all = |lines: &[Line]| lines.iter().map(|line| &line.json[..]).collect::<Vec<_>>().concat();
+        let pieces = read(&all(&self.lines)).unwrap_or_else(|_| {
+            self.lines.retain(|Line { record, json, .. }| {
+                read(json).map_err(|error| refuse(record, RowError { row: None, ..error }.to_string())).is_ok()
+            });
+            read(&all(&self.lines)).expect("each of them is a row")
+        });
+        let mut lines = self.lines.into_iter();
+        let mut groups = Vec::new();
+        for columns in pieces {
+            let lines = lines.by_ref().take(columns[0].len()).collect();
+            groups.push(Group { operation: self.operation, lines, columns });
+        }
+        assert_eq!(lines.len(), 0, "each line is one row");
+        groups
+    }
+}
+
+/// Orders the groups' rows into runs. Only the records of one key must keep their order, so there are few runs, however
+/// inserts and deletes alternate. A key's records go into the first round until one belongs to another group, then into
+/// the second round, and so on.
+fn in_order(table: &Table, groups: Vec<Group>) -> Vec<Run> {
+    if table.key.is_none() || groups.len() <= 1 {
+        return groups.into_iter().map(|group| (group.operation, group.columns)).collect();
+    }
+    let keys: Vec<_> = groups.iter().map(|group| encode_keys(table, &group.columns)).collect();
+    let mut rows = Vec::new();
+    for (index, group) in groups.iter().enumerate() {
+        rows.extend(group.lines.iter().enumerate().map(|(row, line)| (line.record.offset, index, row)));
+    }
+    rows.sort_unstable();
+    let (mut latest, mut runs) = (HashMap::default(), BTreeMap::<_, Vec<u32>>::new());
+    for (_, group, row) in rows {
+        let run = latest.entry(keys[group].get(row)).or_insert((0, group));
+        if run.1 != group {
+            *run = (run.0 + 1, group);
+        }
+        runs.entry(*run).or_default().push(row as u32);
+    }
+    let run = |((_, group), rows): ((usize, usize), Vec<u32>)| {
+        let Group { operation, columns, .. } = &groups[group];
+        (*operation, take_arrays(columns, &UInt32Array::from(rows), None).expect("the rows are the group's"))
+    };
+    runs.into_iter().map(run).collect()
+}
+
+type AvroReaders<'a> = BTreeMap<u32, Result<avro::Reader<'a>, String>>;
+
+/// A record's key or value as JSON, with the hints of its Avro schema.
+fn to_json<'a>(avro: Option<&AvroReaders<'a>>, bytes: &'a [u8]) -> Result<(Cow<'a, [u8]>, Option<&'a Hints>), String> {
+    // Keys are often plain text in a topic whose values are Avro.
+    let Some((readers, (id, datum))) = avro.zip(avro::unframe(bytes)) else { return Ok((bytes.into(), None)) };
+    let reader = readers[&id].as_ref()?;
+    Ok((reader.to_json(datum)?.into(), Some(reader.hints)))
+}
+
+/// Converts a record from its format and its envelope to a line of NDJSON.
+struct Translator<'a> {
+    table: &'a Table,
+    /// As [`KafkaSource::spelling`].
+    spelling: Option<usize>,
+    /// If the format is Avro, a reader for each schema id.
+    avro: Option<AvroReaders<'a>>,
+    debezium: Option<debezium::Reader>,
+}
+
+impl Translator<'_> {
+    /// The record's operation, and its row.
+    fn line<'r>(&mut self, record: &'r Record) -> Result<(Operation, Line<'r>), String> {
+        let (table, bytes) = (self.table, record.bytes().unwrap_or_default());
+        if self.avro.is_some() && record.value.is_some() && avro::unframe(bytes).is_none() {
+            return Err("it does not start with a schema's id".to_owned());
+        }
+        let (json, hints) = to_json(self.avro.as_ref(), bytes)?;
+        let mut spelling = None;
+        let (operation, json) = match (&mut self.debezium, &record.value, table.key.as_deref()) {
+            (Some(debezium), value, _) => {
+                let read = if value.is_some() { debezium::Reader::event } else { debezium::Reader::key };
+                let change: Change = read(debezium, &json, hints, table)?;
+                let key = record.key.as_deref().and_then(|key| to_json(self.avro.as_ref(), key).ok());
+                spelling = change.spelling(&key.map(|(key, _)| key).unwrap_or_default(), table)?;
+                (change.operation, change.row.into())
+            }
+            (None, Some(_), _) => (Operation::Insert, json),
+            (None, None, Some(&[column])) if record.key.is_some() && !json.starts_with(b"{") => {
+                let text =
+                    serde_json::from_slice(&json).unwrap_or_else(|_| String::from_utf8_lossy(&json).into_owned());
+                (
+                    Operation::Delete,
+                    serde_json::json!({ &table.columns[column].name: text }).to_string().into_bytes().into(),
+                )
+            }
+            (None, None, Some(_)) => (Operation::Delete, json),
+            (None, None, None) => (Operation::Insert, Cow::default()),
+        };
+        let json = Some(json.trim_ascii()).filter(|json| json.starts_with(b"{")).unwrap_or(b"null");
+        let json = json.iter().map(|&byte| if byte == b'\n' { b' ' } else { byte }).chain([b'\n']).collect();
+        Ok((operation, Line { record, json, spelling }))
+    }
+}
+
+fn error_row(partition: i32, record: &Record, error: String) -> Vec<Value> {
+    let kept = |bytes: &[u8]| {
+        let bytes = &bytes[..bytes.len().min(KEPT_BYTES_MAX)];
+        // Text can't hold a NUL, and a lossy conversion would garble binary records such as Avro's. So those are kept
+        // in hexadecimal.
+        if bytes.contains(&0) {
+            Value::Text(freshet_scalar::print(&Value::Bytes(bytes.to_vec()), freshet_plan::Type::Bytea))
+        } else {
+            Value::Text(String::from_utf8_lossy(bytes).into())
+        }
+    };
+    let value = record.bytes().map_or(Value::Null, kept);
+    vec![Value::Int(partition.into()), Value::Int(record.offset as i64), Value::Text(error), value]
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_plan::{Catalog, TableSource};
+    use freshet_rows::Batch;
+
+    use super::super::spelling;
+    use super::*;
+
+    /// Decodes the records for a table with these columns, and returns each row's operation and first two values, in the
+    /// order in which they are applied.
+    fn applied(columns: &str, records: &[Record]) -> Vec<(Operation, Value, Value)> {
+        let sql = format!("CREATE TABLE t ({columns}) WITH (kafka_brokers = 'nowhere', kafka_topic = 't')");
+        let mut catalog = Catalog::default();
+        freshet_sql::define(&mut catalog, &freshet_sql::parse(&sql).unwrap()).unwrap();
+        let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
+
+        let (mut rows, mut runs) = (Vec::new(), Vec::new());
+        for chunk in chunks((&catalog.tables[id], source), &Schemas::new(), 0, records, &[]) {
+            assert_eq!(chunk.errors, Vec::<Vec<Value>>::new());
+            runs.extend(chunk.runs);
+        }
+        for (operation, columns) in runs {
+            for (row, _) in Batch::inserts(columns[..2].to_vec(), columns[0].len()).to_values() {
+                rows.push((operation, row[0].clone(), row[1].clone()));
+            }
+        }
+        rows
+    }
+
+    #[test]
+    fn a_read_with_more_text_than_one_piece_keeps_each_keys_order() {
+        // 12 MB of text, in which every seventh record is a tombstone.
+        const KEYS: u64 = 100;
+        let text = "x".repeat(14_000);
+        let record = |offset: u64| {
+            let (id, is_tombstone) = (offset % KEYS, offset.is_multiple_of(7));
+            let value = format!(r#"{{"id": {id}, "version": {offset}, "body": "{text}"}}"#);
+            Record {
+                offset,
+                timestamp: 0,
+                key: is_tombstone.then(|| id.to_string().into()),
+                value: (!is_tombstone).then(|| value.into()),
+            }
+        };
+        let records: Vec<_> = (0..1000).map(record).collect();
+
+        let mut found = applied("id BIGINT PRIMARY KEY, version BIGINT, body TEXT", &records);
+        let mut expected = Vec::new();
+        for Record { offset, value, .. } in &records {
+            let id = Value::Int((offset % KEYS) as i64);
+            expected.push(match value {
+                Some(_) => (Operation::Insert, id, Value::Int(*offset as i64)),
+                None => (Operation::Delete, id, Value::Null),
+            });
+        }
+        // The sort is stable, so each key's rows stay in their order.
+        found.sort_by_key(|(_, id, _)| id.clone());
+        expected.sort_by_key(|(_, id, _)| id.clone());
+        assert_eq!(found, expected);
+    }
+
+    #[test]
+    fn debezium_tombstone_is_skipped_after_compaction() {
+        let options = "kafka_brokers = 'nowhere', kafka_topic = 't', envelope = 'debezium'";
+        let statements = freshet_sql::parse(&format!("CREATE TABLE t (id INT PRIMARY KEY) WITH ({options})")).unwrap();
+        let mut catalog = Catalog::default();
+        freshet_sql::define(&mut catalog, &statements).unwrap();
+        let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
+        let (insert, delete) = (r#"{"op": "c", "after": {"id": 1}}"#, r#"{"op": "d", "before": {"id": 1}}"#);
+        let refused = |values: &[(u64, Option<&str>)]| {
+            let record = |&(offset, value): &(u64, Option<&str>)| Record {
+                offset,
+                timestamp: 0,
+                key: Some("Struct{id=1}".into()),
+                value: value.map(|value| value.to_owned().into()),
+            };
+            let records = Vec::from_iter(values.iter().map(record));
+            chunks((&catalog.tables[id], source), &Schemas::new(), 0, &records, &[]).flat_map(|it| it.errors).count()
+        };
+        assert_eq!(refused(&[(0, Some(insert)), (1, Some(delete)), (2, None)]), 0);
+        assert_eq!([refused(&[(0, Some(insert)), (2, None)]), refused(&[(2, None)])], [1, 1]);
+    }
+
+    /// How many of these events would replace the first one's row. Each is given by its record's key and its row.
+    fn merges(ty: &str, events: &[(&str, String)]) -> usize {
+        let options = "kafka_brokers = 'nowhere', kafka_topic = 't', envelope = 'debezium'";
+        let statements = freshet_sql::parse(&format!("CREATE TABLE t (id {ty} PRIMARY KEY) WITH ({options})")).unwrap();
+        let mut catalog = Catalog::default();
+        freshet_sql::define(&mut catalog, &statements).unwrap();
+        let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
+        let record = |(offset, (key, id)): (u64, &(&str, String))| {
+            let value = format!(r#"{{"op": "c", "after": {{"id": {id}}}}}"#);
+            Record { offset, timestamp: 0, key: Some(key.as_bytes().into()), value: Some(value.into()) }
+        };
+        let (records, schemas): (Vec<_>, _) = ((0..).zip(events).map(record).collect(), Schemas::new());
+        let decode =
+            |conflicts| chunks((&catalog.tables[id], source), &schemas, 0, &records, conflicts).next().unwrap();
+        let Chunk { keys, errors, .. } = decode(&[]);
+        assert!(errors.is_empty() && keys.iter().all(|write| write.key == keys[0].key), "{ty}: {errors:?}");
+        let is_checked = keys.iter().any(KeyWrite::is_unusual);
+        let conflicts = if is_checked { spelling::conflicts(keys, Default::default()) } else { Vec::new() };
+        let Chunk { keys, errors, .. } = decode(&conflicts);
+        assert_eq!((keys[0].record, keys.len() + errors.len()), ((0, 0), events.len()));
+        keys.len() - 1
+    }
+
+    #[test]
+    fn debezium_keys_merge_by_spelling() {
+        for (ty, one, other) in [
+            ("char(2)", r#""a""#, r#""a ""#),
+            ("bpchar", r#""a""#, r#""a ""#),
+            ("char(2)[]", r#"["a"]"#, r#"["a "]"#),
+            ("numeric", r#""1.0""#, r#""1.00""#),
+            ("numeric", r#""1""#, r#""1.0""#),
+            ("numeric(9, 2)", r#""7.00""#, r#""007.00""#),
+            ("float8", r#""0""#, r#""-0""#),
+            ("bool", r#""t""#, r#""yes""#),
+            ("uuid", r#""a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11""#, r#""A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11""#),
+            ("jsonb", r#""[1]""#, r#""[1.0]""#),
+            ("interval", r#""1 day""#, r#""24:00:00""#),
+            ("bytea", r#""qw==""#, r#""\\xab""#),
+            ("time", r#""04:00:00""#, r#""04:00:00Z""#),
+            ("date", r#""2027-01-04""#, r#""2027-01-04T00:00:00Z""#),
+            ("timestamp", r#""2027-01-04T08:00:00+01:00""#, r#""2027-01-04T08:00:00+02:00""#),
+            ("timestamptz", r#""2027-01-04T08:00:00.0000001Z""#, r#""2027-01-04T08:00:00.0000002Z""#),
+            ("timestamp", "1799049600000", "1799049600000000"),
+        ] {
+            for (first, second, expected) in [(one, other, 0), (other, one, 0), (one, one, 1), (other, other, 1)] {
+                assert_eq!(
+                    merges(ty, &[first, second].map(|id| ("", id.to_owned()))),
+                    expected,
+                    "{first}, {second} as {ty}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn debezium_keys_merge_without_a_column() {
+        let with_schema = r#"{"schema": {}, "payload": {"id": 1, "shop": 7}}"#;
+        for (other, expected) in [(r#"{"id": 1, "shop": 8}"#, 0), (with_schema, 1), ("1", 1)] {
+            assert_eq!(merges("int", &[r#"{"id": 1, "shop": 7}"#, other].map(|key| (key, "1".to_owned()))), expected);
+        }
+    }
+
+    #[test]
+    fn avro_record_outgrows_memory() {
+        let options =
+            "kafka_brokers = 'nowhere', kafka_topic = 't', format = 'avro', schema_registry = 'http://nowhere'";
+        let mut catalog = Catalog::default();
+        let statements = freshet_sql::parse(&format!("CREATE TABLE t (id INT) WITH ({options})")).unwrap();
+        freshet_sql::define(&mut catalog, &statements).unwrap();
+        let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
+        let schema = r#"{"type": "record", "name": "Event", "fields": [
+            {"name": "id", "type": "int"}, {"name": "unused", "type": {"type": "array", "items": "null"}}]}"#;
+        let schemas = Schemas::from([(1, WriterSchema::parse(schema, &[], usize::MAX).unwrap())]);
+
+        // Schema 1, the id 0, and a list of a million nulls, which takes 5 MB as JSON.
+        let record =
+            |offset| Record { offset, value: Some(b"\0\0\0\0\x01\0\x80\x89\x7a\0".into()), ..Record::default() };
+        let records: Vec<_> = (0..3).map(record).collect();
+        let chunks = chunks((&catalog.tables[id], source), &schemas, 0, &records, &[]);
+        assert_eq!(chunks.map(|chunk| (chunk.records.len(), chunk.errors.len())).collect::<Vec<_>>(), [(1, 0); 3]);
+    }
+
+    #[test]
+    fn a_read_for_a_wide_table_may_take_several_pieces() {
+        let columns: Vec<_> = (0..200).map(|number| format!("c{number} BIGINT")).collect();
+        let record =
+            |offset| Record { offset, timestamp: 0, key: None, value: Some(format!(r#"{{"c0": {offset}}}"#).into()) };
+        let records: Vec<_> = (0..16_000).map(record).collect();
+
+        let expected: Vec<_> = (0..16_000).map(|offset| (Operation::Insert, Value::Int(offset), Value::Null)).collect();
+        assert_eq!(applied(&columns.join(", "), &records), expected);
+    }
+}

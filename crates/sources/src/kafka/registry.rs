@@ -1,0 +1,245 @@
+//! Fetches schemas from a Confluent schema registry. An id never changes its meaning, so each is kept while there
+//! is room.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_plan::SchemaRegistry;
+use reqwest::StatusCode;
+use serde::Deserialize;
+use tokio::sync::RwLock;
+
+use super::avro::{Schemas, TooLarge, WriterSchema};
+use crate::{Context, shortened};
+
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
+/// The registry's own code for an id that it does not have.
+const SCHEMA_NOT_FOUND: u32 = 40_403;
+/// The most schemas that one schema may refer to, directly or indirectly.
+const REFERENCES_MAX: usize = 256;
+/// The most that is read for one schema and those that it refers to. A registry usually takes schemas of up to 1 MB.
+const SCHEMA_BYTES_MAX: usize = 8 << 20;
+
+pub(super) struct Registry {
+    url: String,
+    login: Option<(String, String)>,
+    client: reqwest::Client,
+    /// The most memory that `schemas` may take, and that reading one more may take.
+    room_bytes: usize,
+    pub schemas: Arc<RwLock<Schemas>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct Answer {
+    schema: String,
+    /// Absent for Avro.
+    schema_type: Option<String>,
+    references: Option<Vec<Reference>>,
+    #[serde(rename = "error_code")]
+    error_code: u32,
+}
+
+#[derive(Clone, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+struct Reference {
+    subject: String,
+    version: i64,
+}
+
+impl Registry {
+    pub async fn new(context: &Context, registry: &SchemaRegistry) -> Result<Registry, String> {
+        let login = match &registry.login {
+            Some((user, secret)) => Some((user.clone(), context.secret(secret).await?)),
+            None => None,
+        };
+        let client = reqwest::Client::builder().timeout(ANSWER_WAIT_MAX).build().map_err(|error| error.to_string())?;
+        let room_bytes = context.gateway.memory.source_message_bytes;
+        Ok(Registry { url: registry.url.clone(), login, client, room_bytes, schemas: Arc::default() })
+    }
+
+    /// Makes sure that `schemas` has an entry for each of these ids. It fails if the registry does not answer, so that
+    /// the records are retried and not treated as bad.
+    pub async fn load(&self, ids: BTreeSet<u32>) -> Result<(), String> {
+        let mut schemas = self.schemas.write().await;
+        // Bad records may have any number of different ids, so failed lookups are not cached.
+        schemas.retain(|_, schema| schema.is_ok());
+        let size = |schema: &Result<WriterSchema, String>| schema.as_ref().map_or_else(String::len, |it| it.bytes);
+        let mut bytes: usize = schemas.values().map(size).sum();
+        for id in &ids {
+            if schemas.contains_key(id) {
+                continue;
+            }
+            let schema = self.schema(*id).await;
+            let schema = schema.map_err(|why| format!("the schema registry at {} fails: {why}", self.url))?;
+            let schema = schema.map_err(|why| shortened(&why));
+            bytes += size(&schema);
+            schemas.insert(*id, schema);
+            if bytes > self.room_bytes {
+                schemas.retain(|id, _| ids.contains(id));
+                bytes = schemas.values().map(size).sum();
+                if bytes > self.room_bytes {
+                    return Err("its records have so many schemas that this gateway needs more --memory".to_owned());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fetches one schema. The outer error means that the registry failed, and the inner one that the id has no usable
+    /// schema.
+    ///
+    /// A wrong URL gives a 404 too, and so may a proxy while the registry is away. So a 404 means an unknown id only with
+    /// the registry's own error code.
+    async fn schema(&self, id: u32) -> Result<Result<WriterSchema, String>, String> {
+        let mut room = SCHEMA_BYTES_MAX;
+        let answer = match self.get(&["schemas", "ids", &id.to_string()], &mut room).await? {
+            (StatusCode::OK, answer) if !answer.schema.is_empty() => answer,
+            (StatusCode::NOT_FOUND, answer) if answer.error_code == SCHEMA_NOT_FOUND => {
+                return Ok(Err(format!("the registry has no schema {id}")));
+            }
+            (status, _) => return Err(format!("it answers {status}, without schema {id}")),
+        };
+        if let Some(other) = answer.schema_type.filter(|kind| kind != "AVRO") {
+            return Ok(Err(format!("schema {id} is {other}, not Avro")));
+        }
+        let mut texts = Vec::new();
+        self.gather(answer.references.unwrap_or_default(), &mut BTreeSet::new(), &mut texts, &mut room).await?;
+        let too_large = |TooLarge| format!("schema {id} is so large that this gateway needs more --memory");
+        let schema = WriterSchema::parse(&answer.schema, &texts, self.room_bytes).map_err(too_large)?;
+        Ok(schema.map_err(|why| format!("schema {id} is not valid: {why}")))
+    }
+
+    /// Appends the texts of the referenced schemas, in dependency order.
+    async fn gather(
+        &self,
+        references: Vec<Reference>,
+        seen: &mut BTreeSet<Reference>,
+        texts: &mut Vec<String>,
+        room: &mut usize,
+    ) -> Result<(), String> {
+        for reference in references {
+            if seen.len() >= REFERENCES_MAX || !seen.insert(reference.clone()) {
+                continue;
+            }
+            let Reference { subject, version } = reference;
+            let (status, answer) = self.get(&["subjects", &subject, "versions", &version.to_string()], room).await?;
+            if status != StatusCode::OK {
+                return Err(format!("it answers {status} for version {version} of {subject}"));
+            }
+            Box::pin(self.gather(answer.references.unwrap_or_default(), seen, texts, room)).await?;
+            texts.push(answer.schema);
+        }
+        Ok(())
+    }
+
+    /// Takes the bytes of the answer from `room`.
+    async fn get(&self, path: &[&str], room: &mut usize) -> Result<(StatusCode, Answer), String> {
+        let mut url = reqwest::Url::parse(&self.url).map_err(|error| error.to_string())?;
+        url.path_segments_mut().map_err(|()| "its URL has no path")?.pop_if_empty().extend(path);
+        let mut request = self.client.get(url);
+        if let Some((user, password)) = &self.login {
+            request = request.basic_auth(user, Some(password));
+        }
+        let mut response = request.send().await.map_err(|error| error.without_url().to_string())?;
+        let status = response.status();
+        let (mut body, too_large) =
+            (Vec::new(), || format!("it sends over {} MiB for one schema", SCHEMA_BYTES_MAX >> 20));
+        while let Some(chunk) = response.chunk().await.map_err(|error| error.without_url().to_string())? {
+            *room = room.checked_sub(chunk.len()).ok_or_else(too_large)?;
+            body.extend_from_slice(&chunk);
+        }
+        Ok((status, serde_json::from_slice(&body).unwrap_or_default()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value as Json, json};
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    async fn answering(answers: Vec<(u16, &'static str)>) -> Registry {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            for (status, body) in answers {
+                let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
+                while !request.next_line().await.unwrap().unwrap().is_empty() {}
+                let answer = format!("HTTP/1.1 {status} X\r\nConnection: close\r\n\r\n{body}");
+                request.into_inner().write_all(answer.as_bytes()).await.ok();
+            }
+        });
+
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        Registry { url, login: None, client, room_bytes: 64 << 20, schemas: Arc::default() }
+    }
+
+    #[tokio::test]
+    async fn hostile_registry_fills_memory() {
+        let padded = format!(r#"{{"schema": "\"int\""}}{}"#, " ".repeat(SCHEMA_BYTES_MAX));
+        let registry = answering(vec![(200, padded.leak())]).await;
+        assert!(registry.load([1].into()).await.is_err());
+    }
+
+    fn answer(schema: Json, references: Json) -> (u16, &'static str) {
+        (200, json!({ "schema": schema.to_string(), "references": references }).to_string().leak())
+    }
+
+    fn record(name: impl ToString, types: impl IntoIterator<Item = Json>) -> Json {
+        let fields = types.into_iter().enumerate().map(|(n, ty)| json!({ "name": format!("f{n}"), "type": ty }));
+        json!({ "type": "record", "name": name.to_string(), "fields": Json::from_iter(fields) })
+    }
+
+    #[tokio::test]
+    async fn hostile_schema_aborts_gateway() {
+        // The library begins with any of the references, so each leads to the next, and the last to the first.
+        let link = |n: usize| {
+            let deep =
+                (0..100).fold(json!(format!("R{}", n % 10 + 1)), |items, _| json!({ "type": "array", "items": items }));
+            answer(record(format!("R{n}"), [deep]), json!([{ "subject": "s", "version": n % 10 + 1 }]))
+        };
+        let registry = answering((0..=10).map(link).collect()).await;
+        registry.load([1].into()).await.unwrap();
+
+        let chain = (1..3000).map(|n| record(format!("R{n}"), [json!(format!("R{}", n - 1))]));
+        let mut schema = record("E", [record("R0", [])].into_iter().chain(chain).chain([json!("R2999")]));
+        schema["fields"][3000]["default"] = json!(1);
+        let registry = answering(vec![answer(schema, json!([]))]).await;
+        registry.load([1].into()).await.unwrap();
+        assert!(registry.schemas.read().await[&1].is_ok());
+    }
+
+    #[tokio::test]
+    async fn hostile_schema_fills_memory() {
+        let wide = |name: &str| record(name, vec![json!("int"); 5000]);
+        let nested = (0..35).fold(wide("E"), |inner, n| record(format!("E{n}"), [inner]));
+        let padded = json!({ "type": "int", "padding": vec![json!({}); 200_000] });
+        for schema in [nested, padded, wide(&format!("{}.E", "a".repeat(10_000)))] {
+            let error = answering(vec![answer(schema, json!([]))]).await.load([1].into()).await.unwrap_err();
+            assert!(error.contains("--memory"), "{error}");
+        }
+
+        let registry = answering(vec![answer(wide("E"), json!([])); 20]).await;
+        for id in 0..10 {
+            registry.load([id].into()).await.unwrap();
+        }
+        assert!(registry.schemas.read().await.len() < 10);
+        assert!(registry.load((10..20).collect()).await.unwrap_err().contains("--memory"));
+
+        let registry = answering(vec![answer(json!("x".repeat(100_000)), json!([]))]).await;
+        registry.load([1].into()).await.unwrap();
+        assert!(registry.schemas.read().await[&1].as_ref().is_err_and(|why| why.len() < 10_000));
+    }
+
+    #[tokio::test]
+    async fn avro_registry_away() {
+        let answers = [(200, r#"{"schema": "\"int\""}"#), (404, r#"{"error_code": 40403}"#), (404, "page not found")];
+        let registry = answering(answers.into()).await;
+        registry.load([1, 2].into()).await.unwrap();
+        assert_eq!(registry.schemas.read().await.values().map(Result::is_ok).collect::<Vec<_>>(), [true, false]);
+        assert!(registry.load([3].into()).await.is_err(), "the record must wait, and not be taken for a bad one");
+    }
+}

@@ -1,0 +1,218 @@
+//! Keeps apart rows of Debezium's source whose keys are different texts for one value here, such as `1.0` and `1.00`.
+//!
+//! An event does not say whether its string is a `text` in the source, or a number or a padded `char(n)`. So each row
+//! remembers how its key was spelled, in a column without a name. An event that spells the key of an existing row
+//! differently is about another row, and goes to the table of errors.
+//!
+//! The source's key may also have more columns than the table's. Their values, from the record's key, count as a part of
+//! the spelling.
+//!
+//! Each value has one *usual* spelling. The table is only consulted once the topic has had another.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::Int64Type;
+use freshet_delivery::Route;
+use freshet_gateway::Gateway;
+use freshet_plan::{Table, Type};
+use freshet_protocol::Epoch;
+use freshet_protocol::results::Source;
+use freshet_rows::lookup::{Condition, Lookup, RowLayout, Test};
+use freshet_rows::{Changes, Codec};
+use freshet_uplink::Unread;
+use futures::{StreamExt, stream};
+use sha2::{Digest, Sha256};
+
+use super::Topic;
+
+/// For the epoch, for a lookup, and for each round of pages.
+const WAIT_MAX: Duration = Duration::from_secs(30);
+const KEYS_PER_LOOKUP: usize = 16;
+const LOOKUPS_AT_ONCE: usize = 1024;
+
+pub(super) const CONFLICT: &str = "the table has a row with this key that may be another row in the source, where its key \
+    is spelled differently or has more columns; give the table the source's whole key, and declare its texts as TEXT";
+
+/// A digest of a key's values that are not spelled in the usual way. `None` if the key has no text at all, or if the row
+/// was not written by an event. That agrees with any spelling.
+pub(super) type Spelling = Option<i64>;
+pub(super) const USUAL: Spelling = Some(0);
+
+/// Adds a value of the key, which has this text, to the key's spelling.
+pub(super) fn extend(spelling: Spelling, column: usize, text: &str) -> Spelling {
+    let digest = Sha256::new_with_prefix(spelling.unwrap_or(0).to_be_bytes());
+    let digest = digest.chain_update((column as u64).to_be_bytes()).chain_update(text).finalize();
+    Some(i64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes")) | 1)
+}
+
+/// One record's write to a key.
+pub(super) struct KeyWrite {
+    /// The record's partition and offset. A batch applies the writes to one key in this order.
+    pub record: (i32, u64),
+    /// As [`Codec::keys`] encodes it.
+    pub key: Vec<u8>,
+    pub spelling: Spelling,
+    pub is_delete: bool,
+}
+
+impl KeyWrite {
+    pub fn is_unusual(&self) -> bool {
+        self.spelling.is_some() && self.spelling != USUAL
+    }
+}
+
+/// The spellings of rows, by their encoded keys.
+pub(super) type Stored = HashMap<Vec<u8>, Spelling>;
+
+/// The records that would replace or delete a row of another spelling, in order.
+pub(super) fn conflicts(mut writes: Vec<KeyWrite>, mut rows: Stored) -> Vec<(i32, u64)> {
+    writes.sort_unstable_by_key(|write| write.record);
+    let mut refused = Vec::new();
+    for KeyWrite { record, key, spelling, is_delete } in writes {
+        let stored = rows.entry(key).or_default();
+        if stored.zip(spelling).is_some_and(|(stored, new)| stored != new) {
+            refused.push(record);
+        } else {
+            *stored = spelling.filter(|_| !is_delete);
+        }
+    }
+    refused
+}
+
+/// Reads the spellings of the rows that these writes are to, as all sealed batches have left them.
+///
+/// Different keys may be read at different epochs. If another batch of the topic comes in between, the log refuses the
+/// one that these writes are for.
+pub(super) async fn stored(gateway: &Gateway, topic: &Topic, writes: &[KeyWrite]) -> Result<Stored, String> {
+    gateway.uplink.sync().await.map_err(|_| "no coordinator answers")?;
+    let mut least = gateway.uplink.cluster().sealed_epoch().unwrap_or_default();
+    let mut rows: Stored = writes.iter().map(|write| (write.key.clone(), None)).collect();
+    let mut unread = lookups(&topic.table, &rows);
+    let (source, reader) = (Source::Table(topic.id), RowReader::new(topic));
+    while !unread.is_empty() {
+        let version = gateway
+            .delivery
+            .catalogs()
+            .newest()
+            .await
+            .map_err(|error| freshet_gateway::Error::from(error).to_string())?;
+        if !version.catalog.tables.contains_key(&topic.id) {
+            return Err("the table has been dropped or truncated".to_owned());
+        }
+        let route = [Route::of(&version.catalog, source)];
+        let at = patiently(gateway.delivery.until_readable(&route, least)).await?;
+        let (version, mut needs_scan) = (&version, false);
+        let look_up = |lookup: Lookup| {
+            let at = at.clone();
+            async move { (patiently(gateway.delivery.look_up(version, source, &lookup, at)).await, lookup) }
+        };
+        let mut answers = stream::iter(std::mem::take(&mut unread)).map(look_up).buffer_unordered(LOOKUPS_AT_ONCE);
+        while let Some((answer, lookup)) = answers.next().await {
+            match answer? {
+                Some(Ok(found)) => reader.note(found.rows.as_bytes(), &mut rows),
+                Some(Err(why)) => unread.push(check_too_old(why).map(|()| lookup)?),
+                // The key's type can't be looked up, or its rows are too large.
+                None => {
+                    needs_scan = true;
+                    unread.push(lookup);
+                }
+            }
+        }
+        if needs_scan && scan(gateway, (source, &route[0]), at.epoch, |page| reader.note(page, &mut rows)).await? {
+            break;
+        }
+        least = at.epoch.next();
+    }
+    Ok(rows)
+}
+
+/// Passes on all rows of a table. Returns `false` if the workers have moved on from the epoch before the last.
+async fn scan(
+    gateway: &Gateway,
+    (source, route): (Source, &Route),
+    epoch: Epoch,
+    mut take: impl FnMut(&[u8]),
+) -> Result<bool, String> {
+    let mut contents =
+        gateway.uplink.among(route.pools()).contents(source, epoch).up_to(gateway.delivery.page_bytes_max());
+    loop {
+        match patiently(contents.next()).await? {
+            Ok(Some(pages)) => pages.iter().for_each(|page| take(page)),
+            Ok(None) => return Ok(true),
+            Err(why) => return check_too_old(why).map(|()| false),
+        }
+    }
+}
+
+fn check_too_old(unread: Unread) -> Result<(), String> {
+    match unread {
+        Unread::TooOld => Ok(()),
+        Unread::Failed(failure) => Err(freshet_gateway::Error::from(failure).to_string()),
+        Unread::InError(error) => Err(freshet_gateway::Error::from(error).to_string()),
+    }
+}
+
+async fn patiently<T>(wait: impl Future<Output = T>) -> Result<T, String> {
+    let silent = |_| format!("its keys must be compared with the table's, and no worker has answered for {WAIT_MAX:?}");
+    tokio::time::timeout(WAIT_MAX, wait).await.map_err(silent)
+}
+
+/// Lookups for exactly these keys. Those of one lookup differ only in their last column.
+fn lookups(table: &Table, rows: &Stored) -> Vec<Lookup> {
+    let key = table.key.as_deref().unwrap_or_default();
+    let codec = Codec::keys(&Vec::from_iter(key.iter().map(|at| table.columns[*at].ty)));
+    let mut by_prefix = BTreeMap::<Vec<&[u8]>, Vec<Vec<u8>>>::new();
+    for mut rest in rows.keys().map(Vec::as_slice) {
+        let mut values = Vec::new();
+        for field in codec.fields() {
+            values.extend(rest.split_off(..field.len(rest)));
+        }
+        let last = values.pop().expect("a key has a column");
+        by_prefix.entry(values).or_default().push(last.to_vec());
+    }
+    let mut lookups = Vec::new();
+    for (prefix, mut lasts) in by_prefix {
+        lasts.sort_unstable();
+        for lasts in lasts.chunks(KEYS_PER_LOOKUP) {
+            let values = prefix.iter().map(|value| vec![value.to_vec()]).chain([lasts.to_vec()]);
+            let conditions =
+                key.iter().zip(values).map(|(&column, values)| Condition { column, test: Test::OneOf(values) });
+            lookups.push(Lookup { conditions: conditions.collect(), ..Lookup::default() });
+        }
+    }
+    lookups
+}
+
+/// Finds the key and the spelling in a table's encoded rows.
+struct RowReader<'a> {
+    table: &'a Table,
+    layout: RowLayout,
+    column: usize,
+}
+
+impl RowReader<'_> {
+    fn new(topic: &Topic) -> RowReader<'_> {
+        let types: Vec<Type> = topic.table.columns.iter().map(|column| column.ty).collect();
+        let column = topic.source.spelling.expect("only a table that keeps spellings has them compared");
+        RowReader { table: &topic.table, layout: RowLayout::new(&types), column }
+    }
+
+    /// Fills in the spellings of those of the page's rows whose keys are in `rows`.
+    fn note(&self, page: &[u8], rows: &mut Stored) {
+        let decode = |column: usize| -> ArrayRef {
+            let fields = Changes::read(page).map(|(row, _)| self.layout.field(row, column));
+            Codec::rows(&[self.table.columns[column].ty]).decode(fields).remove(0)
+        };
+        let key = self.table.key.as_deref().unwrap_or_default();
+        let (types, values): (Vec<_>, Vec<_>) = key.iter().map(|at| (self.table.columns[*at].ty, decode(*at))).unzip();
+        let spellings = decode(self.column);
+        let keys = Codec::keys(&types).encode(&values, spellings.len());
+        for (key, spelling) in keys.iter().zip(spellings.as_primitive::<Int64Type>()) {
+            if let Some(stored) = rows.get_mut(key) {
+                *stored = spelling;
+            }
+        }
+    }
+}

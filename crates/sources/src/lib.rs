@@ -1,0 +1,142 @@
+//! Sources: other systems that the gateways read by themselves, to feed tables.
+//!
+//! A source is a producer whose batches carry positions in the other system's log as marks. Freshet's log seals a position
+//! together with the rows up to it, and applies a batch only if it has the next number. So each change counts
+//! exactly once, whoever crashes, and it is safe for every gateway to run every source. Each source has its own way of
+//! keeping the gateways from duplicating the work.
+
+mod kafka;
+mod postgres;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use arrow::array::ArrayRef;
+use freshet_gateway::{Error, FUTURE_MAX, Gateway, Result, pack};
+use freshet_plan::{Catalog, Table};
+use freshet_protocol::gateway::Verdict;
+use freshet_protocol::work::Operation;
+use freshet_protocol::{TableId, Timestamp};
+use freshet_uplink::{UnstoredWrite, Upload};
+use tokio_util::task::AbortOnDropHandle;
+
+pub use self::kafka::avro_to_json;
+
+/// How often the catalog is checked for sources to start or stop.
+const CATALOG_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A problem is cut to this length. It may quote another system, and it is logged and sent to every gateway.
+const PROBLEM_BYTES_MAX: usize = 2000;
+
+/// A task that every gateway runs, such as reading a topic. The value holds all that the task needs from the catalog.
+trait Source: Clone + PartialEq + Send + 'static {
+    /// The tasks that a catalog asks for, each under a number that stays the same in later versions.
+    fn in_catalog(catalog: &Catalog) -> BTreeMap<u32, Self>;
+
+    /// Runs until the future is dropped. That can happen at any moment, when the catalog changes or removes the source.
+    fn run(self, context: Context) -> impl Future<Output = ()> + Send;
+}
+
+/// Runs the sources that the catalog names, for as long as it is polled. `secrets` is the folder of `--secrets`.
+pub async fn run(gateway: Gateway, secrets: Option<PathBuf>) {
+    tokio::join!(
+        supervise::<kafka::Topic>(&gateway, &secrets),
+        supervise::<postgres::Database>(&gateway, &secrets),
+        supervise::<postgres::UnusedSlot>(&gateway, &secrets),
+    );
+}
+
+async fn supervise<S: Source>(gateway: &Gateway, secrets: &Option<PathBuf>) {
+    let mut running = BTreeMap::<u32, (S, AbortOnDropHandle<()>)>::new();
+    let (mut wanted, mut seen) = (BTreeMap::new(), None);
+    loop {
+        if let Ok(version) = gateway.delivery.catalogs().newest().await
+            && seen.replace(version.catalog.version) != Some(version.catalog.version)
+        {
+            wanted = S::in_catalog(&version.catalog);
+        }
+        running.retain(|number, (source, task)| wanted.get(number) == Some(source) && !task.is_finished());
+        for (number, source) in &wanted {
+            running.entry(*number).or_insert_with(|| {
+                let problems = gateway.source_problems.add();
+                let context = Context { gateway: gateway.clone(), secrets: secrets.clone(), problems };
+                (source.clone(), AbortOnDropHandle::new(tokio::spawn(source.clone().run(context))))
+            });
+        }
+        tokio::time::sleep(CATALOG_INTERVAL).await;
+    }
+}
+
+/// Leaves out the middle of a long problem or error, since its advice comes last.
+fn shortened(problem: &str) -> String {
+    if problem.len() <= PROBLEM_BYTES_MAX {
+        return problem.to_owned();
+    }
+    let half = PROBLEM_BYTES_MAX / 2;
+    let (from, to) = (problem.floor_char_boundary(half), problem.ceil_char_boundary(problem.len() - half));
+    format!("{}...{}", &problem[..from], &problem[to..])
+}
+
+/// What a gateway gives a source.
+#[derive(Clone)]
+struct Context {
+    gateway: Gateway,
+    secrets: Option<PathBuf>,
+    problems: Arc<Mutex<Vec<String>>>,
+}
+
+impl Context {
+    /// Replaces the source's problems in the status, and logs those that are new.
+    fn report(&self, problems: Vec<String>) {
+        let problems = Vec::from_iter(problems.iter().map(|problem| shortened(problem)));
+        let mut known = self.problems.lock().unwrap();
+        for problem in problems.iter().filter(|problem| !known.contains(problem)) {
+            tracing::warn!("{problem}");
+        }
+        *known = problems;
+    }
+
+    /// Reads a password or key from the secrets folder. It is read again each time, so changing it needs no restart.
+    async fn secret(&self, name: &str) -> Result<String, String> {
+        let missing = |why: &dyn std::fmt::Display| format!("this gateway has no secret \"{name}\": {why}");
+        let folder = self.secrets.as_ref().ok_or_else(|| missing(&"start it with --secrets"))?;
+        let secret = tokio::fs::read_to_string(folder.join(name)).await.map_err(|error| missing(&error))?;
+        Ok(secret.trim_end_matches(['\r', '\n']).to_owned())
+    }
+
+    /// Encodes slices for the store. This is CPU-heavy, so call it on the gateway's `cores`.
+    fn pack(&self, id: TableId, table: &Table, operation: Operation, slices: Vec<Vec<ArrayRef>>) -> UnstoredWrite {
+        pack(id, table, operation, slices, self.horizon())
+    }
+
+    /// Event times beyond this one do not move a watermark.
+    fn horizon(&self) -> Timestamp {
+        self.gateway.uplink.now() + FUTURE_MAX
+    }
+
+    /// Seals a batch. Returns `false`, having changed nothing, if another gateway has moved its producer's position.
+    async fn seal(&self, upload: Upload) -> Result<bool> {
+        match self.gateway.offer(upload).await? {
+            Verdict::Applied(_) => Ok(true),
+            Verdict::Duplicate(_) | Verdict::Gap { .. } => Ok(false),
+            Verdict::Unknown => Err(Error::unavailable("a table has been dropped or changed")),
+            Verdict::Stopped(_) => Err(Error::table_stopped("a table that it feeds is stopped")),
+            Verdict::Overloaded | Verdict::Conflict | Verdict::TooManyProducers => {
+                Err(Error::overloaded("the cluster is too far behind"))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_problem_keeps_its_ends() {
+        let short = shortened(&format!("a{}z", "é".repeat(100_000)));
+        assert!(short.starts_with("aé") && short.ends_with("éz") && short.len() < PROBLEM_BYTES_MAX + 4);
+    }
+}

@@ -1,0 +1,371 @@
+//! One gateway's task for following one database: it waits for the slot, works out what must be copied, and runs a
+//! [`Session`]. After any interruption it starts again from what Freshet's log has sealed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_protocol::TableId;
+use sha2::{Digest, Sha256};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::connection::{Connection, lsn};
+use super::copy::Snapshot;
+use super::inspect::{Inspection, OUTDATED, Upstream, can_see, inspect};
+use super::sealed::Sealed;
+use super::session::{Copying, Session};
+use super::slot::Slot;
+use super::stream::Stream;
+use super::{Database, Followed, RETRY_INTERVAL, Stop};
+use crate::{Context, Source};
+
+/// A copy is costly, so one that has failed is tried again only after this long, or after as long as it took.
+const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// The pause after an interruption that is not an error. It prevents a tight loop against a cluster that refuses
+/// batches.
+const RESTART_PAUSE: Duration = Duration::from_millis(100);
+/// How often a gateway checks whether the slot has become free, or a stopped table has been resumed.
+const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// If a wait for transactions in PostgreSQL lasts longer than this, it is reported as a problem.
+const WAIT_QUIET: Duration = Duration::from_secs(5);
+
+pub(super) struct Follower {
+    context: Context,
+    database: Database,
+    slot: Slot,
+    /// The tables that need a blocking copy, because the stream had a change that can't be applied, or because their
+    /// definition changed during a copy. This need not be stored: another gateway would find out in the same way.
+    stale: BTreeSet<TableId>,
+    failures: BTreeMap<TableId, Failure>,
+    /// Why the last attempt failed. It is reported until an attempt gets further.
+    problem: Option<String>,
+    /// When the last attempt began to copy, and the number of the last batch then.
+    copy_began: (Instant, u64),
+}
+
+/// A copy that has failed.
+struct Failure {
+    why: String,
+    retry_at: Instant,
+    /// The number of the last batch before the copy.
+    sequence: u64,
+}
+
+impl Follower {
+    pub fn new(context: Context, database: Database, slot: Slot) -> Follower {
+        let (stale, failures) = Default::default();
+        Follower { context, database, slot, stale, failures, problem: None, copy_began: (Instant::now(), 0) }
+    }
+
+    pub async fn run(mut self) {
+        const UNDEFINED_OBJECT: &str = "[42704]";
+        loop {
+            self.wait_while_stopped().await;
+            let Err(stop) = self.attempt().await;
+            match stop {
+                Stop::Restart => sleep(RESTART_PAUSE).await,
+                Stop::Unusable(table, why) => {
+                    tracing::info!(table = self.database.tables[&table].table.name, why, "copying the table again");
+                    self.make_stale(table);
+                }
+                Stop::CopyFailed(table, why) => {
+                    let (began, sequence) = self.copy_began;
+                    let retry_at = Instant::now() + began.elapsed().max(COPY_RETRY_INTERVAL);
+                    self.failures.insert(table, Failure { why, retry_at, sequence });
+                    self.report(&Inspection::new(), None);
+                }
+                // The pause lets the status catch up with the refusal.
+                Stop::TableStopped => sleep(RETRY_INTERVAL).await,
+                Stop::Problem(why) => {
+                    // The stream can never get past a change that was made while there was no publication.
+                    let is_final = why.ends_with(UNDEFINED_OBJECT) && why.starts_with("publication");
+                    self.problem = Some(if is_final { self.slot.useless("its publication was dropped") } else { why });
+                    self.report(&Inspection::new(), None);
+                    sleep(RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    fn make_stale(&mut self, table: TableId) {
+        self.stale.insert(table);
+        self.failures.remove(&table);
+    }
+
+    /// An attempt may read and store a whole table or a huge transaction before its batch is refused. So none is made
+    /// while one of the tables is stopped. The slot keeps PostgreSQL's changes meanwhile.
+    async fn wait_while_stopped(&self) {
+        let tables: Vec<TableId> = self.database.tables.keys().copied().collect();
+        if self.context.gateway.has_stopped_any(&tables) {
+            self.report(&Inspection::new(), Some("one of them is stopped"));
+        }
+        while self.context.gateway.has_stopped_any(&tables) {
+            sleep(SLOT_POLL_INTERVAL).await;
+        }
+    }
+
+    fn report(&self, inspection: &Inspection, of_database: Option<&str>) {
+        let Database { address, tables } = &self.database;
+        let refusals = inspection.iter().filter_map(|(id, upstream)| Some((id, upstream.as_ref().err()?)));
+        let failures = self.failures.iter().map(|(id, failure)| (id, &failure.why));
+        let of_tables = refusals.chain(failures).map(|(id, why)| tables[id].problem(why));
+        let of_database = of_database.or(self.problem.as_deref()).map(|why| {
+            let names: Vec<_> = tables.values().map(|followed| format!("\"{}\"", followed.table.name)).collect();
+            let (names, place) = (names.join(", "), format!("{}:{}/{}", address.host, address.port, address.name));
+            format!("the tables {names} can't follow PostgreSQL at {place}: {why}")
+        });
+        self.context.report(of_tables.chain(of_database).collect());
+    }
+
+    async fn attempt(&mut self) -> Result<Infallible, Stop> {
+        let mut control = Connection::open(&self.context, &self.database.address).await?;
+        let mut stream = self.acquire(&mut control).await?;
+        let (mut session, inspection) = stream.meanwhile(self.prepare(&mut control)).await??;
+        // Tables that were left out of this session get their next chance when it ends.
+        let waiting = self.failures.iter().filter(|(table, _)| !session.has(**table));
+        let retry_at = waiting.map(|(_, failure)| failure.retry_at).min();
+        let mut inspected_at = Instant::now();
+        while session.copying.is_some() || retry_at.is_none_or(|retry_at| Instant::now() < retry_at) {
+            let is_due = session.advance(&mut stream).await?;
+            // A transaction that changes a definition may change rows that the stream does not have, so the definitions
+            // are checked before each batch. Those at the position of a blocking copy have been read from its snapshot.
+            if !session.is_blocked() && (is_due || inspected_at.elapsed() >= RETRY_INTERVAL) {
+                stream.meanwhile(self.await_visible(&mut control, &session.transaction_ids, &inspection)).await??;
+                let now = stream.meanwhile(inspect(&mut control, &self.database, &self.slot)).await??;
+                if now != inspection {
+                    let copied = session.copying.iter().flat_map(|copying| copying.fingerprints.keys());
+                    copied.filter(|id| now[id] != inspection[id]).for_each(|id| self.make_stale(*id));
+                    break;
+                }
+                inspected_at = Instant::now();
+                self.problem = None;
+                self.report(&inspection, None);
+            }
+            if is_due {
+                let copied = stream.meanwhile(session.seal()).await??;
+                self.stale.retain(|table| !copied.contains(table));
+                self.failures.retain(|table, _| !session.has(*table) || session.copying.is_some());
+                self.report(&inspection, None);
+            }
+        }
+        Err(Stop::Restart)
+    }
+
+    /// Waits until other sessions see these transactions.
+    async fn await_visible(
+        &self,
+        control: &mut Connection,
+        ids: &[u32],
+        inspection: &Inspection,
+    ) -> Result<(), String> {
+        let (began, mut pause) = (Instant::now(), Duration::from_millis(1));
+        while !can_see(control, ids).await? {
+            if began.elapsed() > WAIT_QUIET {
+                self.report(inspection, Some("a commit there has not ended, and may wait for a synchronous standby"));
+            }
+            sleep(pause).await;
+            pause = SLOT_POLL_INTERVAL.min(2 * pause);
+        }
+        Ok(())
+    }
+
+    /// Waits until this gateway has the slot. Meanwhile it inspects the tables, so that its own status shows their
+    /// problems too.
+    async fn acquire(&mut self, control: &mut Connection) -> Result<Stream, Stop> {
+        let (Self { context, slot, .. }, address) = (&*self, &self.database.address);
+        let (context, slot, address) = (context.clone(), slot.clone(), address.clone());
+        loop {
+            let inspection = inspect(control, &self.database, &slot).await?;
+            match slot.state(control).await? {
+                None => self.create_slot(control).await?,
+                Some(state) => {
+                    self.report(&inspection, None);
+                    if !state.is_active
+                        && let Some(stream) = Stream::start(Connection::open(&context, &address).await?, &slot).await?
+                    {
+                        return Ok(stream);
+                    }
+                    if !self.failures.is_empty() {
+                        self.drop_mended_failures(&Sealed::read(&context, &slot, &self.database).await?);
+                    }
+                    let next_inspection = Instant::now() + RETRY_INTERVAL;
+                    loop {
+                        sleep(SLOT_POLL_INTERVAL).await;
+                        if !slot.state(control).await?.is_some_and(|it| it.is_active) {
+                            break;
+                        }
+                        if Instant::now() > next_inspection {
+                            // Another gateway gets on with the slot.
+                            self.problem = None;
+                            break;
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    async fn create_slot(&self, control: &mut Connection) -> Result<(), Stop> {
+        let (context, slot) = (&self.context, &self.slot);
+        let mut sealed = Sealed::read(context, slot, &self.database).await?;
+        if sealed.position > 0 && slot.state(control).await?.is_none() {
+            sealed.forget(context, slot, "the slot is gone").await?;
+        }
+        let outcome = match sealed.sequence {
+            0 => slot.create(control).await,
+            _ => Err(slot.lost("it does not exist any more")),
+        };
+        // The last table may have been dropped meanwhile, and then nobody else would drop the slot.
+        if self.in_newest_catalog().await?.is_none() {
+            self.slot.remove(control).await?;
+            return Err(Stop::Restart);
+        }
+        match outcome {
+            // A failure does not matter if another gateway has created the slot meanwhile.
+            Err(why) if self.slot.state(control).await?.is_none() => Err(Stop::Problem(why)),
+            _ => Ok(()),
+        }
+    }
+
+    async fn in_newest_catalog(&self) -> freshet_gateway::Result<Option<Database>> {
+        let version = self.context.gateway.delivery.catalogs().certain().await?;
+        Ok(Database::in_catalog(&version.catalog).remove(&self.database.address.slot))
+    }
+
+    /// Forgets the failed copies that another gateway has made since. No batch is sealed while a table that has rows
+    /// needs a copy.
+    fn drop_mended_failures(&mut self, sealed: &Sealed) {
+        let is_mended =
+            |id: &TableId, failure: &mut Failure| sealed.copies[id] != 0 && sealed.sequence > failure.sequence;
+        for (id, _) in self.failures.extract_if(.., is_mended) {
+            self.stale.remove(&id);
+        }
+    }
+
+    /// Reads the sealed position, now that this gateway has the slot, and starts the copies that are needed.
+    async fn prepare(&mut self, control: &mut Connection) -> Result<(Session, Inspection), Stop> {
+        let (context, slot) = (self.context.clone(), self.slot.clone());
+        let mut sealed = Sealed::read(&context, &slot, &self.database).await?;
+        if self.in_newest_catalog().await?.as_ref() != Some(&self.database) {
+            return Err(Stop::Restart);
+        }
+        self.drop_mended_failures(&sealed);
+        let (server, end) = identify(control).await?;
+        let confirmed = slot.state(control).await?.ok_or(Stop::Restart)?.confirmed;
+        if let Some(why) = discontinuity(&sealed, server, confirmed..=end) {
+            sealed.forget(&context, &slot, why).await?;
+        }
+
+        let inspection = inspect(control, &self.database, &slot).await?;
+        self.refuse_to_leave_behind(&inspection, &sealed)?;
+        slot.publish(control, &inspection.values().flatten().map(|upstream| upstream.oid).collect()).await?;
+        let mut inspection = inspect(control, &self.database, &slot).await?;
+        self.failures.retain(|id, _| inspection[id].is_ok());
+        self.stale.retain(|id| sealed.copies[id] != 0 || !self.failures.contains_key(id));
+        self.report(&inspection, None);
+
+        let mut copying = None;
+        if !self.choose_copies(&inspection, &sealed)?.is_empty() {
+            self.problem = None;
+            let mut snapshot = self.snapshot(&inspection).await?;
+            inspection = inspect(&mut snapshot.connection, &self.database, &slot).await?;
+            let copied = self.choose_copies(&inspection, &sealed)?;
+            let ids = || copied.iter().map(|(followed, _)| followed.id);
+            self.copy_began = (Instant::now(), sealed.sequence);
+            copying = Some(Copying {
+                position: snapshot.position,
+                fingerprints: copied.iter().map(|(followed, upstream)| (followed.id, upstream.fingerprint)).collect(),
+                is_blocking: ids().any(|id| sealed.copies[&id] != 0 || self.stale.contains(&id)),
+                later: Default::default(),
+                task: AbortOnDropHandle::new(tokio::spawn(snapshot.copy(context.clone(), copied))),
+            });
+        }
+        self.report(&inspection, None);
+        let is_copied = |id| copying.as_ref().is_some_and(|copying| copying.fingerprints.contains_key(&id));
+        let mut followed = self.followable(&inspection);
+        followed.retain(|(table, _)| sealed.copies[&table.id] != 0 || is_copied(table.id));
+        Ok((Session::new((context, slot), (server, confirmed), sealed, followed, copying), inspection))
+    }
+
+    fn followable(&self, inspection: &Inspection) -> Vec<(Arc<Followed>, Upstream)> {
+        inspection
+            .iter()
+            .filter_map(|(id, upstream)| Some((self.database.tables[id].clone(), upstream.clone().ok()?)))
+            .collect()
+    }
+
+    /// The tables to copy now. A new table whose copy has failed is tried only by itself, when no other needs a copy,
+    /// since its next failure would end the others' too.
+    fn choose_copies(&self, inspection: &Inspection, sealed: &Sealed) -> Result<Vec<(Arc<Followed>, Upstream)>, Stop> {
+        self.refuse_to_leave_behind(inspection, sealed)?;
+        let mut tables = self.followable(inspection);
+        if tables.iter().any(|(_, upstream)| !upstream.is_published) {
+            return Err(Stop::Restart);
+        }
+        tables.retain(|(table, upstream)| {
+            self.stale.contains(&table.id) || sealed.copies[&table.id] != upstream.fingerprint
+        });
+        let (retries, others): (Vec<_>, Vec<_>) = tables
+            .into_iter()
+            .partition(|(table, _)| sealed.copies[&table.id] == 0 && self.failures.contains_key(&table.id));
+        let retry = retries.into_iter().min_by_key(|(table, _)| self.failures[&table.id].retry_at);
+        Ok(if others.is_empty() {
+            retry.filter(|(table, _)| !self.is_resting(table.id)).into_iter().collect()
+        } else {
+            others
+        })
+    }
+
+    /// Whether the table's last copy failed too recently to try another.
+    fn is_resting(&self, table: TableId) -> bool {
+        self.failures.get(&table).is_some_and(|failure| Instant::now() < failure.retry_at)
+    }
+
+    /// Fails if a table that was already copied can't be followed. All such tables must stay at one position, so none
+    /// may advance without it.
+    fn refuse_to_leave_behind(&self, inspection: &Inspection, sealed: &Sealed) -> Result<(), String> {
+        for (id, upstream) in inspection.iter().filter(|(id, _)| sealed.copies[id] != 0) {
+            let name = &self.database.tables[id].table.name;
+            match upstream {
+                Err(why) => return Err(format!("they wait for \"{name}\": {why}")),
+                Ok(_) if self.is_resting(*id) => return Err(format!("they wait for \"{name}\"")),
+                Ok(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn snapshot(&self, inspection: &Inspection) -> Result<Snapshot, String> {
+        let mut snapshot = std::pin::pin!(Snapshot::take(&self.context, &self.database.address, &self.slot));
+        if let Ok(taken) = timeout(WAIT_QUIET, &mut snapshot).await {
+            return taken;
+        }
+        self.report(inspection, Some("a copy waits for the transactions that are writing there to end"));
+        snapshot.await
+    }
+}
+
+/// A hash of the server's system identifier and timeline, which is never 0, and the end of its log.
+async fn identify(control: &mut Connection) -> Result<(u64, u64), Stop> {
+    let [system, timeline] = control.rows("IDENTIFY_SYSTEM").await?.pop().ok_or(Stop::Restart)?;
+    let [end] = control.rows("SELECT pg_current_wal_insert_lsn()").await?.pop().ok_or(Stop::Restart)?;
+    let digest = Sha256::digest(format!("{system} {timeline}"));
+    Ok((u64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes")) >> 1 | 1, lsn(&end)?))
+}
+
+/// Why the stream can't go on from what is sealed, if it can't. `available` is the part of the log that the slot has.
+fn discontinuity(sealed: &Sealed, server: u64, available: RangeInclusive<u64>) -> Option<&'static str> {
+    if sealed.position == 0 {
+        let has_copies = sealed.copies.values().any(|mark| ![0, OUTDATED].contains(mark));
+        has_copies.then_some("this cluster was restored from a backup")
+    } else if sealed.server != server {
+        Some("PostgreSQL is another server, or on another timeline")
+    } else if sealed.position > *available.end() {
+        Some("PostgreSQL's log ends before the position that was read")
+    } else {
+        (sealed.position < *available.start()).then_some("the slot has skipped changes")
+    }
+}

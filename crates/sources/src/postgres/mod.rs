@@ -1,0 +1,153 @@
+//! Follows tables of PostgreSQL by logical replication (journal 0270).
+//!
+//! All tables that follow one database share a publication and a replication slot, which is one producer. A batch
+//! holds whole transactions, over all tables, and sets the position in PostgreSQL's write-ahead log (LSN) as a mark.
+//!
+//! - The tables that have been copied always hold what the database held at the sealed position.
+//! - Only a sealed position is confirmed to the slot, so PostgreSQL keeps all that another gateway needs to take over.
+//! - Whatever the stream can't express is mended by copying the table again: a new column, a rewritten table, a value
+//!   that does not fit. A copy replaces the table's rows in one epoch.
+//! - PostgreSQL gives a slot to one connection at a time, which elects the gateway that does the work.
+
+mod changes;
+mod connection;
+mod copy;
+mod follower;
+mod inspect;
+mod sealed;
+mod session;
+mod slot;
+mod staged;
+mod stream;
+mod tls;
+pub(super) mod values;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_gateway::Planner;
+use freshet_plan::{Catalog, PostgresDatabase, Table};
+use freshet_protocol::TableId;
+use tokio::time::{Instant, sleep};
+
+use self::connection::Connection;
+use self::slot::Slot;
+use super::{Context, Source};
+
+/// The pause between attempts, and the longest between inspections of the tables' definitions in PostgreSQL.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long to try to drop a slot from which nothing was ever read. Most likely its address was wrong.
+const UNREAD_SLOT_PATIENCE: Duration = Duration::from_secs(60);
+
+/// A database and the tables that follow it.
+#[derive(Clone, PartialEq)]
+pub(super) struct Database {
+    /// How to connect, as the oldest of the tables specifies it.
+    address: PostgresDatabase,
+    tables: BTreeMap<TableId, Arc<Followed>>,
+}
+
+/// A Freshet table, and the PostgreSQL table that it follows.
+#[derive(PartialEq)]
+struct Followed {
+    id: TableId,
+    table: Table,
+    /// The table's name in PostgreSQL, quoted and with its schema.
+    name_there: String,
+}
+
+impl Followed {
+    fn key(&self) -> &[usize] {
+        self.table.key.as_deref().expect("a table that follows PostgreSQL has a key")
+    }
+
+    fn problem(&self, why: &str) -> String {
+        format!("table \"{}\" can't follow {} of PostgreSQL: {why}", self.table.name, self.name_there)
+    }
+}
+
+/// Why following has been interrupted.
+#[derive(Debug)]
+enum Stop {
+    /// Nothing is wrong, but what was read is out of date. Start again from the sealed position.
+    Restart,
+    /// The stream has a change of this table that can't be applied, so the table must be copied again.
+    Unusable(TableId, String),
+    /// This table can't be copied as it is.
+    CopyFailed(TableId, String),
+    /// The cluster has stopped one of the tables, and refuses every batch until that is resumed or dropped.
+    TableStopped,
+    /// The database can't be followed, for this reason.
+    Problem(String),
+}
+
+impl From<String> for Stop {
+    fn from(problem: String) -> Stop {
+        Stop::Problem(problem)
+    }
+}
+
+/// The status already shows trouble in Freshet's own cluster, so that only causes a restart. But it does not show that
+/// a stopped table holds up the others.
+impl From<freshet_gateway::Error> for Stop {
+    fn from(error: freshet_gateway::Error) -> Stop {
+        if error.code == "table_stopped" {
+            return Stop::TableStopped;
+        }
+        tracing::info!(%error, "following PostgreSQL again from the sealed position");
+        Stop::Restart
+    }
+}
+
+impl Source for Database {
+    fn in_catalog(catalog: &Catalog) -> BTreeMap<u32, Database> {
+        let mut databases = BTreeMap::new();
+        for &id in catalog.sources.keys() {
+            let Some(source) = catalog.followed(id) else { continue };
+            let name_there = format!("{}.{}", connection::name(&source.schema), connection::name(&source.table));
+            let database = databases
+                .entry(source.database.slot)
+                .or_insert_with(|| Database { address: source.database.clone(), tables: BTreeMap::new() });
+            database.tables.insert(id, Followed { id, table: catalog.tables[&id].clone(), name_there }.into());
+        }
+        databases
+    }
+
+    async fn run(self, context: Context) {
+        let slot = Slot::of(&context, &self.address);
+        follower::Follower::new(context, self, slot).run().await;
+    }
+}
+
+/// The slot and the publication of a database that no table follows any more. They are to be dropped.
+#[derive(Clone, PartialEq)]
+pub(super) struct UnusedSlot(PostgresDatabase);
+
+impl Source for UnusedSlot {
+    fn in_catalog(catalog: &Catalog) -> BTreeMap<u32, UnusedSlot> {
+        catalog.unused_slots.iter().map(|database| (database.slot, UnusedSlot(database.clone()))).collect()
+    }
+
+    async fn run(self, context: Context) {
+        let (slot, began) = (Slot::of(&context, &self.0), Instant::now());
+        while let Err(why) = async { slot.remove(&mut Connection::open(&context, &self.0).await?).await }.await {
+            match context.gateway.position(&slot.producer).await {
+                Ok(0) if began.elapsed() > UNREAD_SLOT_PATIENCE => break,
+                Ok(1..) if began.elapsed() > stream::SENDER_TIMEOUT => context.report(vec![format!(
+                    "the unused replication slot {} can't be dropped, and keeps PostgreSQL's log from shrinking: {why}",
+                    slot.name
+                )]),
+                _ => {}
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        let number = self.0.slot;
+        let forget = move |catalog: &mut Catalog| {
+            Ok(catalog.unused_slots.extract_if(.., |database| database.slot == number).count() > 0)
+        };
+        if let Err(error) = context.gateway.change_catalog(Planner::Own, forget).await {
+            tracing::info!(%error, slot = slot.name, "the dropped slot is still in the catalog");
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Freshet's replication slot in one database, and the publication of the same name.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use freshet_gateway::sources::{PRODUCER_PREFIX, copy_mark};
+use freshet_plan::PostgresDatabase;
+use freshet_protocol::TableId;
+
+use super::connection::{Connection, lsn};
+use crate::Context;
+
+#[derive(Clone)]
+pub(super) struct Slot {
+    /// The name contains the cluster's id, so a cluster that was restored from a backup creates a slot of its own, and
+    /// starts with no position.
+    pub name: String,
+    /// The producer that numbers the batches of the slot's stream.
+    pub producer: Arc<str>,
+    /// The slot's number in the catalog.
+    number: u32,
+}
+
+/// What PostgreSQL says of a slot.
+pub(super) struct State {
+    /// Whether some connection is streaming from the slot.
+    pub is_active: bool,
+    /// The slot will send no transaction that ended before this position.
+    pub confirmed: u64,
+}
+
+impl Slot {
+    pub fn of(context: &Context, database: &PostgresDatabase) -> Slot {
+        let name = format!("freshet_{}_{}", context.gateway.uplink.store().cluster_id(), database.slot);
+        Slot { producer: format!("{PRODUCER_PREFIX}{name}").into(), name, number: database.slot }
+    }
+
+    /// The producer whose position holds this fact about the slot's stream.
+    pub fn mark(&self, fact: &str) -> Arc<str> {
+        format!("{}:{fact}", self.producer).into()
+    }
+
+    /// See [`copy_mark`].
+    pub fn copy_mark(&self, table: TableId) -> Arc<str> {
+        copy_mark(self.number, table)
+    }
+
+    /// `None` if there is no such slot.
+    pub async fn state(&self, connection: &mut Connection) -> Result<Option<State>, String> {
+        let name = &self.name;
+        let query = format!(
+            "SELECT active, wal_status, confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = '{name}'"
+        );
+        let Some([active, status, confirmed]) = connection.rows(&query).await?.pop() else { return Ok(None) };
+        if status == "lost" {
+            return Err(self.useless("PostgreSQL has discarded its log"));
+        }
+        // A slot has no position while it is being created.
+        let confirmed = if confirmed.is_empty() { 0 } else { lsn(&confirmed)? };
+        Ok(Some(State { is_active: active == "t", confirmed }))
+    }
+
+    /// The problem of a slot that can no longer give the changes after the sealed position.
+    pub fn lost(&self, why: &str) -> String {
+        let name = &self.name;
+        format!(
+            "the replication slot {name} is lost, and changes with it: {why}. To have all tables copied again, \
+             run SELECT pg_create_logical_replication_slot('{name}', 'pgoutput') there"
+        )
+    }
+
+    /// As [`Slot::lost`], for a slot that still exists.
+    pub fn useless(&self, why: &str) -> String {
+        self.lost(&format!("{why}. Run SELECT pg_drop_replication_slot('{}')", self.name))
+    }
+
+    /// Creates the publication and the slot. The publication comes first, since the stream fails at any change that was
+    /// made while it did not exist.
+    pub async fn create(&self, connection: &mut Connection) -> Result<(), String> {
+        self.publish(connection, &BTreeSet::new()).await?;
+        let create = format!("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput NOEXPORT_SNAPSHOT", self.name);
+        connection.run(&create).await
+    }
+
+    /// Creates the publication if there is none, and makes it send every change. Unless `tables` is empty, the tables
+    /// with these OIDs become its only members.
+    pub async fn publish(&self, connection: &mut Connection, tables: &BTreeSet<u32>) -> Result<(), String> {
+        // Through their root, the truncation of a partition is not sent, and a table that follows one gets nothing.
+        const OPTIONS: &str = "(publish = 'insert, update, delete, truncate', publish_via_partition_root = false)";
+        let name = &self.name;
+        // Servers before version 15 have no row filters or column lists, nor the catalog's columns for them.
+        let query = format!(
+            "SELECT prrelid, pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot,
+                 concat(to_json(r) ->> 'prqual', to_json(r) ->> 'prattrs')
+             FROM pg_publication p LEFT JOIN pg_publication_rel r ON prpubid = p.oid WHERE pubname = '{name}'"
+        );
+        let members = connection.rows::<3>(&query).await?;
+        if members.is_empty() {
+            connection.run(&format!("CREATE PUBLICATION {name} WITH {OPTIONS}")).await?;
+        }
+        if tables.is_empty() {
+            return Ok(());
+        }
+        let whole = members.iter().filter(|[.., filter]| filter.is_empty()).filter_map(|[oid, ..]| oid.parse().ok());
+        if *tables != whole.collect() {
+            let oids: Vec<_> = tables.iter().map(u32::to_string).collect();
+            let query = format!("SELECT 'ONLY ' || oid::regclass FROM pg_class WHERE oid IN ({})", oids.join(", "));
+            let names = connection.rows::<1>(&query).await?.into_flattened();
+            connection.run(&format!("ALTER PUBLICATION {name} SET TABLE {}", names.join(", "))).await?;
+        }
+        if members.iter().any(|[_, has_options, _]| has_options != "t") {
+            connection.run(&format!("ALTER PUBLICATION {name} SET {OPTIONS}")).await?;
+        }
+        Ok(())
+    }
+
+    /// Drops the slot and the publication, if they are there. It fails while somebody streams from the slot.
+    pub async fn remove(&self, connection: &mut Connection) -> Result<(), String> {
+        let name = &self.name;
+        let slot =
+            format!("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '{name}'");
+        connection.run(&slot).await?;
+        connection.run(&format!("DROP PUBLICATION IF EXISTS {name}")).await
+    }
+}
