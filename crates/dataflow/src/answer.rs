@@ -117,7 +117,7 @@ fn account_for_moves(
     let (catalog, ledger) = (&lane.catalog, Ledger::open(&mut lane.state, upto));
     absent.retain(|view, failure| !(failure.is_elsewhere() && ledger.was_exact(*view, after, upto)));
     let arrivals = catalog.pools.replicas.keys().copied().filter(|view| catalog.stored_as(*view) != *view);
-    let arrivals = arrivals.chain(catalog.pools.replicated.iter().copied());
+    let arrivals = arrivals.chain(catalog.replicated.iter().copied());
     for view in arrivals.filter(|view| views.contains(*view) && !ledger.was_exact(*view, after, upto)) {
         absent.entry(view).or_insert_with(|| Failure::elsewhere(view));
     }
@@ -232,7 +232,7 @@ fn error_changes(first_lane: &mut Lane, views: &ViewSet, after: Epoch, upto: Epo
 
 /// Why nothing at all can be said of a view. That must never look like "no change".
 fn absence(lane: &Lane, view: ViewId) -> Option<Failure> {
-    if lane.catalog.pools.elsewhere.contains(&view) {
+    if lane.catalog.elsewhere.contains(&view) {
         return Some(Failure::elsewhere(view));
     }
     // A gateway may know of a view before this worker has come to its first epoch.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_operators::OverBudget;
 use freshet_operators::counts::CountOverflow;
-use freshet_plan::Catalog;
+use freshet_plan::PoolCatalog;
 use freshet_protocol::engine::{Halt, Layout, Step};
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
@@ -39,7 +39,7 @@ const NO_HISTORY: [u8; 4] = [0; 4];
 pub struct Lane {
     pub state: State,
     pub history: History,
-    pub catalog: Arc<Catalog>,
+    pub catalog: Arc<PoolCatalog>,
     /// The names under which the changes of the catalog's views and tables can be asked for.
     pub views: ViewSet,
     pub circuit: Circuit,
@@ -105,7 +105,7 @@ impl Lane {
         (self.layout, self.owned) = (Some(layout), owned);
     }
 
-    pub fn set_catalog(&mut self, catalog: Arc<Catalog>) {
+    pub fn set_catalog(&mut self, catalog: Arc<PoolCatalog>) {
         if let Some(layout) = &self.layout {
             self.stopped = catalog.stopped_views(&layout.stopped, &layout.stopped_tables);
         }
@@ -173,7 +173,7 @@ impl Lane {
     }
 
     /// What is stopped under this catalog: views, their readers, a replan, and each [`ViewId::narrowing`].
-    pub fn left_out(&self, catalog: &Catalog) -> BTreeSet<ViewId> {
+    pub fn left_out(&self, catalog: &PoolCatalog) -> BTreeSet<ViewId> {
         let Some(layout) = &self.layout else { return BTreeSet::new() };
         let stops = layout.stopped.iter().filter(|stop| layout.stopped_since.holds(stop.view, catalog.version));
         let stops: Vec<Failure> = stops.cloned().collect();
@@ -306,7 +306,7 @@ impl Lane {
         for (vnode, state) in sections {
             parts.entry(vnode).or_default().0 = state.into();
         }
-        let is_dropped = |view| !self.views.contains(view) && !self.catalog.pools.elsewhere.contains(&view);
+        let is_dropped = |view| !self.views.contains(view) && !self.catalog.elsewhere.contains(&view);
         for (vnode, history) in self.history.save_without(after, upto, whole, &is_dropped) {
             parts.entry(vnode).or_default().1 = history;
         }

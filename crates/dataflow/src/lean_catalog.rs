@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_plan::{Catalog, Graph, Op, Plan};
+use freshet_plan::Catalog;
+use freshet_plan::{Graph, Op, Plan, PoolCatalog};
 use freshet_protocol::CatalogVersion;
 use freshet_protocol::engine::Halt;
 
@@ -13,7 +14,7 @@ pub struct LeanCatalog {
     encoded: Bytes,
     /// The last [`freshet_protocol::work::Work::built`].
     built: CatalogVersion,
-    pub decoded: Arc<Catalog>,
+    pub decoded: Arc<PoolCatalog>,
 }
 
 impl LeanCatalog {
@@ -39,7 +40,7 @@ impl LeanCatalog {
     }
 }
 
-fn decode(encoded: &[u8], pool: &str, built: CatalogVersion) -> Result<Arc<Catalog>, Halt> {
+fn decode(encoded: &[u8], pool: &str, built: CatalogVersion) -> Result<Arc<PoolCatalog>, Halt> {
     let catalog = Catalog::decode(encoded).map_err(|error| Halt::Malformed(format!("the catalog: {error}")))?;
     let mut catalog = catalog.into_pool(pool);
     for view in catalog.views.values_mut() {
@@ -65,7 +66,7 @@ mod tests {
     fn small_worker_falls_behind_for_no_graph_of_an_ended_backfill() {
         let graph = Graph { next: NodeId(9), ..Graph::default() };
         let build = Build { version: CatalogVersion(2), graph: graph.clone(), seeds: Vec::new() };
-        let encoded = Bytes::from(Catalog { build: Some(build), ..Catalog::default() }.encode());
+        let encoded = Bytes::from(PoolCatalog { build: Some(build), ..PoolCatalog::default() }.into_cluster().encode());
         let mut catalog = LeanCatalog::default();
         // A recovery goes back to before the end of the backfill.
         for (built, has_changed, is_kept) in [(1, false, true), (2, true, false), (2, false, false), (1, true, true)] {

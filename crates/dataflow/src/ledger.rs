@@ -116,7 +116,7 @@ impl<'a> Ledger<'a> {
     /// Forgets the views and nodes that were dropped or stopped. Of a view that has moved to another pool it keeps what
     /// is needed to resume a subscription from before the move.
     fn retain_running(&mut self, circuit: &Circuit, flight: &Flight) {
-        let elsewhere = &circuit.catalog.pools.elsewhere;
+        let elsewhere = &circuit.catalog.elsewhere;
         let moved = self.stays.scan(Vnode::SHARED).map(|(view, _)| decode(view));
         let is_dropped = |view: &ViewId| !elsewhere.contains(view) && !circuit.catalog.views.contains_key(view);
         for view in moved.filter(is_dropped).collect::<BTreeSet<_>>() {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshet_plan::{Catalog, Column, Node, Op, Plan, Table, Task, Type, View};
+use freshet_plan::{Column, Node, Op, Plan, PoolCatalog, Table, Task, Type, View};
 use freshet_protocol::engine::{Halt, Layout, Step};
 use freshet_protocol::results::{Source, ViewError};
 use freshet_protocol::work::Work;
@@ -41,7 +41,7 @@ impl OneShot {
         Self::start(catalog, tables, plan, now)
     }
 
-    fn start(catalog: Catalog, tables: BTreeMap<Source, TableId>, plan: &Plan, now: Timestamp) -> Self {
+    fn start(catalog: PoolCatalog, tables: BTreeMap<Source, TableId>, plan: &Plan, now: Timestamp) -> Self {
         let layout = Layout {
             me: Rank(0),
             members: 1,
@@ -183,9 +183,9 @@ impl Incremental {
     }
 }
 
-fn catalog_of(plan: &Plan) -> (Catalog, BTreeMap<Source, TableId>) {
+fn catalog_of(plan: &Plan) -> (PoolCatalog, BTreeMap<Source, TableId>) {
     let (graph, result) = freshet_sharing::lower(plan);
-    let (mut catalog, mut tables) = (Catalog { graph, ..Catalog::default() }, BTreeMap::new());
+    let (mut catalog, mut tables) = (PoolCatalog { graph, ..PoolCatalog::default() }, BTreeMap::new());
     for node in catalog.graph.nodes.values_mut() {
         let source = match node.task {
             Task::Op(Op::Table(table)) => Source::Table(table),
@@ -196,7 +196,7 @@ fn catalog_of(plan: &Plan) -> (Catalog, BTreeMap<Source, TableId>) {
         // Tables and views are numbered together, and the result is the first.
         let unused = TableId(RESULT.0 + 1 + tables.len() as u32);
         let table = *tables.entry(source).or_insert(unused);
-        catalog.tables.insert(table, table_of(&node.outputs[0]));
+        catalog.definitions.tables.insert(table, table_of(&node.outputs[0]));
         node.task = Task::Op(Op::Table(table));
     }
     let sink = catalog.graph.nodes.keys().next_back().map(|last| freshet_plan::NodeId(last.0 + 1));

@@ -3,17 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_protocol::kept::KeptId;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::status::PoolStatus;
 use freshet_protocol::stop::{DROPPED, StoppedTable};
 use freshet_protocol::version::{self, Unreadable};
-use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, Timestamp, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Column, GivenUp, Graph, NodeId, Op, PendingSwap, Plan, Policy, Pools, PostgresDatabase, PostgresSource, Script,
-    Statistics, TableSource, Task, Token,
+    Column, GivenUp, Op, PendingSwap, Plan, Plans, Policy, Pools, PostgresDatabase, PostgresSource, Script, Statistics,
+    TableSource, Token,
 };
 
 /// One version of the cluster's tables, views, access rules and dataflow graphs.
@@ -66,10 +65,8 @@ pub struct Catalog {
     pub statistics: Statistics,
     /// The outcome of the last attempt to plan the views again with new statistics.
     pub replan: Option<Replan>,
-    /// The default pool's dataflow, as it runs once the newest backfill has ended.
-    pub graph: Graph,
-    /// The default pool's newest backfill, which may have ended already.
-    pub build: Option<Build>,
+    /// How the pools compute the views. All fields above are definitions, from which the planner derives this.
+    pub plans: Plans,
 }
 
 /// The definition of a table. A table with a primary key takes upserts and deletes; one without is append-only.
@@ -242,41 +239,6 @@ pub enum Replan {
     Begun { version: CatalogVersion, earlier_statistics: Statistics },
     /// The replan for these statistics was cancelled, because the workers had no room for it.
     DidNotFit(Statistics),
-}
-
-/// A backfill: the period in which new operators are fed the rows that arrived before they existed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Build {
-    pub version: CatalogVersion,
-    /// The dataflow to run until the backfill ends: the older views as they were, and the new ones on nodes of their
-    /// own. At the end, each node that is also in [`Catalog::graph`] keeps its state, although its inputs may be
-    /// switched to older nodes that by then have the same contents. All other nodes are dropped.
-    pub graph: Graph,
-    pub seeds: Vec<Seed>,
-}
-
-/// How a backfill continues views that were stopped, from what the log has [kept](freshet_protocol::kept) of them.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Seed {
-    /// The checkpoint to copy state from. Without one, only `logs` is set.
-    pub kept: Option<KeptId>,
-    /// The views' nodes in that checkpoint, each with the node that takes over its state and its errors.
-    pub nodes: BTreeMap<NodeId, NodeId>,
-    /// The ids under which the checkpoint stores the views' rows, each with the view's present id.
-    pub views: Vec<(ViewId, ViewId)>,
-    /// The gates of keyed tables and views, each with the name of that relation in the checkpoint. Such a gate gets the old
-    /// rows as its state, and yields only how the present ones differ.
-    pub relations: BTreeMap<NodeId, Source>,
-    /// The gates of append-only tables and of their late rows. Each yields the input that was sealed after this time.
-    pub logs: BTreeMap<NodeId, Timestamp>,
-}
-
-impl Build {
-    /// Whether any view reads this table during the backfill.
-    pub fn reads(&self, table: TableId) -> bool {
-        let reads = |task: &Task| matches!(task, Task::Op(Op::Table(read) | Op::Late(read)) if *read == table);
-        self.graph.nodes.values().any(|node| reads(&node.task))
-    }
 }
 
 /// Appended to a table's name, this gives the name of the relation that holds its late rows.
@@ -521,15 +483,7 @@ impl Catalog {
         found
     }
 
-    /// The views that are stopped, each with the reason: the views that the pool has stopped, the views that have
-    /// missed input of a stopped table, and all readers of either. Call this on the result of [`Catalog::into_pool`].
-    pub fn stopped_views(&self, views: &[Failure], tables: &[StoppedTable]) -> BTreeMap<ViewId, Failure> {
-        self.stopped_among(views, tables, |id| {
-            self.views.get(&id).filter(|view| view.materialized.is_some()).map(|view| view.created)
-        })
-    }
-
-    /// Like [`Catalog::stopped_views`], but for a catalog that still covers all pools.
+    /// Like [`PoolCatalog::stopped_views`](crate::PoolCatalog::stopped_views), from the status of any pool.
     pub fn stopped_in(&self, pool: &PoolStatus) -> BTreeMap<ViewId, Failure> {
         // A dropped table is marked as stopped so that a replay skips it. That must not stop its readers in a catalog
         // which is older than the status, and so still has the table.
@@ -540,7 +494,7 @@ impl Catalog {
     }
 
     /// `computed_since` gives the version from which the pool computes a view, or `None` if it does not compute it.
-    fn stopped_among(
+    pub(crate) fn stopped_among(
         &self,
         views: &[Failure],
         tables: &[StoppedTable],

@@ -34,9 +34,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub type Format = u16;
 
 /// The oldest format that this build can read and write.
-pub const OLDEST: Format = 2;
+pub const OLDEST: Format = 3;
 /// The format of a new store, and of a connection between two nodes of this build.
-pub const NEWEST: Format = 2;
+pub const NEWEST: Format = 3;
 
 /// A process has one store, so this is not passed to everything that writes.
 static IN_USE: AtomicU16 = AtomicU16::new(NEWEST);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Catalog, Op, Plan, PoolDataflow, Purpose, Relation, Replica, View};
+use freshet_plan::{Catalog, Op, Plan, Plans, PoolPlan, Purpose, Relation, Replica, View};
 use freshet_protocol::gateway::{BuildChange, BuildChanges, Irreplaceable, PoolRules};
 use freshet_protocol::kept::Forgetful;
 use freshet_protocol::{DEFAULT_POOL, Name, TableId, ViewId};
@@ -22,7 +22,7 @@ pub enum Unplannable {
     SourceIsBehind { view: ViewId, source: ViewId, pool: Name },
 }
 
-/// Sets the replicas, graphs and builds of `new`, and says what the coordinator must know of them.
+/// Sets the replicas and the plans of `new`, and says what the coordinator must know of them.
 ///
 /// `is_building` tells whether a pool's build has yet to end. `stopped` gives the views that are stopped in a pool.
 pub fn update_pools(
@@ -33,40 +33,31 @@ pub fn update_pools(
     kept: &[Resumable],
 ) -> Result<(BuildChanges, Vec<PoolRules>), Unplannable> {
     place_views(old, new)?;
-    let update = |old: &Catalog, new: &mut Catalog, pool: &Name, may_replan| match source_behind_reader(old, new, kept)
-    {
-        Some((view, source)) => Err(Unplannable::SourceIsBehind { view, source, pool: pool.clone() }),
-        None => Ok(update_pool(old, new, is_building(pool), &stopped(pool), kept, may_replan)),
-    };
-    let mut by_pool = BTreeMap::new();
-    if old.pools.replicas.is_empty() && new.pools.replicas.is_empty() {
-        by_pool.insert(DEFAULT_POOL.into(), update(old, new, &DEFAULT_POOL.into(), true)?);
-    } else {
-        let replicas = [old, &*new].into_iter().flat_map(|catalog| catalog.pools.replicas.values().flatten());
-        let pools: BTreeSet<Name> = replicas.map(|replica| replica.pool.clone()).chain([DEFAULT_POOL.into()]).collect();
-        // A replan is cancelled in all pools at once, so no other build may have begun before it or with it.
-        let is_new = |id: &ViewId| new.replicas(*id).iter().any(|replica| replica.since == new.version);
-        let may_replan = !new.views.keys().any(is_new) && !pools.iter().any(|pool| is_building(pool));
-        let mut next_node = old.graph.next;
-        for pool in pools {
-            let (mut before, mut after) = (old.clone().into_pool(&pool), new.clone().into_pool(&pool));
-            before.graph.next = next_node;
-            by_pool.insert(pool.clone(), update(&before, &mut after, &pool, may_replan)?);
-            (next_node, new.replan) = (after.graph.next, after.replan);
-            if *pool == *DEFAULT_POOL {
-                new.graph = after.graph;
-                new.build = after.build;
-            } else if after.graph.nodes.is_empty() {
-                new.pools.dataflows.remove(&pool);
-                // It has nothing left to build.
-                let change = if is_building(&pool) { BuildChange::Cancel } else { BuildChange::Keep };
-                by_pool.insert(pool, change);
-            } else {
-                new.pools.dataflows.insert(pool, PoolDataflow { graph: after.graph, build: after.build });
-            }
+    let replicas = [old, &*new].into_iter().flat_map(|catalog| catalog.pools.replicas.values().flatten());
+    let pools: BTreeSet<Name> = replicas.map(|replica| replica.pool.clone()).chain([DEFAULT_POOL.into()]).collect();
+    // A replan is cancelled in all pools at once, so no other build may have begun before it or with it.
+    let is_new = |id: &ViewId| new.replicas(*id).iter().any(|replica| replica.since == new.version);
+    let may_replan = !new.views.keys().any(is_new) && !pools.iter().any(|pool| is_building(pool));
+    let (mut by_pool, mut plans) = (BTreeMap::new(), Plans { next_node: old.plans.next_node, ..Plans::default() });
+    // Every pool gets a copy of the definitions, which is cheaper without the plans.
+    new.plans = Plans::default();
+    for pool in pools {
+        let (mut before, mut after) = (old.clone().into_pool(&pool), new.clone().into_pool(&pool));
+        if let Some((view, source)) = source_behind_reader(&before, &after, kept) {
+            return Err(Unplannable::SourceIsBehind { view, source, pool });
         }
-        new.graph.next = next_node;
+        before.graph.next = plans.next_node;
+        let mut change = update_pool(&before, &mut after, is_building(&pool), &stopped(&pool), kept, may_replan);
+        (plans.next_node, new.replan) = (after.graph.next, after.definitions.replan);
+        if after.graph.nodes.is_empty() && *pool != *DEFAULT_POOL {
+            // It has nothing left to build.
+            change = if is_building(&pool) { BuildChange::Cancel } else { BuildChange::Keep };
+        } else {
+            plans.by_pool.insert(pool.clone(), PoolPlan { graph: after.graph, build: after.build });
+        }
+        by_pool.insert(pool, change);
     }
+    new.plans = plans;
     Ok((BuildChanges { by_pool, end_together: new.is_replan(new.version) }, rules(new)))
 }
 

@@ -2,14 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Catalog, Graph, NodeId, Op, Task};
+use freshet_plan::{Graph, NodeId, Op, PoolCatalog, Task};
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, ViewId};
 
 use crate::gate;
 
 /// The graph for epochs with this [`freshet_protocol::work::Work::built`], and its nodes to run, each after its inputs.
-pub fn nodes<'a>(catalog: &'a Catalog, built: CatalogVersion, stopped: &BTreeSet<ViewId>) -> (&'a Graph, Vec<NodeId>) {
+pub fn nodes<'a>(
+    catalog: &'a PoolCatalog,
+    built: CatalogVersion,
+    stopped: &BTreeSet<ViewId>,
+) -> (&'a Graph, Vec<NodeId>) {
     let after_build = needed(&catalog.graph, stopped, &[]);
     let keeps_plans =
         |build| [ViewId::of_replan(build), ViewId::of_given_up(build)].iter().any(|id| stopped.contains(id));
@@ -22,7 +26,7 @@ pub fn nodes<'a>(catalog: &'a Catalog, built: CatalogVersion, stopped: &BTreeSet
 }
 
 /// As [`freshet_protocol::engine::Engine::trim`]. What stays is what some node that runs would take.
-pub fn trim(work: &mut Work, catalog: &Catalog, stopped: &BTreeSet<ViewId>) {
+pub fn trim(work: &mut Work, catalog: &PoolCatalog, stopped: &BTreeSet<ViewId>) {
     let (Some(step), Some(build)) = (&mut work.build, &catalog.build) else { return };
     let (graph, running) = nodes(catalog, work.built, stopped);
     let mut gates = Vec::new();

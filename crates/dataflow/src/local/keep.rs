@@ -59,7 +59,9 @@ impl Keep {
     }
 
     pub fn resumables(&self, log: &Log) -> Vec<Resumable> {
-        let catalog = |state: &KeptState| Catalog::decode(&log.catalogs[state.catalog.version.0 as usize]).ok();
+        let catalog = |state: &KeptState| {
+            Catalog::decode(&log.catalogs[state.catalog.version.0 as usize]).ok().map(|it| it.into_pool(DEFAULT_POOL))
+        };
         let kept = self.0.iter().map(|item| item.kept.clone());
         kept.map(|kept| Resumable { catalog: kept.state.as_ref().and_then(catalog), kept }).collect()
     }

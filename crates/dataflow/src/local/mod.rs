@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arrow::array::ArrayRef;
-use freshet_plan::{Catalog, Op, Plan, Stops, Value};
+use freshet_plan::{Catalog, Op, Plan, PoolCatalog, Stops, Value};
 use freshet_protocol::engine::Engine;
 use freshet_protocol::results::{Failure, OnError, Question, Reply, Source, ViewError};
 use freshet_protocol::stop::{Culprit, Trial};
@@ -91,7 +91,7 @@ impl Local {
         Self { log, cluster, rng, members_max: members.max(MEMBERS_MAX), seen: BTreeMap::new() }
     }
 
-    pub fn catalog(&self) -> &Catalog {
+    pub fn catalog(&self) -> &PoolCatalog {
         &self.log.catalog
     }
 
@@ -109,7 +109,7 @@ impl Local {
     /// Whether [`Local::alter`] may be given this change, which resumes views.
     pub fn can_resume<T, E>(&self, change: impl FnOnce(&mut Catalog) -> Result<T, E>) -> bool {
         let (old, kept) = (self.catalog(), self.cluster.keep.resumables(&self.log));
-        let mut new = Catalog { version: old.version.next(), ..old.clone() };
+        let mut new = Catalog { version: old.version.next(), ..old.definitions.clone() };
         change(&mut new).is_ok() && freshet_sharing::source_behind_reader(old, &new, &kept).is_none()
     }
 

@@ -93,6 +93,6 @@ pub(super) fn catalog(rng: &mut SmallRng) -> bool {
         let _ = local.alter(|catalog| define(catalog, sql));
     }
     // Making one costs far more than decoding it.
-    let bytes = local.catalog().encode();
+    let bytes = local.catalog().clone().into_cluster().encode();
     (0..TRIES).filter(|_| Catalog::decode(&damaged(bytes.clone(), rng)).is_ok()).count() > 0
 }

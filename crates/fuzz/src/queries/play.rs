@@ -197,7 +197,9 @@ impl Player<'_> {
     }
 
     fn cancel_replan(&mut self) -> Result<(), Stop> {
-        let Some(version) = self.local.catalog().newest_build().filter(|_| self.local.is_building()) else {
+        let Some(version) =
+            self.local.catalog().build.as_ref().map(|build| build.version).filter(|_| self.local.is_building())
+        else {
             return Ok(());
         };
         let was_replan = self.local.alter(|catalog| Ok::<_, Stop>(catalog.cancel_replan(version)))?;

@@ -324,7 +324,7 @@ fn draft(
     // A build goes by one retention throughout, or it could leave out rows that a view covers.
     for (id, table) in &new.tables {
         if old.catalog.tables.get(id).is_some_and(|old| old.retention != table.retention) {
-            let reads = |pool: &&Name| old.catalog.build_in(pool).is_some_and(|build| build.reads(*id));
+            let reads = |pool: &&Name| old.catalog.plans.build_in(pool).is_some_and(|build| build.reads(*id));
             needs_idle.extend(sealed.building.keys().filter(reads).cloned());
         }
     }

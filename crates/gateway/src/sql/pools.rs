@@ -101,7 +101,7 @@ fn awaits_members(status: &Status, pool: &Name) -> bool {
 
 /// The pools that get settings and were not known before.
 fn pools_with_new_settings<'a>(old: &Catalog, new: &'a Catalog) -> impl Iterator<Item = &'a Name> {
-    let is_known = |pool: &Name| old.pools.settings.contains_key(pool) || old.pools.dataflows.contains_key(pool);
+    let is_known = |pool: &Name| old.pools.settings.contains_key(pool) || old.plans.by_pool.contains_key(pool);
     new.pools.settings.keys().filter(move |pool| !is_known(pool))
 }
 

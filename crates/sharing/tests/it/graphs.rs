@@ -1,6 +1,6 @@
 //! What is shared, and what is kept from one catalog version to the next.
 
-use freshet_plan::{Catalog, Op, Task};
+use freshet_plan::{Catalog, Op, PoolCatalog, Task};
 use freshet_protocol::gateway::BuildChange;
 use freshet_protocol::work::Operation::{Delete, Insert};
 use freshet_sharing::update_pools;
@@ -66,8 +66,8 @@ fn a_drop_frees_what_the_view_alone_used() {
 /// The coordinator refuses such a change if the build has ended meanwhile, and so has freed those plans.
 #[test]
 fn a_drop_that_goes_back_to_older_plans_reduces_the_build() {
-    let next = |old: &Catalog, sql: &str, is_building| {
-        let mut new = Catalog { version: old.version.next(), ..old.clone() };
+    let next = |old: &PoolCatalog, sql: &str, is_building| {
+        let mut new = PoolCatalog::unplanned(Catalog { version: old.version.next(), ..old.definitions.clone() });
         freshet_sql::define(&mut new, &freshet_sql::parse(sql).unwrap()).unwrap();
         (freshet_sharing::update(old, &mut new, is_building, &[]), new)
     };
@@ -75,7 +75,7 @@ fn a_drop_that_goes_back_to_older_plans_reduces_the_build() {
         CREATE MATERIALIZED VIEW narrow AS SELECT max(a * x) FROM f JOIN d USING (k)";
     let newer = "CREATE MATERIALIZED VIEW wide AS SELECT max(a * b * x) FROM f JOIN d USING (k);
         CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM u";
-    let (_, building) = next(&next(&Catalog::default(), older, false).1, newer, false);
+    let (_, building) = next(&next(&PoolCatalog::default(), older, false).1, newer, false);
     assert_eq!(next(&building, "DROP TABLE u CASCADE", true).0, BuildChange::Reduce);
     assert_eq!(next(&building, "DROP MATERIALIZED VIEW wide", true).0, BuildChange::Reduce);
     assert_eq!(next(&building, "DROP MATERIALIZED VIEW other", true).0, BuildChange::Keep);

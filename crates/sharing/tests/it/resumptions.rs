@@ -27,7 +27,7 @@ fn is_accepted(schema: &str, stopped: &[(&str, Option<u64>)], request: &str) -> 
         stops.views.insert(view, [(DEFAULT_POOL.into(), Failure::out_of_memory(view))].into());
         let (pool, catalog, built) = (DEFAULT_POOL.into(), Default::default(), old.version);
         let state = epoch.map(|epoch| KeptState { pool, epoch: Epoch(epoch), catalog, built });
-        let catalog = state.is_some().then(|| old.clone());
+        let catalog = state.is_some().then(|| old.clone().into_pool("default"));
         kept.push(Resumable { kept: Kept { views: [(view, view)].into(), state, ..Kept::default() }, catalog });
     }
     match apply(&old, request, &stops, &kept) {

@@ -58,7 +58,13 @@ impl Scene {
 
     /// The views that a worker would leave out although its pool has stopped none.
     fn left_stopped(&self) -> Vec<&str> {
-        self.catalog.stopped_views(&[], &[]).keys().map(|view| &*self.catalog.views[view].name).collect()
+        self.catalog
+            .clone()
+            .into_pool("default")
+            .stopped_views(&[], &[])
+            .keys()
+            .map(|view| &*self.catalog.views[view].name)
+            .collect()
     }
 }
 
