@@ -33,6 +33,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Pool {{ $labels.pool }} is over a minute behind." }
 
+      - alert: FreshetSourceBehind
+        expr: min by (table) (freshet_source_lag_seconds) > 60
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "The source of table {{ $labels.table }} has not been read to its end for over a minute." }
+
       - alert: FreshetWorkerBusy
         expr: max(avg_over_time(freshet_worker_busy_ratio[10m])) > 0.7
         for: 10m

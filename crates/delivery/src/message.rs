@@ -20,6 +20,8 @@ pub struct Message {
     pub epoch: PublicEpoch,
     /// How long ago the epoch was sealed.
     pub lag: Duration,
+    /// How long ago the slowest source of its views was last known to be read to its end.
+    pub source_lag: Duration,
     pub body: Body,
 }
 
@@ -181,12 +183,14 @@ impl Message {
     /// All of it but the views that have rows.
     fn write_head(&self, out: &mut Vec<u8>) {
         let (epoch, lag) = (self.epoch.0, self.lag.as_millis() as u64);
+        let source_lag = self.source_lag.as_millis() as u64;
+        let lags = format_args!(r#""lag_ms":{lag},"source_lag_ms":{source_lag}"#);
         let written = match &self.body {
-            Body::Snapshot { .. } => write!(out, r#"{{"type":"snapshot","epoch":{epoch},"lag_ms":{lag},"views":{{"#),
+            Body::Snapshot { .. } => write!(out, r#"{{"type":"snapshot","epoch":{epoch},{lags},"views":{{"#),
             Body::Delta { after, .. } => {
-                write!(out, r#"{{"type":"delta","after":{after},"epoch":{epoch},"lag_ms":{lag},"views":{{"#)
+                write!(out, r#"{{"type":"delta","after":{after},"epoch":{epoch},{lags},"views":{{"#)
             }
-            Body::Progress => write!(out, r#"{{"type":"progress","epoch":{epoch},"lag_ms":{lag}}}"#),
+            Body::Progress => write!(out, r#"{{"type":"progress","epoch":{epoch},{lags}}}"#),
             Body::End(reason) => write!(out, r#"{{"type":"end","epoch":{epoch},"reason":{}}}"#, reason.json()),
         };
         written.expect("a vector takes any write");

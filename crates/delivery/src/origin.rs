@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use freshet_plan::{Catalog, Dropped, Relation};
 use freshet_protocol::results::Failure;
-use freshet_protocol::{CatalogVersion, Epoch, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 
 use crate::subscribe::Resolved;
 use crate::subscription::Followed;
@@ -33,6 +33,8 @@ pub(crate) struct Origin {
     pub concealed_errors: Vec<ViewId>,
     /// Her queries and filtered views that do not fit the definitions. They are not followed.
     pub unfit: Vec<InError>,
+    /// The tables behind it that have a source, as of `checked`.
+    pub fed_tables: Vec<TableId>,
 }
 
 /// How a subscription comes to depend on a relation.
@@ -90,8 +92,15 @@ impl Origin {
             catalog.defined_in(*relation).max(named)
         };
         let defined_in = relations.iter().filter_map(since).max().unwrap_or_default();
-        let mut origin =
-            Origin { interest, relations, defined_in, checked: catalog.version, concealed_errors: Vec::new(), unfit };
+        let mut origin = Origin {
+            interest,
+            relations,
+            defined_in,
+            checked: catalog.version,
+            concealed_errors: Vec::new(),
+            unfit,
+            fed_tables: Vec::new(),
+        };
         origin.note_checked(catalog);
         origin
     }
@@ -99,6 +108,7 @@ impl Origin {
     /// Moves on to a catalog in which none of its relations has changed. What they are computed from may have.
     fn note_checked(&mut self, catalog: &Catalog) {
         self.checked = catalog.version;
+        self.fed_tables = catalog.fed_tables(self.relations.iter().map(|(_, relation, _)| *relation));
         self.concealed_errors.clear();
         if catalog.policies.is_empty() || !self.interest.planner.as_ref().is_some_and(|it| it.obeys_policies()) {
             return;

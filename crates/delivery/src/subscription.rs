@@ -396,7 +396,10 @@ impl Subscription {
         };
         let lag = if epoch == shown.epoch { self.shared.since(shown.time) } else { self.shared.age(epoch) };
         self.lost.take_if(|_| matches!(body, Body::Snapshot { .. }));
-        Message { epoch: self.public(epoch), lag, body }
+        // Nothing is known of the sources in a history that a restore has undone.
+        let held = if self.lost.is_some() { Epoch(0) } else { epoch };
+        let fed_tables = self.origin.as_ref().map_or(&[][..], |origin| &origin.fed_tables);
+        Message { epoch: self.public(epoch), lag, source_lag: self.shared.uplink.source_lag(fed_tables, held), body }
     }
 
     async fn step(&mut self, shown: Sealed) -> Option<Step> {

@@ -101,6 +101,7 @@ pub struct Parts {
     turns: Arc<turns::Turns>,
     sql: sql::Limits,
     pub source_problems: sources::Problems,
+    pub caught_up: sources::CaughtUp,
     /// Why there is no leader, if the store says.
     complaint: watch::Sender<Option<String>>,
     lags: metrics::Lags,
@@ -141,6 +142,7 @@ impl Gateway {
             sql: sql::Limits::new((cores / 2).max(1), options.statement_timeout, &memory),
             memory,
             source_problems: Default::default(),
+            caught_up: Default::default(),
             complaint: Default::default(),
             lags: Default::default(),
         };
@@ -160,6 +162,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().watch_scripts());
             tasks.spawn(gateway.clone().watch_complaints());
             tasks.spawn(gateway.clone().watch_store());
+            tasks.spawn(gateway.clone().share_caught_up());
             tasks.spawn(gateway.share_problems());
             tasks.join_all().await;
         })

@@ -54,7 +54,7 @@ impl Page {
     fn cluster(&self, status: &Status) {
         use ClusterState::*;
         let cluster = &status.cluster;
-        let states = [Starting, Healthy, Rebalancing, Recovering, Overloaded, Unavailable];
+        let states = [Starting, Healthy, Rebalancing, Recovering, Overloaded, Unavailable, Degraded];
         let states = states.map(|state| ([word(state)], f64::from(state == cluster.state)));
         self.family("cluster_state", "1 for the state that the cluster is in.", ["state"], states);
 
@@ -78,6 +78,8 @@ impl Page {
             self.one("ingested_rows_total", "Rows sealed since the cluster was made.", cluster.ingested_rows as f64);
             self.one("late_rows_total", "Rows diverted for being behind a watermark.", cluster.late_rows as f64);
         }
+        let lags = status.sources.iter().map(|source| ([&source.table], seconds(source.source_lag_ms)));
+        self.family("source_lag_seconds", "Time since the table's source was last read to its end.", ["table"], lags);
         self.one("backlog_rows", "Rows acknowledged but not yet computed.", cluster.backlog_rows as f64);
         let needed = cluster.pools.iter().map(|pool| ([&*pool.name], f64::from(pool.workers_needed)));
         self.family("workers_needed", "How many workers the pool's load needs, to be 60% busy.", ["pool"], needed);

@@ -1,7 +1,7 @@
-//! What the rest of a gateway knows of the sources that feed its tables: their problems, and their sealed positions.
+//! What the rest of a gateway knows of the sources that feed its tables: their lag, their problems, and their sealed positions.
 //! The crate `sources` does the reading.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -23,6 +23,8 @@ const COPY_WAIT_MAX: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How often the other gateways are told again of problems that last.
 const PROBLEMS_INTERVAL: Duration = Duration::from_secs(1);
+/// While a source lags by more than this, the status is `degraded`.
+const HEALTHY_LAG_MAX: Duration = Duration::from_secs(5);
 
 /// The producer whose position is the fingerprint of a table as it was last copied from PostgreSQL, or 0 if it never was.
 /// Its name has no cluster's id, since a cluster that was restored from a backup must know which tables have rows.
@@ -49,7 +51,50 @@ impl Problems {
     }
 }
 
+/// The tables whose sources this gateway has read to their ends, each with the moment, until the others have been told.
+#[derive(Default)]
+pub struct CaughtUp(Mutex<BTreeMap<TableId, Instant>>);
+
+impl CaughtUp {
+    pub fn add(&self, tables: impl IntoIterator<Item = TableId>, as_of: Instant) {
+        self.0.lock().unwrap().extend(tables.into_iter().map(|table| (table, as_of)));
+    }
+}
+
+/// How far one table is behind its source, as the status shows it.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct SourceLag {
+    pub table: String,
+    pub source_lag_ms: u64,
+}
+
+impl SourceLag {
+    pub(crate) fn is_unhealthy(&self) -> bool {
+        Duration::from_millis(self.source_lag_ms) > HEALTHY_LAG_MAX
+    }
+}
+
 impl Gateway {
+    /// Tells what the sources have caught up with, in one message for all of them.
+    pub(crate) async fn share_caught_up(self) {
+        loop {
+            sleep(2 * POLL_INTERVAL).await;
+            let tables = std::mem::take(&mut *self.caught_up.0.lock().unwrap());
+            if !tables.is_empty() {
+                self.uplink.share_caught_up(tables);
+            }
+        }
+    }
+
+    /// The lag of each table that has a source, at this epoch.
+    pub(crate) fn source_lags(&self, catalog: &Catalog, epoch: Epoch) -> Vec<SourceLag> {
+        let lag = |id: &TableId| SourceLag {
+            table: catalog.tables[id].name.clone(),
+            source_lag_ms: self.uplink.source_lag(&[*id], epoch).as_millis() as u64,
+        };
+        catalog.sources.keys().map(lag).collect()
+    }
+
     /// Often only the gateway that does a source's work can know its problems, and every gateway's status must show them.
     /// The same goes for a store that does not take its batches.
     pub(crate) async fn share_problems(self) {

@@ -6,6 +6,7 @@ use freshet_protocol::status::{self, ClusterState, Usage};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, PublicEpoch};
 
 use crate::Gateway;
+use crate::sources::SourceLag;
 use crate::stops::{Stop, Stopped};
 
 /// How often a gateway without a leader asks the store why there is none.
@@ -27,6 +28,8 @@ pub struct Status {
     pub visible_epoch: PublicEpoch,
     /// How long ago `visible_epoch` was sealed.
     pub lag_ms: u64,
+    /// Each table that Kafka or PostgreSQL feeds.
+    pub sources: Vec<SourceLag>,
     /// As of `visible_epoch`.
     pub catalog_version: CatalogVersion,
     pub gateway: Name,
@@ -141,6 +144,10 @@ impl Gateway {
                 pool.state = ClusterState::Overloaded;
             }
         }
+        let sources = self.source_lags(&version.catalog, visible.epoch);
+        if cluster.state == ClusterState::Healthy && sources.iter().any(SourceLag::is_unhealthy) {
+            cluster.state = ClusterState::Degraded;
+        }
         let trouble = self.uplink.store().trouble();
         cluster.problems.extend(trouble.map(|error| format!("gateway {} can't use the store: {error}", self.name)));
         cluster.epochs_mut().for_each(|epoch| epoch.0 = self.uplink.public(*epoch).0);
@@ -148,6 +155,7 @@ impl Gateway {
             cluster,
             stopped_views: stops.iter().map(|stop| stop.name.clone()).collect(),
             stops,
+            sources,
             is_behind_cluster,
             visible_epoch: self.uplink.public(visible.epoch),
             lag_ms: self.uplink.now().since(visible.time).as_millis() as u64,

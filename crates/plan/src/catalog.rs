@@ -458,6 +458,22 @@ impl Catalog {
         found
     }
 
+    /// The tables that Kafka or PostgreSQL feeds, among these relations and all that they read. A table of bad records
+    /// stands for the table whose records it has.
+    pub fn fed_tables(&self, relations: impl IntoIterator<Item = Relation>) -> Vec<TableId> {
+        if self.sources.is_empty() {
+            return Vec::new();
+        }
+        let mut read = BTreeSet::new();
+        for relation in relations {
+            if let (true, Relation::View(view)) = (read.insert(relation), relation) {
+                read.extend(self.sources_of(view));
+            }
+        }
+        let is_read = |table| read.contains(&table) || self.errors_table(table).is_some_and(|it| read.contains(&it));
+        self.sources.keys().copied().filter(|id| is_read(Relation::Table(*id))).collect()
+    }
+
     /// The append-only tables that a materialized view's own plan reads.
     pub fn logged_tables(&self, view: ViewId) -> BTreeSet<TableId> {
         let mut unvisited: Vec<&Plan> = self.views[&view].materialized.iter().map(|view| &view.plan).collect();

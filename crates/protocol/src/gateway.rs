@@ -38,6 +38,15 @@ pub enum Request {
     Running(RunnerId),
     /// The verdict is `Applied` if nobody has said so of this runner for too long, and `Conflict` otherwise.
     IsGone(Ticket, RunnerId),
+    /// This gateway has read these tables' sources to their ends. All gateways get a [`Notice::CaughtUp`].
+    CaughtUp(Vec<(TableId, CaughtUp)>),
+}
+
+/// From `epoch` on, a table has every change that its source had at the time `as_of`, by the epochs' clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CaughtUp {
+    pub epoch: Epoch,
+    pub as_of: Timestamp,
 }
 
 /// One gateway's turn at a request that changes the catalog several times. It is drawn at random.
@@ -311,6 +320,8 @@ pub enum Notice {
     Problems(Name, Problems),
     /// The first notice on a connection. It does not change during a term.
     Numbering(crate::Numbering),
+    /// On connecting, all that is known. Afterwards, whatever a gateway tells.
+    CaughtUp(Vec<(TableId, CaughtUp)>),
 }
 
 /// What only one gateway can know, and every gateway's status must show.

@@ -129,6 +129,8 @@ pub enum ClusterState {
     Recovering,
     Overloaded,
     Unavailable,
+    /// The cluster is well, but a source is stalled or far behind. Only gateways say so.
+    Degraded,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

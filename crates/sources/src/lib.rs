@@ -20,6 +20,7 @@ use freshet_protocol::gateway::Verdict;
 use freshet_protocol::work::Operation;
 use freshet_protocol::{TableId, Timestamp};
 use freshet_uplink::{UnstoredWrite, Upload};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::kafka::avro_to_json;
@@ -96,6 +97,13 @@ impl Context {
             tracing::warn!("{problem}");
         }
         *known = problems;
+    }
+
+    /// Says that these tables have, in batches that are sealed, everything that their source had at the moment `as_of`.
+    /// Take that moment before asking the source where its end is. The tables' `source_lag_ms` counts from it, so call this
+    /// at least once a second while the source is idle too. It writes nothing, and does not wait.
+    fn caught_up(&self, tables: impl IntoIterator<Item = TableId>, as_of: Instant) {
+        self.gateway.caught_up.add(tables, as_of);
     }
 
     /// Reads a password or key from the secrets folder. It is read again each time, so changing it needs no restart.

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::{Problems, Sealed};
 use freshet_protocol::status::Status;
-use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Numbering, Owners, PublicEpoch};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Numbering, Owners, PublicEpoch, TableId, Timestamp};
 use tokio::time::Instant;
+
+use crate::caught_up::History;
 
 /// So many are kept before those that any pool has yet to compute. They outlast the deltas that workers retain.
 const SEALED_EPOCHS_MAX: usize = 16_384;
@@ -30,6 +32,7 @@ pub struct Cluster {
     pub placements: BTreeMap<Name, Arc<Placement>>,
     /// The problems of each other gateway, and when it told them.
     problems: BTreeMap<Name, (Problems, Instant)>,
+    pub(crate) caught_up: History,
 }
 
 #[derive(Debug)]
@@ -60,6 +63,18 @@ impl Cluster {
     pub fn sealed_epoch_at(&self, time: Instant) -> Option<Epoch> {
         let known = self.heard.partition_point(|(heard, _)| *heard <= time);
         self.heard.get(known.saturating_sub(1)).map(|(_, epoch)| *epoch)
+    }
+
+    /// What the epochs' clock showed at that moment, or a little less. `None` if no epoch from before it is remembered.
+    pub(crate) fn time_at(&self, moment: Instant) -> Option<Timestamp> {
+        let (heard, epoch) = self.heard.iter().rfind(|(heard, _)| *heard <= moment)?;
+        // A notice may have been on its way for long, which only makes the result earlier.
+        Some(self.sealed.get(epoch)?.time + (moment - *heard))
+    }
+
+    /// The time up to which a table has all of its source's changes at this epoch. `None` if no such time is known.
+    pub fn caught_up_as_of(&self, table: TableId, epoch: Epoch) -> Option<Timestamp> {
+        self.caught_up.as_of(table, epoch)
     }
 
     /// That epoch, or the nearest earlier one that is known.
@@ -138,7 +153,6 @@ impl Cluster {
 
 #[cfg(test)]
 mod tests {
-    use freshet_protocol::Timestamp;
     use freshet_protocol::status::PoolStatus;
 
     use super::*;

@@ -8,6 +8,7 @@
 //! - Batches are offered in the order in which they were handed in, and only once their segment is durable.
 //! - A question's answers all come from one generation, one from each member that was asked.
 
+mod caught_up;
 mod cluster;
 mod contents;
 mod detours;
@@ -24,8 +25,8 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{
-    BuildChanges, CatalogChange, Keys, Lock, LockId, PoolRules, Problems, Request, RunnerId, TableRules, Ticket,
-    Verdict, Write, WriterId,
+    BuildChanges, CatalogChange, CaughtUp, Keys, Lock, LockId, PoolRules, Problems, Request, RunnerId, TableRules,
+    Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
 use freshet_protocol::{
@@ -36,7 +37,7 @@ use futures::StreamExt;
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 pub use cluster::{Cluster, Placement};
 pub use contents::{Contents, Unread};
@@ -57,6 +58,9 @@ const REPLICA_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// When one pool no longer has an epoch, the others get this long to do better.
 const TOO_OLD_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// Sources are asked for their ends about once a second. One that was at its end this recently has no lag.
+const SOURCE_LAG_MIN: Duration = Duration::from_secs(2);
 
 /// Why a request has no verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -206,6 +210,21 @@ impl Uplink {
     /// Tells the other gateways all problems of this one. They forget them unless it is repeated every second.
     pub fn share_problems(&self, problems: Problems) {
         self.command(Command::ShareProblems(problems));
+    }
+
+    /// Tells all gateways that the sealed epochs have all that these tables' sources had at those moments.
+    pub fn share_caught_up(&self, tables: impl IntoIterator<Item = (TableId, Instant)>) {
+        let cluster = self.cluster();
+        let Some(epoch) = cluster.sealed_epoch() else { return };
+        let told = |(table, moment)| Some((table, CaughtUp { epoch, as_of: cluster.time_at(moment)? }));
+        self.command(Command::Tell(Request::CaughtUp(tables.into_iter().filter_map(told).collect())));
+    }
+
+    /// How long ago the slowest source of these tables was last known to be read to its end, going by what `epoch` has.
+    /// For a source of which that has never been known, it is the time since 1970.
+    pub fn source_lag(&self, tables: &[TableId], epoch: Epoch) -> Duration {
+        let oldest = tables.iter().map(|table| self.cluster().caught_up_as_of(*table, epoch).unwrap_or_default()).min();
+        oldest.map(|as_of| self.now().since(as_of)).filter(|lag| *lag >= SOURCE_LAG_MIN).unwrap_or_default()
     }
 
     /// Tells the coordinator that this runner lives. It must be repeated a few times a second.

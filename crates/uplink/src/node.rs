@@ -169,6 +169,11 @@ impl Node {
             Notice::Problems(gateway, problems) => {
                 self.cluster.send_modify(|cluster| cluster.set_problems(gateway, problems));
             }
+            // Nobody waits for this, so nobody is woken.
+            Notice::CaughtUp(tables) => drop(self.cluster.send_if_modified(|cluster| {
+                tables.into_iter().for_each(|(table, told)| cluster.caught_up.add(table, told));
+                false
+            })),
             Notice::Placement { pool, generation, epoch, names, owners } => {
                 self.questions_of(pool.clone()).set_owners(generation, owners.clone());
                 let placement = Placement { epoch, names, owners }.into();

@@ -51,6 +51,11 @@ impl Leader {
                 self.notify([peer], &Notice::Retained(ticket, self.ledger.retained(table).map(Arc::new)));
             }
             Request::Problems(name, problems) => self.notify_all(&Notice::Problems(name, problems)),
+            Request::CaughtUp(mut tables) => {
+                tables.retain(|(_, told)| told.epoch <= sealed);
+                self.sealer.caught_up.hear(&tables);
+                self.notify_all(&Notice::CaughtUp(tables));
+            }
             Request::Running(runner) => self.runners.hear(now, runner, peer),
             Request::IsGone(ticket, runner) => {
                 let is_gone = self.runners.is_gone(now, runner, &self.gateways);
@@ -82,6 +87,7 @@ impl Leader {
 
     fn welcome(&mut self, now: Instant, peer: &Peer) {
         self.notify([peer], &Notice::Numbering(self.ledger.numbering.clone()));
+        self.notify([peer], &Notice::CaughtUp(self.sealer.caught_up.list(&self.ledger)));
         self.notify([peer], &Notice::Sealed(self.ledger.known_epochs()));
         for pool in self.pools.keys().cloned().collect::<Vec<_>>() {
             self.announce_members(&pool, std::slice::from_ref(peer));

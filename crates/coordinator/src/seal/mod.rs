@@ -4,6 +4,7 @@
 
 mod admission;
 mod build;
+mod caught_up;
 mod conflicts;
 mod fairness;
 mod names;
@@ -26,6 +27,7 @@ pub use admission::{Admission, Restraint};
 #[cfg(test)]
 pub use build::Builder;
 use build::Builders;
+use caught_up::CaughtUpTables;
 use conflicts::{Locks, Writes};
 use fairness::{Turn, Turns};
 use names::Names;
@@ -80,6 +82,7 @@ pub struct Sealer {
     names: Names,
     refusals: Refusals,
     pub locks: Locks,
+    pub caught_up: CaughtUpTables,
     last: Instant,
     epoch_interval: Duration,
     orphan_epochs: u64,
@@ -149,6 +152,7 @@ impl Sealer {
             writes: Writes::default(),
             names: Names::default(),
             refusals: Refusals::default(),
+            caught_up: CaughtUpTables::default(),
             locks: Locks::default(),
             last: now,
             epoch_interval: config.epoch_interval,
@@ -259,7 +263,7 @@ impl Sealer {
             builds,
             resuming,
             work: Arc::new(work),
-            sequences: intake.sequences.into_values().collect(),
+            sequences: intake.sequences.into_values().chain(self.caught_up.due(ledger)).collect(),
             newest: intake.newest.into_iter().collect(),
             written: self.writes.of_epoch(epoch),
             tables,

@@ -29,6 +29,8 @@ const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const RESTART_PAUSE: Duration = Duration::from_millis(100);
 /// How often a gateway checks whether the slot has become free, or a stopped table has been resumed.
 const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often PostgreSQL is asked where its log ends. An idle stream delays that until its next heartbeat.
+const PROBE_INTERVAL: Duration = Duration::from_millis(900);
 /// If a wait for transactions in PostgreSQL lasts longer than this, it is reported as a problem.
 const WAIT_QUIET: Duration = Duration::from_secs(5);
 
@@ -127,12 +129,17 @@ impl Follower {
         // Tables that were left out of this session get their next chance when it ends.
         let waiting = self.failures.iter().filter(|(table, _)| !session.has(**table));
         let retry_at = waiting.map(|(_, failure)| failure.retry_at).min();
-        let mut inspected_at = Instant::now();
+        let mut next_probe = Instant::now();
         while session.copying.is_some() || retry_at.is_none_or(|retry_at| Instant::now() < retry_at) {
             let is_due = session.advance(&mut stream).await?;
             // A transaction that changes a definition may change rows that the stream does not have, so the definitions
             // are checked before each batch. Those at the position of a blocking copy have been read from its snapshot.
-            if !session.is_blocked() && (is_due || inspected_at.elapsed() >= RETRY_INTERVAL) {
+            let moment = Instant::now();
+            if !session.is_blocked() && (is_due || moment >= next_probe) {
+                if moment >= next_probe {
+                    session.aim_at(stream.meanwhile(self.slot.end(&mut control)).await??, moment);
+                    next_probe = moment + PROBE_INTERVAL;
+                }
                 stream.meanwhile(self.await_visible(&mut control, &session.transaction_ids, &inspection)).await??;
                 let now = stream.meanwhile(inspect(&mut control, &self.database, &self.slot)).await??;
                 if now != inspection {
@@ -140,7 +147,6 @@ impl Follower {
                     copied.filter(|id| now[id] != inspection[id]).for_each(|id| self.make_stale(*id));
                     break;
                 }
-                inspected_at = Instant::now();
                 self.problem = None;
                 self.report(&inspection, None);
             }
@@ -149,7 +155,9 @@ impl Follower {
                 self.stale.retain(|table| !copied.contains(table));
                 self.failures.retain(|table, _| !session.has(*table) || session.copying.is_some());
                 self.report(&inspection, None);
+                next_probe = if copied.is_empty() { next_probe } else { moment };
             }
+            session.tell_progress();
         }
         Err(Stop::Restart)
     }

@@ -8,7 +8,7 @@
 //! - Otherwise the other tables go on, and the copied tables' later changes are set aside. Once the copy is done and the
 //!   stream has passed its position, the next batch includes the copy and those changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ const IDLE_SEAL_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a batch is retried under overload. There must be a limit, because the log refuses a batch whose staged
 /// writes have grown too old in the same way, and that never passes.
 const OVERLOAD_WAIT_MAX: Duration = Duration::from_secs(600);
+/// During a backlog that outlasts so many inspections, its later ends are merged. That overstates the lag.
+const ENDS_MAX: usize = 4096;
 
 /// A copy that is under way.
 pub(super) struct Copying {
@@ -86,6 +88,8 @@ pub(super) struct Session {
     pub transaction_ids: Vec<u32>,
     changes: Changes,
     pub copying: Option<Copying>,
+    /// Where PostgreSQL's log ended at some moments, for as long as that has not been reached. The oldest comes first.
+    ends: VecDeque<(u64, Instant)>,
 }
 
 impl Session {
@@ -112,6 +116,7 @@ impl Session {
             transaction_ids: Vec::new(),
             changes: Changes::default(),
             copying,
+            ends: VecDeque::new(),
         }
     }
 
@@ -122,6 +127,21 @@ impl Session {
 
     pub fn is_blocked(&self) -> bool {
         self.copying.as_ref().is_some_and(|copying| copying.is_blocking)
+    }
+
+    /// Notes where the log ended at a moment after which the tables' definitions were found unchanged.
+    pub fn aim_at(&mut self, end: u64, moment: Instant) {
+        self.ends.truncate(ENDS_MAX);
+        self.ends.push_back((end, moment));
+    }
+
+    /// Tells the gateways if the sealed batches have reached one of those ends.
+    pub fn tell_progress(&mut self) {
+        let reached = if self.changes.is_empty() { self.position } else { self.sealed.position };
+        let count = self.ends.iter().take_while(|(end, _)| self.replay.is_none() && *end <= reached).count();
+        let Some((_, moment)) = self.ends.drain(..count).next_back() else { return };
+        let is_copied = |id: &TableId| self.copying.as_ref().is_none_or(|it| !it.fingerprints.contains_key(id));
+        self.context.caught_up(self.tables.iter().map(|(followed, _)| followed.id).filter(is_copied), moment);
     }
 
     /// Whether the next batch is to include the copy.

@@ -60,6 +60,22 @@ impl Slot {
         Ok(Some(State { is_active: active == "t", confirmed }))
     }
 
+    /// The position that the stream must reach to have every transaction that has been committed by now.
+    pub async fn end(&self, connection: &mut Connection) -> Result<u64, String> {
+        // The log may be flushed up to the end of a page, in the middle of an open transaction's record, and stay so for
+        // many seconds. The sender then waits before that record, which begins at most two pages earlier.
+        let query = format!(
+            "SELECT CASE WHEN (flushed - '0/0') % page = 0 AND EXISTS (
+                 SELECT FROM pg_replication_slots, pg_stat_get_activity(active_pid)
+                 WHERE slot_name = '{}' AND lower(wait_event) = 'walsenderwaitforwal')
+             THEN flushed - '0/0' - 2 * page ELSE flushed - '0/0' END
+             FROM pg_current_wal_flush_lsn() flushed, CAST(current_setting('wal_block_size') AS int) page",
+            self.name
+        );
+        let [end] = connection.rows(&query).await?.pop().unwrap_or_default();
+        end.parse().map_err(|_| format!("{end} is not a position"))
+    }
+
     /// The problem of a slot that can no longer give the changes after the sealed position.
     pub fn lost(&self, why: &str) -> String {
         let name = &self.name;
