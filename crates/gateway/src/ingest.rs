@@ -348,9 +348,9 @@ pub fn pack(
     }
 }
 
-/// The greatest event time that is not beyond the horizon.
+/// The greatest finite event time that is not beyond the horizon.
 fn newest(column: &dyn Array, horizon: Timestamp) -> Option<Timestamp> {
-    let plausible = |micros: &i64| *micros <= horizon.0;
+    let plausible = |micros: &i64| (freshet_scalar::calendar::EARLIEST_TIMESTAMP..=horizon.0).contains(micros);
     let greatest = if column.data_type() == &DataType::Date32 {
         let days = column.as_primitive::<Date32Type>().iter().flatten();
         days.map(|day| i64::from(day).saturating_mul(DAY_MICROS)).filter(plausible).max()

@@ -3,7 +3,7 @@
 use arrow::array::ArrayRef;
 use freshet_plan::{Expr, Function, Type, Value};
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, array_of, value_at};
-use freshet_scalar::{BigDecimal, Code, Error};
+use freshet_scalar::{BigDecimal, Code, Error, calendar};
 
 use crate::{Emit, Evaluator, OverBudget, Transform, Watermarks};
 
@@ -31,7 +31,13 @@ impl Series {
             if stride == 0 {
                 return Err(zero_step());
             }
-            let has_months = matches!(step, Value::Interval { months, .. } if months != 0);
+            let is_time = matches!(self.ty, Type::Timestamp | Type::TimestampTz);
+            let is_endless = is_time && [first, stop].into_iter().any(|end| calendar::is_infinite(end as i64));
+            // From an infinity to itself there is one value, which is the one hopping window of an infinite time.
+            if is_endless && (stop - first).signum() == stride.signum() {
+                return Err(too_long());
+            }
+            let has_months = matches!(step, Value::Interval { months, .. } if months != 0) && !is_endless;
             let next = move |value: &i128| {
                 if has_months { self.add_interval(*value, &step) } else { value.checked_add(stride) }
             };

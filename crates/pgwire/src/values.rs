@@ -31,7 +31,7 @@ pub fn encode(value: &Value, ty: Type) -> Option<Vec<u8>> {
     Some(match (value, ty) {
         (Value::Null, _) => return None,
         (Value::Bool(value), _) => vec![u8::from(*value)],
-        (Value::Int(value), _) => (value - origin(ty)).to_be_bytes()[8 - oid_and_size(ty).1 as usize..].to_vec(),
+        (Value::Int(value), _) => as_sent(*value, ty).to_be_bytes()[8 - oid_and_size(ty).1 as usize..].to_vec(),
         (Value::Float(bits), Type::Float4) => (f64::from_bits(*bits) as f32).to_be_bytes().to_vec(),
         (Value::Float(bits), _) => bits.to_be_bytes().to_vec(),
         (Value::Numeric(_), _) | (_, Type::VarNumeric) => encode_numeric(&print(value, ty)),
@@ -91,6 +91,20 @@ fn decode_array(mut bytes: &[u8], element: Element) -> Option<Value> {
     let item = |_| take_field(&mut bytes)?.map_or(Some(Value::Null), |item| decode(item, element.ty()));
     let items = (0..length).map(item).collect::<Option<Vec<_>>>()?;
     bytes.is_empty().then(|| Value::Bytes(array::of_values(element, items)))
+}
+
+/// `-infinity` and `infinity` of a date or a timestamp, each as it is held here and as it is sent.
+fn infinities(ty: Type) -> [(i64, i64); 2] {
+    let (unit, greatest) = if ty == Type::Date { (calendar::DAY, i32::MAX.into()) } else { (1, i64::MAX) };
+    [(calendar::NEGATIVE_INFINITY / unit, -greatest - 1), (calendar::INFINITY / unit, greatest)]
+}
+
+/// The integer that is sent for one of this type.
+fn as_sent(value: i64, ty: Type) -> i64 {
+    match infinities(ty).into_iter().find(|(held, _)| *held == value) {
+        Some((_, sent)) if origin(ty) != 0 => sent,
+        _ => value - origin(ty),
+    }
 }
 
 fn origin(ty: Type) -> i64 {
@@ -177,6 +191,11 @@ pub fn decode(bytes: &[u8], ty: Type) -> Option<Value> {
         Type::Array(element) => decode_array(bytes, element)?,
         Type::Vector(_) => return None,
         Type::NamedOid | Type::Oid => parse(&(signed(bytes) as u32).to_string(), ty).ok()?,
+        Type::Date | Type::Timestamp | Type::TimestampTz
+            if let Some(end) = infinities(ty).into_iter().find(|(_, sent)| *sent == signed(bytes)) =>
+        {
+            Value::Int(end.0)
+        }
         Type::Date => Value::Int(calendar::date(signed(bytes) + origin(ty)).ok()?.into()),
         Type::Time => Value::Int(Some(signed(bytes)).filter(|micros| (0..=calendar::DAY).contains(micros))?),
         Type::Timestamp | Type::TimestampTz => {

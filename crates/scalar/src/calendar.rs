@@ -1,6 +1,10 @@
 //! The proleptic Gregorian calendar in UTC. A date counts days from 1970, and a timestamp microseconds.
 //!
-//! Every date and timestamp lies in the years 1 to [`YEAR_MAX`]: there is no BC and no infinity.
+//! Every finite date and timestamp lies in the years 1 to [`YEAR_MAX`]: there is no BC.
+//!
+//! `infinity` and `-infinity` are two midnights just outside those years, and not the ends of the integers. So they sort
+//! and cast like any other time, no difference overflows, and the planner has values beyond them for its bounds. Other
+//! systems use the ends of the integers, which [`timestamp_or_infinity`] and [`date_or_infinity`] translate.
 
 use crate::{Code, Error, Result};
 
@@ -15,10 +19,14 @@ pub const DAY: i64 = 24 * HOUR;
 
 /// The last year that a date can be in. It is low enough that the difference of any two timestamps fits in 64 bits.
 pub const YEAR_MAX: i64 = 99_999;
-/// The start of the year 1, in microseconds since 1970. No timestamp is earlier.
+/// The start of the year 1, in microseconds since 1970. No finite timestamp is earlier.
 pub const EARLIEST_TIMESTAMP: i64 = FIRST_DAY * DAY;
-/// The last timestamp that there is, in microseconds since 1970.
+/// The last finite timestamp, in microseconds since 1970.
 pub const LATEST_TIMESTAMP: i64 = (LAST_DAY + 1) * DAY - 1;
+/// The timestamp `infinity`. Divided by [`DAY`], it is the date `infinity`.
+pub const INFINITY: i64 = (LAST_DAY + 2) * DAY;
+/// The timestamp `-infinity`. Divided by [`DAY`], it is the date `-infinity`.
+pub const NEGATIVE_INFINITY: i64 = (FIRST_DAY - 2) * DAY;
 
 const FIRST_DAY: i64 = Civil { year: 1, month: 1, day: 1 }.days();
 const LAST_DAY: i64 = Civil { year: YEAR_MAX, month: 12, day: 31 }.days();
@@ -111,14 +119,48 @@ pub(crate) fn iso_week(days: i64) -> (i64, i64) {
     (thursday.year, (thursday.day_of_year() - 1) / 7 + 1)
 }
 
-/// Checks that a number of days since 1970 is in the range of dates.
+/// Whether a timestamp is `infinity` or `-infinity`. For a date, pass its days times [`DAY`].
+#[inline]
+pub fn is_infinite(timestamp: i64) -> bool {
+    timestamp == INFINITY || timestamp == NEGATIVE_INFINITY
+}
+
+/// Applies `change` to a finite timestamp. An infinite one stays as it is.
+#[inline(always)]
+pub(crate) fn if_finite(timestamp: i64, change: impl FnOnce() -> Result<i64>) -> Result<i64> {
+    if is_infinite(timestamp) { Ok(timestamp) } else { change() }
+}
+
+/// Like [`date`], for a count in which the ends of `i32` stand for the infinities. PostgreSQL writes `-infinity` as the
+/// least integer, and DuckDB as the greatest one negated.
+#[inline]
+pub fn date_or_infinity(days: i32) -> Result<i32> {
+    match days {
+        i32::MAX => Ok((INFINITY / DAY) as i32),
+        _ if days <= -i32::MAX => Ok((NEGATIVE_INFINITY / DAY) as i32),
+        _ => date(days.into()),
+    }
+}
+
+/// Like [`timestamp`], for a count in which the ends of `i64` stand for the infinities. The count must be as it was
+/// sent: one that has saturated in a conversion would pass for an infinity.
+#[inline]
+pub fn timestamp_or_infinity(micros: i64) -> Result<i64> {
+    match micros {
+        i64::MAX => Ok(INFINITY),
+        _ if micros <= -i64::MAX => Ok(NEGATIVE_INFINITY),
+        _ => timestamp(micros),
+    }
+}
+
+/// Checks that a number of days since 1970 is in the range of finite dates.
 #[inline]
 pub fn date(days: i64) -> Result<i32> {
     Code::DatetimeOverflow.unless((FIRST_DAY..=LAST_DAY).contains(&days), "date out of range")?;
     Ok(days as i32)
 }
 
-/// Checks that a number of microseconds since 1970 is in the range of timestamps.
+/// Checks that a number of microseconds since 1970 is in the range of finite timestamps.
 #[inline]
 pub fn timestamp(micros: i64) -> Result<i64> {
     if (EARLIEST_TIMESTAMP..=LATEST_TIMESTAMP).contains(&micros) { Ok(micros) } else { Err(timestamp_overflow()) }

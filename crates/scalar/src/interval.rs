@@ -93,6 +93,9 @@ impl Interval {
     /// Adds the interval to a timestamp, in microseconds since 1970.
     #[inline]
     pub fn after(self, mut timestamp: i64) -> Result<i64> {
+        if calendar::is_infinite(timestamp) {
+            return Ok(timestamp);
+        }
         let (months, days, micros) = self.parts();
         if months != 0 {
             let (date, time) = calendar::split(timestamp);
@@ -104,6 +107,9 @@ impl Interval {
 
     /// The time from `earlier` to `later` in calendar months, days and the rest.
     pub(crate) fn age(later: i64, earlier: i64) -> Result<Self> {
+        if calendar::is_infinite(later) || calendar::is_infinite(earlier) {
+            return Err(calendar::timestamp_overflow());
+        }
         if later < earlier {
             return Self::age(earlier, later)?.negated();
         }

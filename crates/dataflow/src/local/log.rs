@@ -121,7 +121,12 @@ impl Log {
             start += len;
         }
         if let Some(rule) = self.catalog.tables[&table].watermark {
-            let newest = arrow::compute::max(columns[rule.column].as_primitive::<TimestampMicrosecondType>());
+            let newest = columns[rule.column]
+                .as_primitive::<TimestampMicrosecondType>()
+                .iter()
+                .flatten()
+                .filter(|time| !freshet_scalar::calendar::is_infinite(*time))
+                .max();
             if let Some(reached) = newest.map(|newest| Timestamp(newest) - rule.delay) {
                 self.watermarks.entry(table).and_modify(|old| *old = reached.max(*old)).or_insert(reached);
             }

@@ -7,7 +7,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, make_array, new_null_array};
-use arrow::compute::{cast, take};
+use arrow::compute::kernels::zip::zip;
+use arrow::compute::{cast, is_null, take};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit,
     TimestampMicrosecondType, TimestampNanosecondType,
@@ -49,8 +50,14 @@ pub(super) fn convert(array: ArrayRef, column: usize, ty: Type, target: &mut Tar
     if array.data_type().is_nested() {
         return super::nested::convert(&array, column, ty, target);
     }
-    match cast_whole(&array, ty).filter(|converted| is_in_range(converted, ty)) {
-        Some(converted) => Ok(converted),
+    if let Some(converted) = cast_whole(&array, ty).filter(|converted| is_in_range(converted, ty)) {
+        return Ok(converted);
+    }
+    match super::infinities::split(&array, ty).map_err(malformed)? {
+        Some((finite, infinite)) => {
+            let converted = convert(finite, column, ty, target)?;
+            zip(&is_null(&infinite).map_err(malformed)?, &converted, &infinite).map_err(malformed)
+        }
         None => through_text(&array, ty).map_err(|(row, reason)| target.error(row, Some(column), reason)),
     }
 }

@@ -4,6 +4,7 @@
 //! charge the memory that each will need against the batch's limit, and only then let Arrow decode it.
 
 mod convert;
+mod infinities;
 mod leaves;
 mod nested;
 

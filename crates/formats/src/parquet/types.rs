@@ -139,7 +139,9 @@ fn decode_leaves(array: ArrayData, wanted: &DataType) -> Result<ArrayData, Arrow
             let decode = |bytes: &[u8]| {
                 let nanos = i64::from_le_bytes(bytes.as_chunks().0[0]);
                 let days = i64::from(i32::from_le_bytes(bytes.as_chunks().0[2])) - JULIAN_DAY_OF_1970;
-                days.saturating_mul(calendar::DAY).saturating_add(calendar::round_nanos(nanos))
+                let micros = days.saturating_mul(calendar::DAY).saturating_add(calendar::round_nanos(nanos));
+                // The ends of the integers would pass for infinities.
+                micros.clamp(i64::MIN / 2, i64::MAX / 2)
             };
             let times = TimestampMicrosecondArray::from_unary(&FixedSizeBinaryArray::from(array), decode);
             return Ok(times.with_data_type(wanted.clone()).into_data());

@@ -50,6 +50,19 @@ fn other_types_are_converted() {
 }
 
 #[test]
+fn the_ends_of_the_integers_are_infinite_times() {
+    let expected = r#"[1,"infinity"][2,"-infinity"][3,"-infinity"][4,null][5,"1970-01-01T00:00:00"]"#;
+    let counts = vec![Some(i64::MAX), Some(-i64::MAX), Some(i64::MIN), None, Some(0)];
+    assert_eq!(read_as(Type::Timestamp, TimestampMicrosecondArray::from(counts.clone())), expected);
+    assert_eq!(read_as(Type::Timestamp, TimestampMillisecondArray::from(counts)), expected);
+    let days = Date32Array::from(vec![Some(i32::MAX), Some(-i32::MAX), Some(i32::MIN), None, Some(0)]);
+    assert_eq!(read_as(Type::Date, days.clone()), expected.replace("T00:00:00", ""));
+    assert_eq!(read_as(Type::Timestamp, days), expected);
+    let held = TimestampMicrosecondArray::from(vec![freshet_scalar::calendar::INFINITY]);
+    assert!(!read_as(Type::Timestamp, held).contains("infinity"));
+}
+
+#[test]
 fn nanoseconds_are_cut() {
     for nanos in [499, 500, 501, 1500, 999_999_499, 999_999_500] {
         let as_text = |ty, text: &str| read_as(ty, StringArray::from(vec![format!("{text}.{nanos:09}")]));

@@ -4,25 +4,25 @@ use freshet_plan::{Type, Value};
 use freshet_rows::array::{self, List};
 
 use super::{Builtin, Field};
-use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND};
-use crate::eval::kernel::{AnyArray, Date, Float8, Int4, Interval, Parsed, Time, Timestamp, VarNumeric};
+use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND, if_finite, is_infinite};
+use crate::eval::kernel::{AnyArray, Bool, Date, Float8, Int4, Interval, Parsed, Time, Timestamp, VarNumeric};
 use crate::{BigDecimal, Code, Interval as Span, Result};
 
 pub(super) const OPERATORS: &[Builtin] = builtins! {
     partial "+"(at: Timestamp, span: Interval) -> Timestamp = span.after(at)?;
     partial "+"(span: Interval, at: Timestamp) -> Timestamp = span.after(at)?;
     partial "-"(at: Timestamp, span: Interval) -> Timestamp = span.negated()?.after(at)?;
-    total "-"(a: Timestamp, b: Timestamp) -> Interval = Span::from_micros(a - b);
+    total "-"(a: Timestamp, b: Timestamp) -> Interval = Span::from_micros(difference(a, b, "timestamps")?);
 
-    partial "+"(day: Date, days: Int4) -> Date = calendar::date(day + i64::from(days))?;
-    partial "+"(days: Int4, day: Date) -> Date = calendar::date(day + i64::from(days))?;
-    partial "-"(day: Date, days: Int4) -> Date = calendar::date(day - i64::from(days))?;
-    total "-"(a: Date, b: Date) -> Int4 = (a - b) as i32;
+    partial "+"(day: Date, days: Int4) -> Date = add_days(day, days.into())?;
+    partial "+"(days: Int4, day: Date) -> Date = add_days(day, days.into())?;
+    partial "-"(day: Date, days: Int4) -> Date = add_days(day, -i64::from(days))?;
+    total "-"(a: Date, b: Date) -> Int4 = (difference(a * DAY, b * DAY, "dates")? / DAY) as i32;
     partial "+"(day: Date, span: Interval) -> Timestamp = span.after(day * DAY)?;
     partial "+"(span: Interval, day: Date) -> Timestamp = span.after(day * DAY)?;
     partial "-"(day: Date, span: Interval) -> Timestamp = span.negated()?.after(day * DAY)?;
-    partial "+"(day: Date, time: Time) -> Timestamp = calendar::timestamp(day * DAY + time)?;
-    partial "+"(time: Time, day: Date) -> Timestamp = calendar::timestamp(day * DAY + time)?;
+    partial "+"(day: Date, time: Time) -> Timestamp = if_finite(day * DAY, || calendar::timestamp(day * DAY + time))?;
+    partial "+"(time: Time, day: Date) -> Timestamp = if_finite(day * DAY, || calendar::timestamp(day * DAY + time))?;
 
     total "+"(time: Time, span: Interval) -> Time = (time + span.micros).rem_euclid(DAY);
     total "+"(span: Interval, time: Time) -> Time = (time + span.micros).rem_euclid(DAY);
@@ -38,10 +38,11 @@ pub(super) const OPERATORS: &[Builtin] = builtins! {
 };
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
-    partial "extract"(field: Parsed<Field>, at: Timestamp) -> VarNumeric = BigDecimal::from(field.of_timestamp(at)?);
-    partial "extract"(field: Parsed<Field>, day: Date) -> VarNumeric = BigDecimal::from(field.of_date(day)?);
+    partial "extract"(field: Parsed<Field>, at: Timestamp) -> VarNumeric = field.of_timestamp(at)?.map(BigDecimal::from);
+    partial "extract"(field: Parsed<Field>, day: Date) -> VarNumeric = field.of_date(day)?.map(BigDecimal::from);
     partial "extract"(field: Parsed<Field>, time: Time) -> VarNumeric = BigDecimal::from(field.of_time(time)?);
     partial "extract"(field: Parsed<Field>, span: Interval) -> VarNumeric = BigDecimal::from(field.of_interval(span)?);
+    partial "date part"(field: Parsed<Field>, at: Timestamp) -> Float8 = field.as_float(at)?;
     partial "date_trunc"(field: Parsed<Field>, at: Timestamp) -> Timestamp = field.truncate(at)?;
     partial "date_trunc"(field: Parsed<Field>, span: Interval) -> Interval = field.truncate_interval(span)?;
     partial "date_bin"(stride: Interval, at: Timestamp, origin: Timestamp) -> Timestamp = bin(stride, at, origin)?;
@@ -52,12 +53,16 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     total "round seconds"(time: Time, unit: Int4) -> Time = round(time, unit);
     partial "round seconds"(span: Interval, unit: Int4) -> Interval = Span::new(span.months.into(), span.days.into(), round(span.micros, unit))?;
 
+    total "isfinite"(at: Timestamp) -> Bool = !is_infinite(at);
+    total "isfinite"(day: Date) -> Bool = !is_infinite(day * DAY);
+    total "isfinite"(_span: Interval) -> Bool = true;
+
     partial "age"(later: Timestamp, earlier: Timestamp) -> Interval = Span::age(later, earlier)?;
     partial "justify_hours"(span: Interval) -> Interval = span.justify_hours()?;
     partial "justify_days"(span: Interval) -> Interval = span.justify_days()?;
     partial "justify_interval"(span: Interval) -> Interval = span.justify()?;
 
-    partial "to_timestamp"(seconds: Float8) -> Timestamp = calendar::timestamp(micros(seconds - (YEAR_2000 / SECOND) as f64).saturating_add(YEAR_2000))?;
+    partial "to_timestamp"(seconds: Float8) -> Timestamp = from_epoch(seconds)?;
     partial "make_date"(year: Int4, month: Int4, day: Int4) -> Date = make_date(year, month, day)? as i32;
     partial "make_time"(hour: Int4, minute: Int4, second: Float8) -> Time = make_time(hour, minute, second)?;
     partial "make_timestamp"(year: Int4, month: Int4, day: Int4, hour: Int4, minute: Int4, second: Float8) -> Timestamp =
@@ -92,7 +97,29 @@ fn items_with_places(list: List, places: u8) -> Vec<u8> {
 }
 
 fn round_timestamp(at: i64, unit: i32) -> Result<i64> {
-    calendar::timestamp(round(at - YEAR_2000, unit) + YEAR_2000)
+    if_finite(at, || calendar::timestamp(round(at - YEAR_2000, unit) + YEAR_2000))
+}
+
+fn from_epoch(seconds: f64) -> Result<i64> {
+    match seconds {
+        f64::INFINITY => Ok(calendar::INFINITY),
+        f64::NEG_INFINITY => Ok(calendar::NEGATIVE_INFINITY),
+        _ => calendar::timestamp(micros(seconds - (YEAR_2000 / SECOND) as f64).saturating_add(YEAR_2000)),
+    }
+}
+
+#[inline]
+fn add_days(day: i64, days: i64) -> Result<i32> {
+    if is_infinite(day * DAY) { Ok(day as i32) } else { calendar::date(day + days) }
+}
+
+/// The microseconds from one timestamp to another. `kind` is what an error calls the two.
+#[inline]
+fn difference(later: i64, earlier: i64, kind: &str) -> Result<i64> {
+    if is_infinite(later) || is_infinite(earlier) {
+        return Err(Code::DatetimeOverflow.error(format!("cannot subtract infinite {kind}")));
+    }
+    Ok(later - earlier)
 }
 
 /// Rounds to a multiple of the unit, with halves away from zero.
@@ -103,6 +130,10 @@ fn round(micros: i64, unit: i32) -> i64 {
 
 #[inline]
 fn bin(stride: Span, at: i64, origin: i64) -> Result<i64> {
+    if is_infinite(at) {
+        return Ok(at);
+    }
+    Code::DatetimeOverflow.unless(!is_infinite(origin), "origin out of range")?;
     Code::NotSupported
         .unless(stride.months == 0, "timestamps cannot be binned into intervals containing months or years")?;
     Code::DatetimeOverflow.unless(stride.span() > 0, "stride must be greater than zero")?;

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND};
 use crate::error::quoted;
 use crate::interval::DAYS_IN_MONTH;
-use crate::{Code, Decimal, Error, Interval, Result};
+use crate::{BigDecimal, Code, Decimal, Error, Interval, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub(crate) enum Field {
@@ -78,13 +78,36 @@ impl Field {
         Code::NotSupported.error(format!("unit \"{self:?}\" not supported for type {ty}").to_lowercase())
     }
 
+    /// Whether the field only ever grows with time, as the year does. The others go round, as the month does.
+    pub fn is_monotonic(self) -> bool {
+        matches!(self, Self::Year | Self::Decade | Self::Century | Self::Millennium | Self::IsoYear | Self::Epoch)
+    }
+
+    /// A field that goes round is NULL for an infinite time. The others are infinite, which no `numeric` can be.
+    #[cold]
+    fn of_infinity(self) -> Result<Option<Decimal>> {
+        let reason = "a numeric can't be infinite: test the time with isfinite, or use date_part";
+        Code::OutOfRange.unless(!self.is_monotonic(), reason)?;
+        Ok(None)
+    }
+
     #[inline(always)]
-    pub(super) fn of_timestamp(self, micros: i64) -> Result<Decimal> {
+    pub(super) fn of_timestamp(self, micros: i64) -> Result<Option<Decimal>> {
         match self {
-            Self::Epoch => Ok(self.value(micros)),
-            _ if self <= Self::Hour => self.of_time(calendar::split(micros).1),
+            _ if calendar::is_infinite(micros) => self.of_infinity(),
+            Self::Epoch => Ok(Some(self.value(micros))),
+            _ if self <= Self::Hour => self.of_time(calendar::split(micros).1).map(Some),
             _ => self.of_date(calendar::split(micros).0),
         }
+    }
+
+    /// Implements `date_part` for a timestamp.
+    #[inline(always)]
+    pub(super) fn as_float(self, micros: i64) -> Result<Option<f64>> {
+        if calendar::is_infinite(micros) {
+            return Ok(self.is_monotonic().then_some(f64::INFINITY.copysign(micros as f64)));
+        }
+        Ok(self.of_timestamp(micros)?.map(|field| BigDecimal::from(field).to_f64()))
     }
 
     #[inline]
@@ -98,9 +121,12 @@ impl Field {
         }))
     }
 
-    pub(super) fn of_date(self, days: i64) -> Result<Decimal> {
+    pub(super) fn of_date(self, days: i64) -> Result<Option<Decimal>> {
+        if calendar::is_infinite(days * DAY) && self > Self::Hour {
+            return self.of_infinity();
+        }
         let civil = Civil::from_days(days);
-        Ok(self.value(match self {
+        Ok(Some(self.value(match self {
             Self::Day => civil.day,
             Self::Week => calendar::iso_week(days).1,
             Self::Month => civil.month,
@@ -115,7 +141,7 @@ impl Field {
             Self::IsoYear => calendar::iso_week(days).0,
             Self::Epoch => days * DAY,
             _ => return Err(self.unsupported("date")),
-        }))
+        })))
     }
 
     pub(super) fn of_interval(self, interval: Interval) -> Result<Decimal> {
@@ -152,6 +178,7 @@ impl Field {
     #[inline(always)]
     pub(super) fn truncate(self, micros: i64) -> Result<i64> {
         Ok(match self {
+            _ if calendar::is_infinite(micros) => micros,
             Self::Microsecond => micros,
             Self::Millisecond => micros - micros.rem_euclid(1000),
             Self::Second => micros - micros.rem_euclid(SECOND),

@@ -9,9 +9,9 @@ use freshet_rows::array::{self, List};
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
 use super::{Builtin, Field};
-use crate::calendar::{self, DAY, SECOND};
+use crate::calendar::{self, DAY, SECOND, if_finite};
 use crate::error::quoted;
-use crate::eval::kernel::{Any, Interval, Parsed, Timestamp, VarNumeric, Word};
+use crate::eval::kernel::{Any, Float8, Interval, Parsed, Timestamp, VarNumeric, Word};
 use crate::eval::output::InZone;
 use crate::{BigDecimal, Code, Error, Result, parse_in, print_in};
 
@@ -21,7 +21,8 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "date_trunc"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.truncate(field, at)?;
     partial "add in zone"(at: Timestamp, span: Interval, zone: Parsed<Zone>) -> Timestamp = zone.add(at, span)?;
     partial "extract in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> VarNumeric =
-        BigDecimal::from(field.of_timestamp(if field == Field::Epoch { at } else { zone.to_local(at)? })?);
+        field.of_timestamp(zone.to_local_for(field, at)?)?.map(BigDecimal::from);
+    partial "date part in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Float8 = field.as_float(zone.to_local_for(field, at)?)?;
     partial "cast in zone"(value: Any, zone: Parsed<Zone>) -> Any = InZone(value, zone);
 };
 
@@ -93,7 +94,12 @@ impl Zone {
     }
 
     fn to_local(&self, at: i64) -> Result<i64> {
-        calendar::timestamp(at + self.offset_at(at)?)
+        if_finite(at, || calendar::timestamp(at + self.offset_at(at)?))
+    }
+
+    /// The time from which a field of an instant is read. Only the epoch is the same in every zone.
+    fn to_local_for(&self, field: Field, at: i64) -> Result<i64> {
+        if field == Field::Epoch { Ok(at) } else { self.to_local(at) }
     }
 
     /// Adds an interval to an instant. Months and days are added to the local time, so a day can have 23 or 25 hours.
@@ -101,7 +107,7 @@ impl Zone {
         for (months, days) in [(months, 0), (0, days)].into_iter().filter(|step| *step != (0, 0)) {
             at = self.to_utc(crate::Interval { months, days, micros: 0 }.after(self.to_local(at)?)?)?;
         }
-        calendar::timestamp(at.saturating_add(micros))
+        if_finite(at, || calendar::timestamp(at.saturating_add(micros)))
     }
 
     /// Casts to or from a `timestamptz`, or an array of them.
@@ -118,6 +124,7 @@ impl Zone {
             (Value::Int(days), Type::Date, _) => Value::Int(self.to_utc(days * DAY)?),
             (Value::Int(local), Type::Timestamp, _) => Value::Int(self.to_utc(local)?),
             (Value::Int(at), _, Type::Date) => Value::Int(calendar::split(self.to_local(at)?).0),
+            (Value::Int(at), _, Type::Time) if calendar::is_infinite(at) => Value::Null,
             (Value::Int(at), _, Type::Time) => Value::Int(calendar::split(self.to_local(at)?).1),
             (Value::Int(at), ..) => Value::Int(self.to_local(at)?),
             _ => unreachable!("no cast from {from:?} to {to:?}"),
@@ -137,6 +144,9 @@ impl Zone {
     /// Converts a local time to an instant. If the clocks skipped that time or showed it twice, the later of the two
     /// possible instants is used.
     pub fn to_utc(&self, local: i64) -> Result<i64> {
+        if calendar::is_infinite(local) {
+            return Ok(local);
+        }
         let offset = match self.0.to_ambiguous_timestamp(Offset::UTC.to_datetime(instant(local)?)).offset() {
             AmbiguousOffset::Unambiguous { offset } => offset,
             AmbiguousOffset::Gap { before, after } | AmbiguousOffset::Fold { before, after } => before.min(after),
@@ -145,6 +155,9 @@ impl Zone {
     }
 
     fn truncate(&self, field: Field, at: i64) -> Result<i64> {
+        if calendar::is_infinite(at) {
+            return Ok(at);
+        }
         let offset = self.offset_at(at)?;
         let local = field.truncate(at + offset)?;
         if field <= Field::Hour { calendar::timestamp(local - offset) } else { self.to_utc(local) }

@@ -80,7 +80,7 @@ pub(super) fn cast(call: &Call) -> Operand {
         (Type::Time, _) => each!(|micros: Time| crate::Interval { months: 0, days: 0, micros }),
         (Type::Interval, _) => each!(|interval: Interval| interval.micros.rem_euclid(DAY)),
         (_, Type::Date) => each!(|micros: Timestamp| calendar::split(micros).0 as i32),
-        (_, Type::Time) => each!(|micros: Timestamp| calendar::split(micros).1),
+        (_, Type::Time) => each!(|at: Timestamp| (!calendar::is_infinite(at)).then(|| calendar::split(at).1)),
         (_, Type::Timestamp | Type::TimestampTz) => same(),
         (from, to) => unreachable!("no cast from {from:?} to {to:?}"),
     }

@@ -121,6 +121,7 @@ fn fails_by_constant(name: &str, first: &Expr, second: &Expr) -> Option<bool> {
         "like" | "ilike" | "~" | "~*" if is_literal(second) => {
             Some(fails(vec![sample(first.ty), second.clone()], Type::Bool))
         }
+        "date part" if is_literal(first) => Some(fails(vec![first.clone(), sample(second.ty)], Type::Float8)),
         "extract" if is_literal(first) => Some(fails(vec![first.clone(), sample(second.ty)], Type::VarNumeric)),
         // The decade of the earliest timestamp begins before it.
         "date_trunc" if is_literal(first) && matches!(second.ty, Type::Timestamp | Type::TimestampTz) => {

@@ -10,7 +10,19 @@ use crate::{Code, Error, Result};
 
 /// Parses a date, and returns it in days since 1970. A time of day after the date is ignored.
 pub fn date(text: &str) -> Result<i32> {
-    calendar::date(moment(text, Type::Date)?.days)
+    match infinity(text) {
+        Some(micros) => Ok((micros / DAY) as i32),
+        None => calendar::date(moment(text, Type::Date)?.days),
+    }
+}
+
+/// The infinite timestamp that the text names, if it names one.
+fn infinity(text: &str) -> Option<i64> {
+    let (micros, word) = match text.trim_ascii().strip_prefix('-') {
+        Some(word) => (calendar::NEGATIVE_INFINITY, word),
+        None => (calendar::INFINITY, text),
+    };
+    word.trim_ascii().eq_ignore_ascii_case("infinity").then_some(micros)
 }
 
 /// Parses a time of day, and returns it in microseconds. A date before it and a zone after it are ignored.
@@ -25,7 +37,7 @@ pub fn time(text: &str) -> Result<i64> {
 /// Parses a `timestamp`, and returns it in microseconds since 1970. As in PostgreSQL, a zone after it is ignored.
 #[inline]
 pub fn timestamp(text: &str) -> Result<i64> {
-    if let Some(micros) = usual_timestamp(text.as_bytes()) {
+    if let Some(micros) = usual_timestamp(text.as_bytes()).or_else(|| infinity(text)) {
         return Ok(micros);
     }
     let Moment { days, time, .. } = moment(text, Type::Timestamp)?;
@@ -35,7 +47,7 @@ pub fn timestamp(text: &str) -> Result<i64> {
 /// Parses a `timestamptz`, and returns it in microseconds since 1970. A text without a zone is in UTC.
 #[inline]
 pub fn timestamptz(text: &str) -> Result<i64> {
-    if let Some(micros) = usual_timestamp(text.as_bytes()) {
+    if let Some(micros) = usual_timestamp(text.as_bytes()).or_else(|| infinity(text)) {
         return Ok(micros);
     }
     if let Some((local, zone)) = text.trim_ascii().rsplit_once(' ')
@@ -224,8 +236,11 @@ fn digits<const N: usize>(mut value: i64) -> [u8; N] {
     digits
 }
 
-/// Appends a date, given in days since 1970, as `YYYY-MM-DD`.
+/// Appends a date, given in days since 1970, as `YYYY-MM-DD`, `infinity` or `-infinity`.
 pub fn write_date(days: i64, out: &mut Vec<u8>) {
+    if calendar::is_infinite(days * DAY) {
+        return out.extend_from_slice(if days < 0 { b"-infinity" } else { b"infinity" });
+    }
     let Civil { year, month, day } = Civil::from_days(days);
     out.extend_from_slice(&digits::<5>(year)[usize::from(year < 10_000)..]);
     for field in [month, day] {
@@ -257,6 +272,8 @@ pub(super) fn write_minutes_and_seconds(micros: i64, out: &mut Vec<u8>) {
 pub fn write_timestamp(micros: i64, separator: u8, out: &mut Vec<u8>) {
     let (days, time) = calendar::split(micros);
     write_date(days, out);
-    out.push(separator);
-    write_time(time, out);
+    if !calendar::is_infinite(micros) {
+        out.push(separator);
+        write_time(time, out);
+    }
 }

@@ -135,6 +135,7 @@ pub fn print_in(value: &Value, ty: Type, zone: &Zone) -> String {
         (Value::Int(days), Type::Date) => ascii(&|out| write_date(*days, out)),
         (Value::Int(micros), Type::Time) => ascii(&|out| write_time(*micros, out)),
         (Value::Int(micros), Type::Timestamp) => ascii(&|out| write_timestamp(*micros, b' ', out)),
+        (Value::Int(micros), Type::TimestampTz) if calendar::is_infinite(*micros) => print(value, Type::Timestamp),
         (Value::Int(micros), Type::TimestampTz) => {
             let offset = zone.offset_at(*micros).unwrap_or(0);
             let clock = ascii(&|out| write_time(offset.abs(), out));

@@ -36,6 +36,7 @@ pub fn resolve(name: &str, mut args: Vec<Expr>) -> Result<Expr> {
             let midnight = cast(args.remove(1), Type::Timestamp)?;
             resolve(name, vec![args.remove(0), midnight])
         }
+        ("date_part", 2) if is_instant(args[1].ty) => overload::call(named("date part"), args),
         ("date_part", 2) => cast(extract(args)?, Type::Float8),
         ("timezone", 2) => at_time_zone(args.remove(0), args.remove(0)),
         ("date_trunc", 3) => {

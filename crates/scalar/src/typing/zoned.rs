@@ -63,6 +63,7 @@ pub(super) fn zoned_call(function: Function, mut args: Vec<Expr>, ty: Type) -> R
         }
         ("date_trunc", [_, Type::TimestampTz]) => named("date_trunc", args),
         ("extract", [_, Type::TimestampTz]) => named("extract in zone", args),
+        ("date part", [_, Type::TimestampTz]) => named("date part in zone", args),
         ("to_timestamp", [Type::Text, Type::Text]) => named("to_timestamp in zone", args),
         ("age", [Type::TimestampTz, Type::TimestampTz]) => {
             Expr::call(function, args.into_iter().map(|arg| cast(arg, Type::Timestamp)).collect::<Result<_>>()?, ty)

@@ -212,10 +212,12 @@ fn unshifted(term: Expr, bound: Expr, is_now: bool) -> (Expr, Expr) {
         return (args[0].clone(), shifted_back);
     }
     // Programs write the earliest timestamp to mean "never", and shifting that back would fail. Such a bound is before
-    // every shifted term, so it becomes a value that is before every timestamp.
+    // every shifted term, so it becomes a value that is before every finite timestamp. `-infinity` stays as it is.
     let after_earliest = |micros| Expr::literal(Value::Int(EARLIEST_TIMESTAMP + micros), term.ty);
-    let is_too_early = Expr::call(Function::Compare(Comparison::Lt), vec![bound, after_earliest(shift)], Type::Bool);
-    (args[0].clone(), Expr::call(Function::Case, vec![is_too_early, after_earliest(-1), shifted_back], term.ty))
+    let is_too_early =
+        Expr::call(Function::Compare(Comparison::Lt), vec![bound.clone(), after_earliest(shift)], Type::Bool);
+    let too_early = Expr::call(Function::Named("least".to_owned()), vec![bound, after_earliest(-1)], term.ty);
+    (args[0].clone(), Expr::call(Function::Case, vec![is_too_early, too_early, shifted_back], term.ty))
 }
 
 /// As [`can_fail`], if the expression's timestamps are far from the first and the last that there is, as `now()` is.

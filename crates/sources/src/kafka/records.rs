@@ -71,7 +71,7 @@ pub(super) fn chunks<'a>(
 }
 
 /// Each record's value in the table's watermark column. It is `None` if the record can't move the watermark: if it is
-/// bad, or if that value is NULL or beyond the `horizon`.
+/// bad, or if that value is NULL, infinite or beyond the `horizon`.
 pub(super) fn event_times(
     (table, source): (&Table, &KafkaSource),
     schemas: &Schemas,
@@ -87,7 +87,7 @@ pub(super) fn event_times(
         for record in records {
             let is_bad = bad.contains(&Value::Int(record.offset as i64));
             let time = if is_bad { None } else { rows.next().expect("a good record is a row").map(Timestamp) };
-            times.push(time.filter(|time| *time <= horizon));
+            times.push(time.filter(|time| *time <= horizon && !freshet_scalar::calendar::is_infinite(time.0)));
         }
     }
     times

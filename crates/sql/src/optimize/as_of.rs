@@ -15,7 +15,7 @@ use super::predicates::opposite;
 use crate::rel::exprs::{ascending, compare, equalities, is_not_null, is_over, reads_any};
 use crate::rel::{Context, Ids, Rel};
 
-/// These two bounds, in days since 1970, lie beyond every date and timestamp.
+/// These two bounds, in days since 1970, lie beyond every date and timestamp, even the infinite ones.
 const BEFORE_ALL_DAYS: i64 = -1970 * 366;
 const AFTER_ALL_DAYS: i64 = (YEAR_MAX + 1 - 1970) * 366;
 

@@ -14,7 +14,7 @@ use crate::rel::exprs::{aggregate, and, as_across, bigint, compare, count_rows, 
 use crate::rel::{Context, Ids, Rel, ids, is_null_without_row};
 
 /// No date or timestamp is earlier.
-const EARLIEST: &str = "0001-01-01";
+const EARLIEST: &str = "-infinity";
 
 /// `needed` are the variables that are read above `rel`.
 pub fn split_clock_joins(context: &Context, mut rel: Rel, needed: &Ids) -> Result<Rel> {

@@ -1,6 +1,6 @@
 //! Nullability analysis. Every answer is conservative: when in doubt, a value may or may not be NULL.
 
-use freshet_plan::{AggregateFunction, Expr, ExprKind, Function, JoinKind, Op, Value, WindowCall};
+use freshet_plan::{AggregateFunction, Expr, ExprKind, Function, JoinKind, Op, Type, Value, WindowCall};
 
 use super::{Context, Ids, Rel};
 
@@ -9,7 +9,7 @@ const STRICT: &[&str] = &[
     "abs",
     "age",
     "date_bin",
-    "date_part",
+    "date part",
     "date_trunc",
     "extract",
     "ilike",
@@ -67,6 +67,8 @@ pub fn never_null(expr: &Expr, present: &Ids) -> bool {
         ExprKind::Call(Function::IsNull | Function::IsNotDistinctFrom, _) => true,
         ExprKind::Call(Function::Coalesce, args) => args.iter().any(|arg| never_null(arg, present)),
         ExprKind::Call(Function::Named(name), _) if name != "date_trunc" && name != "date_bin" => false,
+        // An infinite timestamp has no time of day.
+        ExprKind::Call(Function::Cast, _) if expr.ty == Type::Time => false,
         ExprKind::Call(Function::Case | Function::OrNull | Function::Catch | Function::Raise, _) => false,
         ExprKind::Call(_, args) => args.iter().all(|arg| never_null(arg, present)),
     }

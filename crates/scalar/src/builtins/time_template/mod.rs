@@ -10,14 +10,14 @@ use std::str::FromStr;
 
 use self::read::Layout;
 use super::{Builtin, Zone};
-use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND};
+use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND, is_infinite};
 use crate::eval::kernel::{Date, Interval, Parsed, Text, Time, Timestamp, Word};
 use crate::{Code, Error, Result};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
-    partial "to_char"(at: Timestamp, template: Parsed<Template>) -> Text = template.print(Fields::of_timestamp(at))?;
+    partial "to_char"(at: Timestamp, template: Parsed<Template>) -> Text = if is_infinite(at) { None } else { template.print(Fields::of_timestamp(at))? };
     partial "to_char"(span: Interval, template: Parsed<Template>) -> Text = template.print(Fields::of_interval(span))?;
-    partial "to_char in zone"(at: Timestamp, template: Parsed<Template>, zone: Text) -> Text = template.print(Fields::in_zone(at, zone)?)?;
+    partial "to_char in zone"(at: Timestamp, template: Parsed<Template>, zone: Text) -> Text = if is_infinite(at) { None } else { template.print(Fields::in_zone(at, zone)?)? };
     partial "to_timestamp"(text: Text, layout: Parsed<Layout>) -> Timestamp = layout.timestamp(text, Zone::utc())?;
     partial "to_timestamp in zone"(text: Text, layout: Parsed<Layout>, zone: Word<Zone>) -> Timestamp = layout.timestamp(text, &zone)?;
     partial "to_date"(text: Text, layout: Parsed<Layout>) -> Date = layout.date(text)?;
