@@ -220,6 +220,7 @@ fn table_of(types: &[Type]) -> Table {
         whole_names: Default::default(),
         watermark: None,
         retention: None,
+        timestamp_unit: None,
         alterations: Default::default(),
     }
 }

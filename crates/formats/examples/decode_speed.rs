@@ -28,6 +28,7 @@ fn main() {
         whole_names: Default::default(),
         watermark: None,
         retention: None,
+        timestamp_unit: None,
         alterations: Default::default(),
     };
 

@@ -7,10 +7,13 @@ use arrow::array::{
     Float64Builder, Int16Builder, Int32Builder, Int64Builder, IntervalMonthDayNanoBuilder, StringBuilder,
     Time64MicrosecondBuilder, TimestampMicrosecondBuilder,
 };
-use freshet_plan::{Type, Value};
+use freshet_plan::{Element, TimestampUnit, Type, Value};
 use freshet_rows::data_type;
 use freshet_scalar::text::JsonText;
 use freshet_scalar::{Result, text};
+use serde_json::value::RawValue;
+
+use crate::epoch::{timestamp_of_digits, timestamp_of_number};
 
 macro_rules! builders {
     ($($variant:ident($builder:ty) $(| $also:ident)* = $new:expr;)*) => {
@@ -19,11 +22,11 @@ macro_rules! builders {
         }
 
         impl Builder {
-            pub fn new(ty: Type) -> Self {
+            pub fn new(ty: Type, unit: Option<TimestampUnit>) -> Self {
                 let values = match ty {
                     $(Type::$variant { .. } $(| Type::$also { .. })* => Values::$variant($new(ty)),)*
                 };
-                Self { ty, values }
+                Self { ty, unit, values }
             }
 
             #[inline]
@@ -79,16 +82,30 @@ fn bytes_of(value: Value) -> Option<Vec<u8>> {
     if let Value::Bytes(bytes) = value { Some(bytes) } else { None }
 }
 
-/// Reads a number of ten digits or more as milliseconds since 1970. A shorter number is refused, since it is more
-/// likely a mistyped date.
-#[cold]
-fn milliseconds(text: &str) -> Option<i64> {
-    let is_long = text.trim_start_matches('-').bytes().take_while(u8::is_ascii_digit).count() >= 10;
-    text::epoch_milliseconds(text).ok().filter(|_| is_long)
+/// Reads a timestamp's text, or else a count since 1970.
+#[inline]
+fn timestamp(value: &str, ty: Type, unit: Option<TimestampUnit>) -> Result<i64> {
+    let parsed = if ty == Type::Timestamp { text::timestamp(value) } else { text::timestamptz(value) };
+    parsed.or_else(|error| timestamp_of_digits(value, unit, error))
+}
+
+/// Reads a JSON array whose items are each what a timestamp column takes.
+fn timestamps(json: &str, element: Element, unit: Option<TimestampUnit>) -> Result<Value> {
+    let Ok(items) = serde_json::from_str::<Vec<&RawValue>>(json) else {
+        return text::from_json(JsonText::new(json)?, Type::Array(element));
+    };
+    let item = |item: &RawValue| match serde_json::from_str::<Option<String>>(item.get()) {
+        Ok(None) => Ok(Value::Null),
+        Ok(Some(text)) => timestamp(&text, element.ty(), unit).map(Value::Int),
+        Err(_) => timestamp_of_number(item.get(), unit).map(Value::Int),
+    };
+    let values = items.into_iter().map(item).collect::<Result<Vec<_>>>()?;
+    Ok(Value::Bytes(freshet_rows::array::of_values(element, values)))
 }
 
 pub(crate) struct Builder {
     ty: Type,
+    unit: Option<TimestampUnit>,
     values: Values,
 }
 
@@ -120,15 +137,20 @@ impl Builder {
         announce_items(json, self.ty);
         match &mut self.values {
             Values::Timestamp(values) | Values::TimestampTz(values) => {
-                values.append_value(text::epoch_milliseconds(json)?)
+                values.append_value(timestamp_of_number(json, self.unit)?)
             }
-            Values::Bytea(values) => values.append_option(bytes_of(text::from_json(JsonText::new(json)?, self.ty)?)),
+            Values::Bytea(values) => values.append_option(bytes_of(match self.ty {
+                Type::Array(element @ (Element::Timestamp | Element::TimestampTz)) => {
+                    timestamps(json, element, self.unit)?
+                }
+                _ => text::from_json(JsonText::new(json)?, self.ty)?,
+            })),
             _ => unreachable!("{:?} is read by its text", self.ty),
         }
         Ok(())
     }
 
-    /// Reads the text as PostgreSQL would. An array may also be a JSON array, and a timestamp a number of milliseconds.
+    /// Reads the text as PostgreSQL would. An array may also be a JSON array, and a timestamp a count since 1970.
     #[inline]
     pub fn push(&mut self, value: &str) -> Result<()> {
         match &mut self.values {
@@ -151,12 +173,8 @@ impl Builder {
             Values::Uuid(values) => values.append_value(text::uuid(value)?).expect("a UUID has 16 bytes"),
             Values::Date(values) => values.append_value(text::date(value)?),
             Values::Time(values) => values.append_value(text::time(value)?),
-            Values::Timestamp(values) => {
-                values.append_value(text::timestamp(value).or_else(|error| milliseconds(value).ok_or(error))?)
-            }
-            Values::TimestampTz(values) => {
-                values.append_value(text::timestamptz(value).or_else(|error| milliseconds(value).ok_or(error))?)
-            }
+            Values::Timestamp(values) => values.append_value(timestamp(value, Type::Timestamp, self.unit)?),
+            Values::TimestampTz(values) => values.append_value(timestamp(value, Type::TimestampTz, self.unit)?),
             Values::Interval(values) => values.append_value(text::interval(value)?.into()),
         }
         Ok(())

@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 
 use crate::RowError;
+use crate::names::Likeness;
 use crate::target::Target;
 
 /// The most fields that a header may have. It is far more than a table can have columns.
@@ -22,7 +23,8 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
     };
     let names = reader.header().map_err(|reason| RowError::batch(format!("in the header: {reason}")))?;
     // Spaces around a name are ignored, unless a column's name has them.
-    let names = names.iter().map(|name| if target.column(name).is_some() { name } else { name.trim() });
+    let is_exact = |name: &str| target.names.find(name).is_some_and(|found| found.likeness == Likeness::Exact);
+    let names = names.iter().map(|name| if is_exact(name) { name } else { name.trim() });
     let columns = target.columns(names)?;
     while !reader.rest.is_empty() {
         // With one column, a blank line is a row with a NULL. With more columns it can't be a row, and is skipped.

@@ -1,14 +1,16 @@
 //! The formats in which clients write and read rows. It reads NDJSON, CSV, Arrow streams and Parquet, and writes JSON.
 //!
 //! A batch is decoded whole or not at all. The input is treated as hostile: whatever its bytes are, decoding
-//! terminates, and allocates no more than a small multiple of [`DECODED_BYTES_MAX`]. Fields that name no column are
-//! ignored, unless a row has no other fields.
+//! terminates, and allocates no more than a small multiple of [`DECODED_BYTES_MAX`]. [`FieldNames`] decides which column a
+//! field is for.
 
 mod builder;
 mod csv;
+mod epoch;
 mod error;
 mod ipc;
 mod json;
+mod names;
 mod ndjson;
 mod parquet;
 mod target;
@@ -19,8 +21,11 @@ use freshet_protocol::work::Operation;
 pub use freshet_scalar::type_name;
 
 pub use self::csv::{CsvLineBreaks, CsvRowEnds};
+pub use self::epoch::timestamp_of_number;
 pub use self::error::RowError;
 pub use self::json::{JsonRows, stream_row, write_value};
+pub use self::names::FieldNames;
+pub use self::ndjson::check_nested_json;
 pub use self::parquet::{ParquetExtent, ParquetTypes};
 use self::target::Target;
 

@@ -1,6 +1,6 @@
 //! Reads one JSON object from each line. A value is parsed from its text, so `12.5` and `"12.5"` mean the same. There
 //! are three exceptions: a JSON column takes the value as it is, an array column takes a JSON array, and a timestamp
-//! column takes a number as milliseconds.
+//! column takes a number as a count since 1970.
 //!
 //! Producers write every row in the same way. So the bytes between one value and the next, which we call a *lead*, are
 //! nearly always the same as in the previous row. Comparing them with that row's lead then replaces parsing the comma,
@@ -12,15 +12,35 @@ use std::borrow::Cow;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::RowError;
+use crate::names::{FieldNames, Likeness, Match, NESTED_LEVELS};
 use crate::target::Target;
 
 /// Leads are remembered for this many fields of a row. The keys of later fields are parsed and looked up each time.
 const LEADS_MAX: usize = 2048;
 
-/// The text that preceded a value in an earlier row, and the column that its key names.
+/// The most fields of one row that may wait for its end. It is far more than a table can have columns.
+const WAITING_MAX: usize = 1 << 16;
+
+/// The text that preceded a value in an earlier row, and the column whose name is most like its key.
+#[derive(Clone, Copy)]
 struct Lead<'a> {
     text: &'a str,
-    column: Option<usize>,
+    found: Option<Match>,
+}
+
+impl<'a> Lead<'a> {
+    /// The key as it is written, with any escapes.
+    fn key(&self) -> &'a str {
+        let quoted = self.text.split_once('"').and_then(|(_, rest)| rest.rsplit_once('"'));
+        quoted.map_or("", |(key, _)| key)
+    }
+}
+
+/// A field whose fate depends on the row's other fields: its name is not exact, or it is an object and no column.
+struct Waiting<'a> {
+    lead: Lead<'a>,
+    /// The line from the field's value on.
+    rest: &'a str,
 }
 
 pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
@@ -32,62 +52,132 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
             return Err(target.error(0, None, "the text is not UTF-8"));
         }
     };
-    let (mut leads, mut start) = (Vec::new(), 0);
+    let (mut leads, mut waiting, mut start) = (Vec::new(), Vec::new(), 0);
     for end in memchr::memchr_iter(b'\n', body).chain([body.len()]) {
         let line = text[start..end].trim_ascii();
         start = end + 1;
         if !line.is_empty() {
-            read_row(Scanner { rest: line }, &mut leads, target)?;
+            read_row(Scanner { rest: line }, &mut leads, &mut waiting, target)?;
             target.end_row()?;
         }
     }
     Ok(())
 }
 
-fn read_row<'a>(mut scanner: Scanner<'a>, leads: &mut Vec<Lead<'a>>, target: &mut Target) -> Result<(), RowError> {
+fn read_row<'a>(
+    mut scanner: Scanner<'a>,
+    leads: &mut Vec<Lead<'a>>,
+    waiting: &mut Vec<Waiting<'a>>,
+    target: &mut Target,
+) -> Result<(), RowError> {
     let (mut fields, mut names_a_column) = (0, false);
     for position in 0.. {
-        let column = if let Some(lead) = leads.get(position)
+        let unremembered;
+        let lead = if let Some(lead) = leads.get(position)
             && let Some(rest) = scanner.rest.strip_prefix(lead.text)
         {
             scanner.rest = rest;
-            lead.column
+            lead
         } else {
             let before = scanner.rest;
             let Some(key) = scanner.key(position == 0).map_err(|reason| target.error(0, None, reason))? else { break };
-            let lead = Lead { text: &before[..before.len() - scanner.rest.len()], column: target.column(&key) };
-            let column = lead.column;
+            unremembered = Lead { text: &before[..before.len() - scanner.rest.len()], found: target.names.find(&key) };
             match leads.get_mut(position) {
-                Some(old) => *old = lead,
-                None if position < LEADS_MAX => leads.push(lead),
+                Some(old) => *old = unremembered,
+                None if position < LEADS_MAX => leads.push(unremembered),
                 None => {}
             }
-            column
+            &unremembered
         };
         fields += 1;
-        names_a_column |= column.is_some();
-        if let Some(column) = column
-            && let Some((value, length)) = short_integer(scanner.rest.as_bytes())
-            && target.set_integer(column, value)
-        {
-            scanner.take(length);
+        names_a_column |= lead.found.is_some();
+        if let Some(Match { column, likeness: Likeness::Exact, .. }) = lead.found {
+            read_value(&mut scanner, column, Likeness::Exact, target)?;
             continue;
         }
-        let start = scanner.rest.trim_ascii_start();
-        let value = scanner.value().map_err(|reason| target.error(0, column, reason))?;
-        if let (Some(column), Some(text)) = (column, value) {
-            if target.reads_as_json(column, start.as_bytes()[0]) {
-                target.set_json(column, &start[..start.len() - scanner.rest.len()])?;
-            } else {
-                target.set(column, &text)?;
+        let rest = scanner.rest.trim_ascii_start();
+        scanner.value().map_err(|reason| target.error(0, None, reason))?;
+        if lead.found.is_some() || rest.starts_with('{') {
+            if waiting.len() == WAITING_MAX {
+                return Err(target.error(0, None, "there are too many fields"));
             }
+            waiting.push(Waiting { lead: *lead, rest });
         }
     }
+    if !waiting.is_empty() {
+        settle(waiting, target)?;
+    }
     if fields > 0 && !names_a_column {
-        let first = leads[0].text.trim_matches(['{', ':', ' ', '\t']);
-        return Err(target.unknown_fields(first.trim_matches('"')));
+        return Err(target.error(0, None, target.names.none_is_a_column(leads[0].key())));
     }
     Ok(())
+}
+
+#[inline(always)]
+fn read_value(scanner: &mut Scanner, column: usize, likeness: Likeness, target: &mut Target) -> Result<(), RowError> {
+    if let Some((value, length)) = short_integer(scanner.rest.as_bytes())
+        && target.set_integer(column, value)
+    {
+        scanner.take(length);
+        return Ok(());
+    }
+    let start = scanner.rest.trim_ascii_start();
+    match scanner.value().map_err(|reason| target.error(0, Some(column), reason))? {
+        Some(_) if target.reads_as_json(column, start.as_bytes()[0]) => {
+            target.set_json(column, &start[..start.len() - scanner.rest.len()])
+        }
+        Some(text) => target.set(column, &text),
+        None => {
+            target.note_field(column, likeness);
+            Ok(())
+        }
+    }
+}
+
+/// Reads or refuses the fields that have waited for the end of their row.
+#[inline(never)]
+fn settle(waiting: &mut Vec<Waiting>, target: &mut Target) -> Result<(), RowError> {
+    waiting.sort_by_key(|field| field.lead.found.map_or(u8::MAX, |found| found.likeness as u8));
+    let mut lacks_a_field = None;
+    for Waiting { lead, rest } in waiting.drain(..) {
+        if let Some(found) = lead.found {
+            let decided = target.names.decide(|| lead.key(), found, |column| target.field_of(column));
+            if decided.map_err(|error| target.in_row(error))? {
+                target.note_field(found.column, found.likeness);
+                read_value(&mut Scanner { rest }, found.column, found.likeness, target)?;
+            }
+        } else if *lacks_a_field.get_or_insert_with(|| target.lacks_a_field()) {
+            let has_field = |column| target.field_of(column).is_some();
+            check_nested_json(&target.names, lead.key(), rest, &has_field).map_err(|error| target.in_row(error))?;
+        }
+    }
+    Ok(())
+}
+
+/// Applies [`FieldNames::check_nested`] to the fields of the JSON value at the start of `json`, if that is an object.
+pub fn check_nested_json(
+    names: &FieldNames,
+    outer: &str,
+    json: &str,
+    has_field: &dyn Fn(usize) -> bool,
+) -> Result<(), RowError> {
+    fn visit(
+        mut scanner: Scanner,
+        levels: usize,
+        check: &dyn Fn(&str) -> Result<(), RowError>,
+    ) -> Result<(), RowError> {
+        let mut is_first = true;
+        while let Ok(Some(key)) = scanner.key(std::mem::take(&mut is_first)) {
+            if levels > 1 {
+                visit(Scanner { rest: scanner.rest }, levels - 1, check)?;
+            }
+            if let Ok(Some(_)) = scanner.value() {
+                check(&key)?;
+            }
+        }
+        Ok(())
+    }
+    visit(Scanner { rest: json }, NESTED_LEVELS, &|inner| names.check_nested(outer, inner, has_field))
 }
 
 /// The part of a line that has not been read yet.

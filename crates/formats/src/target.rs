@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::compute::concat;
-use foldhash::HashMap;
-use freshet_plan::{Declared, Table, Type, Value};
+use freshet_plan::{Column, Declared, Table, Type, Value};
 use freshet_protocol::work::Operation;
 use freshet_rows::data_type;
 
 use crate::builder::Builder;
+use crate::names::{FieldNames, Likeness};
 use crate::{DECODED_BYTES_MAX, PIECE_ROWS_MAX, RowError};
 
 /// A piece ends once its values have about this many bytes of text, however few rows it has.
@@ -26,8 +26,7 @@ const NULL_REFUSED: &str = "a value is required, but it is NULL or missing";
 /// [`Target::end_row`]. Columnar formats add runs of whole columns, with [`Target::extend`].
 pub(crate) struct Target<'a> {
     table: &'a Table,
-    /// The columns that this operation reads, by name. A delete reads only the key.
-    by_name: HashMap<&'a str, usize>,
+    pub names: FieldNames<'a>,
     required: Vec<bool>,
     /// The bytes that one row takes, apart from the contents of its strings.
     row_bytes: usize,
@@ -49,6 +48,8 @@ struct Slot {
     builder: Builder,
     /// The number, counted from 1, of the last row for which this column was set.
     filled: usize,
+    /// The number of the last row for which [`Target::note_field`] was called, and what it was given.
+    noted: (usize, Likeness),
 }
 
 impl<'a> Target<'a> {
@@ -57,22 +58,26 @@ impl<'a> Target<'a> {
         operation: Operation,
         take: &'a mut dyn FnMut(Vec<ArrayRef>),
     ) -> Result<Self, RowError> {
-        let all: Vec<_> = table.live_columns().map(|(column, _)| column).collect();
-        let (read, required) = match (operation, &table.key) {
-            (Operation::Insert, _) => (&all, &table.required),
+        let required = match (operation, &table.key) {
+            (Operation::Insert, _) => &table.required,
             (Operation::Update { kept }, Some(_)) => {
                 let is_given = |column: &usize| *column >= 64 || kept >> column & 1 == 0;
-                (&all, &table.required.iter().copied().filter(is_given).collect())
+                &table.required.iter().copied().filter(is_given).collect()
             }
-            (Operation::Delete, Some(key)) => (key, key),
-            (Operation::Clear, Some(_)) => (&all, &Vec::new()),
+            (Operation::Delete, Some(key)) => key,
+            (Operation::Clear, Some(_)) => &Vec::new(),
             (_, None) => return Err(RowError::batch("only a table with a primary key takes deletes")),
         };
         let row_bytes: usize =
             table.columns.iter().map(|column| data_type(column.ty).primitive_width().unwrap_or(16)).sum();
+        let slot = |column: &Column| Slot {
+            builder: Builder::new(column.ty, table.timestamp_unit),
+            filled: 0,
+            noted: (0, Likeness::Exact),
+        };
         Ok(Self {
             table,
-            by_name: read.iter().map(|&column| (&*table.columns[column].name, column)).collect(),
+            names: if operation == Operation::Delete { FieldNames::of_key(table) } else { FieldNames::new(table) },
             required: (0..table.columns.len()).map(|column| required.contains(&column)).collect(),
             row_bytes,
             piece_rows: (PIECE_FIXED_BYTES_MAX / row_bytes.max(1)).clamp(1, PIECE_ROWS_MAX),
@@ -81,24 +86,44 @@ impl<'a> Target<'a> {
             take,
             open_text_bytes: 0,
             open_rows: 0,
-            slots: table.columns.iter().map(|column| Slot { builder: Builder::new(column.ty), filled: 0 }).collect(),
+            slots: table.columns.iter().map(slot).collect(),
             runs: Vec::new(),
         })
     }
 
-    pub fn column(&self, name: &str) -> Option<usize> {
-        let cut = freshet_plan::cut_name(name);
-        self.by_name.get(cut).copied().filter(|column| cut.len() == name.len() || self.table.takes_field(*column, name))
+    /// Maps each field of a header or a schema to its column, or to `None` if it is for no column.
+    pub fn columns<'n>(&self, fields: impl Iterator<Item = &'n str>) -> Result<Vec<Option<usize>>, RowError> {
+        let columns = self.names.columns(fields)?;
+        let names_one = columns.iter().any(Option::is_some);
+        if names_one { Ok(columns) } else { Err(RowError::batch("the header names none of the columns")) }
     }
 
-    /// Maps each field of a header or a schema to its column, or to `None` if it names no column.
-    pub fn columns<'n>(&self, names: impl Iterator<Item = &'n str>) -> Result<Vec<Option<usize>>, RowError> {
-        let columns: Vec<_> = names.map(|name| self.column(name)).collect();
-        let mut named = vec![false; self.slots.len()];
-        if let Some(&column) = columns.iter().flatten().find(|&&column| std::mem::replace(&mut named[column], true)) {
-            return Err(RowError { row: None, ..self.error(0, Some(column), "the header names it twice") });
-        }
-        if named.contains(&true) { Ok(columns) } else { Err(RowError::batch("the header names none of the columns")) }
+    pub fn builder(&self, ty: Type) -> Builder {
+        Builder::new(ty, self.table.timestamp_unit)
+    }
+
+    /// Notes that the current row has a field for the column. [`Self::set`] implies one with the exact name.
+    #[inline]
+    pub fn note_field(&mut self, column: usize, likeness: Likeness) {
+        self.slots[column].noted = (self.rows + 1, likeness);
+    }
+
+    /// The likeness of the field that the current row has for the column, if it has one.
+    #[inline]
+    pub fn field_of(&self, column: usize) -> Option<Likeness> {
+        let Slot { filled, noted: (row, likeness), .. } = self.slots[column];
+        if row > self.rows { Some(likeness) } else { (filled > self.rows).then_some(Likeness::Exact) }
+    }
+
+    /// Whether the current row has no field for some column that is read.
+    pub fn lacks_a_field(&self) -> bool {
+        self.table.live_columns().any(|(column, _)| self.field_of(column).is_none() && self.names.is_read(column))
+    }
+
+    /// Gives an error the number of the current row.
+    #[cold]
+    pub fn in_row(&self, error: RowError) -> RowError {
+        RowError { row: Some(self.rows + 1), ..error }
     }
 
     pub fn types(&self) -> impl Iterator<Item = Type> + use<'a> {
@@ -110,15 +135,6 @@ impl<'a> Target<'a> {
     pub fn error(&self, ahead: usize, column: Option<usize>, reason: impl Display) -> RowError {
         let column = column.map(|column| self.table.columns[column].name.clone());
         RowError { row: Some(self.rows + ahead + 1), column, reason: reason.to_string() }
-    }
-
-    /// Makes the error for a row none of whose fields is a column. `first` is the name of its first field.
-    #[cold]
-    pub fn unknown_fields(&self, first: &str) -> RowError {
-        let first: String = first.chars().take(64).collect();
-        let nearest = self.by_name.keys().min_by_key(|name| (strsim::damerau_levenshtein(name, &first), **name));
-        let nearest = nearest.copied().unwrap_or_default();
-        self.error(0, None, format!("none of its fields is a column; the nearest to \"{first}\" is \"{nearest}\""))
     }
 
     /// Charges memory against [`DECODED_BYTES_MAX`]. Call it before the memory is allocated.

@@ -87,14 +87,34 @@ pub struct Table {
     pub whole_names: BTreeMap<usize, String>,
     pub watermark: Option<Watermark>,
     pub retention: Option<Duration>,
+    /// What a number counts when it is sent for a timestamp. Without it, only likely milliseconds are accepted.
+    pub timestamp_unit: Option<TimestampUnit>,
     pub alterations: Alterations,
+}
+
+/// The unit of a count of time since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimestampUnit {
+    Seconds,
+    Milliseconds,
+    Microseconds,
+    Nanoseconds,
+}
+
+impl TimestampUnit {
+    pub const ALL: [Self; 4] = [Self::Seconds, Self::Milliseconds, Self::Microseconds, Self::Nanoseconds];
+
+    /// As it is written in the option `timestamp_unit`.
+    pub fn name(self) -> &'static str {
+        ["seconds", "milliseconds", "microseconds", "nanoseconds"][self as usize]
+    }
 }
 
 /// What `ALTER TABLE` has done to a table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Alterations {
-    /// The last version that changed the table's name or columns. A batch that was decoded with an earlier version is
-    /// refused.
+    /// The last version that changed the table's name, columns or timestamp unit. A batch that was decoded with an
+    /// earlier version is refused.
     pub version: CatalogVersion,
     /// For each added column, in order, the number that it took from [`Catalog::next_id`]. That dates it relative to
     /// the views.

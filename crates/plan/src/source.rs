@@ -79,6 +79,7 @@ impl KafkaSource {
             whole_names: Default::default(),
             watermark: None,
             retention: None,
+            timestamp_unit: None,
             alterations: Default::default(),
         }
     }

@@ -58,7 +58,8 @@ pub(super) fn convert(array: ArrayRef, column: usize, ty: Type, target: &mut Tar
             let converted = convert(finite, column, ty, target)?;
             zip(&is_null(&infinite).map_err(malformed)?, &converted, &infinite).map_err(malformed)
         }
-        None => through_text(&array, ty).map_err(|(row, reason)| target.error(row, Some(column), reason)),
+        None => through_text(&array, ty, target.builder(ty))
+            .map_err(|(row, reason)| target.error(row, Some(column), reason)),
     }
 }
 
@@ -179,7 +180,7 @@ fn is_in_range(array: &ArrayRef, ty: Type) -> bool {
 }
 
 /// Converts each value by printing and parsing it. The error has the offending row, counted from 0, and the reason.
-fn through_text(array: &ArrayRef, ty: Type) -> Result<ArrayRef, (usize, String)> {
+fn through_text(array: &ArrayRef, ty: Type, mut builder: Builder) -> Result<ArrayRef, (usize, String)> {
     if is_binary(array.data_type()) && ty != Type::Uuid {
         let culprit =
             (0..array.len()).find(|&row| array.is_valid(row) && cast_whole(&array.slice(row, 1), ty).is_none());
@@ -187,7 +188,7 @@ fn through_text(array: &ArrayRef, ty: Type) -> Result<ArrayRef, (usize, String)>
     }
     let options = FormatOptions::new().with_display_error(false);
     let formatter = ArrayFormatter::try_new(array, &options).map_err(|error| (0, error.to_string()))?;
-    let (mut builder, mut text) = (Builder::new(ty), String::new());
+    let mut text = String::new();
     for row in 0..array.len() {
         if array.is_null(row) {
             builder.push_null();
@@ -198,8 +199,8 @@ fn through_text(array: &ArrayRef, ty: Type) -> Result<ArrayRef, (usize, String)>
         // Accept a whole float as an integer, because data frames turn a column of integers into floats in order to
         // hold NULLs.
         let text = text.strip_suffix(".0").filter(|_| array.data_type().is_floating()).unwrap_or(&text);
-        let is_milliseconds = array.data_type().is_numeric() && matches!(ty, Type::Timestamp | Type::TimestampTz);
-        let pushed = if is_milliseconds { builder.push_json(text) } else { builder.push(text) };
+        let is_count = array.data_type().is_numeric() && matches!(ty, Type::Timestamp | Type::TimestampTz);
+        let pushed = if is_count { builder.push_json(text) } else { builder.push(text) };
         pushed.map_err(|error| (row, error.to_string()))?;
     }
     Ok(builder.finish())

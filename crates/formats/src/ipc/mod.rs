@@ -8,18 +8,19 @@ mod infinities;
 mod leaves;
 mod nested;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use arrow::buffer::Buffer;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::{self, Message};
 use freshet_rows::data_type;
 
 use crate::RowError;
+use crate::names::{FieldNames, NESTED_LEVELS};
 use crate::target::Target;
 
 /// The estimated overhead of one array, apart from its values. Charging it limits a stream of many tiny record batches.
@@ -90,6 +91,10 @@ pub(crate) struct Fields {
 impl Fields {
     pub fn new(schema: &Schema, target: &Target) -> Result<Self, RowError> {
         let columns = target.columns(schema.fields().iter().map(|field| field.name().as_str()))?;
+        let has_field: HashSet<_> = columns.iter().flatten().collect();
+        for (field, _) in schema.fields().iter().zip(&columns).filter(|(_, column)| column.is_none()) {
+            check_nested(field.name(), field, NESTED_LEVELS, &target.names, &|column| has_field.contains(&column))?;
+        }
         let (positions, columns): (Vec<_>, Vec<_>) =
             columns.into_iter().enumerate().filter_map(|(field, column)| Some((field, column?))).unzip();
         for (&field, &column) in positions.iter().zip(&columns) {
@@ -125,6 +130,21 @@ impl Fields {
         }
         Ok(())
     }
+}
+
+/// Applies [`FieldNames::check_nested`] to so many levels of a field within `outer`, which is no column.
+fn check_nested(
+    outer: &str,
+    field: &Field,
+    levels: usize,
+    names: &FieldNames,
+    has_field: &dyn Fn(usize) -> bool,
+) -> Result<(), RowError> {
+    let (DataType::Struct(fields), 1..) = (field.data_type(), levels) else { return Ok(()) };
+    fields.iter().try_for_each(|inner| {
+        names.check_nested(outer, inner.name(), has_field)?;
+        check_nested(outer, inner, levels - 1, names, has_field)
+    })
 }
 
 struct Stream {

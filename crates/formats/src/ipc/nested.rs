@@ -14,7 +14,6 @@ use super::convert::{self, expansion};
 use super::leaves::Leaves;
 use super::malformed;
 use crate::RowError;
-use crate::builder::Builder;
 use crate::target::Target;
 
 /// What an item may take once it is converted, apart from the contents of its strings.
@@ -90,7 +89,7 @@ fn to_json(array: &ArrayRef, column: usize, ty: Type, target: &mut Target) -> Re
     let field = Arc::new(Field::new("value", array.data_type().clone(), true));
     let options = EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Leaves));
     let mut encoder = make_encoder(&field, array, &options).map_err(malformed)?;
-    let (mut builder, mut json) = (Builder::new(ty), Vec::new());
+    let (mut builder, mut json) = (target.builder(ty), Vec::new());
     for row in 0..array.len() {
         if array.is_null(row) {
             builder.push_null();

@@ -135,7 +135,7 @@ fn lists_and_structs_become_arrays_and_json() {
     assert_eq!(read_as(Type::Jsonb, rows), r#"[1,{"sizes": [1, null]}]"#);
     assert_eq!(read_as(Type::Jsonb, StringArray::from(vec!["[ 1 ]"])), "[1,[1]]");
     assert!(read_as(Type::Jsonb, BinaryArray::from(vec![&[7_u8][..]])).contains("not valid as jsonb"));
-    assert_eq!(read_as(Type::Timestamp, Int64Array::from(vec![1500])), r#"[1,"1970-01-01T00:00:01.5"]"#);
+    assert_eq!(read_as(Type::Timestamp, Int64Array::from(vec![1_798_761_601_500])), r#"[1,"2027-01-01T00:00:01.5"]"#);
 }
 
 #[test]

@@ -1,4 +1,6 @@
 mod arrow_stream;
+mod epoch;
+mod names;
 mod parquet;
 mod text;
 
@@ -18,6 +20,7 @@ fn table(ty: Type) -> Table {
         whole_names: Default::default(),
         watermark: None,
         retention: None,
+        timestamp_unit: None,
         alterations: Default::default(),
     }
 }

@@ -29,10 +29,9 @@ fn json_values_are_read_and_written_as_the_interface_says() {
         (Type::Array(Element::Int4), r#"[1, "2", null]"#, "[1,2,null]"),
         (Type::Array(Element::Text), r#""{a,\"b c\"}""#, r#"["a","b c"]"#),
         (Type::Array(Element::Jsonb), r#"[[1], "a"]"#, r#"[[1],"a"]"#),
-        (Type::Array(Element::Timestamp), "[1500]", r#"["1970-01-01T00:00:01.5"]"#),
+        (Type::Array(Element::Timestamp), "[1798761601500, null]", r#"["2027-01-01T00:00:01.5",null]"#),
         (Type::Timestamp, "1798761600123", r#""2027-01-01T00:00:00.123""#),
         (Type::TimestampTz, r#""1798761600123""#, r#""2027-01-01T00:00:00.123""#),
-        (Type::Timestamp, "20270104", r#""1970-01-01T05:37:50.104""#),
         (Type::Bytea, r#""\\x00ff""#, r#""\\x00ff""#),
         (Type::Uuid, "\"A0EEBC999C0B4EF8BB6D6BB9BD380A11\"", "\"a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11\""),
         (Type::Date, "\"2027-01-04\"", "\"2027-01-04\""),
@@ -102,7 +101,7 @@ fn a_bad_csv_row_is_named() {
         (b"id,v\n1,\"2\n", r#"row 1, column "v": the quote is never closed"#),
         (b"id,v\n1\n", r#"row 1, column "v": the row has fewer fields than the header"#),
         (b"id,v\n1,2,3\n", "row 1: the row has more fields than the header"),
-        (b"id,id\n1,2\n", r#"column "id": the header names it twice"#),
+        (b"id,id\n1,2\n", r#"column "id": it is given twice"#),
         (b"1,2\n", "the header names none of the columns"),
     ] {
         assert_eq!(read(Csv, MONEY, body), error);

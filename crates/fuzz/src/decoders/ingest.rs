@@ -75,6 +75,7 @@ impl Sample {
                 whole_names: Default::default(),
                 watermark: None,
                 retention: None,
+                timestamp_unit: None,
                 alterations: Default::default(),
             },
             values,

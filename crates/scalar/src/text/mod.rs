@@ -64,21 +64,15 @@ pub fn parse(text: &str, ty: Type) -> Result<Value> {
 }
 
 /// Reads a value as it stands in a JSON document. A string is read as its text would be, unless the type is JSON itself.
-/// A JSON array gives an array, and a number gives a timestamp in milliseconds since 1970.
+/// A JSON array gives an array.
 pub fn from_json(json: JsonText, ty: Type) -> Result<Value> {
     match (json.kind(), ty) {
         (Kind::Null, _) => Ok(Value::Null),
         (_, Type::Json | Type::Jsonb) => parse(json.0, ty),
         (Kind::Array, Type::Array(element)) => array::array_from_json(json, element).map(Value::Bytes),
         (Kind::Object, Type::Array(_)) => Err(invalid(json.0, ty)),
-        (Kind::Number, Type::Timestamp | Type::TimestampTz) => epoch_milliseconds(json.0).map(Value::Int),
         _ => parse(&json.unquoted()?, ty),
     }
-}
-
-/// Parses a number of milliseconds since 1970, and returns it as a timestamp in microseconds.
-pub fn epoch_milliseconds(text: &str) -> Result<i64> {
-    calendar::timestamp(decimal(text, 3)?.units.try_into().unwrap_or(i64::MAX))
 }
 
 /// Like [`parse`], but a `timestamptz` whose text has no zone is taken to be in `zone`.

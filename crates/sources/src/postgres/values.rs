@@ -1,6 +1,7 @@
 //! Where a value's text in PostgreSQL does not mean the same here.
 
-use freshet_plan::{Column, Declared, Element, Type, Value};
+use freshet_formats::timestamp_of_number;
+use freshet_plan::{Column, Declared, Element, TimestampUnit, Type, Value};
 use freshet_rows::Codec;
 use freshet_rows::array::List;
 use freshet_scalar::text::{JsonText, from_json};
@@ -80,7 +81,9 @@ fn altered(text: &str, ty: Type, declared: Option<&Declared>, is_textual: bool) 
 
 /// Reads a value as a row's decoder does, which also takes a JSON array for an array, and a number for a timestamp.
 fn read(text: &str, ty: Type) -> Option<Value> {
-    freshet_scalar::parse(text, ty).or_else(|_| from_json(JsonText::new(text)?, ty)).ok()
+    let count = || TimestampUnit::ALL.into_iter().find_map(|unit| timestamp_of_number(text, Some(unit)).ok());
+    let count = || matches!(ty, Type::Timestamp | Type::TimestampTz).then(count)?.map(Value::Int);
+    freshet_scalar::parse(text, ty).or_else(|_| from_json(JsonText::new(text)?, ty)).ok().or_else(count)
 }
 
 /// Prints all values that are one key in the same way, as `1 day` and `24:00:00`, or `0` and `-0`.

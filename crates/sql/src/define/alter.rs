@@ -7,7 +7,7 @@ use freshet_protocol::{TableId, ViewId};
 use sqlparser::ast::{ColumnDef, ColumnOption, SqlOption};
 use sqlparser::keywords::ALL_KEYWORDS;
 
-use super::table::{position, retention, unsupported_constraint, whole_name};
+use super::table::{position, set_option, unsupported_constraint, whole_name};
 use super::{Bound, Definer};
 use crate::bind::{Mention, data_type, declared};
 use crate::limits::{COLUMNS_MAX, too_complex};
@@ -167,16 +167,17 @@ impl Definer<'_> {
 
     fn set_options(&mut self, id: TableId, options: &[SqlOption]) -> Result<bool> {
         let table = self.catalog.tables.get_mut(&id).expect("it has a name");
-        let before = table.retention;
-        for option in options {
-            table.retention = Some(
-                retention(option)
-                    .map_err(|error| error.hint("Only the retention can be set, as in SET (retention = '1 day')."))?,
-            );
-            Condition::INVALID_TABLE_DEFINITION
-                .unless(table.key.is_none(), "a table with a primary key can't have a retention")?;
+        let (retention, unit) = (table.retention, table.timestamp_unit);
+        options.iter().try_for_each(|option| set_option(table, option))?;
+        Condition::INVALID_TABLE_DEFINITION.unless(
+            table.key.is_none() || table.retention.is_none(),
+            "a table with a primary key can't have a retention",
+        )?;
+        if table.timestamp_unit != unit {
+            // A batch that was decoded in the old unit must not be stored after this.
+            table.alterations.version = self.catalog.version;
         }
-        Ok(table.retention != before)
+        Ok((table.retention, table.timestamp_unit) != (retention, unit))
     }
 
     fn rename(&mut self, relation: Relation, name: &str) -> Result<()> {

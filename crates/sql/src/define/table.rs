@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_plan::{Column, Table, Type, Value, Watermark};
+use freshet_plan::{Column, Table, TimestampUnit, Type, Value, Watermark};
 use freshet_scalar::{self as scalar};
 use sqlparser::ast::{self, BinaryOperator, ColumnOption, SqlOption, TableConstraint};
 
@@ -52,18 +52,6 @@ pub fn table(create: &CreateTable) -> Result<Table> {
     required.dedup();
 
     let watermark = create.watermarks.first().map(|(column, expr)| watermark(&columns, column, expr)).transpose()?;
-    let retention = create
-        .options
-        .iter()
-        .filter(|option| !is_source_option(option))
-        .map(retention)
-        .collect::<Result<Vec<_>>>()?
-        .pop();
-    if key.is_some() && (watermark.is_some() || retention.is_some()) {
-        return Err(INVALID
-            .error("a table with a primary key can have neither a watermark nor a retention")
-            .hint("It keeps each key's newest row. Leave out the primary key for a table of events."));
-    }
     let mut table = Table {
         name: create.name.clone(),
         columns,
@@ -72,9 +60,18 @@ pub fn table(create: &CreateTable) -> Result<Table> {
         declared: (0..).zip(&create.columns).filter_map(|(at, it)| Some((at, declared(&it.data_type)?))).collect(),
         whole_names: (0..).zip(&create.columns).filter_map(|(at, it)| Some((at, whole_name(it)?))).collect(),
         watermark,
-        retention,
+        retention: None,
+        timestamp_unit: None,
         alterations: Default::default(),
     };
+    for option in create.options.iter().filter(|option| !is_source_option(option)) {
+        set_option(&mut table, option)?;
+    }
+    if table.key.is_some() && (watermark.is_some() || table.retention.is_some()) {
+        return Err(INVALID
+            .error("a table with a primary key can have neither a watermark nor a retention")
+            .hint("It keeps each key's newest row. Leave out the primary key for a table of events."));
+    }
     (0..create.columns.len()).for_each(|at| _ = table.add_spelling(at));
     Ok(table)
 }
@@ -110,16 +107,38 @@ fn watermark(columns: &[Column], name: &str, expr: &ast::Expr) -> Result<Waterma
     Ok(Watermark { column, delay })
 }
 
-pub(super) fn retention(option: &SqlOption) -> Result<Duration> {
+/// Applies an option that both `CREATE TABLE` and `ALTER TABLE ... SET` take.
+pub(super) fn set_option(table: &mut Table, option: &SqlOption) -> Result<()> {
     match option {
-        SqlOption::KeyValue { key, value } if identifier(key) == "retention" => duration(value),
+        SqlOption::KeyValue { key, value } if identifier(key) == "retention" => {
+            table.retention = Some(duration(value)?)
+        }
+        SqlOption::KeyValue { key, value } if identifier(key) == "timestamp_unit" => {
+            table.timestamp_unit = timestamp_unit(value)?
+        }
         // Only its name is repeated, since its value might be a password.
-        _ => Err(Condition::INVALID_PARAMETER
-            .error(format!("unrecognized option {}", option.to_string().split(' ').next().unwrap_or_default()))
-            .hint(
-                "A table can have a retention, as in WITH (retention = '1 day'), a kafka_topic or a postgres_table.",
-            )),
+        _ => {
+            return Err(Condition::INVALID_PARAMETER
+                .error(format!("unrecognized option {}", option.to_string().split(' ').next().unwrap_or_default()))
+                .hint(
+                    "A table can have a retention, as in (retention = '1 day'), and a timestamp_unit. \
+                     CREATE TABLE also takes a kafka_topic or a postgres_table.",
+                ));
+        }
     }
+    Ok(())
+}
+
+/// NULL takes the unit away again.
+fn timestamp_unit(expr: &ast::Expr) -> Result<Option<TimestampUnit>> {
+    let named = |name: &str| TimestampUnit::ALL.into_iter().find(|unit| unit.name().eq_ignore_ascii_case(name));
+    let unit = match expr {
+        ast::Expr::Value(value) if value.value == ast::Value::Null => return Ok(None),
+        ast::Expr::Value(value) => value.clone().into_string().and_then(|name| named(&name)),
+        _ => None,
+    };
+    let units = "timestamp_unit must be 'seconds', 'milliseconds', 'microseconds' or 'nanoseconds'";
+    unit.map(Some).ok_or_else(|| Condition::INVALID_PARAMETER.error(units))
 }
 
 /// Reads an interval as a duration. A month counts as 30 days, as it does when PostgreSQL compares intervals.

@@ -52,7 +52,7 @@ fn table_action(parser: &mut Parser) -> Result<Action> {
     }
     let Some(verb) = parser.parse_one_of_keywords(&[Keyword::ADD, Keyword::DROP]) else {
         return Err(Error::unsupported(format_args!("ALTER TABLE .. {}", parser.peek_token_ref()))
-            .hint("A table can be changed by ADD COLUMN, DROP COLUMN, RENAME TO and SET (retention = ..)."));
+            .hint("A table can be changed by ADD COLUMN, DROP COLUMN, RENAME TO and SET (retention = .., timestamp_unit = ..)."));
     };
     let constraints = [Keyword::CONSTRAINT, Keyword::PRIMARY, Keyword::UNIQUE, Keyword::FOREIGN, Keyword::CHECK];
     if parser.peek_one_of_keywords(&constraints).is_some() {
