@@ -151,7 +151,12 @@ impl Page {
         let [costs, misses] = [&status.cluster.view_costs, &status.cluster.view_misses].map(|views| {
             views.iter().filter_map(|(id, value)| Some(([&catalog.views.get(id)?.name], f64::from(*value))))
         });
-        self.family("view_cost_cores", "What the costliest views lately used, over all workers.", ["view"], costs);
+        self.family(
+            "view_cost_cores",
+            "What the costliest views use on all workers, averaged over 10 s.",
+            ["view"],
+            costs,
+        );
         self.family("view_misses_per_second", "Blocks read from disk for the views that read most.", ["view"], misses);
     }
 

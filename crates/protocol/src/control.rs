@@ -152,7 +152,7 @@ pub struct Vitals {
     pub wants_checkpoint: bool,
     /// It has merges of sorted runs that no checkpoint names yet, or waste to free, so checkpoints are of use even without input.
     pub is_merging: bool,
-    /// In blocks of sorted runs read a second.
+    /// In blocks of sorted runs read a second, as a moving average.
     pub view_misses: Vec<(ViewId, f32)>,
     /// As [`crate::engine::Meter::failing`].
     pub failing_views: Vec<FailingView>,
@@ -160,8 +160,10 @@ pub struct Vitals {
     pub hogs: Vec<ViewId>,
     /// As [`crate::engine::Meter::light_tables`].
     pub light_tables: Vec<TableId>,
-    /// In cores.
+    /// In cores, as a moving average.
     pub view_costs: Vec<(ViewId, f32)>,
+    /// The cores that the costliest view has used just now.
+    pub costliest_view: f32,
     /// How long the store has kept it waiting.
     pub store_wait_ms: u32,
     /// Why the store refuses its writes, if it keeps doing so.

@@ -323,20 +323,24 @@ impl Worker {
 
     fn note(&mut self, meter: Meter) {
         let now = Instant::now();
-        let micros = (now - std::mem::replace(&mut self.metered, now)).as_micros().max(1) as f32;
+        let period = now - std::mem::replace(&mut self.metered, now);
+        let micros = period.as_micros().max(1) as f32;
         self.vitals.state_bytes = meter.bytes;
         self.vitals.resident_bytes = meter.resident_bytes;
         self.vitals.essential_bytes = meter.essential_bytes;
         self.vitals.wants_checkpoint = meter.wants_checkpoint;
         let per_second = |(view, reads): (ViewId, u32)| (view, reads as f32 * 1e6 / micros);
-        self.vitals.view_misses = meter.misses.into_iter().map(per_second).collect();
+        let misses: Vec<_> = meter.misses.into_iter().map(per_second).collect();
+        self.vitals.view_misses = self.view_misses.update(period, &misses);
         self.vitals.failing_views = meter.failing;
         // Undo records that a long read keeps in memory are no view's fault, and they go when it ends.
         let is_held_by_reader = meter.wants_checkpoint
             && self.member.as_ref().is_some_and(|member| self.questions.has_pin_before(member.committed[1]));
         self.vitals.hogs = if is_held_by_reader { Vec::new() } else { meter.hogs };
         self.vitals.light_tables = meter.light_tables;
-        self.vitals.view_costs = meter.costliest.into_iter().map(|(view, cost)| (view, cost as f32 / micros)).collect();
+        let costs: Vec<_> = meter.costliest.into_iter().map(|(view, cost)| (view, cost as f32 / micros)).collect();
+        self.vitals.costliest_view = costs.first().map_or(0.0, |(_, cores)| *cores);
+        self.vitals.view_costs = self.view_costs.update(period, &costs);
     }
 
     /// The engine may have applied half of something, so nothing in it can be trusted.

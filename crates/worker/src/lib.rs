@@ -23,6 +23,7 @@ mod orders;
 mod peers;
 mod pipeline;
 mod questions;
+mod rates;
 mod spilling;
 #[cfg(test)]
 mod tests_of_holdings;

@@ -28,6 +28,7 @@ use crate::jobs::{Chore, Finished};
 use crate::loader::Loader;
 use crate::member::{DAMAGE_RETRY, Io, Member};
 use crate::questions::Questions;
+use crate::rates::ViewRates;
 use crate::spilling::CacheOrders;
 use crate::timeline::Timeline;
 use crate::vitals::{Pulse, TICK};
@@ -86,6 +87,8 @@ pub(crate) struct Worker {
     /// The stamp of this leader's latest, and when it came.
     pub leader_tick: Option<(u64, Instant)>,
     pub metered: Instant,
+    pub view_costs: ViewRates,
+    pub view_misses: ViewRates,
     /// When the store last gave us something, or we last needed nothing of it.
     pub store_served: Instant,
     /// When the process began, or last woke from a long pause.
@@ -251,6 +254,8 @@ impl Worker {
             vitals: Vitals::default(),
             leader_tick: None,
             metered: now,
+            view_costs: ViewRates::default(),
+            view_misses: ViewRates::default(),
             store_served: now,
             awoke: now,
             exit: false,

@@ -198,7 +198,7 @@ impl Pool {
         let (mut busiest, mut mean_just_now, mut short_of_memory) = (0.0f32, 0.0, None);
         let mut costliest_view = 0.0f32;
         for known in members.workers.iter().filter_map(|worker| roster.process(worker)) {
-            costliest_view = costliest_view.max(known.vitals.view_costs.first().map_or(0.0, |(_, share)| *share));
+            costliest_view = costliest_view.max(known.vitals.costliest_view);
             busiest = busiest.max(known.busy);
             mean_just_now += known.vitals.pace.busy / members.workers.len() as f32;
             if known.is_short_of_memory() {

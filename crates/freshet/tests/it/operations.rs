@@ -27,7 +27,7 @@ async fn until_readiness_is(cluster: &Cluster, status: u16) {
 async fn promtool_accepts_the_metrics_the_alerts_and_the_dashboard() {
     let (directory, cluster) = cluster(|layout| Layout { workers: 2, ..layout }).await;
     cluster.client().sql("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t").await.unwrap();
-    // A view has a cost only while it has work.
+    // A view has a cost only once it has had work.
     let began = std::time::Instant::now();
     let metrics = loop {
         cluster.client().sql("INSERT INTO t SELECT generate_series(1, 100000)").await.unwrap();
@@ -36,6 +36,9 @@ async fn promtool_accepts_the_metrics_the_alerts_and_the_dashboard() {
             break metrics;
         }
     };
+    // It stays in the metric between its batches.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(ask(&cluster, Method::GET, "/metrics").await.1.contains("\nfreshet_view_cost_cores{view=\"v\"}"));
     assert!(metrics.contains("freshet_worker_vnodes{worker=\"w2\"} 2048\n"), "{metrics}");
     let (page, rules) = (directory.path().join("metrics"), in_repository("deploy/alerts.yml"));
     fs::write(&page, &metrics).unwrap();
