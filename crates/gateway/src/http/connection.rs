@@ -11,7 +11,6 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, StatusCode};
-use axum::response::IntoResponse;
 use freshet_limits::{BackgroundRuntime, Budget};
 use futures::FutureExt;
 use hyper::server::conn::http1;
@@ -153,9 +152,8 @@ impl Front {
                 };
                 let Ok(seat) = front.subscribers.clone().try_acquire_owned() else {
                     place.set_idle(true);
-                    // Kept alive, the refused connections would use up those that are reserved.
                     let full = Error::unavailable("this gateway has all the subscribers that it can hold");
-                    return ([(CONNECTION, "close")], full).into_response();
+                    return stream.refuse(&response, full);
                 };
                 hand_over.try_send((stream, encode_head(&response.into_parts().0), seat)).ok();
                 std::future::pending().await

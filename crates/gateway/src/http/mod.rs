@@ -2,6 +2,7 @@
 
 mod arrival;
 mod body;
+mod browser;
 mod catalog;
 mod connection;
 mod console;
@@ -56,6 +57,7 @@ fn routes(gateway: Gateway, options: &Options) -> Router {
             Error::new(Kind::WrongMethod, "method_not_allowed", "this path takes another method")
         })
         .layer(from_fn_with_state(gateway.clone(), tokens::authenticate))
+        .layer(from_fn(browser::keep_event_source_trying))
         // These tell nothing of the data, and those who ask for them have no token to give.
         .merge(console::files())
         .merge(operations::probes())

@@ -8,14 +8,17 @@ use std::cell::Cell;
 use std::io::{self, Cursor, Write};
 use std::sync::{Arc, Mutex};
 
+use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONNECTION};
 use axum::http::response::Parts;
+use axum::response::{IntoResponse, Response};
 use freshet_delivery::{Json, Message, Reason, Subscription};
 use freshet_limits::Budget;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
-use crate::Grant;
+use super::browser;
+use crate::{Error, Grant};
 
 /// Left free before a piece, for the length of its chunk or the header of its frame.
 const PREFIX_BYTES: usize = 10;
@@ -69,6 +72,19 @@ pub(super) fn encode_head(head: &Parts) -> Vec<u8> {
 }
 
 impl Stream {
+    /// The reply in place of `accepted`, when the gateway turns out to have no room for the stream.
+    pub fn refuse(self, accepted: &Response, error: Error) -> Response {
+        // Kept alive, the refused connections would use up those that are reserved.
+        let mut refusal = ([(CONNECTION, "close")], error).into_response();
+        // Without this, a page of another origin would not get to see the reply.
+        let origin = accepted.headers().get(ACCESS_CONTROL_ALLOW_ORIGIN).cloned();
+        refusal.headers_mut().extend(origin.map(|origin| (ACCESS_CONTROL_ALLOW_ORIGIN, origin)));
+        match self.framing {
+            Framing::Http { events: true, .. } => browser::as_retry(refusal),
+            _ => refusal,
+        }
+    }
+
     /// Returns after the `end`, or when the client leaves or is cut off.
     pub async fn run(&mut self, socket: &mut (impl AsyncRead + AsyncWrite + Unpin), head: Vec<u8>) -> io::Result<()> {
         let grant = self.grant.clone();

@@ -14,7 +14,7 @@ use futures::stream;
 
 use super::reply::in_pieces;
 use super::stream::{Framing, Takeover};
-use super::{Parameters, invalid, number};
+use super::{Parameters, browser, invalid, number};
 use crate::{Error, Gateway, Grant, LiveSql, Result};
 
 const EVERY_MAX: Duration = Duration::from_secs(3600);
@@ -42,9 +42,11 @@ pub(super) async fn subscribe(
         }
         let accept = tungstenite::handshake::derive_accept_key(header(SEC_WEBSOCKET_KEY).as_bytes());
         let head = [(CONNECTION, "upgrade"), (UPGRADE, "websocket"), (SEC_WEBSOCKET_ACCEPT, &accept)];
-        (Framing::WebSocket, (StatusCode::SWITCHING_PROTOCOLS, head).into_response())
+        let chosen = browser::subprotocols(&headers).find(|offer| *offer == browser::SUBPROTOCOL);
+        let chosen = chosen.map(|name| [(SEC_WEBSOCKET_PROTOCOL, name)]);
+        (Framing::WebSocket, (StatusCode::SWITCHING_PROTOCOLS, head, chosen, ()).into_response())
     } else {
-        let (events, chunked) = (header(ACCEPT).contains("text/event-stream"), version >= Version::HTTP_11);
+        let (events, chunked) = (browser::wants_events(&headers), version >= Version::HTTP_11);
         let head = [
             (CONTENT_TYPE, if events { "text/event-stream" } else { "application/x-ndjson" }),
             (CACHE_CONTROL, "no-store"),

@@ -16,7 +16,7 @@ use serde_json::{Map, Value, json};
 
 use super::body::Upload;
 use super::parameters::unknown;
-use super::{Parameters, invalid};
+use super::{Parameters, browser, invalid};
 use crate::{Gateway, Grant, Result};
 
 /// Room for a few thousand names. A prefix covers more.
@@ -34,7 +34,7 @@ pub(super) async fn authenticate(
     let bearer = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, secret)| secret.trim());
     // A browser's EventSource and WebSocket can't send headers.
     let in_url = parameters.text("access_token").filter(|_| request.method() == Method::GET);
-    let secret = bearer.or(in_url).map(str::to_owned);
+    let secret = bearer.or(in_url).map(str::to_owned).or_else(|| browser::token_in_subprotocol(request.headers()));
     let grant = gateway.authenticate(secret.as_deref()).await?;
     let _request = grant.begin_request()?;
     request.extensions_mut().insert(grant);

@@ -57,6 +57,34 @@ async fn subscribers_can_not_take_the_last_connections() {
     }
     assert_eq!(cluster.get(small, "/v1/subscribe?views=v").await.0, 503);
     assert_eq!(cluster.get(small, "/v1/status").await.1["subscribers"], 2);
+    let events = cluster.http.get(cluster.url(small, "/v1/subscribe?views=v")).header("accept", "text/event-stream");
+    is_told_to_retry(events, 503).await;
+}
+
+async fn is_told_to_retry(request: reqwest::RequestBuilder, in_place_of: u16) {
+    let reply = request.send().await.unwrap();
+    assert_eq!(
+        (reply.status().as_u16(), &reply.headers()["content-type"]),
+        (200, &"text/event-stream".parse().unwrap())
+    );
+    let text = reply.text().await.unwrap();
+    assert!(text.starts_with(&format!(": {in_place_of} ")) && text.contains("\nretry: "), "{text}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_event_source_gets_200_only_for_a_refusal_that_will_pass() {
+    let mut cluster = Cluster::start(SCHEMA).await;
+    let guarded = cluster.add_gateway(|options| options.token = Some("sesame".into())).await;
+    let create = cluster.http.post(cluster.url(guarded, "/v1/tokens")).bearer_auth("sesame");
+    let created = create.body(r#"{"name": "one", "subscribe": ["v"], "max_connections": 1}"#).send().await.unwrap();
+    let created: Value = serde_json::from_str(&created.text().await.unwrap()).unwrap();
+    let events = |token: &str| {
+        let request = cluster.http.get(cluster.url(guarded, "/v1/subscribe?views=v"));
+        request.bearer_auth(token).header("accept", "text/event-stream")
+    };
+    let _seated = events(created["token"].as_str().unwrap()).send().await.unwrap();
+    is_told_to_retry(events(created["token"].as_str().unwrap()), 429).await;
+    assert_eq!(events("wrong").send().await.unwrap().status(), 401);
 }
 
 /// This gateway has room for 128 idle connections. Unless they are evicted, the oldest ones stay open for 75 s.
