@@ -2,11 +2,11 @@
 
 use std::process::Command;
 
-use freshet_launch::free_address;
+use freshet_launch::{Layout, free_address};
 
 use crate::support::{cluster, eventually, freshet, in_repository, spawn, start, succeeds};
 
-fn browse(script: &str, arguments: [String; 2]) {
+fn browse<const N: usize>(script: &str, arguments: [String; N]) {
     let script = in_repository("crates/freshet/tests/it/scripts").join(script);
     succeeds(Command::new("node").arg(script).args(arguments));
 }
@@ -34,4 +34,18 @@ async fn a_view_on_the_screen_fails_heals_and_is_replaced() {
     cluster.client().sql(&format!("{schema}; INSERT INTO t VALUES (1, 2)")).await.unwrap();
     let url = cluster.client().gateways()[0].clone();
     browse("changes.cjs", [url.authority().to_string(), "ratio".into()]);
+}
+
+#[tokio::test]
+async fn ten_tabs_stay_live_and_old_rows_are_marked() {
+    let environment = vec![("FRESHET_VIEW_CPU_LIMIT".into(), "1s".into())];
+    let (_directory, cluster) =
+        cluster(|layout| Layout { token: Some("sesame?>".into()), environment, ..layout }).await;
+    browse("tabs.cjs", [cluster.client().gateways()[0].authority().to_string(), "sesame?>".into()]);
+}
+
+#[tokio::test]
+async fn a_statement_runs_once_and_values_keep_their_digits_and_order() {
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    browse("digits.cjs", [cluster.client().gateways()[0].authority().to_string()]);
 }

@@ -22,16 +22,21 @@ export async function request(path, options = {}) {
   return response;
 }
 
-export async function json(path, options) {
-  return parse(await (await request(path, options)).text());
+export const json = async (path, options) => (await request(path, options)).json();
+
+export const runSql = async (body) => parseRows(await (await request("v1/sql", { method: "POST", body })).text());
+
+/** As JSON.parse, but a number that it would alter stays raw JSON. Rounded, two keys could become one. */
+export function parseRows(text) {
+  const keep = (_, value, { source }) => (typeof value === "number" && `${value}` !== source ? JSON.rawJSON(source) : value);
+  return JSON.parse(text, /\d{16}|\d[.eE]|-0/.test(text) ? keep : undefined);
 }
 
-const STRING_OR_LONG_INTEGER = /"(?:[^"\\]|\\.)*"|(?<=[[,])-?\d{16,}(?=[,\]])/g;
-
-/** As JSON.parse, but the bigints of rows become strings. Rounded, two keys could become one. */
-export function parse(text) {
-  const quoted = (token) => (token[0] === '"' ? token : `"${token}"`);
-  return JSON.parse(/[[,]-?\d{16}/.test(text) ? text.replace(STRING_OR_LONG_INTEGER, quoted) : text);
+/** The token goes as a subprotocol, since a WebSocket can have no header of ours. */
+export function openSocket(path) {
+  const token = sessionStorage.getItem("token");
+  const encoded = token && btoa(token).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+  return new WebSocket(new URL(path, location.href).href.replace(/^http/, "ws"), token ? ["freshet", `bearer.${encoded}`] : []);
 }
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));

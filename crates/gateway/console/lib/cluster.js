@@ -8,9 +8,6 @@ const ANSWER_WAIT_MS = 2500;
 export const HISTORY_MS = 120_000;
 /** Rows are counted in steps, which a rate over less time would show as noise. */
 const RATE_WINDOW_MS = 3000;
-/** A status has the costs of one moment, in which any view may have been unlucky. It counts for this much. */
-const COST_WEIGHT = 0.03;
-const COSTS_MAX = 2000;
 
 export const cluster = {
   status: null,
@@ -21,7 +18,7 @@ export const cluster = {
   catalog: { tables: [], views: [] },
   /** A worker's name for each vnode. */
   owners: [],
-  /** By a view's id, the cores that it uses. Costliest first, and only those that the status has named lately. */
+  /** By a view's id, the cores that it uses. It has only the costliest, in descending order. */
   costs: new Map(),
   /** Null, unless this is `freshet demo`. */
   demo: undefined,
@@ -79,12 +76,5 @@ function record(status, at) {
   const recent = (item) => item.at > at - HISTORY_MS;
   cluster.marks = [...cluster.marks, ...news.map((rebalance) => ({ ...rebalance, at }))].filter(recent);
   cluster.samples = [...cluster.samples, { at, lag: status.lag_ms, rows, rate }].filter(recent);
-  Object.assign(cluster, { status, heardAt: at, error: null, costs: smoothed(status.view_costs) });
-}
-
-function smoothed(newest) {
-  const weight = Math.max(COST_WEIGHT, 1 / cluster.samples.length);
-  const costs = new Map([...cluster.costs].map(([id, cost]) => [id, cost * (1 - weight)]));
-  for (const [id, cost] of newest) costs.set(id, (costs.get(id) ?? 0) + cost * weight);
-  return new Map([...costs].sort((a, b) => b[1] - a[1]).slice(0, COSTS_MAX));
+  Object.assign(cluster, { status, heardAt: at, error: null, costs: new Map(status.view_costs) });
 }

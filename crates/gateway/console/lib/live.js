@@ -2,18 +2,20 @@
 //
 // It never resumes, but starts again from a snapshot: a tab outlives demos, and the next one's epochs are its own.
 
-import { Refusal, parse, request, sleep } from "./api.js";
+import { Refusal, parseRows, sleep } from "./api.js";
 import { LAG_MS_MAX } from "./diagnosis.js";
 import { h } from "./dom.js";
 import { duration, grouped } from "./format.js";
+import { TOO_LARGE, stream } from "./stream.js";
 
 const EVERY_MS = 250;
 /** Some message comes every second, even during a stall. */
+const QUIET_MS_MAX = 3000;
+/** After this long the connection is given up. It doubles each time, since the silence may be one large message. */
 const SILENCE_MS_MAX = 5000;
+const PATIENCE_MS_MAX = 60_000;
 const RETRY_PAUSE_MS = 1000;
-/** A larger view would freeze the tab. */
-const MESSAGE_CHARACTERS_MAX = 32 * 1024 * 1024;
-const TOO_LARGE = { message: "This view is too large for a browser. Query it, with a LIMIT." };
+const ENDINGS = { view_dropped: "dropped", view_failed: "stopped", unauthorized: "the token is no longer valid" };
 
 export class LiveViews {
   /** By name, `{ columns, key, entries }`. An entry is a row and the number of its copies. */
@@ -22,9 +24,11 @@ export class LiveViews {
   errors = new Map();
   epoch = null;
   lag = 0;
+  sourceLag = 0;
   connected = false;
-  /** Why the gateway refused or ended it. That may pass, as when a view is made again. */
+  /** Why the gateway refused or ended it, as `{ code, message }`. That may pass, as when a view is made again. */
   ended = null;
+  #awaitsSnapshot = true;
 
   /** `queries` has the SQL of live queries, by the names under which they are to appear among the views. */
   constructor(names, signal, changed, queries = {}) {
@@ -44,33 +48,58 @@ export class LiveViews {
   }
 
   /** Whether what it holds can be taken for the present. */
+  get isFresh() {
+    return this.connected && Math.max(this.lag, this.sourceLag) <= LAG_MS_MAX;
+  }
+
+  /** Says so, or why not. */
   badge() {
-    if (this.ended) return h("span.pill.bad", this.ended);
+    if (this.ended) return h("span.pill.bad", ENDINGS[this.ended.code] ?? this.ended.message);
     if (this.epoch === null) return h("span.pill", "waiting for a snapshot");
     if (!this.connected) return h("span.pill.bad", `reconnecting, as of epoch ${grouped(this.epoch)}`);
+    if (this.errors.size > 0) return h("span.pill.bad", "in error");
     if (this.lag > LAG_MS_MAX) return h("span.pill.warn", `${duration(this.lag)} behind`);
+    if (this.sourceLag > LAG_MS_MAX) return h("span.pill.warn", `its source is ${duration(this.sourceLag)} behind`);
     return h("span.pill.good", { "data-epoch": this.epoch }, `live at epoch ${grouped(this.epoch)}`);
   }
 
   async #follow(query, signal, changed) {
-    while (!signal.aborted && this.ended !== TOO_LARGE.message) {
-      try {
-        for await (const line of lines(`v1/subscribe?${query}`, signal)) {
-          this.#apply(parse(line));
-          changed();
-        }
-      } catch (error) {
-        if (error instanceof Refusal && error.status < 429) this.ended = error.message;
-      }
+    const disconnect = () => {
       this.connected = false;
+      if (!signal.aborted) changed();
+    };
+    for (let patience = SILENCE_MS_MAX; !signal.aborted && this.ended?.message !== TOO_LARGE.message; ) {
+      const hangUp = new AbortController();
+      this.#awaitsSnapshot = true;
+      let [quiet, silent] = [null, setTimeout(() => hangUp.abort(), patience)];
+      const take = (text) => {
+        const message = parseRows(text);
+        if (message.views) patience = SILENCE_MS_MAX;
+        this.#apply(message);
+        changed();
+        [quiet, silent].forEach(clearTimeout);
+        [quiet, silent] = [setTimeout(disconnect, QUIET_MS_MAX), setTimeout(() => hangUp.abort(), patience)];
+      };
+      try {
+        await stream(`v1/subscribe?${query}`, AbortSignal.any([signal, hangUp.signal]), take);
+      } catch (error) {
+        // That a view was dropped or stopped says more than the refusals that follow.
+        const isExplained = this.ended?.code?.startsWith("view_") && [400, 404].includes(error.status);
+        if (error instanceof Refusal && error.status < 429 && !isExplained) this.ended = { message: error.message };
+      }
+      if (hangUp.signal.aborted) patience = Math.min(2 * patience, PATIENCE_MS_MAX);
+      hangUp.abort();
+      [quiet, silent].forEach(clearTimeout);
+      disconnect();
       // All the screens on a gateway lose it together, and should not come back together.
       await sleep(RETRY_PAUSE_MS * (0.5 + Math.random()));
     }
   }
 
-  #apply({ type, epoch, lag_ms, views = {}, reason, error }) {
-    if (type === "end") return void (this.ended = error?.message ?? reason.replace("_", " "));
-    if (type === "progress" && !this.connected) return;
+  #apply({ type, epoch, lag_ms, source_lag_ms = 0, views = {}, reason }) {
+    if (type === "end") return void Object.assign(this, { connected: false, ended: { code: reason, message: reason } });
+    if (type === "snapshot") this.#awaitsSnapshot = false;
+    if (type === "progress" && this.#awaitsSnapshot) return;
     if (type === "snapshot") this.errors.clear();
     for (const [name, view] of Object.entries(views)) {
       if (view.error) {
@@ -82,7 +111,7 @@ export class LiveViews {
       if (type === "snapshot") this.views.set(name, { columns, key, entries: new Map() });
       change(this.views.get(name), gone, put);
     }
-    Object.assign(this, { epoch, lag: lag_ms, connected: true, ended: null });
+    Object.assign(this, { epoch, lag: lag_ms, sourceLag: source_lag_ms, connected: true, ended: null });
   }
 }
 
@@ -93,28 +122,5 @@ function change({ key, entries }, gone, put) {
   for (const row of put) {
     const id = JSON.stringify(key ? key.map((column) => row[column]) : row);
     entries.set(id, { row, copies: key ? 1 : 1 + (entries.get(id)?.copies ?? 0) });
-  }
-}
-
-/** The whole lines of a reply, until it ends or falls silent. */
-async function* lines(path, signal) {
-  const hangUp = new AbortController();
-  const patience = () => setTimeout(() => hangUp.abort(), SILENCE_MS_MAX);
-  let timer = patience();
-  try {
-    const { body } = await request(path, { signal: AbortSignal.any([signal, hangUp.signal]) });
-    const reader = body.pipeThrough(new TextDecoderStream()).getReader();
-    for (let rest = "", piece; !(piece = await reader.read()).done;) {
-      clearTimeout(timer);
-      timer = patience();
-      const parts = piece.value.split("\n");
-      parts[0] = rest + parts[0];
-      rest = parts.pop();
-      if (rest.length > MESSAGE_CHARACTERS_MAX) throw new Refusal(413, TOO_LARGE);
-      yield* parts.filter(Boolean);
-    }
-  } finally {
-    clearTimeout(timer);
-    hangUp.abort();
   }
 }

@@ -28,6 +28,7 @@ export function boardPage({ signal }) {
 
   function drawPanels() {
     patch(panels, board.map(panel));
+    panels.classList.toggle("stale", !live?.isFresh);
     patch(badge, live?.badge() ?? h("span.pill", "the views are being created"));
   }
 

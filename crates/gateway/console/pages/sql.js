@@ -1,6 +1,6 @@
 // The SQL editor, beside the tables that there are to query.
 
-import { Refusal, json } from "../lib/api.js";
+import { Refusal, runSql } from "../lib/api.js";
 import { cluster } from "../lib/cluster.js";
 import { card, h, patch } from "../lib/dom.js";
 import { duration, grouped } from "../lib/format.js";
@@ -20,12 +20,15 @@ SELECT * FROM by_page;`;
 
 export function sqlPage() {
   const editor = h("textarea", { rows: 12, spellcheck: "false", "aria-label": "SQL" });
-  const [button, result, schema] = [h("button.primary", { onclick: run }, "Run"), h("div", { id: "result" }), h("div")];
+  // A statement may be done before the second click of a double click, or before a key that is held down repeats.
+  const onclick = ({ detail: clicks }) => void (clicks <= 1 && run());
+  const [button, result, schema] = [h("button.primary", { onclick }, "Run"), h("div", { id: "result" }), h("div")];
   let listed = null;
 
+  button.onkeydown = (event) => void (event.repeat && event.key === "Enter" && event.preventDefault());
   editor.value = sessionStorage.getItem("sql") ?? FIRST_STEPS;
   editor.oninput = () => sessionStorage.setItem("sql", editor.value);
-  editor.onkeydown = ({ key, ctrlKey, metaKey }) => void (key === "Enter" && (ctrlKey || metaKey) && button.click());
+  editor.onkeydown = ({ key, ctrlKey, metaKey, repeat }) => void (key === "Enter" && (ctrlKey || metaKey) && !repeat && button.click());
 
   async function run() {
     const body = editor.value.slice(editor.selectionStart, editor.selectionEnd).trim() || editor.value;
@@ -33,7 +36,7 @@ export function sqlPage() {
     button.disabled = true;
     patch(result, h("p.card.faint", "Running…"));
     try {
-      patch(result, answer(await json("v1/sql", { method: "POST", body }), body, performance.now() - began));
+      patch(result, answer(await runSql(body), body, performance.now() - began));
     } catch (error) {
       const hint =
         error instanceof Refusal ? error.hint : "There was no answer, so it may or may not have been applied.";

@@ -1,10 +1,11 @@
 // Any materialized view, as a live table and chart, beside a list to search for it in.
 
-import { json } from "../lib/api.js";
+import { runSql } from "../lib/api.js";
 import { HISTORY_MS, cluster } from "../lib/cluster.js";
 import { card, h, patch } from "../lib/dom.js";
 import { byName, compact, cores } from "../lib/format.js";
 import { LiveViews } from "../lib/live.js";
+import { approximate } from "../lib/values.js";
 import { chart } from "../parts/chart.js";
 import { howMany, measureOf, table } from "../parts/table.js";
 
@@ -42,7 +43,7 @@ export function viewsPage({ argument: name, signal }) {
         "a",
         { href: viewLink(it.name), "aria-current": it.name === name && "true" },
         h("span", it.name),
-        h("span.faint", costs.has(it.id) && cores(costs.get(it.id))),
+        mark(it) ?? h("span.faint", costs.has(it.id) && cores(costs.get(it.id))),
       );
     patch(count, views.length > LIST_ROWS ? `the costliest ${LIST_ROWS} of ${views.length}` : String(views.length));
     patch(list, views.slice(0, LIST_ROWS).map(link));
@@ -56,18 +57,36 @@ export function viewsPage({ argument: name, signal }) {
   return { element: h("div.browser", chooser, view?.element ?? hint), draw };
 }
 
+const stopOf = (name) => cluster.status.stops.find((stop) => stop.kind === "view" && stop.name === name);
+const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
+
+/** For a view in the list that has no rows to give. */
+function mark({ id, name }) {
+  if (stopOf(name)) return h("span.faint.pill.bad", "stopped");
+  if (cluster.status.failing_views.some((view) => view.id === id)) return h("span.faint.pill.bad", "in error");
+}
+
+/** What has become of a view that is stopped or dropped, and what to do about it. */
+function advice(name, live) {
+  const stop = stopOf(name);
+  if (stop) {
+    const resume = h("pre", `ALTER MATERIALIZED VIEW ${quoted(name)} RESUME`);
+    return [h("p.bad.toned", `The cluster has stopped this view: ${stop.message}. Remove the cause, and then run:`), resume];
+  }
+  if (live.ended?.code === "view_dropped") return h("p.bad.toned", "This view was dropped. It will be shown again if you create it again.");
+}
+
 function liveView(name, signal) {
   const [badge, sql, count, rows, title] = [h("span"), h("pre"), h("span.faint"), h("div.scroll.tall"), h("span")];
   const totals = chart(compact);
   const trend = card(title, null, totals.element);
+  const notice = h("div");
   const live = new LiveViews([name], signal, changed);
   let [order, points, columns] = [null, [], null];
 
   function changed() {
-    if (live.errors.has(name)) {
-      patch(rows, live.failure(name));
-      patch(count, "");
-    }
+    drawState();
+    if (live.errors.has(name)) [rows, count].forEach((part) => patch(part));
     if (!live.views.has(name)) return;
     const held = { ...live.views.get(name), rows: live.rows(name) };
     const measure = measureOf(held);
@@ -81,17 +100,23 @@ function liveView(name, signal) {
     patch(rows, table(held, { limit: TABLE_ROWS, order, reorder, bars: true }));
     patch(count, howMany(held.rows.length, TABLE_ROWS));
 
-    const total = held.rows.reduce((sum, row) => sum + (measure < 0 ? 1 : Number(row[measure]) || 0), 0);
-    points = [...points.filter(([at]) => at > Date.now() - HISTORY_MS), [Date.now(), total]];
+    const total = held.rows.reduce((sum, row) => sum + (measure < 0 ? 1 : approximate(row[measure] ?? 0) || 0), 0);
+    if (live.connected) points = [...points.filter(([at]) => at > Date.now() - HISTORY_MS), [Date.now(), total]];
     patch(title, measure < 0 ? "Number of rows" : `Sum of ${held.columns[measure].name}`);
   }
 
+  function drawState() {
+    patch(badge, stopOf(name) ? h("span.pill.bad", "stopped") : live.badge());
+    patch(notice, advice(name, live) ?? live.failure(name));
+    [rows, trend].forEach((part) => part.classList.toggle("stale", !live.isFresh || live.errors.has(name) || Boolean(stopOf(name))));
+  }
+
   function draw() {
-    patch(badge, live.badge());
+    drawState();
     patch(sql, cluster.catalog.views.find((view) => view.name === name)?.sql);
     totals.draw(points);
   }
-  return { element: h("div.stack", { id: "view" }, card(name, badge, sql), trend, card("Rows", count, rows), planCard(name)), draw };
+  return { element: h("div.stack", { id: "view" }, card(name, badge, sql, notice), trend, card("Rows", count, rows), planCard(name)), draw };
 }
 
 /** The view's operators with their rows, CPU time and state. It is fetched on request, since every worker has to answer. */
@@ -99,8 +124,8 @@ function planCard(name) {
   const plan = h("pre.scroll", { id: "plan" });
   async function analyze() {
     try {
-      const body = `EXPLAIN ANALYZE MATERIALIZED VIEW "${name.replaceAll('"', '""')}"`;
-      patch(plan, (await json("v1/sql", { method: "POST", body })).rows.join("\n"));
+      const body = `EXPLAIN ANALYZE MATERIALIZED VIEW ${quoted(name)}`;
+      patch(plan, (await runSql(body)).rows.join("\n"));
     } catch (error) {
       patch(plan, error.message);
     }

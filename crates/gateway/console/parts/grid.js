@@ -30,6 +30,7 @@ export function shipmentGrid(signal) {
 
   function draw() {
     if (live.views.has("page") && live.views.has("total")) shown = { live, ...wanted };
+    if (shown?.live.errors.size > 0) shown = null;
     const total = Number(shown?.live.rows("total")[0][0] ?? 0);
     const first = (shown?.page ?? 0) * PAGE_ROWS;
     const turn = (step) => () => follow({ page: wanted.page + step });
@@ -43,7 +44,7 @@ export function shipmentGrid(signal) {
       h("button", { onclick: turn(1), disabled: (wanted.page + 1) * PAGE_ROWS >= total }, "Next"),
       h("span.faint", `${grouped(Math.min(first + 1, total))} to ${grouped(Math.min(first + PAGE_ROWS, total))} of ${grouped(total)}`),
     );
-    const body = rows && table(rows, { limit: PAGE_ROWS, order: shown.order, reorder });
+    const body = rows && h(live.isFresh ? "div" : "div.stale", table(rows, { limit: PAGE_ROWS, order: shown.order, reorder }));
     patch(element, card("Open shipments: a live query of your own", live.badge(), controls, live.failure("page") ?? body));
   }
 

@@ -2,8 +2,7 @@
 
 import { bar, h } from "../lib/dom.js";
 import { grouped } from "../lib/format.js";
-
-export const isNumeric = ({ type }) => /^(smallint|integer|bigint|real|double precision|numeric[^[]*)$/.test(type);
+import { approximate, comparator, isNumeric, textOf } from "../lib/values.js";
 
 /** The position of the column that a chart shows, or -1. */
 export const measureOf = ({ columns, key }) => columns.findLastIndex((it, at) => isNumeric(it) && !key?.includes(at));
@@ -15,7 +14,7 @@ export const measureOf = ({ columns, key }) => columns.findLastIndex((it, at) =>
 export function table({ columns, key, rows }, { limit, order = null, reorder = null, bars = false }) {
   const shown = order ? first(rows, limit, comparison(columns, order)) : rows.slice(0, limit);
   const measure = bars ? measureOf({ columns, key }) : -1;
-  const size = (row) => Math.abs(row[measure]) || 0;
+  const size = (row) => Math.abs(approximate(row[measure] ?? 0)) || 0;
   const greatest = Math.max(Number.MIN_VALUE, ...shown.map(size));
   const kinds = columns.map((it, at) => (at === measure ? "number.barred" : isNumeric(it) && at > 0 ? "number" : ""));
 
@@ -27,8 +26,8 @@ export function table({ columns, key, rows }, { limit, order = null, reorder = n
   };
   const cell = (value, at, row) => {
     if (value === null) return h(`td.faint.${kinds[at]}`, "NULL");
-    if (at === measure) return h("td", bar(size(row) / greatest, String(value).replace(/^-?\d+/, grouped)));
-    return h(`td.${kinds[at]}`, typeof value === "object" ? JSON.stringify(value) : String(value));
+    if (at === measure) return h("td", bar(size(row) / greatest, textOf(value).replace(/\d+/, (digits) => grouped(BigInt(digits)))));
+    return h(`td.${kinds[at]}`, textOf(value));
   };
   const body = shown.map((row) => h("tr", row.map(cell)));
   return h("table", h("thead", h("tr", columns.map(heading))), h("tbody", body));
@@ -38,10 +37,10 @@ export const howMany = (count, limit) =>
   count > limit ? `${grouped(limit)} of ${grouped(count)} rows` : `${grouped(count)} row${count === 1 ? "" : "s"}`;
 
 function comparison(columns, { column, descending }) {
-  const value = isNumeric(columns[column]) ? (row) => Number(row[column]) : (row) => row[column];
+  const compare = comparator(columns[column]);
   return (a, b) => {
     if (a[column] === null || b[column] === null) return (a[column] === null) - (b[column] === null);
-    return ((value(a) > value(b)) - (value(a) < value(b))) * (descending ? -1 : 1);
+    return compare(a[column], b[column]) * (descending ? -1 : 1);
   };
 }
 

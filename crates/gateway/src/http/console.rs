@@ -33,6 +33,8 @@ const FILES: &[(&str, &str)] = &embed![
     "lib/dom.js",
     "lib/format.js",
     "lib/live.js",
+    "lib/stream.js",
+    "lib/values.js",
     "pages/board.js",
     "pages/cluster.js",
     "pages/sql.js",

@@ -11,6 +11,8 @@ visit(async (page) => {
   await cell("300");
   await sql("UPDATE t SET n = 0");
   await view.getByText("In error: division by zero").waitFor();
+  await view.locator(".pill.bad", { hasText: "in error" }).waitFor();
+  await page.locator(".list a", { hasText: "in error" }).waitFor();
   await sql("UPDATE t SET n = 3");
   await cell("200");
   await sql("CREATE OR REPLACE MATERIALIZED VIEW ratio AS SELECT 'another' AS label, 111 * n AS scaled FROM t");
