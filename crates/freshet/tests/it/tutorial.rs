@@ -19,19 +19,25 @@ fn each_dispatcher_logs_in_and_sees_her_own_live_page() {
         text = text.replace(&format!("<{usual}>"), &free.to_string());
     }
     let blocks: Vec<_> = text.split("```").skip(1).step_by(2).map(|block| block.split_once('\n').unwrap().1).collect();
-    let [_install, provider, start, define, page, change] = blocks[..] else { panic!("the tutorial has other steps") };
+    let [install, provider, start, define, page, change] = blocks[..] else { panic!("the tutorial has other steps") };
 
     let directory = tempfile::tempdir().unwrap();
     let modules = env::var("NODE_PATH").expect("scripts/test installs the packages, and sets NODE_PATH");
     symlink(modules, directory.path().join("node_modules")).unwrap();
-    fs::write(directory.path().join("provider.mjs"), provider).unwrap();
-    fs::write(directory.path().join("index.html"), page).unwrap();
+    // The tokens of `eve` soon expire.
+    let lifetime = r#"ttl: { IdToken: (ctx) => (ctx.oidc.account.accountId === "eve" ? 1 : 3600) }, clientBasedCORS"#;
+    fs::write(directory.path().join("provider.mjs"), provider.replace("clientBasedCORS", lifetime)).unwrap();
     let path = format!("{}:{}", Path::new(BINARY).parent().unwrap().display(), env::var("PATH").unwrap());
     let shell = |script: &str| {
         let mut shell = Command::new("bash");
         shell.args(["-euc", script]).current_dir(&directory).env("PATH", &path);
         shell
     };
+    succeeds(&mut shell(install.split_once('\n').expect("npm comes first").1));
+    // The page reaches its gateway through a proxy of the script's.
+    let (gateway, proxy) = (ports[0].1.to_string(), free_address().unwrap().port().to_string());
+    let page = page.replace(&format!("127.0.0.1:{gateway}"), &format!("127.0.0.1:{proxy}"));
+    fs::write(directory.path().join("public/index.html"), page).unwrap();
     // Each server takes the place of its shell, so that it ends with its handle.
     let (servers, cluster): (Vec<_>, Vec<_>) = start.lines().partition(|line| line.ends_with('&'));
     let servers = servers.iter().map(|line| format!("exec {} > /dev/null 2>&1", line.trim_end_matches('&')));
@@ -47,5 +53,5 @@ fn each_dispatcher_logs_in_and_sees_her_own_live_page() {
     let mut visit = Command::new("node");
     visit.arg(in_repository("crates/freshet/tests/it/scripts/tutorial.cjs")).env("PATH", &path);
     visit.arg(format!("http://localhost:{}/", ports[1].1)).arg(format!("{}\n{change}", define.lines().next().unwrap()));
-    succeeds(&mut visit);
+    succeeds(visit.args([gateway, proxy]));
 }
