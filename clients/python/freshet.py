@@ -1,4 +1,4 @@
-"""A client for Freshet that counts every batch once and misses no change, whichever gateways fail."""
+"""A client for Freshet that counts every batch once and keeps views exact, whichever gateways fail."""
 
 from __future__ import annotations
 
@@ -6,10 +6,11 @@ import http.client
 import itertools
 import json
 import random
+import re
 import threading
 import time
 import uuid
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
 from urllib.error import HTTPError, URLError
 from urllib.parse import quote, urlencode
@@ -18,8 +19,12 @@ from urllib.request import Request, urlopen
 RETRY_PAUSE_SECONDS = 0.2
 # Overload may hold an acknowledgement back for 10 s. A longer silence is a lost gateway.
 ACK_WAIT_SECONDS = 15
-# A subscription gets some message every second, or every `every_ms`.
-SILENCE_SECONDS_MAX = 10
+# A subscription gets some message every second, or every `every_ms`. A longer silence is a lost gateway.
+SILENCE_SECONDS_MAX = 3
+# Its first message may have to wait for a snapshot.
+FIRST_MESSAGE_SECONDS_MAX = 10
+# A token's function may need a moment to learn that the token has expired.
+RENEWALS_MAX = 3
 # All the subscribers of a gateway lose it together, and should not come back together.
 RECONNECT_SPREAD_SECONDS = 0.8
 
@@ -51,9 +56,10 @@ def identifier(name: str) -> str:
 
 
 class Client:
-    def __init__(self, gateways: Sequence[str] = ("127.0.0.1:7878",), token: str | None = None):
+    def __init__(self, gateways: Sequence[str] = ("127.0.0.1:7878",), token: str | Callable[[], str] | None = None):
+        """A function for `token` is called before every request, so it should keep its token while that is valid."""
         self._gateways = [url.rstrip("/") if "://" in url else f"http://{url}" for url in gateways]
-        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._token, self._can_renew = token if callable(token) else lambda: token, callable(token)
         self._current = 0
 
     def sql(self, text: str | Query, min_epoch: int = 0) -> list[dict]:
@@ -83,28 +89,49 @@ class Client:
 
         Each of `queries` is a live query, which appears under its name as a view does.
         """
+        yield from filter(None, self._follow(views, after, every_ms, filters, queries))
+
+    def _follow(
+        self,
+        views: Sequence[str],
+        after: int | None,
+        every_ms: int,
+        filters: Mapping | None,
+        queries: Mapping[str, str | Query] | None,
+    ) -> Iterator[dict | None]:
+        """As `subscribe`, with a `None` for each interruption."""
         query = {"views": ",".join(views), "every_ms": every_ms}
         for name, text in (queries or {}).items():
             query |= {f"query.{name}": _as_query(text).text, f"params.{name}": _as_query(text).params}
         query.update((f"filter.{column}", value) for column, value in (filters or {}).items())
+        first_wait, silence = FIRST_MESSAGE_SECONDS_MAX + every_ms / 1000, SILENCE_SECONDS_MAX + every_ms / 1000
+        last_token, renewals = None, 0
         while True:
+            token = self._token()
+            if last_token not in (None, token):
+                after = None  # Another token may see other rows, which no delta would tell.
+            last_token, pause = token, RETRY_PAUSE_SECONDS
             resume = {} if after is None else {"after": after}
             try:
-                for line in self._lines("subscribe", query | resume, SILENCE_SECONDS_MAX + every_ms / 1000):
+                for line in self._lines("subscribe", query | resume, token, first_wait, silence=silence):
                     if not line.endswith(b"\n"):
                         break
-                    message = json.loads(line)
+                    message = _loads(line)
                     if message["type"] == "end":
                         why = message.get("error", {}).get("message", message["reason"])
                         raise Error(message["reason"], f"The subscription has ended: {why}.")
                     # Progress before the first snapshot only says that the gateway is alive.
                     if after is not None or message["type"] == "snapshot":
-                        after = _epoch_after(message, after or 0)
+                        after, renewals = _epoch_after(message, after or 0), 0
                         yield message
-                time.sleep(RETRY_PAUSE_SECONDS)
             except Unavailable as error:
-                time.sleep(error.pause_seconds)
-            time.sleep(random.uniform(0, RECONNECT_SPREAD_SECONDS))
+                pause = error.pause_seconds
+            except Error as error:
+                if error.code != "unauthorized" or not self._can_renew or renewals == RENEWALS_MAX:
+                    raise
+                renewals += 1
+            yield None
+            time.sleep(pause + random.uniform(0, RECONNECT_SPREAD_SECONDS))
 
     def live(
         self,
@@ -113,24 +140,37 @@ class Client:
         filters: Mapping | None = None,
         queries: Mapping[str, str | Query] | None = None,
     ) -> Iterator[Live]:
-        """Gives one and the same collection after each message, so at least every second."""
-        live = Live()
-        for message in self.subscribe(views, None, every_ms, filters, queries):
-            live.apply(message)
-            yield live
+        """Gives one and the same collection after each message, so at least every second, and when `connected` turns false."""
+        live, was_connected = Live(every_ms), False
+        try:
+            for message in self._follow(views, None, every_ms, filters, queries):
+                if message:
+                    live.apply(message)
+                else:
+                    live.disconnect()
+                if message or was_connected:
+                    yield live
+                was_connected = bool(message)
+        finally:
+            live.disconnect()
 
     def _post(self, path, query, body, content_type, timeout):
-        return json.loads(b"".join(self._lines(path, query, timeout, body, {"Content-Type": content_type})))
+        return _loads(b"".join(self._lines(path, query, self._token(), timeout, body, {"Content-Type": content_type})))
 
-    def _lines(self, path, query, timeout, body=None, headers=None):
-        """One attempt. If the gateway fails it, the next attempt goes to another."""
+    def _lines(self, path, query, token, timeout, body=None, headers=None, silence=None):
+        """One attempt. If the gateway fails it, the next goes to another. `silence` is the timeout after one line."""
         tried = self._current
         url = f"{self._gateways[tried]}/v1/{path}?{urlencode(query)}"
         request = Request(url, body, headers or {})
-        for name, value in self._headers.items():
-            request.add_unredirected_header(name, value)  # A redirect may lead to another host, or away from TLS.
+        if token:
+            # A redirect may lead to another host, or away from TLS.
+            request.add_unredirected_header("Authorization", f"Bearer {token}")
         try:
             with urlopen(request, timeout=timeout) as response:
+                if silence:
+                    yield response.readline()
+                    if response.fp:
+                        response.fp.raw._sock.settimeout(silence)  # urllib has no other way to change it.
                 yield from response
                 if response.length:
                     raise http.client.IncompleteRead(b"", response.length)
@@ -152,7 +192,7 @@ class Producer:
 
     def send(self, table: str, rows: Iterable[Mapping], delete: bool = False) -> dict:
         """Returns once the rows are durable, however long that takes. They are in every result from `epoch` on."""
-        body = "".join(json.dumps(row, default=_text) + "\n" for row in rows).encode()
+        body = "".join(_dumps(row) + "\n" for row in rows).encode()
         path, batch = f"tables/{quote(table, safe='')}/rows", (table, delete, body)
         with self._turn:
             if self._in_doubt not in (None, batch):
@@ -176,11 +216,24 @@ class Producer:
 class Live:
     """Views as they are at `epoch`, which was sealed `lag_ms` before it came."""
 
-    def __init__(self):
+    def __init__(self, every_ms: int = 0):
         self.epoch, self.lag_ms = 0, 0
+        # How long ago the slowest source of the views was last known to be read to its end. It is 0 if all are.
+        self.source_lag_ms = 0
+        self._silence_max, self._heard_at = SILENCE_SECONDS_MAX + every_ms / 1000, 0.0
         # The views whose query fails at this epoch, each with its `code` and `message`. They heal by themselves.
         self.errors: dict[str, dict] = {}
         self._views = {}
+
+    @property
+    def connected(self) -> bool:
+        """Whether messages are coming. If not, the rows are those of the last one, and may be of any age."""
+        # A monotonic clock would stand still while the machine sleeps.
+        return time.time() - self._heard_at < self._silence_max
+
+    def disconnect(self) -> None:
+        """Makes `connected` false until the next message."""
+        self._heard_at = 0.0
 
     def rows(self, view: str) -> list[dict]:
         """Raises `Error` while the view is in `errors`."""
@@ -199,16 +252,17 @@ class Live:
                 self._views[name] = (change["columns"], change["key"], {})
             # By identity, the copies of a row. Only a bag, which has no key, has more than one.
             _, key, held = self._views[name]
-            for identity in map(json.dumps, change.get("delete", ())):
+            for identity in map(repr, change.get("delete", ())):
                 held[identity].pop()
                 if not held[identity]:
                     del held[identity]
             for row in change.get("rows") or change.get("put", ()):
                 if key is None:
-                    held.setdefault(json.dumps(row), []).append(row)
+                    held.setdefault(repr(row), []).append(row)
                 else:
-                    held[json.dumps([row[column] for column in key])] = [row]
+                    held[repr([row[column] for column in key])] = [row]
         self.epoch, self.lag_ms = _epoch_after(message, self.epoch), message["lag_ms"]
+        self.source_lag_ms, self._heard_at = message.get("source_lag_ms", 0), time.time()
 
 
 def _epoch_after(message: dict, held: int) -> int:
@@ -220,6 +274,31 @@ def _as_query(text: str | Query) -> Query:
     return text if isinstance(text, Query) else Query(text)
 
 
+_LONG_NUMBER = re.compile(rb"\d[\d.]{15}|\d[eE][+-]?\d{3}")
+# Stands before a number that passes through `json.dumps` as a string. Nobody who writes a string can guess it.
+_MARK = uuid.uuid4().hex
+_MARKED = re.compile(f'"{_MARK}([^"]*)"')
+
+
+def _loads(text: bytes) -> dict:
+    """As `json.loads`, but a number that a float would round becomes a `Decimal`."""
+    return json.loads(text, parse_float=_fraction if _LONG_NUMBER.search(text) else None)
+
+
+def _fraction(text: str) -> float | Decimal:
+    rounded = float(text)
+    return rounded if repr(rounded) == text or Decimal(repr(rounded)) == Decimal(text) else Decimal(text)
+
+
+def _dumps(value: object) -> str:
+    """As `json.dumps`, but a `Decimal` is a number with all its digits."""
+    return _MARKED.sub(r"\1", json.dumps(value, default=_marked))
+
+
+def _marked(value: object) -> str:
+    return f"{_MARK}{value}" if isinstance(value, Decimal) and value.is_finite() else _text(value)
+
+
 def _text(value) -> str:
     """A value that JSON has no form for, as PostgreSQL would write it."""
     return "\\x" + value.hex() if isinstance(value, (bytes, bytearray, memoryview)) else str(value)
@@ -228,7 +307,7 @@ def _text(value) -> str:
 def _parameter(value) -> str:
     """As JSON. A number or a boolean stays one, and anything else is read like a quoted literal."""
     if isinstance(value, (dict, list)):
-        value = json.dumps(value, default=_text)
+        value = _dumps(value)
     elif isinstance(value, (float, Decimal)):
         number = Decimal(str(value))
         return str(number) if number.is_finite() else f'"{number}"'

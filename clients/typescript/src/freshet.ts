@@ -1,13 +1,21 @@
-/** A client for Freshet that counts every batch once and misses no change, whichever gateways fail. */
+/** A client for Freshet that counts every batch once and keeps views exact, whichever gateways fail. */
 
 const RETRY_PAUSE_MS = 200;
 /** Overload may hold an acknowledgement back for 10 s. A longer silence is a lost gateway. */
 const ACK_WAIT_MS = 15_000;
 /** A subscription gets some message every second, or every `everyMs`. */
 const SILENCE_MS_MAX = 10_000;
+/** Long before the connection is given up, its rows no longer pass for live. */
+const QUIET_MS_MAX = 3000;
+/** A WebSocket can't be read slowly. With this many messages unread it is closed, and the next delta merges the rest. */
+const UNREAD_MESSAGES_MAX = 32;
+/** A token's function may need a moment to learn that the token has expired. */
+const RENEWALS_MAX = 3;
 /** All the subscribers of a gateway lose it together, and should not come back together. */
 const RECONNECT_SPREAD_MS = 800;
 
+/** A function is called before every request, so it should keep its token until that is about to expire. */
+export type Token = string | (() => string | Promise<string>);
 export type Row = Record<string, unknown>;
 export type Column = { name: string; type: string };
 /** The batch is durable, and in every result from `epoch` on. */
@@ -19,7 +27,7 @@ export type ViewError = { code: string; message: string; expression: string | nu
 type Snapshot = { columns: Column[]; key: number[] | null; rows: unknown[][] };
 type Delta = { put?: unknown[][]; delete?: unknown[][] };
 type End = { type: "end"; reason: string; error?: { message: string } };
-export type Message = { epoch: number; lag_ms: number } & (
+export type Message = { epoch: number; lag_ms: number; source_lag_ms: number } & (
   | { type: "snapshot"; views: Record<string, Snapshot | { error: ViewError }> }
   | { type: "delta"; after: number; views: Record<string, Delta | { error: ViewError }> }
   | { type: "progress" }
@@ -32,7 +40,7 @@ export type Interest = {
   queries?: Record<string, string | Query>;
   signal?: AbortSignal;
 };
-type Attempt = { body?: string; type?: string; silenceMs?: number; signal?: AbortSignal };
+type Attempt = { body?: string; type?: string; silenceMs?: number; signal?: AbortSignal; token?: string };
 
 /** The cluster refused a request, or ended a subscription. Trying again will not help. */
 export class FreshetError extends Error {
@@ -49,6 +57,17 @@ export class FreshetError extends Error {
 /** The cluster is overloaded or did not answer. The request may or may not have been applied. */
 export class Unavailable extends FreshetError {
   pauseMs = RETRY_PAUSE_MS;
+}
+
+/** A number in a JSON value that has a fraction or an exponent, and that a `number` would round. It is sent back whole. */
+export class LongNumber extends Number {
+  constructor(readonly text: string) {
+    super(text);
+  }
+
+  toString(): string {
+    return this.text;
+  }
 }
 
 /** SQL with values in it. They travel apart from it, so no value can change its meaning. Make one with `sql`. */
@@ -101,7 +120,7 @@ export function encode(query: string | Query): { text: string; params: string } 
 export class Client {
   readonly #gateways: Gateways;
 
-  constructor(gateways = ["127.0.0.1:7878"], { token }: { token?: string } = {}) {
+  constructor(gateways = ["127.0.0.1:7878"], { token }: { token?: Token } = {}) {
     this.#gateways = new Gateways(gateways, token);
   }
 
@@ -125,6 +144,11 @@ export class Client {
 
   /** Gives every message, across any interruption. When the cluster ends it, throws with the reason as the code. */
   async *subscribe(views: string[], interest: Interest & { after?: number } = {}): AsyncGenerator<Message> {
+    for await (const message of this.#follow(views, interest)) if (message) yield message;
+  }
+
+  /** As `subscribe`, with a null for each interruption. */
+  async *#follow(views: string[], interest: Interest & { after?: number }): AsyncGenerator<Message | null> {
     let { after, everyMs = 0, filters = {}, queries = {}, signal } = interest;
     const query = new URLSearchParams({ views: views.join(), every_ms: `${everyMs}` });
     for (const [column, value] of Object.entries(filters)) query.set(`filter.${column}`, `${value}`);
@@ -133,11 +157,18 @@ export class Client {
       query.set(`query.${name}`, text);
       query.set(`params.${name}`, params);
     }
+    let [lastToken, renewals, silenceMs] = [null as string | null, 0, SILENCE_MS_MAX];
     while (!signal?.aborted) {
-      if (after !== undefined) query.set("after", `${after}`);
+      const token = await this.#gateways.token();
+      // Another token may see other rows, which no delta would tell.
+      if (token !== (lastToken ?? token)) after = undefined;
+      lastToken = token;
+      if (after === undefined) query.delete("after");
+      else query.set("after", `${after}`);
+      let pauseMs = RETRY_PAUSE_MS;
       try {
-        const text = this.#gateways.text(`subscribe?${query}`, { silenceMs: SILENCE_MS_MAX + everyMs, signal });
-        for await (const line of wholeLines(text)) {
+        const attempt = { silenceMs: silenceMs + everyMs, signal, token };
+        for await (const line of this.#gateways.messages(`subscribe?${query}`, attempt)) {
           const message = parse<Message | End>(line);
           if (message.type === "end") {
             const why = message.error?.message ?? message.reason;
@@ -145,24 +176,45 @@ export class Client {
           }
           // Progress before the first snapshot only says that the gateway is alive.
           if (after === undefined && message.type === "progress") continue;
-          after = epochAfter(message, after ?? 0);
+          if (message.type !== "progress") silenceMs = SILENCE_MS_MAX;
+          [after, renewals] = [epochAfter(message, after ?? 0), 0];
           yield message;
         }
-        await sleep(RETRY_PAUSE_MS);
       } catch (error) {
-        if (!(error instanceof Unavailable)) throw error;
-        await sleep(error.pauseMs);
+        if (!(error instanceof FreshetError)) throw error;
+        if (error instanceof Unavailable) pauseMs = error.pauseMs;
+        else if (error.code !== "unauthorized" || !this.#gateways.canRenew || renewals++ === RENEWALS_MAX) throw error;
+        // A WebSocket shows nothing of a message until it is whole, so the silence may have been a large one.
+        if (error.code === "silent_socket") silenceMs *= 2;
       }
-      if (!signal?.aborted) await sleep(Math.random() * RECONNECT_SPREAD_MS);
+      if (signal?.aborted) return;
+      yield null;
+      await sleep(pauseMs + Math.random() * RECONNECT_SPREAD_MS);
     }
   }
 
-  /** Gives one and the same collection after each message, so at least every second. */
+  /** Gives one and the same collection after each message, so at least every second, and when `connected` turns false. */
   async *live(views: string[], interest: Interest = {}): AsyncGenerator<Live> {
-    const live = new Live();
-    for await (const message of this.subscribe(views, interest)) {
-      live.apply(message);
-      yield live;
+    const [quietMs, leave] = [QUIET_MS_MAX + (interest.everyMs ?? 0), new AbortController()];
+    const [live, abort] = [new Live(quietMs), () => leave.abort()];
+    if (interest.signal?.aborted) return;
+    interest.signal?.addEventListener("abort", abort);
+    const messages = this.#follow(views, { ...interest, signal: leave.signal });
+    try {
+      for (let next = messages.next(), wasConnected = false; ; ) {
+        const step: IteratorResult<Message | null> | null = await (wasConnected ? within(quietMs, next) : next);
+        if (step?.done) return;
+        if (step?.value) live.apply(step.value);
+        else live.disconnect();
+        if (step?.value || wasConnected) yield live;
+        wasConnected = Boolean(step?.value);
+        if (step) next = messages.next();
+      }
+    } finally {
+      live.disconnect();
+      interest.signal?.removeEventListener("abort", abort);
+      abort();
+      void messages.return(null);
     }
   }
 }
@@ -237,10 +289,27 @@ export class Producer {
 export class Live {
   epoch = 0;
   lagMs = 0;
+  /** How long ago the slowest source of the views was last known to be read to its end. It is 0 if all are. */
+  sourceLagMs = 0;
+  /** Counts the messages that changed rows or errors. */
+  changes = 0;
+  #heardAt = -Infinity;
   /** The views whose query fails at this epoch. They heal by themselves. */
   readonly errors = new Map<string, ViewError>();
   /** `held` has, by identity, the copies of a row. Only a bag, which has no key, has more than one. */
   readonly #views = new Map<string, Omit<Snapshot, "rows"> & { held: Map<string, unknown[][]> }>();
+
+  constructor(private readonly quietMs = QUIET_MS_MAX) {}
+
+  /** Whether messages are coming. If not, the rows are those of the last one, and may be of any age. */
+  get connected(): boolean {
+    return Date.now() - this.#heardAt < this.quietMs;
+  }
+
+  /** Makes `connected` false until the next message. */
+  disconnect(): void {
+    this.#heardAt = -Infinity;
+  }
 
   /** Throws while the view is in `errors`. */
   rows(view: string): Row[] {
@@ -268,6 +337,8 @@ export class Live {
       }
     }
     [this.epoch, this.lagMs] = [epochAfter(message, this.epoch), message.lag_ms];
+    [this.sourceLagMs, this.#heardAt] = [message.source_lag_ms ?? 0, Date.now()];
+    if (message.type !== "progress") this.changes++;
   }
 
   #change(view: string, delta: Delta): void {
@@ -288,12 +359,14 @@ export class Live {
 /** Makes single attempts. When a gateway fails one, the next goes to another. */
 class Gateways {
   readonly urls: string[];
-  readonly #headers: Record<string, string>;
+  readonly canRenew: boolean;
+  readonly token: () => string | Promise<string>;
   #current = 0;
 
-  constructor(addresses: string[], token?: string) {
+  constructor(addresses: string[], token?: Token) {
     this.urls = addresses.map((url) => (url.includes("://") ? url.replace(/\/$/, "") : `http://${url}`));
-    this.#headers = token ? { authorization: `Bearer ${token}` } : {};
+    this.canRenew = typeof token === "function";
+    this.token = typeof token === "function" ? token : () => token ?? "";
   }
 
   async json<T>(path: string, attempt: Attempt): Promise<T> {
@@ -302,7 +375,54 @@ class Gateways {
     return parse(text);
   }
 
-  async *text(path: string, { body, type = "text/plain", silenceMs, signal }: Attempt): AsyncGenerator<string> {
+  /**
+   * A browser has six HTTP connections to a host for all its tabs, and WebSockets do not count among them. But it does
+   * not say why one failed to open, so HTTP is asked. If that is let in twice, a proxy is refusing WebSockets.
+   */
+  async *messages(path: string, attempt: Attempt): AsyncGenerator<string> {
+    const isBrowser = "document" in globalThis || "WorkerGlobalScope" in globalThis;
+    if (isBrowser && "WebSocket" in globalThis) {
+      if (yield* this.#socket(path, attempt)) return;
+      for await (const _ of this.text(path, attempt)) break;
+      if (yield* this.#socket(path, attempt)) return;
+    }
+    yield* wholeLines(this.text(path, attempt));
+  }
+
+  /** Returns false if the WebSocket did not open. */
+  async *#socket(path: string, { silenceMs = SILENCE_MS_MAX, signal, token }: Attempt): AsyncGenerator<string, boolean> {
+    if (signal?.aborted) return true;
+    const [tried, unread] = [this.#current, [] as string[]];
+    const offers = token ? ["freshet", `bearer.${base64url(token)}`] : [];
+    const socket = new WebSocket(`${this.urls[tried].replace(/^http/, "ws")}/v1/${path}`, offers);
+    let [hasOpened, isOver, wake] = [false, false, () => {}];
+    const end = () => {
+      isOver = true;
+      socket.close();
+      wake();
+    };
+    socket.onopen = () => (hasOpened = true);
+    socket.onerror = socket.onclose = end;
+    socket.onmessage = ({ data }) => (unread.push(data) < UNREAD_MESSAGES_MAX ? wake() : end());
+    signal?.addEventListener("abort", end);
+    try {
+      while (!signal?.aborted && (unread.length > 0 || !isOver)) {
+        if (unread.length > 0) yield unread.shift()!;
+        else if (!(await within(silenceMs, new Promise((resolve) => (wake = () => resolve(true)))))) {
+          this.#current = (tried + 1) % this.urls.length;
+          throw new Unavailable(hasOpened ? "silent_socket" : "no_answer", "The gateway has fallen silent.");
+        }
+      }
+      return hasOpened || Boolean(signal?.aborted);
+    } finally {
+      signal?.removeEventListener("abort", end);
+      end();
+    }
+  }
+
+  async *text(path: string, { body, type = "text/plain", silenceMs, signal, token }: Attempt): AsyncGenerator<string> {
+    token ??= await this.token();
+    const headers: Record<string, string> = token ? { authorization: `Bearer ${token}` } : {};
     const [tried, hangUp] = [this.#current, new AbortController()];
     const abort = () => hangUp.abort();
     const inTime = <T>(step: Promise<T>) => {
@@ -310,9 +430,10 @@ class Gateways {
       return step.finally(() => clearTimeout(timer));
     };
     signal?.addEventListener("abort", abort);
+    if (signal?.aborted) abort();
     try {
-      const post = body !== undefined && { method: "POST", body, headers: { ...this.#headers, "content-type": type } };
-      const request = { headers: this.#headers, signal: hangUp.signal, ...post };
+      const post = body !== undefined && { method: "POST", body, headers: { ...headers, "content-type": type } };
+      const request = { headers, signal: hangUp.signal, ...post };
       const response = await inTime(fetch(`${this.urls[tried]}/v1/${path}`, request));
       if (!response.ok) throw await inTime(refusal(response));
       const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
@@ -359,18 +480,26 @@ const ESCAPE_QUOTE_OR_NUMBER = /\\.|"|-?\d[\d.eE+-]*/g;
 
 /** A key that no JSON column has by chance, and that nobody who writes one can guess. */
 const WRAPPER = `int${Math.random()}`;
-const WRAPPED = new RegExp(`\\{"${WRAPPER}":"(-?\\d+)"\\}`, "g");
+const WRAPPED = new RegExp(`\\{"${WRAPPER}":"(-?\\d[\\d.eE+-]*)"\\}`, "g");
 
-/** JSON.parse would round long integers, and two keys could become one. They pass through it in a wrapper. */
+/** JSON.parse would round long numbers, and two keys could become one. They pass through it in a wrapper. */
 function parse<T>(text: string): T {
-  if (!/\d{16}/.test(text)) return JSON.parse(text);
-  const isLong = (token: string) => /^-?\d+$/.test(token) && !Number.isSafeInteger(+token);
+  if (!/\d[\d.]{15}|\d[eE][+-]?\d{3}/.test(text)) return JSON.parse(text);
+  const isInteger = (token: string) => /^-?\d+$/.test(token);
+  const isLong = (token: string) =>
+    isInteger(token) ? !Number.isSafeInteger(+token) : /\d/.test(token) && digitsOf(token) !== digitsOf(String(+token));
+  const unwrap = (token: string) => (isInteger(token) ? BigInt(token) : new LongNumber(token));
   let isInString = false;
   const wrap = (token: string) => {
     if (token === '"') isInString = !isInString;
     return !isInString && isLong(token) ? `{"${WRAPPER}":"${token}"}` : token;
   };
-  return JSON.parse(text.replace(ESCAPE_QUOTE_OR_NUMBER, wrap), (_, value) => (value?.[WRAPPER] ? BigInt(value[WRAPPER]) : value));
+  return JSON.parse(text.replace(ESCAPE_QUOTE_OR_NUMBER, wrap), (_, value) => (value?.[WRAPPER] ? unwrap(value[WRAPPER]) : value));
+}
+
+/** A number's significant digits. */
+function digitsOf(number: string): string {
+  return /[1-9](\d*[1-9])?|Infinity/.exec(number.replace(/\.|[eE].*/g, ""))?.[0] ?? "";
 }
 
 /** The results of `kindOf` for which JSON.stringify needs no fields. */
@@ -398,6 +527,7 @@ function stringify(value: unknown, unfit?: Map<string, FreshetError>): string {
       unfit.set(field, error);
       return null;
     }
+    if (it instanceof LongNumber) return { [WRAPPER]: it.text };
     if (madeKind === "Number") it = Number(it);
     if (Object.is(it, -0)) return { [WRAPPER]: "-0" };
     if (typeof it === "bigint") return { [WRAPPER]: String(it) };
@@ -417,6 +547,18 @@ function bytea(bytes: Uint8Array): string {
 
 function named(columns: Column[], rows: unknown[][]): Row[] {
   return rows.map((row) => Object.fromEntries(columns.map(({ name }, column) => [name, row[column]])));
+}
+
+function base64url(text: string): string {
+  return btoa(text).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+}
+
+/** The promise's result, or null if that takes longer than `ms`. */
+function within<T>(ms: number, promise: Promise<T>): Promise<T | null> {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(resolve, ms, null);
+    promise.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
 }
 
 function sleep(ms: number): Promise<void> {

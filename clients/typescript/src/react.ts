@@ -2,19 +2,27 @@
 
 import { useEffect, useState } from "react";
 
-import { type Client, FreshetError, Live, type Query, type Row, encode } from "./freshet.js";
+import { type Client, FreshetError, type Live, type Query, type Row, encode } from "./freshet.js";
 
 export type LiveResult = {
   /** In no particular order. While other queries are loading, those of the last ones, so that a grid does not flicker. */
   rows: Row[];
   /** The query fails on the present data and will heal, or else it was refused or ended. */
   error: FreshetError | null;
-  /** Nothing has come for these very queries yet. */
+  /** Nothing has come for these very queries yet, or the connection is being restored. The rows are old, if there are any. */
   loading: boolean;
+  /** Messages for these very queries are coming. */
+  connected: boolean;
   epoch: number | null;
+  /** How long the cluster took to bring the rows here. It grows while the cluster is stalled. */
+  lag_ms: number;
+  /** How long ago the slowest source of the rows was last known to be read to its end. It is 0 if all are. */
+  source_lag_ms: number;
 };
 
-type Held = { client: Client; key: string; results: Record<string, Omit<LiveResult, "loading">> };
+const NOTHING: LiveResult = { rows: [], error: null, loading: true, connected: false, epoch: null, lag_ms: 0, source_lag_ms: 0 };
+
+type Held = { client: Client; key: string; results: Record<string, LiveResult> };
 
 /** Follows a query for as long as the component is shown. It starts again when the SQL or a value changes. */
 export function useLiveQuery(client: Client, query: string | Query, everyMs = 0): LiveResult {
@@ -33,17 +41,17 @@ export function useLiveQueries<Name extends string>(
 
   useEffect(() => {
     const leave = new AbortController();
-    const show = (result: (name: Name) => Omit<LiveResult, "loading">) => {
+    const show = (result: (name: Name) => LiveResult) => {
       if (!leave.signal.aborted) setHeld({ client, key, results: Object.fromEntries(names.map((it) => [it, result(it)])) });
     };
-    follow(client, queries, everyMs, leave.signal, show).catch((error) => show(() => ({ rows: [], error, epoch: null })));
+    follow(client, queries, everyMs, leave.signal, show).catch((error) => show(() => ({ ...NOTHING, error, loading: false })));
     return () => leave.abort();
   }, [client, key, everyMs]);
 
   // Another client may be another user, who must not see the last one's rows.
   const results = held?.client === client ? held.results : {};
-  const loading = held?.client !== client || held.key !== key;
-  const entries = names.map((name) => [name, { ...(results[name] ?? { rows: [], error: null, epoch: null }), loading }]);
+  const pending = held?.key !== key && { loading: true, connected: false };
+  const entries = names.map((name) => [name, { ...(results[name] ?? NOTHING), ...pending }]);
   return Object.fromEntries(entries);
 }
 
@@ -52,16 +60,21 @@ async function follow<Name extends string>(
   queries: Record<Name, string | Query>,
   everyMs: number,
   signal: AbortSignal,
-  show: (result: (name: Name) => Omit<LiveResult, "loading">) => void,
+  show: (result: (name: Name) => LiveResult) => void,
 ): Promise<void> {
-  const live = new Live();
-  for await (const message of client.subscribe([], { queries, everyMs, signal })) {
-    live.apply(message);
-    if (message.type === "progress") continue;
-    show((name) => {
-      const error = live.errors.get(name);
-      if (error) return { rows: [], error: new FreshetError(error.code, error.message), epoch: live.epoch };
-      return { rows: live.rows(name), error: null, epoch: live.epoch };
-    });
+  let [shown, changes, contents] = ["", 0, new Map<string, Pick<LiveResult, "rows" | "error">>()];
+  for await (const live of client.live([], { queries, everyMs, signal })) {
+    const { connected, epoch, lagMs: lag_ms, sourceLagMs: source_lag_ms } = live;
+    // Progress renders the component again only if a lag has changed by whole seconds, and then with the same arrays.
+    const news = [live.changes, connected, Math.floor(lag_ms / 1000), Math.ceil(source_lag_ms / 1000)].join();
+    if (news === shown) continue;
+    if (changes !== live.changes) contents = new Map(Object.keys(queries).map((name) => [name, contentOf(live, name)]));
+    [shown, changes] = [news, live.changes];
+    show((name) => ({ ...contents.get(name)!, loading: !connected, connected, epoch, lag_ms, source_lag_ms }));
   }
+}
+
+function contentOf(live: Live, name: string): Pick<LiveResult, "rows" | "error"> {
+  const error = live.errors.get(name);
+  return error ? { rows: [], error: new FreshetError(error.code, error.message) } : { rows: live.rows(name), error: null };
 }

@@ -1,12 +1,19 @@
 //! `freshet watch`: live tables on a terminal, and one JSON message a line anywhere else.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use console::{Term, style};
 use freshet_client::{Message, Replica, Subscription, View};
+use serde_json::value::RawValue;
+use tokio::time::timeout;
 
 use crate::{gateways, process::print, table};
+
+/// A gateway sends some message every second. After this much silence, the rows no longer pass for live.
+const QUIET_MAX: Duration = Duration::from_secs(3);
+const ENDED: &str = "The subscription has ended, so the rows are old.";
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -39,17 +46,35 @@ pub async fn run(flags: Flags) -> Result<()> {
     }
     let terminal = Term::stdout();
     let mut replica = (terminal.is_term() && !flags.json && flags.after.is_none()).then(Replica::lenient);
+    let (quiet_max, mut panels) = (QUIET_MAX + flags.every.unwrap_or_default(), String::new());
     loop {
-        let json = subscription.next_json().await?;
+        // It is awaited again after the warning, since a new one would give up a connection that is being made.
+        let mut next = pin!(subscription.next_json());
+        let json = match timeout(quiet_max, &mut next).await {
+            Ok(json) => json,
+            Err(_) => {
+                let warning = "No gateway answers, so the rows are old. Trying again.";
+                match replica {
+                    Some(_) => redraw(&terminal, &stale(warning, &panels))?,
+                    None => eprintln!("warning: {warning}"),
+                }
+                next.await
+            }
+        };
+        if replica.is_some() && json.is_err() {
+            redraw(&terminal, &stale(ENDED, &panels))?;
+        }
+        let json = json?;
         let message = Message::for_display(&json)?;
         match &mut replica {
             None => print(json)?,
+            Some(_) if matches!(message, Message::End { .. }) => redraw(&terminal, &stale(ENDED, &panels))?,
             Some(replica) => {
                 replica.apply(&message)?;
                 let rows_each = (terminal.size().0 as usize / flags.views.len()).saturating_sub(6).max(1);
-                let panels = replica.views().iter().map(|(name, view)| panel(name, view, rows_each, ascending));
-                let heading = format!("epoch {}, {} ms behind", message.epoch(), message.lag_ms().unwrap_or(0));
-                redraw(&terminal, &[heading].into_iter().chain(panels).collect::<Vec<_>>().join("\n\n"))?;
+                let each = replica.views().iter().map(|(name, view)| panel(name, view, rows_each, ascending));
+                panels = each.collect::<Vec<_>>().join("\n\n");
+                redraw(&terminal, &format!("{}\n\n{panels}", heading(&json)?))?;
             }
         }
         match message {
@@ -58,6 +83,26 @@ pub async fn run(flags: Flags) -> Result<()> {
             _ => {}
         }
     }
+}
+
+fn heading(message: &RawValue) -> Result<String> {
+    #[derive(serde::Deserialize)]
+    struct Age {
+        epoch: u64,
+        lag_ms: u64,
+        #[serde(default)]
+        source_lag_ms: u64,
+    }
+    let Age { epoch, lag_ms, source_lag_ms } = serde_json::from_str(message.get())?;
+    let of_source = (source_lag_ms > 0).then(|| format!(", and its source is {source_lag_ms} ms behind"));
+    Ok(format!("epoch {epoch}, {lag_ms} ms behind{}", of_source.unwrap_or_default()))
+}
+
+/// The last panels, dimmed, under a warning.
+fn stale(warning: &str, panels: &str) -> String {
+    let panels = console::strip_ansi_codes(panels);
+    let lines: String = panels.lines().map(|line| format!("\n{}", style(line).dim())).collect();
+    format!("{}\n{lines}", style(warning).red().bold())
 }
 
 /// Orders rows from their first column on.

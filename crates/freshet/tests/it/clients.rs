@@ -4,7 +4,7 @@ use std::{path::Path, process::Command, time::Duration};
 
 use freshet_launch::{Cluster, Layout};
 
-use crate::support::{cluster, eventually, freshet, in_repository, spawn, start, succeeds};
+use crate::support::{BINARY, cluster, eventually, freshet, in_repository, spawn, start, succeeds};
 
 /// A row that is replaced, rows with a key too long for a float that come and go, and a bag.
 const VIEWS: &str = "CREATE TABLE events (id BIGINT, odd INT);
@@ -40,6 +40,58 @@ async fn a_react_component_follows_its_queries() {
     let script = built.path().join("hooks.mjs");
     std::fs::copy(in_repository("crates/freshet/tests/it/scripts/hooks.mjs"), &script).unwrap();
     succeeds(Command::new("node").arg(script).arg(cluster.client().gateways()[0].as_str()));
+}
+
+async fn guarded_cluster() -> (tempfile::TempDir, Cluster) {
+    cluster(|layout| Layout { token: Some("sesame".into()), ..layout }).await
+}
+
+#[tokio::test]
+async fn old_rows_do_not_pass_for_live_in_hooks() {
+    let (built, (_directory, cluster)) = (tempfile::tempdir().unwrap(), guarded_cluster().await);
+    compile(built.path());
+    for script in ["stale.mjs", "proxy.cjs"] {
+        std::fs::copy(in_repository("crates/freshet/tests/it/scripts").join(script), built.path().join(script))
+            .unwrap();
+    }
+    succeeds(Command::new("node").arg(built.path().join("stale.mjs")).arg(cluster.client().gateways()[0].as_str()));
+}
+
+#[tokio::test]
+async fn old_rows_do_not_pass_for_live_in_python_or_in_watch() {
+    let (_directory, mut cluster) = guarded_cluster().await;
+    let mut python = Command::new("python3");
+    python.arg(in_repository("crates/freshet/tests/it/scripts/stale.py"));
+    python.env("PYTHONPATH", in_repository("clients/python")).arg(cluster.client().gateways()[0].as_str());
+    succeeds(python.arg(cluster.process_id("g1").unwrap().to_string()).arg(BINARY));
+}
+
+#[tokio::test]
+async fn typescript_stays_live_in_ten_tabs() {
+    let (built, (_directory, cluster)) = (tempfile::tempdir().unwrap(), guarded_cluster().await);
+    compile(built.path());
+    let mut node = Command::new("node");
+    node.arg(in_repository("crates/freshet/tests/it/scripts/client_tabs.cjs"));
+    succeeds(node.arg(cluster.client().gateways()[0].authority()).arg(built.path().join("freshet.js")));
+}
+
+#[tokio::test]
+async fn python_keeps_the_digits_of_json_numbers() {
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let script = r#"
+import sys, freshet
+from decimal import Decimal
+client = freshet.Client(sys.argv[1:])
+client.sql("CREATE TABLE t (doc JSONB, n NUMERIC, i INT, s TEXT); CREATE MATERIALIZED VIEW v AS SELECT * FROM t")
+doc = {"id": 2**53 + 1, "long": Decimal("0.12345678901234567891"), "tiny": Decimal("1e-400"), "usual": 0.1}
+row = {"doc": doc, "n": Decimal("1.23456789012345678901"), "i": Decimal(7), "s": Decimal("1.50")}
+epoch = client.producer().send("t", [row])["epoch"]
+expected = [{"doc": doc, "n": "1.23456789012345678901", "i": 7, "s": "1.50"}]
+assert client.sql(freshet.Query("SELECT * FROM t WHERE doc = $1", doc), epoch) == expected
+assert next(live for live in client.live(["v"]) if live.epoch >= epoch).rows("v") == expected"#;
+    let mut python = Command::new("python3");
+    python.env("PYTHONPATH", in_repository("clients/python")).args(["-c", script]);
+    succeeds(python.arg(cluster.client().gateways()[0].as_str()));
 }
 
 #[tokio::test]

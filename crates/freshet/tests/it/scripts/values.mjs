@@ -13,6 +13,12 @@ const { epoch } = await client.producer().send("t", [{ id: 1, doc, name: long },
 const stored = await client.sql("SELECT doc, name, jsonb_typeof(doc -> 'id') AS kind FROM t WHERE id = 1", epoch);
 assert.deepEqual(stored, [{ doc, name: `${long}`, kind: "number" }]);
 
+// Fractions keep their digits too, on the way there and back.
+const fractions = '{"a": 0.12345678901234567891, "b": 1e-400, "c": 0.5}';
+const [{ read }] = await client.sql(sql`SELECT ${fractions}::jsonb AS read`);
+assert.deepEqual([`${read.a}`, read.a.toFixed(2), read.c], ["0.12345678901234567891", "0.12", 0.5]);
+assert.deepEqual(await client.sql(sql`SELECT ${fractions}::jsonb = ${read}::jsonb AS same`), [{ same: true }]);
+
 // A reply with millions of escapes in one string, beside a long integer.
 const lines = "string_agg(repeat(chr(10), 1000000), '') || '\"9007199254740993\\' AS text";
 const [many] = await client.sql(`SELECT ${lines}, '${long}'::jsonb AS long FROM generate_series(1, 6)`);
