@@ -11,7 +11,10 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::{Address, Connection, SHORT_ANSWER_BYTES_MAX, Security, addresses, within};
-use crate::messages::{Bound, FETCH, Fetched, LIST_OFFSETS, Leader, METADATA, Metadata, OFFSET_OUT_OF_RANGE, Wanted};
+use crate::messages::{
+    Bound, Cleanup, DESCRIBE_CONFIGS, FETCH, Fetched, LIST_OFFSETS, Leader, METADATA, Metadata, OFFSET_OUT_OF_RANGE,
+    Wanted,
+};
 use crate::{Error, Result};
 
 /// How long one broker has to accept a connection and answer a question.
@@ -158,6 +161,19 @@ impl Client {
         .await
     }
 
+    /// Asks for the topic's settings, which needs the permission `DescribeConfigs`.
+    pub async fn cleanup(&self) -> Result<Cleanup> {
+        let known = self.known();
+        let brokers = Vec::from_iter(known.brokers.values());
+        let ask = async |address: &Address| {
+            let mut connection = Connection::open(address, &self.security).await?;
+            let version = connection.version(&DESCRIBE_CONFIGS)?;
+            let request = |body: &mut _| Cleanup::request(body, version, &self.topic);
+            Cleanup::parse(connection.call(&DESCRIBE_CONFIGS, version, request, SHORT_ANSWER_BYTES_MAX).await?, version)
+        };
+        within(ANSWER_WAIT_MAX, first_success(brokers.len(), |index| ask(brokers[index]))).await
+    }
+
     /// Finds out by a fetch whether a partition goes up to an offset.
     pub async fn reach(&self, partition: i32, offset: u64) -> Result<Reach> {
         let leader = self.leader(partition);
@@ -248,7 +264,7 @@ mod tests {
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
-    use crate::wire::Writer;
+    use crate::wire::{Parser, Writer};
 
     /// Offers version 4 of the request for metadata.
     const VERSIONS: &[u8] = b"\0\0\x02\0\x03\0\x04\0\x04\0";
@@ -346,6 +362,29 @@ mod tests {
             client.metadata().await.unwrap();
             assert_eq!(client.reach(0, 20).await.unwrap(), reach);
             assert_eq!(client.metadata().await.unwrap().partitions[&0].epoch, epoch.max(5));
+        }
+    }
+
+    #[test]
+    fn a_topics_settings_are_read_unless_they_are_damaged() {
+        for version in DESCRIBE_CONFIGS.versions {
+            let mut answer = Writer::default();
+            answer.int(0).count(1).put([0, 0]).put([0xff, 0xff]).put([2]).string("t").count(2);
+            for (name, value) in [("delete.retention.ms", "1500"), ("cleanup.policy", "compact,delete")] {
+                answer.string(name).string(value).put([0, 1, 0]);
+                if version >= 1 {
+                    answer.count(1).string("log.cleaner").string("0").put([5]);
+                }
+            }
+            let (sound, parse) = (answer.bytes, |bytes: Vec<u8>| Cleanup::parse(Parser::new(bytes.into()), version));
+            let expected = Cleanup { is_compacted: true, tombstone_retention: Duration::from_millis(1500) };
+            assert_eq!(parse(sound.clone()).unwrap(), expected);
+            for at in 0..sound.len() {
+                assert!(parse(sound[..at].to_vec()).is_err());
+                for byte in [0x7f, 0xff] {
+                    _ = parse([&sound[..at], &[byte], &sound[at + 1..]].concat());
+                }
+            }
         }
     }
 

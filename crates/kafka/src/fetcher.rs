@@ -43,11 +43,20 @@ struct Shared {
     cursors: Mutex<BTreeMap<i32, Cursor>>,
     /// Since when each partition's fetches have failed, and the last reason.
     failures: Mutex<BTreeMap<i32, (Instant, String)>>,
+    /// What the newest answer has said of each partition.
+    ends: Mutex<BTreeMap<i32, End>>,
     started: Notify,
     parts: mpsc::UnboundedSender<Part>,
     /// The bytes of answers that may wait for the reader. A larger answer takes all of them.
     room: Arc<Semaphore>,
     room_bytes: usize,
+}
+
+/// All committed records that a partition had at some moment are before this offset.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct End {
+    pub offset: u64,
+    pub as_of: Instant,
 }
 
 /// A partition that is being fetched.
@@ -79,6 +88,7 @@ impl Fetcher {
             client,
             cursors: Mutex::default(),
             failures: Mutex::default(),
+            ends: Mutex::default(),
             started: Notify::new(),
             parts: sender,
             room: Arc::new(Semaphore::new(ahead_bytes)),
@@ -120,6 +130,11 @@ impl Fetcher {
         let failures = self.shared.failures.lock().unwrap();
         let old = failures.iter().filter(|(_, (since, _))| since.elapsed() > lasting);
         old.map(|(partition, (_, why))| (*partition, why.clone())).collect()
+    }
+
+    /// The ends of the partitions that have been fetched since the last call.
+    pub fn take_ends(&self) -> BTreeMap<i32, End> {
+        std::mem::take(&mut self.shared.ends.lock().unwrap())
     }
 
     /// The next item and its partition. Waits until the deadline if nothing has been fetched. After an error, or if
@@ -195,6 +210,7 @@ impl Shared {
         };
         let (version, wanted) = (connection.version(&FETCH)?, Vec::from_iter(asked.iter().map(|cursor| cursor.wanted)));
         let request = |body: &mut _| Fetched::request(body, version, topic, &wanted, FETCH_WAIT);
+        let as_of = Instant::now();
         let bytes = within(FETCH_WAIT_MAX, connection.send(&FETCH, version, request, *bytes_max)).await?;
         let charge = (bytes + asked.len() * PART_BYTES).min(self.room_bytes) as u32;
         let room = Arc::new(self.room.clone().acquire_many_owned(charge).await.expect("it is never closed"));
@@ -208,6 +224,10 @@ impl Shared {
             let unpacker = match answer.and_then(|fetched| Ok((offset_after(&fetched.batches, offset)?, fetched))) {
                 Ok((next, fetched)) => {
                     self.failures.lock().unwrap().remove(&partition);
+                    // A broker that is behind this client does not know the end.
+                    if fetched.end >= offset {
+                        self.ends.lock().unwrap().insert(partition, End { offset: fetched.end, as_of });
+                    }
                     let is_at_end = if next > offset { next >= fetched.end } else { next == fetched.end };
                     if next > offset {
                         (cursor.wanted.offset, cursor.moved_at, has_moved) = (next, Instant::now(), true);

@@ -15,8 +15,8 @@ mod wire;
 
 pub use crate::batch::{Item, Record};
 pub use crate::client::{Client, Reach};
-pub use crate::fetcher::Fetcher;
-pub use crate::messages::{Bound, Leader, Metadata};
+pub use crate::fetcher::{End, Fetcher};
+pub use crate::messages::{Bound, Cleanup, Leader, Metadata};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 

@@ -24,6 +24,7 @@ pub(crate) const LIST_OFFSETS: Api = Api { key: 2, versions: 2..=2, first_flexib
 pub(crate) const METADATA: Api = Api { key: 3, versions: 4..=12, first_flexible: 9 };
 pub(crate) const SASL_HANDSHAKE: Api = Api { key: 17, versions: 1..=1, first_flexible: i16::MAX };
 pub(crate) const API_VERSIONS: Api = Api { key: 18, versions: 0..=3, first_flexible: 3 };
+pub(crate) const DESCRIBE_CONFIGS: Api = Api { key: 32, versions: 0..=2, first_flexible: 4 };
 pub(crate) const SASL_AUTHENTICATE: Api = Api { key: 36, versions: 0..=0, first_flexible: 2 };
 
 pub(crate) const OFFSET_OUT_OF_RANGE: i16 = 1;
@@ -117,6 +118,53 @@ impl Metadata {
 
 fn at_most(count: usize, max: usize, what: &'static str) -> Result<usize> {
     if count <= max { Ok(count) } else { Err(Error::TooLarge(what)) }
+}
+
+/// What a topic's settings say about compaction.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Cleanup {
+    pub is_compacted: bool,
+    /// The least time for which compaction keeps a tombstone.
+    pub tombstone_retention: Duration,
+}
+
+impl Cleanup {
+    /// That of a compacted topic with Kafka's default retention.
+    pub const COMPACTED: Cleanup = Cleanup { is_compacted: true, tombstone_retention: Duration::from_secs(24 * 3600) };
+    const POLICY: &str = "cleanup.policy";
+    const RETENTION: &str = "delete.retention.ms";
+
+    pub(crate) fn request(body: &mut Writer, version: i16, topic: &str) {
+        const TOPIC: u8 = 2;
+        body.count(1).put([TOPIC]).string(topic).count(2).string(Self::POLICY).string(Self::RETENTION);
+        if version >= 1 {
+            // Synonyms are not wanted.
+            body.put([0]);
+        }
+    }
+
+    /// A setting that the answer leaves out has Kafka's default.
+    pub(crate) fn parse(mut answer: Parser, version: i16) -> Result<Cleanup> {
+        let _throttle = answer.int()?;
+        if answer.count()? != 1 {
+            return Err(Error::Damaged);
+        }
+        answer.success()?;
+        let (_message, _kind, _topic) = (answer.string()?, answer.take(1)?, answer.string()?);
+        let mut cleanup = Cleanup { is_compacted: false, ..Self::COMPACTED };
+        for _ in 0..answer.count()? {
+            let (name, value, _flags) = (answer.string()?, answer.string()?, answer.take(3)?);
+            for _ in 0..if version >= 1 { answer.count()? } else { 0 } {
+                let _synonym = (answer.string()?, answer.string()?, answer.take(1)?);
+            }
+            if name == Self::POLICY {
+                cleanup.is_compacted = value.contains("compact");
+            } else if name == Self::RETENTION {
+                cleanup.tombstone_retention = Duration::from_millis(value.parse().map_err(|_| Error::Damaged)?);
+            }
+        }
+        Ok(cleanup)
+    }
 }
 
 /// One of the two offsets between which a partition has committed records.

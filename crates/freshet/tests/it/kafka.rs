@@ -411,3 +411,24 @@ async fn a_broker_that_comes_back_with_other_records_is_noticed() {
     until_problem(&cluster, &["partition 0", "truncated"]).await;
     until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_topic_does_not_lag_and_a_lost_one_does() {
+    let broker = Broker::start(None);
+    broker.create_topic(2);
+    Producer::new(broker.address, &[]).send([event(0, 1)]).await;
+    let (_directory, cluster) = cluster(|layout| Layout { gateways: 2, ..layout }).await;
+    let table = format!("CREATE TABLE t (id BIGINT PRIMARY KEY) WITH ({})", source(broker.address));
+    cluster.client().sql(&table).await.unwrap();
+    until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
+    let until_state = async |state: &str| {
+        while cluster.client().status().await.unwrap().state != state {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    // This is longer than a healthy table may lag.
+    sleep(Duration::from_secs(6)).await;
+    tokio::time::timeout(Duration::from_secs(60), until_state("healthy")).await.unwrap();
+    drop(broker);
+    tokio::time::timeout(Duration::from_secs(60), until_state("degraded")).await.unwrap();
+}

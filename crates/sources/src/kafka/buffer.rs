@@ -10,8 +10,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 
-use freshet_kafka::Record;
+use freshet_kafka::{End, Record};
 use freshet_protocol::Timestamp;
+use tokio::time::Instant;
 
 use super::position::{Position, Witness};
 
@@ -19,6 +20,8 @@ pub(super) struct Buffer {
     pub queues: BTreeMap<i32, Queue>,
     /// Whether the partitions are merged by event time.
     pub merges: bool,
+    /// Whether offsets were passed that hold neither a record nor a part of a transaction, since this was last reset.
+    pub has_met_gap: bool,
     bytes_max: usize,
     bytes: usize,
 }
@@ -42,6 +45,10 @@ pub(super) struct Queue {
     /// `sweep_end` as it was when the client began to fetch. Once the client reaches the partition's end, all records
     /// before this offset have come, even if the last offsets before it belong to no record.
     end_at_start: u64,
+    /// The oldest end that the sealed position has not reached, and the newest.
+    ends: [Option<End>; 2],
+    /// The last moment of which it is known that all of the partition's records are sealed.
+    complete_at: Option<Instant>,
 }
 
 /// The record is not the one that was read at its offset before.
@@ -71,7 +78,7 @@ impl Queue {
 
 impl Buffer {
     pub fn new(bytes_max: usize) -> Buffer {
-        Buffer { queues: BTreeMap::new(), merges: false, bytes_max, bytes: 0 }
+        Buffer { queues: BTreeMap::new(), merges: false, has_met_gap: false, bytes_max, bytes: 0 }
     }
 
     pub fn add(&mut self, partition: i32, position: Position) {
@@ -85,6 +92,8 @@ impl Buffer {
             bytes: 0,
             sweep_end: 0,
             end_at_start: 0,
+            ends: [None; 2],
+            complete_at: None,
         };
         self.queues.insert(partition, queue);
         // The sweep did not ask where this partition ends, so another must begin.
@@ -108,6 +117,7 @@ impl Buffer {
             let differs = |last: Witness| last.offset == record.offset && last != Witness::of(&record);
             return if queue.fetched.last.is_some_and(differs) { Err(Diverged) } else { Ok(false) };
         }
+        self.has_met_gap |= record.offset > queue.fetched.offset;
         (queue.fetched.offset, queue.is_at_end) = (record.offset + 1, false);
         queue.bytes += record.size();
         self.bytes += record.size();
@@ -123,6 +133,7 @@ impl Buffer {
         if queue.fetched.last.is_some_and(|last| offsets.contains(&last.offset)) {
             return Err(Diverged);
         }
+        self.has_met_gap |= offsets.start > queue.fetched.offset;
         queue.fetched.offset = queue.fetched.offset.max(offsets.end);
         Ok(())
     }
@@ -130,8 +141,22 @@ impl Buffer {
     /// Notes that the client has reached a partition's end, having passed all offsets before this one.
     pub fn reach_end(&mut self, partition: i32, offset: u64) {
         if let Some(queue) = self.queues.get_mut(&partition).filter(|queue| queue.is_fetching) {
+            self.has_met_gap |= offset > queue.fetched.offset;
             (queue.fetched.offset, queue.is_at_end) = (queue.fetched.offset.max(offset), true);
         }
+    }
+
+    /// Takes the partitions' newest ends. Returns the last moment of which all records of all queues are known to be sealed.
+    pub fn complete_at(&mut self, ends: &BTreeMap<i32, End>) -> Option<Instant> {
+        for (partition, queue) in &mut self.queues {
+            let [oldest, newest] = queue.ends;
+            let ends = [oldest, newest, ends.get(partition).copied()].into_iter().flatten();
+            let reached = ends.clone().filter(|end| end.offset <= queue.sealed.offset);
+            queue.complete_at = queue.complete_at.max(reached.map(|end| end.as_of).max());
+            let mut ahead = ends.filter(|end| end.offset > queue.sealed.offset);
+            queue.ends = [ahead.next(), ahead.next_back()];
+        }
+        self.queues.values().map(|queue| queue.complete_at).min().flatten()
     }
 
     /// Starts the queues that have room again. Returns their partitions, and the offsets at which to fetch them.
@@ -202,6 +227,12 @@ impl Buffer {
         parts.map(|((partition, _), count)| (*partition, count)).collect()
     }
 
+    /// Whether this cut leaves nothing to read in any partition.
+    pub fn is_finished_by(&self, cut: &[(i32, usize)]) -> bool {
+        let left = self.queues.values().map(|queue| queue.records.len()).sum::<usize>();
+        self.queues.values().all(|queue| queue.is_at_end) && left == cut.iter().map(|(_, count)| count).sum::<usize>()
+    }
+
     /// Removes what a batch has sealed.
     pub fn advance(&mut self, cut: &[(i32, usize)]) {
         for &(partition, count) in cut {
@@ -255,6 +286,34 @@ mod tests {
         assert_eq!(buffer.cut(100), [(0, 2), (1, 1)]);
         buffer.advance(&buffer.cut(100));
         assert!(buffer.needs_sweep());
+    }
+
+    #[test]
+    fn a_topic_is_complete_as_of_the_oldest_end_that_is_sealed() {
+        let (mut buffer, start) = (Buffer { merges: false, ..merging(&[0, 0]) }, Instant::now());
+        let moment = |second| start + std::time::Duration::from_secs(second);
+        let ends = |offset, second| {
+            [(0, offset), (1, 0)].map(|(id, offset)| (id, End { offset, as_of: moment(second) })).into()
+        };
+        fetch(&mut buffer, 0, &[0; 3]);
+        assert_eq!([1, 2, 3].map(|n| buffer.complete_at(&ends(n, n))), [None; 3]);
+        buffer.advance(&[(0, 2)]);
+        assert_eq!(buffer.complete_at(&BTreeMap::new()), Some(moment(1)));
+        buffer.advance(&[(0, 1)]);
+        assert_eq!([ends(4, 4), ends(3, 5)].map(|ends| buffer.complete_at(&ends)), [3, 5].map(|n| Some(moment(n))));
+    }
+
+    #[test]
+    fn only_offsets_without_anything_are_a_gap() {
+        let mut buffer = merging(&[9]);
+        fetch(&mut buffer, 0, &[10]);
+        buffer.pass(0, 1..3).unwrap();
+        buffer.reach_end(0, 3);
+        assert!(!buffer.has_met_gap);
+        buffer.push(0, record(4)).unwrap();
+        assert!(std::mem::take(&mut buffer.has_met_gap));
+        buffer.reach_end(0, 6);
+        assert!(buffer.has_met_gap);
     }
 
     #[test]

@@ -17,6 +17,7 @@ use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
 use super::Topic;
+use super::compaction::Absence;
 use super::position::{Position, Progress};
 use super::reader::Reader;
 use super::registry::Registry;
@@ -33,6 +34,8 @@ const TOPIC_ID: &str = "topic";
 const FIRST_PARTITIONS: &str = "partitions";
 /// The producer whose position is 1 once a batch has had a key in an unusual [spelling](super::spelling).
 const UNUSUAL_KEYS: &str = "spellings";
+/// The producers whose positions store an [`Absence`].
+const ABSENCE: [&str; 2] = ["complete", "doubt"];
 
 /// What a survey found out about a partition that is not being read.
 #[derive(Clone)]
@@ -98,7 +101,9 @@ impl Feed {
         let mut sequence = self.sequence().await;
         loop {
             let has_unusual_keys = self.topic.source.spelling.is_some() && self.patient_mark(UNUSUAL_KEYS).await > 0;
-            Reader::new(self.clone(), sequence, has_unusual_keys).run().await?;
+            let marks = [self.patient_mark(ABSENCE[0]).await, self.patient_mark(ABSENCE[1]).await];
+            let absence = Absence::from_marks(marks, self.now_ms());
+            Reader::new(self.clone(), sequence, has_unusual_keys, absence).run().await?;
             self.context.report(Vec::new());
             sequence = self.sequence().await;
             loop {
@@ -108,6 +113,11 @@ impl Feed {
                 }
             }
         }
+    }
+
+    /// The cluster's time, in milliseconds since 1970.
+    pub fn now_ms(&self) -> u64 {
+        self.context.gateway.uplink.now().0.max(0) as u64 / 1000
     }
 
     /// The number of the topic's last batch.
@@ -204,6 +214,11 @@ impl Feed {
     /// Has a batch record that the table may have keys in unusual spellings.
     pub fn note_unusual_keys(&self, upload: &mut Upload) {
         upload.batch.marks.push((self.producer(UNUSUAL_KEYS), 1));
+    }
+
+    /// Has a batch record when the table last had all of the topic, and whether it may have missed a tombstone.
+    pub fn note_absence(&self, upload: &mut Upload, absence: Absence) {
+        upload.batch.marks.extend(ABSENCE.map(|name| self.producer(name)).into_iter().zip(absence.to_marks()));
     }
 
     /// The batch with this number, which records this progress and has no writes yet.

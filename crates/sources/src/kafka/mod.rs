@@ -12,12 +12,14 @@
 
 mod avro;
 mod buffer;
+mod compaction;
 mod debezium;
 mod feed;
 mod position;
 mod reader;
 mod records;
 mod registry;
+mod rejections;
 mod schema;
 mod spelling;
 mod unit;

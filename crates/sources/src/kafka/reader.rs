@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use freshet_kafka::{Bound, Fetcher, Item, Record};
+use freshet_kafka::{Bound, Cleanup, Fetcher, Item, Record};
+use freshet_plan::Value;
 use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
 use freshet_uplink::{UnstoredWrite, Upload};
@@ -17,9 +18,11 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Topic;
 use super::avro::{ALLOCATION_BYTES_MAX, Schemas, unframe};
 use super::buffer::{Buffer, Diverged};
+use super::compaction::Absence;
 use super::feed::{Feed, Finding, SURVEY_INTERVAL, truncation};
 use super::position::Progress;
 use super::records::{chunks, event_times};
+use super::rejections::{Rejected, RejectionLog};
 use super::spelling::{self, KeyWrite};
 
 /// How long the reader waits for records, and so how long the result of a survey may go unnoticed.
@@ -30,6 +33,17 @@ const BATCH_RECORDS_MAX: usize = 65_536;
 const QUIET_MAX: Duration = Duration::from_secs(5);
 /// The pause after the cluster has refused a batch, or has not answered.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How long the topic's settings are used before the brokers are asked again.
+const SETTINGS_AGE_MAX: Duration = Duration::from_secs(10);
+
+/// What some records become.
+#[derive(Default)]
+struct Encoded {
+    writes: Vec<UnstoredWrite>,
+    /// The keys whose spellings count.
+    keys: Vec<KeyWrite>,
+    rejected: Rejected,
+}
 
 /// Why a reader ends.
 enum End {
@@ -62,14 +76,21 @@ pub(super) struct Reader {
     waiting_since: Option<Instant>,
     /// Since when the cluster has taken no batch, and its last reason.
     refusal: Option<(Instant, String)>,
+    /// As it is now, and as the log has it. It stays as it began for a table without a key.
+    absence: Absence,
+    sealed_absence: Absence,
+    /// When the brokers were last asked for the topic's settings, and their answer.
+    cleanup: Option<(Instant, Option<Cleanup>)>,
+    rejections: RejectionLog,
 }
 
 impl Reader {
-    pub fn new(feed: Arc<Feed>, sequence: u64, has_unusual_keys: bool) -> Reader {
+    pub fn new(feed: Arc<Feed>, sequence: u64, has_unusual_keys: bool, absence: Absence) -> Reader {
         let buffer_bytes = feed.topic.buffer_bytes(&feed.context);
         Reader {
             fetcher: Fetcher::new(feed.client.clone(), buffer_bytes),
             buffer: Buffer::new(buffer_bytes),
+            rejections: RejectionLog::new(feed.topic.errors.name.clone()),
             feed,
             sequence,
             records_max: BATCH_RECORDS_MAX,
@@ -78,6 +99,9 @@ impl Reader {
             has_unreachable: false,
             waiting_since: None,
             refusal: None,
+            absence,
+            sealed_absence: absence,
+            cleanup: None,
         }
     }
 
@@ -101,6 +125,14 @@ impl Reader {
                 self.step().await?;
             }
             self.heed(survey.await.map_err(|error| error.to_string())??).await?;
+            if self.absence.is_undecided()
+                && let Some(cleanup) = self.cleanup().await
+            {
+                self.absence.decide(cleanup);
+            }
+            if self.absence.needs_sealing(self.sealed_absence) {
+                self.seal(self.feed.batch(self.sequence + 1, &[])).await?;
+            }
             // Another connection or leader may have other records at the same offsets. The next step starts these
             // partitions again, which checks their last records.
             for partition in self.fetcher.take_interrupted() {
@@ -144,6 +176,7 @@ impl Reader {
             problems.extend(self.buffer.awaited().first().map(|partition| format!("partition {partition}: {why}")));
         }
         problems.extend(self.refusal.clone().filter(|(since, _)| since.elapsed() > QUIET_MAX).map(|(_, why)| why));
+        problems.extend(self.absence.problem().map(str::to_owned));
         self.feed.context.report(problems.iter().map(|why| self.feed.topic.problem(why)).collect());
     }
 
@@ -167,13 +200,40 @@ impl Reader {
             self.read_times().await?;
         }
         let cut = self.buffer.cut(self.records_max);
+        self.absence.has_caught_up |=
+            self.feed.topic.table.key.is_some() && !cut.is_empty() && self.buffer.is_finished_by(&cut);
+        let mut sealed = Rejected::default();
         if !cut.is_empty()
-            && let Some(upload) = self.pack(&cut).await?
+            && let Some((upload, rejected)) = self.pack(&cut).await?
             && self.seal(upload).await?
         {
             self.buffer.advance(&cut);
+            sealed = rejected;
         }
+        if let Some(line) = self.rejections.add(sealed, Instant::now()) {
+            tracing::warn!("{line}");
+        }
+        self.note_completeness();
         Ok(())
+    }
+
+    /// Finds out up to which moment the table has all of the topic.
+    fn note_completeness(&mut self) {
+        let complete_at = self.buffer.complete_at(&self.fetcher.take_ends());
+        let Some(as_of) = complete_at.filter(|_| self.unread.is_empty()) else { return };
+        self.feed.context.caught_up([self.feed.topic.id], as_of);
+        if self.feed.topic.table.key.is_some() {
+            self.absence.catch_up(self.feed.now_ms().saturating_sub(as_of.elapsed().as_millis() as u64));
+        }
+    }
+
+    /// The topic's settings, unless the brokers don't tell them.
+    async fn cleanup(&mut self) -> Option<Cleanup> {
+        if self.cleanup.is_none_or(|(asked_at, _)| asked_at.elapsed() > SETTINGS_AGE_MAX) {
+            let answer = self.feed.client.cleanup().await.ok();
+            self.cleanup = Some((Instant::now(), answer));
+        }
+        self.cleanup?.1
     }
 
     /// Takes what the client has fetched, and waits briefly for more unless the buffer is ready for a batch.
@@ -212,6 +272,10 @@ impl Reader {
                 }
             }
         }
+        if std::mem::take(&mut self.buffer.has_met_gap) && self.feed.topic.table.key.is_some() {
+            let (now, cleanup) = (self.feed.now_ms(), self.cleanup().await);
+            self.absence.meet_gap(now, cleanup);
+        }
         Ok(())
     }
 
@@ -243,16 +307,18 @@ impl Reader {
 
     /// Makes the batch of a cut, with its rows and its bad records. If that grows to twice the size of the buffer, it is
     /// given up, and the next cut is smaller.
-    async fn pack(&mut self, cut: &[(i32, usize)]) -> Result<Option<Upload>, String> {
-        let Some((mut writes, keys)) = self.encode(cut, Arc::default()).await? else { return Ok(None) };
+    async fn pack(&mut self, cut: &[(i32, usize)]) -> Result<Option<(Upload, Rejected)>, String> {
+        let Some(Encoded { mut writes, keys, mut rejected }) = self.encode(cut, Arc::default()).await? else {
+            return Ok(None);
+        };
         self.has_unusual_keys |= keys.iter().any(KeyWrite::is_unusual);
         if self.has_unusual_keys {
             let stored = spelling::stored(&self.feed.context.gateway, &self.feed.topic, &keys).await?;
             let conflicts = spelling::conflicts(keys, stored);
             if !conflicts.is_empty() {
                 drop(writes);
-                let Some((others, _)) = self.encode(cut, conflicts.into()).await? else { return Ok(None) };
-                writes = others;
+                let Some(others) = self.encode(cut, conflicts.into()).await? else { return Ok(None) };
+                (writes, rejected) = (others.writes, others.rejected);
             }
         }
         self.records_max = BATCH_RECORDS_MAX.min(self.records_max + self.records_max / 8 + 1);
@@ -264,27 +330,26 @@ impl Reader {
             self.feed.note_unusual_keys(&mut upload);
         }
         upload.writes = writes;
-        Ok(Some(upload))
+        Ok(Some((upload, rejected)))
     }
 
-    /// The writes of a cut in the order of its partitions, and the keys whose spellings count. `None` if they are too large.
-    async fn encode(
-        &mut self,
-        cut: &[(i32, usize)],
-        conflicts: Arc<[(i32, u64)]>,
-    ) -> Result<Option<(Vec<UnstoredWrite>, Vec<KeyWrite>)>, String> {
+    /// What a cut becomes, in the order of its partitions. `None` if that is too large.
+    async fn encode(&mut self, cut: &[(i32, usize)], conflicts: Arc<[(i32, u64)]>) -> Result<Option<Encoded>, String> {
         let records: usize = cut.iter().map(|(_, count)| count).sum();
         let bytes_max = if records > 1 { 2 * self.feed.topic.buffer_bytes(&self.feed.context) } else { usize::MAX };
         let bytes = Arc::new(AtomicUsize::new(0));
         let pack = move |feed: &Feed, schemas: &Schemas, partition, records: &[Record]| {
             let (context, Topic { source, id, table, errors, .. }) = (&feed.context, &feed.topic);
-            let (mut writes, mut keys) = (Vec::<UnstoredWrite>::new(), Vec::new());
+            let mut encoded = Encoded::default();
             for chunk in chunks((table, source), schemas, partition, records, &conflicts) {
                 let mut part = Upload::default();
                 for (operation, columns) in chunk.runs {
                     part.writes.push(context.pack(*id, table, operation, vec![columns]));
                 }
-                if !chunk.errors.is_empty() {
+                if let Some([_, Value::Int(offset), ..]) = chunk.errors.first().map(Vec::as_slice) {
+                    encoded
+                        .rejected
+                        .add(Rejected { count: chunk.errors.len(), example: Some((partition, *offset as u64)) });
                     let types: Vec<_> = errors.columns.iter().map(|column| column.ty).collect();
                     let rows: Vec<_> = chunk.errors.into_iter().map(|row| (row, 1)).collect();
                     let columns = Batch::from_values(&types, &rows).columns;
@@ -293,20 +358,25 @@ impl Reader {
                 if bytes.fetch_add(part.bytes(), Ordering::Relaxed) + part.bytes() > bytes_max {
                     return None;
                 }
-                writes.extend(part.writes);
-                keys.extend(chunk.keys);
+                encoded.writes.extend(part.writes);
+                encoded.keys.extend(chunk.keys);
             }
-            Some((writes, keys))
+            Some(encoded)
         };
         let mut packed =
             self.decode(cut.iter().map(|&(partition, count)| (partition, 0..count)).collect(), pack).await?;
         packed.sort_unstable_by_key(|(partition, _)| *partition);
-        let Some((writes, keys)) = packed.into_iter().map(|(_, part)| part).collect::<Option<(Vec<_>, Vec<_>)>>()
-        else {
-            self.records_max = records / 2;
-            return Ok(None);
-        };
-        Ok(Some((writes.into_iter().flatten().collect(), keys.into_iter().flatten().collect())))
+        let mut whole = Encoded::default();
+        for (_, part) in packed {
+            let Some(Encoded { writes, keys, rejected }) = part else {
+                self.records_max = records / 2;
+                return Ok(None);
+            };
+            whole.writes.extend(writes);
+            whole.keys.extend(keys);
+            whole.rejected.add(rejected);
+        }
+        Ok(Some(whole))
     }
 
     /// Runs `work` on the gateway's cores, on a range of the records of each of these partitions.
@@ -352,12 +422,15 @@ impl Reader {
 
     /// Returns `false` if the cluster refused the batch or did not answer. Another batch may then take its number: if
     /// this one was applied after all, the log refuses that one.
-    async fn seal(&mut self, upload: Upload) -> Result<bool, End> {
+    async fn seal(&mut self, mut upload: Upload) -> Result<bool, End> {
+        if self.feed.topic.table.key.is_some() {
+            self.feed.note_absence(&mut upload, self.absence);
+        }
         self.feed.check_topic().await?;
         match self.feed.context.seal(upload).await {
             Ok(true) => {
                 self.sequence += 1;
-                self.refusal = None;
+                (self.refusal, self.sealed_absence) = (None, self.absence);
                 Ok(true)
             }
             Ok(false) => Err(End::Overtaken),
