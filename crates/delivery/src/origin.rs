@@ -110,13 +110,13 @@ impl Origin {
         self.checked = catalog.version;
         self.fed_tables = catalog.fed_tables(self.relations.iter().map(|(_, relation, _)| *relation));
         self.concealed_errors.clear();
-        if catalog.policies.is_empty() || !self.interest.planner.as_ref().is_some_and(|it| it.obeys_policies()) {
+        if catalog.row_security.is_empty() || !self.interest.planner.as_ref().is_some_and(|it| it.obeys_policies()) {
             return;
         }
         for (_, relation, _) in &self.relations {
-            // A view with a policy is read through a live query, which takes the value out by itself.
+            // A protected view is read through a live query, which takes the value out by itself.
             if let Relation::View(view) = relation
-                && !catalog.policies.contains_key(relation)
+                && !catalog.is_protected(*relation)
                 && catalog.derives_from_protected(*relation)
             {
                 self.concealed_errors.push(*view);

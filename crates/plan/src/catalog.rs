@@ -11,8 +11,8 @@ use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Column, GivenUp, Op, PendingSwap, Plan, Plans, Policy, Pools, PostgresDatabase, PostgresSource, Script, Statistics,
-    TableSource, Token,
+    Column, GivenUp, Op, PendingSwap, Plan, Plans, Policy, Pools, PostgresDatabase, PostgresSource, RowSecurity,
+    Script, Statistics, TableSource, Token,
 };
 
 /// One version of the cluster's tables, views, access rules and dataflow graphs.
@@ -49,7 +49,7 @@ pub struct Catalog {
     /// version can't list its own epoch, which is decided only after it has been stored.
     pub epochs: BTreeMap<CatalogVersion, Epoch>,
     /// For each relation, the last version that changed anything but its rows for its readers: a table's creation, name
-    /// or columns, or a row policy. Affected subscribers plan their query again and get a snapshot.
+    /// or columns, a row policy or row security. Affected subscribers plan their query again and get a snapshot.
     pub redefined: BTreeMap<Relation, CatalogVersion>,
     /// The version in which each table was last resumed, if it ever was.
     pub resumed: BTreeMap<TableId, CatalogVersion>,
@@ -57,9 +57,11 @@ pub struct Catalog {
     pub next_id: u32,
     /// The access tokens, by name.
     pub tokens: BTreeMap<String, Token>,
-    /// The row policies of each materialized view or keyed table that has any, by the policies' names. Every reader but
-    /// an administrator sees only the rows that pass one of the relation's policies.
+    /// The row policies of each materialized view or keyed table that has any, by the policies' names. They apply while
+    /// the relation [is protected](Catalog::is_protected).
     pub policies: BTreeMap<Relation, BTreeMap<String, Policy>>,
+    /// The names that have row security, whether or not anything has them now.
+    pub row_security: BTreeMap<String, RowSecurity>,
     pub pools: Pools,
     /// The table statistics with which the views were last planned.
     pub statistics: Statistics,
@@ -370,39 +372,11 @@ impl Catalog {
         self.pending.as_ref().is_some_and(|pending| pending.staged.contains(&relation))
     }
 
-    /// Whether all but administrators see only the rows that the relation's own policies pass.
-    ///
-    /// A Kafka table's bad records may be anybody's rows. So its policies protect their table too, and pass none of them.
-    pub fn is_protected(&self, relation: Relation) -> bool {
-        self.policies.contains_key(&relation)
-            || self.sources.keys().any(|table| {
-                let table = Relation::Table(*table);
-                self.policies.contains_key(&table) && self.errors_table(table) == Some(relation)
-            })
-    }
-
     /// The table of a relation's bad records, if it is fed from Kafka.
     pub fn errors_table(&self, relation: Relation) -> Option<Relation> {
         let Relation::Table(id) = relation else { return None };
         let TableSource::Kafka(source) = self.sources.get(&id)? else { return None };
         Some(Relation::Table(source.errors))
-    }
-
-    /// Whether the relation is protected, or is computed from one that is. Its error messages could then quote a
-    /// row that the reader must not see.
-    pub fn derives_from_protected(&self, relation: Relation) -> bool {
-        let (mut seen, mut unvisited) = (BTreeSet::new(), vec![relation]);
-        while let Some(relation) = unvisited.pop() {
-            if self.is_protected(relation) {
-                return true;
-            }
-            if let Relation::View(id) = relation
-                && let Some(view) = self.views.get(&id)
-            {
-                unvisited.extend(view.reads.iter().filter(|read| seen.insert(**read)));
-            }
-        }
-        false
     }
 
     /// The PostgreSQL table that this table replicates, if any. Such a table takes no other writes.
@@ -423,7 +397,7 @@ impl Catalog {
     }
 
     /// Updates [`Catalog::redefined`] for the tables whose name or columns differ from those in `old`, the previous
-    /// version. Also sets [`Dropped::name_was_taken`] for the views that this version drops.
+    /// version, and for the relations that only one of the two protects. Also sets [`Dropped::name_was_taken`] for the views that this version drops.
     pub fn note_redefinitions(&mut self, old: &Catalog) {
         for dropped in self.dropped.iter_mut().filter(|dropped| dropped.dropped == self.version) {
             let vacated_by = old.vacated_names.get(&dropped.name).map(|(relation, _)| *relation);
@@ -434,6 +408,9 @@ impl Catalog {
             if old.tables.get(id).is_none_or(|old| old.columns != table.columns || old.name != table.name) {
                 self.redefined.insert(Relation::Table(*id), self.version);
             }
+        }
+        for relation in Vec::from_iter(self.protected_otherwise(old)) {
+            self.redefined.insert(relation, self.version);
         }
         self.redefined.retain(|relation, _| match relation {
             Relation::Table(id) => self.tables.contains_key(id),

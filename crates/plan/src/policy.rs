@@ -1,6 +1,23 @@
-//! Row-level security: which rows of a materialized view or keyed table a reader sees.
+//! Row-level security: which rows of a table or a view a reader sees.
+//!
+//! Tokens have their rights to names, so row security belongs to a name too, and outlives whatever has that name. Policies
+//! belong to the relation whose columns they read. A relation with row security and no policy shows no rows.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Relation};
+
+/// Why a name is in [`Catalog::row_security`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RowSecurity {
+    /// Whatever has the name is protected.
+    Enabled,
+    /// A plain view that reads a protected relation has the name, or had it last. The policies of that relation apply to a
+    /// plain view's readers, but not to those of a table or a materialized view. So these get `Enabled` with the name.
+    OfSources,
+}
 
 /// A row policy. Its condition is kept as SQL text, because it is bound again with each reader's claims.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,4 +37,78 @@ pub struct Reader<'a> {
     pub role: &'a str,
     /// The claims of the reader's JWT, as JSON.
     pub claims: Option<&'a str>,
+}
+
+impl Reader<'_> {
+    /// An administrator has no role, and sees all rows.
+    pub fn obeys_policies(&self) -> bool {
+        !self.role.is_empty()
+    }
+}
+
+impl Catalog {
+    /// Whether all but administrators see only the rows that the relation's own policies pass.
+    ///
+    /// A Kafka table's bad records may be anybody's rows. So they are protected with that table, whose policies pass none.
+    pub fn is_protected(&self, relation: Relation) -> bool {
+        let is_enabled = |relation| {
+            self.defined_in(relation).is_some()
+                && self.row_security.get(self.describe(relation).0) == Some(&RowSecurity::Enabled)
+        };
+        let mut fed = self.sources.keys().map(|table| Relation::Table(*table));
+        !self.row_security.is_empty()
+            && (is_enabled(relation) || fed.any(|it| self.errors_table(it) == Some(relation) && is_enabled(it)))
+    }
+
+    /// Whether the relation is protected, or is computed from one that is. Its error messages could then quote a
+    /// row that the reader must not see.
+    pub fn derives_from_protected(&self, relation: Relation) -> bool {
+        let (mut seen, mut unvisited) = (BTreeSet::new(), vec![relation]);
+        while let Some(relation) = unvisited.pop() {
+            if self.is_protected(relation) {
+                return true;
+            }
+            if let Relation::View(id) = relation
+                && let Some(view) = self.views.get(&id)
+            {
+                unvisited.extend(view.reads.iter().filter(|read| seen.insert(**read)));
+            }
+        }
+        false
+    }
+
+    /// Brings [`RowSecurity::OfSources`] up to date for the names that are in use.
+    pub fn note_row_security_of_sources(&mut self) {
+        if self.row_security.is_empty() {
+            return;
+        }
+        let tables = self.tables.values().map(|table| &table.name);
+        for name in tables.chain(self.views.values().filter(|view| view.materialized.is_some()).map(|view| &view.name))
+        {
+            if let Some(security) = self.row_security.get_mut(name) {
+                *security = RowSecurity::Enabled;
+            }
+        }
+        // A view has a higher id than the views that it reads.
+        let mut filtered = BTreeSet::new();
+        for (id, view) in self.views.iter().filter(|(_, view)| view.materialized.is_none()) {
+            if self.is_staged(Relation::View(*id)) || self.is_protected(Relation::View(*id)) {
+                continue;
+            }
+            if view.reads.iter().any(|read| filtered.contains(read) || self.is_protected(*read)) {
+                filtered.insert(Relation::View(*id));
+                self.row_security.insert(view.name.clone(), RowSecurity::OfSources);
+            } else {
+                self.row_security.remove(&view.name);
+            }
+        }
+    }
+
+    /// The relations that both this catalog and `other` have, and that only one of them protects.
+    pub fn protected_otherwise<'a>(&'a self, other: &'a Catalog) -> impl Iterator<Item = Relation> {
+        let tables = self.tables.keys().map(|id| Relation::Table(*id));
+        tables
+            .chain(self.views.keys().map(|id| Relation::View(*id)))
+            .filter(|it| other.defined_in(*it).is_some() && self.is_protected(*it) != other.is_protected(*it))
+    }
 }

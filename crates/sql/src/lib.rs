@@ -108,7 +108,7 @@ pub fn define(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
     Definer::new(catalog).apply_all(statements)
 }
 
-/// The condition that a row must pass for this reader to see it, or `None` if the relation has no policy. It refers to
+/// The condition that a row must pass for this reader to see it, or `None` if the relation has no row security. It refers to
 /// the relation's columns by position. The caller must treat an error in evaluating it as false, since the error could
 /// reveal a hidden row.
 pub fn row_filter(catalog: &Catalog, relation: Relation, reader: Reader) -> Option<Expr> {

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use freshet_plan::{Column, Relation, Table};
+use freshet_plan::{Column, Relation, RowSecurity, Table};
 use serde_json::{Value, json};
 
 use crate::{Gateway, Result};
@@ -45,9 +45,15 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
         policies.iter().map(move |(name, it)| json!({"name": name, "on": on, "roles": it.roles, "using": it.condition}))
     });
     let (views, policies): (Value, Value) = (views.collect(), policies.collect());
-    Ok(Json(
-        json!({"version": catalog.version, "tables": tables, "views": views, "indexes": indexes, "policies": policies}),
-    ))
+    let secured = catalog.row_security.iter().filter(|(_, security)| **security == RowSecurity::Enabled);
+    Ok(Json(json!({
+        "version": catalog.version,
+        "tables": tables,
+        "views": views,
+        "indexes": indexes,
+        "policies": policies,
+        "row_security": secured.map(|(name, _)| &**name).collect::<Value>(),
+    })))
 }
 
 pub(super) fn columns(columns: &[Column]) -> Value {

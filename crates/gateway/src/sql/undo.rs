@@ -102,6 +102,7 @@ fn means_the_same(old: &Catalog, undone: &Catalog) -> bool {
     old.tables.iter().all(has_table)
         && old.views.iter().all(has_view)
         && (&old.policies, &old.pools) == (&undone.policies, &undone.pools)
+        && old.protected_otherwise(undone).next().is_none()
 }
 
 impl Session {

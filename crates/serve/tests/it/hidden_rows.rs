@@ -100,7 +100,11 @@ async fn bad_records_escape_policy() {
         ("CREATE POLICY own ON pay USING (id = 1)", json!([])),
         ("CREATE POLICY support ON pay_errors TO eve USING (true)", json!([["secret"]])),
         ("DROP POLICY support ON pay_errors; TRUNCATE pay", json!([])),
-        ("DROP POLICY own ON pay", json!([["secret"]])),
+        (
+            "ALTER TABLE pay DISABLE ROW LEVEL SECURITY; ALTER TABLE pay_errors DISABLE ROW LEVEL SECURITY",
+            json!([["secret"]]),
+        ),
+        ("DROP POLICY own ON pay; ALTER TABLE pay ENABLE ROW LEVEL SECURITY", json!([])),
     ] {
         let epoch = cluster.sql(ddl).await.max(epoch);
         for filter in ["", "WHERE \"partition\" = 0 AND \"offset\" = 0"] {

@@ -10,6 +10,7 @@ mod limits;
 mod live;
 mod postgres;
 mod retained;
+mod row_security;
 mod sql;
 mod subscribe;
 mod writes;

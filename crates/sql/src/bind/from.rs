@@ -147,7 +147,11 @@ impl Binder<'_> {
                     written_at: view.definition.next_id,
                     ..Binder::new(self.context, self.find, Parameters::Given(&[]))
                 };
-                let query = binder.query(&*parse_query(&view.sql)?)?;
+                let mut query = binder.query(&*parse_query(&view.sql)?)?;
+                // A plain view has no policies, so with row security it shows no rows.
+                if self.context.reader.is_some_and(|it| it.obeys_policies()) && catalog.is_protected(relation) {
+                    query.rel.update(|rel| rel.filter(vec![crate::rel::exprs::boolean(false)]));
+                }
                 Ok(Query { names: view.columns.iter().map(|column| column.name.clone()).collect(), ..query })
             }
         }

@@ -16,18 +16,24 @@ use crate::{Condition, Error, Result};
 
 impl Definer<'_> {
     pub(super) fn alter(&mut self, Alter { kind, if_exists, name, actions }: &Alter) -> Result<bool> {
+        // A name keeps its row security while nothing has it.
+        if matches!(actions[..], [Action::RowSecurity { enables: false }]) && self.disable_row_security_of_vacant(name)
+        {
+            return Ok(true);
+        }
         if *if_exists && !self.is_taken(name) {
             return Ok(false);
         }
         let relation = self.existing(name, *kind)?;
-        // As in PostgreSQL, ALTER TABLE can rename a view too.
-        if *kind != RelationKind::Table || !matches!(actions[..], [Action::Rename(_)]) {
+        // As in PostgreSQL, ALTER TABLE can rename a view too. It also sets any relation's row security.
+        if *kind != RelationKind::Table || !matches!(actions[..], [Action::Rename(_) | Action::RowSecurity { .. }]) {
             self.check_kind(relation, *kind)?;
         }
         let mut has_changed = false;
         for action in actions {
             has_changed |= match (action, relation) {
                 (Action::Rename(name), _) => self.rename(relation, name).map(|()| true)?,
+                (Action::RowSecurity { enables }, _) => self.set_row_security(relation, *enables)?,
                 (_, Relation::View(_)) => unreachable!("the grammar has these actions only for tables"),
                 (Action::AddColumn { column, if_not_exists }, Relation::Table(id)) => {
                     self.add_column(id, column, *if_not_exists)?
@@ -194,6 +200,7 @@ impl Definer<'_> {
         }
 
         let (old_name, _) = self.describe(relation);
+        self.pass_row_security(relation, name);
         self.names.remove(&old_name);
         self.names.insert(name.to_owned(), relation);
         match relation {

@@ -7,6 +7,7 @@ mod policy;
 mod pools;
 mod replace;
 mod resume;
+mod row_security;
 mod source;
 pub mod swap;
 mod table;
@@ -111,6 +112,7 @@ impl<'a> Definer<'a> {
             policy::check_policies(self.catalog)?;
             self.check_no_new_view_reads_resumed_table()?;
             self.forget_what_is_gone();
+            self.catalog.note_row_security_of_sources();
             Ok(has_changed)
         })
     }
@@ -192,6 +194,7 @@ impl<'a> Definer<'a> {
             }
             self.catalog.sources.insert(id, source);
         }
+        self.secure_next_version(&table.name, &table.columns);
         self.add_table(id, table);
         Ok(true)
     }
@@ -231,7 +234,12 @@ impl<'a> Definer<'a> {
         };
         match replaced {
             Some(Relation::View(old)) => self.replace_view(old, view)?,
-            _ => _ = self.add_view(view),
+            _ => {
+                if create.materialized {
+                    self.secure_next_version(&view.name, &view.columns);
+                }
+                self.add_view(view);
+            }
         }
         Ok(true)
     }

@@ -20,6 +20,7 @@ impl Definer<'_> {
         let new = match (action, old) {
             (PolicyAction::Create, None) => {
                 self.check_protectable(relation, on)?;
+                self.set_row_security(relation, true)?;
                 let condition = condition.expect("the grammar requires it");
                 Some(Policy { roles: roles.clone().unwrap_or_default(), condition, written_on: on.clone() })
             }
@@ -43,9 +44,7 @@ impl Definer<'_> {
             None => policies.remove(name),
         };
         self.catalog.policies.retain(|_, policies| !policies.is_empty());
-        for relation in self.catalog.errors_table(relation).into_iter().chain([relation]) {
-            self.catalog.redefined.insert(relation, self.catalog.version);
-        }
+        self.catalog.redefined.insert(relation, self.catalog.version);
         Ok(true)
     }
 

@@ -17,12 +17,23 @@ pub struct Alter {
     pub actions: Vec<Action>,
 }
 
-/// One change. Only a table takes any but `Rename`, which stands alone.
+/// One change. Only a table takes any but `Rename` and `RowSecurity`. `Rename` stands alone.
 pub enum Action {
     Rename(String),
-    AddColumn { column: ast::ColumnDef, if_not_exists: bool },
-    DropColumn { name: String, if_exists: bool, cascade: bool },
+    AddColumn {
+        column: ast::ColumnDef,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
     Set(Vec<ast::SqlOption>),
+    /// `ENABLE` or `DISABLE ROW LEVEL SECURITY`.
+    RowSecurity {
+        enables: bool,
+    },
 }
 
 /// What follows `ALTER`.
@@ -40,19 +51,30 @@ pub fn alter(parser: &mut Parser) -> Result<Syntax> {
         while parser.consume_token(&Token::Comma) {
             actions.push(table_action(parser)?);
         }
+    } else if let Some(action) = row_security(parser).filter(|_| kind != RelationKind::Index) {
+        actions.push(action);
     } else {
         return expected(parser, "RENAME TO");
     }
     Ok(Syntax::Alter(Alter { kind, if_exists, name, actions }))
 }
 
+fn row_security(parser: &mut Parser) -> Option<Action> {
+    let mut says = |verb| parser.parse_keywords(&[verb, Keyword::ROW, Keyword::LEVEL, Keyword::SECURITY]);
+    let enables = says(Keyword::ENABLE);
+    (enables || says(Keyword::DISABLE)).then_some(Action::RowSecurity { enables })
+}
+
 fn table_action(parser: &mut Parser) -> Result<Action> {
+    if let Some(action) = row_security(parser) {
+        return Ok(action);
+    }
     if parser.peek_keyword(Keyword::SET) {
         return Ok(Action::Set(parser.parse_options(Keyword::SET)?));
     }
     let Some(verb) = parser.parse_one_of_keywords(&[Keyword::ADD, Keyword::DROP]) else {
         return Err(Error::unsupported(format_args!("ALTER TABLE .. {}", parser.peek_token_ref()))
-            .hint("A table can be changed by ADD COLUMN, DROP COLUMN, RENAME TO and SET (retention = .., timestamp_unit = ..)."));
+            .hint("A table can be changed by ADD COLUMN, DROP COLUMN, RENAME TO, SET (retention = .., timestamp_unit = ..), and ENABLE or DISABLE ROW LEVEL SECURITY."));
     };
     let constraints = [Keyword::CONSTRAINT, Keyword::PRIMARY, Keyword::UNIQUE, Keyword::FOREIGN, Keyword::CHECK];
     if parser.peek_one_of_keywords(&constraints).is_some() {

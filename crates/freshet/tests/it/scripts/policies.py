@@ -254,6 +254,8 @@ def attacks():
     admin("ALTER POLICY failing ON late USING (id = 2 OR n = 1)")
     assert [rows(ann, f"SELECT id FROM late WHERE id = {id} ORDER BY n LIMIT 1") for id in (1, 2, 3)] == [[[1]], [[2]], []]
     admin("DROP POLICY failing ON late")
+    assert rows(ann, "SELECT id FROM late") == []
+    admin("ALTER TABLE late DISABLE ROW LEVEL SECURITY")
     assert len(rows(ann, "SELECT id FROM late")) == 4
 
 
@@ -335,7 +337,7 @@ def inherited_errors():
     for answer in seen:
         assert "invalid_text_representation" in str(answer) and "HIDDEN" not in str(answer), answer
     assert "HIDDEN" in str(next(subscribe("root", views="totals")))
-    admin("DROP POLICY own ON parsed")
+    admin("ALTER TABLE parsed DISABLE ROW LEVEL SECURITY")
     assert "HIDDEN" in str(call(ann, "/v1/sql", "SELECT * FROM totals"))
 
 
@@ -358,6 +360,7 @@ def resuming():
         "UPDATE t SET number = 'HIDDEN again' WHERE id = 778",
         "DELETE FROM t WHERE id = 778",
         "DROP POLICY own ON v",
+        "ALTER TABLE v DISABLE ROW LEVEL SECURITY",
     ]:
         last = admin(statement)
         rows("root", "SELECT count(*) FROM t", last)
@@ -447,6 +450,9 @@ def streams():
     assert (rows(ann, "SELECT id FROM w", epoch), rows(ann, "SELECT id FROM t")) == ([[2]], [[1]])
     assert sorted(policy["on"] for policy in call("root", "/v1/catalog")[1]["policies"]) == ["t", "w"]
     admin("DROP POLICY own ON w")
+    expect("snapshot", [])
+    admin("ALTER TABLE w DISABLE ROW LEVEL SECURITY")
+    expect("snapshot", [1, 2])
     assert rows(ann, "SELECT id FROM w") == [[1], [2]]
 
 

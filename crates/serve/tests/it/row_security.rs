@@ -1,0 +1,160 @@
+//! Row security fails closed: however a relation is made again, a token sees no row that it could not see before.
+
+use freshet_client::{Client, Subscription, Token};
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, answer};
+
+const SCHEMA: &str = "CREATE TABLE loads (id INT PRIMARY KEY, dispatcher TEXT);
+    CREATE VIEW stg AS SELECT * FROM loads;
+    CREATE MATERIALIZED VIEW board AS SELECT * FROM stg;
+    CREATE VIEW desk AS SELECT * FROM board;
+    CREATE POLICY own ON board USING (dispatcher = current_user);
+    INSERT INTO loads VALUES (1, 'ann'), (2, 'bob')";
+const POLICY: &str = "CREATE POLICY own ON board USING (dispatcher = current_user)";
+
+/// Ann, whose rights are prefixes.
+struct Scene {
+    cluster: Cluster,
+    secret: String,
+    ann: Client,
+}
+
+impl Scene {
+    async fn start() -> Scene {
+        let cluster = Cluster::start(SCHEMA).await;
+        let token = Token { name: "ann".into(), subscribe: vec!["board*".into(), "desk*".into()], ..Token::default() };
+        let secret = cluster.client(0).create_token(&token).await.unwrap();
+        let ann = Client::new(&[cluster.gateways[1].to_string()], Some(secret.clone())).unwrap();
+        Scene { cluster, secret, ann }
+    }
+
+    async fn get(&self, path: &str) -> Value {
+        answer(self.cluster.http.get(self.cluster.url(1, path)).bearer_auth(&self.secret)).await.1
+    }
+
+    /// Sends each statement by itself. After each, Ann tries every way to read every name, also as one who resumes.
+    async fn deploy(&self, statements: &[&str]) {
+        let began = self.cluster.sql("SELECT 1").await;
+        for statement in statements {
+            let epoch = self.cluster.sql(statement).await;
+            let catalog = self.cluster.get(1, "/v1/catalog").await.1;
+            let relations = ["tables", "views"].iter().flat_map(|kind| catalog[kind].as_array().unwrap());
+            for name in relations.map(|it| it["name"].as_str().unwrap()).chain(["board", "board_late"]) {
+                let mut seen = String::new();
+                for rest in ["", "WHERE id = 2", "WHERE dispatcher::int = 1 AND id = 2", "ORDER BY id DESC"] {
+                    let selected = self.ann.select(&format!("SELECT * FROM {name} {rest}"), epoch).await;
+                    seen += &format!("{:?}", selected.map(|answer| answer.rows));
+                }
+                for interest in [format!("views={name}"), format!("query.q=SELECT+*+FROM+{name}")] {
+                    for after in [0, began] {
+                        seen += &self.get(&format!("/v1/fetch?wait_ms=0&{interest}&after={after}")).await.to_string();
+                    }
+                }
+                assert!(!seen.contains("bob"), "{name} after {statement}: {seen}");
+            }
+        }
+    }
+
+    async fn sees_after(&self, statement: &str, name: &str) -> Value {
+        let epoch = self.cluster.sql(statement).await;
+        json!(self.ann.select(&format!("SELECT id FROM {name} ORDER BY id"), epoch).await.unwrap().rows)
+    }
+}
+
+/// The statements are those of an unchanged `dbt run` of dbt-postgres 1.9.1, whose models are the three views.
+#[tokio::test(flavor = "multi_thread")]
+async fn redeploy_shows_hidden_rows() {
+    let scene = Scene::start().await;
+    let run = [
+        r#"create view "freshet"."public"."stg__dbt_tmp" as (select * from loads)"#,
+        r#"alter table "freshet"."public"."stg" rename to "stg__dbt_backup""#,
+        r#"alter table "freshet"."public"."stg__dbt_tmp" rename to "stg""#,
+        r#"drop view if exists "freshet"."public"."stg__dbt_backup" cascade"#,
+        r#"create materialized view if not exists "freshet"."public"."board" as select * from "freshet"."public"."stg""#,
+        r#"drop materialized view if exists "freshet"."public"."board__dbt_backup" cascade"#,
+        r#"drop materialized view if exists "freshet"."public"."board__dbt_tmp" cascade"#,
+        r#"create view "freshet"."public"."desk__dbt_tmp" as (select * from "freshet"."public"."board")"#,
+        r#"alter table "freshet"."public"."desk__dbt_tmp" rename to "desk""#,
+        r#"drop view if exists "freshet"."public"."desk__dbt_backup" cascade"#,
+    ];
+    scene.deploy(&run).await;
+    assert_eq!(scene.cluster.get(0, "/v1/catalog").await.1["row_security"], json!(["board"]));
+    assert_eq!(scene.sees_after(POLICY, "desk").await, json!([[1]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_swap_by_renaming_pushes_no_hidden_row_into_a_stream() {
+    for (next, columns) in [("board_new", "*"), ("board__dbt_tmp", "id, dispatcher AS who"), ("other", "*")] {
+        let scene = Scene::start().await;
+        let mut stream = Subscription::new(scene.ann.clone(), &["board"]);
+        stream.next().await.unwrap();
+        scene
+            .deploy(&[
+                &format!("CREATE MATERIALIZED VIEW {next} AS SELECT {columns} FROM loads"),
+                "ALTER TABLE board RENAME TO board_old",
+                "DROP POLICY own ON board_old",
+                &format!("ALTER TABLE {next} RENAME TO board"),
+                "DROP MATERIALIZED VIEW board_old CASCADE",
+                "CREATE POLICY third ON board USING (id = 3); INSERT INTO loads VALUES (3, 'cy')",
+            ])
+            .await;
+        let mut pushed = String::new();
+        while !pushed.contains("\"cy\"") {
+            pushed += &crate::subscribe::news(&mut stream).await.to_string();
+        }
+        assert!(!pushed.contains("bob"), "{pushed}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relation_of_another_kind_gets_the_row_security_of_its_name() {
+    let scene = Scene::start().await;
+    scene
+        .deploy(&[
+            // The policy of `board` applied to the readers of the plain view.
+            "DROP VIEW desk",
+            "CREATE MATERIALIZED VIEW desk AS SELECT * FROM board",
+            "DROP MATERIALIZED VIEW board CASCADE",
+            "CREATE VIEW board AS SELECT 2 AS id, 'bob' AS dispatcher",
+            "CREATE VIEW desk_of_board AS SELECT * FROM board",
+            "DROP VIEW board CASCADE",
+            "CREATE TABLE board (id INT PRIMARY KEY, dispatcher TEXT); INSERT INTO board SELECT * FROM loads",
+            "DROP TABLE board",
+            "CREATE TABLE board (id INT, dispatcher TEXT, at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 second')",
+            "INSERT INTO board VALUES (2, 'bob', '2024-01-02')",
+            "INSERT INTO board VALUES (2, 'bob', '2024-01-01')",
+        ])
+        .await;
+    assert_eq!(scene.sees_after("ALTER TABLE board DISABLE ROW LEVEL SECURITY", "board_late").await, json!([[2]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_disable_turns_row_security_off() {
+    let scene = Scene::start().await;
+    let mut stream = Subscription::new(scene.ann.clone(), &["board"]);
+    stream.next().await.unwrap();
+    for (statement, rows) in [
+        ("ALTER TABLE board DISABLE ROW LEVEL SECURITY", 2),
+        ("ALTER MATERIALIZED VIEW board ENABLE ROW LEVEL SECURITY", 1),
+        ("DROP POLICY own ON board", 0),
+        ("ALTER TABLE board DISABLE ROW LEVEL SECURITY", 2),
+        (POLICY, 1),
+    ] {
+        assert_eq!(scene.sees_after(statement, "desk").await.as_array().unwrap().len(), rows, "{statement}");
+        let snapshot = crate::subscribe::news(&mut stream).await;
+        assert_eq!(snapshot["views"]["board"]["rows"].as_array().unwrap().len(), rows, "{statement}");
+    }
+    // It stays off through the next deployment, and can be turned off while nothing has the name.
+    let next = "CREATE MATERIALIZED VIEW board__dbt_tmp AS SELECT * FROM loads";
+    scene.cluster.sql(&format!("{next}; DROP MATERIALIZED VIEW board, board__dbt_tmp CASCADE")).await;
+    scene.cluster.sql("ALTER TABLE board DISABLE ROW LEVEL SECURITY").await;
+    let deployed = scene.sees_after(&format!("{next}; ALTER TABLE board__dbt_tmp RENAME TO board"), "board").await;
+    assert_eq!(deployed, json!([[1], [2]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_total_of_a_protected_view_may_be_for_everybody() {
+    let total = "CREATE MATERIALIZED VIEW board_total AS SELECT count(*) AS id FROM board";
+    assert_eq!(Scene::start().await.sees_after(total, "board_total").await, json!([[2]]));
+}

@@ -1,0 +1,69 @@
+//! Which names have row security. Invariant: only `DISABLE ROW LEVEL SECURITY` turns it off, and a relation that has it
+//! keeps it under any new name. So no way of putting one relation in the place of another shows a token more rows.
+
+use freshet_plan::{Column, Relation, RowSecurity, may_be_cut};
+
+use super::Definer;
+use crate::syntax::RelationKind;
+use crate::{Condition, Result};
+
+impl Definer<'_> {
+    /// Tells whether that changed anything.
+    pub(super) fn set_row_security(&mut self, relation: Relation, enables: bool) -> Result<bool> {
+        let (name, kind) = self.describe(relation);
+        Condition::WRONG_OBJECT_TYPE.unless(kind != RelationKind::Index, format_args!("\"{name}\" is an index"))?;
+        if enables {
+            return Ok(self.catalog.row_security.insert(name, RowSecurity::Enabled) != Some(RowSecurity::Enabled));
+        }
+        Ok(self.disable_row_security(&name))
+    }
+
+    /// Tells whether the name had row security and no relation.
+    pub(super) fn disable_row_security_of_vacant(&mut self, name: &str) -> bool {
+        !self.names.contains_key(name) && self.disable_row_security(name)
+    }
+
+    /// The names of the working copies lose it too, or the next deployment would bring it back with one of them.
+    fn disable_row_security(&mut self, name: &str) -> bool {
+        let had_it = self.catalog.row_security.remove(name).is_some();
+        let is_left_over = |other: &String| had_it && is_working_copy(other, name) && !self.names.contains_key(other);
+        self.catalog.row_security.retain(|other, _| !is_left_over(other));
+        had_it
+    }
+
+    /// Gives the name that a relation is about to get the row security of the name that it has.
+    pub(super) fn pass_row_security(&mut self, relation: Relation, new_name: &str) {
+        let (old_name, kind) = self.describe(relation);
+        let security = match self.catalog.row_security.get(&old_name) {
+            _ if kind == RelationKind::Index => None,
+            Some(RowSecurity::OfSources) if kind == RelationKind::View => None,
+            other => other,
+        };
+        if security.is_some() {
+            self.catalog.row_security.insert(new_name.to_owned(), RowSecurity::Enabled);
+        }
+    }
+
+    /// A deployment builds a relation's next version under a longer name, and then renames it. A token whose right is a
+    /// prefix could read all rows under that name meanwhile, so such a table or materialized view starts with row security.
+    pub(super) fn secure_next_version(&mut self, name: &str, columns: &[Column]) {
+        let catalog = &*self.catalog;
+        let is_copy_of = |secured: &str| {
+            let Some(original) = self.names.get(secured) else { return false };
+            let is_kept = |old: &Column| old.name.is_empty() || columns.iter().any(|new| new.name == old.name);
+            let rights = catalog.tokens.values().flat_map(|token| &token.rights.subscribe);
+            let mut prefixes = rights.filter_map(|right| right.strip_suffix('*'));
+            catalog.describe(*original).1.iter().all(is_kept) && prefixes.any(|prefix| secured.starts_with(prefix))
+        };
+        let mut secured = catalog.row_security.keys();
+        if secured.any(|it| is_working_copy(name, it) || name.starts_with(it) && is_copy_of(it)) {
+            self.catalog.row_security.insert(name.to_owned(), RowSecurity::Enabled);
+        }
+    }
+}
+
+/// Whether the name is one that dbt derives from `original`, as in `board__dbt_tmp`. It shortens the original to fit.
+fn is_working_copy(name: &str, original: &str) -> bool {
+    name.rsplit_once("__dbt_")
+        .is_some_and(|(stem, _)| stem == original || may_be_cut(name) && original.starts_with(stem))
+}
