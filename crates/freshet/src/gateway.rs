@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use clap::builder::NonEmptyStringValueParser;
 use freshet_gateway::{JwtOptions, MEMORY_BYTES_MIN, Options};
 use freshet_net::Network;
 use freshet_store::Store;
@@ -73,13 +74,13 @@ pub struct Flags {
 #[derive(clap::Args)]
 pub struct JwtFlags {
     /// Accept JWTs that are signed with a key of this JWKS. Their claim `role` names the token whose rights they get
-    #[arg(long, value_name = "FILE_OR_URL")]
+    #[arg(long, value_name = "FILE_OR_URL", requires = "jwt_audience")]
     jwt_keys: Option<String>,
     /// Accept only JWTs with this `iss`
     #[arg(long, value_name = "ISSUER", requires = "jwt_keys")]
     jwt_issuer: Option<String>,
-    /// Accept only JWTs with this `aud`
-    #[arg(long, value_name = "AUDIENCE", requires = "jwt_keys")]
+    /// Accept only JWTs with this `aud`. It is required, since the same keys may sign the JWTs of other applications
+    #[arg(long, value_name = "AUDIENCE", requires = "jwt_keys", value_parser = NonEmptyStringValueParser::new())]
     jwt_audience: Option<String>,
 }
 
@@ -102,10 +103,10 @@ pub async fn run(flags: Flags) -> Result<()> {
         listen: address("--listen", &flags.node.listen)?,
         pg_listen: flags.pg_listen.map(|given| address("--pg-listen", &given)).transpose()?,
         token: flags.token,
-        jwt: flags.jwt.jwt_keys.map(|keys| JwtOptions {
+        jwt: flags.jwt.jwt_keys.zip(flags.jwt.jwt_audience).map(|(keys, audience)| JwtOptions {
             keys,
             issuer: flags.jwt.jwt_issuer,
-            audience: flags.jwt.jwt_audience,
+            audience,
         }),
         insecure: flags.insecure,
         tls: flags

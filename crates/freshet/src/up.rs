@@ -102,6 +102,11 @@ impl Size {
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
+    let is_set = |variable| std::env::var_os(variable).is_some_and(|value| !value.is_empty());
+    anyhow::ensure!(
+        !is_set("FRESHET_JWT_KEYS") || is_set("FRESHET_JWT_AUDIENCE"),
+        "FRESHET_JWT_KEYS needs FRESHET_JWT_AUDIENCE, since the same keys may sign the JWTs of other applications"
+    );
     let postgres = flags.postgres.choose()?;
     let layout = Layout {
         listen: Some(flags.listen),

@@ -29,7 +29,7 @@ gateways:
   resources:
     requests: { cpu: 2, memory: 4Gi }
     limits: { memory: 4Gi }
-  # Such as FRESHET_JWT_KEYS and FRESHET_ALLOW_ORIGIN.
+  # Such as FRESHET_ALLOW_ORIGIN, or FRESHET_JWT_KEYS together with FRESHET_JWT_AUDIENCE.
   environment: {}
   # The name of a Secret of type kubernetes.io/tls. Without one, clients are served in the clear.
   tlsSecret: ""

@@ -32,7 +32,8 @@ impl Login {
 
     pub fn jwt(&self, subscriber: u64, page: Page) -> Result<String> {
         let expires = crate::now_ms() / 1000 + VALID_S;
-        let claims = json!({"role": ROLE, "sub": subscriber.to_string(), "desk": page.desk, "exp": expires});
+        let claims =
+            json!({"aud": "freshet", "role": ROLE, "sub": subscriber.to_string(), "desk": page.desk, "exp": expires});
         Ok(jsonwebtoken::encode(&Header::new(Algorithm::ES256), &claims, &self.0)?)
     }
 }

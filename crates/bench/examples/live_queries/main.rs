@@ -112,7 +112,10 @@ async fn main() -> Result<()> {
     let layout = Layout {
         workers: flags.workers,
         gateways: flags.gateways,
-        environment: vec![("FRESHET_JWT_KEYS".into(), Login::create(directory.path())?.display().to_string())],
+        environment: vec![
+            ("FRESHET_JWT_KEYS".into(), Login::create(directory.path())?.display().to_string()),
+            ("FRESHET_JWT_AUDIENCE".into(), "freshet".into()),
+        ],
         gateway_flags: vec![format!("--pg-listen={postgres}")],
         ..Layout::new(&flags.binary, directory.path())
     };

@@ -134,6 +134,16 @@ fn a_named_load_goes_on_once_its_bad_rows_are_corrected() {
     });
 }
 
+#[test]
+fn jwt_keys_need_an_audience() {
+    let directory = tempfile::tempdir().unwrap();
+    for command in ["up", "gateway --store store", "gateway --store store --jwt-audience="] {
+        let output = freshet(command).current_dir(&directory).env("FRESHET_JWT_KEYS", "keys.json").output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr).to_lowercase();
+        assert!(!output.status.success() && complaint.contains("audience"), "{command}: {complaint}");
+    }
+}
+
 /// It also covers `demo_fills_other_cluster`.
 #[test]
 fn up_takes_other_cluster_for_own() {

@@ -284,7 +284,10 @@ fn publish_key(file: &std::path::Path) -> EncodingKey {
 async fn compare(has_policies: bool) {
     let keys = tempfile::NamedTempFile::new().unwrap();
     let key = publish_key(keys.path());
-    let environment = vec![("FRESHET_JWT_KEYS".to_owned(), keys.path().display().to_string())];
+    let environment = vec![
+        ("FRESHET_JWT_KEYS".to_owned(), keys.path().display().to_string()),
+        ("FRESHET_JWT_AUDIENCE".to_owned(), "freshet".to_owned()),
+    ];
     let seed: u64 = std::env::var("LIVE_SEED").map_or(1, |seed| seed.parse().unwrap());
     let (_directory, mut cluster) =
         cluster(|layout| Layout { workers: 3, threads: 2, gateways: 2, environment, ..layout }).await;
@@ -302,7 +305,7 @@ async fn compare(has_policies: bool) {
     // One in five has no desk.
     let claims = |number: u64| {
         let (desk, name) = (Some(number % 5).filter(|desk| *desk < 4), format!("a long common prefix {}", number % 3));
-        let claims = json!({"role": "reader", "sub": number.to_string(), "exp": u32::MAX, "desk": desk, "above": 100 + number % 2, "name": name});
+        let claims = json!({"aud": "freshet", "role": "reader", "sub": number.to_string(), "exp": u32::MAX, "desk": desk, "above": 100 + number % 2, "name": name});
         has_policies.then_some(claims)
     };
     let client_of = |number: u64| {

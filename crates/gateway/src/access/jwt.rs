@@ -38,8 +38,8 @@ pub struct JwtOptions {
     pub keys: String,
     /// If set, `iss` must be this.
     pub issuer: Option<String>,
-    /// If set, `aud` must have this.
-    pub audience: Option<String>,
+    /// `aud` must have this, since a provider signs the JWTs of all its applications with the same keys.
+    pub audience: String,
 }
 
 /// What a valid token says.
@@ -223,11 +223,8 @@ impl Verifier {
         validation.leeway = CLOCK_SKEW_SECONDS;
         validation.validate_exp = false;
         validation.validate_nbf = true;
-        validation.validate_aud = self.options.audience.is_some();
-        if let Some(audience) = &self.options.audience {
-            validation.set_audience(&[audience]);
-            validation.required_spec_claims.insert("aud".to_owned());
-        }
+        validation.set_audience(&[&self.options.audience]);
+        validation.required_spec_claims.insert("aud".to_owned());
         if let Some(issuer) = &self.options.issuer {
             validation.set_issuer(&[issuer]);
             validation.required_spec_claims.insert("iss".to_owned());

@@ -1,5 +1,8 @@
 {{- $this := dict "root" $ "component" "gateway" }}
 {{- $gateways := .Values.gateways }}
+{{- if and $gateways.environment.FRESHET_JWT_KEYS (not $gateways.environment.FRESHET_JWT_AUDIENCE) }}
+{{- fail "gateways.environment: FRESHET_JWT_KEYS needs FRESHET_JWT_AUDIENCE" }}
+{{- end }}
 {{- $scheme := ternary "HTTP" "HTTPS" (empty $gateways.tlsSecret) }}
 apiVersion: apps/v1
 kind: Deployment
