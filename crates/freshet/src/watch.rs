@@ -94,8 +94,13 @@ fn heading(message: &RawValue) -> Result<String> {
         source_lag_ms: u64,
     }
     let Age { epoch, lag_ms, source_lag_ms } = serde_json::from_str(message.get())?;
-    let of_source = (source_lag_ms > 0).then(|| format!(", and its source is {source_lag_ms} ms behind"));
-    Ok(format!("epoch {epoch}, {lag_ms} ms behind{}", of_source.unwrap_or_default()))
+    let of_source = match source_lag_ms {
+        0 => String::new(),
+        // A source that has never been read to its end counts its lag from 1970.
+        1_000_000_000_000.. => ", and its source is still loading".to_owned(),
+        _ => format!(", and its source is {source_lag_ms} ms behind"),
+    };
+    Ok(format!("epoch {epoch}, {lag_ms} ms behind{of_source}"))
 }
 
 /// The last panels, dimmed, under a warning.

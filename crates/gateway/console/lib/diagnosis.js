@@ -21,6 +21,9 @@ export const toneOf = (word) => Object.keys(TONES).find((tone) => TONES[tone].in
 
 export const isBehind = (status) => status.lag_ms > LAG_MS_MAX;
 
+/** A source that has never been read to its end counts its lag from 1970. */
+export const sourceLag = (ms) => (ms > 1e12 ? "still loading" : `${duration(ms)} behind`);
+
 /** Null if nothing is amiss. */
 export function diagnose(status) {
   const those = (state) => status.workers.filter((it) => it.state === state && it.vnodes > 0).map((it) => it.name);
@@ -31,6 +34,8 @@ export function diagnose(status) {
   if (status.state === "recovering") return "The workers are replaying what came after the last checkpoint.";
   if (status.bottleneck) return `Ingestion is held back by ${status.bottleneck}.`;
   if (slow.length > 0) return `Everybody waits for ${some(slow)}, whose vnodes are being moved away.`;
+  const [late] = status.sources.toSorted((a, b) => b.source_lag_ms - a.source_lag_ms);
+  if (status.state === "degraded" && late) return `The source of ${late.table} is ${sourceLag(late.source_lag_ms)}.`;
   if (!isBehind(status)) return null;
 
   const [worst] = STAGES.toSorted((a, b) => status.timings[b.field] - status.timings[a.field]);

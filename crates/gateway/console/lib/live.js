@@ -3,7 +3,7 @@
 // It never resumes, but starts again from a snapshot: a tab outlives demos, and the next one's epochs are its own.
 
 import { Refusal, parseRows, sleep } from "./api.js";
-import { LAG_MS_MAX } from "./diagnosis.js";
+import { LAG_MS_MAX, sourceLag } from "./diagnosis.js";
 import { h } from "./dom.js";
 import { duration, grouped } from "./format.js";
 import { TOO_LARGE, stream } from "./stream.js";
@@ -59,7 +59,7 @@ export class LiveViews {
     if (!this.connected) return h("span.pill.bad", `reconnecting, as of epoch ${grouped(this.epoch)}`);
     if (this.errors.size > 0) return h("span.pill.bad", "in error");
     if (this.lag > LAG_MS_MAX) return h("span.pill.warn", `${duration(this.lag)} behind`);
-    if (this.sourceLag > LAG_MS_MAX) return h("span.pill.warn", `its source is ${duration(this.sourceLag)} behind`);
+    if (this.sourceLag > LAG_MS_MAX) return h("span.pill.warn", `its source is ${sourceLag(this.sourceLag)}`);
     return h("span.pill.good", { "data-epoch": this.epoch }, `live at epoch ${grouped(this.epoch)}`);
   }
 

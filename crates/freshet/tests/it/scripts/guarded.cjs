@@ -26,4 +26,9 @@ visit(async (page) => {
   const first = page.locator("section", { hasText: "the busiest first" }).locator("tbody tr").first();
   assert.match(await first.innerText(), /w217\s+holds back/);
   await page.unrouteAll({ behavior: "wait" });
+
+  const stalled = { state: "degraded", sources: [{ table: "orders", source_lag_ms: 61_000 }] };
+  await page.route("**/v1/status", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), ...stalled } }));
+  await page.getByText("The source of orders is 61 s behind").first().waitFor();
+  await page.unrouteAll({ behavior: "wait" });
 });

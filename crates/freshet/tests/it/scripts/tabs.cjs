@@ -44,6 +44,8 @@ launch().then(async (browser) => {
 
     proxy.sourceLagMs = 61_000;
     await says(tab, "its source is 61 s behind");
+    proxy.sourceLagMs = Date.now();
+    await says(tab, "its source is still loading");
     proxy.sourceLagMs = null;
     for (const fault of ["silent", "down"]) {
       await says(tab, "live");

@@ -62,6 +62,8 @@ async function troubleIsShownAndPasses(page, proxy) {
   }
   proxy.sourceLagMs = 61_000;
   await says(page, "The source is 61 s behind");
+  proxy.sourceLagMs = Date.now();
+  await says(page, "The source is still loading");
   proxy.sourceLagMs = null;
 
   const turnTo = (number) => page.getByLabel("Page").fill(number).then(() => page.getByLabel("Page").blur());
