@@ -81,3 +81,8 @@ groups:
         expr: max(increase(freshet_late_rows_total[10m])) > 0
         labels: { severity: warning }
         annotations: { summary: "Rows are being diverted for coming behind a watermark." }
+
+      - alert: FreshetRejectedRecords
+        expr: max by (table) (increase(freshet_rejected_records_total[10m])) > 0
+        labels: { severity: warning }
+        annotations: { summary: "Records for {{ $labels.table }} are going to its table of errors." }

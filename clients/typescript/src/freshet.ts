@@ -19,7 +19,7 @@ export type Token = string | (() => string | Promise<string>);
 export type Row = Record<string, unknown>;
 export type Column = { name: string; type: string };
 /** The batch is durable, and in every result from `epoch` on. */
-export type Ack = { epoch: number; rows: number; duplicate: boolean };
+export type Ack = { epoch: number; rows: number; late_rows?: number; duplicate: boolean };
 
 /** A view's query fails on the present data. It sends no rows until it heals, and then a snapshot comes. */
 export type ViewError = { code: string; message: string; expression: string | null };

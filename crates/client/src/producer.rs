@@ -73,6 +73,9 @@ impl Batch {
 pub struct Ack {
     pub epoch: Epoch,
     pub rows: u64,
+    /// Those of the rows that were behind the table's watermark, and so went to its late rows.
+    #[serde(default)]
+    pub late_rows: u64,
     /// Whether the cluster already had this batch, from an earlier attempt.
     pub duplicate: bool,
 }

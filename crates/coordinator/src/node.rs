@@ -14,7 +14,7 @@ use futures::{FutureExt, pin_mut};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::Config;
-use crate::leader::{Leader, TICK};
+use crate::leader::{Leader, Reading, TICK};
 use crate::log::{Collector, Entry, Ledger, Log, Page, write_page};
 use crate::standby::{Memory, Refutation, stand_by};
 
@@ -81,9 +81,11 @@ impl Node {
     async fn live(&mut self) {
         let mut memory = Memory::default();
         loop {
-            let (ledger, nonce) = stand_by(&self.config, &self.log, &mut self.network, &self.clock, memory).await;
+            let (ledger, nonce) = stand_by(&self.config, &self.log, &mut self.network, &self.clock, &mut memory).await;
             tracing::info!(term = %ledger.term, "leading");
-            memory = self.lead(Leader::new(self.config.clone(), Instant::now(), ledger, nonce)).await;
+            let mut leader = Leader::new(self.config.clone(), Instant::now(), ledger, nonce);
+            memory.time.inspect(|time| leader.timekeeper.inherit(*time));
+            memory = self.lead(leader).await;
             tracing::warn!("deposed; standing by");
             self.log.read_latency.step_down();
         }
@@ -203,6 +205,8 @@ impl Node {
             }
         };
         peers.iter().for_each(|peer| self.network.close(peer));
+        let at = Instant::now();
+        memory.time = leader.timekeeper.time(at).map(|time| Reading { time, at });
         memory.ledger = memory.refutation.is_none().then(|| leader.into_ledger());
         memory.has_seen_growth = memory.ledger.is_some();
         error.iter().for_each(|error| memory.note(error));
@@ -249,7 +253,10 @@ mod tests {
                 return Poll::Pending;
             }
             self.format += 1;
-            Poll::Ready(Event::Message(Peer::Accepted(1), Message::Request(Request::Hello("g".into()))))
+            Poll::Ready(Event::Message(
+                Peer::Accepted(1),
+                Message::Request(Request::Hello("g".into(), Clock::System.now())),
+            ))
         }
     }
 

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;
+use crate::leader::Reading;
 use crate::log::{Entry, Ledger, Log, Record};
 use crate::node::DAMAGE_RETRY;
 
@@ -35,6 +36,8 @@ pub struct Memory {
     has_missed_entries: bool,
     /// Whether it has seen the log grow. Until then, the log may be that of an older copy of the store.
     pub has_seen_growth: bool,
+    /// The cluster's time, if this process has seen an epoch being sealed.
+    pub time: Option<Reading>,
     pub refutation: Option<Refutation>,
 }
 
@@ -61,13 +64,13 @@ pub async fn stand_by(
     log: &Log,
     network: &mut Network,
     clock: &Clock,
-    mut memory: Memory,
+    memory: &mut Memory,
 ) -> (Ledger, u64) {
     let (obituary, mut dead) = watch::channel(None);
     let mut vigil = Vigil { watched: None, obituary };
     let elected = async {
         loop {
-            match follow(config, log, clock, &mut memory, &mut dead).await {
+            match follow(config, log, clock, memory, &mut dead).await {
                 Ok(elected) => return elected,
                 Err(error) => {
                     memory.note(&error);
@@ -116,9 +119,12 @@ async fn follow(
     };
     let mut grown = Instant::now();
     loop {
-        let asked = Instant::now();
+        let (asked, sealed) = (Instant::now(), ledger.sealed().epoch);
         if log.follow(ledger).await? {
             (grown, is_vacant, memory.has_seen_growth) = (Instant::now(), false, true);
+        }
+        if ledger.sealed().epoch > sealed {
+            memory.time = Some(Reading { time: ledger.sealed().time, at: grown });
         }
         let is_dead = *dead.borrow_and_update() == Some(ledger.term);
         let is_faster = ledger.slow_store.is_some_and(|complaint| log.read_latency.beats(complaint));

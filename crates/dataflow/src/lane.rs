@@ -154,7 +154,7 @@ impl Lane {
         let watermarks_moved = previous.as_ref().is_none_or(|previous| previous.watermarks != work.watermarks);
         let before = previous.as_ref().map(|previous| previous.time);
         let follows_time = self.circuit.follows_time()
-            || self.circuit.expiring.iter().any(|(_, retention)| retention.is_due(before, work.time));
+            || self.circuit.expiring.iter().any(|(_, retention)| retention.is_due(before, work.time, &work.leaps));
         // No member knows whether another one's disk is full.
         let may_purge = !self.circuit.purges.is_empty();
         if work.quiet && work.build.is_none() && !first && !watermarks_moved && !follows_time && !may_purge {

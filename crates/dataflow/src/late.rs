@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use freshet_operators::{Record, counts};
-use freshet_protocol::Timestamp;
+use freshet_protocol::{Leap, Timestamp};
 use freshet_rows::varint;
 use freshet_state::{Key, Tables, Update};
 
@@ -29,13 +29,13 @@ impl Retention {
     }
 
     /// The rows of earlier periods than this have expired.
-    fn oldest_kept(self, now: Timestamp) -> i64 {
-        self.0.map_or(0, |retention| self.period_of(now - retention))
+    fn oldest_kept(self, now: Timestamp, leaps: &[Leap]) -> i64 {
+        self.0.map_or(0, |retention| self.period_of(now.ago(retention, leaps)))
     }
 
     /// Whether any rows can expire between two epochs. The time of the earlier one is unknown in a generation's first.
-    pub fn is_due(self, before: Option<Timestamp>, now: Timestamp) -> bool {
-        self.0.is_some() && before.is_none_or(|before| self.oldest_kept(before) != self.oldest_kept(now))
+    pub fn is_due(self, before: Option<Timestamp>, now: Timestamp, leaps: &[Leap]) -> bool {
+        self.0.is_some() && before.is_none_or(|before| self.oldest_kept(before, leaps) != self.oldest_kept(now, leaps))
     }
 
     /// Stores an epoch's late rows. A record is a count and a row.
@@ -56,11 +56,11 @@ impl Retention {
     }
 
     /// Removes the rows that are past the retention.
-    pub fn expire(self, tables: Tables, now: Timestamp) {
+    pub fn expire(self, tables: Tables, now: Timestamp, leaps: &[Leap]) {
         if self.0.is_none() {
             return;
         }
-        let (mut rows, oldest) = (tables.map(0), self.oldest_kept(now));
+        let (mut rows, oldest) = (tables.map(0), self.oldest_kept(now, leaps));
         let is_kept = |(came, _): &(Timestamp, i64)| self.period_of(*came) >= oldest;
         for vnode in rows.vnodes() {
             let mut expired = Vec::new();

@@ -8,8 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Date32Type, TimestampMicrosecondType};
+use arrow::array::ArrayRef;
 use bytes::Bytes;
 use freshet_delivery::Version;
 use freshet_formats::Format;
@@ -24,9 +23,10 @@ use freshet_uplink::{Room, Unanswered, UnstoredWrite, Upload};
 
 use crate::error::OUTCOME_UNKNOWN;
 use crate::turns::Turn;
-use crate::{Error, Gateway, Kind, Result};
+use crate::{Error, EventTimes, Gateway, Kind, Result};
 
-/// An event time further ahead than this is taken for a mistake, which must not make all other rows late.
+/// An event time further ahead than this is taken for a mistake, and does not move the watermark at all. A nearer
+/// one moves it only as far as the epoch's own time would.
 pub const FUTURE_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 /// While a batch is decoded it may allocate this many times its room, beside its body.
 pub(crate) const WORKING_FACTOR: usize = 2;
@@ -38,7 +38,6 @@ const REREADS_MAX: usize = 3;
 const SLICE_ROWS_MAX: usize = 4096;
 /// A batch of more rows does not list its keys to the coordinator, and counts as a write to all keys of its table.
 const LISTED_KEYS_MAX: usize = 256;
-const DAY_MICROS: i64 = 24 * 3600 * 1_000_000;
 
 /// Where a batch goes, and as what.
 #[derive(Clone, Debug)]
@@ -53,6 +52,8 @@ pub struct Destination {
 pub struct Acknowledgement {
     pub epoch: Epoch,
     pub rows: u64,
+    /// Those of the rows that were behind the table's watermark. For a duplicate it is 0.
+    pub late_rows: u64,
     pub duplicate: bool,
 }
 
@@ -112,7 +113,7 @@ impl Gateway {
         // No batch can start at 0, so this one is never applied. It is judged after any attempt that is still waiting.
         let batch = Batch { sequence: Some(Sequence { first: 0, ..sequence }), ..Batch::default() };
         match self.uplink.ingest(Upload { batch, writes: Vec::new() }, room).await.map_err(unanswered)? {
-            Verdict::Duplicate(epoch) => Ok(Acknowledgement { epoch, rows: 0, duplicate: true }),
+            Verdict::Duplicate(epoch) => Ok(Acknowledgement { epoch, rows: 0, late_rows: 0, duplicate: true }),
             Verdict::Gap { .. } => Err(refusal),
             _ => Err(Error::overloaded("the cluster is too far behind for more input")),
         }
@@ -192,17 +193,17 @@ impl Admission {
         let prepare = move || {
             let table = &version.catalog.tables[&id];
             let mut write = pack(id, table, destination.operation, Vec::new(), horizon);
-            let mut keys = Keys::Hashes(Vec::new());
+            let (mut keys, mut times) = (Keys::Hashes(Vec::new()), EventTimes::default());
             decode(table, &mut |columns| {
                 add_keys(&mut keys, table, &columns);
-                let more = pack(id, table, destination.operation, vec![columns], horizon);
-                write.newest = write.newest.max(more.newest);
-                write.slices.extend(more.slices);
+                times.add(table, &columns);
+                write.slices.extend(encode_slices(&columns));
             })?;
+            write.event_times = times.bounds(horizon);
             let batch = Batch { sequence: destination.sequence, keys, read, writer, arrived, ..Batch::default() };
-            Ok(Upload { batch, writes: vec![write] })
+            Ok((Upload { batch, writes: vec![write] }, times))
         };
-        let (upload, room) = match self.gateway.cores.run(move || within_room(self.room, prepare)).await {
+        let (upload, times, room) = match self.gateway.cores.run(move || within_room(self.room, prepare)).await {
             Ok(prepared) => prepared,
             Err(error) => return Err(self.gateway.unless_replaced(&self.destination, tried, error).await),
         };
@@ -214,8 +215,11 @@ impl Admission {
         let verdict = self.gateway.uplink.ingest(upload, room);
         drop(self.turn);
         match verdict.await.map_err(unanswered)? {
-            Verdict::Applied(epoch) => Ok(Acknowledgement { epoch, rows, duplicate: false }),
-            Verdict::Duplicate(epoch) => Ok(Acknowledgement { epoch, rows, duplicate: true }),
+            Verdict::Applied(epoch) => {
+                let late_rows = self.gateway.count_late_rows(id, &times, epoch);
+                Ok(Acknowledgement { epoch, rows, late_rows, duplicate: false })
+            }
+            Verdict::Duplicate(epoch) => Ok(Acknowledgement { epoch, rows, late_rows: 0, duplicate: true }),
             Verdict::Gap { expected } => {
                 let message = format!("the batch skips ahead: the producer's next seq is {expected}");
                 Err(Error::new(Kind::OutOfSequence { expected }, "out_of_sequence", message))
@@ -300,13 +304,13 @@ fn add_keys(keys: &mut Keys, table: &Table, columns: &[ArrayRef]) {
 }
 
 /// Prepares a batch, and has its room grow with what that allocates. A small body can stand for a huge batch.
-fn within_room(room: Room, prepare: impl FnOnce() -> Result<Upload>) -> Result<(Upload, Room)> {
+fn within_room<T>(room: Room, prepare: impl FnOnce() -> Result<(Upload, T)>) -> Result<(Upload, T, Room)> {
     let room = Rc::new(RefCell::new(room));
     let supervised = room.clone();
-    let upload = supervise(move |held| grow(&mut supervised.borrow_mut(), held / WORKING_FACTOR), prepare)??;
+    let (upload, more) = supervise(move |held| grow(&mut supervised.borrow_mut(), held / WORKING_FACTOR), prepare)??;
     let mut room = Rc::into_inner(room).expect("the supervisor is gone").into_inner();
     grow(&mut room, upload.bytes())?;
-    Ok((upload, room))
+    Ok((upload, more, room))
 }
 
 fn grow(room: &mut Room, bytes: usize) -> Result<()> {
@@ -327,36 +331,18 @@ pub fn pack(
     pieces: Vec<Vec<ArrayRef>>,
     horizon: Timestamp,
 ) -> UnstoredWrite {
-    let rows = |columns: &[ArrayRef]| columns.first().map_or(0, |column| column.len() as u32);
-    let mut slices: Vec<Vec<ArrayRef>> = Vec::new();
-    for columns in pieces {
-        let total = rows(&columns) as usize;
-        for start in (0..total).step_by(SLICE_ROWS_MAX) {
-            slices.push(columns.iter().map(|column| column.slice(start, SLICE_ROWS_MAX.min(total - start))).collect());
-        }
-    }
-    let newest_of = |column: usize| slices.iter().filter_map(|columns| newest(&columns[column], horizon)).max();
-    Write {
-        table: id,
-        altered: table.alterations.version,
-        operation,
-        newest: table.watermark.and_then(|watermark| newest_of(watermark.column)),
-        slices: slices
-            .iter()
-            .map(|columns| (Block::plain(&[freshet_rows::encode_slice(columns)]), rows(columns)))
-            .collect(),
-    }
+    let mut times = EventTimes::default();
+    pieces.iter().for_each(|columns| times.add(table, columns));
+    let slices = pieces.iter().flat_map(|columns| encode_slices(columns)).collect();
+    Write { table: id, altered: table.alterations.version, operation, event_times: times.bounds(horizon), slices }
 }
 
-/// The greatest finite event time that is not beyond the horizon.
-fn newest(column: &dyn Array, horizon: Timestamp) -> Option<Timestamp> {
-    let plausible = |micros: &i64| (freshet_scalar::calendar::EARLIEST_TIMESTAMP..=horizon.0).contains(micros);
-    let greatest = if column.data_type() == &DataType::Date32 {
-        let days = column.as_primitive::<Date32Type>().iter().flatten();
-        days.map(|day| i64::from(day).saturating_mul(DAY_MICROS)).filter(plausible).max()
-    } else {
-        let times = column.as_primitive::<TimestampMicrosecondType>();
-        arrow::compute::max(times).filter(plausible).or_else(|| times.iter().flatten().filter(plausible).max())
-    };
-    greatest.map(Timestamp)
+/// Cuts rows into slices, and gives each with its number of rows.
+fn encode_slices(columns: &[ArrayRef]) -> impl Iterator<Item = (Block, u32)> {
+    let total = columns.first().map_or(0, |column| column.len());
+    (0..total).step_by(SLICE_ROWS_MAX).map(move |start| {
+        let rows = SLICE_ROWS_MAX.min(total - start);
+        let slice: Vec<ArrayRef> = columns.iter().map(|column| column.slice(start, rows)).collect();
+        (Block::plain(&[freshet_rows::encode_slice(&slice)]), rows as u32)
+    })
 }

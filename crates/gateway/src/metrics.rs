@@ -43,6 +43,7 @@ impl Gateway {
         page.pools(&status.cluster.pools);
         page.processes(&status);
         catalog.inspect(|catalog| page.views(&status, catalog));
+        catalog.filter(|_| !status.cluster.coordinator.is_empty()).inspect(|it| page.diversions(&status, it));
         TextEncoder::new().encode_to_string(&page.0.gather()).expect("empty families are not gathered")
     }
 }
@@ -138,6 +139,24 @@ impl Page {
         each("node_store_reads_total", "Reads from the store.", |usage| usage.store_reads as f64);
         each("node_store_writes_total", "Writes to the store.", |usage| usage.store_writes as f64);
         each("node_store_written_bytes_total", "Bytes written to the store.", |usage| usage.store_bytes_written as f64);
+    }
+
+    fn diversions(&self, status: &Status, catalog: &Catalog) {
+        let (mut late, mut rejected) = (Vec::new(), Vec::new());
+        // Each series begins at 0, or a rule would miss its first increase.
+        for (id, table) in &catalog.tables {
+            let diversion = status.cluster.diversions.iter().find(|diversion| diversion.table == *id);
+            let count = diversion.map_or(0.0, |diversion| diversion.count as f64);
+            late.extend(table.watermark.map(|_| ([&*table.name], count)));
+            rejected.extend(crate::late::rejecting_table(catalog, *id).map(|name| ([name], count)));
+        }
+        self.family("late_batches_total", "Batches with rows that were behind the watermark.", ["table"], late);
+        self.family(
+            "rejected_records_total",
+            "Records of a source that went to its table of errors.",
+            ["table"],
+            rejected,
+        );
     }
 
     fn views(&self, status: &Status, catalog: &Catalog) {

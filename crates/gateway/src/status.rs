@@ -129,6 +129,8 @@ impl Gateway {
         let version = self.delivery.catalogs().held();
         let stopped = Stopped::of(&cluster, &version.catalog);
         cluster.problems.extend(stopped.problems(&version.catalog));
+        let diverted = |diversion| crate::late::problem(diversion, &version.catalog, self.uplink.now());
+        cluster.problems.extend(cluster.diversions.iter().filter_map(diverted));
         let stops = stopped.list(&version.catalog, |epoch| self.uplink.public(epoch));
         cluster.problems.extend(self.delivery.disagreements());
         for pool in &mut cluster.pools {

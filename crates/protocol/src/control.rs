@@ -115,6 +115,8 @@ impl Fault {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vitals {
+    /// What its machine's clock shows.
+    pub clock: Option<crate::Timestamp>,
     pub pace: Pace,
     /// What its engine is working for, if no epoch has finished since the last heartbeat.
     pub occupation: Option<crate::stop::Occupation>,

@@ -15,8 +15,8 @@ use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// First on a connection, then a few times a second.
-    Hello(Name),
+    /// First on a connection, then a few times a second. It has what the gateway's own clock shows.
+    Hello(Name, Timestamp),
     /// Batches whose rows are durable in a segment. Each gets a [`Notice::Verdicts`] entry, by its ticket.
     Offer(Vec<(Ticket, Batch)>),
     Alter(Ticket, CatalogChange),
@@ -133,7 +133,14 @@ pub struct Write<S = Slice> {
     pub operation: Operation,
     /// In row order. There may be none.
     pub slices: Vec<S>,
-    /// The greatest value of the table's watermark column, among those that may move the watermark.
+    pub event_times: EventBounds,
+}
+
+/// What the coordinator must know of a write's values in the table's watermark column.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EventBounds {
+    pub oldest: Option<Timestamp>,
+    /// The greatest of those that may move the watermark.
     pub newest: Option<Timestamp>,
 }
 
@@ -257,6 +264,8 @@ pub struct TableRules {
     pub watermark_delay: Option<Duration>,
     /// The catalog version of the last `ALTER TABLE .. RESUME`. It undoes a stop that came before that version.
     pub resumed: CatalogVersion,
+    /// Whether its rows are the records that a source could not put into another table.
+    pub holds_errors: bool,
 }
 
 /// Where the batches of one append-only table are.
@@ -320,6 +329,10 @@ pub enum Notice {
     Problems(Name, Problems),
     /// The first notice on a connection. It does not change during a term.
     Numbering(crate::Numbering),
+    /// The cluster's time: on connecting, and with each status, once the leader knows it.
+    Time(Timestamp),
+    /// This epoch has late rows in these tables, each with its watermark. It comes before the epoch's verdicts.
+    Late(Epoch, Vec<(TableId, Timestamp)>),
     /// On connecting, all that is known. Afterwards, whatever a gateway tells.
     CaughtUp(Vec<(TableId, CaughtUp)>),
 }

@@ -16,7 +16,9 @@ pub struct Status {
     pub computed_epoch: Epoch,
     pub checkpoint_epoch: Epoch,
     pub late_rows: u64,
-    /// Rows sealed since the cluster was made.
+    /// Of each table that has had any. A gateway words them as problems and metrics.
+    pub diversions: Vec<Diversion>,
+    /// Rows sealed since the cluster was made, without the records that sources rejected.
     pub ingested_rows: u64,
     /// Rows that are acknowledged but not yet computed.
     pub backlog_rows: u64,
@@ -68,6 +70,17 @@ impl Status {
             .chain(self.coverage.iter_mut().map(|coverage| &mut coverage.since))
             .chain(self.slow_epochs.iter_mut().map(|slow| &mut slow.epoch))
     }
+}
+
+/// The rows that did not reach the table that they were meant for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Diversion {
+    /// A table with a watermark, or a source's table of errors.
+    pub table: TableId,
+    /// For the first kind, the batches that had late rows. For the second, its records.
+    pub count: u64,
+    /// The time of the last epoch that had any.
+    pub last: crate::Timestamp,
 }
 
 /// How far one pool has come.

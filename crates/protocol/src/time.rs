@@ -25,6 +25,23 @@ impl Timestamp {
     }
 }
 
+/// A jump of the cluster's time, in which no time passed, as when all clocks were set forward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leap {
+    /// The time of the first epoch after it.
+    pub to: Timestamp,
+    pub length: Duration,
+}
+
+impl Timestamp {
+    /// The time that was this long ago, not counting the leaps, which are in order. Retention goes by this, so that
+    /// setting a clock expires nothing. It never decreases as `self` grows.
+    pub fn ago(self, age: Duration, leaps: &[Leap]) -> Timestamp {
+        let past = leaps.iter().rev().filter(|leap| leap.to <= self);
+        past.fold(self - age, |then, leap| if then < leap.to { then - leap.length } else { then })
+    }
+}
+
 fn micros(duration: Duration) -> i64 {
     i64::try_from(duration.as_micros()).unwrap_or(i64::MAX)
 }
@@ -42,5 +59,19 @@ impl Sub<Duration> for Timestamp {
 
     fn sub(self, duration: Duration) -> Timestamp {
         Timestamp(self.0.saturating_sub(micros(duration)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leap_ages_nothing() {
+        let (at, seconds) = (|second| Timestamp(0) + Duration::from_secs(second), Duration::from_secs);
+        let leaps = [Leap { to: at(1100), length: seconds(1000) }, Leap { to: at(3110), length: seconds(2000) }];
+        for (now, then) in [(99, 69), (1100, 70), (1109, 79), (3110, 80), (3129, 99), (3130, 1100), (3140, 3110)] {
+            assert_eq!(at(now).ago(seconds(30), &leaps), at(then), "at {now}");
+        }
     }
 }

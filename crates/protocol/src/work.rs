@@ -137,6 +137,8 @@ pub struct Work {
     pub epoch: Epoch,
     /// The value of `now()`. It increases with each epoch.
     pub time: Timestamp,
+    /// The leaps of that time which a table's retention still reaches back to, the oldest first.
+    pub leaps: std::sync::Arc<[crate::Leap]>,
     pub catalog: CatalogRef,
     /// Of each table that has one. They come from earlier epochs' rows, and never decrease.
     pub watermarks: Vec<(TableId, Timestamp)>,

@@ -11,12 +11,13 @@ use freshet_protocol::{Epoch, TableId, Timestamp, VNODES, ViewId};
 use crate::history::{History, Part, Reading};
 use crate::model::{EVENTS, FRAGILE_SLICE_ROWS, KEYED, Map, RETENTION, View, WATERMARK_DELAY, add, regroup};
 use crate::scenario::Scenario;
+use crate::world::{TIME_OF_DAY, WRONG_CLOCK_AHEAD};
 
 /// Panics at the first broken promise. `status` is from when all input had been computed.
 pub fn judge(scenario: &Scenario, history: &History, status: &Status) {
     let judge = Judge::new(history, status.computed_epoch);
     judge.check_verdicts();
-    judge.check_times();
+    judge.check_times(scenario);
     judge.check_readings();
     judge.check_failures(scenario);
     let late: u64 = judge.sealed.keys().map(|&(batch, part)| history.batches[batch].slices[part].late()).sum();
@@ -90,11 +91,13 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// Sealed time never decreases, and a watermark follows from the earlier epochs alone.
-    fn check_times(&self) {
+    /// Sealed time never decreases or follows one wrong clock, and a watermark follows from the earlier epochs alone.
+    fn check_times(&self, scenario: &Scenario) {
         let (mut time, mut newest) = (Timestamp(0), None);
         for (epoch, seen) in self.history.epochs.range(..=self.end) {
             assert!(std::mem::replace(&mut time, seen.work.time) <= time, "time runs backwards at epoch {epoch}");
+            let is_misled = scenario.wrong_clock().is_some() && time >= TIME_OF_DAY + WRONG_CLOCK_AHEAD;
+            assert!(!is_misled, "epoch {epoch} has the time of the one wrong clock");
             let watermark = newest.map(|newest| newest - WATERMARK_DELAY);
             assert_eq!(seen.work.watermarks, Vec::from_iter(watermark.map(|at| (EVENTS, at))), "at epoch {epoch}");
             for (input, (batch, _)) in seen.inputs.values() {

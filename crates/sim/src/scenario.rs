@@ -114,6 +114,11 @@ impl Scenario {
         }
     }
 
+    /// Where the clocks agree, this host's is a day ahead. It is one of the first few, which are mostly coordinators.
+    pub fn wrong_clock(&self) -> Option<usize> {
+        self.clock_skew.is_zero().then_some(self.producers.saturating_sub(1) / 2)
+    }
+
     /// As [`Scenario::draw`], with one or two more pools.
     pub fn with_pools(dice: &mut Dice, workers: Option<usize>) -> Scenario {
         let workers = workers.unwrap_or(dice.within(3..10));

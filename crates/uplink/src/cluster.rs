@@ -25,6 +25,8 @@ pub struct Cluster {
     /// There is a gap wherever this gateway was away for longer than a coordinator remembers.
     sealed: BTreeMap<Epoch, Sealed>,
     pub numbering: Numbering,
+    /// Each recent [`Notice::Late`](freshet_protocol::gateway::Notice::Late).
+    late: BTreeMap<Epoch, Vec<(TableId, Timestamp)>>,
     /// When each of the last epochs became the newest one known.
     heard: VecDeque<(Instant, Epoch)>,
     status: Option<(Arc<Status>, Instant)>,
@@ -95,6 +97,18 @@ impl Cluster {
             total += later.time.aging_since(earlier.time, later.epoch.0 - earlier.epoch.0);
             total >= age
         })
+    }
+
+    /// The table's watermark in a recent epoch, if any of that epoch's rows were behind it.
+    pub fn watermark_missed(&self, table: TableId, epoch: Epoch) -> Option<Timestamp> {
+        self.late.get(&epoch)?.iter().find(|(late, _)| *late == table).map(|(_, watermark)| *watermark)
+    }
+
+    pub(crate) fn add_late(&mut self, epoch: Epoch, tables: Vec<(TableId, Timestamp)>) {
+        self.late.insert(epoch, tables);
+        if self.late.len() > SEALED_EPOCHS_MAX {
+            self.late.pop_first();
+        }
     }
 
     /// The problems that the other gateways have.

@@ -152,6 +152,8 @@ impl Node {
             }
             Notice::Retained(ticket, retained) => self.requests.settle_retained(ticket, retained),
             Notice::Numbering(numbering) => self.cluster.send_modify(|cluster| cluster.numbering = numbering),
+            Notice::Time(time) => self.clock.heard(time),
+            Notice::Late(epoch, tables) => self.cluster.send_modify(|cluster| cluster.add_late(epoch, tables)),
             Notice::Sealed(epochs) => {
                 epochs.last().into_iter().for_each(|newest| self.clock.heard(newest.time));
                 self.cluster.send_modify(|cluster| cluster.add_sealed(epochs));
@@ -183,7 +185,7 @@ impl Node {
     }
 
     fn greet(&mut self) {
-        let hello = Request::Hello(self.name.clone());
+        let hello = Request::Hello(self.name.clone(), self.clock.own.now());
         self.link.send(&mut self.network, Message::Request(hello));
     }
 

@@ -55,11 +55,11 @@ impl Upload {
 
     pub(crate) fn place(self, segment: &mut Object) -> Batch {
         let Upload { mut batch, writes } = self;
-        for Write { table, altered, operation, slices, newest } in writes {
+        for Write { table, altered, operation, slices, event_times } in writes {
             let place =
                 |(block, rows): (Block, u32)| Slice { bytes: block.unpacked_size(), extent: segment.push(block), rows };
             let slices = slices.into_iter().map(place).collect();
-            batch.writes.push(Write { table, altered, operation, slices, newest });
+            batch.writes.push(Write { table, altered, operation, slices, event_times });
         }
         batch
     }
@@ -155,7 +155,7 @@ mod tests {
         let stalled = ThrottleConfig { wait_put_per_call: Duration::from_secs(1_000_000), ..ThrottleConfig::default() };
         let mut segments = Segments::new(Store::over(Arc::new(ThrottledStore::new(InMemory::new(), stalled)), 0));
         let (table, altered, slices) = (Default::default(), Default::default(), vec![(Block::pack(b"rows"), 1)]);
-        let write = Write { table, altered, operation: Operation::Insert, slices, newest: None };
+        let write = Write { table, altered, operation: Operation::Insert, slices, event_times: Default::default() };
         let (reply, producer) = oneshot::channel();
         segments.push(Upload::of(None, write), Waiter { reply, _room: None }, Instant::now());
         segments.start(Epoch(1), Instant::now());

@@ -1,31 +1,43 @@
 //! The time of day as the cluster keeps it.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use freshet_net::Clock;
 use freshet_protocol::Timestamp;
+use tokio::time::Instant;
 
-/// This machine's clock, put forward while sealed time is ahead of it. Otherwise a lag would read as none.
+/// This machine's clock is wrong if it is further ahead of the leader's word than this. Up to here the leader's messages
+/// may just be slow, and a lag must not hide that.
+const DELAY_MAX: Duration = Duration::from_secs(30);
+/// The cluster's time passes at least at this rate. So a message that seems to say otherwise has been held up.
+const RATE_MIN: f64 = 0.9;
+
+/// The cluster's time, by the leader's last word and this machine's clock. It errs towards later, so that a lag never
+/// reads as less than it is.
 #[derive(Clone)]
 pub(crate) struct ClusterClock {
-    own: Clock,
-    ahead_micros: Arc<AtomicU64>,
+    pub own: Clock,
+    /// What the cluster's time was at least, and when.
+    heard: Arc<Mutex<Option<(Timestamp, Instant)>>>,
 }
 
 impl ClusterClock {
     pub fn new(own: Clock) -> ClusterClock {
-        ClusterClock { own, ahead_micros: Arc::default() }
+        ClusterClock { own, heard: Arc::default() }
     }
 
     pub fn now(&self) -> Timestamp {
-        self.own.now() + Duration::from_micros(self.ahead_micros.load(Relaxed))
+        let (own, heard) = (self.own.now(), *self.heard.lock().unwrap());
+        let told = heard.map_or(own, |(time, at)| time + at.elapsed());
+        if own.since(told) > DELAY_MAX { told } else { own.max(told) }
     }
 
-    /// The newest epoch has just been announced, with this time.
-    pub fn heard(&self, sealed: Timestamp) {
-        self.ahead_micros.store(sealed.since(self.own.now()).as_micros() as u64, Relaxed);
+    /// The leader has said that the cluster's time has reached this.
+    pub fn heard(&self, time: Timestamp) {
+        let (mut heard, now) = (self.heard.lock().unwrap(), Instant::now());
+        let least = heard.map_or(time, |(earlier, at)| earlier + (now - at).mul_f64(RATE_MIN));
+        *heard = Some((time.max(least), now));
     }
 }
 
@@ -34,11 +46,15 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn an_epoch_from_the_future_ages_all_the_same() {
-        let clock = ClusterClock::new(Clock::Simulated { origin: Timestamp(0), at: tokio::time::Instant::now() });
-        let (sealed, stall) = (Timestamp(0) + Duration::from_secs(3600), Duration::from_secs(7));
-        clock.heard(sealed);
-        tokio::time::sleep(stall).await;
-        assert_eq!(clock.now().since(sealed), stall);
+    async fn an_epoch_ages_alike_whatever_this_machines_clock_says() {
+        let (sealed, stall) = (Timestamp(0) + Duration::from_secs(3600), Duration::from_secs(70));
+        for origin in [Timestamp(0), sealed, sealed + Duration::from_secs(3600)] {
+            let clock = ClusterClock::new(Clock::Simulated { origin, at: Instant::now() });
+            clock.heard(sealed);
+            tokio::time::sleep(stall).await;
+            assert_eq!(clock.now().since(sealed), stall);
+            clock.heard(sealed + Duration::from_secs(1));
+            assert!(clock.now().since(sealed) >= stall.mul_f64(RATE_MIN), "a message that was held up");
+        }
     }
 }

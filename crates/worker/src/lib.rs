@@ -57,6 +57,8 @@ pub struct Config {
     /// The local disk, through which the engine reads its sorted runs. Without one, as in the simulator, the worker
     /// starts no threads, and runs flushes and merges in its own task.
     pub cache: Option<Arc<DiskCache>>,
+    /// The leader compares it with its own. Nothing here depends on it.
+    pub clock: freshet_net::Clock,
 }
 
 impl Config {
@@ -70,6 +72,7 @@ impl Config {
             exchange: Default::default(),
             chain_links_max: 96,
             cache: None,
+            clock: freshet_net::Clock::System,
         }
     }
 }

@@ -412,6 +412,7 @@ impl Worker {
         let waiting = stuck.map_or(self.store_served, |stuck| stuck.min(self.store_served));
         let is_in_same_epoch = std::mem::replace(&mut self.done_at_heartbeat, self.progress.done) == self.progress.done;
         Vitals {
+            clock: Some(self.config.clock.now()),
             pace,
             occupation: self.vitals.occupation.take().filter(|_| is_in_same_epoch),
             frozen: frozen.max(self.compute.stopped_share()),

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::Leader;
 use super::workers::Pool;
+use crate::log::Seal;
 use crate::seal::Asker;
 
 /// A gateway must get its verdict well before it gives up, or a batch's outcome would be unknown to its producer.
@@ -28,7 +29,8 @@ impl Leader {
         self.gateway_heard = now;
         let sealed = self.ledger.sealed().epoch;
         match request {
-            Request::Hello(name) => {
+            Request::Hello(name, clock) => {
+                self.timekeeper.hear(now, Some(&name), clock);
                 self.sealer.locks.hear_from(now, peer);
                 if self.gateways.insert(peer.clone()) {
                     tracing::info!(%name, "a gateway has connected");
@@ -88,6 +90,9 @@ impl Leader {
     fn welcome(&mut self, now: Instant, peer: &Peer) {
         self.notify([peer], &Notice::Numbering(self.ledger.numbering.clone()));
         self.notify([peer], &Notice::CaughtUp(self.sealer.caught_up.list(&self.ledger)));
+        if let Some(time) = self.timekeeper.time(now) {
+            self.notify([peer], &Notice::Time(time));
+        }
         self.notify([peer], &Notice::Sealed(self.ledger.known_epochs()));
         for pool in self.pools.keys().cloned().collect::<Vec<_>>() {
             self.announce_members(&pool, std::slice::from_ref(peer));
@@ -95,7 +100,11 @@ impl Leader {
         self.notify([peer], &Notice::Status(Arc::new(self.status(now))));
     }
 
-    pub(super) fn announce_epoch(&mut self) {
+    pub(super) fn announce_epoch(&mut self, Seal { work, late, .. }: &Seal) {
+        if !late.is_empty() {
+            let missed = work.watermarks.iter().filter(|(table, _)| late.iter().any(|(late, _)| late == table));
+            self.notify_all(&Notice::Late(work.epoch, missed.copied().collect()));
+        }
         self.notify_all(&Notice::Sealed(vec![self.ledger.sealed()]));
     }
 
@@ -120,6 +129,7 @@ impl Leader {
 
     pub(super) fn send_status(&mut self, now: Instant) {
         if !self.gateways.is_empty() {
+            self.timekeeper.time(now).into_iter().for_each(|time| self.notify_all(&Notice::Time(time)));
             self.notify_all(&Notice::Status(Arc::new(self.status(now))));
         }
     }

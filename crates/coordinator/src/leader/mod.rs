@@ -9,6 +9,7 @@ mod pools;
 mod runners;
 mod sizing;
 mod status;
+mod time;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,6 +25,8 @@ use crate::Config;
 use crate::log::{Entry, Ledger, Page, PageRef, Record};
 use crate::seal::{Asker, Sealer};
 use cut_off::{CutOff, Response};
+pub use time::Reading;
+use time::Timekeeper;
 use workers::Pool;
 
 pub const TICK: Duration = Duration::from_millis(10);
@@ -44,6 +47,7 @@ pub struct Leader {
     nonce: u64,
     ledger: Ledger,
     sealer: Sealer,
+    pub timekeeper: Timekeeper,
     /// One for each pool that is open in the ledger.
     pools: BTreeMap<Name, Pool>,
     /// The pools that a worker has called for, and that the next entry is to open.
@@ -91,6 +95,7 @@ impl Leader {
             term: ledger.term,
             nonce,
             sealer: Sealer::new(&config, now),
+            timekeeper: Timekeeper::new(now, ledger.sealed().time),
             pools: names.map(pool).collect(),
             unopened: BTreeSet::new(),
             cut_off: CutOff::new(now, ledger.yielded),
@@ -214,8 +219,10 @@ impl Leader {
         due
     }
 
-    /// Called after a tick, while no entry is in flight.
-    pub fn propose(&mut self, now: Instant, time: Timestamp) -> Option<Entry> {
+    /// Called after a tick, while no entry is in flight. `clock` is what this machine's clock shows.
+    pub fn propose(&mut self, now: Instant, clock: Timestamp) -> Option<Entry> {
+        self.timekeeper.hear(now, None, clock);
+        let time = self.timekeeper.advance(now, self.ledger.pools().map(|pool| pool.members.workers.len()).sum());
         match self.respond_to_isolation(now) {
             Response::CarryOn => {}
             Response::Yield(reach) => return Some(self.entry(now, vec![Record::Yielding(reach)])),
@@ -226,7 +233,11 @@ impl Leader {
         records
             .extend(page.filter(|page| !self.sealer.is_too_old(page.extent.object, &self.ledger)).map(Record::Paged));
         let strictest = &self.pools[&self.strictest_pool(now).name].admission;
-        let seal = self.sealer.seal(now, time, &self.ledger, strictest);
+        let leap = self.timekeeper.unrecorded_leap;
+        let seal = time.and_then(|time| self.sealer.seal(now, (time, leap), &self.ledger, strictest));
+        if seal.is_some() {
+            self.timekeeper.unrecorded_leap = Duration::ZERO;
+        }
         records.extend(self.steer_pools(now, seal.as_ref()));
         // First, so that a pool that this entry opens finds the epoch in the ledger, and is not told of it twice.
         records.splice(0..0, seal.map(Record::Seal));
@@ -269,7 +280,7 @@ impl Leader {
                         // So that whoever finds the new views ready can also learn what they cover.
                         self.send_status(now);
                     }
-                    self.announce_epoch();
+                    self.announce_epoch(seal);
                     if seal.tables.is_none() {
                         self.withhold(now, seal.work.epoch);
                     }
@@ -402,10 +413,9 @@ mod tests {
         let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
         let worker = Identity { name, address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 40 };
         let (mut ledger, table, (altered, resumed)) = (Ledger::default(), TableId(1), Default::default());
-        let rules = TableRules { id: table, retention: None, altered, watermark_delay: None, resumed };
-        ledger
-            .tables
-            .insert(table, Table { rules, newest: None, expired: None, rows: 0, last_write: Default::default() });
+        let rules =
+            TableRules { id: table, retention: None, altered, watermark_delay: None, resumed, holds_errors: false };
+        ledger.tables.insert(table, Table::new(rules));
         let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), now, ledger, 0);
         leader.receive(now, &peer, Message::Report(Report::Hello(worker.into(), Progress::default())));
         leader.receive(now, &Peer::Dialed("host:2".into()), Message::Knock(7));
@@ -420,7 +430,8 @@ mod tests {
             leader.receive(now, &peer, Message::Report(Report::Progress(progress)));
             let object = ObjectKey { kind: Kind::Segment, born: leader.ledger.sealed().epoch, nonce: 0 };
             let slices = vec![Slice { extent: Extent { object, offset: 0, len: 0 }, rows: 20_000, bytes: 0 }];
-            let writes = vec![Write { table, altered, operation: Operation::Insert, slices, newest: None }];
+            let writes =
+                vec![Write { table, altered, operation: Operation::Insert, slices, event_times: Default::default() }];
             let offers = vec![(0, Batch { writes, ..Batch::default() }); std::mem::take(&mut idle)];
             leader.receive(now, &gateway, Message::Request(Request::Offer(offers)));
             leader.tick(now);

@@ -30,7 +30,13 @@ impl Leader {
     /// Whether the sender is welcome. The first worker of a pool is not: it calls again, and by then the pool is open.
     pub(super) fn report(&mut self, now: Instant, peer: &Peer, report: Report) -> bool {
         let Report::Hello(identity, _) = &report else {
-            let pool = self.pools.values_mut().find(|pool| pool.steering.roster.knows(peer));
+            let mut pool = self.pools.values_mut().find(|pool| pool.steering.roster.knows(peer));
+            if let Report::Heartbeat(vitals) = &report
+                && let Some(clock) = vitals.clock
+                && let Some(known) = pool.as_mut().and_then(|pool| pool.steering.roster.heard_from(now, peer))
+            {
+                self.timekeeper.hear(now, Some(&known.identity.name), clock);
+            }
             return pool.is_some_and(|pool| pool.report(now, &self.ledger.pool(&pool.name), peer, report));
         };
         if self.ledger.distrusted_workers.contains(&identity.incarnation) {

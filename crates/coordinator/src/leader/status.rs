@@ -44,8 +44,8 @@ impl Leader {
         let of_workers = of_workers.flat_map(|known| [known.vitals.problem.clone(), known.disk_problem()]).flatten();
         let shortages = self.open_pools().filter_map(|pool| pool.steering.shortage().cloned());
         let of_workers = of_workers.chain(self.connected_workers().filter_map(|known| known.address_problem(now)));
-        let problems: BTreeSet<_> =
-            of_workers.chain(shortages).chain(self.problem.clone()).chain(self.store_trouble.clone()).collect();
+        let own = [self.problem.clone(), self.store_trouble.clone(), self.timekeeper.problem(now)];
+        let problems: BTreeSet<_> = of_workers.chain(shortages).chain(own.into_iter().flatten()).collect();
         let of_default = pools.iter().find(|pool| *pool.name == *DEFAULT_POOL).expect("there is a default pool");
         Status {
             state: of_default.state,
@@ -55,6 +55,7 @@ impl Leader {
             computed_epoch: default.admission.computed(),
             checkpoint_epoch: ledger.checkpoint.epoch,
             late_rows: default.late_rows,
+            diversions: self.ledger.tables.values().filter_map(|table| table.diversion).collect(),
             ingested_rows: ledger.ingested_rows,
             backlog_rows: default.admission.backlog_rows(),
             timings: Timings { checkpoint_ms: default.checkpoint_ms, ..self.timings },

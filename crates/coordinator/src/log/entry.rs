@@ -106,8 +106,10 @@ pub struct Seal {
     pub work: Arc<Work>,
     /// Of the batches that it applies.
     pub sequences: Vec<Sequence>,
-    /// Its newest event time in each table with a watermark.
+    /// Its newest event time in each table with a watermark, but at most its own time.
     pub newest: Vec<(TableId, Timestamp)>,
+    /// The tables in which it has late rows, each with the number of batches that brought some.
+    pub late: Vec<(TableId, u64)>,
     /// The tables that it writes.
     pub written: Vec<(TableId, LastWrite)>,
     /// If it changes the catalog.

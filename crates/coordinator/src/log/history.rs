@@ -36,7 +36,7 @@ impl Ledger {
     /// Where the inputs are that a table retains now. `None` if there is no such table.
     pub fn retained(&self, id: TableId) -> Option<Retained> {
         let (table, sealed) = (self.tables.get(&id)?, self.sealed());
-        let expired = table.expired_at(sealed.time);
+        let expired = table.expired_at(sealed.time, &self.leaps);
         let pages = self
             .pages
             .iter()

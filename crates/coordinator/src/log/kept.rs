@@ -94,7 +94,9 @@ impl Ledger {
             for &table in &view.logged {
                 let after = match last {
                     Some((.., checkpoint)) => Some(self.time_of(checkpoint)),
-                    None if is_new => self.tables.get(&table).and_then(|table| table.expired_at(self.sealed().time)),
+                    None if is_new => {
+                        self.tables.get(&table).and_then(|table| table.expired_at(self.sealed().time, &self.leaps))
+                    }
                     // Its table has only now been given a retention.
                     None => None,
                 };

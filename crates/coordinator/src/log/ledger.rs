@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::{PoolRules, Sealed, TableRules};
-use freshet_protocol::status::Coverage;
-use freshet_protocol::work::{BuildStep, Work};
-use freshet_protocol::{Epoch, Generation, Name, Numbering, TableId, Term, Timestamp};
+use freshet_protocol::status::{Coverage, Diversion};
+use freshet_protocol::work::{BuildStep, Operation, Work};
+use freshet_protocol::{Epoch, Generation, Leap, Name, Numbering, TableId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::kept::Keep;
@@ -47,6 +47,8 @@ pub struct Ledger {
     /// The latest time from which at least as many microseconds had passed at each epoch as its public number says.
     /// That is about the time of the first epoch, unless the cluster was restored or a clock was wrong.
     pub numbered_from: Option<Timestamp>,
+    /// As [`Work::leaps`], of the newest epoch.
+    pub leaps: Arc<[Leap]>,
     pub recent: VecDeque<Sealed>,
     /// All since the last page, and so all since the oldest checkpoint.
     pub epochs: VecDeque<Arc<Work>>,
@@ -78,27 +80,38 @@ pub struct Table {
     pub rows: u64,
     /// A restore leaves its epochs as they are, like those in the catalog that they are compared with.
     pub last_write: LastWrite,
+    pub diversion: Option<Diversion>,
 }
 
 impl Table {
+    pub fn new(rules: TableRules) -> Table {
+        Table { rules, newest: None, expired: None, rows: 0, last_write: LastWrite::default(), diversion: None }
+    }
+
     pub fn watermark(&self) -> Option<Timestamp> {
         Some(self.newest? - self.rules.watermark_delay?)
     }
 
     /// Whether a view made at `now` covers an input that was sealed at `sealed`.
-    pub fn retains(&self, sealed: Timestamp, now: Timestamp) -> bool {
-        Some(sealed) > self.expired && self.rules.retention.is_none_or(|retention| now.since(sealed) < retention)
+    pub fn retains(&self, sealed: Timestamp, now: Timestamp, leaps: &[Leap]) -> bool {
+        Some(sealed) > self.expired_at(now, leaps)
     }
 
     /// The time up to which its inputs have expired by `now`.
-    pub fn expired_at(&self, now: Timestamp) -> Option<Timestamp> {
-        self.expired.max(self.rules.retention.map(|retention| now - retention))
+    pub fn expired_at(&self, now: Timestamp, leaps: &[Leap]) -> Option<Timestamp> {
+        self.expired.max(self.rules.retention.map(|retention| now.ago(retention, leaps)))
     }
 
-    /// The same table under the rules of a catalog that begins at this time.
-    fn with_rules(self, rules: TableRules, now: Timestamp) -> Table {
-        let replaced = self.rules.retention.filter(|_| rules.retention != self.rules.retention);
-        Table { rules, expired: self.expired.max(replaced.map(|retention| now - retention)), ..self }
+    /// The same table under the rules of a catalog that begins with this epoch.
+    fn with_rules(self, rules: TableRules, work: &Work) -> Table {
+        let is_replaced = rules.retention != self.rules.retention;
+        let expired = if is_replaced { self.expired_at(work.time, &work.leaps) } else { self.expired };
+        Table { rules, expired, ..self }
+    }
+
+    fn note_diverted(&mut self, count: u64, last: Timestamp) {
+        let count = count + self.diversion.map_or(0, |earlier| earlier.count);
+        self.diversion = Some(Diversion { table: self.rules.id, count, last });
     }
 }
 
@@ -126,7 +139,9 @@ impl Ledger {
     pub fn retains(&self, table: TableId, sealed: Timestamp) -> bool {
         let now = self.builds.values().map(|build| build.time).min().unwrap_or_else(|| self.sealed().time);
         let mut kept = self.keep.iter().map(|kept| &kept.input).chain(self.builds.values().map(|it| &it.resumed_input));
-        self.tables.get(&table).is_some_and(|it| it.retains(sealed, now) || kept.any(|it| it.includes(table, sealed)))
+        self.tables
+            .get(&table)
+            .is_some_and(|it| it.retains(sealed, now, &self.leaps) || kept.any(|it| it.includes(table, sealed)))
     }
 
     pub fn apply(&mut self, entry: &Entry) {
@@ -170,15 +185,19 @@ impl Ledger {
         }
     }
 
-    fn seal(&mut self, Seal { work, sequences, newest, written, tables, pools, builds, resuming, window }: &Seal) {
+    fn seal(&mut self, seal: &Seal) {
+        let Seal { work, sequences, newest, late, written, tables, pools, builds, resuming, window } = seal;
         self.window = *window;
+        self.leaps.clone_from(&work.leaps);
         assert_eq!(work.epoch, self.sealed().epoch.next(), "epochs are sealed in order");
         let origin = work.time - Duration::from_micros(self.numbering.public(work.epoch).0);
         self.numbered_from = Some(self.numbered_from.map_or(origin, |earlier| earlier.min(origin)));
         if let Some(tables) = tables {
             let table = |&rules: &TableRules| {
-                let fresh = Table { rules, newest: None, expired: None, rows: 0, last_write: LastWrite::default() };
-                (rules.id, self.tables.remove(&rules.id).map_or(fresh, |table| table.with_rules(rules, work.time)))
+                (
+                    rules.id,
+                    self.tables.remove(&rules.id).map_or(Table::new(rules), |table| table.with_rules(rules, work)),
+                )
             };
             self.tables = tables.iter().map(table).collect();
             self.coverage.retain(|coverage| self.tables.contains_key(&coverage.table));
@@ -189,8 +208,17 @@ impl Ledger {
         }
         self.feed_held(resuming, work);
         for input in &work.inputs {
-            self.ingested_rows += u64::from(input.slice.rows);
-            self.tables.entry(input.table).and_modify(|table| table.rows += u64::from(input.slice.rows));
+            let (rows, mut table) = (u64::from(input.slice.rows), self.tables.get_mut(&input.table));
+            table.iter_mut().for_each(|table| table.rows += rows);
+            match table {
+                Some(table) if table.rules.holds_errors && input.operation == Operation::Insert => {
+                    table.note_diverted(rows, work.time);
+                }
+                _ => self.ingested_rows += rows,
+            }
+        }
+        for &(table, batches) in late {
+            self.tables.entry(table).and_modify(|table| table.note_diverted(batches, work.time));
         }
         for &(table, time) in newest {
             self.tables.entry(table).and_modify(|table| table.newest = table.newest.max(Some(time)));

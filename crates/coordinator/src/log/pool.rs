@@ -415,9 +415,9 @@ mod tests {
         fn new(backpressure: bool) -> Stopped {
             let mut it = Stopped(Ledger::default());
             let (altered, resumed) = Default::default();
-            let rules = TableRules { id: TABLE, retention: None, altered, watermark_delay: None, resumed };
-            it.0.tables
-                .insert(TABLE, Table { rules, newest: None, expired: None, rows: 0, last_write: Default::default() });
+            let rules =
+                TableRules { id: TABLE, retention: None, altered, watermark_delay: None, resumed, holds_errors: false };
+            it.0.tables.insert(TABLE, Table::new(rules));
             let settings = PoolSettings { backpressure, ..PoolSettings::default() };
             it.0.pool_rules.push(PoolRules {
                 irreplaceable: Irreplaceable::default(),

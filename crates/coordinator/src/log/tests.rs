@@ -79,10 +79,18 @@ impl Writer {
         let time = Timestamp(0) + Duration::from_secs(epoch.0);
         let work = Work { epoch, time, catalog, inputs, built, ..Work::default() };
         let retention = self.retention;
-        let rules = TableRules { id: TABLE, retention, altered: built, watermark_delay: None, resumed: built };
+        let rules = TableRules {
+            id: TABLE,
+            retention,
+            altered: built,
+            watermark_delay: None,
+            resumed: built,
+            holds_errors: false,
+        };
         let (sequences, newest, resuming) = Default::default();
         let (work, tables) = (Arc::new(work), Some(vec![rules]));
         Seal {
+            late: Vec::new(),
             work,
             sequences,
             newest,

@@ -168,7 +168,8 @@ impl Build {
 
     /// Whether the views that are built from nothing cover this input.
     fn retains(&self, ledger: &Ledger, table: TableId, sealed: Timestamp) -> bool {
-        self.replay.contains(&table) && ledger.tables.get(&table).is_some_and(|table| table.retains(sealed, self.time))
+        self.replay.contains(&table)
+            && ledger.tables.get(&table).is_some_and(|table| table.retains(sealed, self.time, &ledger.leaps))
     }
 
     /// The first page that has anything yet to be fed.

@@ -99,7 +99,7 @@ mod tests {
             altered: Default::default(),
             operation: Operation::Insert,
             slices,
-            newest: None,
+            event_times: Default::default(),
         }];
         Batch { sequence, writes, ..Batch::default() }
     }

@@ -20,7 +20,7 @@ use freshet_protocol::gateway::{
     Batch, BuildChange, CatalogChange, Keys, Sequence, TableRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::work::{Batches, Input, Work};
-use freshet_protocol::{CatalogRef, Epoch, ObjectKey, Peer, TableId, Timestamp};
+use freshet_protocol::{CatalogRef, Epoch, Leap, ObjectKey, Peer, TableId, Timestamp};
 use tokio::time::Instant;
 
 pub use admission::{Admission, Restraint};
@@ -55,9 +55,8 @@ const SWAMPED_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A producer with several batches in flight may have one overtake another. It waits this long for its turn.
 const EARLY_WAIT_MAX: Duration = Duration::from_millis(500);
-/// Sealed time never goes back. While it is ahead of the leader's clock, as after a leader whose clock was wrong, it
-/// passes at this rate, so that windows go on moving while the clock catches up.
-const TIME_RATE_MIN: f64 = 0.9;
+/// Every epoch repeats its leaps. Beyond this many, the oldest counts as time that has passed.
+const LEAPS_MAX: usize = 16;
 
 /// Whom a verdict goes to.
 pub type Asker = (Peer, Ticket);
@@ -107,6 +106,7 @@ struct Intake {
     bytes: u64,
     sequences: BTreeMap<Arc<str>, Sequence>,
     newest: BTreeMap<TableId, Timestamp>,
+    late: BTreeMap<TableId, u64>,
 }
 
 /// How many more rows of each table an epoch takes.
@@ -199,7 +199,14 @@ impl Sealer {
     }
 
     /// The next epoch, if it is time for one. `admission` is that of the pool that holds producers back the most.
-    pub fn seal(&mut self, now: Instant, time: Timestamp, ledger: &Ledger, admission: &Admission) -> Option<Seal> {
+    /// `leap` is how much of the way from the last epoch's time to `time` was a jump.
+    pub fn seal(
+        &mut self,
+        now: Instant,
+        (time, leap): (Timestamp, Duration),
+        ledger: &Ledger,
+        admission: &Admission,
+    ) -> Option<Seal> {
         let numbered_wait_max = if admission.is_swamped(now) { SWAMPED_WAIT_MAX } else { OFFER_WAIT_MAX };
         if self.waited(now) > numbered_wait_max {
             self.refuse_overdue(now, numbered_wait_max);
@@ -230,7 +237,7 @@ impl Sealer {
         if change.is_none() && now - self.last < interval {
             return None;
         }
-        let time = time.max(before.time + (now - self.last).mul_f64(TIME_RATE_MIN).max(Duration::from_micros(1)));
+        let time = time.max(before.time + Duration::from_micros(1));
         self.last = now;
 
         let (mut catalog, mut builds) = (before.catalog, ledger.builds.clone());
@@ -249,6 +256,7 @@ impl Sealer {
         let work = Work {
             epoch,
             time,
+            leaps: leaps(ledger, Leap { to: time, length: leap }),
             catalog,
             watermarks: ledger.tables.iter().filter_map(|(&id, table)| Some((id, table.watermark()?))).collect(),
             quiet: intake.inputs.is_empty(),
@@ -264,7 +272,9 @@ impl Sealer {
             resuming,
             work: Arc::new(work),
             sequences: intake.sequences.into_values().chain(self.caught_up.due(ledger)).collect(),
-            newest: intake.newest.into_iter().collect(),
+            // A sender whose clock is ahead thus makes no row late that one with a right clock would not.
+            newest: intake.newest.into_iter().map(|(table, newest)| (table, newest.min(time))).collect(),
+            late: intake.late.into_iter().collect(),
             written: self.writes.of_epoch(epoch),
             tables,
             pools,
@@ -427,6 +437,19 @@ impl Sealer {
     }
 }
 
+/// The ledger's leaps that still matter, and the new one unless it is empty.
+fn leaps(ledger: &Ledger, new: Leap) -> Arc<[Leap]> {
+    let mut leaps = ledger.leaps.to_vec();
+    // A backfill goes by the retention at its own beginning.
+    if ledger.builds.is_empty() && !leaps.is_empty() {
+        let expired = ledger.tables.values().filter_map(|table| table.expired_at(ledger.sealed().time, &leaps)).min();
+        leaps.retain(|leap| expired.is_none_or(|expired| expired < leap.to));
+        leaps.drain(..leaps.len().saturating_sub(LEAPS_MAX));
+    }
+    leaps.extend((!new.length.is_zero()).then_some(new));
+    leaps.into()
+}
+
 impl Intake {
     /// The verdict on a batch that is not its producer's next.
     fn misplaced(&self, sequence: &Sequence, ledger: &Ledger) -> Option<Verdict> {
@@ -449,7 +472,7 @@ impl Intake {
         self.sequences.extend(marks.chain(sequence).map(|sequence| (sequence.producer.clone(), sequence)));
     }
 
-    fn write(&mut self, Write { table, operation, slices, newest, .. }: Write, ledger: &Ledger) {
+    fn write(&mut self, Write { table, operation, slices, event_times, .. }: Write, ledger: &Ledger) {
         let watermark = ledger.tables.get(&table).and_then(|table| table.watermark());
         self.batches.add(table, slices.iter().map(|slice| u64::from(slice.rows)).sum());
         for slice in slices {
@@ -457,7 +480,10 @@ impl Intake {
             self.rows += u64::from(slice.rows);
             self.bytes += u64::from(slice.bytes);
         }
-        if let Some(time) = newest {
+        if event_times.oldest.zip(watermark).is_some_and(|(oldest, watermark)| oldest < watermark) {
+            *self.late.entry(table).or_default() += 1;
+        }
+        if let Some(time) = event_times.newest {
             self.newest.entry(table).and_modify(|newest| *newest = time.max(*newest)).or_insert(time);
         }
     }

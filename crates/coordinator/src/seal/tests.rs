@@ -22,7 +22,7 @@ impl Bench {
     fn seal(&mut self, time: Timestamp) -> Timestamp {
         self.now += Duration::from_secs(1);
         let admission = Admission::new(self.now, self.ledger.sealed().epoch, 0);
-        let seal = self.sealer.seal(self.now, time, &self.ledger, &admission).expect("one is due");
+        let seal = self.sealer.seal(self.now, (time, Duration::ZERO), &self.ledger, &admission).expect("one is due");
         self.apply(seal);
         self.ledger.sealed().time
     }
@@ -59,15 +59,23 @@ impl Bench {
 }
 
 #[test]
-fn time_goes_on_after_a_leader_whose_clock_was_ahead_and_comes_right() {
-    let (mut bench, at) = (Bench::new(), |seconds| Timestamp(0) + Duration::from_secs(seconds));
-    let mut before = bench.seal(at(1005));
-    for second in 1001..1100 {
-        let time = bench.seal(at(second));
-        assert!(time.since(before) > Duration::from_millis(800), "time stands still at second {second}");
-        before = time;
+fn a_leap_expires_nothing_and_is_forgotten_once_no_retention_reaches_it() {
+    let (mut bench, seconds) = (Bench::new(), Duration::from_secs);
+    let (altered, resumed) = Default::default();
+    let retention = Some(seconds(10));
+    let rules = TableRules { id: TABLE, retention, altered, watermark_delay: None, resumed, holds_errors: false };
+    bench.define(vec![rules], BuildChange::Keep);
+    let sealed = bench.seal(Timestamp(0) + seconds(100));
+    let leap = seconds(86_400);
+    bench.now += seconds(1);
+    let admission = Admission::new(bench.now, bench.ledger.sealed().epoch, 0);
+    let seal = bench.sealer.seal(bench.now, (sealed + leap + seconds(1), leap), &bench.ledger, &admission);
+    bench.apply(seal.expect("one is due"));
+    for age in 2..15 {
+        bench.seal(sealed + leap + seconds(age));
+        assert_eq!(bench.ledger.retains(TABLE, sealed), age < 10, "after {age} s");
     }
-    assert_eq!(before, at(1099));
+    assert!(bench.ledger.leaps.is_empty());
 }
 
 #[test]
@@ -98,7 +106,8 @@ impl Bench {
     fn with_table() -> Bench {
         let mut bench = Bench::new();
         let (altered, resumed) = Default::default();
-        let rules = TableRules { id: TABLE, retention: None, altered, watermark_delay: None, resumed };
+        let rules =
+            TableRules { id: TABLE, retention: None, altered, watermark_delay: None, resumed, holds_errors: false };
         assert_eq!(bench.define(vec![rules], BuildChange::Keep), Verdict::Applied(Epoch(1)));
         bench
     }
@@ -107,7 +116,13 @@ impl Bench {
     fn write(&mut self, ticket: Ticket, keys: Keys, read: Option<(u64, Option<LockId>)>) {
         let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let (slices, operation) = (vec![Slice { extent, rows: 1, bytes: 0 }], Operation::Insert);
-        let writes = vec![Write { table: TABLE, altered: Default::default(), operation, slices, newest: None }];
+        let writes = vec![Write {
+            table: TABLE,
+            altered: Default::default(),
+            operation,
+            slices,
+            event_times: Default::default(),
+        }];
         let read = read.map(|(epoch, lock)| Read { epoch: Epoch(epoch), lock });
         self.sealer.offer(self.now, (GATEWAY, ticket), Batch { writes, keys, read, ..Batch::default() });
     }
@@ -244,7 +259,7 @@ fn healthy_while_epochs_stand() {
             if default_keeps_up {
                 bench.sealer.default_computed = bench.ledger.sealed().epoch;
             }
-            let seal = bench.sealer.seal(bench.now, Timestamp(0), &bench.ledger, &stuck);
+            let seal = bench.sealer.seal(bench.now, (Timestamp(0), Duration::ZERO), &bench.ledger, &stuck);
             assert_eq!(bench.sealer.is_paused, seal.is_none());
             seal.into_iter().for_each(|seal| bench.apply(seal));
         }
@@ -256,7 +271,7 @@ fn healthy_while_epochs_stand() {
 fn cheap_rows_let_in_costly_ones() {
     let (mut bench, cheap, costly) = (Bench::new(), TableId(1), TableId(2));
     let (altered, resumed) = Default::default();
-    let rules = |id| TableRules { id, retention: None, altered, watermark_delay: None, resumed };
+    let rules = |id| TableRules { id, retention: None, altered, watermark_delay: None, resumed, holds_errors: false };
     bench.define(vec![rules(cheap), rules(costly)], BuildChange::Keep);
     let mut admission = Admission::new(bench.now, Epoch(1), 0);
     // Offers twenty batches of 5,000 rows, and gives the number that get in. Their epoch is computed if `is_quick`.
@@ -265,11 +280,14 @@ fn cheap_rows_let_in_costly_ones() {
         bench.sealer.offers.clear();
         for ticket in 0..20 {
             let slices = vec![Slice { extent, rows: 5000, bytes: 0 }];
-            let writes = vec![Write { table, altered, operation: Operation::Insert, slices, newest: None }];
+            let writes =
+                vec![Write { table, altered, operation: Operation::Insert, slices, event_times: Default::default() }];
             bench.sealer.offer(bench.now, (GATEWAY, ticket), Batch { writes, ..Batch::default() });
         }
         bench.now += Duration::from_millis(100);
-        let Some(seal) = bench.sealer.seal(bench.now, Timestamp(0), &bench.ledger, &admission) else { return 0 };
+        let Some(seal) = bench.sealer.seal(bench.now, (Timestamp(0), Duration::ZERO), &bench.ledger, &admission) else {
+            return 0;
+        };
         let work = Arc::clone(&seal.work);
         admission.sealed(bench.now, &work);
         bench.apply(seal);
@@ -307,7 +325,12 @@ fn a_swamped_cluster_refuses_numbered_batches_before_their_producers_give_up() {
         let sequence = Some(Sequence { producer: "p".into(), first: 1, last: 1 });
         bench.sealer.offer(bench.now + Duration::from_secs(1), (GATEWAY, 0), Batch::default());
         bench.sealer.offer(bench.now + Duration::from_secs(1), (GATEWAY, 1), Batch { sequence, ..Batch::default() });
-        bench.sealer.seal(bench.now + Duration::from_secs(4), Timestamp(0), &bench.ledger, &admission);
+        bench.sealer.seal(
+            bench.now + Duration::from_secs(4),
+            (Timestamp(0), Duration::ZERO),
+            &bench.ledger,
+            &admission,
+        );
         assert_eq!(Vec::from_iter(bench.sealer.verdicts.iter().map(|((_, ticket), _)| *ticket)), refused);
     }
 }
@@ -316,13 +339,18 @@ fn a_swamped_cluster_refuses_numbered_batches_before_their_producers_give_up() {
 fn floods_do_not_shut_out_a_batch_that_spans_their_tables() {
     let (mut bench, tables) = (Bench::new(), [1, 2, 3, 4, 5, 6].map(TableId));
     let (altered, resumed) = Default::default();
-    let rules = |id| TableRules { id, retention: None, altered, watermark_delay: None, resumed };
+    let rules = |id| TableRules { id, retention: None, altered, watermark_delay: None, resumed, holds_errors: false };
     bench.define(tables.map(rules).into(), BuildChange::Keep);
     let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
     let batch = |tables: &[TableId], rows| {
         let slices = vec![Slice { extent, rows, bytes: 0 }];
-        let write =
-            |&table| Write { table, altered, operation: Operation::Insert, slices: slices.clone(), newest: None };
+        let write = |&table| Write {
+            table,
+            altered,
+            operation: Operation::Insert,
+            slices: slices.clone(),
+            event_times: Default::default(),
+        };
         Batch { writes: tables.iter().map(write).collect(), ..Batch::default() }
     };
     // The workers compute 20,000 rows a second. One batch fills its table's share, and some table always has one waiting.
@@ -337,7 +365,7 @@ fn floods_do_not_shut_out_a_batch_that_spans_their_tables() {
         if tick == 100 {
             bench.sealer.offer(bench.now, (Peer::Accepted(1), 1), batch(&tables, 1));
         }
-        if let Some(seal) = bench.sealer.seal(bench.now, Timestamp(0), &bench.ledger, &admission) {
+        if let Some(seal) = bench.sealer.seal(bench.now, (Timestamp(0), Duration::ZERO), &bench.ledger, &admission) {
             admission.sealed(bench.now, &seal.work);
             bench.apply(seal);
         }

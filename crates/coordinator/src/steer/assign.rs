@@ -104,6 +104,7 @@ impl Shares {
         let reader_rows = work.reader_rows.map_or(u64::MAX, u64::from).min(READER_ROWS_MIN);
         let old = self.deal(work.build.as_ref().map_or(&[], |step| &step.inputs), !work.epoch.0, reader_rows);
         let share = |((inputs, old), rank)| Work {
+            leaps: work.leaps.clone(),
             watermarks: work.watermarks.clone(),
             inputs,
             batches: work.batches.clone(),

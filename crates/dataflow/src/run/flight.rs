@@ -25,6 +25,7 @@ const GROWTH_BYTES_MIN: isize = 1 << 20;
 pub struct Flight {
     pub epoch: Epoch,
     pub time: Timestamp,
+    pub leaps: std::sync::Arc<[freshet_protocol::Leap]>,
     pub previous_time: Option<Timestamp>,
     pub(super) watermarks: Vec<(TableId, Timestamp)>,
     pub watermarks_moved: bool,
@@ -68,6 +69,7 @@ impl Flight {
         Self {
             epoch: work.epoch,
             time: work.time,
+            leaps: work.leaps.clone(),
             watermarks: work.watermarks.clone(),
             other_rows: work.batches.sizes(|_| true).other_rows() as usize,
             account: Account::new(work),

@@ -142,9 +142,11 @@ impl<'a> Run<'a> {
             self.probe.calm();
         }
         for &(vertex, retention) in circuit.expiring.iter().filter(|(it, _)| circuit.vertices[*it].level == level) {
-            let time = self.flight.time;
-            if self.flight.first || retention.is_due(self.flight.previous_time, time) {
-                self.timed(vertex, |_| retention.expire(state.tables(circuit.vertices[vertex].node, epoch), time));
+            let (time, leaps) = (self.flight.time, self.flight.leaps.clone());
+            if self.flight.first || retention.is_due(self.flight.previous_time, time, &leaps) {
+                self.timed(vertex, |_| {
+                    retention.expire(state.tables(circuit.vertices[vertex].node, epoch), time, &leaps)
+                });
             }
         }
         for purge in circuit.purges.iter().filter(|purge| circuit.vertices[purge.vertex].level == level) {

@@ -85,6 +85,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         progress,
         rows: 0,
         earlier_rows: 0,
+        late_rows: 0,
         epoch: 0,
     };
     if files.is_empty() {
@@ -99,11 +100,16 @@ pub async fn run(flags: Flags) -> Result<()> {
         }
         outcome?;
     }
-    let Load { progress, rows, earlier_rows, epoch, .. } = load;
+    let Load { progress, rows, earlier_rows, late_rows, epoch, .. } = load;
     progress.finish_and_clear();
     let earlier = if earlier_rows > 0 { format!(" ({earlier_rows} stored by an earlier run)") } else { String::new() };
     match rows {
         0 => print("no new rows"),
+        _ if late_rows > 0 => print(format_args!(
+            "{rows} rows{earlier} are stored at epoch {epoch}, but {late_rows} of them were behind the watermark. \
+             Those are in {}_late, and in no view of the table. Load rows in the order of their times.",
+            flags.table
+        )),
         1 => print(format_args!("1 row{earlier}, in every result from epoch {epoch} on")),
         _ => print(format_args!("{rows} rows{earlier}, in every result from epoch {epoch} on")),
     }
@@ -122,6 +128,7 @@ struct Load<'a> {
     progress: ProgressBar,
     rows: u64,
     earlier_rows: u64,
+    late_rows: u64,
     epoch: Epoch,
 }
 
@@ -182,6 +189,7 @@ impl Load<'_> {
         })?;
         self.named.iter_mut().for_each(|named| named.pass(&batch.body));
         self.rows += ack.rows;
+        self.late_rows += ack.late_rows;
         if let Some(left) = self.stored_batches.checked_sub(1) {
             self.stored_batches = left;
             self.earlier_rows += ack.rows;

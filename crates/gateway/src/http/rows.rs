@@ -55,11 +55,15 @@ pub(super) async fn ingest(
             }
         }
     };
-    let Acknowledgement { epoch, rows, duplicate } = match (receive.await, sequence) {
+    let Acknowledgement { epoch, rows, late_rows, duplicate } = match (receive.await, sequence) {
         (Err(refusal), Some(sequence)) => gateway.unless_duplicate(sequence, refusal).await?,
         (outcome, _) => outcome?,
     };
-    Ok(Json(Receipt { epoch: gateway.uplink.public(epoch), rows, duplicate }))
+    Ok(Json(Receipt { epoch: gateway.uplink.public(epoch), rows, late_rows, duplicate }))
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// An [`Acknowledgement`] as the producer gets it.
@@ -67,6 +71,8 @@ pub(super) async fn ingest(
 pub(super) struct Receipt {
     epoch: freshet_protocol::PublicEpoch,
     rows: u64,
+    #[serde(skip_serializing_if = "is_zero")]
+    late_rows: u64,
     duplicate: bool,
 }
 

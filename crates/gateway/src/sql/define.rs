@@ -334,6 +334,7 @@ fn draft(
         altered: table.alterations.version,
         watermark_delay: table.watermark.map(|watermark| watermark.delay),
         resumed: new.resumed.get(id).copied().unwrap_or_default(),
+        holds_errors: crate::late::rejecting_table(&new, *id).is_some(),
     });
     Ok(Some(Draft {
         version: new.version,

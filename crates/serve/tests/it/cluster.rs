@@ -30,6 +30,11 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once both gateways show what `ddl` has made and written.
     pub async fn start(ddl: &str) -> Cluster {
+        Cluster::start_with_clock(ddl, Clock::System).await
+    }
+
+    /// `clock` is the coordinator's.
+    pub async fn start_with_clock(ddl: &str, clock: Clock) -> Cluster {
         let mut cluster = Cluster {
             backend: Arc::default(),
             gateways: Vec::new(),
@@ -40,14 +45,7 @@ impl Cluster {
         let mut config = freshet_coordinator::Config::new("c".into(), address);
         // Tests share the machine, and none of these is about failure detection.
         (config.epoch_interval, config.failure_timeout) = (Duration::from_millis(20), Duration::from_secs(10));
-        tokio::spawn(freshet_coordinator::run(
-            config,
-            cluster.store(),
-            network,
-            Clock::System,
-            Store::usage,
-            pending(),
-        ));
+        tokio::spawn(freshet_coordinator::run(config, cluster.store(), network, clock, Store::usage, pending()));
         for name in ["w1", "w2"] {
             let (network, address) = listen().await;
             let config = freshet_worker::Config::new(name.into(), address, 1, MEMORY);

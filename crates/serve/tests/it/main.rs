@@ -2,6 +2,7 @@
 
 mod access;
 mod changes;
+mod clocks;
 mod cluster;
 mod connections;
 mod hidden_rows;

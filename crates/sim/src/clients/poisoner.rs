@@ -50,8 +50,13 @@ async fn deliver(world: &World, slices: &[Rows], dice: &mut Dice) -> Epoch {
     loop {
         let uplink = world.uplink(dice);
         let slices = slices.iter().map(|slice| (Block::pack(&encode(slice)), FRAGILE_SLICE_ROWS)).collect();
-        let write =
-            Write { table: FRAGILE, altered: Default::default(), operation: Operation::Insert, slices, newest: None };
+        let write = Write {
+            table: FRAGILE,
+            altered: Default::default(),
+            operation: Operation::Insert,
+            slices,
+            event_times: Default::default(),
+        };
         let upload = Upload::of(Some(Sequence { producer: "poisoner".into(), first: seq, last: seq }), write);
         let verdict = async { uplink.ingest(upload, uplink.admit("poisoner".into(), 0).await?).await };
         match timeout(PATIENCE, verdict).await {

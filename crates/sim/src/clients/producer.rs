@@ -78,13 +78,17 @@ async fn deliver(world: &World, batch: usize, acknowledged: u64, mut dice: Dice)
 
 async fn attempt(world: &World, number: usize, dice: &mut Dice) -> Option<Verdict> {
     let Batch { table, operation, sequence, slices, newest, .. } = world.recorder.history().batches[number].clone();
+    let event_times = freshet_protocol::gateway::EventBounds { oldest: newest, newest };
     let weight = world.scenario.row_weight;
     let slices = slices.iter().map(|slice| (Block::pack(&encode(slice)), slice.rows.len() as u32 * weight)).collect();
     let uplink = world.uplink(dice);
     let verdict = async {
         let room = uplink.admit("producer".into(), 0).await?;
         uplink
-            .ingest(Upload::of(sequence, Write { table, altered: Default::default(), operation, slices, newest }), room)
+            .ingest(
+                Upload::of(sequence, Write { table, altered: Default::default(), operation, slices, event_times }),
+                room,
+            )
             .await
     };
     // An impatient producer tries again while its first attempt is still on its way.

@@ -46,6 +46,7 @@ const TABLES: [TableRules; 3] = [
         retention: None,
         altered: CatalogVersion(0),
         resumed: CatalogVersion(0),
+        holds_errors: false,
         watermark_delay: Some(WATERMARK_DELAY),
     },
     TableRules {
@@ -53,6 +54,7 @@ const TABLES: [TableRules; 3] = [
         retention: Some(RETENTION),
         altered: CatalogVersion(0),
         resumed: CatalogVersion(0),
+        holds_errors: false,
         watermark_delay: None,
     },
     TableRules {
@@ -60,6 +62,7 @@ const TABLES: [TableRules; 3] = [
         retention: Some(Duration::ZERO),
         altered: CatalogVersion(0),
         resumed: CatalogVersion(0),
+        holds_errors: false,
         watermark_delay: None,
     },
 ];

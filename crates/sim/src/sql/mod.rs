@@ -169,6 +169,7 @@ impl Client<'_> {
         // One halt is to stop a view, without a trial.
         pools.iter_mut().for_each(|pool| pool.irreplaceable = Default::default());
         let rules = |(id, table): (&TableId, &freshet_plan::Table)| TableRules {
+            holds_errors: false,
             id: *id,
             retention: table.key.as_ref().map(|_| Duration::ZERO).or(table.retention),
             altered: table.alterations.version,
@@ -225,7 +226,13 @@ impl Client<'_> {
         self.batches += 1;
         self.acknowledged = loop {
             let uplink = self.world.uplink(&mut self.dice);
-            let write = Write { table, altered, operation, slices: rows.chunks(3).map(slice).collect(), newest: None };
+            let write = Write {
+                table,
+                altered,
+                operation,
+                slices: rows.chunks(3).map(slice).collect(),
+                event_times: Default::default(),
+            };
             let sequence = Sequence { producer: "client".into(), first: self.batches, last: self.batches };
             let upload = Upload::of(Some(sequence), write);
             let verdict = async { uplink.ingest(upload, uplink.admit("client".into(), 0).await?).await };

@@ -35,7 +35,9 @@ use crate::model::{Memory, Model};
 use crate::scenario::Scenario;
 
 /// In 2027.
-const TIME_OF_DAY: Timestamp = Timestamp(1_800_000_000_000_000);
+pub const TIME_OF_DAY: Timestamp = Timestamp(1_800_000_000_000_000);
+/// See [`Scenario::wrong_clock`].
+pub const WRONG_CLOCK_AHEAD: std::time::Duration = std::time::Duration::from_secs(86_400);
 
 /// A machine. It runs one process at a time, always under the same name, which is also its address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -172,6 +174,7 @@ impl World {
         let network = self.wires.plug(host, name.clone());
         let skew = dice.span(self.scenario.clock_skew);
         let origin = TIME_OF_DAY + self.started.elapsed() + skew - dice.span(self.scenario.clock_skew);
+        let origin = if self.scenario.wrong_clock() == Some(host.0) { origin + WRONG_CLOCK_AHEAD } else { origin };
         let clock = Clock::Simulated { origin, at: Instant::now() };
         let span = tracing::error_span!("", message = %name);
 
@@ -184,6 +187,7 @@ impl World {
                 }
                 Role::Worker => {
                     let config = self.scenario.worker(name, machine.pool, machine.threads, machine.memory_budget);
+                    let config = freshet_worker::Config { clock, ..config };
                     let engine: Box<dyn Simulated> = if self.scenario.real_engine {
                         let mut dataflow = Dataflow::new(1, config.memory_budget).in_pool(config.pool.clone());
                         if self.scenario.spilling {

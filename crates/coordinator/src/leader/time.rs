@@ -1,0 +1,278 @@
+//! Keeps the cluster's time, which stamps each epoch and is the value of `now()`.
+//!
+//! That time never goes back, so following a clock that is ahead would empty windows and expire rows for good. It
+//! therefore passes as the leader's monotonic clock does, and the nodes' wall clocks only steer it:
+//!
+//! - It follows the median of those clocks, so a minority can't move it by more than [`TOLERANCE`].
+//! - While it runs, it jumps only if no clock agrees with it any more, and only after a wait. So even the only clock of a
+//!   cluster on one machine can be wrong for a while. Such a jump is a [leap](freshet_protocol::Leap), which ages no row.
+//! - A leader that has not watched its predecessor can't know how long the cluster was down. It seals nothing until other clocks have told it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_protocol::{Name, Timestamp};
+use tokio::time::Instant;
+
+/// Two times agree if they are this close. It covers a message's delay, and the pause at a change of leader.
+const TOLERANCE: Duration = Duration::from_secs(5);
+/// While the cluster's time is ahead of the clocks, it passes at this rate, so that windows go on moving.
+const RATE_MIN: f64 = 0.9;
+/// A jump of all clocks is followed once it has lasted as long as it is large, or this long. A longer wait outlasts more
+/// mistakes, but leaves `now()` behind for longer after a machine has slept.
+const LEAP_WAIT_MAX: Duration = Duration::from_secs(300);
+/// After the first other node has spoken, a new leader waits this long for most of the workers.
+const QUORUM_WAIT: Duration = Duration::from_secs(1);
+/// And this long for a third clock, if the only two do not agree. It then takes the earlier.
+const TIE_WAIT: Duration = Duration::from_secs(10);
+/// A silent node's clock may have been set since, so it no longer counts after this long.
+const READING_AGE_MAX: Duration = Duration::from_secs(10);
+/// A clock is named in the status once it has been wrong for this long. One late message does not make it so.
+const REPORT_AFTER: Duration = Duration::from_secs(2);
+/// The most nodes that a problem names.
+const NAMES_MAX: usize = 5;
+
+/// What a clock showed at an instant.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub time: Timestamp,
+    pub at: Instant,
+}
+
+impl Reading {
+    fn project(self, now: Instant) -> Timestamp {
+        self.time + (now - self.at)
+    }
+}
+
+struct NodeClock {
+    reading: Reading,
+    wrong_since: Option<Instant>,
+}
+
+pub struct Timekeeper {
+    /// The cluster's time. Until it is settled, this is only a lower bound.
+    cluster: Reading,
+    is_settled: bool,
+    /// By the nodes' names, so that one which connects again does not count twice. The leader's own has none.
+    clocks: BTreeMap<Option<Name>, NodeClock>,
+    first_heard: Option<Instant>,
+    /// Since when the clocks have called for a leap.
+    leap_due_since: Option<Instant>,
+    /// The leaps that no epoch has recorded yet.
+    pub unrecorded_leap: Duration,
+}
+
+fn distance(one: Timestamp, other: Timestamp) -> Duration {
+    one.since(other).max(other.since(one))
+}
+
+fn agree(one: Timestamp, other: Timestamp) -> bool {
+    distance(one, other) <= TOLERANCE
+}
+
+impl Timekeeper {
+    /// `sealed` is the time of the log's newest epoch.
+    pub fn new(now: Instant, sealed: Timestamp) -> Timekeeper {
+        Timekeeper {
+            cluster: Reading { time: sealed, at: now },
+            is_settled: false,
+            clocks: BTreeMap::new(),
+            first_heard: None,
+            leap_due_since: None,
+            unrecorded_leap: Duration::ZERO,
+        }
+    }
+
+    /// Goes on from the cluster's time as this process knew it before it led.
+    pub fn inherit(&mut self, reading: Reading) {
+        (self.cluster, self.is_settled) = (reading, true);
+    }
+
+    /// Notes what a node's clock shows. `node` is `None` for the leader itself.
+    pub fn hear(&mut self, now: Instant, node: Option<&Name>, time: Timestamp) {
+        self.first_heard = self.first_heard.or(node.map(|_| now));
+        let reading = Reading { time, at: now };
+        self.clocks.entry(node.cloned()).or_insert(NodeClock { reading, wrong_since: None }).reading = reading;
+    }
+
+    /// The cluster's time as of the last [`Timekeeper::advance`], and what has passed since.
+    pub fn time(&self, now: Instant) -> Option<Timestamp> {
+        self.is_settled.then(|| self.cluster.project(now))
+    }
+
+    /// The cluster's time, unless it is not known yet. The leader's own clock must have been heard.
+    /// `workers` is how many the log says that the cluster has.
+    pub fn advance(&mut self, now: Instant, workers: usize) -> Option<Timestamp> {
+        self.clocks.retain(|node, clock| node.is_none() || now - clock.reading.at < READING_AGE_MAX);
+        let mut times: Vec<Timestamp> = self.clocks.values().map(|clock| clock.reading.project(now)).collect();
+        // Of two middle ones it takes the earlier, since being behind can be mended.
+        let middle = (times.len() - 1) / 2;
+        let median = *times.select_nth_unstable(middle).1;
+        let own = self.clocks[&None].reading.project(now);
+        let wanted = if agree(own, median) { own } else { median };
+        let steady = self.cluster.project(now);
+        let slowest = self.cluster.time + (now - self.cluster.at).mul_f64(RATE_MIN);
+
+        let leap_due_since = self.leap_due_since.take().unwrap_or(now);
+        let time = if !self.is_settled {
+            if !agree(own, steady) && !self.has_heard_enough(now, &times, median, workers) {
+                return None;
+            }
+            self.is_settled = true;
+            wanted.max(self.cluster.time)
+        } else if agree(wanted, steady) {
+            wanted.max(slowest)
+        } else if times.iter().any(|time| agree(*time, steady) && !agree(*time, wanted)) {
+            steady
+        } else if wanted < steady {
+            slowest
+        } else if now - leap_due_since < wanted.since(steady).min(LEAP_WAIT_MAX) {
+            self.leap_due_since = Some(leap_due_since);
+            steady
+        } else {
+            self.unrecorded_leap += wanted.since(steady);
+            wanted
+        };
+        self.cluster = Reading { time, at: now };
+        for clock in self.clocks.values_mut() {
+            let is_wrong = !agree(clock.reading.project(now), time);
+            clock.wrong_since = is_wrong.then(|| clock.wrong_since.unwrap_or(now));
+        }
+        Some(time)
+    }
+
+    fn has_heard_enough(&self, now: Instant, times: &[Timestamp], median: Timestamp, workers: usize) -> bool {
+        let waited = self.first_heard.map_or(Duration::ZERO, |first| now - first);
+        let is_confirmed = times.iter().filter(|time| agree(**time, median)).count() >= 2;
+        let has_quorum = times.len() - 1 > workers / 2;
+        is_confirmed && has_quorum || (is_confirmed || times.len() >= 3) && waited >= QUORUM_WAIT || waited >= TIE_WAIT
+    }
+
+    /// What an operator should know of the clocks.
+    pub fn problem(&self, now: Instant) -> Option<String> {
+        let is_wrong =
+            |(_, clock): &(_, &NodeClock)| clock.wrong_since.is_some_and(|since| now - since >= REPORT_AFTER);
+        let (wrong, time): (Vec<_>, _) = (self.clocks.iter().filter(is_wrong).collect(), self.time(now)?);
+        let describe = |(node, clock): &(&Option<Name>, &NodeClock)| {
+            let shown = clock.reading.project(now);
+            let direction = if shown > time { "ahead" } else { "behind" };
+            format!(
+                "{} is {:.0} s {direction}",
+                node.as_deref().unwrap_or("the leader"),
+                distance(shown, time).as_secs_f64()
+            )
+        };
+        let named = wrong.iter().take(NAMES_MAX).map(describe).reduce(|all, next| format!("{all}, {next}"))?;
+        let consequence = if self.leap_due_since.is_some() {
+            format!("Unless a clock is set back, now() follows within {} s", LEAP_WAIT_MAX.as_secs())
+        } else if wrong.len() == self.clocks.len() {
+            "now() never goes back, so it passes slowly until the clocks have caught up".to_owned()
+        } else {
+            "Set those clocks right. now() goes by the others".to_owned()
+        };
+        Some(format!(
+            "{} of {} clocks are off the cluster's time: {named}. {consequence}",
+            wrong.len(),
+            self.clocks.len()
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: i64 = 86_400;
+    const START: i64 = 1_800_000_000;
+
+    /// A leader and some other nodes, each of which tells its clock ten times a second.
+    struct Cluster {
+        keeper: Timekeeper,
+        began: Instant,
+        elapsed: Duration,
+    }
+
+    impl Cluster {
+        fn after_downtime(seconds: i64) -> Cluster {
+            let began = Instant::now();
+            let keeper = Timekeeper::new(began, Timestamp((START - seconds) * 1_000_000));
+            Cluster { keeper, began, elapsed: Duration::ZERO }
+        }
+
+        /// Runs with clocks that are so many seconds ahead, the leader's first. Gives how far ahead the cluster then is.
+        fn run(&mut self, seconds: u32, errors: &[i64]) -> Option<i64> {
+            let mut ahead = None;
+            for _ in 0..seconds * 10 {
+                self.elapsed += Duration::from_millis(100);
+                let (now, truth) = (self.began + self.elapsed, Timestamp(START * 1_000_000) + self.elapsed);
+                let before = self.keeper.cluster.time;
+                for (node, error) in errors.iter().enumerate() {
+                    let name: Option<Name> = (node > 0).then(|| format!("n{node}").into());
+                    self.keeper.hear(now, name.as_ref(), Timestamp(truth.0 + error * 1_000_000));
+                }
+                let time = self.keeper.advance(now, 3);
+                assert!(time.is_none_or(|time| time >= before), "time goes back");
+                ahead = time.map(|time| (time.0 - truth.0 + 500_000).div_euclid(1_000_000));
+            }
+            ahead
+        }
+
+        fn problem(&self) -> String {
+            self.keeper.problem(self.began + self.elapsed).unwrap_or_default()
+        }
+    }
+
+    #[test]
+    fn one_wrong_clock_is_named_and_ignored_from_the_start_or_later() {
+        for (node, error, downtime) in [(0, DAY, 0), (0, DAY, 600), (0, -DAY, 600), (1, DAY, 600), (2, -DAY, 0)] {
+            let (mut cluster, mut errors) = (Cluster::after_downtime(downtime), [0; 3]);
+            errors[node] = error;
+            let name = ["the leader", "n1", "n2"][node];
+            for _ in 0..2 {
+                assert_eq!(cluster.run(900, &errors), Some(0));
+                assert!(cluster.problem().contains(&format!("{name} is {DAY} s")), "{}", cluster.problem());
+                assert_eq!((cluster.run(1, &[0; 3]), cluster.problem()), (Some(0), String::new()));
+            }
+        }
+    }
+
+    #[test]
+    fn a_machine_with_most_of_the_nodes_is_one_clock() {
+        for error in [DAY, -DAY] {
+            let mut cluster = Cluster::after_downtime(0);
+            cluster.run(1, &[0; 5]);
+            assert_eq!(cluster.run(900, &[error, error, error, error, 0]), Some(0));
+        }
+    }
+
+    #[test]
+    fn a_jump_of_all_clocks_is_followed_only_if_it_lasts() {
+        let mut cluster = Cluster::after_downtime(0);
+        cluster.run(1, &[0; 3]);
+        for _ in 0..3 {
+            assert_eq!(cluster.run(290, &[DAY; 3]), Some(0));
+            assert!(cluster.problem().contains("now() follows"));
+            assert_eq!(cluster.run(1, &[0; 3]), Some(0));
+        }
+        assert_eq!(cluster.run(301, &[DAY; 3]), Some(DAY));
+        assert_eq!((cluster.keeper.unrecorded_leap.as_secs(), cluster.problem()), (DAY as u64, String::new()));
+    }
+
+    #[test]
+    fn downtime_counts_once_another_clock_confirms_it() {
+        let mut cluster = Cluster::after_downtime(DAY);
+        assert_eq!(cluster.run(60, &[0]), None);
+        assert_eq!(cluster.run(5, &[0, -DAY]), None, "one of the two is wrong");
+        assert_eq!(cluster.run(1, &[0, -DAY, 0]), Some(0));
+        assert_eq!(cluster.keeper.unrecorded_leap, Duration::ZERO);
+    }
+
+    #[test]
+    fn time_goes_on_after_a_leader_whose_clock_was_ahead_and_comes_right() {
+        let mut cluster = Cluster::after_downtime(-60);
+        assert_eq!(cluster.run(100, &[0; 3]), Some(50));
+        assert!(cluster.problem().contains("passes slowly"));
+        assert_eq!(cluster.run(510, &[0; 3]), Some(0));
+    }
+}
