@@ -145,7 +145,7 @@ def send_notes(it: Recording, turn: int, tokens: dict[str, str], is_new: bool) -
 
 
 def protect(it: Recording) -> dict[str, str]:
-    rights = {
+    rights: dict[str, dict[str, object]] = {
         "agent": {"subscribe": ["fees", "crew", "by_*"]},
         "stranger": {"subscribe": ["fees", "crew"], "expires_in": 99 * 365 * 24 * 3600},
         "scanner": {"ingest": ["notes"]},
