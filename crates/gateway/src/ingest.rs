@@ -63,7 +63,7 @@ pub struct Admission {
     destination: Destination,
     /// Whose share of the buffer it takes, if it has no producer.
     client: String,
-    version: Arc<Version>,
+    pub(crate) version: Arc<Version>,
     table: TableId,
     room: Room,
     turn: Option<Turn>,

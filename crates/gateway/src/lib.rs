@@ -40,7 +40,7 @@ pub use late::EventTimes;
 pub use limits::{Cores, MEMORY_BYTES_MIN, Memory, hold_text};
 pub use listener::{Connections, Listener, Place};
 pub use live::LiveSql;
-pub use sql::{Outcome, Planner, Rows, Session};
+pub use sql::{CopyIn, Outcome, Planner, Rows, Session};
 pub use status::Status;
 pub use tls::load_tls;
 

@@ -39,7 +39,6 @@ const FREE_STATEMENT_BYTES: usize = 256 * 1024;
 pub struct Connection {
     pub front: Arc<Front>,
     pub wire: Wire,
-    pub client: String,
     pub grant: Grant,
     /// The values of the reported settings, as the client knows them.
     reported: Vec<String>,
@@ -55,12 +54,12 @@ impl Connection {
     pub fn new(front: Arc<Front>, greeted: Greeted, client: IpAddr, cancel: Arc<Notify>) -> Connection {
         let Greeted { wire, grant, settings } = greeted;
         let client = grant.qualify(&client.to_string());
-        let mut session = front.gateway.session(client.clone(), Epoch(0), grant.clone());
+        let mut session = front.gateway.session(client, Epoch(0), grant.clone());
         let reported = settings.reported().map(|(_, value)| value.to_owned()).collect();
         session.settings = settings;
         let (prepared, portals) = Default::default();
         let text_memory = front.gateway.memory.text.claim();
-        Connection { text_memory, front, wire, client, grant, reported, session, cancel, prepared, portals }
+        Connection { text_memory, front, wire, grant, reported, session, cancel, prepared, portals }
     }
 
     pub async fn run(mut self) {

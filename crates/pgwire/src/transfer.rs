@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{BufMut, BytesMut};
 use freshet_delivery::Reason;
 use freshet_formats::Format;
-use freshet_gateway::{Destination, Error, Kind};
+use freshet_gateway::{Error, Kind};
 use freshet_plan::Column;
 use freshet_protocol::work::Operation;
 use freshet_scalar::Zone;
@@ -139,20 +139,8 @@ impl Connection {
     }
 
     pub async fn copy_in(&mut self, table: &str, columns: &[String], format: &CopyFormat) -> Result<u64> {
-        let table = &self.whole_name(table).await?;
-        self.grant.may_ingest(table)?;
-        self.session.settings.check_writable("COPY FROM")?;
-        let (gateway, format) = (self.front.gateway.clone(), format.clone());
-        let destination = Destination { table: table.into(), operation: Operation::Insert, sequence: None };
-        gateway.delivery.catalogs().confirmed().await.map_err(Error::from)?;
-        let mut admission = gateway.admit(destination, &self.client, 0).await?;
-        let all: Vec<Column> = admission.table().1.live_columns().map(|(_, column)| column.clone()).collect();
-        let named = |name: &String| {
-            let missing = || refusal("42703", format!("column \"{name}\" of relation \"{table}\" does not exist"));
-            all.iter().find(|column| column.name == *name).cloned().ok_or_else(missing)
-        };
-        let columns =
-            if columns.is_empty() { all } else { columns.iter().map(named).collect::<freshet_gateway::Result<_>>()? };
+        let mut copy_in = self.session.begin_copy(table, columns).await?;
+        let (gateway, format, columns) = (self.front.gateway.clone(), format.clone(), copy_in.columns.clone());
         let (width, zone) = (columns.len(), self.session.settings.time_zone());
         self.wire
             .send(CopyInResponse::new(format.binary.into(), width as i16, vec![format.binary.into(); width]))
@@ -167,7 +155,7 @@ impl Connection {
                         return Err(Fault::from(error.hint("No row was stored. Split the data.")));
                     }
                     Request::CopyData(piece) => {
-                        admission.grow_to(body.len() + piece.data.len())?;
+                        copy_in.grow_to(body.len() + piece.data.len())?;
                         body.extend_from_slice(&piece.data);
                     }
                     Request::CopyDone(_) => return Ok(()),
@@ -183,20 +171,17 @@ impl Connection {
             .await
             .map_err(|_| Error::new(Kind::TooSlow, "too_slow", "COPY's data took too long"))??;
 
-        self.grant.is_valid()?;
-        let written = self.session.submit(admission, |admission| {
-            admission.ingest_each(move |table, take| {
-                let csv = copy::to_csv(&format, &columns, &zone, &{ body })?;
-                freshet_formats::decode_each(Format::Csv, &csv, table, Operation::Insert, take)
-                    .map_err(|error| refusal("22P04", error))
-            })
+        let written = self.session.copy(copy_in, move |table, take| {
+            let csv = copy::to_csv(&format, &columns, &zone, &{ body })?;
+            freshet_formats::decode_each(Format::Csv, &csv, table, Operation::Insert, take)
+                .map_err(|error| refusal("22P04", error))
         });
         let written = written.await.map_err(|error| match error.kind {
-            Kind::Invalid => {
+            Kind::Invalid if error.sqlstate.starts_with("22") => {
                 error.hint("No row was stored. Correct the row that the message names, and copy all of the data again.")
             }
             _ => error,
         })?;
-        Ok(written.rows)
+        Ok(written)
     }
 }

@@ -31,13 +31,26 @@ pub struct Select {
 pub struct Write {
     pub table: TableId,
     pub operation: Operation,
-    /// Yields all of the table's columns, in their types. The caller must still check `NOT NULL`. For a plain `INSERT
-    /// .. VALUES` it is one `Op::Values`, with the rows in the order written.
+    /// Yields all of the table's columns, in their types, followed by any that only `repeated_keys` needs. The caller
+    /// must still check `NOT NULL`.
     pub plan: Plan,
-    /// Whether the caller must refuse two rows with one key, as `ON CONFLICT DO UPDATE` does.
-    pub needs_distinct_keys: bool,
+    pub repeated_keys: RepeatedKeys,
+    /// The columns that a plain `INSERT` into a keyed table leaves out. The caller must refuse to replace a row that has
+    /// a value in one of them.
+    pub omitted: Vec<usize>,
     /// The columns before this position keep their values in all rows. It is 0 for all but an `UPDATE`.
     pub first_changed: usize,
+}
+
+/// What becomes of two rows of one statement that have the same key.
+#[derive(Clone, Debug, PartialEq)]
+pub enum RepeatedKeys {
+    /// There can be none, or the plan is one `Op::Values` with the rows as they were written, of which the last wins.
+    LastWins,
+    /// The last in this order wins. Two that tie in it are refused. Every key is one of the plan's columns.
+    ByOrder(Vec<SortKey>),
+    /// They are refused, as `ON CONFLICT DO UPDATE` demands.
+    Refused,
 }
 
 /// What an `EXPLAIN` shows.

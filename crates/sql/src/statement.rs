@@ -5,14 +5,14 @@ use freshet_protocol::work::Operation;
 use freshet_scalar::text::{quote_identifier, quote_literal};
 use sqlparser::ast;
 
-use crate::bind::{Binder, Query, first_assigned, updates_on_conflict};
+use crate::bind::{Binder, Query, Replacement, first_assigned, updates_on_conflict};
 use crate::error::refuse;
 use crate::explain::explain;
 use crate::optimize::optimize;
 use crate::rel::Context;
 use crate::rel::exprs::intern;
 use crate::syntax::{Syntax, name_parts, parse_query};
-use crate::{Command, Condition, Error, Explain, Result, Select, Write};
+use crate::{Command, Condition, Error, Explain, RepeatedKeys, Result, Select, Write};
 
 pub fn plan(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Command> {
     let command = command(context, binder, syntax)?;
@@ -49,14 +49,18 @@ fn certain_set_configs(syntax: &Syntax) -> usize {
 
 fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Command> {
     let catalog = context.catalog;
-    let write = |(table, rel, row), operation| {
+    let write = |((table, rel, mut row), Replacement { order, omitted }), operation| {
+        let repeated_keys = match (syntax, order) {
+            (Syntax::Insert(insert), _) if updates_on_conflict(insert) => RepeatedKeys::Refused,
+            (_, Some(order)) => RepeatedKeys::ByOrder(by_columns(order, &mut row)),
+            (_, None) => RepeatedKeys::LastWins,
+        };
         let plan = optimize(context, rel, row)?.plan;
-        let needs_distinct_keys = matches!(syntax, Syntax::Insert(insert) if updates_on_conflict(insert));
         let first_changed = match syntax {
             Syntax::Update(update) => first_assigned(&catalog.tables[&table], update)?,
             _ => 0,
         };
-        Ok(Command::Write(Write { table, operation, plan, needs_distinct_keys, first_changed }))
+        Ok(Command::Write(Write { table, operation, plan, repeated_keys, omitted, first_changed }))
     };
     let explained = |query: Query| {
         Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))
@@ -73,8 +77,8 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
             select(context, binder.in_listed_order(query)).map(Command::Select)
         }
         Syntax::Insert(insert) => write(binder.insert(insert)?, Operation::Insert),
-        Syntax::Update(update) => write(binder.update(update)?, Operation::Insert),
-        Syntax::Delete(delete) => write(binder.delete(delete)?, Operation::Delete),
+        Syntax::Update(update) => write((binder.update(update)?, Replacement::default()), Operation::Insert),
+        Syntax::Delete(delete) => write((binder.delete(delete)?, Replacement::default()), Operation::Delete),
         Syntax::ExplainQuery(query) => explained(binder.query(query)?),
         Syntax::ExplainView { name, analyze } => match catalog.find(catalog.whole_name(name)) {
             Some(Relation::View(id)) if catalog.views[&id].materialized.is_some() => {
@@ -117,11 +121,16 @@ fn show(context: &Context, name: &str) -> Result<String> {
 fn select(context: &Context, query: Query) -> Result<Select> {
     let columns = query.columns();
     let Query { rel, mut outputs, order, .. } = query;
-    let as_column = |key: SortKey| {
-        let ty = key.expr.ty;
-        SortKey { expr: Expr::column(intern(&mut outputs, key.expr), ty), ..key }
-    };
-    let order = order.into_iter().map(as_column).collect();
+    let order = by_columns(order, &mut outputs);
     let plan = optimize(context, rel, outputs)?.plan;
     Ok(Select { plan, columns, order })
+}
+
+/// The same order by columns of `outputs`, to which it adds those that are missing.
+fn by_columns(order: Vec<SortKey>, outputs: &mut Vec<Expr>) -> Vec<SortKey> {
+    let as_column = |key: SortKey| {
+        let ty = key.expr.ty;
+        SortKey { expr: Expr::column(intern(outputs, key.expr), ty), ..key }
+    };
+    order.into_iter().map(as_column).collect()
 }

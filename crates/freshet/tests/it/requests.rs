@@ -169,6 +169,28 @@ async fn query_waits_for_stuck_pool() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn update_from_slow_pool_blocks_feed() {
+    let mut scene = Scene::new(&format!("{TOTAL}; CREATE TABLE orders (id INT PRIMARY KEY, n BIGINT)")).await;
+    scene.run("INSERT INTO orders VALUES (0, 0)").await;
+    // It reads `total`, is slow enough to meet a conflict, and is then ready to lock its row.
+    let slow = "UPDATE orders SET n = (SELECT * FROM total) + length(btrim(repeat('a', 30000 + n::int), repeat('é', 200000) || 'a'))
+                WHERE id = 0";
+    let client = scene.cluster.client_of("g1");
+    let update = tokio::spawn(async move { client.sql(slow).await.map(drop) });
+    let feed = "INSERT INTO orders SELECT n, n FROM generate_series(1, 300) n";
+    scene.run(feed).await;
+    scene.run(feed).await;
+    scene.cluster.pause(&scene.worker).unwrap();
+    // The coordinator would refuse a batch that has waited for a lock for 6 s.
+    for _ in 0..50 {
+        scene.run(feed).await;
+    }
+    scene.cluster.resume(&scene.worker).unwrap();
+    soon("the update", update).await.unwrap().unwrap();
+    assert_eq!(scene.run("SELECT n FROM orders WHERE id = 0").await, json!([[100]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_snapshot_waits_only_for_the_pools_that_it_reads() {
     let mut scene = Scene::new(TOTAL).await;
     scene.cluster.kill("w1").unwrap();

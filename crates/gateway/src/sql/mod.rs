@@ -1,9 +1,11 @@
 //! Runs SQL: DDL as a change of the catalog, a query over the workers' rows at one epoch, a write as a batch.
 
+mod copy;
 mod define;
 mod explain;
 mod failure;
 mod fair;
+mod locks;
 mod order;
 mod point;
 mod pools;
@@ -15,6 +17,7 @@ mod scan;
 mod script;
 mod select;
 mod snapshot;
+mod stored;
 mod swap;
 mod takeover;
 mod threads;
@@ -35,6 +38,7 @@ use freshet_rows::Batch;
 use freshet_sql::{Command, Description, Environment, Explain, Parameter, Settings, Statement};
 use tokio::sync::Mutex;
 
+pub use copy::CopyIn;
 pub use define::Planner;
 use failure::Effect;
 use fair::Permits;
@@ -249,7 +253,6 @@ impl Session {
         let bind = move |environment: &Environment| Ok(environment.bind(&catalog.catalog, &statement, &parameters)?);
         let (command, settings) = running.compute(move || in_session(&grant, settings, bind)).await?;
         permit(&self.grant, &version.catalog, &command)?;
-        refuse_blind_insert(&self.grant, &version.catalog, &command, tag)?;
         let rows = match command {
             Command::Select(select) => {
                 let rows = match tag {
@@ -262,7 +265,8 @@ impl Session {
             }
             Command::Write(write) => {
                 self.settings.check_writable(tag)?;
-                let written = self.write(running, version, write).await?;
+                refuse_blind_insert(&self.grant, &version.catalog, &write, tag)?;
+                let written = self.write(running, version, write, None).await?;
                 return Ok(Outcome::Done { epoch: written.epoch, rows: written.rows });
             }
             Command::Explain(Explain::Text(text)) => Rows::of_text(epoch, "QUERY PLAN", &text),

@@ -2,7 +2,7 @@
 
 use freshet_plan::{Catalog, Plan};
 use freshet_protocol::results::Source;
-use freshet_sql::Command;
+use freshet_sql::{Command, Write};
 
 use super::select::sources;
 use crate::{Error, Grant, Kind, Result};
@@ -23,14 +23,20 @@ pub(super) fn permit(grant: &Grant, catalog: &Catalog, command: &Command) -> Res
     }
 }
 
-/// `ON CONFLICT` reads the table that it writes. It would take a hidden row for none, and overwrite it.
-pub(super) fn refuse_blind_insert(grant: &Grant, catalog: &Catalog, command: &Command, tag: &str) -> Result<()> {
-    if let (Command::Write(write), "INSERT") = (command, tag)
-        && grant.has_row_filter(catalog, Source::Table(write.table))
-        && sources(&write.plan).iter().any(|(source, _)| *source == Source::Table(write.table))
-    {
+/// `ON CONFLICT` reads the table that it writes. It would take a hidden row for none, and overwrite it. So would a write
+/// that leaves columns out, unless its refusal told the hidden row's key.
+pub(super) fn refuse_blind_insert(grant: &Grant, catalog: &Catalog, write: &Write, tag: &str) -> Result<()> {
+    let target = Source::Table(write.table);
+    if !matches!(tag, "INSERT" | "COPY") || !grant.has_row_filter(catalog, target) {
+        return Ok(());
+    }
+    if sources(&write.plan).iter().any(|(source, _)| *source == target) {
         let message = "an INSERT can't read its own table, as ON CONFLICT does, while a policy hides rows of it";
         return Err(Error::new(Kind::Forbidden, "forbidden", message));
+    }
+    if !write.omitted.is_empty() {
+        let message = format!("{tag} can't leave columns out while a policy hides rows of the table");
+        return Err(Error::new(Kind::Forbidden, "forbidden", message).hint("Give every column, if need be as NULL."));
     }
     Ok(())
 }

@@ -152,10 +152,11 @@ impl Session {
         let (mut locks, mut unwritten, mut written_by_others) = (Vec::new(), Vec::new(), BTreeSet::new());
         for id in losing.keys().chain(&keyed_originals).copied().collect::<BTreeSet<_>>() {
             // A lock may end at any moment, so the coordinator checks for later writes as it applies the undo.
-            let (lock, epoch) = match self.gateway.lock(id, Keys::Any).await {
-                Some((lock, epoch)) => (Some(lock), epoch),
-                None => (None, self.gateway.newest_epoch().await?),
-            };
+            let (lock, epoch) =
+                match session.start()?.lock(vec![(id, Keys::Any)], Vec::new(), Default::default()).await? {
+                    Some(lock @ super::locks::LockGuard { epoch, .. }) => (Some(lock), epoch),
+                    None => (None, self.gateway.newest_epoch().await?),
+                };
             locks.extend(lock);
             unwritten.push((id, epoch));
             session.follow(epoch);

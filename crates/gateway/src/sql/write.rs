@@ -3,80 +3,39 @@
 //! The query reads an epoch that has every write acknowledged so far, and the batch lands in a later one. If it read
 //! the table that it writes, the coordinator refuses the batch when somebody has written one of its keys in between. The
 //! statement then runs again under a lock on those keys, and if need be under a lock on the whole table.
+//!
+//! An `INSERT` that leaves columns out reads the rows of its keys, to see that it erases no value. The coordinator's check
+//! covers that read too, so it need not be of the newest epoch unless it finds a value.
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::Array;
-use freshet_delivery::Version;
+use freshet_delivery::{Route, Version};
 use freshet_limits::Claim;
-use freshet_plan::{Catalog, Op, Relation, Table, Written};
-use freshet_protocol::gateway::{Keys, Lock, LockId, Read, Verdict};
+use freshet_plan::{Catalog, Column, Op, Relation, SortKey, Table, Written};
+use freshet_protocol::gateway::{Keys, Read};
+use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId};
-use freshet_rows::Batch;
-use freshet_sql::{Select, Write};
-use freshet_uplink::Uplink;
+use freshet_rows::{Batch, Codec};
+use freshet_sql::{RepeatedKeys, Select, Write};
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::failure::Effect;
+use super::locks::LockGuard;
 use super::select::sources;
+use super::stored::{duplicate_key, keys_of, would_erase};
 use super::{Running, Session};
 use crate::error::OUTCOME_UNKNOWN;
-use crate::ingest::{encode_keys, summarize_keys, table_changed};
-use crate::{Acknowledgement, Admission, Destination, Error, Gateway, Kind, Result};
+use crate::ingest::{summarize_keys, table_changed};
+use crate::{Acknowledgement, Admission, Destination, Error, Kind, Result};
 
 /// As for a batch that is sent as such.
 const WRITE_BYTES_MAX: usize = 64 * 1024 * 1024;
 /// After this long, a statement that still meets conflicts is given up.
 const CONFLICT_TIME_MAX: Duration = Duration::from_secs(60);
-/// The longest that a statement keeps other writers waiting, unless it is an administrator's. It is well below the wait at
-/// which the coordinator refuses a batch.
-const LIMITED_LOCK_TIME_MAX: Duration = Duration::from_secs(3);
-
-/// A lock that was asked for. Dropping it releases it.
-pub(super) struct LockGuard {
-    uplink: Uplink,
-    id: LockId,
-    _timer: Option<AbortOnDropHandle<()>>,
-}
-
-impl LockGuard {
-    /// Releases the lock after so long, even if the guard is still held. Its statement may then meet another conflict.
-    fn expire_after(&mut self, time: Duration) {
-        let (uplink, id) = (self.uplink.clone(), self.id);
-        self._timer = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-            tokio::time::sleep(time).await;
-            uplink.unlock(id);
-        })));
-    }
-}
-
-impl Drop for LockGuard {
-    fn drop(&mut self) {
-        self.uplink.unlock(self.id);
-    }
-}
-
-impl Gateway {
-    /// An epoch that has every write that any gateway has acknowledged.
-    pub(super) async fn newest_epoch(&self) -> Result<Epoch> {
-        self.uplink.sync().await.map_err(|_| Error::unavailable("no coordinator answered, and nothing was applied"))?;
-        Ok(self.uplink.cluster().sealed_epoch().unwrap_or_default())
-    }
-
-    /// Keeps other writers from these keys, and returns an epoch that has all their writes so far. `None` if the lock
-    /// could not be had for now.
-    pub(super) async fn lock(&self, table: TableId, keys: Keys) -> Option<(LockGuard, Epoch)> {
-        let guard = LockGuard { uplink: self.uplink.clone(), id: rand::random(), _timer: None };
-        match self.uplink.lock(Lock { id: guard.id, table, keys }).await {
-            Ok(Verdict::Applied(epoch)) => Some((guard, epoch)),
-            _ => None,
-        }
-    }
-}
 
 /// The rows that one attempt is to write.
 struct Computed {
@@ -88,24 +47,42 @@ struct Computed {
 }
 
 impl Session {
+    /// The `given` rows, which are those of a `COPY`, take the place of the plan's.
     pub(super) async fn write(
         &mut self,
         running: &Running,
         version: &Arc<Version>,
         write: Write,
+        given: Option<Vec<Batch>>,
     ) -> Result<Acknowledgement> {
         let (gateway, table) = (self.gateway.clone(), &version.catalog.tables[&write.table]);
         let is_checked = table.key.is_some() && reads_its_target(&version.catalog, &write);
-        let (reads, mut first_conflict, mut lock) = (!sources(&write.plan).is_empty(), None, None::<(LockGuard, _)>);
+        let (mut needs_newest, mut first_conflict, mut lock) =
+            (!sources(&write.plan).is_empty(), None, None::<LockGuard>);
         let had_snapshot = self.settings.snapshot().is_some();
         loop {
             let began = Instant::now();
             let newest = match &lock {
-                Some((_, epoch)) => *epoch,
-                None if reads => gateway.newest_epoch().await?,
+                Some(lock) => lock.epoch,
+                None if needs_newest => gateway.newest_epoch().await?,
                 None => Epoch(0),
             };
-            let rows = self.compute(running, version, &write, self.min_epoch.max(newest)).await?;
+            let least = self.min_epoch.max(newest);
+            let rows = self.compute(running, version, (&write, given.clone()), least).await?;
+            let mut read = is_checked.then_some(rows.epoch);
+            if !write.omitted.is_empty() {
+                let (of_table, batches) = (table.clone(), rows.batches.clone());
+                let keys = running.compute(move || Ok(keys_of(&of_table, &batches).into())).await?;
+                let stored = running.stored(version, (write.table, keys), &write.omitted, (least, None)).await?;
+                match stored.filled {
+                    Some(column) if needs_newest => return Err(would_erase(table, column)),
+                    Some(_) => {
+                        needs_newest = true;
+                        continue;
+                    }
+                    None => read = read.into_iter().chain([*stored.epochs.start()]).min(),
+                }
+            }
             let slices: Vec<_> = rows.batches.into_iter().map(|batch| batch.columns).collect();
             let keys = summarize_keys(table, &slices);
 
@@ -115,8 +92,7 @@ impl Session {
             if (id, admitted.alterations.version) != (write.table, table.alterations.version) {
                 return Err(table_changed(&table.name));
             }
-            let read = Read { epoch: rows.epoch, lock: lock.as_ref().map(|(guard, _)| guard.id) };
-            admission.read = is_checked.then_some(read);
+            admission.read = read.map(|epoch| Read { epoch, lock: lock.as_ref().map(|lock| lock.id) });
             let runner = self.runner;
             if let Some(runner) = runner {
                 admission.number(runner.sequence());
@@ -143,21 +119,21 @@ impl Session {
                 outcome => return outcome,
             };
             // Under `REPEATABLE READ` it would only read the same rows again.
-            if had_snapshot || first_conflict.get_or_insert_with(Instant::now).elapsed() > CONFLICT_TIME_MAX {
+            if had_snapshot && is_checked
+                || first_conflict.get_or_insert_with(Instant::now).elapsed() > CONFLICT_TIME_MAX
+            {
                 return Err(conflict);
             }
             // The client has seen nothing of a snapshot that this statement took.
-            self.settings.forget_snapshot();
+            if !had_snapshot {
+                self.settings.forget_snapshot();
+            }
+            needs_newest = true;
             // A conflict in spite of a lock means that the statement finds other rows each time.
             let keys = if lock.take().is_some() { Keys::Any } else { keys };
-            let is_limited = running.grant().reader().is_some();
-            if !is_worth_a_lock(is_limited, began.elapsed()) {
-                continue;
-            }
-            lock = gateway.lock(write.table, keys).await;
-            if let Some((guard, _)) = lock.as_mut().filter(|_| is_limited) {
-                guard.expire_after(LIMITED_LOCK_TIME_MAX);
-            }
+            let read = sources(&write.plan).into_iter().map(|(source, _)| source).chain([Source::Table(write.table)]);
+            let routes = read.map(|source| Route::of(&version.catalog, source)).collect();
+            lock = running.lock(vec![(write.table, keys)], routes, began.elapsed()).await?;
         }
     }
 
@@ -195,18 +171,23 @@ impl Session {
         &mut self,
         running: &Running,
         version: &Arc<Version>,
-        write: &Write,
+        (write, given): (&Write, Option<Vec<Batch>>),
         min_epoch: Epoch,
     ) -> Result<Computed> {
         let (table, plan) = (&version.catalog.tables[&write.table], &write.plan);
         let (mut batches, mut bytes, mut epoch) = (Vec::new(), 0, min_epoch);
         let mut memory = running.claim();
-        // Of two rows with one key the later wins, so rows that are written out keep their order.
-        if let Op::Values(rows) = &plan.op {
+        let order = if let RepeatedKeys::ByOrder(order) = &write.repeated_keys { order.clone() } else { Vec::new() };
+        if let Some(given) = given {
+            (bytes, batches) = (given.iter().map(Batch::bytes).sum(), given);
+            memory.resize_patiently(bytes).await?;
+        } else if let (Op::Values(rows), []) = (&plan.op, &order[..]) {
+            // Of two rows with one key the later wins, so rows that are written out keep their order.
             let rows: Vec<_> = rows.iter().map(|row| (row.clone(), 1)).collect();
             batches.extend(Batch::from_values(&plan.types, &rows).chunks());
         } else {
-            let select = Select { plan: plan.clone(), columns: table.columns.clone(), order: Vec::new() };
+            let columns = plan.types.iter().map(|&ty| Column { name: String::new(), ty }).collect();
+            let select = Select { plan: plan.clone(), columns, order };
             let mut rows = self.query(running, version, select, min_epoch).await?;
             epoch = rows.epoch;
             while let Some(batch) = rows.next().await? {
@@ -223,18 +204,15 @@ impl Session {
             }
         }
         batches.iter().try_for_each(|batch| check_required(table, write.operation, batch))?;
-        if write.needs_distinct_keys {
-            let table = table.clone();
-            batches = running.compute(move || check_distinct(&table, &batches).map(|()| batches)).await?;
+        if write.repeated_keys != RepeatedKeys::LastWins {
+            let (table, rule) = (table.clone(), write.repeated_keys.clone());
+            batches = running.compute(move || check_distinct(&table, &rule, &batches).map(|()| batches)).await?;
+            batches
+                .iter_mut()
+                .for_each(|batch| batch.columns.truncate(version.catalog.tables[&write.table].columns.len()));
         }
         Ok(Computed { batches, bytes, epoch, _memory: memory })
     }
-}
-
-/// Whether a statement whose last attempt took so long asks for a lock. One that would expire before the statement is done
-/// could only turn away another statement that is.
-fn is_worth_a_lock(is_limited: bool, last_attempt: Duration) -> bool {
-    !is_limited || last_attempt <= LIMITED_LOCK_TIME_MAX
 }
 
 /// These relations, and all that they are computed from.
@@ -272,25 +250,28 @@ pub(super) fn check_required(table: &Table, operation: Operation, batch: &Batch)
     Err(Error { sqlstate: "23502", ..Error::new(Kind::Invalid, "not_null_violation", message) })
 }
 
-fn check_distinct(table: &Table, batches: &[Batch]) -> Result<()> {
-    let keys: Vec<_> = batches.iter().map(|batch| encode_keys(table, &batch.columns)).collect();
-    let mut seen = HashSet::new();
+/// Fails if two rows have one key, and nothing says which of them is to win.
+fn check_distinct(table: &Table, rule: &RepeatedKeys, batches: &[Batch]) -> Result<()> {
+    let order = if let RepeatedKeys::ByOrder(order) = rule { &order[..] } else { &[] };
+    let column = |key: &SortKey| (key.expr.as_column().expect("the binder sorts by columns"), key.expr.ty);
+    let key = table.key.iter().flatten().map(|at| (*at, table.columns[*at].ty));
+    let (positions, types): (Vec<_>, Vec<_>) = key.chain(order.iter().map(column)).unzip();
+    let (codec, mut seen) = (Codec::keys(&types), HashSet::new());
+    let encode = |batch: &Batch| {
+        codec.encode(&Vec::from_iter(positions.iter().map(|at| batch.columns[*at].clone())), batch.len())
+    };
+    let keys: Vec<_> = batches.iter().map(encode).collect();
     if keys.iter().flat_map(|keys| keys.iter()).all(|key| seen.insert(key)) {
         return Ok(());
+    }
+    if *rule != RepeatedKeys::Refused {
+        return Err(duplicate_key(
+            table,
+            "two of the statement's rows have one key, and no order says which is the last",
+        )
+        .hint("Nothing was applied. Give each key only one row, or add an ORDER BY that tells them apart."));
     }
     let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
     Err(Error { sqlstate: "21000", ..Error::new(Kind::Invalid, "cardinality_violation", message) }
         .hint("Nothing was applied. Give each key only one row in the statement."))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn slow_updates_starve_each_other() {
-        let (quick, slow) = (LIMITED_LOCK_TIME_MAX / 2, LIMITED_LOCK_TIME_MAX * 2);
-        assert!(!is_worth_a_lock(true, slow), "its lock would expire");
-        assert!(is_worth_a_lock(true, quick) && is_worth_a_lock(false, slow), "producers would starve it");
-    }
 }

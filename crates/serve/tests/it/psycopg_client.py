@@ -70,6 +70,10 @@ def mistakes():
     refused(ZeroDivisionError, copy_in, lambda: 1 / 0)
     refused(errors.NotNullViolation, db.cursor().executemany, "INSERT INTO t VALUES (%s, %s)", [(1, 1), (2, None), (3, 3)])
     assert db.execute("SELECT * FROM t").fetchall() == [(1, 1)]
+    db.execute("CREATE TABLE wide (id INT PRIMARY KEY, name TEXT, n INT); INSERT INTO wide VALUES (1, 'Ann', 1)")
+    refused(errors.UniqueViolation, copy_in, "2\t0\n1\t0\n", "COPY wide (id, n) FROM STDIN")
+    copy_in("2\t0\n2\t5\n", "COPY wide (id, n) FROM STDIN")
+    assert db.execute("TABLE wide ORDER BY id").fetchall() == [(1, "Ann", 1), (2, None, 5)]
 
 
 def rollback_keeps_writes():

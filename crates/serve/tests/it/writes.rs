@@ -368,6 +368,66 @@ async fn conflict_clause_not_obeyed() {
     assert_eq!(newest(&cluster, "SELECT n FROM t ORDER BY id").await, json!([[3], [2], [3], [5]]));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn insert_wipes_existing_row() {
+    let cluster = start(
+        "CREATE TABLE t (id INT PRIMARY KEY, name TEXT, credit INT); INSERT INTO t VALUES (1, 'Ann', 50), (2, NULL, 5);
+         CREATE TABLE pairs (a TEXT, b NUMERIC, note TEXT, PRIMARY KEY (a, b)); INSERT INTO pairs VALUES ('7', 8.0, 'x')",
+    )
+    .await;
+    for statement in [
+        "INSERT INTO t (id, credit) VALUES (1, 0)",
+        "INSERT INTO t VALUES (3, 'Bo'), (2, 'Cy')",
+        "INSERT INTO t (id) SELECT generate_series(-10000, 1)",
+        "INSERT INTO pairs (a, b) SELECT n::text, n + 1 FROM generate_series(1, 500) n",
+        "INSERT INTO pairs (a, b) SELECT n::text, n + 1 FROM generate_series(1, 9000) n",
+        "INSERT INTO t SELECT 4, 'x', n FROM generate_series(1, 2) n",
+        "INSERT INTO t SELECT 4, 'x', 1 UNION ALL SELECT 4, 'y', 2",
+        "INSERT INTO t SELECT 4, 'x', n FROM generate_series(1, 4) n ORDER BY n / 2",
+    ] {
+        assert_eq!(run(&cluster, 1, statement).await.1["error"]["code"], "unique_violation", "{statement}");
+    }
+    assert_eq!(newest(&cluster, "TABLE t ORDER BY id").await, json!([[1, "Ann", 50], [2, null, 5]]));
+    for statement in [
+        "INSERT INTO t (id, credit) VALUES (2, 7), (2, 6)",
+        "INSERT INTO t VALUES (3, 'Bo', 9), (3, 'Bo', (SELECT min(id) FROM t)), (3, 'Al', 2)",
+        "INSERT INTO t SELECT 4, 'x', n FROM generate_series(1, 3) n ORDER BY -n",
+        "INSERT INTO pairs (a, b) VALUES ('7', 9), ('8', 8)",
+        "DELETE FROM t WHERE id = 1",
+        "INSERT INTO t (id, credit) VALUES (1, 0)",
+    ] {
+        write(&cluster, 0, statement).await;
+    }
+    let rows = json!([[1, null, 0], [2, null, 6], [3, "Al", 2], [4, "x", 1]]);
+    assert_eq!(newest(&cluster, "TABLE t ORDER BY id").await, rows);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_partial_inserts_that_race_only_one_is_applied() {
+    let cluster = &start("CREATE TABLE t (id INT PRIMARY KEY, c0 INT, c1 INT)").await;
+    for id in 0..10 {
+        let insert = async |at| run(cluster, at, &format!("INSERT INTO t (id, c{at}) VALUES ({id}, 1)")).await.0;
+        let statuses = join(insert(0), insert(1)).await;
+        assert!(matches!(statuses, (200, 400) | (400, 200)), "{statuses:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_partial_insert_does_not_tell_a_hidden_key() {
+    let cluster = start(
+        "CREATE TABLE t (id INT PRIMARY KEY, owner TEXT); INSERT INTO t VALUES (1, 'boss');
+         CREATE POLICY own ON t USING (owner = current_user)",
+    )
+    .await;
+    let (subscribe, ingest) = (vec!["t".into()], vec!["t".into()]);
+    let eve = freshet_client::Token { name: "eve".into(), subscribe, ingest, ..Default::default() };
+    let token = cluster.client(0).create_token(&eve).await.unwrap();
+    for id in [1, 2] {
+        let request = cluster.http.post(cluster.url(0, "/v1/sql")).bearer_auth(&token);
+        assert_eq!(request.body(format!("INSERT INTO t (id) VALUES ({id})")).send().await.unwrap().status(), 403);
+    }
+}
+
 /// Sends a script to a gateway, and kills that once `has_begun` gives a row. Returns when the script has been ended.
 async fn kill_during(cluster: &mut Cluster, script: String, has_begun: &str) {
     let (gateway, runtime) = cluster.add_mortal_gateway().await;

@@ -15,12 +15,21 @@ use super::scope::Scope;
 use super::{Binder, Query};
 use crate::error::refuse;
 use crate::rel::Rel;
-use crate::rel::exprs::{ascending, bigint, boolean, compare, if_else, is_null, null, or};
+use crate::rel::exprs::{as_literal, ascending, bigint, boolean, compare, if_else, is_null, null, or};
 use crate::syntax::{identifier, name_parts, relation_name, whole_identifier};
 use crate::{Condition, Error, Result};
 
 /// The table to write to, a relation, and an expression over it for each of the table's columns.
 pub type Batch = (TableId, Rel, Vec<Expr>);
+
+/// How a plain `INSERT` into a keyed table replaces rows.
+#[derive(Default)]
+pub struct Replacement {
+    /// The order of its rows, unless they are constants that stay as they were listed.
+    pub order: Option<Vec<SortKey>>,
+    /// As [`crate::Write::omitted`].
+    pub omitted: Vec<usize>,
+}
 
 /// Whether the statement says `ON CONFLICT DO UPDATE`.
 pub fn updates_on_conflict(insert: &ast::Insert) -> bool {
@@ -37,7 +46,7 @@ pub fn first_assigned(table: &Table, update: &ast::Update) -> Result<usize> {
 }
 
 impl<'a> Binder<'a> {
-    pub fn insert(&mut self, insert: &ast::Insert) -> Result<Batch> {
+    pub fn insert(&mut self, insert: &ast::Insert) -> Result<(Batch, Replacement)> {
         refuse(insert.returning.is_some() || insert.output.is_some(), "RETURNING")?;
         if insert.or.is_some() || insert.ignore || insert.replace_into || insert.overwrite {
             return Err(Error::unsupported("INSERT with OR, IGNORE, REPLACE or OVERWRITE").hint("Use ON CONFLICT."));
@@ -56,24 +65,35 @@ impl<'a> Binder<'a> {
             let fits = width == targets.len() || insert.columns.is_empty() && width < targets.len();
             Condition::SYNTAX.unless(fits, format_args!("INSERT has {width} expressions for {} columns", targets.len()))
         };
+        let (replaces, mut is_listed) = (insert.on.is_none() && table.key.is_some(), false);
         let Query { rel, outputs, order, .. } = match &*source.body {
             SetExpr::Values(values)
                 if source.with.is_none() && source.limit_clause.is_none() && source.fetch.is_none() =>
             {
-                let rows = values.rows.iter().zip(0..).map(|(row, position)| {
+                let rows = values.rows.iter().map(|row| {
                     check(row.len())?;
                     self.context.next_part();
-                    let mut row = self.values_row(row, |binder, at, value| binder.stored(value, table, targets[at]))?;
-                    row.outputs.extend(keeps_first.then(|| bigint(position)));
-                    Ok(row)
+                    self.values_row(row, |binder, at, value| binder.stored(value, table, targets[at]))
                 });
-                let mut query = rows.collect::<Result<_>>().and_then(|rows| self.values(rows))?;
-                query.order.extend(query.outputs.pop_if(|_| keeps_first).map(ascending));
+                let mut rows = rows.collect::<Result<Vec<_>>>()?;
+                let is_constant =
+                    |it: &Expr| as_literal(it).is_some() || as_literal(&scalar::fold(it.clone())).is_some();
+                is_listed = replaces && (rows.len() == 1 || rows.iter().flat_map(|row| &row.outputs).all(is_constant));
+                let is_numbered = keeps_first || replaces && !is_listed;
+                for (row, position) in rows.iter_mut().zip(0..).filter(|_| is_numbered) {
+                    row.outputs.push(bigint(position));
+                }
+                let mut query = self.values(rows)?;
+                query.order.extend(query.outputs.pop_if(|_| is_numbered).map(ascending));
                 query
             }
+            // A series or an array gives its rows an order that SQL does not promise.
+            _ if replaces && source.order_by.is_none() => Query { order: Vec::new(), ..self.query(source)? },
             _ => self.query(source)?,
         };
         check(outputs.len())?;
+        targets.truncate(outputs.len());
+        let omitted = table.live_columns().map(|(at, _)| at).filter(|at| !targets.contains(at)).collect();
         let mut row: Vec<Expr> = table.columns.iter().map(|column| null(column.ty)).collect();
         for (output, at) in outputs.into_iter().zip(targets) {
             if table.columns[at].ty == Type::Text {
@@ -84,11 +104,14 @@ impl<'a> Binder<'a> {
         self.context.next_part();
         self.context.spell_row(table, &mut row);
         match &insert.on {
-            None => Ok((id, rel, row)),
+            None if replaces => {
+                Ok(((id, rel, row), Replacement { order: Some(order).filter(|_| !is_listed), omitted }))
+            }
+            None => Ok(((id, rel, row), Replacement::default())),
             Some(OnInsert::OnConflict(conflict)) => {
                 let alias =
                     insert.table_alias.as_ref().map_or(table.name.clone(), |alias| whole_identifier(&alias.alias));
-                self.on_conflict((id, rel, row), order, &alias, conflict)
+                Ok((self.on_conflict((id, rel, row), order, &alias, conflict)?, Replacement::default()))
             }
             Some(other) => Err(Error::unsupported(other)),
         }

@@ -1,0 +1,125 @@
+//! Reads the rows that a write is about to replace, to see whether it would erase values or whether they have changed.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::array::Array;
+use freshet_delivery::Version;
+use freshet_plan::{Expr, Function, Op, Plan, Table, Type};
+use freshet_protocol::gateway::Sealed;
+use freshet_protocol::{Epoch, TableId};
+use freshet_rows::lookup::is_comparable;
+use freshet_rows::{Batch, Codec};
+use freshet_sql::Select;
+use futures::{StreamExt, stream};
+
+use super::Running;
+use crate::ingest::encode_keys;
+use crate::{Error, Kind, Result};
+
+/// The most combinations of values that one lookup asks for. A lookup for many more would become a scan.
+const KEYS_PER_LOOKUP: usize = 4096;
+/// Keys that would need more lookups than this are found by one scan of the table.
+const LOOKUPS_MAX: usize = 64;
+const LOOKUPS_AT_ONCE: usize = 4;
+
+/// Keys of one table, as [`encode_keys`] gives them.
+pub(super) type KeySet = BTreeSet<Box<[u8]>>;
+
+pub(super) fn keys_of(table: &Table, batches: &[Batch]) -> KeySet {
+    let encoded: Vec<_> = batches.iter().map(|batch| encode_keys(table, &batch.columns)).collect();
+    encoded.iter().flat_map(|keys| keys.iter().map(Box::from)).collect()
+}
+
+pub(super) fn types_of(table: &Table) -> Vec<Type> {
+    table.columns.iter().map(|column| column.ty).collect()
+}
+
+/// The rows that a table has for some keys.
+pub(super) struct Stored {
+    /// One of the watched columns in which one of the rows has a value.
+    pub filled: Option<usize>,
+    /// The epochs that were read. Each lookup may have had another.
+    pub epochs: RangeInclusive<Epoch>,
+}
+
+impl Running {
+    /// Reads the rows of these keys that the statement's token may see. `least` and `pinned` choose the epoch, as they do
+    /// for [`Running::select`].
+    pub(super) async fn stored(
+        &self,
+        version: &Arc<Version>,
+        (id, keys): (TableId, Arc<KeySet>),
+        watched: &[usize],
+        (least, pinned): (Epoch, Option<Sealed>),
+    ) -> Result<Stored> {
+        let table = &version.catalog.tables[&id];
+        let (of_table, wanted) = (table.clone(), keys.clone());
+        let queries = self.compute(move || Ok(queries(id, &of_table, &wanted))).await?;
+        let start = |select| self.select(version, select, least, pinned.clone(), None);
+        let mut results = stream::iter(queries).map(start).buffer_unordered(LOOKUPS_AT_ONCE);
+        let (mut filled, mut epochs) = (None, BTreeSet::new());
+        while let Some(mut rows) = results.next().await.transpose()? {
+            epochs.insert(rows.epoch);
+            while let Some(batch) = rows.next().await? {
+                let found = encode_keys(table, &batch.columns);
+                for (row, _) in found.iter().enumerate().filter(|(_, key)| keys.contains(*key)) {
+                    filled = filled.or(watched.iter().copied().find(|at| batch.columns[*at].is_valid(row)));
+                }
+            }
+        }
+        let epochs = epochs.first().copied().unwrap_or(least)..=epochs.last().copied().unwrap_or(least);
+        Ok(Stored { filled, epochs })
+    }
+}
+
+/// Queries that together find all rows of these keys, and maybe others.
+fn queries(id: TableId, table: &Table, keys: &KeySet) -> Vec<Select> {
+    let (types, key) = (types_of(table), table.key.as_deref().unwrap_or_default());
+    let key_types: Vec<_> = key.iter().map(|at| types[*at]).collect();
+    let all = Plan { op: Op::Table(id), inputs: Vec::new(), types: types.clone() };
+    let select = |plan| Select { plan, columns: table.columns.clone(), order: Vec::new() };
+    let codec = Codec::keys(&key_types);
+    // A lookup has a list of values for each column of the key, and asks for every combination of them.
+    let mut lookups: Vec<Vec<BTreeSet<&[u8]>>> = Vec::new();
+    for mut rest in keys.iter().map(|key| &key[..]) {
+        let values: Vec<_> = codec.fields().iter().filter_map(|field| rest.split_off(..field.len(rest))).collect();
+        let combinations = |lists: &[BTreeSet<&[u8]>]| {
+            let lengths = lists.iter().zip(&values).map(|(list, it)| list.len() + usize::from(!list.contains(it)));
+            lengths.fold(1, usize::saturating_mul)
+        };
+        if lookups.last().is_none_or(|lists| combinations(lists) > KEYS_PER_LOOKUP) {
+            if lookups.len() == LOOKUPS_MAX || !key_types.iter().all(|ty| is_comparable(*ty)) {
+                return vec![select(all)];
+            }
+            lookups.push(vec![BTreeSet::new(); key.len()]);
+        }
+        for (list, value) in lookups.last_mut().expect("one was just added").iter_mut().zip(values) {
+            list.insert(value);
+        }
+    }
+    let is_listed = |(&at, list): (&usize, BTreeSet<&[u8]>)| {
+        let (ty, codec) = (types[at], Codec::keys(&[types[at]]));
+        let literals = list.into_iter().map(|value| Expr::literal(codec.values(value).remove(0), ty));
+        Expr::call(Function::In, [Expr::column(at, ty)].into_iter().chain(literals).collect(), Type::Bool)
+    };
+    let query = |lists: Vec<_>| {
+        let condition = Expr::all(key.iter().zip(lists).map(is_listed).collect()).expect("a key has a column");
+        select(Plan { op: Op::Filter(condition), inputs: vec![all.clone()], types: types.clone() })
+    };
+    lookups.into_iter().map(query).collect()
+}
+
+/// The error for a write that leaves out a column in which a row of one of its keys has a value.
+pub(super) fn would_erase(table: &Table, column: usize) -> Error {
+    let column = &table.columns[column].name;
+    duplicate_key(table, &format!("the key has a row already, which would lose its \"{column}\"")).hint(
+        "Nothing was applied. To change some columns, use UPDATE or ON CONFLICT DO UPDATE. To replace the row, give every column.",
+    )
+}
+
+pub(super) fn duplicate_key(table: &Table, why: &str) -> Error {
+    let message = format!("duplicate key value violates unique constraint \"{}_pkey\": {why}", table.name);
+    Error { sqlstate: "23505", ..Error::new(Kind::Invalid, "unique_violation", message) }
+}
