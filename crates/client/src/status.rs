@@ -24,7 +24,6 @@ pub struct Status {
     pub epoch_interval_ms: u64,
     /// The format that the cluster stores values in, and the newest that all its running nodes know.
     pub format: u16,
-    pub common_format: u16,
     pub coordinator: Option<String>,
     pub coordinator_usage: Usage,
     /// The operating system's id for the gateway that answered.

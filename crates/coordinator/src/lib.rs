@@ -19,5 +19,8 @@ mod trace;
 
 pub use config::Config;
 pub use freshet_exchange::Routing;
-pub use log::{BackupError, Copied, Entry, Ledger, back_up, extend_backup, restore};
+pub use log::{
+    BackupError, Copied, Entry, Imported, Ledger, PATIENCE, back_up, extend_backup, restore, restore_found,
+    unless_failing,
+};
 pub use node::run;

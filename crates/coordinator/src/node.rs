@@ -120,7 +120,6 @@ impl Node {
                 },
                 _ = ticks.tick() => {
                     let now = Instant::now();
-                    leader.common_format = self.network.common_format();
                     if leader.tick(now) {
                         (leader.usage, leader.store_trouble) = ((self.usage)(&store), store.trouble());
                     }
@@ -178,10 +177,6 @@ impl Node {
                             (peer, true)
                         }
                         Event::Message(peer, message) => {
-                            // A new gateway is greeted with a status, which must count its own connection.
-                            if !peers.contains(&peer) {
-                                leader.common_format = self.network.common_format();
-                            }
                             (peer.clone(), leader.receive(Instant::now(), &peer, message))
                         }
                         Event::Closed(peer) => (peer, false),
@@ -211,62 +206,5 @@ impl Node {
         memory.has_seen_growth = memory.ledger.is_some();
         error.iter().for_each(|error| memory.note(error));
         memory
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Mutex;
-    use std::task::{Context, Poll};
-
-    use freshet_net::Transport;
-    use freshet_protocol::gateway::{Notice, Request};
-    use freshet_protocol::version::Format;
-    use object_store::memory::InMemory;
-
-    use super::*;
-
-    /// A gateway connects a few seconds after the start. The common format changes then, and after each status.
-    struct Changing {
-        greets_at: Option<Instant>,
-        /// For each status, the format that it named and the one that was right.
-        statuses: Arc<Mutex<Vec<(Format, Format)>>>,
-        format: Format,
-    }
-
-    impl Transport for Changing {
-        fn send(&mut self, _: &Peer, message: Message) {
-            if let Message::Notice(_, Notice::Status(status)) = message {
-                self.statuses.lock().unwrap().push((status.common_format, self.format));
-                self.format += 1;
-            }
-        }
-
-        fn close(&mut self, _: &Peer) {}
-
-        fn common_format(&self) -> Format {
-            self.format
-        }
-
-        fn poll_event(&mut self, _: &mut Context<'_>) -> Poll<Event> {
-            if self.greets_at.take_if(|at| Instant::now() >= *at).is_none() {
-                return Poll::Pending;
-            }
-            self.format += 1;
-            Poll::Ready(Event::Message(
-                Peer::Accepted(1),
-                Message::Request(Request::Hello("g".into(), Clock::System.now())),
-            ))
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn status_names_stale_common_format() {
-        let (statuses, greets_at) = (Arc::default(), Some(Instant::now() + Duration::from_secs(3)));
-        let network = Network::over(Changing { greets_at, statuses: Arc::clone(&statuses), format: 100 });
-        let (config, store) = (Config::new("c".into(), "c".into()), Store::over(Arc::new(InMemory::new()), 0));
-        run(config, store, network, Clock::System, |_| Usage::default(), sleep(Duration::from_secs(4))).await;
-        let statuses = statuses.lock().unwrap();
-        assert!(statuses.len() > 2 && statuses.iter().all(|(named, right)| named == right), "{statuses:?}");
     }
 }

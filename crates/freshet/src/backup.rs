@@ -37,6 +37,6 @@ pub async fn back_up(BackupFlags { store, to }: BackupFlags) -> Result<()> {
 
 pub async fn restore(RestoreFlags { from, store }: RestoreFlags) -> Result<()> {
     let Copied { public_epoch: epoch, objects, bytes, .. } =
-        freshet_coordinator::restore(&from, &store, Clock::System.now()).await?;
+        freshet_import::restore(&from, &store, Clock::System.now()).await?;
     print(format_args!("restored epoch {epoch} to {store}: {objects} objects, {}", HumanBytes(bytes)))
 }

@@ -71,7 +71,7 @@ enum Command {
     Backup(backup::BackupFlags),
     /// Make the store of a new cluster from a backup
     Restore(backup::RestoreFlags),
-    /// Put the store into this version's format, once all nodes run this version
+    /// Import the store of an earlier version, in place, while its cluster is stopped
     Upgrade(upgrade::Flags),
     /// Make, list and revoke clients' tokens
     Token(token::Flags),

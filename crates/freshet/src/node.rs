@@ -32,20 +32,23 @@ pub struct NodeFlags {
     cache: Option<PathBuf>,
 }
 
+/// See [`NodeFlags::cache_root`].
+pub fn cache_root(given: Option<PathBuf>) -> PathBuf {
+    given.unwrap_or_else(|| {
+        let usual = dirs::cache_dir().map(|caches| caches.join("freshet"));
+        let is_usable = |root: &PathBuf| std::fs::create_dir_all(root).and(tempfile::tempfile_in(root)).is_ok();
+        let user = rustix::process::getuid().as_raw();
+        usual.filter(is_usable).unwrap_or_else(|| std::env::temp_dir().join(format!("freshet-cache-{user}")))
+    })
+}
+
 impl NodeFlags {
     /// `--cache`, or else the first of the usual places that can be written to.
     ///
     /// Finding it can wait for a hung disk, so call the result on a thread of its own.
     pub fn cache_root(&self) -> impl FnOnce() -> PathBuf + use<> {
         let given = self.cache.clone();
-        || {
-            given.unwrap_or_else(|| {
-                let usual = dirs::cache_dir().map(|caches| caches.join("freshet"));
-                let is_usable = |root: &PathBuf| std::fs::create_dir_all(root).and(tempfile::tempfile_in(root)).is_ok();
-                let user = rustix::process::getuid().as_raw();
-                usual.filter(is_usable).unwrap_or_else(|| std::env::temp_dir().join(format!("freshet-cache-{user}")))
-            })
-        }
+        || cache_root(given)
     }
 
     pub async fn bind(&self) -> Result<TcpListener> {

@@ -37,9 +37,6 @@ fn describe(status: &Status) -> Result<()> {
     print(format_args!("rows: {} ingested, {} late", status.ingested_rows, status.late_rows))?;
     let at_work = status.workers.iter().filter(|worker| worker.vnodes > 0).count();
     print(format_args!("workers: {at_work} at work, and the load needs {}", status.workers_needed))?;
-    if status.common_format > status.format {
-        print(format_args!("all nodes know format {}; `freshet upgrade` puts it in use", status.common_format))?;
-    }
     if let Some(bottleneck) = &status.bottleneck {
         print(format_args!("bottleneck: {bottleneck}"))?;
     }

@@ -130,11 +130,6 @@ impl Cluster {
         self.layout.worker_flags = flags.iter().map(|flag| (*flag).to_owned()).collect();
     }
 
-    /// Sets the binary for the nodes that are started from now on.
-    pub fn set_binary(&mut self, binary: impl Into<PathBuf>) {
-        self.layout.binary = binary.into();
-    }
-
     /// A client that knows all gateways, whether or not they are running at the moment.
     pub fn client(&self) -> Client {
         let gateways = self.nodes.values().filter(|node| node.role == Role::Gateway);
@@ -298,7 +293,8 @@ impl Cluster {
             if let Some(pool) = status.pools.iter().find(|pool| pool.state != "healthy" && has_worker(&pool.name)) {
                 bail!("{gateway} says that the pool {} is {}", pool.name, pool.state);
             }
-            if status.state != "healthy" || holders != self.running(Role::Worker) {
+            // A source that is stalled says nothing about the nodes.
+            if !["healthy", "degraded"].contains(&&*status.state) || holders != self.running(Role::Worker) {
                 bail!("{gateway} says that it is {}, with these workers active: {}", status.state, holders.join(" "));
             }
             last = Some(status);

@@ -12,7 +12,6 @@ mod wire;
 
 use std::task::{Context, Poll};
 
-use freshet_protocol::version::{Format, NEWEST};
 use freshet_protocol::{Message, Peer};
 
 pub use clock::Clock;
@@ -35,11 +34,6 @@ pub trait Transport: Send {
 
     /// Ends the connection, if there is one, without an [`Event::Closed`] on this side.
     fn close(&mut self, peer: &Peer);
-
-    /// The newest wire format that this node and all its connected peers support.
-    fn common_format(&self) -> Format {
-        NEWEST
-    }
 
     /// Polls for the next event on any connection.
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<Event>;
@@ -68,11 +62,6 @@ impl Network {
     /// See [`Transport::close`].
     pub fn close(&mut self, peer: &Peer) {
         self.0.close(peer);
-    }
-
-    /// See [`Transport::common_format`].
-    pub fn common_format(&self) -> Format {
-        self.0.common_format()
     }
 
     /// Waits for the next event on any connection. It is safe to cancel.

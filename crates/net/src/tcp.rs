@@ -3,11 +3,9 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
-use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use freshet_protocol::version::{Format, NEWEST};
 use freshet_protocol::{Message, Peer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -15,7 +13,7 @@ use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
-use crate::tls::{Tls, agreed_format};
+use crate::tls::Tls;
 use crate::{Event, Transport, wire};
 
 /// The most messages that may wait to be sent to one peer. Bulk data is either limited by credits or sent only on
@@ -42,8 +40,6 @@ enum Incoming {
 struct Connection {
     serial: Serial,
     queue: mpsc::Sender<Message>,
-    /// The wire format that the TLS handshake agreed on, once it has finished.
-    format: Arc<OnceLock<Format>>,
     task: AbortHandle,
 }
 
@@ -76,15 +72,11 @@ impl Tcp {
         self.last_serial += 1;
         let (serial, incoming, other) = (self.last_serial, self.to_incoming.clone(), peer.clone());
         let (queue, mut outgoing) = mpsc::channel(OUTGOING_MESSAGES_MAX);
-        let agreed = Arc::new(OnceLock::new());
-        let format = Arc::clone(&agreed);
         let task = tokio::spawn(async move {
             let carry = async {
                 let stream = timeout(CONNECT_TIMEOUT, stream).await??;
-                let format = agreed_format(&stream)?;
-                agreed.get_or_init(|| format);
                 let (reader, writer) = tokio::io::split(stream);
-                let mut reader = wire::Reader::new(reader, format);
+                let mut reader = wire::Reader::new(reader);
                 let read = async {
                     loop {
                         let event = Event::Message(other.clone(), reader.next().await?);
@@ -92,7 +84,7 @@ impl Tcp {
                     }
                 };
                 tokio::select! {
-                    outcome = wire::write_all(writer, format, &mut outgoing) => outcome,
+                    outcome = wire::write_all(writer, &mut outgoing) => outcome,
                     outcome = read => outcome,
                 }
             };
@@ -101,7 +93,7 @@ impl Tcp {
             }
             _ = incoming.send(Incoming::Event(serial, Event::Closed(other))).await;
         });
-        self.connections.insert(peer, Connection { serial, queue, format, task: task.abort_handle() });
+        self.connections.insert(peer, Connection { serial, queue, task: task.abort_handle() });
     }
 }
 
@@ -172,10 +164,6 @@ impl Transport for Tcp {
 
     fn close(&mut self, peer: &Peer) {
         self.connections.remove(peer);
-    }
-
-    fn common_format(&self) -> Format {
-        self.connections.values().filter_map(|connection| connection.format.get().copied()).min().unwrap_or(NEWEST)
     }
 
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<Event> {

@@ -5,11 +5,10 @@
 //! impersonate a node.
 
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use freshet_protocol::version::{Format, NEWEST, OLDEST, revision};
+use freshet_protocol::version::{FORMAT, Format, revision};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer, ServerName};
@@ -36,15 +35,11 @@ pub struct Tls {
 
 impl Tls {
     pub fn new(secret: &[u8; 32]) -> Tls {
-        Tls::derive(secret, OLDEST..=NEWEST, revision).expect("any 32 bytes are an Ed25519 key")
+        Tls::derive(secret, FORMAT, revision(FORMAT)).expect("any 32 bytes are an Ed25519 key")
     }
 
     /// The certificates are valid from 1975 to 4096, so a wrong clock does no harm.
-    fn derive(
-        secret: &[u8; 32],
-        formats: RangeInclusive<Format>,
-        revision: fn(Format) -> &'static str,
-    ) -> Result<Tls, Box<dyn std::error::Error>> {
+    fn derive(secret: &[u8; 32], format: Format, revision: &str) -> Result<Tls, Box<dyn std::error::Error>> {
         let seed = PrivatePkcs8KeyDer::from([&ED25519_PREFIX[..], secret].concat());
         let authority_key = KeyPair::from_pkcs8_der_and_sign_algo(&seed, &rcgen::PKCS_ED25519)?;
         let mut authority = CertificateParams::default();
@@ -69,9 +64,8 @@ impl Tls {
             .with_protocol_versions(&[&version::TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
-        // The handshake picks the newest format that both nodes know, and fails if there is none.
-        let protocol = |format| format!("{PROTOCOL}{format}/{}", revision(format)).into_bytes();
-        server.alpn_protocols = formats.rev().map(protocol).collect();
+        // The handshake fails unless both nodes have the same format.
+        server.alpn_protocols = vec![format!("{PROTOCOL}{format}/{revision}").into_bytes()];
         client.alpn_protocols = server.alpn_protocols.clone();
         // All nodes have one name, so a ticket would nearly always be offered to a node that did not issue it.
         server.send_tls13_tickets = 0;
@@ -88,13 +82,6 @@ impl Tls {
     }
 }
 
-/// The format of the messages on a connection.
-pub fn agreed_format(stream: &TlsStream<TcpStream>) -> io::Result<Format> {
-    let protocol = stream.get_ref().1.alpn_protocol().and_then(|protocol| str::from_utf8(protocol).ok());
-    let format = protocol.and_then(|protocol| protocol.strip_prefix(PROTOCOL)?.split('/').next()?.parse().ok());
-    format.ok_or_else(|| io::Error::other("the peer names no format"))
-}
-
 /// Tells the operator of a handshake that failed because the other node is of another version or another cluster.
 fn report_mismatch(error: &io::Error) {
     static REPORTED: Mutex<Option<Instant>> = Mutex::new(None);
@@ -102,7 +89,7 @@ fn report_mismatch(error: &io::Error) {
     let mut reported = REPORTED.lock().expect("logging does not panic");
     if reported.is_none_or(|reported| reported.elapsed() > REPORT_INTERVAL) {
         *reported = Some(Instant::now());
-        tracing::error!(formats = ?(OLDEST..=NEWEST), "refusing to talk to {mismatch}");
+        tracing::error!(format = FORMAT, "refusing to talk to {mismatch}");
     }
 }
 
@@ -110,7 +97,7 @@ fn mismatch(error: &io::Error) -> Option<&'static str> {
     match error.get_ref()?.downcast_ref()? {
         rustls::Error::NoApplicationProtocol
         | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol) => {
-            Some("a node whose version of Freshet has no format in common with this one")
+            Some("a node whose version of Freshet has another format than this one")
         }
         rustls::Error::InvalidCertificate(_) => Some("a node of another cluster"),
         _ => None,
@@ -121,38 +108,22 @@ fn mismatch(error: &io::Error) -> Option<&'static str> {
 mod tests {
     use super::*;
 
-    async fn shake_hands(dialer: RangeInclusive<Format>, acceptor: RangeInclusive<Format>) -> [io::Result<Format>; 2] {
-        connect([dialer, acceptor].map(|formats| Tls::derive(&[1; 32], formats, revision).unwrap())).await
-    }
-
-    async fn connect([dialer, acceptor]: [Tls; 2]) -> [io::Result<Format>; 2] {
+    async fn connect([dialer, acceptor]: [Tls; 2]) -> [io::Result<()>; 2] {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (dialed, accepted) =
             tokio::join!(async { dialer.connect(TcpStream::connect(listener.local_addr()?).await?).await }, async {
                 acceptor.accept(listener.accept().await?.0).await
             });
-        [dialed, accepted].map(|stream| agreed_format(&stream?))
+        [dialed, accepted].map(|stream| stream.map(drop))
     }
 
     #[tokio::test]
-    async fn nodes_agree_on_the_newest_format_that_both_know() {
-        for (dialer, acceptor) in [(1..=3, 1..=2), (1..=2, 2..=3), (1..=2, 1..=2)] {
-            assert_eq!(shake_hands(dialer, acceptor).await.map(Result::unwrap), [2, 2]);
-        }
-    }
-
-    #[tokio::test]
-    async fn nodes_without_a_common_format_refuse_each_other_and_know_why() {
-        for outcome in shake_hands(2..=3, 1..=1).await {
-            assert!(mismatch(&outcome.unwrap_err()).unwrap().contains("version"));
-        }
-    }
-
-    #[tokio::test]
-    async fn nodes_with_different_revisions_of_one_format_refuse_each_other() {
-        let other = Tls::derive(&[1; 32], OLDEST..=NEWEST, |_| "other").unwrap();
-        for outcome in connect([Tls::new(&[1; 32]), other]).await {
-            assert!(mismatch(&outcome.unwrap_err()).unwrap().contains("version"));
+    async fn nodes_of_different_formats_or_revisions_refuse_each_other_and_know_why() {
+        assert!(connect([Tls::new(&[1; 32]), Tls::new(&[1; 32])]).await.iter().all(Result::is_ok));
+        for (format, revision) in [(FORMAT - 1, revision(FORMAT)), (FORMAT, "other")] {
+            for outcome in connect([Tls::new(&[1; 32]), Tls::derive(&[1; 32], format, revision).unwrap()]).await {
+                assert!(mismatch(&outcome.unwrap_err()).unwrap().contains("version"));
+            }
         }
     }
 }

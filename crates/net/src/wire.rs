@@ -1,11 +1,9 @@
-//! Messages on a connection: each is a little-endian `u32` length and its postcard encoding, in the format that
-//! the two nodes have agreed on.
+//! Messages on a connection: each is a little-endian `u32` length and its postcard encoding.
 
 use std::io;
 
 use bytes::{Buf, BytesMut};
 use freshet_protocol::Message;
-use freshet_protocol::version::{Format, in_format};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
@@ -26,13 +24,12 @@ fn invalid(what: &str) -> io::Error {
 
 pub struct Reader<R> {
     stream: R,
-    format: Format,
     buffer: BytesMut,
 }
 
 impl<R: AsyncRead + Unpin> Reader<R> {
-    pub fn new(stream: R, format: Format) -> Self {
-        Reader { stream, format, buffer: BytesMut::new() }
+    pub fn new(stream: R) -> Self {
+        Reader { stream, buffer: BytesMut::new() }
     }
 
     pub async fn next(&mut self) -> io::Result<Message> {
@@ -42,8 +39,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
             return Err(invalid("a message is too long"));
         }
         self.fill(length).await?;
-        let message = in_format(self.format, || postcard::from_bytes(&self.buffer[..length]))
-            .map_err(|_| invalid("a message is malformed"));
+        let message = postcard::from_bytes(&self.buffer[..length]).map_err(|_| invalid("a message is malformed"));
         self.buffer.advance(length);
         if length > KEPT_BYTES_MAX {
             self.buffer = BytesMut::from(&self.buffer[..]);
@@ -64,18 +60,14 @@ impl<R: AsyncRead + Unpin> Reader<R> {
 }
 
 /// Writes the queue's messages to the stream, until the queue is closed and empty.
-pub async fn write_all(
-    mut stream: impl AsyncWrite + Unpin,
-    format: Format,
-    queue: &mut mpsc::Receiver<Message>,
-) -> io::Result<()> {
+pub async fn write_all(mut stream: impl AsyncWrite + Unpin, queue: &mut mpsc::Receiver<Message>) -> io::Result<()> {
     let mut buffer = Vec::new();
     while let Some(first) = queue.recv().await {
         let mut next = Some(first);
         while let Some(message) = next {
             let start = buffer.len();
             buffer.extend_from_slice(&[0; 4]);
-            in_format(format, || postcard::to_io(&message, &mut buffer).map(drop)).expect("messages are plain data");
+            postcard::to_io(&message, &mut buffer).expect("messages are plain data");
             let length = u32::try_from(buffer.len() - start - 4).map_err(|_| invalid("a message is too long"))?;
             buffer[start..start + 4].copy_from_slice(&length.to_le_bytes());
             next = if buffer.len() < WRITE_BYTES { queue.try_recv().ok() } else { None };

@@ -551,7 +551,7 @@ mod tests {
 
     #[test]
     fn a_catalog_of_another_version_is_refused_although_it_would_decode() {
-        let bytes = postcard::to_stdvec(&(version::NEWEST + 1, Catalog::default())).unwrap();
-        assert_eq!(Catalog::decode(&bytes), Err(Unreadable::OtherFormat(version::NEWEST + 1)));
+        let bytes = postcard::to_stdvec(&(version::FORMAT + 1, Catalog::default())).unwrap();
+        assert_eq!(Catalog::decode(&bytes), Err(Unreadable::OtherFormat(version::FORMAT + 1)));
     }
 }

@@ -44,7 +44,7 @@ pub struct Identity {
 }
 
 impl PartialEq for Identity {
-    /// Whether it is the same process. During an upgrade, the log's copy may lack fields that the worker sends.
+    /// Whether it is the same process.
     fn eq(&self, other: &Identity) -> bool {
         self.name == other.name && self.incarnation == other.incarnation
     }

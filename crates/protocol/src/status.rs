@@ -29,8 +29,6 @@ pub struct Status {
     pub timings: Timings,
     /// The format that the leader stores values in.
     pub format: Format,
-    /// The newest format that the leader and all nodes connected to it know. `freshet upgrade` raises `format` to it.
-    pub common_format: Format,
     pub coordinator: Name,
     pub coordinator_usage: Usage,
     /// Of all pools.

@@ -1,73 +1,45 @@
 //! The version of the format in which nodes store values and send messages.
 //!
 //! Both are encoded with postcard, which has no tags. Bytes written from a different definition of a type may decode
-//! without an error and mean something else. So each stored value begins with its format, two nodes agree on a format
-//! when they connect, and a reader refuses one that it does not know.
+//! without an error and mean something else. So each stored value begins with its format, two nodes compare their formats
+//! when they connect, and a node refuses any but its own [`FORMAT`]. `freshet upgrade` imports a store of an earlier one.
 //!
-//! A build knows the formats from [`OLDEST`] to [`NEWEST`]. It stores values in the format that its store is in, which
-//! only `freshet upgrade` raises. Until then the previous build can read all that this one writes, so nodes can be
-//! replaced one at a time, in either direction.
+//! To change a type that is stored or sent:
+//! 1. If [`FORMAT`] has been [`RELEASED`], first freeze its stored types in a crate like `freshet-format2`, record killed
+//!    stores of it, and raise the number.
+//! 2. Change the type. If it is stored, say in `crates/import/src/convert.rs` what an old store gets.
+//! 3. Run `scripts/record-formats --unreleased`. That gives the format a new [`revision`], and nodes and stores of
+//!    different revisions refuse each other.
 //!
-//! To change a type that is stored or sent, raise [`NEWEST`], and then:
-//! - Give a new field the type [`Added`]. The code must work while the field reads as its default. A value
-//!   may lose the field by being stored, and then no longer equals the one that was received.
-//! - Put a new variant last, and use it only if [`in_use`] is new enough.
-//! - For any other change, raise [`OLDEST`] too. This build then refuses older stores and nodes.
+//! An import does not rewrite batches or state, so these must stay as format 2 has them:
+//! - The encoding of rows, the key hash, sections, sorted runs, and the state of each operator. To lay out an operator's
+//!   state differently, add a new variant of its task to the plan, and keep the old one for the views that have it.
+//! - The encoding of types, expressions and operators. Plans are recognized by hashes of it, and some state holds it.
+//!   So a new variant goes last.
+//! - What a function returns, as far as state holds its results. A retraction computes it again.
 //!
-//! The format also covers what is encoded by hand: rows, each operator's state, sections and sorted runs, and the records
-//! that operators exchange. To lay out an operator's state or records differently, raise [`NEWEST`] and add a new variant
-//! of its task to the plan, which the planner chooses only if [`in_use`] is new enough. Standing views keep the old operator
-//! until a replan builds the new one beside it. The golden stores in `crates/freshet/tests/golden` catch a change that
-//! was made in place.
-//!
-//! Then run `scripts/record-formats`. A test fails until that has been done. A format that no release has yet may be
-//! changed freely, with `scripts/record-formats --unreleased`. That gives it a new [`revision`], and nodes and stores of
-//! different revisions refuse each other.
+//! The stores in `crates/freshet/tests/golden` catch a change to any of these.
 
-use std::cell::Cell;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
-
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Numbers the formats.
 pub type Format = u16;
 
-/// The oldest format that this build can read and write.
-pub const OLDEST: Format = 3;
-/// The format of a new store, and of a connection between two nodes of this build.
-pub const NEWEST: Format = 3;
-
-/// A process has one store, so this is not passed to everything that writes.
-static IN_USE: AtomicU16 = AtomicU16::new(NEWEST);
-
-thread_local! {
-    /// The format of the value that this thread is encoding or decoding. Serde has no way to pass it along.
-    static CURRENT: Cell<Format> = const { Cell::new(NEWEST) };
-}
+/// The only format that this build's nodes read and write.
+pub const FORMAT: Format = 3;
+/// The newest format that a release has. It and all earlier ones never change again.
+pub const RELEASED: Format = 2;
+/// The oldest format that `freshet upgrade` imports. It is never raised.
+pub const OLDEST_IMPORTED: Format = 2;
 
 /// Why some bytes are not the value that was expected.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Unreadable {
-    #[error("it is in format {0}, and this version of Freshet reads formats {OLDEST} to {NEWEST}")]
+    #[error("it is in format {0}, and this version of Freshet reads format {FORMAT}")]
     OtherFormat(Format),
     #[error(transparent)]
     Malformed(#[from] postcard::Error),
-}
-
-/// The format that this process stores values in. Every node of the cluster can read it.
-pub fn in_use() -> Format {
-    IN_USE.load(Relaxed)
-}
-
-/// To be called with the format of the store, when it is opened and when it has been upgraded.
-pub fn put_in_use(format: Format) {
-    assert!(is_known(format), "format {format} is not known");
-    IN_USE.store(format, Relaxed);
-}
-
-pub fn is_known(format: Format) -> bool {
-    (OLDEST..=NEWEST).contains(&format)
 }
 
 /// Tells apart the definitions that a format has had before its release. It is drawn at random whenever the format is
@@ -77,46 +49,21 @@ pub fn revision(format: Format) -> &'static str {
     recorded.find(|(number, _)| number.parse() == Ok(format)).map_or("unrecorded", |(_, revision)| revision)
 }
 
-/// Encodes or decodes in this format.
-pub fn in_format<T>(format: Format, work: impl FnOnce() -> T) -> T {
-    let outer = CURRENT.replace(format);
-    let outcome = work();
-    CURRENT.set(outer);
-    outcome
-}
-
-/// A value as it is stored: the format [`in_use`], and then the value in that format.
+/// A value as it is stored: the [`FORMAT`], and then the value.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    let format = in_use();
-    in_format(format, || postcard::to_stdvec(&(format, value))).expect("stored values are plain data")
+    postcard::to_stdvec(&(FORMAT, value)).expect("stored values are plain data")
 }
 
-/// Reads what [`encode`] gave, in this build or another.
+/// Reads what [`encode`] gave.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
-    let (format, bytes) = postcard::take_from_bytes(bytes)?;
-    if !is_known(format) {
-        return Err(Unreadable::OtherFormat(format));
-    }
-    Ok(in_format(format, || postcard::from_bytes(bytes))?)
+    decode_in(FORMAT, bytes)
 }
 
-/// A field that exists since format `SINCE`. In an older format it takes no bytes, and reads as its default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Added<const SINCE: Format, T>(pub T);
-
-impl<const SINCE: Format, T: Serialize> Serialize for Added<SINCE, T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if CURRENT.get() >= SINCE { self.0.serialize(serializer) } else { serializer.serialize_unit() }
-    }
-}
-
-impl<'de, const SINCE: Format, T: Deserialize<'de> + Default> Deserialize<'de> for Added<SINCE, T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if CURRENT.get() >= SINCE {
-            T::deserialize(deserializer).map(Added)
-        } else {
-            <()>::deserialize(deserializer).map(|()| Added(T::default()))
-        }
+/// Reads what [`encode`] gave in a build of this format. `T` must be that build's type.
+pub fn decode_in<T: DeserializeOwned>(format: Format, bytes: &[u8]) -> Result<T, Unreadable> {
+    match postcard::take_from_bytes(bytes)? {
+        (found, _) if found != format => Err(Unreadable::OtherFormat(found)),
+        (_, value) => Ok(postcard::from_bytes(value)?),
     }
 }
 
@@ -125,19 +72,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_value_of_an_unknown_format_is_refused_although_it_would_decode() {
-        let bytes = postcard::to_stdvec(&(NEWEST + 1, 7u32)).unwrap();
-        assert_eq!(decode::<u32>(&bytes), Err(Unreadable::OtherFormat(NEWEST + 1)));
+    fn a_value_of_another_format_is_refused_although_it_would_decode() {
+        for format in [FORMAT - 1, FORMAT + 1] {
+            let bytes = postcard::to_stdvec(&(format, 7u32)).unwrap();
+            assert_eq!(decode::<u32>(&bytes), Err(Unreadable::OtherFormat(format)));
+        }
         assert_eq!(decode(&encode(&7u32)), Ok(7u32));
     }
 
     #[test]
-    fn an_added_field_does_not_exist_in_older_formats() {
-        type Newer = (u8, Added<5, u32>, u8);
-        let value: Newer = (1, Added(1000), 2);
-        let [older, newer] = [4, 5].map(|format| in_format(format, || postcard::to_stdvec(&value).unwrap()));
-        assert_eq!(postcard::from_bytes(&older), Ok((1u8, 2u8)));
-        assert_eq!(in_format(4, || postcard::from_bytes::<Newer>(&older)), Ok((1, Added(0), 2)));
-        assert_eq!(in_format(5, || postcard::from_bytes::<Newer>(&newer)), Ok(value));
+    fn a_released_format_keeps_its_revision() {
+        assert_eq!(revision(2), "399ecddd");
     }
 }

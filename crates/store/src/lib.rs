@@ -40,7 +40,7 @@ pub use identity::{ClusterId, Identity, Place};
 pub use named::LeaderHint;
 pub use objects::Object;
 pub use open::bucket_from_environment;
-pub use open::{Found, OpenError};
+pub use open::{Expected, Found, OpenError};
 
 /// Why an object can't be read. Retrying does not help with any of these.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -74,7 +74,8 @@ pub enum StoreError {
 }
 
 impl StoreError {
-    fn unreadable(path: impl ToString, why: Unreadable) -> StoreError {
+    /// The error for an object whose checksum is right, but which is not a value of the expected type and format.
+    pub fn unreadable(path: impl ToString, why: Unreadable) -> StoreError {
         match why {
             Unreadable::OtherFormat(format) => StoreError::OtherFormat { path: path.to_string(), format },
             Unreadable::Malformed(_) => StoreError::senseless(path),

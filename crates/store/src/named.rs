@@ -40,7 +40,8 @@ impl Store {
         version::decode(&bytes).map(Some).map_err(|why| StoreError::unreadable(self.stored_name(path), why))
     }
 
-    pub(crate) async fn get_unpacked(&self, path: &str) -> Result<Option<Bytes>, StoreError> {
+    /// As [`Store::get`], but the value is left encoded.
+    pub async fn get_unpacked(&self, path: &str) -> Result<Option<Bytes>, StoreError> {
         let Some(stored) = self.get_bytes(path).await else { return Ok(None) };
         Block::unpack(&stored, path, 0)
             .map(Some)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_protocol::version::{self, Format, NEWEST, OLDEST};
+use freshet_protocol::version::{self, FORMAT, Format, OLDEST_IMPORTED, Unreadable};
 use futures::{FutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::prefix::PrefixStore;
@@ -21,7 +21,6 @@ use crate::{Identity, Place, Store, StoreError};
 /// The first object in every store. In every format, it holds the store's format, [`MAGIC`] and the format's revision.
 const MARKER: &str = "cluster";
 const MAGIC: [u8; 7] = *b"freshet";
-const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE: &str = "probe";
 const PROBE_BYTES: &[u8] = b"freshet";
 /// An object in a bucket that is written only once. A copy of it has a later time of modification.
@@ -51,7 +50,13 @@ pub enum OpenError {
     #[error("{0} ignores conditional creates (If-None-Match: *), on which Freshet's log depends. Use another service")]
     Unconditional(String),
     #[error(
-        "{location} is in format {found}, and this version of Freshet reads formats {OLDEST} to {NEWEST}. \
+        "{location} is in format {found}, and this version of Freshet runs on format {FORMAT}. \
+         Stop all nodes of the earlier version, and run `freshet upgrade --store {location}`. \
+         If it is a backup, `freshet restore` reads it, and further backups need an empty directory or prefix"
+    )]
+    Earlier { location: String, found: Format },
+    #[error(
+        "{location} is in format {found}, and this version of Freshet reads formats {OLDEST_IMPORTED} to {FORMAT}. \
          Run the version that wrote it"
     )]
     OtherVersion { location: String, found: Format },
@@ -80,7 +85,7 @@ pub enum OpenError {
 
 /// What follows the format in the [`MARKER`].
 fn marker() -> ([u8; 7], &'static str) {
-    (MAGIC, version::revision(version::in_use()))
+    (MAGIC, version::revision(FORMAT))
 }
 
 fn bucket(location: &str) -> Result<(Store, Place, Option<Directory>), String> {
@@ -130,16 +135,21 @@ fn close_to_others(path: &str) {
     }
 }
 
-/// A store that is reachable, and is either empty or in a format that this build supports. It may be a cluster's store
-/// or a backup.
+/// The format that a store is expected to be in.
+#[derive(Clone, Copy)]
+pub struct Expected {
+    pub format: Format,
+    pub decode_identity: fn(&[u8]) -> Result<Identity, Unreadable>,
+}
+
+/// A store that is reachable, and is either empty or in the [`Expected`] format. It may be a cluster's store or a backup.
 pub struct Found {
     pub store: Store,
     pub place: Place,
     /// What the store is used for. `None` if nobody has claimed it yet.
     pub identity: Option<Identity>,
-    /// The store's format. `None` if the store is empty.
-    pub format: Option<Format>,
-    location: String,
+    /// As it was given.
+    pub location: String,
     directory: Option<Directory>,
 }
 
@@ -152,10 +162,15 @@ impl Found {
 
     /// As [`Found::at`], but it gives up once the store has failed for this long.
     pub async fn unless_failing_for(location: &str, patience: Duration) -> Result<Found, OpenError> {
+        Found::expecting(location, patience, Expected { format: FORMAT, decode_identity: version::decode }).await
+    }
+
+    /// As [`Found::unless_failing_for`], for a store of any format. Only an import can use one of an earlier format.
+    pub async fn expecting(location: &str, patience: Duration, expected: Expected) -> Result<Found, OpenError> {
         let (store, place, directory) = (location.strip_prefix("s3://").map_or_else(|| directory(location), bucket))
             .map_err(|reason| OpenError::Unusable { location: location.to_owned(), reason })?;
-        let (format, identity) = tokio::select! {
-            inspected = store.complaining(location, store.inspect(location)) => inspected?,
+        let identity = tokio::select! {
+            inspected = store.complaining(location, store.inspect(location, expected)) => inspected?,
             reason = store.until_failing_for(patience) => {
                 return Err(OpenError::Unusable { location: location.to_owned(), reason });
             }
@@ -163,7 +178,7 @@ impl Found {
         if let Some(identity) = &identity {
             store.0.identity.get_or_init(|| identity.clone());
         }
-        Ok(Found { store, place, identity, format, location: location.to_owned(), directory })
+        Ok(Found { store, place, identity, location: location.to_owned(), directory })
     }
 
     /// Gives the store this identity, unless it already has one. Returns the identity that the store ends up with,
@@ -178,7 +193,7 @@ impl Found {
         let claim = async {
             self.store.create(MARKER, &marker()).await;
             // A node of another build may have been first.
-            self.put_format_in_use().await?;
+            self.store.has_marker(&self.location, FORMAT).await?;
             if let Identity::Cluster { home, .. } | Identity::Restoring { home, .. } = &mut identity
                 && let Place::Bucket { origin_written, .. } = home
             {
@@ -214,22 +229,28 @@ impl Found {
         self.store.origin_written().await != Some(written)
     }
 
-    /// Makes this process write its values in the store's format.
-    pub async fn put_format_in_use(&self) -> Result<(), OpenError> {
-        let format = self.store.format(&self.location).await?.ok_or_else(|| StoreError::Missing(MARKER.to_owned()))?;
-        version::put_in_use(format);
-        Ok(())
+    /// Fails unless nodes may run on a store that has this identity, and is here.
+    pub async fn check_runnable(&self, identity: Identity) -> Result<(), OpenError> {
+        let location = self.location.clone();
+        match identity {
+            Identity::Cluster { home, .. } if self.store.complaining(&location, self.is_at(&home).map(Ok)).await? => {
+                Ok(())
+            }
+            Identity::Cluster { home, .. } => Err(OpenError::Copy { location, home }),
+            Identity::Backup { .. } => Err(OpenError::Backup(location)),
+            Identity::Restoring { .. } => Err(OpenError::Restoring(location)),
+            Identity::Lost { .. } => Err(OpenError::IdentityLost(location)),
+        }
     }
 
-    /// Raises the store's format to `format`, unless it is already newer, and makes this process write in it. From then
-    /// on, builds that do not support that format refuse the store.
-    pub async fn raise_format(&self, format: Format) -> Result<(), OpenError> {
-        self.put_format_in_use().await?;
-        if version::in_use() < format {
-            version::put_in_use(format);
-            self.store.set(MARKER, &marker()).await;
-        }
-        Ok(())
+    /// Writes the store's identity again, in this build's format.
+    pub async fn upgrade_identity(&self) {
+        self.store.set(IDENTITY, self.identity.as_ref().expect("only a cluster's store is upgraded")).await;
+    }
+
+    /// The last write of an upgrade, from which on this build's nodes open the store.
+    pub async fn upgrade_marker(&self) {
+        self.store.set(MARKER, &marker()).await;
     }
 
     /// Ends a restore: from now on this is the store of the cluster that was drawn when it was claimed. All attempts
@@ -245,25 +266,13 @@ impl Store {
     /// Opens a cluster's store for one of its nodes. An empty one becomes a new cluster's.
     pub async fn open(location: &str) -> Result<Store, OpenError> {
         let found = Found::at(location).await?;
-        version::put_in_use(found.format.unwrap_or(NEWEST));
-        let location = location.to_owned();
-        match found.claim(Identity::of_new_cluster(found.place.clone())).await? {
-            Identity::Cluster { home, .. }
-                if found.store.complaining(&location, found.is_at(&home).map(Ok)).await? =>
-            {
-                if let Some(directory) = &found.directory {
-                    let stored = found.store.get_bytes(IDENTITY).await;
-                    directory.require_identity(stored.ok_or_else(|| OpenError::IdentityLost(location.clone()))?.into());
-                    found.store.check_identity().await?;
-                }
-                tokio::spawn(found.store.clone().follow_upgrade(location));
-                Ok(found.store)
-            }
-            Identity::Cluster { home, .. } => Err(OpenError::Copy { location, home }),
-            Identity::Backup { .. } => Err(OpenError::Backup(location)),
-            Identity::Restoring { .. } => Err(OpenError::Restoring(location)),
-            Identity::Lost { .. } => Err(OpenError::IdentityLost(location)),
+        found.check_runnable(found.claim(Identity::of_new_cluster(found.place.clone())).await?).await?;
+        if let Some(directory) = &found.directory {
+            let stored = found.store.get_bytes(IDENTITY).await;
+            directory.require_identity(stored.ok_or_else(|| OpenError::IdentityLost(location.to_owned()))?.into());
+            found.store.check_identity().await?;
         }
+        Ok(found.store)
     }
 
     /// Waits for one step of opening the store, and logs the reason every [`COMPLAINT_INTERVAL`] while it lasts. Fails
@@ -287,18 +296,23 @@ impl Store {
         }
     }
 
-    async fn inspect(&self, location: &str) -> Result<(Option<Format>, Option<Identity>), OpenError> {
-        let mut format = self.format(location).await?;
-        if format.is_none() {
+    async fn inspect(&self, location: &str, expected: Expected) -> Result<Option<Identity>, OpenError> {
+        if !self.has_marker(location, expected.format).await? {
             let any = || async { self.0.backend.list(None).try_next().await };
             if self.0.reads.persist(0, any).await.is_none() {
-                return Ok((None, None));
+                return Ok(None);
             }
             // Another node may be starting too. It writes the marker first, so look for that again after the listing.
-            format = Some(self.format(location).await?.ok_or_else(|| OpenError::Foreign(location.to_owned()))?);
+            if !self.has_marker(location, expected.format).await? {
+                return Err(OpenError::Foreign(location.to_owned()));
+            }
         }
-        if let Some(identity) = self.get(IDENTITY).await? {
-            return Ok((format, Some(identity)));
+        let identity = async || {
+            let decoded = self.get_unpacked(IDENTITY).await?.map(|bytes| (expected.decode_identity)(&bytes));
+            decoded.transpose().map_err(|why| StoreError::unreadable(IDENTITY, why))
+        };
+        if let Some(identity) = identity().await? {
+            return Ok(Some(identity));
         }
         let mut owner = None;
         for folder in FOLDERS_IN_USE {
@@ -307,7 +321,7 @@ impl Store {
             }
         }
         // Another node may have claimed the store, and begun to use it, since the first look.
-        Ok((format, self.get(IDENTITY).await?.or(owner.map(|of| Identity::Lost { of }))))
+        Ok(identity().await?.or(owner.map(|of| Identity::Lost { of })))
     }
 
     /// When the store says that [`ORIGIN`] was written, in seconds since 1970.
@@ -322,36 +336,23 @@ impl Store {
         self.0.reads.persist(0, request).await
     }
 
-    /// The format that the store is in, if it has a marker. It is an error if this build does not know it.
-    async fn format(&self, location: &str) -> Result<Option<Format>, OpenError> {
-        let Some(marker) = self.get_unpacked(MARKER).await? else { return Ok(None) };
+    /// Whether the store has a marker. It is an error if that is not of the `expected` format.
+    async fn has_marker(&self, location: &str, expected: Format) -> Result<bool, OpenError> {
+        let Some(marker) = self.get_unpacked(MARKER).await? else { return Ok(false) };
         let (found, revision) = match postcard::take_from_bytes::<(Format, [u8; 7])>(&marker) {
             Ok(((format, MAGIC), rest)) => (format, postcard::from_bytes::<&str>(rest).ok()),
             // Before stores had formats, the marker held the secret.
             _ => (0, None),
         };
-        if !version::is_known(found) {
-            return Err(OpenError::OtherVersion { location: location.to_owned(), found });
-        }
-        if revision != Some(version::revision(found)) {
-            return Err(OpenError::OtherRevision { location: location.to_owned(), format: found });
-        }
-        Ok(Some(found))
-    }
-
-    /// While the store is in an older format than this build's, looks now and then whether it has been upgraded. A node
-    /// that has not noticed yet writes the older format, which does no harm.
-    async fn follow_upgrade(self, location: String) {
-        while version::in_use() < NEWEST {
-            tokio::time::sleep(UPGRADE_CHECK_INTERVAL).await;
-            match self.format(&location).await {
-                Ok(Some(format)) if format > version::in_use() => {
-                    tracing::info!(format, "the store has been upgraded");
-                    version::put_in_use(format);
-                }
-                Ok(_) => {}
-                Err(error) => tracing::error!("{error}"),
-            }
+        let location = location.to_owned();
+        if !(OLDEST_IMPORTED..=expected).contains(&found) {
+            Err(OpenError::OtherVersion { location, found })
+        } else if revision != Some(version::revision(found)) {
+            Err(OpenError::OtherRevision { location, format: found })
+        } else if found < expected {
+            Err(OpenError::Earlier { location, found })
+        } else {
+            Ok(true)
         }
     }
 

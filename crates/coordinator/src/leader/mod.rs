@@ -17,7 +17,6 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::Verdict;
 use freshet_protocol::status::{Timings, Usage};
-use freshet_protocol::version::{self, Format};
 use freshet_protocol::{DEFAULT_POOL, Extent, Message, Name, Peer, Term, Timestamp};
 use tokio::time::Instant;
 
@@ -73,8 +72,6 @@ pub struct Leader {
     pub usage: Usage,
     /// As in [`Record::SlowStore`].
     pub slow_store: Option<Duration>,
-    /// As [`freshet_protocol::status::Status::common_format`].
-    pub common_format: Format,
     pub problem: Option<String>,
     pub store_trouble: Option<String>,
     outbox: Vec<(Peer, Message)>,
@@ -116,7 +113,6 @@ impl Leader {
             bulletin: now,
             usage: Usage::default(),
             slow_store: None,
-            common_format: version::in_use(),
             problem: None,
             store_trouble: None,
             outbox: Vec::new(),

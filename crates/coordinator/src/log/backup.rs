@@ -31,7 +31,7 @@ const PUBLIC_GAP: u64 = 100 * 24 * 3600 * 1_000_000;
 const RESTORED_NEXT_ENTRY: u64 = 1;
 
 /// A backup or a restore ends with an error once one of its stores has failed for this long, as a full one does.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Why there is no backup, or no restored store.
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +63,27 @@ fn flaw(error: &StoreError) -> String {
     }
 }
 
+/// A store of an earlier format, as it would be after an upgrade.
+pub struct Imported {
+    pub ledger: Ledger,
+    /// Has the catalogs, pages and indexes that the ledger refers to. Its other objects are in the earlier store.
+    pub rewritten: Store,
+    pub rewritten_keys: BTreeSet<ObjectKey>,
+}
+
+/// What is copied.
+#[derive(Clone, Copy)]
+struct Source<'a> {
+    store: &'a Store,
+    imported: Option<&'a Imported>,
+}
+
+impl Source<'_> {
+    fn store_of(&self, key: ObjectKey) -> &Store {
+        self.imported.filter(|it| it.rewritten_keys.contains(&key)).map_or(self.store, |it| &it.rewritten)
+    }
+}
+
 /// What a backup or a restore has done.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Copied {
@@ -80,28 +101,28 @@ pub struct Copied {
 ///
 /// It also reads the objects that the backup has already, and replaces those that are damaged.
 pub async fn back_up(from: &str, to: &str) -> Result<Copied, BackupError> {
-    let (source, cluster) = open_source(from).await?;
+    let source = Found::unless_failing_for(from, PATIENCE).await?;
+    let cluster = cluster_of(&source)?;
     let (backup, purpose) = (Found::unless_failing_for(to, PATIENCE).await?, Identity::Backup { of: cluster });
     unless_failing(&[&source, &backup], async {
         if backup.place == source.place || backup.claim(purpose.clone()).await? != purpose {
             return Err(BackupError::Occupied(to.to_owned()));
         }
-        backup.raise_format(source.format.expect("it has an identity")).await?;
         extend_backup(&usual_config(), &source.store, &backup.store).await
     })
     .await
 }
 
 /// Does the work, unless one of the stores exhausts the [`PATIENCE`] first.
-async fn unless_failing<T>(
+pub async fn unless_failing<T, E: From<BackupError>>(
     stores: &[&Found],
-    work: impl Future<Output = Result<T, BackupError>>,
-) -> Result<T, BackupError> {
+    work: impl Future<Output = Result<T, E>>,
+) -> Result<T, E> {
     let failures = stores.iter().map(|found| Box::pin(found.store.until_failing_for(PATIENCE)));
     tokio::select! {
         outcome = work => outcome,
         (trouble, index, _) = select_all(failures) => {
-            Err(BackupError::Failing { place: stores[index].place.to_string(), trouble })
+            Err(BackupError::Failing { place: stores[index].place.to_string(), trouble }.into())
         }
     }
 }
@@ -125,8 +146,9 @@ pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<
     let log = log_of(config, to);
     let earlier = log.numbers(SNAPSHOTS).await;
     let (present, damaged) = sound_objects(to).await;
+    let source = Source { store: from, imported: None };
     let (mut ledger, copied) =
-        visit_live_objects(config, from, present, async |key| from.copy_object(key, to).await).await?;
+        visit_live_objects(config, source, present, async |key| from.copy_object(key, to).await).await?;
     if ledger.next_entry == 0 {
         return Err(BackupError::NothingToCopy);
     }
@@ -147,30 +169,45 @@ pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<
 
 /// Makes `to` the store of a new cluster, from a backup or from any other copy of a store. `now` is the time of day.
 pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, BackupError> {
-    let ((source, _), config) = (open_source(from).await?, usual_config());
-    let verify = async |key| source.store.verify_object(key).await;
-    let verified = visit_live_objects(&config, &source.store, BTreeSet::new(), verify);
-    let verified = unless_failing(&[&source], async { Ok(verified.await) }).await?;
-    let (ledger, _) = verified.map_err(|error| BackupError::Unsound { location: from.to_owned(), error })?;
+    restore_found(&Found::unless_failing_for(from, PATIENCE).await?, None, to, now).await
+}
+
+/// As [`restore`]. If the store that was `found` is of an earlier format, it must have been `imported`.
+pub async fn restore_found(
+    found: &Found,
+    imported: Option<&Imported>,
+    to: &str,
+    now: Timestamp,
+) -> Result<Copied, BackupError> {
+    cluster_of(found)?;
+    let (source, config) = (Source { store: &found.store, imported }, usual_config());
+    let verify = async |key| source.store_of(key).verify_object(key).await;
+    let verified = visit_live_objects(&config, source, BTreeSet::new(), verify);
+    let verified = unless_failing(&[found], async { Ok::<_, BackupError>(verified.await) }).await?;
+    let (ledger, _) = verified.map_err(|error| BackupError::Unsound { location: found.location.clone(), error })?;
     if ledger.next_entry == 0 {
         return Err(BackupError::NothingToCopy);
     }
     let restored = Found::unless_failing_for(to, PATIENCE).await?;
-    unless_failing(&[&source, &restored], restore_verified(&source, &restored, to, now)).await
+    unless_failing(&[found, &restored], restore_verified(source, &restored, to, now)).await
 }
 
-async fn restore_verified(source: &Found, restored: &Found, to: &str, now: Timestamp) -> Result<Copied, BackupError> {
+async fn restore_verified(
+    source: Source<'_>,
+    restored: &Found,
+    to: &str,
+    now: Timestamp,
+) -> Result<Copied, BackupError> {
     if !matches!(restored.claim(Identity::of_new_restore(restored.place.clone())).await?, Identity::Restoring { .. }) {
         return Err(BackupError::Occupied(to.to_owned()));
     }
-    restored.raise_format(source.format.expect("it has an identity")).await?;
 
     // What an earlier attempt left may be of another backup, but an object's key names its contents for good.
     let (present, _) = sound_objects(&restored.store).await;
     // The new epochs must be beyond those objects too, or the log would seem to have lost its end.
     let now = present.iter().map(|key| Timestamp(key.born.0 as i64 * 1000)).fold(now, Timestamp::max);
-    let copy = async |key| source.store.copy_object(key, &restored.store).await;
-    let (mut ledger, copied) = visit_live_objects(&usual_config(), &source.store, present, copy).await?;
+    let copy = async |key| source.store_of(key).copy_object(key, &restored.store).await;
+    let (mut ledger, copied) = visit_live_objects(&usual_config(), source, present, copy).await?;
     ledger.begin_new_cluster(now);
     // The first snapshot decides between attempts. One that loses still ends the restore, in case the winner has died.
     let overtaken = || BackupError::Overtaken(to.to_owned());
@@ -182,14 +219,9 @@ async fn restore_verified(source: &Found, restored: &Found, to: &str, now: Times
     if is_first { Ok(copied) } else { Err(overtaken()) }
 }
 
-async fn open_source(location: &str) -> Result<(Found, ClusterId), BackupError> {
-    let source = Found::unless_failing_for(location, PATIENCE).await?;
+fn cluster_of(source: &Found) -> Result<ClusterId, BackupError> {
     match source.identity {
-        Some(Identity::Cluster { id, .. } | Identity::Backup { of: id } | Identity::Lost { of: id }) => {
-            // So that the copy is in the same format, and the build that made the original can run on it.
-            unless_failing(&[&source], async { Ok(source.put_format_in_use().await?) }).await?;
-            Ok((source, id))
-        }
+        Some(Identity::Cluster { id, .. } | Identity::Backup { of: id } | Identity::Lost { of: id }) => Ok(id),
         Some(Identity::Restoring { .. }) | None => Err(BackupError::NothingToCopy),
     }
 }
@@ -206,15 +238,18 @@ fn log_of(config: &Config, store: &Store) -> Log {
 /// `visit` copies or verifies an object and gives its size. It is not called for the objects that are `done`.
 async fn visit_live_objects(
     config: &Config,
-    from: &Store,
+    from: Source<'_>,
     mut done: BTreeSet<ObjectKey>,
     visit: impl AsyncFn(ObjectKey) -> Result<u64, StoreError>,
 ) -> Result<(Ledger, Copied), StoreError> {
-    let log = log_of(config, from);
+    let log = log_of(config, from.imported.map_or(from.store, |it| &it.rewritten));
     let collector = Collector::new(log.clone(), config.orphan_epochs);
     let (mut copied, mut vanished) = (Copied::default(), Vec::new());
     loop {
-        let ledger = log.load().await?;
+        let ledger = match from.imported {
+            Some(imported) => imported.ledger.clone(),
+            None => log.load().await?,
+        };
         tracing::info!(epoch = %ledger.sealed().epoch, "reading the objects of an epoch");
         let errors = match collector.live(&ledger).await {
             Ok(live) => visit_objects(live, &mut done, &mut copied, &visit).await,

@@ -30,7 +30,9 @@ use freshet_store::{Store, StoreError};
 use futures::future::join;
 use futures::{StreamExt, join, stream, try_join};
 
-pub use backup::{BackupError, Copied, back_up, extend_backup, restore};
+pub use backup::{
+    BackupError, Copied, Imported, PATIENCE, back_up, extend_backup, restore, restore_found, unless_failing,
+};
 pub use collect::Collector;
 pub use entry::*;
 pub use freshet_protocol::work::{Page, PastEpoch};
@@ -60,6 +62,11 @@ pub struct Position {
 }
 
 impl Ledger {
+    /// Makes the log go on from this ledger, unless it has a snapshot at the same entry already.
+    pub async fn create_snapshot(&self, store: &Store) {
+        store.create(&path(SNAPSHOTS, self.next_entry), self).await;
+    }
+
     pub fn position(&self) -> Position {
         Position { next_entry: self.next_entry, last_nonce: self.last_nonce }
     }

@@ -200,16 +200,16 @@ async fn authenticate(client: &mut impl Stream, broker: &mut impl Stream, passwo
     }
 }
 
-trait Stream: AsyncRead + AsyncWrite + Unpin {}
+pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 
-async fn read_frame(stream: &mut impl Stream) -> io::Result<Vec<u8>> {
+pub async fn read_frame(stream: &mut impl Stream) -> io::Result<Vec<u8>> {
     let mut frame = vec![0; stream.read_u32().await? as usize];
     stream.read_exact(&mut frame).await.map(|_| frame)
 }
 
-async fn write_frame(stream: &mut impl Stream, frame: &[u8]) -> io::Result<()> {
+pub async fn write_frame(stream: &mut impl Stream, frame: &[u8]) -> io::Result<()> {
     stream.write_all(&[&(frame.len() as u32).to_be_bytes(), frame].concat()).await?;
     stream.flush().await
 }

@@ -1,5 +1,9 @@
 //! Stores that earlier versions wrote must open, and their views must go on being right. See `tests/golden/README.md`.
 
+mod killed;
+mod sources;
+mod steps;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -8,8 +12,9 @@ use std::process::Command;
 use freshet_client::Client;
 use freshet_dataflow::local::{Local, Transcript};
 use freshet_launch::Layout;
-use freshet_protocol::version::{self, Format, NEWEST, OLDEST};
+use freshet_protocol::version::{self, FORMAT, Format, OLDEST_IMPORTED, RELEASED};
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
 use crate::loaded::{soon, until};
 use crate::support::{cluster, fails, freshet, in_repository, succeeds};
@@ -103,6 +108,12 @@ fn archives() -> Vec<(Format, PathBuf)> {
     paths.filter_map(|path| Some((format(&path)?, path))).collect()
 }
 
+fn unpack(archive: &Path) -> TempDir {
+    let unpacked = tempfile::tempdir().unwrap();
+    succeeds(Command::new("tar").arg("-xf").arg(archive).current_dir(&unpacked));
+    unpacked
+}
+
 /// Runs the same statements as a golden store has had, on three members in this process.
 fn record_transcript() -> Transcript {
     let mut local = Local::recording(3);
@@ -145,7 +156,7 @@ async fn write_archive() {
     harbor.check_views(|_| true).await;
     fs::write(directory.path().join(CONTENTS), json!(harbor.contents().await).to_string()).unwrap();
     fs::write(directory.path().join(TRANSCRIPT), version::encode(&record_transcript())).unwrap();
-    let archive = in_repository(FOLDER).join(format!("format-{NEWEST}-{:08x}.tar.gz", rand::random::<u32>()));
+    let archive = in_repository(FOLDER).join(format!("format-{FORMAT}-{:08x}.tar.gz", rand::random::<u32>()));
     let anonymous = ["--owner=0", "--group=0", "--numeric-owner"];
     succeeds(
         Command::new("tar")
@@ -157,11 +168,13 @@ async fn write_archive() {
     );
 }
 
-async fn check_archive(archive: PathBuf) {
-    let unpacked = tempfile::tempdir().unwrap();
-    succeeds(Command::new("tar").arg("-xzf").arg(&archive).current_dir(&unpacked));
-    let transcript: Transcript = version::decode(&fs::read(unpacked.path().join(TRANSCRIPT)).unwrap()).unwrap();
-    assert_eq!(transcript.replay(), Ok(Vec::new()), "these views are wrong after the older version's records");
+async fn check_archive(format: Format, archive: PathBuf) {
+    let unpacked = unpack(&archive);
+    // Only builds of one format ever exchange records.
+    if format == FORMAT {
+        let transcript: Transcript = version::decode(&fs::read(unpacked.path().join(TRANSCRIPT)).unwrap()).unwrap();
+        assert_eq!(transcript.replay(), Ok(Vec::new()), "these views are wrong after the older version's records");
+    }
 
     succeeds(freshet("restore --from backup --store store").current_dir(&unpacked));
     let store = unpacked.path().join("store").display().to_string();
@@ -185,42 +198,62 @@ async fn check_archive(archive: PathBuf) {
 }
 
 /// Whether this version can use the store. If not, it has printed why.
-async fn opens(archive: &Path) -> bool {
-    tokio::spawn(check_archive(archive.to_owned())).await.is_ok()
+async fn opens(format: Format, archive: &Path) -> bool {
+    tokio::spawn(check_archive(format, archive.to_owned())).await.is_ok()
 }
 
 /// `scripts/record-formats` sets `RECORD_FORMATS`, and then this first writes a store if that is needed.
 #[tokio::test(flavor = "multi_thread")]
-async fn the_stores_of_all_formats_open_and_go_on() {
-    let newest: Vec<PathBuf> = archives().into_iter().filter(|(format, _)| *format == NEWEST).map(|it| it.1).collect();
+async fn the_backup_of_this_format_opens_and_goes_on() {
+    let newest: Vec<PathBuf> = archives().into_iter().filter(|(format, _)| *format == FORMAT).map(|it| it.1).collect();
     let is_due = match (std::env::var("RECORD_FORMATS").as_deref(), &newest[..]) {
-        (Ok("unreleased"), [only]) => !opens(only).await,
+        (Ok("unreleased"), [only]) => !opens(FORMAT, only).await,
         (Ok("unreleased"), _) | (Ok(_), []) => true,
         _ => false,
     };
     if is_due {
+        assert!(newest.is_empty() || !is_released(FORMAT), "the store of a released format is never replaced");
         write_archive().await;
         newest.iter().for_each(|archive| fs::remove_file(archive).unwrap());
     }
 
-    let archives = archives();
-    assert!(archives.iter().any(|(format, _)| *format == NEWEST), "format {NEWEST} is new: run scripts/record-formats");
-    for (format, archive) in archives.into_iter().filter(|(format, _)| *format >= OLDEST) {
-        assert!(
-            opens(&archive).await,
-            "this version can't go on from {archive:?}. Follow crates/protocol/src/version.rs. If no release has format \
-             {format} yet, run `scripts/record-formats --unreleased` instead."
-        );
+    let archive = archives().into_iter().find(|(format, _)| *format == FORMAT);
+    let (_, archive) = archive.unwrap_or_else(|| panic!("format {FORMAT} is new: run scripts/record-formats"));
+    assert!(
+        opens(FORMAT, &archive).await,
+        "this version can't go on from {archive:?}. Follow crates/protocol/src/version.rs. If no release has format \
+         {FORMAT} yet, run `scripts/record-formats --unreleased` instead."
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_backups_of_earlier_formats_open_and_go_on() {
+    for format in OLDEST_IMPORTED..FORMAT {
+        let (_, archive) = archives().into_iter().find(|(found, _)| *found == format).unwrap();
+        check_archive(format, archive).await;
+    }
+}
+
+fn is_released(format: Format) -> bool {
+    format <= RELEASED
+}
+
+#[test]
+fn the_archives_of_released_formats_are_never_replaced() {
+    let checked =
+        succeeds(Command::new("sha256sum").args(["--check", "SHA256SUMS"]).current_dir(in_repository(FOLDER)));
+    for (_, archive) in archives().into_iter().filter(|(format, _)| is_released(*format)) {
+        assert!(checked.contains(archive.file_name().unwrap().to_str().unwrap()), "SHA256SUMS lacks {archive:?}");
     }
 }
 
 #[test]
 fn a_store_of_a_format_that_is_too_old_is_refused_with_a_clear_message() {
-    let too_old: Vec<(Format, PathBuf)> = archives().into_iter().filter(|(format, _)| *format < OLDEST).collect();
+    let too_old: Vec<(Format, PathBuf)> =
+        archives().into_iter().filter(|(format, _)| *format < OLDEST_IMPORTED).collect();
     assert!(!too_old.is_empty());
     for (format, archive) in too_old {
-        let unpacked = tempfile::tempdir().unwrap();
-        succeeds(Command::new("tar").arg("-xzf").arg(&archive).current_dir(&unpacked));
+        let unpacked = unpack(&archive);
         let message = fails(freshet("restore --from backup --store store").current_dir(&unpacked));
         assert!(message.contains(&format!("is in format {format}, and this version")), "{message}");
     }

@@ -8,7 +8,7 @@ use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 
-use freshet_protocol::version::NEWEST;
+use freshet_protocol::version::{FORMAT, RELEASED};
 
 /// The types that the other crates deserialize never pass between nodes, and never reach the store.
 const CRATES: &[&str] = &[
@@ -95,22 +95,28 @@ fn present_lines(crates: &Path) -> BTreeSet<String> {
 /// Gives the newest format a new revision, so that earlier builds refuse this one. It also settles a merge conflict.
 fn draw_revision(path: &Path) {
     let recorded = fs::read_to_string(path).unwrap();
-    let is_older = |line: &&str| line.split(' ').next().unwrap().parse().is_ok_and(|format: u16| format < NEWEST);
+    let is_older = |line: &&str| line.split(' ').next().unwrap().parse().is_ok_and(|format: u16| format < FORMAT);
     let older: String = recorded.lines().filter(is_older).map(|line| format!("{line}\n")).collect();
-    fs::write(path, format!("{older}{NEWEST} {:08x}\n", RandomState::new().hash_one(0) as u32)).unwrap();
+    fs::write(path, format!("{older}{FORMAT} {:08x}\n", RandomState::new().hash_one(0) as u32)).unwrap();
+}
+
+fn is_released(format: u16) -> bool {
+    format <= RELEASED
 }
 
 #[test]
 fn stored_and_sent_types_are_as_recorded() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let (path, heading) = (folder.join("formats.txt"), format!("format {NEWEST}"));
+    let (path, heading) = (folder.join("formats.txt"), format!("format {FORMAT}"));
     let (recorded, present) = (fs::read_to_string(&path).unwrap(), present_lines(folder.parent().unwrap()));
     let is_same_format = recorded.lines().any(|line| line == heading);
     let recorded: BTreeSet<String> = recorded.lines().skip(1).map(str::to_owned).collect();
     let changed: Vec<&String> = recorded.symmetric_difference(&present).collect();
 
     let may_record = match std::env::var("RECORD_FORMATS").as_deref() {
-        Ok("unreleased" | "renamed") => true,
+        Ok("renamed") if is_same_format => true,
+        Ok(_) if is_released(FORMAT) => panic!("format {FORMAT} has been released. See crates/protocol/src/version.rs"),
+        Ok("unreleased") => true,
         Ok(_) => !is_same_format,
         Err(_) => false,
     };
@@ -122,11 +128,11 @@ fn stored_and_sent_types_are_as_recorded() {
         }
         return;
     }
-    assert!(is_same_format, "format {NEWEST} is new: run scripts/record-formats");
+    assert!(is_same_format, "format {FORMAT} is new: run scripts/record-formats");
     assert!(
         changed.is_empty(),
         "these types have changed: {changed:#?}\n\
-         Follow crates/protocol/src/version.rs, and run scripts/record-formats. If no release has format {NEWEST} yet, \
+         Follow crates/protocol/src/version.rs, and run scripts/record-formats. If no release has format {FORMAT} yet, \
          run `scripts/record-formats --unreleased` instead, or with `--renamed` if only names have changed."
     );
 }

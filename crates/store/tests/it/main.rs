@@ -116,7 +116,7 @@ async fn a_store_of_another_version_is_refused() {
 #[tokio::test]
 async fn a_store_of_another_revision_of_the_same_format_is_refused() {
     let (folder, _store) = open().await;
-    let heading = (freshet_protocol::version::NEWEST, *b"freshet");
+    let heading = (freshet_protocol::version::FORMAT, *b"freshet");
     for marker in [postcard::to_stdvec(&(heading, "other")), postcard::to_stdvec(&heading)] {
         std::fs::write(folder.path().join("cluster"), Block::pack(&marker.unwrap()).place("cluster", 0)).unwrap();
         assert!(matches!(Store::open(folder.path().to_str().unwrap()).await, Err(OpenError::OtherRevision { .. })));

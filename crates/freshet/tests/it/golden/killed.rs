@@ -1,0 +1,247 @@
+//! The stores that were recorded by killing a cluster of format 2, and what `freshet upgrade` does to them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use freshet_format2::identity::{Identity, Place};
+use freshet_format2::log::Entry;
+use freshet_import::{ImportError, Upgrade};
+use freshet_launch::Layout;
+use freshet_protocol::version;
+use freshet_store::Block;
+use futures::future::join_all;
+use object_store::ObjectStoreExt;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+
+use super::{FOLDER, steps, unpack};
+use crate::s3::S3;
+use crate::support::{fails, freshet, in_repository, succeeds};
+
+/// An unpacked archive.
+struct Killed(TempDir);
+
+impl Killed {
+    /// Its store is a copy of the one that was recorded.
+    fn copy(name: &str) -> Killed {
+        Killed(unpack(&in_repository(FOLDER).join(format!("killed/format-2-{name}.tar.xz"))))
+    }
+
+    /// Its store passes for the one that was recorded.
+    fn original(name: &str) -> Killed {
+        let it = Killed::copy(name);
+        let inode = it.store().metadata().unwrap().ino();
+        it.move_home(Place::Directory { host: String::new(), path: String::new(), inode, created: None });
+        it
+    }
+
+    fn move_home(&self, home: Place) {
+        let Identity::Cluster { id, secret, .. } = self.read("identity") else { panic!("it is not a cluster's store") };
+        self.write("identity", &Identity::Cluster { id, secret, home });
+    }
+
+    fn store(&self) -> PathBuf {
+        self.0.path().join("store")
+    }
+
+    /// `file` is a stored name, which may end with the cluster's id.
+    fn read<T: DeserializeOwned>(&self, file: &str) -> T {
+        let stored = fs::read(self.store().join(file)).unwrap().into();
+        version::decode_in(2, &Block::unpack(&stored, file.split('.').next().unwrap(), 0).unwrap()).unwrap()
+    }
+
+    fn write(&self, file: &str, value: &impl Serialize) {
+        let block = Block::pack(&postcard::to_stdvec(&(2u16, value)).unwrap());
+        fs::write(self.store().join(file), block.place(file.split('.').next().unwrap(), 0)).unwrap();
+    }
+
+    /// The contents of each of the store's files.
+    fn files(&self) -> BTreeMap<String, Vec<u8>> {
+        let listed = succeeds(Command::new("find").args(["-type", "f", "-printf", "%P\n"]).current_dir(self.store()));
+        listed.lines().map(|name| (name.to_owned(), fs::read(self.store().join(name)).unwrap())).collect()
+    }
+
+    fn newest_in(&self, folder: &str) -> String {
+        self.files().into_keys().rfind(|name| name.starts_with(folder)).unwrap()
+    }
+
+    /// Does what a leader of format 2 does to show that it is alive.
+    fn append_entry(&self) {
+        let last = self.newest_in("log/");
+        let (number, cluster) = last["log/".len()..].split_once('.').unwrap();
+        let entry: Entry = self.read(&last);
+        let next = format!("log/{:016}.{cluster}", number.parse::<u64>().unwrap() + 1);
+        self.write(&next, &Entry { follows: Some(entry.nonce), records: Vec::new(), ..entry });
+    }
+
+    fn freshet(&self, arguments: &str) -> Command {
+        let mut command = freshet(arguments);
+        command.current_dir(&self.0).env("FRESHET_CACHE", "cache");
+        command
+    }
+
+    async fn prepare(&self) -> Result<Option<Upgrade>, ImportError> {
+        let cache = self.0.path().join("no-cache");
+        Upgrade::prepare(self.store().to_str().unwrap(), |_| cache).await
+    }
+
+    /// Runs a cluster on the store, with any caches that the killed one left, and checks all its answers.
+    async fn goes_on(&self, workers: usize) {
+        let text = |path: &Path| path.display().to_string();
+        let environment = vec![("FRESHET_CACHE".to_owned(), text(&self.0.path().join("cache")))];
+        steps::follow(self.0.path(), |layout| Layout { store: text(&self.store()), workers, environment, ..layout })
+            .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_operator_goes_on_after_an_upgrade_with_its_expired_rows_pools_stops_and_access_rules() {
+    let it = Killed::original("harbor");
+    let before = it.files();
+    for role in ["coordinator", "worker", "gateway"] {
+        let refusal = fails(&mut it.freshet(&format!("{role} --store store --name n --listen 127.0.0.1:0")));
+        assert!(refusal.contains("run `freshet upgrade --store store`"), "{refusal}");
+    }
+    assert!(it.files() == before);
+    assert!(succeeds(&mut it.freshet("upgrade --store store")).contains("is now in format"));
+    assert!(succeeds(&mut it.freshet("upgrade --store store")).contains("already"));
+    it.goes_on(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_format_2_is_restored_and_left_as_it_is() {
+    let it = Killed::copy("harbor-backup");
+    let digest = || succeeds(Command::new("sh").args(["-c", "tar -c backup | sha256sum"]).current_dir(&it.0));
+    let before = digest();
+    succeeds(&mut it.freshet("restore --from backup --store store"));
+    assert!(fails(&mut it.freshet("upgrade --store backup")).contains("is a backup"));
+    assert!(fails(&mut it.freshet("backup --store store --to backup")).contains("need an empty directory"));
+    assert_eq!(digest(), before);
+    it.goes_on(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sources_go_on_from_their_positions_after_an_upgrade() {
+    let it = Killed::original("sources");
+    succeeds(&mut it.freshet("upgrade --store store"));
+    it.goes_on(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_is_not_upgraded_but_restored_and_then_finishes_its_backfills() {
+    let it = Killed::copy("unfinished");
+    assert!(fails(&mut it.freshet("upgrade --store store")).contains("is a copy"));
+    fs::rename(it.store(), it.0.path().join("copy")).unwrap();
+    succeeds(&mut it.freshet("restore --from copy --store store"));
+    it.goes_on(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_in_a_bucket_is_upgraded() {
+    let (it, s3) = (Killed::copy("unfinished"), S3::start());
+    let bucket_and_prefix = S3::STORE["s3://".len()..].to_owned();
+    it.move_home(Place::Bucket { bucket_and_prefix, endpoint: None, origin_written: None });
+    let bucket = s3.bucket();
+    for (name, bytes) in it.files() {
+        bucket.put(&format!("cluster/{name}").into(), bytes.into()).await.unwrap();
+    }
+    succeeds(it.freshet("upgrade --store").arg(S3::STORE).envs(s3.environment()));
+    let mut environment: Vec<_> = s3.environment().map(|(name, value)| (name.to_owned(), value)).collect();
+    environment.push(("FRESHET_CACHE".to_owned(), it.0.path().join("cache").display().to_string()));
+    steps::follow(it.0.path(), |layout| Layout { store: S3::STORE.to_owned(), environment, ..layout }).await;
+}
+
+/// Interrupts an upgrade after so many writes, and runs it again. Says whether it had committed, and whether it had ended.
+async fn interrupt_after(writes: usize) -> (bool, bool) {
+    let it = Killed::original("unfinished");
+    let (before, mut upgrade) = (it.files(), it.prepare().await.unwrap().unwrap());
+    assert!(it.files() == before);
+    let mut has_more = true;
+    for _ in 0..writes {
+        has_more = has_more && upgrade.write_next().await.unwrap();
+    }
+    drop(upgrade);
+
+    let after = it.files();
+    let has_committed = after.keys().any(|name| name.starts_with("log/") && !before.contains_key(name));
+    if !has_committed {
+        // The old version sees only objects that its log does not name, and may go on.
+        let is_garbage = |name: &str| ["catalogs/", "history/", "state/"].iter().any(|folder| name.starts_with(folder));
+        assert!(before.iter().all(|(name, bytes)| after.get(name) == Some(bytes)));
+        assert!(after.keys().all(|name| before.contains_key(name) || is_garbage(name)));
+        it.append_entry();
+    }
+    if has_more {
+        let refusal = fails(&mut it.freshet("coordinator --store store --name c --listen 127.0.0.1:0"));
+        assert!(refusal.contains("freshet upgrade"), "{refusal}");
+        let mut again = it.prepare().await.unwrap().unwrap();
+        while again.write_next().await.unwrap() {}
+    }
+    it.goes_on(1).await;
+    (has_committed, !has_more)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgrade_can_be_interrupted_after_every_write() {
+    let outcomes = join_all((1..=6).map(interrupt_after)).await;
+    assert_eq!((outcomes[0], outcomes[5]), ((false, false), (true, true)), "the writes are not all covered");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgrade_yields_to_a_coordinator_that_runs_or_wakes() {
+    let it = Killed::original("unfinished");
+    let lead = async {
+        loop {
+            it.append_entry();
+            tokio::time::sleep(Duration::from_millis(400)).await;
+        }
+    };
+    tokio::select! {
+        prepared = it.prepare() => assert!(matches!(prepared, Err(ImportError::Running(_)))),
+        () = lead => {}
+    }
+
+    let mut upgrade = it.prepare().await.unwrap().unwrap();
+    it.append_entry();
+    let before = it.files();
+    let refusal = loop {
+        match upgrade.write_next().await {
+            Ok(has_more) => assert!(has_more, "an entry of the old leader was lost"),
+            Err(refusal) => break refusal,
+        }
+    };
+    assert!(matches!(refusal, ImportError::Running(_)), "{refusal}");
+    let after = it.files();
+    assert!(before.iter().all(|(name, bytes)| after.get(name) == Some(bytes)));
+    assert!(after.keys().all(|name| before.contains_key(name) || !name.starts_with("snapshots/")));
+}
+
+#[test]
+fn a_store_that_lacks_something_is_refused_and_left_as_it_is() {
+    // Only the coordinator's bookmark shows that the log's last entry is gone.
+    let harms = [
+        ("log/", true, "is missing"),
+        ("log/", false, "is damaged"),
+        ("catalogs/", true, "is missing"),
+        ("history/0000000000000173", false, "is damaged"),
+    ];
+    std::thread::scope(|scope| {
+        for (folder, is_removed, complaint) in harms {
+            scope.spawn(move || {
+                let it = Killed::original("harbor");
+                let file = it.newest_in(folder);
+                let path = it.store().join(&file);
+                if is_removed { fs::remove_file(path) } else { fs::write(path, "damaged") }.unwrap();
+                let before = it.files();
+                let refusal = fails(&mut it.freshet("upgrade --store store"));
+                assert!(refusal.contains(&file) && refusal.contains(complaint), "{file}: {refusal}");
+                assert!(it.files() == before);
+            });
+        }
+    });
+}

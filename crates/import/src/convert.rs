@@ -1,0 +1,176 @@
+//! What each value of format 2 becomes. **If you change a stored type, say here what an old store gets.**
+//!
+//! Fields and variants are matched by their names, so a type that is as it was needs no code, and nor does a new variant.
+//! Every other change fails this module's tests until it has an edit. Edits name the types of `freshet-format2`:
+//!
+//! ```text
+//! tree.edit("Table", |table| table.add("unit", Some(Unit::Milliseconds)))?;        a new field
+//! tree.edit("Table", |table| table.take("gone").map(drop))?;                       a field that is no longer needed
+//! tree.replace("Declared", |old: old::catalog::Declared| Ok(Declared::from(..)))?; any other change
+//! ```
+//!
+//! Put an edit of an inner type before any edit that turns its container into a live type. Refuse what can't be carried
+//! over in [`admit`].
+
+use std::collections::BTreeMap;
+
+use freshet_coordinator::Ledger;
+use freshet_format2 as old;
+use freshet_plan::{Catalog, Plans, PoolPlan, Relation, RowSecurity};
+use freshet_protocol::index::Index;
+use freshet_protocol::work::Page;
+use freshet_protocol::{DEFAULT_POOL, Extent, Name, TableId};
+use freshet_store::Identity;
+
+use crate::ImportError;
+use crate::tree::Tree;
+
+type Result<T> = std::result::Result<T, ImportError>;
+
+/// These stand for the `None`, the empty list or set, and the empty map of any type.
+const NONE: Option<()> = None;
+const EMPTY: &[()] = &[];
+const EMPTY_MAP: BTreeMap<(), ()> = BTreeMap::new();
+
+/// Fails if the catalog that is in effect has something that can't be carried over. Earlier catalogs are never refused,
+/// since a user can't change them.
+pub fn admit(newest: &old::catalog::Catalog) -> Result<()> {
+    if newest.script.is_some() {
+        return Err(ImportError::Refused(
+            "a request that mixes DDL with other statements is unfinished. Run the earlier version until it has ended"
+                .into(),
+        ));
+    }
+    Ok(())
+}
+
+pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
+    let mut tree = Tree::of(old);
+    tree.edit("Table", |table| table.add("timestamp_unit", NONE))?;
+    tree.edit("Catalog", |catalog| catalog.add("row_security", EMPTY_MAP))?;
+
+    // The default pool's plan has joined those of the others.
+    let mut by_pool = BTreeMap::<Name, PoolPlan>::new();
+    tree.edit("Pools", |pools| pools.take("dataflows")?.into_type().map(|others| by_pool = others))?;
+    tree.edit("Catalog", |catalog| {
+        let default =
+            PoolPlan { graph: catalog.take("graph")?.into_type()?, build: catalog.take("build")?.into_type()? };
+        let next_node = default.graph.next;
+        by_pool.insert(DEFAULT_POOL.into(), default);
+        catalog.add("plans", Plans { by_pool: std::mem::take(&mut by_pool), next_node })
+    })?;
+
+    let mut catalog: Catalog = tree.into_type()?;
+    enable_row_security(&mut catalog);
+    Ok(catalog)
+}
+
+/// In format 2, a relation was protected exactly while it had a policy.
+fn enable_row_security(catalog: &mut Catalog) {
+    let protected = catalog.policies.keys().filter(|relation| catalog.defined_in(**relation).is_some());
+    catalog.row_security = protected.map(|it| (catalog.describe(*it).0.to_owned(), RowSecurity::Enabled)).collect();
+    catalog.note_row_security_of_sources();
+}
+
+/// `newest` is the catalog that is in effect, and `places` has the new place of each block that has been rewritten.
+pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent, Extent>) -> Result<Ledger> {
+    let mut tree = Tree::of(old);
+    tree.replace("Extent", |extent| Ok(places.get(&extent).copied().unwrap_or(extent)))?;
+    tree.edit("Ledger", |ledger| ledger.add("leaps", EMPTY))?;
+    tree.edit("Work", |work| work.add("leaps", EMPTY))?;
+    tree.edit("Table", |table| table.add("diversion", NONE))?;
+    let errors: Vec<_> = newest.sources.keys().filter_map(|fed| newest.errors_table(Relation::Table(*fed))).collect();
+    tree.edit("TableRules", |rules| {
+        let id: TableId = rules.get("id")?;
+        rules.add("holds_errors", errors.contains(&Relation::Table(id)))
+    })?;
+    tree.into_type()
+}
+
+pub fn page(old: &old::epochs::Page) -> Result<Page> {
+    Tree::of(old).into_type()
+}
+
+pub fn index(old: &old::epochs::Index) -> Result<Index> {
+    Tree::of(old).into_type()
+}
+
+pub fn identity(old: &old::identity::Identity) -> Result<Identity> {
+    Tree::of(old).into_type()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::UNIX_EPOCH;
+
+    use arbitrary::{Arbitrary, Unstructured};
+    use rand::rngs::SmallRng;
+    use rand::{RngCore, SeedableRng};
+    use serde::Serialize;
+    use serde::de::DeserializeOwned;
+
+    use super::*;
+
+    /// Between them, these have every field and every variant of `T`.
+    fn samples<T: for<'a> Arbitrary<'a>>(count: u64) -> impl Iterator<Item = T> {
+        (0..count).map(|seed| {
+            let mut bytes = vec![0; 20_000];
+            SmallRng::seed_from_u64(seed).fill_bytes(&mut bytes);
+            T::arbitrary(&mut Unstructured::new(&bytes)).unwrap()
+        })
+    }
+
+    #[track_caller]
+    fn all_convert<Old: for<'a> Arbitrary<'a>, New>(convert: impl Fn(&Old) -> Result<New>) {
+        for sample in samples(2000) {
+            if let Err(error) = convert(&sample) {
+                panic!("{error}\nSay in crates/import/src/convert.rs what an old store gets.");
+            }
+        }
+    }
+
+    #[test]
+    fn every_catalog_is_converted() {
+        all_convert(catalog);
+    }
+
+    #[test]
+    fn an_unfinished_script_is_refused() {
+        let old = old::catalog::Catalog { script: Some(Default::default()), ..Default::default() };
+        assert!(matches!(admit(&old), Err(ImportError::Refused(_))) && catalog(&old).is_ok());
+    }
+
+    #[test]
+    fn every_ledger_is_converted() {
+        all_convert(|old| ledger(old, &Catalog::default(), &BTreeMap::new()));
+    }
+
+    #[test]
+    fn every_page_index_and_identity_is_converted() {
+        use old::identity::{ClusterId, Identity, Place};
+        all_convert(page);
+        all_convert(index);
+        let (id, secret, text) = (ClusterId(1), [2; 32], String::new);
+        let bucket = Place::Bucket { bucket_and_prefix: text(), endpoint: Some(text()), origin_written: Some(3) };
+        let directory = Place::Directory { host: text(), path: text(), inode: 4, created: Some(UNIX_EPOCH) };
+        identity(&Identity::Cluster { id, secret, home: bucket }).unwrap();
+        identity(&Identity::Restoring { id, secret, home: directory }).unwrap();
+        identity(&Identity::Backup { of: id }).unwrap();
+    }
+
+    fn is_encoded_alike<Old: for<'a> Arbitrary<'a> + Serialize, New: Serialize + DeserializeOwned>() {
+        for old in samples::<Old>(2000) {
+            let new: New = Tree::of(&old).into_type().unwrap();
+            assert!(postcard::to_stdvec(&old) == postcard::to_stdvec(&new), "{}", std::any::type_name::<New>());
+        }
+    }
+
+    /// The planner finds an old view's nodes by hashes of these bytes, and would plan the view anew if they changed. A view
+    /// over a retention would then lose rows. So put a new variant last, and add no field.
+    #[test]
+    fn plans_are_encoded_as_in_format_2() {
+        is_encoded_alike::<old::plan::Expr, freshet_plan::Expr>();
+        is_encoded_alike::<old::plan::Op, freshet_plan::Op>();
+        is_encoded_alike::<old::plan::Task, freshet_plan::Task>();
+    }
+}

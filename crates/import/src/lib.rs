@@ -1,0 +1,56 @@
+//! Imports a store of format 2: in place, by [`Upgrade`], or into another store, by [`restore`].
+//!
+//! Batches and state are kept as they are, so no view is computed again, and none loses rows that have expired. Only the
+//! ledger and the catalogs, pages and indexes that it refers to are written anew. All of that is first made in memory,
+//! so whatever can't be carried over is refused before anything is written.
+//!
+//! - `read` adds up the old log, with the frozen code of `freshet-format2`.
+//! - `convert` turns frozen values into live ones. Whoever changes a stored type says there what an old store gets.
+//! - `rewrite` converts a ledger together with all that it refers to.
+
+mod convert;
+mod read;
+mod rewrite;
+mod tree;
+mod upgrade;
+
+use freshet_coordinator::{BackupError, Copied, PATIENCE, restore_found, unless_failing};
+use freshet_protocol::Timestamp;
+use freshet_store::{Found, OpenError, StoreError};
+
+pub use upgrade::Upgrade;
+
+/// Why a store has not been imported.
+#[derive(Debug, thiserror::Error)]
+pub enum ImportError {
+    #[error("{0} is not a cluster's store")]
+    NoCluster(String),
+    #[error(
+        "a coordinator is still writing to {0}. Stop all nodes, and run this again. The store is still in format 2"
+    )]
+    Running(String),
+    /// The store holds something that this version has no place for. The text says what to do about it.
+    #[error("the store can't be imported as it is, and nothing was changed: {0}")]
+    Refused(String),
+    #[error("the store can't be imported, and nothing was changed. This is a bug in Freshet: {0}")]
+    Mismatch(String),
+    #[error(transparent)]
+    Backup(#[from] BackupError),
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// As [`freshet_coordinator::restore`], from a backup or a copy of any released format. That is left as it is.
+pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, ImportError> {
+    match Found::unless_failing_for(from, PATIENCE).await {
+        Err(OpenError::Earlier { .. }) => {
+            let found = read::open(from).await?;
+            let import = async { rewrite::rewrite(&found.store, read::ledger(&found.store).await?).await };
+            let imported = unless_failing(&[&found], import).await?;
+            Ok(restore_found(&found, Some(&imported), to, now).await?)
+        }
+        found => Ok(restore_found(&found?, None, to, now).await?),
+    }
+}
