@@ -19,7 +19,7 @@ export type Token = string | (() => string | Promise<string>);
 export type Row = Record<string, unknown>;
 export type Column = { name: string; type: string };
 /** The batch is durable, and in every result from `epoch` on. */
-export type Ack = { epoch: number; rows: number; late_rows?: number; duplicate: boolean };
+export type Ack = { epoch: number; rows: number; late_rows?: number; duplicate: boolean; warning?: string };
 
 /** A view's query fails on the present data. It sends no rows until it heals, and then a snapshot comes. */
 export type ViewError = { code: string; message: string; expression: string | null };
@@ -258,8 +258,10 @@ export class Producer {
       }
     }
     for (const [field, error] of unfit) {
+      // A field also finds a column whose name has the same letters and digits, in any case.
+      const letters = (name: string) => name.toUpperCase().replace(/[^\p{L}\p{N}]/gu, "");
       // A column's name is cut to at most 63 bytes, and a character has up to four.
-      const takesField = ({ name }: Column) => name === field || (new Blob([name]).size >= 60 && field.startsWith(name));
+      const takesField = ({ name }: Column) => letters(name) === letters(field) || (new Blob([name]).size >= 60 && field.startsWith(name));
       if (columns?.some(takesField) ?? true) throw error;
     }
   }

@@ -95,8 +95,8 @@ pub struct Look {
 impl Sent {
     /// The batch's acknowledgement, if it got one.
     pub fn ack(&self) -> Option<Ack> {
-        match self.attempts.last()?.answer {
-            Answer::Ack(ack) => Some(ack),
+        match &self.attempts.last()?.answer {
+            Answer::Ack(ack) => Some(ack.clone()),
             _ => None,
         }
     }

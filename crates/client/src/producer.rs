@@ -59,17 +59,19 @@ pub struct Batch {
     /// Whether the rows are keys to remove, instead of rows to write.
     pub delete: bool,
     pub body: Bytes,
+    /// Further fields with their values, for each row that has no field for their columns.
+    pub defaults: Vec<(String, String)>,
 }
 
 impl Batch {
     /// A batch of rows to write.
     pub fn new(table: impl Into<String>, format: Format, body: impl Into<Bytes>) -> Batch {
-        Batch { table: table.into(), format, delete: false, body: body.into() }
+        Batch { table: table.into(), format, delete: false, body: body.into(), defaults: Vec::new() }
     }
 }
 
 /// An acknowledgement: the batch is durable, and is in every result from `epoch` on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
     pub epoch: Epoch,
     pub rows: u64,
@@ -78,6 +80,9 @@ pub struct Ack {
     pub late_rows: u64,
     /// Whether the cluster already had this batch, from an earlier attempt.
     pub duplicate: bool,
+    /// Names the columns that got no field, although they may have been meant to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
 }
 
 impl Client {
@@ -87,6 +92,8 @@ impl Client {
         if batch.delete {
             parameters.push(("op", "delete".to_owned()));
         }
+        let names = Vec::from_iter(batch.defaults.iter().map(|(field, _)| format!("default.{field}")));
+        parameters.extend(names.iter().zip(&batch.defaults).map(|(name, (_, value))| (&**name, value.clone())));
         self.json(Method::POST, &["tables", &batch.table, "rows"], &parameters, |request| {
             request.header("content-type", batch.format.content_type()).body(batch.body.clone()).timeout(timeout)
         })

@@ -7,6 +7,7 @@ use std::time::Duration;
 use freshet_plan::{Declared, Dropped, Relation, Type, cut_name};
 use freshet_protocol::results::{Source, ViewError};
 use freshet_protocol::{CatalogVersion, Epoch, PublicEpoch, ViewId};
+use freshet_scalar::text::{JsonText, from_json};
 
 use crate::delta::Filter;
 use crate::live::LiveQuery;
@@ -258,7 +259,13 @@ fn filter(
     let (mut columns, mut values, mut can_match) = (Vec::new(), Vec::new(), true);
     for (index, column) in shape.columns.iter().enumerate() {
         for (name, text) in filters.iter().filter(|(name, _)| cut_name(name) == column.name) {
-            let value = freshet_scalar::parse(text, column.ty);
+            let value = match column.ty {
+                // A client may take an array from a message, where it is JSON.
+                Type::Array(_) if text.starts_with('[') => {
+                    JsonText::new(text).and_then(|json| from_json(json, column.ty))
+                }
+                _ => freshet_scalar::parse(text, column.ty),
+            };
             let value = value.map_err(|error| Refusal::BadValue { column: name.clone(), error })?;
             values.push(match declared.get(&index) {
                 Some(Declared::Char(_)) => freshet_scalar::unpadded(value, column.ty),

@@ -6,6 +6,7 @@ use std::borrow::Cow;
 use crate::RowError;
 use crate::names::Likeness;
 use crate::target::Target;
+use crate::unreadable::blame_separator;
 
 /// The most fields that a header may have. It is far more than a table can have columns.
 const FIELDS_MAX: usize = 1 << 16;
@@ -21,11 +22,13 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
         rest: &body[if body[blank.len()] == b'"' { blank.len() } else { line_start }..],
         line_breaks: CsvLineBreaks::default(),
     };
-    let names = reader.header().map_err(|reason| RowError::batch(format!("in the header: {reason}")))?;
+    let blame = |error| blame_separator(&body[blank.len()..], error);
+    let names = reader.header().map_err(|reason| blame(RowError::batch(format!("in the header: {reason}"))))?;
     // Spaces around a name are ignored, unless a column's name has them.
     let is_exact = |name: &str| target.names.find(name).is_some_and(|found| found.likeness == Likeness::Exact);
-    let names = names.iter().map(|name| if is_exact(name) { name } else { name.trim() });
-    let columns = target.columns(names)?;
+    let names = Vec::from_iter(names.iter().map(|name| if is_exact(name) { name } else { name.trim() }));
+    let columns =
+        target.columns(names.into_iter()).map_err(|error| if error.column.is_none() { blame(error) } else { error })?;
     while !reader.rest.is_empty() {
         // With one column, a blank line is a row with a NULL. With more columns it can't be a row, and is skipped.
         if columns.len() > 1 && reader.line_break() {

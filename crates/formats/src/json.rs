@@ -14,7 +14,7 @@ use freshet_rows::array::List;
 use freshet_rows::jsonb::Jsonb;
 use freshet_rows::numeric::Parts;
 use freshet_rows::value_at;
-use freshet_scalar::{print, text};
+use freshet_scalar::{calendar, print, text};
 use serde::Serialize;
 
 /// Writes rows of some columns as JSON arrays.
@@ -76,7 +76,9 @@ fn writer(array: &ArrayRef, ty: Type) -> WriteRow {
             Box::new(move |row, out| in_quotes(out, |out| Parts::read(numbers.value(row)).print(out)))
         }
         Type::Date => each::<Date32Type>(array, |days, out| in_quotes(out, |out| text::write_date(days.into(), out))),
-        Type::Timestamp | Type::TimestampTz => each::<TimestampMicrosecondType>(array, write_timestamp),
+        Type::Timestamp | Type::TimestampTz => {
+            each::<TimestampMicrosecondType>(array, move |micros, out| write_timestamp(micros, ty, out))
+        }
         Type::Text => {
             let texts = array.as_string::<i32>().clone();
             Box::new(move |row, out| write_plain(texts.value(row), out))
@@ -94,7 +96,7 @@ pub fn write_value(value: &Value, ty: Type, out: &mut Vec<u8>) {
         (Value::Null, _) => out.extend_from_slice(b"null"),
         (Value::Bool(value), _) => write_plain(value, out),
         (Value::Int(value), Type::Int2 | Type::Int4 | Type::Int8) => write_plain(value, out),
-        (Value::Int(micros), Type::Timestamp | Type::TimestampTz) => write_timestamp(*micros, out),
+        (Value::Int(micros), Type::Timestamp | Type::TimestampTz) => write_timestamp(*micros, ty, out),
         (Value::Numeric(units), Type::Numeric { scale, .. }) => write_decimal(*units, scale, out),
         (Value::Float(bits), Type::Float4) => write_float(f64::from_bits(*bits) as f32, out),
         (Value::Float(bits), _) => write_float(f64::from_bits(*bits), out),
@@ -180,8 +182,14 @@ fn write_decimal(units: i128, scale: u8, out: &mut Vec<u8>) {
     });
 }
 
-fn write_timestamp(micros: i64, out: &mut Vec<u8>) {
-    in_quotes(out, |out| text::write_timestamp(micros, b'T', out));
+/// An instant ends in `Z`, since a browser reads a time without a zone as its own local time.
+fn write_timestamp(micros: i64, ty: Type, out: &mut Vec<u8>) {
+    in_quotes(out, |out| {
+        text::write_timestamp(micros, b'T', out);
+        if ty == Type::TimestampTz && !calendar::is_infinite(micros) {
+            out.push(b'Z');
+        }
+    });
 }
 
 fn in_quotes(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {

@@ -14,6 +14,7 @@ mod names;
 mod ndjson;
 mod parquet;
 mod target;
+mod unreadable;
 
 use arrow::array::ArrayRef;
 use freshet_plan::Table;
@@ -28,6 +29,7 @@ pub use self::names::FieldNames;
 pub use self::ndjson::check_nested_json;
 pub use self::parquet::{ParquetExtent, ParquetTypes};
 use self::target::Target;
+pub use self::unreadable::check_head;
 
 /// The most rows in one *piece* of a decoded batch. Each piece is stored as one slice, which one worker reads.
 pub const PIECE_ROWS_MAX: usize = 32_768;
@@ -81,16 +83,32 @@ pub fn decode_each(
     operation: Operation,
     take: &mut dyn FnMut(Vec<ArrayRef>),
 ) -> Result<(), RowError> {
+    decode_with_defaults(format, body, &[], table, operation, take).map(drop)
+}
+
+/// Like [`decode_each`]. `defaults` are further fields with their values, for each row that has no field for their
+/// columns. Returns a warning for the sender, if a column got no field although it may have been meant to.
+pub fn decode_with_defaults(
+    format: Format,
+    body: &[u8],
+    defaults: &[(String, String)],
+    table: &Table,
+    operation: Operation,
+    take: &mut dyn FnMut(Vec<ArrayRef>),
+) -> Result<Option<String>, RowError> {
     let mut target = Target::new(table, operation, take)?;
+    target.set_defaults(defaults)?;
     let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    match format {
-        Format::Ndjson => ndjson::read(text, &mut target)?,
-        Format::Csv => csv::read(text, &mut target)?,
-        Format::Parquet => parquet::read(body, &mut target)?,
-        Format::Arrow => ipc::read(body, &mut target)?,
-    }
+    let outcome = match format {
+        Format::Ndjson => ndjson::read(text, &mut target),
+        Format::Csv => csv::read(text, &mut target),
+        Format::Parquet => parquet::read(body, &mut target),
+        Format::Arrow => ipc::read(body, &mut target),
+    };
+    outcome.map_err(|error| check_head(format, body).err().unwrap_or(error))?;
+    let warning = target.warning(format);
     target.finish();
-    Ok(())
+    Ok(warning)
 }
 
 /// Like [`decode`], for rows that have already been split into values. Each row has the text of every column, or `None`

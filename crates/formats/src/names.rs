@@ -89,10 +89,15 @@ impl<'a> FieldNames<'a> {
     /// Says that none of a record's fields is a column. `first` is the name of its first field.
     #[cold]
     pub fn none_is_a_column(&self, first: &str) -> String {
-        let first = cut_name(first);
+        format!("none of its fields is a column; {}", self.nearest(first))
+    }
+
+    /// Says which column's name is spelled most like a field's.
+    pub(crate) fn nearest(&self, field: &str) -> String {
+        let field = cut_name(field);
         let names = self.by_name.iter().filter(|(_, column)| self.is_read(**column)).map(|(name, _)| *name);
-        let nearest = names.min_by_key(|name| (strsim::damerau_levenshtein(name, first), *name)).unwrap_or_default();
-        format!("none of its fields is a column; the nearest to \"{first}\" is \"{nearest}\"")
+        let nearest = names.min_by_key(|name| (strsim::damerau_levenshtein(name, field), *name)).unwrap_or_default();
+        format!("the nearest to \"{field}\" is \"{nearest}\"")
     }
 
     pub(crate) fn is_read(&self, column: usize) -> bool {

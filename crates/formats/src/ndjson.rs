@@ -82,6 +82,9 @@ fn read_row<'a>(
             let before = scanner.rest;
             let Some(key) = scanner.key(position == 0).map_err(|reason| target.error(0, None, reason))? else { break };
             unremembered = Lead { text: &before[..before.len() - scanner.rest.len()], found: target.names.find(&key) };
+            if unremembered.found.is_none() {
+                target.note_ignored(&key);
+            }
             match leads.get_mut(position) {
                 Some(old) => *old = unremembered,
                 None if position < LEADS_MAX => leads.push(unremembered),
@@ -207,7 +210,15 @@ impl<'a> Scanner<'a> {
     #[inline]
     fn key(&mut self, is_first: bool) -> Scanned<Option<Cow<'a, str>>> {
         if is_first && !self.eat('{') {
-            return Err("a line must be a JSON object");
+            return Err(match self.rest.starts_with('[') {
+                true => {
+                    "a line must be a JSON object, not an array; `jq -c '.[]'` puts an array's items on lines of their own"
+                }
+                false => "a line must be a JSON object; if this is CSV, give that as its format",
+            });
+        }
+        if is_first && self.rest.is_empty() {
+            return Err("a line must be a whole JSON object; `jq -c .` puts each object on one line");
         }
         if self.eat('}') {
             return if self.rest.is_empty() { Ok(None) } else { Err("there is text after the object") };

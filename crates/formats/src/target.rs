@@ -12,13 +12,16 @@ use freshet_rows::data_type;
 
 use crate::builder::Builder;
 use crate::names::{FieldNames, Likeness};
-use crate::{DECODED_BYTES_MAX, PIECE_ROWS_MAX, RowError};
+use crate::{DECODED_BYTES_MAX, Format, PIECE_ROWS_MAX, RowError};
 
 /// A piece ends once its values have about this many bytes of text, however few rows it has.
 const PIECE_TEXT_BYTES_MAX: usize = 8 << 20;
 
 /// A piece also ends once its fixed-width values take this many bytes, which matters for tables with many columns.
 const PIECE_FIXED_BYTES_MAX: usize = 8 << 20;
+
+/// How many names a warning lists.
+const LISTED_MAX: usize = 8;
 
 const NULL_REFUSED: &str = "a value is required, but it is NULL or missing";
 
@@ -27,6 +30,10 @@ const NULL_REFUSED: &str = "a value is required, but it is NULL or missing";
 pub(crate) struct Target<'a> {
     table: &'a Table,
     pub names: FieldNames<'a>,
+    /// Some columns, each with its text for the rows that have no field for it.
+    defaults: Vec<(usize, &'a str)>,
+    /// The first few fields that are for no column.
+    ignored: Vec<String>,
     required: Vec<bool>,
     /// The bytes that one row takes, apart from the contents of its strings.
     row_bytes: usize,
@@ -50,6 +57,7 @@ struct Slot {
     filled: usize,
     /// The number of the last row for which [`Target::note_field`] was called, and what it was given.
     noted: (usize, Likeness),
+    is_in_header: bool,
 }
 
 impl<'a> Target<'a> {
@@ -74,9 +82,12 @@ impl<'a> Target<'a> {
             builder: Builder::new(column.ty, table.timestamp_unit),
             filled: 0,
             noted: (0, Likeness::Exact),
+            is_in_header: false,
         };
         Ok(Self {
             table,
+            defaults: Vec::new(),
+            ignored: Vec::new(),
             names: if operation == Operation::Delete { FieldNames::of_key(table) } else { FieldNames::new(table) },
             required: (0..table.columns.len()).map(|column| required.contains(&column)).collect(),
             row_bytes,
@@ -92,10 +103,65 @@ impl<'a> Target<'a> {
     }
 
     /// Maps each field of a header or a schema to its column, or to `None` if it is for no column.
-    pub fn columns<'n>(&self, fields: impl Iterator<Item = &'n str>) -> Result<Vec<Option<usize>>, RowError> {
-        let columns = self.names.columns(fields)?;
-        let names_one = columns.iter().any(Option::is_some);
-        if names_one { Ok(columns) } else { Err(RowError::batch("the header names none of the columns")) }
+    pub fn columns<'n>(&mut self, fields: impl Iterator<Item = &'n str>) -> Result<Vec<Option<usize>>, RowError> {
+        let fields = Vec::from_iter(fields);
+        let columns = self.names.columns(fields.iter().copied())?;
+        if columns.iter().all(Option::is_none) {
+            let nearest = self.names.nearest(fields.first().unwrap_or(&""));
+            return Err(RowError::batch(format!("the header names none of the columns; {nearest}")));
+        }
+        for (field, column) in fields.into_iter().zip(&columns) {
+            match column {
+                Some(column) => self.slots[*column].is_in_header = true,
+                None => self.note_ignored(field),
+            }
+        }
+        Ok(columns)
+    }
+
+    pub fn set_defaults(&mut self, defaults: &'a [(String, String)]) -> Result<(), RowError> {
+        let columns = self.names.columns(defaults.iter().map(|(field, _)| &**field))?;
+        self.defaults = columns.into_iter().zip(defaults).filter_map(|(at, (_, text))| Some((at?, &**text))).collect();
+        Ok(())
+    }
+
+    /// The text that a column gets in a row that has no field for it.
+    pub fn default(&self, column: usize) -> Option<&'a str> {
+        self.defaults.iter().find(|(other, _)| *other == column).map(|(_, text)| *text)
+    }
+
+    /// Notes a field that is for no column.
+    pub fn note_ignored(&mut self, field: &str) {
+        let field = freshet_plan::cut_name(field);
+        if self.ignored.len() <= LISTED_MAX && !self.ignored.iter().any(|other| other == field) {
+            self.ignored.push(field.to_owned());
+        }
+    }
+
+    /// Names the columns for which no row had a field, if some field was ignored, since that may be the same one under
+    /// another name. It also does so if a header leaves a column out of rows that replace others.
+    pub fn warning(&self, format: Format) -> Option<String> {
+        let is_missing = |(column, _): &(usize, _)| {
+            let Slot { filled, noted, is_in_header, .. } = self.slots[*column];
+            filled == 0
+                && noted.0 == 0
+                && !is_in_header
+                && self.names.is_read(*column)
+                && self.default(*column).is_none()
+        };
+        let missing = Vec::from_iter(self.table.live_columns().filter(is_missing).map(|(_, it)| it.name.clone()));
+        let replaces = self.table.key.is_some();
+        if self.rows == 0 || missing.is_empty() || self.ignored.is_empty() && (!replaces || format == Format::Ndjson) {
+            return None;
+        }
+        let mut warning = format!("no field was found for {}, so NULL was stored", listed(&missing));
+        if replaces {
+            warning += " in place of any earlier value";
+        }
+        if !self.ignored.is_empty() {
+            warning += &format!("; no column was found for {}", listed(&self.ignored));
+        }
+        Some(warning)
     }
 
     pub fn builder(&self, ty: Type) -> Builder {
@@ -205,6 +271,13 @@ impl<'a> Target<'a> {
 
     #[inline]
     pub fn end_row(&mut self) -> Result<(), RowError> {
+        for at in 0..self.defaults.len() {
+            let (column, text) = self.defaults[at];
+            if self.field_of(column).is_none() && !self.slots[column].is_in_header {
+                self.reserve(text.len())?;
+                self.set(column, text)?;
+            }
+        }
         for (column, slot) in self.slots.iter_mut().enumerate().filter(|(_, slot)| slot.filled <= self.rows) {
             if self.required[column] {
                 return Err(self.error(0, Some(column), NULL_REFUSED));
@@ -279,6 +352,11 @@ impl<'a> Target<'a> {
             self.close_piece();
         }
     }
+}
+
+fn listed(names: &[String]) -> String {
+    let shown = Vec::from_iter(names.iter().take(LISTED_MAX).map(|name| format!("\"{name}\"")));
+    shown.join(", ") + if names.len() > LISTED_MAX { " and more" } else { "" }
 }
 
 fn map(values: &ArrayRef, ty: Type, change: impl Fn(Value) -> Value) -> ArrayRef {

@@ -154,23 +154,37 @@ impl Admission {
     }
 
     /// Decodes a batch and ingests it. If its table changes meanwhile, it is decoded again for the table as it is then.
-    pub async fn ingest(mut self, format: Format, body: Bytes) -> Result<Acknowledgement> {
+    /// [`freshet_formats::decode_with_defaults`] explains the `defaults`, and the warning that comes with the result.
+    pub async fn ingest(
+        mut self,
+        format: Format,
+        body: Bytes,
+        defaults: Vec<(String, String)>,
+    ) -> Result<(Acknowledgement, Option<String>)> {
         let (gateway, destination, client) = (self.gateway.clone(), self.destination.clone(), self.client.clone());
         let arrived = self.arrived;
         for _ in 0..REREADS_MAX {
-            match self.ingest_once(format, body.clone()).await {
+            match self.ingest_once(format, body.clone(), defaults.clone()).await {
                 Err(error) if error.code == TABLE_CHANGED => {}
                 outcome => return outcome,
             }
             self = Admission { arrived, ..gateway.admit(destination.clone(), &client, body.len()).await? };
         }
-        self.ingest_once(format, body).await
+        self.ingest_once(format, body, defaults).await
     }
 
-    async fn ingest_once(self, format: Format, body: Bytes) -> Result<Acknowledgement> {
-        let operation = self.destination.operation;
-        self.ingest_each(move |table, take| Ok(freshet_formats::decode_each(format, &body, table, operation, take)?))
-            .await
+    async fn ingest_once(
+        self,
+        format: Format,
+        body: Bytes,
+        defaults: Vec<(String, String)>,
+    ) -> Result<(Acknowledgement, Option<String>)> {
+        let (operation, (warn, mut warning)) = (self.destination.operation, tokio::sync::oneshot::channel());
+        let ingested = self.ingest_each(move |table, take| {
+            warn.send(freshet_formats::decode_with_defaults(format, &body, &defaults, table, operation, take)?).ok();
+            Ok(())
+        });
+        Ok((ingested.await?, warning.try_recv().ok().flatten()))
     }
 
     /// Ingests the slices that `decode` makes, each with all of the table's columns. It runs off the I/O threads.

@@ -43,7 +43,7 @@ fn judge_batch(sent: &Sent, verdict: &mut Verdict) {
     let refusal =
         sent.attempts.iter().map(|attempt| &attempt.answer).find(|answer| matches!(answer, Answer::Refused(_)));
     let is_whole = ack.duplicate || ack.rows == sent.change.rows().len() as u64;
-    let last = Answer::Ack(ack);
+    let last = Answer::Ack(ack.clone());
     verdict
         .check(Promise::Acknowledged, refusal.is_none() && is_whole, || breach("in order", refusal.unwrap_or(&last)));
 

@@ -43,7 +43,7 @@ fn is_binary(ty: &DataType) -> bool {
 
 pub(super) fn convert(array: ArrayRef, column: usize, ty: Type, target: &mut Target) -> Result<ArrayRef, RowError> {
     target.reserve(expansion(&array))?;
-    let array = plain(array).map_err(malformed)?;
+    let array = plain(array, ty).map_err(malformed)?;
     if array.logical_null_count() == array.len() {
         return Ok(new_null_array(&data_type(ty), array.len()));
     }
@@ -114,15 +114,16 @@ fn copied_bytes(array: &dyn Array) -> usize {
 }
 
 /// Expands a dictionary array, and removes a timestamp's time zone. That changes no value, since Arrow's zoned
-/// timestamps already count from UTC.
-fn plain(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
+/// timestamps already count from UTC. One that is to become text is given in UTC, so that it still names its instant.
+fn plain(array: ArrayRef, ty: Type) -> Result<ArrayRef, ArrowError> {
     match (array.as_any_dictionary_opt(), array.data_type()) {
         (_, DataType::Dictionary(..)) if array.null_count() == array.len() => {
             Ok(new_null_array(&DataType::Null, array.len()))
         }
-        (Some(dictionary), _) => plain(take(dictionary.values(), dictionary.keys(), None)?),
+        (Some(dictionary), _) => plain(take(dictionary.values(), dictionary.keys(), None)?, ty),
         (_, DataType::Timestamp(unit, Some(_))) => {
-            array.to_data().into_builder().data_type(DataType::Timestamp(*unit, None)).build().map(make_array)
+            let zone = (ty == Type::Text).then(|| "+00:00".into());
+            array.to_data().into_builder().data_type(DataType::Timestamp(*unit, zone)).build().map(make_array)
         }
         _ => Ok(array),
     }

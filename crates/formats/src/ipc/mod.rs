@@ -12,7 +12,7 @@ use std::collections::{HashMap, HashSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, new_null_array};
+use arrow::array::{ArrayRef, RecordBatch, StringArray, new_null_array};
 use arrow::buffer::Buffer;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
@@ -89,7 +89,7 @@ pub(crate) struct Fields {
 }
 
 impl Fields {
-    pub fn new(schema: &Schema, target: &Target) -> Result<Self, RowError> {
+    pub fn new(schema: &Schema, target: &mut Target) -> Result<Self, RowError> {
         let columns = target.columns(schema.fields().iter().map(|field| field.name().as_str()))?;
         let has_field: HashSet<_> = columns.iter().flatten().collect();
         for (field, _) in schema.fields().iter().zip(&columns).filter(|(_, column)| column.is_none()) {
@@ -122,7 +122,13 @@ impl Fields {
             target.reserve(sources.len() * ARRAY_BYTES)?;
             let run = sources.into_iter().zip(target.types()).enumerate().map(|(column, (source, ty))| match source {
                 Some(array) => convert::convert(array, column, ty, target),
-                None => Ok(new_null_array(&data_type(ty), rows)),
+                None => match target.default(column) {
+                    Some(text) => {
+                        target.reserve(text.len() * rows)?;
+                        convert::convert(Arc::new(StringArray::new_repeated(text, rows)), column, ty, target)
+                    }
+                    None => Ok(new_null_array(&data_type(ty), rows)),
+                },
             });
             let run = run.collect::<Result<_, _>>()?;
             target.extend(run, rows)?;
@@ -154,7 +160,7 @@ struct Stream {
 }
 
 impl Stream {
-    fn new(schema: SchemaRef, target: &Target) -> Result<Self, RowError> {
+    fn new(schema: SchemaRef, target: &mut Target) -> Result<Self, RowError> {
         Ok(Self { fields: Fields::new(&schema, target)?, schema, dictionaries: HashMap::new() })
     }
 

@@ -12,7 +12,6 @@ use freshet_scalar::type_name;
 
 use super::convert::{self, expansion};
 use super::leaves::Leaves;
-use super::malformed;
 use crate::RowError;
 use crate::target::Target;
 
@@ -88,7 +87,8 @@ fn to_json(array: &ArrayRef, column: usize, ty: Type, target: &mut Target) -> Re
     target.reserve(json_expansion(array))?;
     let field = Arc::new(Field::new("value", array.data_type().clone(), true));
     let options = EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Leaves));
-    let mut encoder = make_encoder(&field, array, &options).map_err(malformed)?;
+    let mut encoder = make_encoder(&field, array, &options)
+        .map_err(|error| target.error(0, Some(column), format!("it has no form in JSON: {error}")))?;
     let (mut builder, mut json) = (target.builder(ty), Vec::new());
     for row in 0..array.len() {
         if array.is_null(row) {

@@ -86,8 +86,8 @@ fn a_value_that_does_not_fit_is_named() {
         read_as(Type::Float4, Float64Array::from(vec![1.0, 1e300])),
         read_as(MONEY, Int32Array::from(vec![1, 10_000])),
         read_as(Type::Text, BinaryArray::from_vec(vec![b"a", b"\xff"])),
-        read_as(Type::Date, Date32Array::from(vec![0, i32::MIN])),
-        read_as(Type::Timestamp, TimestampSecondArray::from(vec![0, i64::MAX])),
+        read_as(Type::Date, Date32Array::from(vec![0, i32::MIN + 2])),
+        read_as(Type::Timestamp, TimestampSecondArray::from(vec![0, i64::MAX - 1])),
     ] {
         assert!(error.starts_with(r#"row 2, column "v": "#), "{error}");
     }
@@ -97,9 +97,10 @@ fn a_value_that_does_not_fit_is_named() {
 fn arrow_skips_bytes_after_an_end() {
     let whole = stream(Int32Array::from(vec![7]), 1, None);
     let (open, end) = whole.split_at(whole.len() - 8);
-    for first in [&whole, open, end, &[0; 4], b"ARROW1\0\0"] {
+    for first in [&whole, open, end, &[0; 4]] {
         assert!(read(Arrow, Type::Int4, [first, &whole].concat()).contains("not a valid Arrow stream"));
     }
+    assert!(read(Arrow, Type::Int4, [b"ARROW1\0\0", &whole[..]].concat()).contains("it is an Arrow file"));
 }
 
 #[test]
@@ -195,4 +196,19 @@ fn the_buffers_of_a_batch_are_announced_together() {
     let wide = StructArray::try_from(names.iter().map(|name| (&**name, zeros.clone())).collect::<Vec<_>>()).unwrap();
     // The column's type is wrong, which is found only after they have been decompressed.
     assert!(crate::is_refused_early(Arrow, Type::Int4, &stream(wide, 1, Some(CompressionType::ZSTD))));
+}
+
+#[test]
+fn a_map_with_number_keys_becomes_json() {
+    let mut sizes = arrow::array::MapBuilder::new(None, Int32Array::builder(2), Int32Array::builder(2));
+    sizes.keys().append_slice(&[42, 43]);
+    sizes.values().extend([Some(3), None]);
+    sizes.append(true).unwrap();
+    assert_eq!(read_as(Type::Jsonb, sizes.finish()), r#"[1,{"42": 3, "43": null}]"#);
+}
+
+#[test]
+fn an_instant_keeps_its_zone_as_text() {
+    let instants = TimestampSecondArray::from(vec![1_799_049_600]).with_timezone("Europe/Oslo");
+    assert_eq!(read_as(Type::Text, instants), r#"[1,"2027-01-04T08:00:00Z"]"#);
 }

@@ -3,6 +3,7 @@ mod epoch;
 mod names;
 mod parquet;
 mod text;
+mod unreadable;
 
 use freshet_formats::{Format, JsonRows, decode};
 use freshet_plan::{Column, Table, Type};

@@ -3,8 +3,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StructArray};
 use arrow::ipc::writer::StreamWriter;
 use freshet_formats::Format::{self, Arrow, Csv, Ndjson, Parquet};
-use freshet_formats::{JsonRows, decode};
-use freshet_plan::{Column, Type};
+use freshet_formats::{JsonRows, decode, decode_with_defaults};
+use freshet_plan::{Column, Type, Value};
 use freshet_protocol::work::Operation;
 
 /// The rows that a table with the key `id` and these further integer columns gets, or the error.
@@ -111,5 +111,26 @@ fn a_wrapped_value_is_not_dropped() {
     for (format, body) in columnar(vec![("id", number(1)), ("payload", payload)]) {
         assert!(read(format, &["v"], Operation::Insert, &body).contains(refusal));
         assert_eq!(read(format, &["w"], Operation::Insert, &body), "[1,null]");
+    }
+}
+
+#[test]
+fn a_default_fills_a_column_without_a_field_and_any_other_is_reported() {
+    let warning = r#"no field was found for "v", so NULL was stored in place of any earlier value"#;
+    let table = crate::table(Type::Int8);
+    for (fields, default, value, expected) in [
+        (&["id"][..], "V", Value::Int(7), None),
+        (&["id", "v"], "v", Value::Int(2), None),
+        (&["id", "w"], "x", Value::Null, Some(format!(r#"{warning}; no column was found for "w""#))),
+        (&["id"], "x", Value::Null, Some(warning.to_owned())),
+    ] {
+        for (format, body) in bodies(fields) {
+            let (defaults, mut found) = ([(default.to_owned(), "7".to_owned())], None);
+            let mut take = |piece: Vec<ArrayRef>| found = Some(freshet_rows::value_at(&piece[1], 0));
+            let said = decode_with_defaults(format, &body, &defaults, &table, Operation::Insert, &mut take).unwrap();
+            // JSON's writers leave out the fields that are NULL.
+            let expected = expected.clone().filter(|_| format != Ndjson || fields.len() > 1);
+            assert_eq!((found, said), (Some(value.clone()), expected), "{fields:?} as {format:?}");
+        }
     }
 }

@@ -31,17 +31,23 @@ fn json_values_are_read_and_written_as_the_interface_says() {
         (Type::Array(Element::Jsonb), r#"[[1], "a"]"#, r#"[[1],"a"]"#),
         (Type::Array(Element::Timestamp), "[1798761601500, null]", r#"["2027-01-01T00:00:01.5",null]"#),
         (Type::Timestamp, "1798761600123", r#""2027-01-01T00:00:00.123""#),
-        (Type::TimestampTz, r#""1798761600123""#, r#""2027-01-01T00:00:00.123""#),
+        (Type::TimestampTz, r#""1798761600123""#, r#""2027-01-01T00:00:00.123Z""#),
         (Type::Bytea, r#""\\x00ff""#, r#""\\x00ff""#),
         (Type::Uuid, "\"A0EEBC999C0B4EF8BB6D6BB9BD380A11\"", "\"a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11\""),
         (Type::Date, "\"2027-01-04\"", "\"2027-01-04\""),
         (Type::Time, "\"8:00\"", "\"08:00:00\""),
         (Type::Timestamp, "\"2027-01-04 08:00:00.123456\"", "\"2027-01-04T08:00:00.123456\""),
         (Type::Timestamp, "\"1969-12-31T23:59:59.5\"", "\"1969-12-31T23:59:59.5\""),
-        (Type::TimestampTz, "\"2027-01-04T08:00:00+02:00\"", "\"2027-01-04T06:00:00\""),
+        (Type::TimestampTz, "\"2027-01-04T08:00:00+02:00\"", "\"2027-01-04T06:00:00Z\""),
+        (
+            Type::Array(Element::TimestampTz),
+            r#"["2027-01-04 08:00+02", "infinity"]"#,
+            r#"["2027-01-04T06:00:00Z","infinity"]"#,
+        ),
         (Type::Interval, "\"90 minutes\"", "\"01:30:00\""),
     ] {
         assert_eq!(read(Ndjson, ty, format!("{{\"v\": {given}, \"id\": 1}}")), format!("[1,{written}]"));
+        assert_eq!(read(Ndjson, ty, format!("{{\"v\": {written}, \"id\": 1}}")), format!("[1,{written}]"));
     }
 }
 
@@ -63,7 +69,11 @@ fn a_bad_json_row_is_named() {
         (br#"{"id": 2, "v": "#, r#"row 2, column "v": invalid JSON: expected a value"#),
         (br#"{"id": 2,}"#, "row 2: invalid JSON: expected another field, or the end of the object"),
         (br#"{"id": 2} {"id": 3}"#, "row 2: there is text after the object"),
-        (b"[2]", "row 2: a line must be a JSON object"),
+        (
+            b"[2]",
+            "row 2: a line must be a JSON object, not an array; `jq -c '.[]'` puts an array's items on lines of their own",
+        ),
+        (b"{\n}", "row 2: a line must be a whole JSON object; `jq -c .` puts each object on one line"),
         (b"{\"id\": \"\xff\"}", "row 2: the text is not UTF-8"),
     ] {
         assert_eq!(read(Ndjson, Type::Int4, [b"{\"id\": 1, \"v\": 1}\n", line].concat()), error);
@@ -102,7 +112,7 @@ fn a_bad_csv_row_is_named() {
         (b"id,v\n1\n", r#"row 1, column "v": the row has fewer fields than the header"#),
         (b"id,v\n1,2,3\n", "row 1: the row has more fields than the header"),
         (b"id,id\n1,2\n", r#"column "id": it is given twice"#),
-        (b"1,2\n", "the header names none of the columns"),
+        (b"1,2\n", r#"the header names none of the columns; the nearest to "1" is "v""#),
     ] {
         assert_eq!(read(Csv, MONEY, body), error);
     }

@@ -1,16 +1,25 @@
 //! Finds and opens the files that a path stands for: a file, a folder, or an object or a prefix in S3.
 
-use std::{io::Read, path::Path, sync::Arc};
+use std::{
+    io::Read,
+    path::Path,
+    sync::{Arc, Once},
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use percent_encoding::percent_decode_str;
 use tempfile::NamedTempFile;
 use tokio::io::{AsyncRead, AsyncSeek};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::lakes;
 use super::local::LocalReader;
 use super::object::ObjectReader;
+
+/// How Hive and Spark write NULL in a folder's name.
+const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 pub trait Contents: AsyncRead + AsyncSeek + Send + Unpin {}
 
@@ -52,6 +61,14 @@ impl File {
         Ok(format!("{:x}", hasher.digest128()))
     }
 
+    /// The fields that are not in the file but in its folders' names, as in `day=2027-01-04/part-0.csv`.
+    pub fn partitions(&self) -> Vec<(String, String)> {
+        let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+        let folders = self.name.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
+        let given = folders.filter(|(_, value)| *value != NULL_PARTITION);
+        given.map(|(name, value)| (decoded(name), decoded(value))).collect()
+    }
+
     fn local_path(&self) -> &Path {
         self.copy.as_ref().map_or(Path::new(&self.name), NamedTempFile::path)
     }
@@ -62,7 +79,7 @@ pub async fn find(path: &str) -> Result<Vec<File>> {
     let mut files = Vec::new();
     match path.strip_prefix("s3://") {
         Some(location) => find_objects(location, &mut files).await,
-        None => find_files(Path::new(path), &mut files),
+        None => find_local(Path::new(path), &mut files),
     }
     .with_context(|| format!("can't read {path}"))?;
     ensure!(!files.is_empty(), "there are no files in {path}");
@@ -70,40 +87,64 @@ pub async fn find(path: &str) -> Result<Vec<File>> {
     Ok(files)
 }
 
-/// Whether a file is not data, such as the `_SUCCESS` and `.part-0.crc` that Spark leaves beside its output.
-fn is_hidden(name: &str) -> bool {
-    name.starts_with(['.', '_'])
+/// Whether a file is data, given the path to it from the folder that is loaded. The `_SUCCESS` and `.part-0.crc` that
+/// Spark leaves beside its output are not. A partition's column may begin with `_`.
+fn is_data(path: &str) -> Result<bool> {
+    static UNFINISHED_JOB: Once = Once::new();
+    lakes::check_file(path)?;
+    if let Some(name) = path.split('/').find(|name| lakes::is_unfinished_job(name)) {
+        UNFINISHED_JOB.call_once(|| {
+            eprintln!("warning: {name} is skipped; the job that wrote it has not finished, so rows may be missing")
+        });
+    }
+    let is_hidden = |name: &str| name.starts_with('.') || name.starts_with('_') && !name.contains('=');
+    Ok(!path.split('/').any(is_hidden))
 }
 
-fn find_files(path: &Path, files: &mut Vec<File>) -> Result<()> {
+/// A folder within a lake's table is refused. One who names a file may have taken it from the table's log.
+fn check_surroundings(table: Option<&str>, path: &str, is_folder: bool) -> Result<()> {
+    match table {
+        Some(kind) if is_folder => return lakes::refuse(kind),
+        Some(kind) => eprintln!("warning: {path} belongs to {kind}, and may hold deleted rows or earlier versions"),
+        None => {}
+    }
+    Ok(())
+}
+
+fn find_local(path: &Path, files: &mut Vec<File>) -> Result<()> {
+    check_surroundings(lakes::around_path(path), &path.to_string_lossy(), path.is_dir())?;
+    find_files(path, path, files)
+}
+
+fn find_files(root: &Path, path: &Path, files: &mut Vec<File>) -> Result<()> {
+    let within = path.strip_prefix(root)?.to_string_lossy();
+    if !is_data(&within)? {
+        // What is hidden is searched only for the signs of a lake's table, and need not be readable.
+        let mut entries = path.read_dir().into_iter().flatten().flatten().filter(|_| !path.is_symlink());
+        return entries.try_for_each(|entry| find_files(root, &entry.path(), files));
+    }
     let metadata = path.metadata()?;
     if !metadata.is_dir() {
         let name = path.to_str().context("a file's name is not UTF-8")?.to_owned();
         files.push(File { name, bytes: metadata.len(), object: None, copy: None });
         return Ok(());
     }
-    for entry in path.read_dir()? {
-        let entry = entry?;
-        if !is_hidden(&entry.file_name().to_string_lossy()) {
-            find_files(&entry.path(), files)?;
-        }
-    }
-    Ok(())
+    path.read_dir()?.try_for_each(|entry| find_files(root, &entry?.path(), files))
 }
 
 async fn find_objects(location: &str, files: &mut Vec<File>) -> Result<()> {
     let (bucket_name, key) = location.split_once('/').unwrap_or((location, ""));
     let bucket: Arc<dyn ObjectStore> = Arc::new(freshet_store::bucket_from_environment(bucket_name).build()?);
     let key = object_store::path::Path::parse(key)?;
-    let mut objects: Vec<ObjectMeta> = bucket.list(Some(&key)).try_collect().await?;
-    if objects.is_empty() {
-        objects.push(bucket.head(&key).await?);
-    } else {
+    let listed: Vec<ObjectMeta> = bucket.list(Some(&key)).try_collect().await?;
+    check_surroundings(lakes::around_key(&*bucket, &key).await, location, !listed.is_empty())?;
+    let mut objects = if listed.is_empty() { vec![bucket.head(&key).await?] } else { Vec::new() };
+    for object in listed {
+        let within: object_store::path::Path = object.location.parts().skip(key.parts().count()).collect();
         // An empty object marks a folder.
-        let is_data = |object: &ObjectMeta| {
-            object.size > 0 && object.location.parts().skip(key.parts().count()).all(|part| !is_hidden(part.as_ref()))
-        };
-        objects.retain(is_data);
+        if object.size > 0 && is_data(within.as_ref())? {
+            objects.push(object);
+        }
     }
     for object in objects {
         let name = format!("s3://{bucket_name}/{}", object.location);

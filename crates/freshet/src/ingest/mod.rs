@@ -1,16 +1,17 @@
 //! `freshet ingest`: cuts files or a pipe into batches, and sends each exactly once.
 
 mod files;
+mod lakes;
 mod local;
 mod naming;
 mod object;
 mod parquet;
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use freshet_client::{Batch, Epoch, Format, Producer};
-use freshet_formats::{CsvLineBreaks, CsvRowEnds};
+use freshet_formats::{CsvLineBreaks, CsvRowEnds, check_head};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader},
@@ -50,7 +51,10 @@ pub struct Flags {
 
 impl Flags {
     fn format_of(&self, file: &files::File) -> Format {
-        let by_extension = Path::new(&file.name).extension().and_then(|extension| extension.to_str()?.parse().ok());
+        let extension = Path::new(&file.name).extension().unwrap_or_default().to_string_lossy().to_lowercase();
+        // Reading these as CSV gets them a message about their separator.
+        let by_extension =
+            if matches!(&*extension, "tsv" | "tab" | "psv") { Some(Format::Csv) } else { extension.parse().ok() };
         self.format.or(by_extension).unwrap_or(Format::Ndjson)
     }
 }
@@ -82,6 +86,8 @@ pub async fn run(flags: Flags) -> Result<()> {
         producer,
         headers: unnamed(),
         stored_batches,
+        partitions: Vec::new(),
+        warnings: BTreeSet::new(),
         progress,
         rows: 0,
         earlier_rows: 0,
@@ -124,6 +130,10 @@ struct Load<'a> {
     headers: Producer,
     /// How many of the coming batches an earlier run has stored.
     stored_batches: u64,
+    /// Those of the file that is being sent.
+    partitions: Vec<(String, String)>,
+    /// The gateways' warnings that have been shown.
+    warnings: BTreeSet<String>,
     /// The progress, in bytes of the files.
     progress: ProgressBar,
     rows: u64,
@@ -135,9 +145,10 @@ struct Load<'a> {
 impl Load<'_> {
     async fn file(&mut self, file: &files::File) -> Result<()> {
         let format = self.flags.format_of(file);
+        self.partitions = file.partitions();
         let (contents, start) = (file.open().await?, self.progress.position());
         if format == Format::Parquet {
-            let mut cutter = parquet::Cutter::new(contents, &file.name).await?;
+            let mut cutter = parquet::Cutter::new(contents).await?;
             while let Some(body) = cutter.next_batch().await? {
                 self.send(Format::Arrow, body).await?;
                 self.progress.set_position(start + (cutter.progress() * file.bytes as f64) as u64);
@@ -179,15 +190,19 @@ impl Load<'_> {
     async fn send(&mut self, format: Format, body: Vec<u8>) -> Result<()> {
         if let Some(named) = self.named.as_mut().filter(|named| named.batches_to_skip > 0) {
             named.batches_to_skip -= 1;
-            named.pass(&body);
+            named.pass(&body, &self.partitions);
             return Ok(());
         }
-        let batch = Batch { delete: self.flags.delete, ..Batch::new(&self.flags.table, format, body) };
+        let batch = Batch {
+            delete: self.flags.delete,
+            defaults: self.partitions.clone(),
+            ..Batch::new(&self.flags.table, format, body)
+        };
         let ack = self.producer.send(&batch).await.map_err(|error| match self.rows {
             0 => anyhow!(error),
             rows => anyhow!(error).context(format!("{rows} rows are stored, but the next batch was refused")),
         })?;
-        self.named.iter_mut().for_each(|named| named.pass(&batch.body));
+        self.named.iter_mut().for_each(|named| named.pass(&batch.body, &batch.defaults));
         self.rows += ack.rows;
         self.late_rows += ack.late_rows;
         if let Some(left) = self.stored_batches.checked_sub(1) {
@@ -195,6 +210,9 @@ impl Load<'_> {
             self.earlier_rows += ack.rows;
         }
         self.epoch = ack.epoch;
+        if let Some(warning) = ack.warning.filter(|warning| self.warnings.insert(warning.clone())) {
+            self.progress.suspend(|| eprintln!("warning: {warning}"));
+        }
         self.progress.set_message(HumanCount(self.rows).to_string());
         Ok(())
     }
@@ -224,6 +242,10 @@ impl<R: AsyncRead + Unpin> Cutter<R> {
             (BufReader::with_capacity(256 * 1024, input), Default::default());
         let mut cutter =
             Cutter { input, format, is_pipe, header, partial, row_ends, line_breaks, unchecked, follows_return: false };
+        if format != Format::Arrow {
+            // Cutting such a file into rows would fail first, and for another reason.
+            check_head(freshet_formats::Format::Csv, cutter.input.fill_buf().await?)?;
+        }
         if format == Format::Csv {
             if cutter.input.fill_buf().await?.starts_with(BYTE_ORDER_MARK) {
                 cutter.input.consume(BYTE_ORDER_MARK.len());

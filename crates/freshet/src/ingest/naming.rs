@@ -49,8 +49,7 @@ impl<'a> Named<'a> {
         for file in files.iter_mut() {
             let digest = file.digest().with_context(|| format!("can't read {}", file.name))?;
             let format = flags.format_of(file);
-            let partitions: Vec<_> = parquet::partitions(&file.name).filter(|_| format == Format::Parquet).collect();
-            description += &format!(" {digest} {format:?} {partitions:?}");
+            description += &format!(" {digest} {format:?} {:?}", file.partitions());
         }
 
         let (mut start, mut position, mut taken_at) = (load.name.clone(), load.position(&load.name).await?, TAKEN);
@@ -75,8 +74,9 @@ impl<'a> Named<'a> {
     }
 
     /// Notes that the next batch is stored.
-    pub fn pass(&mut self, body: &[u8]) {
+    pub fn pass(&mut self, body: &[u8], partitions: &[(String, String)]) {
         self.digest.update(&xxh3_128(body).to_le_bytes());
+        partitions.iter().for_each(|partition| self.digest.update(format!("{partition:?}").as_bytes()));
     }
 
     /// Leaves a checkpoint. It must be certain that no batch is stored beyond those that have passed.
@@ -94,15 +94,15 @@ impl<'a> Named<'a> {
     /// The names that a checkpoint would have before the files' first batch, and after each one.
     async fn checkpoints(&mut self, files: &[File]) -> Result<Vec<String>> {
         let (flags, mut names) = (self.flags, vec![self.checkpoint()]);
-        let mut note = |body: Vec<u8>| {
-            self.pass(&body);
-            names.push(self.checkpoint());
-        };
         for file in files {
+            let mut note = |body: Vec<u8>| {
+                self.pass(&body, &file.partitions());
+                names.push(self.checkpoint());
+            };
             let cut = async {
                 let (format, contents) = (flags.format_of(file), file.open().await?);
                 if format == Format::Parquet {
-                    let mut cutter = parquet::Cutter::new(contents, &file.name).await?;
+                    let mut cutter = parquet::Cutter::new(contents).await?;
                     while cutter.next_batch().await?.map(&mut note).is_some() {}
                 } else {
                     let mut cutter = Cutter::new(contents, format, false).await?;

@@ -1,18 +1,14 @@
 //! Cuts a Parquet file of any size into batches, each of which is an Arrow stream.
 
-use std::{io::SeekFrom, sync::Arc};
+use std::io::SeekFrom;
 
 use ::parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use ::parquet::arrow::async_reader::{ParquetRecordBatchStream, ParquetRecordBatchStreamBuilder};
 use ::parquet::file::FOOTER_SIZE;
 use anyhow::{Context, Result};
-use arrow::{
-    array::{ArrayRef, RecordBatch, StringArray},
-    ipc::writer::StreamWriter,
-};
-use freshet_formats::{ParquetExtent, ParquetTypes};
+use arrow::{array::RecordBatch, ipc::writer::StreamWriter};
+use freshet_formats::{Format, ParquetExtent, ParquetTypes, check_head};
 use futures::TryStreamExt;
-use percent_encoding::percent_decode_str;
 use tokio::io::{AsyncReadExt, AsyncSeekExt};
 
 use super::{BATCH_BYTES, files::Contents};
@@ -20,23 +16,12 @@ use super::{BATCH_BYTES, files::Contents};
 /// How many rows are added to a batch at a time. With so few, a batch stays under a gateway's limit even if each row
 /// takes 40 KB.
 const STEP_ROWS: usize = 1024;
-/// How Hive and Spark write NULL in a folder's name.
-const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 pub struct Cutter {
     rows: ParquetRecordBatchStream<Box<dyn Contents>>,
     types: ParquetTypes,
-    /// Columns that are not in the file but in its folders' names, as in `day=2027-01-04/part-0.parquet`.
-    partitions: Vec<(String, Option<String>)>,
     extent: ParquetExtent,
     sent_rows: u64,
-}
-
-/// The columns and values in the names of a file's folders.
-pub fn partitions(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
-    let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
-    let folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
-    folders.map(move |(name, value)| (decoded(name), (value != NULL_PARTITION).then(|| decoded(value))))
 }
 
 async fn read_footer(contents: &mut Box<dyn Contents>) -> Result<(ParquetTypes, ParquetExtent)> {
@@ -53,12 +38,13 @@ async fn read_footer(contents: &mut Box<dyn Contents>) -> Result<(ParquetTypes, 
 }
 
 impl Cutter {
-    pub async fn new(mut contents: Box<dyn Contents>, path: &str) -> Result<Cutter> {
+    pub async fn new(mut contents: Box<dyn Contents>) -> Result<Cutter> {
+        let mut head = Vec::new();
+        (&mut contents).take(512).read_to_end(&mut head).await?;
+        check_head(Format::Parquet, &head)?;
         let (types, extent) = read_footer(&mut contents).await.context("it could not be read as a Parquet file")?;
         let builder = ParquetRecordBatchStreamBuilder::new_with_metadata(contents, types.metadata.clone());
-        let partitions =
-            partitions(path).filter(|(name, _)| builder.schema().column_with_name(name).is_none()).collect();
-        Ok(Cutter { rows: builder.with_batch_size(STEP_ROWS).build()?, types, partitions, extent, sent_rows: 0 })
+        Ok(Cutter { rows: builder.with_batch_size(STEP_ROWS).build()?, types, extent, sent_rows: 0 })
     }
 
     /// The share of the file that is in the batches so far.
@@ -86,11 +72,8 @@ impl Cutter {
         let positions = 0..rows.num_columns();
         let rows = self.types.finish(rows, positions)?;
         self.sent_rows += rows.num_rows() as u64;
-        let own = rows.schema_ref().fields().iter().map(|field| field.name()).zip(rows.columns().iter().cloned());
-        let partitions = self.partitions.iter().map(|(name, value)| {
-            (name, Arc::new(StringArray::from(vec![value.as_deref(); rows.num_rows()])) as ArrayRef)
-        });
-        let columns = own.chain(partitions).map(|(name, values)| (name, values, true));
-        Ok(Some(RecordBatch::try_from_iter_with_nullable(columns)?))
+        // The schema's metadata is left out. It can be large, and no gateway reads it.
+        let columns = rows.schema_ref().fields().iter().zip(rows.columns());
+        Ok(Some(RecordBatch::try_from_iter_with_nullable(columns.map(|(field, it)| (field.name(), it.clone(), true)))?))
     }
 }

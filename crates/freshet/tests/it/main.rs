@@ -10,6 +10,7 @@ mod console;
 mod documents;
 mod durability;
 mod faults;
+mod files;
 mod golden;
 mod kafka;
 mod large_epochs;

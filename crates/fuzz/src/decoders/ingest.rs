@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Field, TimeUnit};
 use arrow::ipc::CompressionType;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use freshet_formats::{Format, JsonRows, write_value};
-use freshet_plan::{Column, Table, Type, Value};
+use freshet_plan::{Column, Table, TimestampUnit, Type, Value};
 use freshet_protocol::work::Operation;
 use freshet_rows::{array_of, decode_slice, encode_slice};
 use parquet::basic::{Compression, Encoding};
@@ -75,7 +75,7 @@ impl Sample {
                 whole_names: Default::default(),
                 watermark: None,
                 retention: None,
-                timestamp_unit: None,
+                timestamp_unit: TimestampUnit::ALL.get(rng.random_range(0..8)).copied(),
                 alterations: Default::default(),
             },
             values,
@@ -100,6 +100,14 @@ impl Sample {
     fn decodes_damaged(mut self, format: Format, body: impl Into<Vec<u8>>, rng: &mut SmallRng) -> bool {
         if rng.random_bool(0.2) {
             self.table.columns[0].ty = SAMPLES.choose(rng).unwrap().0;
+        }
+        if rng.random_bool(0.2) {
+            // The fields then find these columns by a likeness of their names, or are refused for it.
+            for (position, column) in self.table.columns.iter_mut().enumerate() {
+                let names =
+                    [format!("C{position}"), format!("_c{position}"), format!("c{}0", " ".repeat(position + 1))];
+                column.name = names.choose(rng).unwrap().clone();
+            }
         }
         let operation = if rng.random_bool(0.1) { Operation::Delete } else { Operation::Insert };
         let (body, check) = (damaged(body, rng), |held| if held > ROOM_BYTES { Err(()) } else { Ok(()) });
@@ -127,7 +135,10 @@ pub(super) fn ndjson(rng: &mut SmallRng) -> bool {
         write_value(value, column.ty, &mut json);
         format!("\"{}\": {}", column.name, String::from_utf8_lossy(&json))
     };
-    let other = [r#", "other": [{"a": 1e5}, "\u00e9"]"#, "", ""].choose(rng).unwrap();
+    let other =
+        [r#", "other": [{"a": 1e5}, "\u00e9"]"#, r#", "C1": 1799049600.5, "c": {"2": 1, "a": {"c3": 2}}"#, "", ""]
+            .choose(rng)
+            .unwrap();
     let body: String = sample.lines(field).map(|line| format!("{{{line}{other}}}\n")).collect();
     sample.decodes_damaged(Format::Ndjson, body, rng)
 }

@@ -33,8 +33,10 @@ impl Upload {
         {
             None | Some(b"identity") => false,
             Some(b"gzip") => true,
-            Some(_) => {
-                return Err(Error::new(Kind::UnknownFormat, "unknown_format", "the only Content-Encoding is gzip"));
+            Some(other) => {
+                let message =
+                    format!("the only Content-Encoding is gzip, not {}", other[..other.len().min(64)].escape_ascii());
+                return Err(Error::new(Kind::UnknownFormat, "unknown_format", message));
             }
         };
         let length = body.size_hint().lower() as usize;

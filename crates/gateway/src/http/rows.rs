@@ -36,6 +36,7 @@ pub(super) async fn ingest(
         grant.scope(&mut destination).map(|()| destination)
     });
     let sequence = destination.as_ref().ok().and_then(|destination| destination.sequence.clone());
+    let mut warning = None;
     let receive = async {
         let upload = upload?;
         let length = upload.length;
@@ -47,7 +48,10 @@ pub(super) async fn ingest(
             Ok((mut admission, format)) => {
                 admission.arrived = gateway.uplink.cluster().sealed_epoch_at(arrival).or(admission.arrived);
                 let body = upload.read(&gateway, &grant, |bytes| admission.grow_to(bytes)).await?;
-                admission.ingest(format, body).await
+                let (acknowledgement, noted) =
+                    admission.ingest(format, body, parameters.with_prefix("default.")).await?;
+                warning = noted;
+                Ok(acknowledgement)
             }
             Err(error) => {
                 upload.discard().await;
@@ -59,7 +63,7 @@ pub(super) async fn ingest(
         (Err(refusal), Some(sequence)) => gateway.unless_duplicate(sequence, refusal).await?,
         (outcome, _) => outcome?,
     };
-    Ok(Json(Receipt { epoch: gateway.uplink.public(epoch), rows, late_rows, duplicate }))
+    Ok(Json(Receipt { epoch: gateway.uplink.public(epoch), rows, late_rows, duplicate, warning }))
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -74,6 +78,8 @@ pub(super) struct Receipt {
     #[serde(skip_serializing_if = "is_zero")]
     late_rows: u64,
     duplicate: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    warning: Option<String>,
 }
 
 fn destination(table: String, parameters: &Parameters) -> Result<Destination> {

@@ -7,6 +7,7 @@ mod cluster;
 mod connections;
 mod hidden_rows;
 mod ingest;
+mod instants;
 mod limits;
 mod live;
 mod postgres;

@@ -73,7 +73,7 @@ await client.sql(`CREATE TABLE "Odd" (id INT PRIMARY KEY, doc JSONB, ${longName}
 const circle = {};
 circle.doc = circle;
 await assert.rejects(producer.send("Odd", [circle]), TypeError);
-for (const row of [{ id: 1, other: new Set(), doc: [new Set()] }, { id: 1, [longName]: new Map() }, new Map()]) {
+for (const row of [{ id: 1, other: new Set(), doc: [new Set()] }, { id: 1, Doc: new Set() }, { id: 1, [longName]: new Map() }, new Map()]) {
   await assert.rejects(producer.send("Odd", [{ id: 2 }, row]), { code: "invalid_value" });
 }
 await assert.rejects(producer.send("missing", [{ id: 1, other: new Set() }]), { code: "invalid_value" });

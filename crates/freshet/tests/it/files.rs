@@ -1,0 +1,105 @@
+//! Files and folders as people and other programs save them, loaded by `freshet ingest`.
+
+use std::path::Path;
+
+use freshet_client::{Batch, Format, Producer};
+use object_store::{ObjectStoreExt, aws::AmazonS3Builder};
+use serde_json::json;
+
+use crate::s3::S3;
+use crate::support::{cluster, fails, freshet, succeeds, until_rows};
+
+fn write(folder: &Path, files: &[(&str, &[u8])]) -> String {
+    for (name, bytes) in files {
+        std::fs::create_dir_all(folder.join(name).parent().unwrap()).unwrap();
+        std::fs::write(folder.join(name), bytes).unwrap();
+    }
+    folder.display().to_string()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_gives_all_its_values_or_says_why_not() {
+    let (directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql("CREATE TABLE t (id INT PRIMARY KEY, home_port TEXT, _day DATE)").await.unwrap();
+    let ingest = |name: &str, files: &[(&str, &[u8])]| {
+        let folder = write(&directory.path().join(name), files);
+        freshet(&format!("ingest t {folder} --producer {name} --gateway {}", cluster.client().gateways()[0]))
+    };
+    let files: &[(_, &[u8])] = &[
+        ("_day=2027-01-04/ORDERS.CSV", b"ID,Home Port\n1,Oslo\n"),
+        ("_day=2027-01-05/homePort=A%26B/0.json", b"{\"id\": 2}\n{\"id\": 3, \"home_port\": null}"),
+        ("_temporary/0/1.csv", b"id\n9\n"),
+    ];
+    let output = ingest("parts", files).output().unwrap();
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("_temporary is skipped"));
+
+    let output = ingest("renamed", &[("a.csv", b"id,harbour,_day\n4,Lima,\n")]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("\"home_port\"") && said.contains("\"harbour\""), "{said}");
+
+    for (name, bytes, cause) in [
+        ("a.tsv", &b"id\thome_port\n9\tOslo\n"[..], "tabs"),
+        ("b.csv", b"\xff\xfei\0d\0\r\0\n\x009\0\r\0\n\0", "UTF-16"),
+        ("c.csv.gz", b"\x1f\x8b\x08\0\0\0\0\0", "gzip"),
+        ("d.parquet", b"\x1f\x8b\x08\0\0\0\0\0", "gzip"),
+    ] {
+        assert!(fails(&mut ingest(name, &[(name, bytes)])).contains(cause), "{name}");
+    }
+    let rows = json!([[1, "Oslo", "2027-01-04"], [2, "A&B", "2027-01-05"], [3, null, "2027-01-05"], [4, null, null]]);
+    until_rows(&cluster, "SELECT * FROM t ORDER BY id", rows).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lake_table_is_not_loaded_as_plain_files() {
+    let s3 = S3::start();
+    let configure = |builder: AmazonS3Builder, (name, value): (&str, String)| {
+        builder.with_config(name.to_lowercase().parse().unwrap(), value)
+    };
+    let bucket = s3.environment().fold(AmazonS3Builder::new(), configure).with_bucket_name("freshet").build().unwrap();
+    let (directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql("CREATE TABLE t (id INT)").await.unwrap();
+    let ingest = |path: &str| {
+        let mut command = freshet(&format!("ingest t {path} --gateway {}", cluster.client().gateways()[0]));
+        command.envs(s3.environment());
+        command
+    };
+    for (kind, log) in [
+        ("Delta", "_delta_log/00000000000000000000.json"),
+        ("Hudi", ".hoodie/hoodie.properties"),
+        ("Iceberg", "metadata/v1.metadata.json"),
+        ("Spark", "_spark_metadata/0"),
+    ] {
+        let files = [(log, &b"{}"[..]), ("data/0.csv", b"id\n1\n")];
+        for (name, bytes) in files {
+            bucket.put(&format!("{kind}/t/{name}").into(), bytes.into()).await.unwrap();
+        }
+        let lake = directory.path().join(kind);
+        write(&lake.join("t"), &files);
+        for lake in [lake.display().to_string(), format!("s3://freshet/{kind}")] {
+            for folder in ["", "/t", "/t/data"] {
+                let error = fails(&mut ingest(&format!("{lake}{folder}")));
+                assert!(error.split_once("belong to").is_some_and(|(_, rest)| rest.contains(kind)), "{error}");
+            }
+            assert!(succeeds(&mut ingest(&format!("{lake}/t/data/0.csv"))).starts_with("1 row"));
+        }
+    }
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[8]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_gets_its_timestamp_unit_when_it_is_made_or_later() {
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let client = cluster.client();
+    let ddl = "CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ) WITH (timestamp_unit = 'microseconds')";
+    client.sql(ddl).await.unwrap();
+    let mut producer = Producer::new(cluster.client(), "p");
+    let mut send = async |row| producer.send(&Batch::new("t", Format::Csv, format!("id,at\n{row}"))).await;
+    send("1,1799049600000001").await.unwrap();
+    client.sql("ALTER TABLE t SET (timestamp_unit = NULL)").await.unwrap();
+    assert!(send("2,1799049600").await.unwrap_err().to_string().contains("timestamp_unit = 'seconds'"));
+    assert!(client.sql("ALTER TABLE t SET (timestamp_unit = 'days')").await.is_err());
+    client.sql("ALTER TABLE t SET (timestamp_unit = 'seconds')").await.unwrap();
+    send("2,1799049600").await.unwrap();
+    let rows = json!([[1, "2027-01-04T08:00:00.000001Z"], [2, "2027-01-04T08:00:00Z"]]);
+    until_rows(&cluster, "SELECT * FROM t ORDER BY id", rows).await;
+}
