@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_plan::Catalog;
-use freshet_protocol::engine::{ConcurrentReader, Engine, Halt, Layout, Load, Meter, Step, Watchdog};
+use freshet_protocol::engine::{ConcurrentReader, Engine, Halt, Layout, Load, Meter, Next, Watchdog};
 use freshet_protocol::kept::KeptId;
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
@@ -137,8 +137,8 @@ impl Dataflow {
         &mut self,
         epoch: Epoch,
         input_bytes: usize,
-        task: impl Fn(usize, &mut Lane) -> Result<Step, Halt> + Sync,
-    ) -> Result<Step, Halt> {
+        task: impl Fn(usize, &mut Lane) -> Result<Next, Halt> + Sync,
+    ) -> Result<Next, Halt> {
         let limits = self.lanes[0].limits.clone();
         if let Some(limits) = &limits {
             let trial = self.lanes[0].trial(epoch);
@@ -162,8 +162,8 @@ impl Dataflow {
         steps.sort_by_key(|step| matches!(step, Err(Halt::Interrupted)));
         let step = join_steps(steps);
         match step {
-            Ok(Step::Send(_)) => {}
-            Ok(Step::Done { .. }) => self.shared_sources.finish(&mut self.lanes, epoch),
+            Ok(Next::Send(_)) => {}
+            Ok(Next::Done { .. }) => self.shared_sources.finish(&mut self.lanes, epoch),
             Err(_) => self.shared_sources.withdraw_all(),
         }
         step
@@ -228,20 +228,20 @@ fn is_for_lane(load: &Load, index: usize, lanes: usize) -> bool {
 }
 
 /// Payloads concatenate.
-fn join_steps(steps: Vec<Result<Step, Halt>>) -> Result<Step, Halt> {
+fn join_steps(steps: Vec<Result<Next, Halt>>) -> Result<Next, Halt> {
     let (mut sends, mut late) = (Vec::new(), 0);
     for step in steps {
         match step? {
-            Step::Send(payloads) => sends.push(payloads),
-            Step::Done { late_rows } => late += late_rows,
+            Next::Send(payloads) => sends.push(payloads),
+            Next::Done { late_rows } => late += late_rows,
         }
     }
     Ok(match &sends[..] {
-        [] => Step::Done { late_rows: late },
-        [_] => Step::Send(sends.remove(0)),
+        [] => Next::Done { late_rows: late },
+        [_] => Next::Send(sends.remove(0)),
         [first, ..] => {
             let join = |rank: usize| sends.iter().map(|payloads| &payloads[rank][..]).collect::<Vec<_>>().concat();
-            Step::Send((0..first.len()).map(|rank| join(rank).into()).collect())
+            Next::Send((0..first.len()).map(|rank| join(rank).into()).collect())
         }
     })
 }
@@ -269,7 +269,7 @@ impl Engine for Dataflow {
         }
     }
 
-    fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Step, Halt> {
+    fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Next, Halt> {
         assert_eq!(work.all_inputs().count(), slices.len(), "one slice an input");
         if self.catalog.follow(work.built, &self.worker_pool)? {
             self.share_catalog();
@@ -293,7 +293,7 @@ impl Engine for Dataflow {
         outcomes.into_iter().collect()
     }
 
-    fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt> {
+    fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Next, Halt> {
         self.run_level(epoch, payloads.iter().map(Bytes::len).sum(), |_, lane| {
             reading(|| lane.resume(epoch, level.0.into(), &payloads))?
         })

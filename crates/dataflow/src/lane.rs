@@ -11,7 +11,7 @@ use bytes::Bytes;
 use freshet_operators::OverBudget;
 use freshet_operators::counts::CountOverflow;
 use freshet_plan::PoolCatalog;
-use freshet_protocol::engine::{Halt, Layout, Step};
+use freshet_protocol::engine::{Halt, Layout, Next};
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::stop::{Culprit, DROPPED, StoppedTable, Trial};
@@ -116,7 +116,7 @@ impl Lane {
         self.catalog = catalog;
     }
 
-    pub fn begin<'a>(&mut self, work: &Work, readings: impl Iterator<Item = &'a Reading>) -> Result<Step, Halt> {
+    pub fn begin<'a>(&mut self, work: &Work, readings: impl Iterator<Item = &'a Reading>) -> Result<Next, Halt> {
         if self.open(work)? {
             self.run(work.epoch, |run, state, _| {
                 run.feed_gates(state)?;
@@ -124,7 +124,7 @@ impl Lane {
             })?;
             self.resume(work.epoch, 0, &[])
         } else {
-            Ok(Step::Done { late_rows: 0 })
+            Ok(Next::Done { late_rows: 0 })
         }
     }
 
@@ -242,18 +242,18 @@ impl Lane {
         stops.filter(|stop| stop.is_stopped()).map(failure_of)
     }
 
-    pub fn resume(&mut self, epoch: Epoch, level: usize, payloads: &[Bytes]) -> Result<Step, Halt> {
+    pub fn resume(&mut self, epoch: Epoch, level: usize, payloads: &[Bytes]) -> Result<Next, Halt> {
         self.run(epoch, |run, state, history| run.level(level, payloads, state, history))?;
         let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
         if level < self.circuit.depth() {
             let members = self.layout.as_ref().expect("a generation has started").members;
             let payloads = flight.take_payloads(level + 1, members);
             self.payload_bytes[level + 1] = payloads.iter().map(Bytes::len).sum::<usize>() / members;
-            return Ok(Step::Send(payloads));
+            return Ok(Next::Send(payloads));
         }
         let late_rows = flight.late_rows;
         self.flights.remove(&epoch);
-        Ok(Step::Done { late_rows })
+        Ok(Next::Done { late_rows })
     }
 
     /// From now on, state that would take the lane past `budget` bytes goes to sorted runs. The views' recent changes

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_plan::{Column, Node, Op, Plan, PoolCatalog, Table, Task, Type, View};
-use freshet_protocol::engine::{Halt, Layout, Step};
+use freshet_protocol::engine::{Halt, Layout, Next};
 use freshet_protocol::results::{Source, ViewError};
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Rank, TableId, Timestamp, VNODES, ViewId, ViewSet, Vnode};
@@ -118,7 +118,7 @@ impl OneShot {
     fn run_levels(&mut self) -> Result<(), Halt> {
         self.progress.clone()?;
         let (mut level, mut payloads) = (0, Vec::new());
-        while let Step::Send(next) = self.lane.resume(self.epoch, level, &payloads)? {
+        while let Next::Send(next) = self.lane.resume(self.epoch, level, &payloads)? {
             (level, payloads) = (level + 1, next);
         }
         Ok(())

@@ -42,14 +42,14 @@ pub trait Engine: Send {
     fn trim(&self, _work: &mut Work, _catalog: &[u8]) {}
 
     /// Runs level 0. `slices` are the blocks of [`Work::all_inputs`], in that order.
-    fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Step, Halt>;
+    fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Next, Halt>;
 
     /// Copies the state of resumed views out of owned vnodes of a kept checkpoint. It is called right after
     /// [`Engine::begin`], for each of the epoch's [`Work::restores`].
     fn restore(&mut self, epoch: Epoch, kept: KeptId, loads: &[Load]) -> Result<(), Halt>;
 
     /// Runs a deeper level on what all workers, this one included, sent to it. The payloads come in any order.
-    fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt>;
+    fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Next, Halt>;
 
     /// Describes owned vnodes as of the finished epoch `upto`, although later epochs may have run: those in `whole`
     /// in full, and all others by what changed after `after`. A vnode with nothing to say is left out.
@@ -178,7 +178,7 @@ pub struct Load {
 
 /// What comes after a level. All members agree on which it is.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Step {
+pub enum Next {
     /// The payload for each rank, to be run by the next level. An empty one is not delivered.
     Send(Vec<Bytes>),
     /// The epoch has finished. `late_rows` counts those among this worker's live inputs.

@@ -4,6 +4,7 @@
 //! crates build, and can be simulated, without Arrow.
 
 pub mod control;
+pub mod cursor;
 pub mod engine;
 pub mod gateway;
 mod ids;
@@ -16,7 +17,9 @@ pub mod results;
 pub mod runs;
 pub mod samples;
 pub mod status;
+pub mod step;
 pub mod stop;
+pub mod team;
 mod time;
 pub mod trace;
 pub mod version;

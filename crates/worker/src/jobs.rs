@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_protocol::control::{Fault, Report};
-use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Step};
+use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Next};
 use freshet_protocol::results::{Answer, Query, Question, Reply};
 use freshet_protocol::runs::RunJob;
 use freshet_protocol::trace::{Activity, Hotspot, VnodeLoad};
@@ -51,7 +51,7 @@ pub(crate) enum Outcome {
     Metered(Meter),
     Loads(Vec<VnodeLoad>),
     Trimmed(Box<Work>),
-    Ran(Epoch, Level, Result<Step, Halt>),
+    Ran(Epoch, Level, Result<Next, Halt>),
     Captured(Captured),
     /// With the merges that are due.
     Adopted(Vec<RunJob>),
@@ -304,11 +304,11 @@ impl Worker {
                 member.uploading = Some((turn, allowance, handle));
                 member.io.push(upload.map(|ended| ended.unwrap_or(Io::Superseded)).boxed());
             }
-            (Outcome::Ran(epoch, level, Ok(Step::Send(payloads))), Some(member)) => {
+            (Outcome::Ran(epoch, level, Ok(Next::Send(payloads))), Some(member)) => {
                 member.exchange.send(epoch, level.next(), payloads);
                 member.pipeline.wait_at(epoch, level.next());
             }
-            (Outcome::Ran(epoch, _, Ok(Step::Done { late_rows })), Some(member)) => {
+            (Outcome::Ran(epoch, _, Ok(Next::Done { late_rows })), Some(member)) => {
                 let time = member.pipeline.finish(epoch, late_rows);
                 self.housekeeping.after_epoch(Instant::now(), time, &mut self.chores);
                 self.vitals.problem = None;

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use freshet_net::Network;
 use freshet_protocol::control::{Assignment, Fault, Hosting, Order, Pace, Round, Sources, Topology};
-use freshet_protocol::engine::{Engine, Halt, Inspection, Layout, Load, Meter, Step};
+use freshet_protocol::engine::{Engine, Halt, Inspection, Layout, Load, Meter, Next};
 use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::work::Work;
@@ -45,7 +45,7 @@ impl Engine for Filled {
         Ok(())
     }
 
-    fn begin(&mut self, _: &Work, _: Vec<Bytes>) -> Result<Step, Halt> {
+    fn begin(&mut self, _: &Work, _: Vec<Bytes>) -> Result<Next, Halt> {
         unreachable!()
     }
 
@@ -53,7 +53,7 @@ impl Engine for Filled {
         unreachable!("no epoch runs")
     }
 
-    fn resume(&mut self, _: Epoch, _: Level, _: Vec<Bytes>) -> Result<Step, Halt> {
+    fn resume(&mut self, _: Epoch, _: Level, _: Vec<Bytes>) -> Result<Next, Halt> {
         unreachable!()
     }
 

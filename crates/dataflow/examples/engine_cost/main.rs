@@ -13,7 +13,7 @@ use bytes::Bytes;
 use clap::Parser;
 use freshet_dataflow::Dataflow;
 use freshet_plan::{Catalog, NodeId, PoolCatalog, Statistics, Task};
-use freshet_protocol::engine::{Engine, Layout, Step};
+use freshet_protocol::engine::{Engine, Layout, Next};
 use freshet_protocol::results::{OperatorProfile, Question, Reply};
 use freshet_protocol::samples::Samples;
 use freshet_protocol::trace::Hotspot;
@@ -294,12 +294,12 @@ impl Bench {
                 };
                 cost.note_hotspot(me, engine.take_hotspot());
                 match step.unwrap() {
-                    Step::Send(payloads) => {
+                    Next::Send(payloads) => {
                         cost.bytes += payloads.iter().map(Bytes::len).sum::<usize>();
                         let sent = inboxes.iter_mut().zip(payloads).filter(|(_, payload)| !payload.is_empty());
                         sent.for_each(|(inbox, payload)| inbox.push(payload));
                     }
-                    Step::Done { .. } => done = true,
+                    Next::Done { .. } => done = true,
                 }
             }
             if done {

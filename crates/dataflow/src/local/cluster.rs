@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_protocol::engine::{Engine, Halt, Layout, Load, Step};
+use freshet_protocol::engine::{Engine, Halt, Layout, Load, Next};
 use freshet_protocol::kept::Restore;
 use freshet_protocol::results::Failure;
 use freshet_protocol::runs::{RunChange, RunJob};
@@ -407,12 +407,12 @@ fn all_vnodes() -> impl Iterator<Item = Vnode> {
 }
 
 /// What each rank gets for the next level, unless the epoch has finished.
-fn exchange(steps: Vec<Step>, rng: &mut SmallRng) -> Option<Vec<Vec<Bytes>>> {
-    let finished = matches!(steps[0], Step::Done { .. });
+fn exchange(steps: Vec<Next>, rng: &mut SmallRng) -> Option<Vec<Vec<Bytes>>> {
+    let finished = matches!(steps[0], Next::Done { .. });
     let mut inboxes = vec![Vec::new(); steps.len()];
     for step in steps {
-        assert_eq!(matches!(step, Step::Done { .. }), finished, "all members agree on what comes next");
-        if let Step::Send(payloads) = step {
+        assert_eq!(matches!(step, Next::Done { .. }), finished, "all members agree on what comes next");
+        if let Next::Send(payloads) = step {
             let delivered = inboxes.iter_mut().zip(payloads).filter(|(_, payload)| !payload.is_empty());
             delivered.for_each(|(inbox, payload)| inbox.push(payload));
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
+use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Next};
 use freshet_protocol::results::{self, Failure, Question, Reply, Source};
 use freshet_protocol::runs::{Capture, RunChange, RunError, RunJob};
 use freshet_protocol::stop::{Culprit, StoppedTable};
@@ -134,7 +134,7 @@ impl Model {
     }
 
     /// Sends the records on, unless `level` was the dataflow's last.
-    fn pass(&mut self, epoch: Epoch, level: Level, records: Vec<Record>) -> Option<Step> {
+    fn pass(&mut self, epoch: Epoch, level: Level, records: Vec<Record>) -> Option<Next> {
         let depth = self.views().map(|view| view.stages + u8::from(view.table == KEYED)).max().unwrap_or(1);
         if level.0 == u16::from(depth) {
             assert!(records.is_empty());
@@ -146,7 +146,7 @@ impl Model {
             by_rank.entry(self.layout().owners[vnode(record.key).index()].index()).or_default().push(record);
         }
         let payloads = (0..self.layout().members).map(|rank| by_rank.get(&rank).map(encode).unwrap_or_default());
-        Some(Step::Send(payloads.collect()))
+        Some(Next::Send(payloads.collect()))
     }
 
     /// Applies an epoch's net change to one entry, and returns what that does to the relations after it.
@@ -252,7 +252,7 @@ impl Engine for Model {
         Ok(())
     }
 
-    fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Step, Halt> {
+    fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Next, Halt> {
         self.halt.clone().map_or(Ok(()), Err)?;
         let epoch = work.epoch;
         assert_eq!(epoch, self.begun.next(), "epochs begin in order");
@@ -289,7 +289,7 @@ impl Engine for Model {
         }
         (self.begun, self.last) = (epoch, Some(work.clone()));
         if work.quiet && work.build.is_none() {
-            return Ok(Step::Done { late_rows: 0 });
+            return Ok(Next::Done { late_rows: 0 });
         }
 
         let runaway =
@@ -325,7 +325,7 @@ impl Engine for Model {
         unreachable!("only runs with the real engine resume views")
     }
 
-    fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt> {
+    fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Next, Halt> {
         self.halt.clone().map_or(Ok(()), Err)?;
         let (work, next) = self.open.get(&epoch).expect("only an open epoch resumes").clone();
         assert_eq!(level, next, "epoch {epoch} runs its levels in order");
@@ -345,7 +345,7 @@ impl Engine for Model {
         }
         Ok(self.pass(epoch, level, records).unwrap_or_else(|| {
             self.open.remove(&epoch);
-            Step::Done { late_rows: self.late_rows.remove(&epoch).expect("it has begun") }
+            Next::Done { late_rows: self.late_rows.remove(&epoch).expect("it has begun") }
         }))
     }
 
