@@ -3,7 +3,7 @@
 Each page records one design decision: the problem, the options that were tried with their numbers, the choice, and what we
 guessed wrongly. A page says what was true when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) describes the code as it is now.
 Pages on one subject have neighbouring numbers, so the numbers have gaps.
-Older pages use some names of Freshet's own for standard terms, such as *build* for backfill and *level* for stage. [The table in ARCHITECTURE.md](../ARCHITECTURE.md#words-in-the-code) translates them.
+Older pages use some names of Freshet's own for standard terms, such as *build* for backfill and *level* for stage. A *guest* is a preloaded vnode, and an *heir* a successor. [The table in ARCHITECTURE.md](../ARCHITECTURE.md#words-in-the-code) has the others.
 
 - [0001](0001-epochs.md) An epoch is decided before it is computed
 - [0002](0002-generations.md) One mechanism for moves and crashes

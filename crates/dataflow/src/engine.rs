@@ -19,7 +19,7 @@ use freshet_protocol::samples::Samples;
 use freshet_protocol::stop::Trial;
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
-use freshet_protocol::{DEFAULT_POOL, Epoch, Level, Name, ObjectKey, Vnode};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Name, ObjectKey, Stage, Vnode};
 use freshet_state::Unreadable;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -32,13 +32,13 @@ use crate::{answer, lookup, meter};
 
 /// Expressions and chains of stateless nodes are evaluated by recursion.
 const STACK_BYTES: usize = 64 << 20;
-/// A level may allocate this much beyond the budget. The rest of what the process may take is for finding out that it has.
-const LEVEL_SLACK_BYTES: u64 = 32 << 20;
+/// A stage may allocate this much beyond the budget. The rest of what the process may take is for finding out that it has.
+const STAGE_SLACK_BYTES: u64 = 32 << 20;
 /// But it may always have a quarter of the budget and this much, so that an ordinary epoch fits even the smallest worker.
 const SMALL_WORKER_SLACK_BYTES: u64 = 96 << 20;
-/// A level's input takes from its room as far as it is larger than this, but leaves it the second amount.
+/// A stage's input takes from its room as far as it is larger than this, but leaves it the second amount.
 const UNCOUNTED_INPUT_BYTES: u64 = 32 << 20;
-const LEVEL_ROOM_BYTES_MIN: u64 = 32 << 20;
+const STAGE_ROOM_BYTES_MIN: u64 = 32 << 20;
 /// The views' recent changes may take this fraction of the budget. Older ones go to the local disk, and into no checkpoint.
 const HISTORY_SHARE: u64 = 5;
 const HISTORY_BYTES_MIN: u64 = 1 << 20;
@@ -132,8 +132,8 @@ impl Dataflow {
         self
     }
 
-    /// Runs a level of an epoch on every lane. One that halts interrupts the others. `input_bytes` are its slices or payloads.
-    fn run_level(
+    /// Runs a stage of an epoch on every lane. One that halts interrupts the others. `input_bytes` are its slices or payloads.
+    fn run_stage(
         &mut self,
         epoch: Epoch,
         input_bytes: usize,
@@ -145,10 +145,10 @@ impl Dataflow {
             let limits_each_step = trial.is_some_and(Trial::limits_each_step);
             let held = if limits_each_step { 0 } else { self.meter.resident_bytes };
             let room = room_beside(held, self.memory_budget)
-                .saturating_add(LEVEL_SLACK_BYTES)
+                .saturating_add(STAGE_SLACK_BYTES)
                 .max(self.memory_budget / 4 + SMALL_WORKER_SLACK_BYTES);
             let input_bytes = if trial.is_some() { 0 } else { input_bytes as u64 };
-            limits.begin_level(room_beside_input(room, input_bytes), trial);
+            limits.begin_stage(room_beside_input(room, input_bytes), trial);
         }
         let mut steps = self.each_at_once(|index, lane| {
             let step = task(index, lane);
@@ -178,8 +178,8 @@ impl Dataflow {
         vnode.index() % self.lanes.len()
     }
 
-    /// Runs a task other than a level on every lane. While memory is swapped they go one after another, since they would
-    /// otherwise evict each other's pages. In a level they take turns by themselves.
+    /// Runs a task other than a stage on every lane. While memory is swapped they go one after another, since they would
+    /// otherwise evict each other's pages. In a stage they take turns by themselves.
     fn each<T: Send>(&mut self, task: impl Fn(usize, &mut Lane) -> T + Sync) -> Vec<T> {
         if (self.is_swapping)() {
             return self.lanes.iter_mut().enumerate().map(|(index, lane)| task(index, lane)).collect();
@@ -209,9 +209,9 @@ impl Dataflow {
     }
 }
 
-/// What is left of a level's room, given that its input is in memory too.
+/// What is left of a stage's room, given that its input is in memory too.
 fn room_beside_input(room: u64, input_bytes: u64) -> u64 {
-    room.saturating_sub(input_bytes.saturating_sub(UNCOUNTED_INPUT_BYTES)).max(LEVEL_ROOM_BYTES_MIN)
+    room.saturating_sub(input_bytes.saturating_sub(UNCOUNTED_INPUT_BYTES)).max(STAGE_ROOM_BYTES_MIN)
 }
 
 /// Runs something that reads state, and fails if a sorted run that it needs is gone or damaged in the store too.
@@ -279,7 +279,7 @@ impl Engine for Dataflow {
             .map(|(index, (input, bytes))| Reading { input: *input, bytes, live: index < work.inputs.len() })
             .collect();
         let lanes = self.lanes.len();
-        self.run_level(work.epoch, readings.iter().map(|reading| reading.bytes.len()).sum(), |index, lane| {
+        self.run_stage(work.epoch, readings.iter().map(|reading| reading.bytes.len()).sum(), |index, lane| {
             reading(|| lane.begin(work, readings.iter().skip(index).step_by(lanes)))?
         })
     }
@@ -293,9 +293,9 @@ impl Engine for Dataflow {
         outcomes.into_iter().collect()
     }
 
-    fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Next, Halt> {
-        self.run_level(epoch, payloads.iter().map(Bytes::len).sum(), |_, lane| {
-            reading(|| lane.resume(epoch, level.0.into(), &payloads))?
+    fn resume(&mut self, epoch: Epoch, stage: Stage, payloads: Vec<Bytes>) -> Result<Next, Halt> {
+        self.run_stage(epoch, payloads.iter().map(Bytes::len).sum(), |_, lane| {
+            reading(|| lane.resume(epoch, stage.0.into(), &payloads))?
         })
     }
 

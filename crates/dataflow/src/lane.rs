@@ -1,6 +1,6 @@
 //! One thread's share of a worker: its state, its circuit and its open epochs.
 //!
-//! Every choice that members must agree on (the circuit, its levels, which epochs are skipped) follows from the
+//! Every choice that members must agree on (the circuit, its stages, which epochs are skipped) follows from the
 //! catalog, the layout and the epochs of this generation alone.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,7 +63,7 @@ pub struct Lane {
     /// For each rank, the first of its vnodes that would be this lane's.
     first_vnodes: Arc<[Option<Vnode>]>,
     flights: BTreeMap<Epoch, Flight>,
-    /// For each level, the mean size of the last payloads.
+    /// For each stage, the mean size of the last payloads.
     payload_bytes: Vec<usize>,
     previous: Option<Previous>,
     /// The [`Work::built`] and [`Work::is_restoring`] that the circuit was made for. `None` if the catalog or the layout has
@@ -242,13 +242,13 @@ impl Lane {
         stops.filter(|stop| stop.is_stopped()).map(failure_of)
     }
 
-    pub fn resume(&mut self, epoch: Epoch, level: usize, payloads: &[Bytes]) -> Result<Next, Halt> {
-        self.run(epoch, |run, state, history| run.level(level, payloads, state, history))?;
+    pub fn resume(&mut self, epoch: Epoch, stage: usize, payloads: &[Bytes]) -> Result<Next, Halt> {
+        self.run(epoch, |run, state, history| run.stage(stage, payloads, state, history))?;
         let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
-        if level < self.circuit.depth() {
+        if stage < self.circuit.depth() {
             let members = self.layout.as_ref().expect("a generation has started").members;
-            let payloads = flight.take_payloads(level + 1, members);
-            self.payload_bytes[level + 1] = payloads.iter().map(Bytes::len).sum::<usize>() / members;
+            let payloads = flight.take_payloads(stage + 1, members);
+            self.payload_bytes[stage + 1] = payloads.iter().map(Bytes::len).sum::<usize>() / members;
             return Ok(Next::Send(payloads));
         }
         let late_rows = flight.late_rows;

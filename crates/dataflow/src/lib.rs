@@ -1,7 +1,7 @@
-//! Runs the catalog's graph over one worker's vnodes, an epoch and a level at a time.
+//! Runs the catalog's graph over one worker's vnodes, an epoch and a stage at a time.
 //!
 //! A row's way: `source` reads it from a slice; `run` pushes it through the `circuit` until it meets the sending half
-//! of an operator; the worker exchanges the payloads; the next level receives them; and in the end a `bag` keeps the
+//! of an operator; the worker exchanges the payloads; the next stage receives them; and in the end a `bag` keeps the
 //! view's rows, `history` its recent changes, and the `ledger` its `errors`. `answer` reads those three.
 //! `blame` finds the views or the table that keep an epoch from finishing.
 //!

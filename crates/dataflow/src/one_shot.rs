@@ -98,7 +98,7 @@ impl OneShot {
     }
 
     fn close_epoch(&mut self) -> Result<(), Error> {
-        self.run_levels().map_err(|halt| match halt {
+        self.run_stages().map_err(|halt| match halt {
             Halt::OutOfMemory(_) => Code::LimitExceeded.error(
                 "the query needs too much memory for a gateway; make it a materialized view, and select from that",
             ),
@@ -115,11 +115,11 @@ impl OneShot {
         })
     }
 
-    fn run_levels(&mut self) -> Result<(), Halt> {
+    fn run_stages(&mut self) -> Result<(), Halt> {
         self.progress.clone()?;
-        let (mut level, mut payloads) = (0, Vec::new());
-        while let Next::Send(next) = self.lane.resume(self.epoch, level, &payloads)? {
-            (level, payloads) = (level + 1, next);
+        let (mut stage, mut payloads) = (0, Vec::new());
+        while let Next::Send(next) = self.lane.resume(self.epoch, stage, &payloads)? {
+            (stage, payloads) = (stage + 1, next);
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Where rows enter the circuit: slices of input, at level 0.
+//! Where rows enter the circuit: slices of input, at stage 0.
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;

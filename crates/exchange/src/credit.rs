@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_protocol::{Level, Rank};
+use freshet_protocol::{Rank, Stage};
 
 use crate::frame::Grant;
 use crate::route::{Link, Route};
@@ -34,11 +34,11 @@ impl Default for Budget {
 impl Budget {
     /// The reserve of each channel of a stage. All possible stages need one, but few dataflows have more than
     /// eight. So the first 8 stages share two thirds of a link's part, the next 16 a quarter, and the others the rest.
-    pub(crate) fn reserve(&self, route: &Route, level: Level) -> u64 {
-        let parts = match level.0 {
+    pub(crate) fn reserve(&self, route: &Route, stage: Stage) -> u64 {
+        let parts = match stage.0 {
             0..8 => 12,
             8..24 => 64,
-            24.. => u64::from(Level::COUNT - 24) * 12,
+            24.. => u64::from(Stage::COUNT - 24) * 12,
         };
         (self.reserved / route.inbound_max().max(1) as u64 / parts).max(1)
     }
@@ -48,13 +48,13 @@ impl Budget {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Channel {
     pub peer: Rank,
-    pub level: Level,
+    pub stage: Stage,
     pub hop: u8,
 }
 
 impl Channel {
-    pub fn new(link: Link, level: Level) -> Self {
-        Self { peer: link.peer, level, hop: link.hop }
+    pub fn new(link: Link, stage: Stage) -> Self {
+        Self { peer: link.peer, stage, hop: link.hop }
     }
 
     pub fn link(self) -> Link {
@@ -127,7 +127,7 @@ impl Ledger {
 
     /// How many more bytes the channel's sender has been told that it may send.
     pub fn available(&self, channel: Channel) -> u64 {
-        let reserve = || self.budget.reserve(&self.route, channel.level);
+        let reserve = || self.budget.reserve(&self.route, channel.stage);
         self.accounts.get(&channel).map_or_else(reserve, |account| account.granted - account.received)
     }
 
@@ -181,11 +181,11 @@ impl Ledger {
     pub fn grants(&mut self, peer: Rank) -> Vec<Grant> {
         self.urgent.remove(&peer);
         let channels =
-            Channel { peer, level: Level(0), hop: 0 }..Channel { peer: peer.next(), level: Level(0), hop: 0 };
+            Channel { peer, stage: Stage(0), hop: 0 }..Channel { peer: peer.next(), stage: Stage(0), hop: 0 };
         let grant = |channel: Channel| {
             let account = self.accounts.get_mut(&channel).expect("only an account can rise");
             account.granted = account.limit;
-            Grant { level: channel.level, hop: channel.hop, limit: account.limit }
+            Grant { stage: channel.stage, hop: channel.hop, limit: account.limit }
         };
         self.ungranted.extract_if(channels, |_| true).map(grant).collect()
     }
@@ -193,7 +193,7 @@ impl Ledger {
     /// Changes an account, and updates the totals and sets that are derived from it.
     fn update(&mut self, channel: Channel, change: impl FnOnce(&mut Account)) {
         let account = self.accounts.entry(channel).or_insert_with(|| {
-            let reserve = self.budget.reserve(&self.route, channel.level);
+            let reserve = self.budget.reserve(&self.route, channel.stage);
             Account { reserve, limit: reserve, granted: reserve, ..Account::default() }
         });
         self.lent -= account.loan();

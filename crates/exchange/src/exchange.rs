@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use freshet_protocol::{Epoch, Level, Rank};
+use freshet_protocol::{Epoch, Rank, Stage};
 
 use crate::ExchangeError;
 use crate::credit::{Budget, Channel, Ledger};
@@ -23,7 +23,7 @@ pub struct Exchange {
     budget: Budget,
     inbound: Vec<Link>,
     outbound: Vec<Link>,
-    levels: BTreeMap<Level, OpenEpochs>,
+    stages: BTreeMap<Stage, OpenEpochs>,
     ledger: Ledger,
     allowances: BTreeMap<Channel, Allowance>,
     /// The inbound channels that have delivered part of an epoch but not its barrier, each with that epoch.
@@ -59,7 +59,7 @@ impl Exchange {
             budget,
             inbound: sorted(route.inbound(me).collect()),
             outbound: sorted(route.outbound(me).collect()),
-            levels: BTreeMap::new(),
+            stages: BTreeMap::new(),
             ledger: Ledger::new(budget, route.clone()),
             allowances: BTreeMap::new(),
             unfinished: BTreeMap::new(),
@@ -73,19 +73,19 @@ impl Exchange {
     /// Sends this worker's whole output for one stage of an epoch: a payload for each rank, its own included.
     ///
     /// All members must send the same epochs at each stage, in ascending order.
-    pub fn send(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) {
+    pub fn send(&mut self, epoch: Epoch, stage: Stage, payloads: Vec<Bytes>) {
         assert_eq!(payloads.len(), self.route.members(), "there is a payload for each rank");
-        let open = self.levels.entry(level).or_default();
-        assert!(epoch > open.sent, "epoch {epoch} follows {} at level {level}", open.sent);
+        let open = self.stages.entry(stage).or_default();
+        assert!(epoch > open.sent, "epoch {epoch} follows {} at stage {stage}", open.sent);
         open.sent = epoch;
         self.traffic += payloads.iter().map(|payload| payload.len() as u64).sum::<u64>();
-        self.shuffle(epoch, level).sent = true;
+        self.shuffle(epoch, stage).sent = true;
         for (bytes, rank) in payloads.into_iter().zip(0..).filter(|(bytes, _)| !bytes.is_empty()) {
-            self.forward(epoch, level, 0, Piece { origin: self.me, destination: Rank(rank), bytes, charged_to: None });
+            self.forward(epoch, stage, 0, Piece { origin: self.me, destination: Rank(rank), bytes, charged_to: None });
         }
-        self.stir(level, 0);
-        if self.levels[&level].due() == Some(epoch) {
-            self.admit(epoch, level);
+        self.stir(stage, 0);
+        if self.stages[&stage].due() == Some(epoch) {
+            self.admit(epoch, stage);
         }
     }
 
@@ -96,12 +96,12 @@ impl Exchange {
             return Err(ExchangeError::Misrouted);
         }
         if let Some(cargo) = cargo {
-            let channel = Channel { peer: from, level: cargo.level, hop: cargo.hop };
+            let channel = Channel { peer: from, stage: cargo.stage, hop: cargo.hop };
             self.check(channel, &cargo, body.len() as u64)?;
             self.unload(channel, cargo, body);
         }
         for grant in grants {
-            let channel = Channel { peer: from, level: grant.level, hop: grant.hop };
+            let channel = Channel { peer: from, stage: grant.stage, hop: grant.hop };
             if let Some(allowance) = self.allowances.get_mut(&channel) {
                 allowance.raise(grant.limit);
                 self.stirred.insert(channel);
@@ -132,8 +132,8 @@ impl Exchange {
 
     /// Takes this worker's input for one stage of an epoch. `None` until all of it has arrived, and earlier epochs have
     /// been taken.
-    pub fn take(&mut self, epoch: Epoch, level: Level) -> Option<Arrivals> {
-        let open = self.levels.get_mut(&level).filter(|open| open.due() == Some(epoch))?;
+    pub fn take(&mut self, epoch: Epoch, stage: Stage) -> Option<Arrivals> {
+        let open = self.stages.get_mut(&stage).filter(|open| open.due() == Some(epoch))?;
         let shuffle = open.shuffles.get_mut(&epoch).filter(|shuffle| shuffle.has_all_for(self.route.hops()))?;
         let arrivals = shuffle.take();
         self.traffic += arrivals.bytes();
@@ -141,7 +141,7 @@ impl Exchange {
             open.shuffles.remove(&epoch);
         }
         if let Some(next) = open.due() {
-            self.admit(next, level);
+            self.admit(next, stage);
         }
         Some(arrivals)
     }
@@ -164,25 +164,25 @@ impl Exchange {
 
     /// The peers whose missing barrier or credit holds up the oldest stage that this worker has sent.
     pub fn waiting_for(&self) -> Vec<Rank> {
-        let oldest_of_each = self.levels.iter().filter_map(|(&level, open)| {
+        let oldest_of_each = self.stages.iter().filter_map(|(&stage, open)| {
             open.shuffles.iter().filter(|(_, shuffle)| shuffle.sent).find_map(|(&epoch, shuffle)| {
-                let is_spent = |link| self.allowances.get(&Channel::new(link, level)).is_some_and(Allowance::is_spent);
+                let is_spent = |link| self.allowances.get(&Channel::new(link, stage)).is_some_and(Allowance::is_spent);
                 let blocked = shuffle.parcels.iter().filter(|&(&link, parcel)| parcel.bytes() > 0 && is_spent(link));
                 let peers: BTreeSet<Rank> = shuffle.laggards().chain(blocked.map(|(link, _)| link.peer)).collect();
-                (!peers.is_empty()).then_some((epoch, level, peers))
+                (!peers.is_empty()).then_some((epoch, stage, peers))
             })
         });
         oldest_of_each.min().map_or_else(Vec::new, |(_, _, peers)| peers.into_iter().collect())
     }
 
-    fn shuffle(&mut self, epoch: Epoch, level: Level) -> &mut Shuffle {
-        let shuffles = &mut self.levels.entry(level).or_default().shuffles;
+    fn shuffle(&mut self, epoch: Epoch, stage: Stage) -> &mut Shuffle {
+        let shuffles = &mut self.stages.entry(stage).or_default().shuffles;
         shuffles.entry(epoch).or_insert_with(|| Shuffle::new(&self.inbound, &self.outbound))
     }
 
     /// Marks a stage's outbound channels, from `hop` on, for `poll_frame` to look at.
-    fn stir(&mut self, level: Level, hop: u8) {
-        self.stirred.extend(self.outbound.iter().filter(|link| link.hop >= hop).map(|&link| Channel::new(link, level)));
+    fn stir(&mut self, stage: Stage, hop: u8) {
+        self.stirred.extend(self.outbound.iter().filter(|link| link.hop >= hop).map(|&link| Channel::new(link, stage)));
     }
 
     /// The first link on the way to `destination`, from `hop` on. `None` if this worker is the destination.
@@ -192,35 +192,35 @@ impl Exchange {
     }
 
     fn check(&self, channel: Channel, cargo: &Cargo, bytes: u64) -> Result<(), ExchangeError> {
-        let &Cargo { epoch, level, hop, .. } = cargo;
+        let &Cargo { epoch, stage, hop, .. } = cargo;
         let is_on_route = |label: &Label| {
             label.origin.max(label.destination).index() < self.route.members()
                 && (0..=hop).fold(label.origin, |at, hop| self.route.next(at, label.destination, hop)) == self.me
         };
-        if level.0 >= Level::COUNT {
+        if stage.0 >= Stage::COUNT {
             return Err(ExchangeError::Malformed);
         }
         if self.inbound.binary_search(&channel.link()).is_err() || !cargo.labels.iter().all(is_on_route) {
             return Err(ExchangeError::Misrouted);
         }
-        let is_expected = self.levels.get(&level).is_none_or(|open| match open.shuffles.get(&epoch) {
+        let is_expected = self.stages.get(&stage).is_none_or(|open| match open.shuffles.get(&epoch) {
             Some(shuffle) => shuffle.awaits(channel.link()),
             None => epoch > open.sent && open.shuffles.len() < OPEN_EPOCHS_MAX,
         });
         if !is_expected || self.unfinished.get(&channel).is_some_and(|&unfinished| unfinished != epoch) {
-            return Err(ExchangeError::OutOfOrder { epoch, level });
+            return Err(ExchangeError::OutOfOrder { epoch, stage });
         }
         let available = self.ledger.available(channel);
         if bytes > available { Err(ExchangeError::CreditExceeded { bytes, available }) } else { Ok(()) }
     }
 
-    fn unload(&mut self, channel: Channel, Cargo { epoch, level, hop, labels, rest }: Cargo, mut body: Bytes) {
+    fn unload(&mut self, channel: Channel, Cargo { epoch, stage, hop, labels, rest }: Cargo, mut body: Bytes) {
         match rest {
             Rest::Barrier => {
                 self.unfinished.remove(&channel);
                 self.ledger.receive(channel, body.len() as u64, 0);
-                if self.shuffle(epoch, level).close(channel.link()) {
-                    self.stir(level, hop + 1);
+                if self.shuffle(epoch, stage).close(channel.link()) {
+                    self.stir(stage, hop + 1);
                 }
             }
             Rest::Backlog(backlog) => {
@@ -228,7 +228,7 @@ impl Exchange {
                 self.ledger.receive(channel, body.len() as u64, backlog);
             }
         }
-        let is_due = self.levels.get(&level).and_then(OpenEpochs::due) == Some(epoch);
+        let is_due = self.stages.get(&stage).and_then(OpenEpochs::due) == Some(epoch);
         if is_due && rest != Rest::Barrier && hop + 1 == self.route.hops() {
             self.ledger.exempt_backlog(channel);
         }
@@ -239,31 +239,31 @@ impl Exchange {
                 piece.charged_to = None;
                 self.ledger.release(channel, piece.len());
             }
-            self.forward(epoch, level, hop + 1, piece);
+            self.forward(epoch, stage, hop + 1, piece);
         }
     }
 
     /// Queues a piece for its next link, or keeps it if it has arrived.
-    fn forward(&mut self, epoch: Epoch, level: Level, hop: u8, piece: Piece) {
+    fn forward(&mut self, epoch: Epoch, stage: Stage, hop: u8, piece: Piece) {
         let Some(link) = self.onward(piece.destination, hop) else {
-            return self.shuffle(epoch, level).keep(piece);
+            return self.shuffle(epoch, stage).keep(piece);
         };
         self.queued += piece.len();
-        let shuffle = self.shuffle(epoch, level);
+        let shuffle = self.shuffle(epoch, stage);
         let parcel = shuffle.parcels.get_mut(&link).expect("a barrier leaves only after all that it stands for");
         parcel.push(piece);
         if shuffle.pressed || parcel.bytes() >= FRAME_BYTES_MAX {
-            self.stirred.insert(Channel::new(link, level));
+            self.stirred.insert(Channel::new(link, stage));
         }
     }
 
     /// Called when an epoch becomes due. Its bytes for this worker, whether here or still to come, no longer count
     /// against the budget.
-    fn admit(&mut self, epoch: Epoch, level: Level) {
-        let shuffle = self.levels.get_mut(&level).and_then(|open| open.shuffles.get_mut(&epoch));
+    fn admit(&mut self, epoch: Epoch, stage: Stage) {
+        let shuffle = self.stages.get_mut(&stage).and_then(|open| open.shuffles.get_mut(&epoch));
         shuffle.expect("a due epoch is open").release_arrived(&mut self.ledger);
         for (&channel, &unfinished) in &self.unfinished {
-            if (unfinished, channel.level, channel.hop + 1) == (epoch, level, self.route.hops()) {
+            if (unfinished, channel.stage, channel.hop + 1) == (epoch, stage, self.route.hops()) {
                 self.ledger.exempt_backlog(channel);
             }
         }
@@ -273,22 +273,22 @@ impl Exchange {
     /// without waiting for its barrier.
     fn press(&mut self, channel: Channel) {
         let epoch = self.unfinished[&channel];
-        if !std::mem::replace(&mut self.shuffle(epoch, channel.level).pressed, true) {
-            self.stir(channel.level, 1);
+        if !std::mem::replace(&mut self.shuffle(epoch, channel.stage).pressed, true) {
+            self.stir(channel.stage, 1);
         }
     }
 
     /// The next data for an outbound channel, from the oldest epoch whose barrier the channel has not carried yet.
     fn load(&mut self, channel: Channel) -> Option<(Cargo, Vec<Bytes>)> {
-        let (Channel { level, hop, .. }, link) = (channel, channel.link());
-        let shuffles = &mut self.levels.get_mut(&level)?.shuffles;
+        let (Channel { stage, hop, .. }, link) = (channel, channel.link());
+        let shuffles = &mut self.stages.get_mut(&stage)?.shuffles;
         let (&epoch, shuffle) = shuffles.iter_mut().find(|(_, shuffle)| shuffle.parcels.contains_key(&link))?;
         let complete = shuffle.has_all_for(hop);
         let parcel = shuffle.parcels.get_mut(&link)?;
         if !complete && !shuffle.pressed && parcel.bytes() < FRAME_BYTES_MAX {
             return None;
         }
-        let fresh = || Allowance::new(self.budget.reserve(&self.route, level));
+        let fresh = || Allowance::new(self.budget.reserve(&self.route, stage));
         let (pieces, rest) = self.allowances.entry(channel).or_insert_with(fresh).spend(parcel, complete)?;
         if rest == Rest::Barrier {
             shuffle.parcels.remove(&link);
@@ -303,6 +303,6 @@ impl Exchange {
             }
         }
         let labels = pieces.iter().map(Piece::label).collect();
-        Some((Cargo { epoch, level, hop, labels, rest }, pieces.into_iter().map(|piece| piece.bytes).collect()))
+        Some((Cargo { epoch, stage, hop, labels, rest }, pieces.into_iter().map(|piece| piece.bytes).collect()))
     }
 }

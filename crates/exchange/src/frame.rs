@@ -1,7 +1,7 @@
 //! The exchange's encoding: a small header, then the bytes of its pieces back to back.
 
 use bytes::Bytes;
-use freshet_protocol::{Epoch, Level, Rank};
+use freshet_protocol::{Epoch, Rank, Stage};
 use serde::{Deserialize, Serialize};
 
 use crate::ExchangeError;
@@ -18,7 +18,7 @@ pub struct Header {
 /// Credit: the frame's receiver may send up to `limit` payload bytes in total on one channel.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Grant {
-    pub level: Level,
+    pub stage: Stage,
     pub hop: u8,
     pub limit: u64,
 }
@@ -27,7 +27,7 @@ pub struct Grant {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Cargo {
     pub epoch: Epoch,
-    pub level: Level,
+    pub stage: Stage,
     pub hop: u8,
     pub labels: Vec<Label>,
     pub rest: Rest,

@@ -21,7 +21,7 @@ mod route;
 mod routing;
 mod shuffle;
 
-use freshet_protocol::{Epoch, Level};
+use freshet_protocol::{Epoch, Stage};
 
 pub use crate::credit::Budget;
 pub use crate::exchange::Exchange;
@@ -36,8 +36,8 @@ pub enum ExchangeError {
     Malformed,
     #[error("a frame does not follow this generation's route; check that all workers run the same version")]
     Misrouted,
-    #[error("a frame for level {level} of epoch {epoch} is out of order")]
-    OutOfOrder { epoch: Epoch, level: Level },
+    #[error("a frame for stage {stage} of epoch {epoch} is out of order")]
+    OutOfOrder { epoch: Epoch, stage: Stage },
     #[error("a frame has {bytes} bytes, but its sender has credit for {available}")]
     CreditExceeded { bytes: u64, available: u64 },
 }

@@ -86,7 +86,7 @@ pub struct StepSize {
     pub is_last_chance: bool,
 }
 
-/// Tells one change from all others that a thread receives in one level, even from equal ones.
+/// Tells one change from all others that a thread receives in one stage, even from equal ones.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ChangeId(pub usize);
 
@@ -101,7 +101,7 @@ impl ChangeId {
 pub trait Transform: Send {
     fn push(&mut self, input: usize, batch: &Batch, out: &mut dyn Emit) -> Result<(), OverBudget>;
 
-    /// Ends a level in which it was pushed to. It may hold rows back until now, but no longer.
+    /// Ends a stage in which it was pushed to. It may hold rows back until now, but no longer.
     fn flush(&mut self, _out: &mut dyn Emit) -> Result<(), OverBudget> {
         Ok(())
     }
@@ -113,7 +113,7 @@ pub trait Transform: Send {
 }
 
 /// A node with state, in two halves. The sending half runs wherever its input appears, and addresses records to vnodes.
-/// The receiving half runs one level deeper than the deepest input, where those vnodes are.
+/// The receiving half runs one stage deeper than the deepest input, where those vnodes are.
 pub trait Operator: Send {
     /// Called once, before anything else, to fill caches. All earlier epochs have finished.
     fn start(&mut self, _tables: Tables) {}
@@ -121,7 +121,7 @@ pub trait Operator: Send {
     /// The sending half. It has no state, and may run for a later epoch before an earlier one is received.
     fn push(&mut self, input: usize, batch: &Batch, outbox: &mut Outbox);
 
-    /// Ends a level in which it was pushed to. It may hold rows back until now, but no longer.
+    /// Ends a stage in which it was pushed to. It may hold rows back until now, but no longer.
     fn flush(&mut self, _outbox: &mut Outbox) {}
 
     /// Whether the receiving half has left something for [`Operator::flush`] to send. If so, that is called in the next

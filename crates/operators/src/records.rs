@@ -1,6 +1,6 @@
 //! Records on their way from the sending half of an operator to its receiving half.
 //!
-//! A payload is all that one worker has for another in one level. It is a series of runs, each of them a node, a
+//! A payload is all that one worker has for another in one stage. It is a series of runs, each of them a node, a
 //! length, and so many bytes of records for that node. A record is its vnode, its length and its bytes. So payloads
 //! concatenate, and a receiver need not touch a record until just before its operator does.
 
@@ -35,7 +35,7 @@ impl Record<'_> {
     }
 }
 
-/// One level's payloads while they are written, one for each rank.
+/// One stage's payloads while they are written, one for each rank.
 pub struct Payloads(Vec<Payload>);
 
 struct Payload {

@@ -202,7 +202,7 @@ pub struct Pace {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
     /// The number of the log entry that opened your pool. If it was another before, the pool has started afresh from
-    /// the default pool's checkpoint, and you must drop all that you hold, guests too.
+    /// the default pool's checkpoint, and you must drop all that you hold, preloaded vnodes too.
     Enroll(u64),
     /// Be a member of this generation. If it is the current one, only the checkpoint is news.
     Start(Box<Assignment>),
@@ -242,7 +242,7 @@ pub enum Order {
 pub struct SaveOrder {
     /// It is taken once this epoch has finished.
     pub epoch: Epoch,
-    /// Whether chains may be merged and rewritten. Not in a move, whose guests would have to read them again, nor after
+    /// Whether chains may be merged and rewritten. Not in a move, whose new owners would have to read them again, nor after
     /// the store has refused a checkpoint.
     pub compact: bool,
     /// The members upload one after another over this long, so that the epochs' reads do not queue behind a burst.
@@ -299,7 +299,7 @@ pub struct Sources {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hosting {
     pub round: Round,
-    pub guests: Sources,
+    pub preloads: Sources,
 }
 
 /// Orders the [`Hosting`]s of all leaders.

@@ -3,8 +3,8 @@
 //! The engine knows nothing of sockets, the store or faults, and the worker nothing of rows or SQL. The worker calls
 //! in this order, and an engine may assert it:
 //! - [`Engine::restart`], then [`Engine::load`] for what is missing, then epochs from the checkpoint's successor on.
-//! - Each level sees epochs in order, and each epoch its levels in order. Level 0 of a later epoch may run before
-//!   deeper levels of an earlier one.
+//! - Each stage sees epochs in order, and each epoch its stages in order. Stage 0 of a later epoch may run before
+//!   deeper stages of an earlier one.
 //! - An epoch whose `catalog`, `built` or [`Work::is_restoring`] differs from its predecessor's, or that
 //!   [`Work::builds_on_finished_epochs`], begins only when all earlier epochs have finished.
 
@@ -19,7 +19,7 @@ use crate::status::FailingView;
 use crate::stop::{Culprit, StoppedTable, Suspect};
 use crate::trace::{Hotspot, VnodeLoad};
 use crate::work::Work;
-use crate::{CatalogVersion, Epoch, Level, ObjectKey, Owners, Rank, TableId, ViewId, Vnode};
+use crate::{CatalogVersion, Epoch, ObjectKey, Owners, Rank, Stage, TableId, ViewId, Vnode};
 
 /// An epoch begins only when the one so many before it has finished on this worker. It is enough to hide the barriers'
 /// latency in a replay. Joins rely on it to know when every worker has heard of a hot key.
@@ -29,7 +29,7 @@ pub trait Engine: Send {
     /// Starts a generation. Forgets all open epochs and undoes the finished ones after `layout.checkpoint`. Of the
     /// vnodes, only those in `keep` survive; any that is owned now but not kept starts empty.
     ///
-    /// A kept vnode is either one that was owned, or a guest: one that was loaded without being owned. Guests take no
+    /// A kept vnode is either one that was owned, or one that was preloaded: loaded without being owned. The latter take no
     /// part in any epoch or answer until a layout makes them owned.
     fn restart(&mut self, layout: Layout, keep: &[Vnode]);
 
@@ -41,15 +41,15 @@ pub trait Engine: Send {
     /// need not be readable. That changes no result. `catalog` is the epoch's, which need not have been set.
     fn trim(&self, _work: &mut Work, _catalog: &[u8]) {}
 
-    /// Runs level 0. `slices` are the blocks of [`Work::all_inputs`], in that order.
+    /// Runs stage 0. `slices` are the blocks of [`Work::all_inputs`], in that order.
     fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Next, Halt>;
 
     /// Copies the state of resumed views out of owned vnodes of a kept checkpoint. It is called right after
     /// [`Engine::begin`], for each of the epoch's [`Work::restores`].
     fn restore(&mut self, epoch: Epoch, kept: KeptId, loads: &[Load]) -> Result<(), Halt>;
 
-    /// Runs a deeper level on what all workers, this one included, sent to it. The payloads come in any order.
-    fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Next, Halt>;
+    /// Runs a deeper stage on what all workers, this one included, sent to it. The payloads come in any order.
+    fn resume(&mut self, epoch: Epoch, stage: Stage, payloads: Vec<Bytes>) -> Result<Next, Halt>;
 
     /// Describes owned vnodes as of the finished epoch `upto`, although later epochs may have run: those in `whole`
     /// in full, and all others by what changed after `after`. A vnode with nothing to say is left out.
@@ -71,7 +71,7 @@ pub trait Engine: Send {
     /// later save or restart.
     fn adopt(&mut self, _checkpoint: Epoch, _changes: &[RunChange]) {}
 
-    /// An owned vnode is loaded only before the generation's first epoch, a guest at any time.
+    /// An owned vnode is loaded only before the generation's first epoch, a preloaded vnode at any time.
     fn load(&mut self, loads: &[Load]) -> Result<(), Halt>;
 
     /// No restart, save or question will refer to an epoch before this one, but for [`Question::Changes`].
@@ -129,9 +129,9 @@ pub trait ConcurrentReader: Send {
     fn answer(&mut self, question: &Question) -> Option<Reply>;
 }
 
-/// Watches an engine from outside, while it runs a level of an epoch.
+/// Watches an engine from outside, while it runs a stage of an epoch.
 pub trait Watchdog: Send {
-    /// Has the running level, and all later ones until the next [`Engine::restart`], end with [`Halt::Interrupted`].
+    /// Has the running stage, and all later ones until the next [`Engine::restart`], end with [`Halt::Interrupted`].
     fn interrupt(&mut self);
 
     /// Called about every 10 ms while a long job runs. The engine measures its views' CPU time by these calls.
@@ -145,7 +145,7 @@ pub struct Inspection {
     pub suspect: Option<Suspect>,
     /// What it is working for right now.
     pub occupation: Option<crate::stop::Occupation>,
-    /// The running level will never return, or not in time, and this is what it would have ended with. The engine is
+    /// The running stage will never return, or not in time, and this is what it would have ended with. The engine is
     /// lost, and only the end of the process frees its thread and its memory.
     pub lost: Option<Halt>,
 }
@@ -176,14 +176,14 @@ pub struct Load {
     pub sections: Vec<Bytes>,
 }
 
-/// What comes after a level. All members agree on which it is.
+/// What comes after a stage. All members agree on which it is.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Next {
-    /// The payload for each rank, to be run by the next level. An empty one is not delivered.
+    /// The payload for each rank, to be run by the next stage. An empty one is not delivered.
     Send(Vec<Bytes>),
     /// The epoch has finished. `late_rows` counts those among this worker's live inputs.
     ///
-    /// An epoch may skip the exchange altogether by finishing at level 0, which then counts as passing all levels
+    /// An epoch may skip the exchange altogether by finishing at stage 0, which then counts as passing all stages
     /// once the earlier epochs have. Otherwise all epochs between two changes of the dataflow have equally many.
     Done { late_rows: u64 },
 }

@@ -48,12 +48,12 @@ number! {
     Rank(u16)
 }
 number! {
-    /// The operators between two shuffles. Level 0 reads the input.
-    Level(u16)
+    /// The operators between two shuffles. Stage 0 reads the input.
+    Stage(u16)
 }
 
-impl Level {
-    /// How many levels a dataflow may have.
+impl Stage {
+    /// How many stages a dataflow may have.
     pub const COUNT: u16 = 1024;
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Level, Name, Timestamp, Vnode};
+use crate::{Epoch, Name, Stage, Timestamp, Vnode};
 
 /// The operator that took the most time in one stage on one worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub enum Activity {
     /// Reading an epoch's input from the store. The engine is free meanwhile.
     Read(Epoch),
     /// Running one stage of an epoch. A short stage has no hotspot.
-    Stage(Epoch, Level, Option<Hotspot>),
+    Stage(Epoch, Stage, Option<Hotspot>),
     Checkpoint,
     /// Answering gateways.
     Answer,
@@ -79,7 +79,7 @@ pub struct SlowEpoch {
 pub struct PathStep {
     pub duration_ms: u32,
     pub cause: Delay,
-    pub stage: Option<Level>,
+    pub stage: Option<Stage>,
     pub worker: Option<Name>,
     pub hotspot: Option<Hotspot>,
     /// All of the above, in a sentence.

@@ -1,6 +1,6 @@
 //! What each epoch did to one table, with enough to take it back.
 //!
-//! Tables of different levels are at different epochs at one time, but each table sees its own epochs in order.
+//! Tables of different stages are at different epochs at one time, but each table sees its own epochs in order.
 
 use std::collections::VecDeque;
 

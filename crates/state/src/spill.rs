@@ -37,7 +37,7 @@ const UNFLUSHED_PERCENT_MIN: u64 = 14;
 /// One checkpoint flushes at most this much, since a copy of it is in memory meanwhile.
 const FLUSH_PERCENT_MAX: u64 = 20;
 /// Unless it is urgent, a flush waits until it would free this much. However few its vnodes, it visits all shards and
-/// recent changes, and writes an object that every heir must fetch a part of.
+/// recent changes, and writes an object that every successor must fetch a part of.
 const FLUSH_PERCENT_MIN: u64 = 6;
 /// One node's journals count as long beyond this.
 const LONG_JOURNALS_PERCENT: u64 = 10;

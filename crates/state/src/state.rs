@@ -129,7 +129,7 @@ impl State {
     }
 
     /// Steps back to `checkpoint` and empties all vnodes but those in `keep`, be it [`Vnode::SHARED`]. Those that are
-    /// kept but not `owned` are guests: they can be loaded, but no scan or save sees them.
+    /// kept but not `owned` are preloaded: they can be loaded, but no scan or save sees them.
     pub fn restart(&mut self, checkpoint: Epoch, keep: &[Vnode], owned: impl Fn(Vnode) -> bool) {
         let kept = flags(keep);
         Vnode::all().for_each(|vnode| self.vnodes.owned[vnode.index()] = owned(vnode));

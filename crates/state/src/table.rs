@@ -333,7 +333,7 @@ impl Table {
             }
             self.expiry.cursor = (self.expiry.cursor + 1) % self.shards.vnodes().len();
             let vnode = self.shards.vnodes()[self.expiry.cursor];
-            // A guest may stand at an earlier epoch, but will be brought past this one before anything reads it.
+            // A preloaded vnode may stand at an earlier epoch, but will be brought past this one before anything reads it.
             self.expiry.credit -= self.change(vnodes, vnode, |shard, _, _| {
                 let swept = shard.entries.size();
                 shard.remove_below(&bound);

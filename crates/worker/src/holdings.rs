@@ -114,12 +114,12 @@ impl Holdings {
         self.held.insert(lack.vnode, Held { chain: lack.chain, at: checkpoint, owned });
     }
 
-    pub fn has_guests_beside(&self, wanted: &BTreeSet<Vnode>) -> bool {
+    pub fn has_preloads_beside(&self, wanted: &BTreeSet<Vnode>) -> bool {
         self.held.iter().any(|(vnode, held)| !held.owned && !wanted.contains(vnode))
     }
 
-    /// Forgets the guests that are not wanted, and gives them.
-    pub fn dismiss_guests(&mut self, wanted: &BTreeSet<Vnode>) -> Vec<Vnode> {
+    /// Forgets the preloaded vnodes that are not wanted, and gives them.
+    pub fn dismiss_preloads(&mut self, wanted: &BTreeSet<Vnode>) -> Vec<Vnode> {
         self.version += 1;
         let unwanted = |vnode: &Vnode, held: &mut Held| !held.owned && !wanted.contains(vnode);
         self.held.extract_if(.., unwanted).map(|(vnode, _)| vnode).collect()

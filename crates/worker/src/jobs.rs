@@ -1,7 +1,7 @@
 //! Chooses the engine's next job, and acts on its outcome.
 //!
 //! In order of urgency: adopting sorted runs, and chores, which are short or must come first; changes that a gateway waits for; a checkpoint,
-//! which a move or a later recovery waits for; epochs; and only then snapshots and guests, which get a turn at least
+//! which a move or a later recovery waits for; epochs; and only then snapshots and preloaded vnodes, which get a turn at least
 //! once an epoch so that a saturated worker still serves them. Most lookups need no job, since another thread answers them.
 
 use std::time::Duration;
@@ -13,7 +13,7 @@ use freshet_protocol::results::{Answer, Query, Question, Reply};
 use freshet_protocol::runs::RunJob;
 use freshet_protocol::trace::{Activity, Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
-use freshet_protocol::{Epoch, Generation, Level, Message, Peer, ViewId, Vnode};
+use freshet_protocol::{Epoch, Generation, Message, Peer, Stage, ViewId, Vnode};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -23,7 +23,7 @@ use crate::member::{Io, Member, Phase};
 use crate::node::Worker;
 use crate::pipeline::Runnable;
 
-/// One job loads about this much, so that epochs get a turn between a guest's jobs.
+/// One job loads about this much, so that epochs get a turn between a preloaded vnode's jobs.
 const LOAD_BYTES_PER_THREAD: usize = 2 * 1024 * 1024;
 /// A worker that is short of memory keeps the epochs before its last checkpoint readable only for this long.
 const PRESSED_READ_WINDOW: Duration = Duration::from_millis(150);
@@ -51,7 +51,7 @@ pub(crate) enum Outcome {
     Metered(Meter),
     Loads(Vec<VnodeLoad>),
     Trimmed(Box<Work>),
-    Ran(Epoch, Level, Result<Next, Halt>),
+    Ran(Epoch, Stage, Result<Next, Halt>),
     Captured(Captured),
     /// With the merges that are due.
     Adopted(Vec<RunJob>),
@@ -76,7 +76,7 @@ impl Worker {
             .or_else(|| self.chore())
             .or_else(|| self.answer(true))
             .or_else(|| self.save())
-            .or_else(|| self.compute_level())
+            .or_else(|| self.compute_stage())
             .or_else(|| self.background());
         let Some(task) = task else { return };
         let (sender, outcome) = oneshot::channel();
@@ -90,7 +90,7 @@ impl Worker {
 
     pub(crate) fn finished(&mut self, generation: Generation, Finished { outcome, hotspot }: Finished) {
         let activity = match &outcome {
-            Outcome::Ran(epoch, level, _) => Activity::Stage(*epoch, *level, hotspot),
+            Outcome::Ran(epoch, stage, _) => Activity::Stage(*epoch, *stage, hotspot),
             Outcome::Captured(_) | Outcome::Adopted(_) => Activity::Checkpoint,
             Outcome::Answered(_) => Activity::Answer,
             Outcome::Done(_) => Activity::Load,
@@ -235,9 +235,9 @@ impl Worker {
         task(move |engine| span.in_scope(|| Outcome::Captured(save.capture(engine))))
     }
 
-    fn compute_level(&mut self) -> Option<Task> {
+    fn compute_stage(&mut self) -> Option<Task> {
         let Member { pipeline, exchange, .. } = self.sound_member().filter(|member| member.fault.is_none())?;
-        match pipeline.next(|epoch, level| exchange.take(epoch, level))? {
+        match pipeline.next(|epoch, stage| exchange.take(epoch, stage))? {
             Runnable::Begin(work, fetched) => task(move |engine| {
                 let _span = tracing::info_span!("stage", epoch = %work.epoch, stage = 0).entered();
                 let ready = fetched.catalog.map_or(Ok(()), |catalog| engine.set_catalog(catalog));
@@ -247,11 +247,11 @@ impl Worker {
                     }
                     Ok(step)
                 });
-                Outcome::Ran(work.epoch, Level(0), step)
+                Outcome::Ran(work.epoch, Stage(0), step)
             }),
-            Runnable::Resume(epoch, level, arrivals) => task(move |engine| {
-                let _span = tracing::info_span!("stage", %epoch, stage = level.0).entered();
-                Outcome::Ran(epoch, level, engine.resume(epoch, level, arrivals.into_payloads()))
+            Runnable::Resume(epoch, stage, arrivals) => task(move |engine| {
+                let _span = tracing::info_span!("stage", %epoch, stage = stage.0).entered();
+                Outcome::Ran(epoch, stage, engine.resume(epoch, stage, arrivals.into_payloads()))
             }),
         }
     }
@@ -304,9 +304,9 @@ impl Worker {
                 member.uploading = Some((turn, allowance, handle));
                 member.io.push(upload.map(|ended| ended.unwrap_or(Io::Superseded)).boxed());
             }
-            (Outcome::Ran(epoch, level, Ok(Next::Send(payloads))), Some(member)) => {
-                member.exchange.send(epoch, level.next(), payloads);
-                member.pipeline.wait_at(epoch, level.next());
+            (Outcome::Ran(epoch, stage, Ok(Next::Send(payloads))), Some(member)) => {
+                member.exchange.send(epoch, stage.next(), payloads);
+                member.pipeline.wait_at(epoch, stage.next());
             }
             (Outcome::Ran(epoch, _, Ok(Next::Done { late_rows })), Some(member)) => {
                 let time = member.pipeline.finish(epoch, late_rows);

@@ -1,5 +1,5 @@
 //! Brings vnodes to a checkpoint, reading only the sections that the engine lacks. It serves a recovery, the end of a
-//! move, and guests alike.
+//! move, and preloaded vnodes alike.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -47,7 +47,7 @@ pub struct Loader {
     unread: VecDeque<Lack>,
     reading: FuturesUnordered<BoxFuture<'static, Result<Group, StoreError>>>,
     read: VecDeque<Group>,
-    /// The guests that are to stay, until the others have been dismissed.
+    /// The preloaded vnodes that are to stay, until the others have been dismissed.
     staying: Option<BTreeSet<Vnode>>,
 }
 
@@ -80,12 +80,12 @@ impl Loader {
         Loader { checkpoint: sources.epoch, store, group_bytes, answered, chains, unread, reading, read, staying: None }
     }
 
-    /// Makes these the only guests. Owned vnodes are left alone, since they have run on from their chains.
-    pub fn of_guests(store: Store, mut guests: Sources, holdings: &Holdings, memory_budget: u64) -> Loader {
-        guests.indexes.iter_mut().for_each(|(_, vnodes)| vnodes.retain(|&vnode| !holdings.owns(vnode)));
-        let staying = guests.indexes.iter().flat_map(|(_, vnodes)| vnodes).copied().collect();
-        let staying = Some(staying).filter(|staying| holdings.has_guests_beside(staying));
-        Loader { staying, ..Loader::new(store, &guests, holdings, memory_budget) }
+    /// Makes these the only preloaded vnodes. Owned vnodes are left alone, since they have run on from their chains.
+    pub fn of_preloads(store: Store, mut preloads: Sources, holdings: &Holdings, memory_budget: u64) -> Loader {
+        preloads.indexes.iter_mut().for_each(|(_, vnodes)| vnodes.retain(|&vnode| !holdings.owns(vnode)));
+        let staying = preloads.indexes.iter().flat_map(|(_, vnodes)| vnodes).copied().collect();
+        let staying = Some(staying).filter(|staying| holdings.has_preloads_beside(staying));
+        Loader { staying, ..Loader::new(store, &preloads, holdings, memory_budget) }
     }
 
     /// Ready whenever it has got further. After an error it must be dropped.
@@ -115,7 +115,8 @@ impl Loader {
     /// the engine's next.
     pub fn take(&mut self, bytes_max: usize, holdings: &mut Holdings) -> Option<Parcel> {
         if let Some(staying) = self.staying.take() {
-            let vnodes = holdings.dismiss_guests(&staying).into_iter().map(|vnode| (vnode, None, Vec::new())).collect();
+            let vnodes =
+                holdings.dismiss_preloads(&staying).into_iter().map(|vnode| (vnode, None, Vec::new())).collect();
             return Some(Parcel { vnodes, bytes: 0 });
         }
         let (group, mut parcel) = (self.read.front_mut()?, Parcel::default());

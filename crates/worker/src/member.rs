@@ -206,14 +206,14 @@ impl Member {
         }
     }
 
-    /// The engine has given up a level.
+    /// The engine has given up a stage.
     pub fn halted(&mut self, halt: Halt) {
         self.fail(match halt {
             Halt::OutOfMemory(culprit) => Fault::OutOfMemory(culprit),
             Halt::Broken(failures) => Fault::Broken(failures),
             Halt::BrokenTable(table) => Fault::BrokenTable(table),
             Halt::Malformed(what) => Fault::Malformed(what),
-            // Only the end of a generation interrupts a level, so this is from an engine that is lost without a culprit.
+            // Only the end of a generation interrupts a stage, so this is from an engine that is lost without a culprit.
             Halt::Interrupted => Fault::Broken(Vec::new()),
         });
     }

@@ -72,7 +72,7 @@ pub(crate) struct Worker {
     pub cache_orders: CacheOrders,
     pub waste: Waste,
     pub arrangement: Arrangement,
-    /// For the owned vnodes while the generation is loading, and for guests afterwards.
+    /// For the owned vnodes while the generation is loading, and for preloaded vnodes afterwards.
     pub loader: Option<Loader>,
     pub no_loading_until: Instant,
     /// The newest order to host, until it is begun.
@@ -344,7 +344,7 @@ impl Worker {
         }
     }
 
-    /// The problem is reported until an epoch finishes again or, if it is no member, until its guests are loaded.
+    /// The problem is reported until an epoch finishes again or, if it is no member, until its vnodes are preloaded.
     pub fn complain(&mut self, problem: &impl ToString) {
         let problem = problem.to_string();
         if self.vitals.problem.as_ref() != Some(&problem) {

@@ -90,7 +90,7 @@ impl Worker {
     }
 
     fn replace_member(&mut self, member: Option<Member>) {
-        // A restart of the engine is the next chore, and a level of the old generation must not keep it waiting.
+        // A restart of the engine is the next chore, and a stage of the old generation must not keep it waiting.
         self.compute.interrupt();
         let before = std::mem::replace(&mut self.member, member);
         for contact in before.iter().flat_map(|before| before.peers.contacts()) {
@@ -108,14 +108,14 @@ impl Worker {
         self.no_loading_until = Instant::now();
     }
 
-    /// Owned vnodes come first. A guests' round is finished before the next begins, or a slow store would see none end.
+    /// Owned vnodes come first. A round of preloading is finished before the next begins, or a slow store would see none end.
     pub(crate) fn direct_loader(&mut self) {
         let has_caught_up = self.job.is_none() && self.member.as_ref().is_none_or(Member::engine_has_catalog);
         if has_caught_up && self.loader.take_if(|loader| loader.is_done()).is_some() {
             match (self.hosting.take(), &mut self.member) {
                 (Some(round), member) => {
                     self.vitals.problem.take_if(|_| member.is_none());
-                    self.guests_loaded(round);
+                    self.preloads_loaded(round);
                 }
                 (None, Some(member)) if !self.holdings.are_owned_at(&member.assignment.checkpoint) => {
                     self.discard_state("some of this worker's vnodes have not been loaded".into());
@@ -141,7 +141,7 @@ impl Worker {
             }
             _ => self.to_host.take().map(|hosting| {
                 self.hosting = Some(hosting.round);
-                Loader::of_guests(self.store.clone(), hosting.guests, holdings, budget)
+                Loader::of_preloads(self.store.clone(), hosting.preloads, holdings, budget)
             }),
         };
     }

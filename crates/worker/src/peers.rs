@@ -220,7 +220,7 @@ impl Peers {
 mod tests {
     use freshet_exchange::{Budget, Route};
     use freshet_protocol::control::Topology;
-    use freshet_protocol::{Epoch, Level};
+    use freshet_protocol::{Epoch, Stage};
 
     use super::*;
 
@@ -245,8 +245,8 @@ mod tests {
     fn a_large_result_leaves_in_small_turns() {
         let result = Bytes::from(vec![7; 100 << 20]);
         let mut members = [member(Rank(0), Rank(1)), member(Rank(1), Rank(0))];
-        members[0].1.send(Epoch(1), Level(1), vec![Bytes::new(), result.clone()]);
-        members[1].1.send(Epoch(1), Level(1), vec![Bytes::new(), Bytes::new()]);
+        members[0].1.send(Epoch(1), Stage(1), vec![Bytes::new(), result.clone()]);
+        members[1].1.send(Epoch(1), Stage(1), vec![Bytes::new(), Bytes::new()]);
         let arrivals = (0..1000).find_map(|turn| {
             let (from, to) = (turn % 2, 1 - turn % 2);
             let (peers, exchange) = &mut members[from];
@@ -260,7 +260,7 @@ mod tests {
             }
             assert!(bytes < 2 * TURN_BYTES, "{bytes} bytes in one turn");
             assert_eq!(members[from].0.has_more_to_send, bytes >= TURN_BYTES);
-            members[1].1.take(Epoch(1), Level(1))
+            members[1].1.take(Epoch(1), Stage(1))
         });
         assert!(arrivals.expect("it arrives").into_payloads() == [result]);
     }

@@ -1,6 +1,6 @@
-//! The open epochs of one generation, and which level of which may run next.
+//! The open epochs of one generation, and which stage of which may run next.
 //!
-//! - Each level sees the epochs in order, and the oldest epoch that can run goes first.
+//! - Each stage sees the epochs in order, and the oldest epoch that can run goes first.
 //! - An epoch that changes the dataflow, or feeds a build from state, begins only when all before it have finished.
 //! - The oldest open epoch never waits for a later one, so the cluster can't deadlock on the limits here.
 
@@ -11,7 +11,7 @@ use freshet_exchange::Arrivals;
 use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::kept::{KeptId, Restore};
 use freshet_protocol::work::{BuildStep, Work};
-use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Level, Timestamp};
+use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Stage, Timestamp};
 
 use crate::loader::Parcel;
 
@@ -35,26 +35,26 @@ pub struct Fetched {
 
 pub enum Runnable {
     Begin(Box<Work>, Fetched),
-    Resume(Epoch, Level, Arrivals),
+    Resume(Epoch, Stage, Arrivals),
 }
 
-enum Stage {
+enum Phase {
     Unfetched,
     Fetching,
     Fetched(Fetched),
-    Running(Level),
-    /// For the other members' payloads to this level.
-    Waiting(Level),
+    Running(Stage),
+    /// For the other members' payloads to this stage.
+    Waiting(Stage),
     Finished {
         late_rows: u64,
     },
 }
 
-impl Stage {
-    fn has_passed(&self, level: Level) -> bool {
+impl Phase {
+    fn has_passed(&self, stage: Stage) -> bool {
         match *self {
-            Stage::Running(at) | Stage::Waiting(at) => at > level,
-            Stage::Finished { .. } => true,
+            Phase::Running(at) | Phase::Waiting(at) => at > stage,
+            Phase::Finished { .. } => true,
             _ => false,
         }
     }
@@ -66,12 +66,12 @@ struct Open {
     alone: bool,
     /// Whether its build step has been offered to [`freshet_protocol::engine::Engine::trim`].
     is_trimmed: bool,
-    stage: Stage,
+    phase: Phase,
 }
 
 impl Open {
-    fn enter(&mut self, stage: Stage) -> Stage {
-        std::mem::replace(&mut self.stage, stage)
+    fn enter(&mut self, phase: Phase) -> Phase {
+        std::mem::replace(&mut self.phase, phase)
     }
 }
 
@@ -126,12 +126,12 @@ impl Pipeline {
         let new_catalog = before.0 != self.dataflow.0;
         let meets_trial = self.trial.is_some_and(|last| work.epoch <= last.next());
         let alone = before != self.dataflow || meets_trial || work.builds_on_finished_epochs();
-        self.open.push_back(Open { work, new_catalog, alone, is_trimmed: false, stage: Stage::Unfetched });
+        self.open.push_back(Open { work, new_catalog, alone, is_trimmed: false, phase: Phase::Unfetched });
     }
 
     pub fn next_fetch(&mut self) -> Option<Fetch> {
-        let open = self.open.iter_mut().take(FETCHED_EPOCHS_MAX).find(|open| matches!(open.stage, Stage::Unfetched))?;
-        open.enter(Stage::Fetching);
+        let open = self.open.iter_mut().take(FETCHED_EPOCHS_MAX).find(|open| matches!(open.phase, Phase::Unfetched))?;
+        open.enter(Phase::Fetching);
         Some(Fetch {
             epoch: open.work.epoch,
             slices: open.work.all_inputs().map(|input| input.slice.extent).collect(),
@@ -141,7 +141,7 @@ impl Pipeline {
     }
 
     pub fn fetched(&mut self, epoch: Epoch, fetched: Fetched) {
-        self.epoch(epoch).enter(Stage::Fetched(fetched));
+        self.epoch(epoch).enter(Phase::Fetched(fetched));
     }
 
     /// The epoch, if its build step may still read objects that no view needs. Each is given only once.
@@ -154,26 +154,26 @@ impl Pipeline {
     /// Has what is left of an epoch fetched afresh.
     pub fn trimmed(&mut self, work: Work) {
         let open = self.epoch(work.epoch);
-        (open.work, open.stage) = (work, Stage::Unfetched);
+        (open.work, open.phase) = (work, Phase::Unfetched);
     }
 
-    /// `take` gives a level's payloads once all have come.
-    pub fn next(&mut self, mut take: impl FnMut(Epoch, Level) -> Option<Arrivals>) -> Option<Runnable> {
+    /// `take` gives a stage's payloads once all have come.
+    pub fn next(&mut self, mut take: impl FnMut(Epoch, Stage) -> Option<Arrivals>) -> Option<Runnable> {
         for i in 0..self.open.len().min(BEGUN_EPOCHS_MAX) {
-            let in_turn = |level| self.open.range(..i).all(|earlier| earlier.stage.has_passed(level));
+            let in_turn = |stage| self.open.range(..i).all(|earlier| earlier.phase.has_passed(stage));
             let (epoch, alone) = (self.open[i].work.epoch, self.open[i].alone);
-            match self.open[i].stage {
-                Stage::Fetched(_) if in_turn(Level(0)) && (i == 0 || !alone) => {
+            match self.open[i].phase {
+                Phase::Fetched(_) if in_turn(Stage(0)) && (i == 0 || !alone) => {
                     let open = &mut self.open[i];
-                    let Stage::Fetched(fetched) = open.enter(Stage::Running(Level(0))) else {
+                    let Phase::Fetched(fetched) = open.enter(Phase::Running(Stage(0))) else {
                         unreachable!("just matched")
                     };
                     return Some(Runnable::Begin(Box::new(open.work.clone()), fetched));
                 }
-                Stage::Waiting(level) if in_turn(level) => {
-                    if let Some(payloads) = take(epoch, level) {
-                        self.open[i].enter(Stage::Running(level));
-                        return Some(Runnable::Resume(epoch, level, payloads));
+                Phase::Waiting(stage) if in_turn(stage) => {
+                    if let Some(payloads) = take(epoch, stage) {
+                        self.open[i].enter(Phase::Running(stage));
+                        return Some(Runnable::Resume(epoch, stage, payloads));
                     }
                 }
                 _ => {}
@@ -182,17 +182,17 @@ impl Pipeline {
         None
     }
 
-    /// The level before this one has run.
-    pub fn wait_at(&mut self, epoch: Epoch, level: Level) {
-        self.epoch(epoch).enter(Stage::Waiting(level));
+    /// The stage before this one has run.
+    pub fn wait_at(&mut self, epoch: Epoch, stage: Stage) {
+        self.epoch(epoch).enter(Phase::Waiting(stage));
     }
 
     /// Returns the epoch's time.
     pub fn finish(&mut self, epoch: Epoch, late_rows: u64) -> Timestamp {
         let time = self.epoch(epoch).work.time;
-        self.epoch(epoch).enter(Stage::Finished { late_rows });
+        self.epoch(epoch).enter(Phase::Finished { late_rows });
         tracing::debug!(%epoch, "finished");
-        while let Some(&Open { stage: Stage::Finished { late_rows }, .. }) = self.open.front() {
+        while let Some(&Open { phase: Phase::Finished { late_rows }, .. }) = self.open.front() {
             self.open.pop_front();
             self.done = self.done.next();
             if late_rows > 0 {

@@ -42,7 +42,7 @@ pub struct CacheOrders {
     /// mirrored runs have changed since.
     told: Option<(u64, Option<Epoch>, bool)>,
     version: u64,
-    /// Rounds of guests that are in memory, each with the version of the cache that has their runs. Oldest first.
+    /// Rounds of preloading that are in memory, each with the version of the cache that has their runs. Oldest first.
     loaded_rounds: VecDeque<(Round, u64)>,
     /// The runs of the vnodes that this worker would inherit.
     mirrored: Vec<Extent>,
@@ -122,8 +122,8 @@ impl Worker {
         }
     }
 
-    /// Guests count as hosted once their runs are on the disk too, so that a move does not begin with a cold cache.
-    pub(crate) fn guests_loaded(&mut self, round: Round) {
+    /// Preloaded vnodes count as hosted once their runs are on the disk too, so that a move does not begin with a cold cache.
+    pub(crate) fn preloads_loaded(&mut self, round: Round) {
         self.direct_cache();
         self.cache_orders.loaded_rounds.push_back((round, self.cache_orders.version));
         self.direct_cache();

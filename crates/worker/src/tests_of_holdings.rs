@@ -11,7 +11,7 @@ use freshet_protocol::engine::{Engine, Halt, Inspection, Layout, Load, Meter, Ne
 use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Kind, Level, Rank, Term, Vnode};
+use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Kind, Rank, Stage, Term, Vnode};
 use freshet_store::{Block, Store};
 use object_store::memory::InMemory;
 
@@ -53,7 +53,7 @@ impl Engine for Filled {
         unreachable!("no epoch runs")
     }
 
-    fn resume(&mut self, _: Epoch, _: Level, _: Vec<Bytes>) -> Result<Next, Halt> {
+    fn resume(&mut self, _: Epoch, _: Stage, _: Vec<Bytes>) -> Result<Next, Halt> {
         unreachable!()
     }
 
@@ -174,7 +174,7 @@ impl Bench {
 
 /// A random walk through orders, answers of the store, ends of jobs, and the turns that background work gets.
 #[tokio::test(start_paused = true)]
-async fn a_guest_is_not_loaded_ahead_of_its_own_dismissal_in_any_order_of_events() {
+async fn a_preload_is_not_loaded_ahead_of_its_own_dismissal_in_any_order_of_events() {
     let (mut bench, mut random, mut checked) = (Bench::new().await, 1u64, 0);
     for step in 0..20_000 {
         random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
@@ -183,8 +183,8 @@ async fn a_guest_is_not_loaded_ahead_of_its_own_dismissal_in_any_order_of_events
             0 => bench.worker.obey(Order::Rest),
             1..3 => bench.start(&some, &some),
             3..15 => {
-                let guests = bench.sources(&some);
-                bench.worker.obey(Order::Host(Hosting { round: Round(Term(1), step), guests }));
+                let preloads = bench.sources(&some);
+                bench.worker.obey(Order::Host(Hosting { round: Round(Term(1), step), preloads }));
             }
             15..26 if bench.worker.chores.is_empty() => {
                 bench.worker.chores.extend([Chore::Loads, Chore::Loads, Chore::Loads, Chore::Background]);
@@ -223,11 +223,11 @@ async fn a_member_that_lacks_one_of_its_vnodes_halts() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_owned_vnode_is_not_loaded_as_a_guest() {
+async fn an_owned_vnode_is_not_loaded_as_a_preload() {
     let mut bench = Bench::new().await;
     bench.start(&SAVED[..1], &SAVED[..1]);
-    let guests = Sources { epoch: CHECKPOINT.next(), ..bench.sources(&SAVED[..2]) };
-    bench.worker.obey(Order::Host(Hosting { round: Round(Term(1), 1), guests }));
+    let preloads = Sources { epoch: CHECKPOINT.next(), ..bench.sources(&SAVED[..2]) };
+    bench.worker.obey(Order::Host(Hosting { round: Round(Term(1), 1), preloads }));
     for _ in 0..20 {
         bench.hear_from_store().await;
         bench.finish_job();

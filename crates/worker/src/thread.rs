@@ -70,7 +70,7 @@ pub struct ComputeThread {
     /// Of the whole process, at `since`.
     process_cpu: Duration,
     quota: Option<CpuQuota>,
-    /// Waiting for its reads is no sign of a slow processor, and would hit the heirs of a lost worker first.
+    /// Waiting for its reads is no sign of a slow processor, and would hit the successors of a lost worker first.
     cache: Option<Arc<DiskCache>>,
 }
 

@@ -136,7 +136,7 @@ mod tests {
 
     /// Three workers get 3,000 rows in each 100 ms, of which one view takes this share of their time.
     #[test]
-    fn slow_worker_is_relieved_late_no_more_since_all_its_heirs_share_each_costly_epoch() {
+    fn slow_worker_is_relieved_late_no_more_since_all_its_successors_share_each_costly_epoch() {
         let readers = |share| {
             let extent =
                 Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };

@@ -22,7 +22,7 @@ const RECONNECT_GRACE: Duration = Duration::from_millis(1500);
 const GATHER: Duration = Duration::from_millis(400);
 const GATHER_MAX: Duration = Duration::from_secs(5);
 /// Once two members are lost, others may be about to follow. The next generation waits until none has for this long, or
-/// the wait has lasted the longer time. Otherwise heirs load state only to die, or to be given more.
+/// the wait has lasted the longer time. Otherwise successors load state only to die, or to be given more.
 const DYING: Duration = Duration::from_millis(100);
 const DYING_MAX: Duration = Duration::from_secs(1);
 /// Survivors are given state that needs at most this multiple of their memory budgets. They move the excess to disk within
@@ -168,7 +168,7 @@ impl Doctor {
             if roster.progress(members).all(|progress| progress.is_some_and(|progress| progress.done.is_some())) {
                 let known = members.workers.iter().filter_map(|worker| roster.process(worker));
                 let reported_bytes: u64 = known.map(|known| known.vitals.essential_bytes).sum();
-                // The first reports of heirs leave out what they have inherited. If those were believed, each of several
+                // The first reports of successors leave out what they have inherited. If those were believed, each of several
                 // deaths in a row would seem to take its share of the state with it.
                 let (loaded_at, earlier_bytes) = *self.case.loaded.get_or_insert((now, self.essential_bytes));
                 self.essential_bytes =

@@ -1,9 +1,9 @@
-//! Has each vnode's heir, the worker that would get it if its owner were lost, keep the vnode's sorted runs on its disk.
+//! Has each vnode's successor, the worker that would get it if its owner were lost, keep the vnode's sorted runs on its disk.
 //!
-//! An heir without them would read every miss from the store, at tens of milliseconds each. Unlike a guest, a mirror
-//! takes no memory and none of the engine's time. It is only a cache, so a wrong guess at the heir costs only time.
+//! A successor without them would read every miss from the store, at tens of milliseconds each. Unlike a preloaded vnode, a mirror
+//! takes no memory and none of the engine's time. It is only a cache, so a wrong guess at the successor costs only time.
 //!
-//! Each owner is told too, so that it writes the vnodes of one heir side by side. That makes mirroring and recovery read less.
+//! Each owner is told too, so that it writes the vnodes of one successor side by side. That makes mirroring and recovery read less.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,18 +16,18 @@ use tokio::time::Instant;
 use super::{Roster, Target};
 use crate::log::PoolLedger;
 
-/// Heirs are told of a new checkpoint at most this often. Each then reads the index of every owner that it mirrors.
+/// Successors are told of a new checkpoint at most this often. Each then reads the index of every owner that it mirrors.
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
-/// Finding one member's heirs takes a whole placement, so only this many are found at each checkpoint.
+/// Finding one member's successors takes a whole placement, so only this many are found at each checkpoint.
 const OWNERS_A_CHECKPOINT: usize = 16;
-/// With more members than this, an heir gets so few of an owner's vnodes that their order in an object hardly matters.
+/// With more members than this, a successor gets so few of an owner's vnodes that their order in an object hardly matters.
 const ARRANGED_MEMBERS_MAX: usize = 64;
 
 /// For one generation.
 #[derive(Default)]
 pub struct Mirrors {
-    by_heir: BTreeMap<Name, Vec<Vnode>>,
-    /// The heirs of the members below this rank are known.
+    by_successor: BTreeMap<Name, Vec<Vnode>>,
+    /// The successors of the members below this rank are known.
     known_ranks: usize,
     followed: Option<Instant>,
 }
@@ -45,8 +45,8 @@ impl Mirrors {
             let without_owner = Target::new(ledger.members, others, Vec::new(), |_| Cause::Crash, roster);
             let gains = without_owner.gains(ledger.members);
             roster.order_member(owner, Order::Arrange(gains.values().cloned().collect()));
-            for (heir, vnodes) in gains {
-                self.by_heir.entry(heir).or_default().extend(vnodes);
+            for (successor, vnodes) in gains {
+                self.by_successor.entry(successor).or_default().extend(vnodes);
             }
             self.known_ranks += 1;
         }
@@ -55,9 +55,9 @@ impl Mirrors {
             return;
         }
         self.followed = Some(now);
-        for heir in workers {
-            let vnodes = self.by_heir.get(&heir.name).into_iter().flatten().copied();
-            roster.order_member(heir, Order::Mirror(ledger.checkpoint.sources(vnodes)));
+        for successor in workers {
+            let vnodes = self.by_successor.get(&successor.name).into_iter().flatten().copied();
+            roster.order_member(successor, Order::Mirror(ledger.checkpoint.sources(vnodes)));
         }
     }
 }

@@ -1,14 +1,14 @@
 //! Decides who the members of one pool are, and when they write a checkpoint.
 //!
 //! There is one way to change placement: a new generation, from a checkpoint. After a failure that is the last one, and
-//! the survivors step back to it. For a planned move the new owners first load their vnodes as guests while the epochs
+//! the survivors step back to it. For a planned move the new owners first preload their vnodes while the epochs
 //! go on; then one more checkpoint is taken, at which nobody has to step back, and the pause is only its last changes.
 
 mod assign;
 mod failure;
-mod guests;
 mod mirrors;
 mod moving;
+mod preloads;
 mod proof;
 mod roster;
 mod skew;
@@ -37,9 +37,9 @@ use crate::Config;
 use crate::log::{PoolLedger, PoolRecord};
 use crate::seal::Admission;
 use failure::{Diagnosis, Doctor};
-use guests::Guests;
 use mirrors::Mirrors;
 use moving::{Move, Preload};
+use preloads::Preloads;
 use skew::Skew;
 use traffic::Traffic;
 use warden::{Stall, TableChanges};
@@ -64,7 +64,7 @@ const OPTIONAL_PAUSE_MAX: Duration = Duration::from_millis(1200);
 const LATE: Duration = Duration::from_secs(2);
 /// A pool without backpressure that is this far behind takes new workers at once, and computes its unsaved epochs again.
 const FAR_BEHIND: Duration = Duration::from_secs(10);
-/// The heirs of a member begin to load its vnodes once it has been silent for this share of the failure timeout.
+/// The successors of a member begin to load its vnodes once it has been silent for this share of the failure timeout.
 const SUSPECT_SHARE: f32 = 0.4;
 
 /// A generation has begun, and has not caught up with the epochs that were sealed by then.
@@ -96,7 +96,7 @@ pub struct Steering {
     pub last_save: Instant,
     /// How long the last checkpoint took, apart from the time that its uploads were spread over.
     save_took: Duration,
-    guests: Guests,
+    preloads: Preloads,
     mirrors: Mirrors,
     suspects: BTreeSet<Name>,
     /// The joiners for which the pool has stepped back since its last checkpoint. One that keeps failing gets no second turn.
@@ -121,7 +121,7 @@ impl Steering {
             save_took: Duration::ZERO,
             // One is due at once, or leaders that keep dying young would never get to order any.
             last_save: now.checked_sub(config.checkpoint_interval).unwrap_or(now),
-            guests: Guests::new(term),
+            preloads: Preloads::new(term),
             mirrors: Mirrors::default(),
             suspects: BTreeSet::new(),
             hurried: BTreeSet::new(),
@@ -167,12 +167,12 @@ impl Steering {
         self.doctor.is_cut_off(now, &self.roster, ledger.members)
     }
 
-    /// What a worker that has just connected must be told about checkpoints and guests.
+    /// What a worker that has just connected must be told about checkpoints and preloaded vnodes.
     pub fn repeat_orders(&mut self, name: &Name, member: bool, ledger: &PoolLedger) {
         if let Some(save) = self.saving.filter(|_| member) {
             self.roster.order(name, Order::Save(save));
         }
-        self.guests.send(name, &mut self.roster, ledger.checkpoint);
+        self.preloads.send(name, &mut self.roster, ledger.checkpoint);
     }
 
     /// The records for the next entry. `unused` is the number that a new generation is to have.
@@ -289,12 +289,12 @@ impl Steering {
             !moving.target.is_possible(now, &self.roster) || moving.last_epoch.is_none() && must_yield(&moving.target)
         };
         if self.moving.take_if(is_off).is_some() {
-            self.choose_guests(ledger);
+            self.choose_preloads(ledger);
         }
         let is_save_refused = self.is_save_refused(ledger);
         match &mut self.moving {
             Some(moving @ Move { last_epoch: None, .. }) => {
-                match moving.preload(now, &self.roster, &self.guests, ledger.members) {
+                match moving.preload(now, &self.roster, &self.preloads, ledger.members) {
                     Preload::Underway => {}
                     Preload::Done => {
                         moving.preloaded.get_or_insert(now);
@@ -305,7 +305,7 @@ impl Steering {
                         let stuck = self.roster.iter_mut().filter(|known| joiners.contains(&known.identity.name));
                         stuck.for_each(|known| known.failed(now, 3));
                         self.moving = None;
-                        self.choose_guests(ledger);
+                        self.choose_preloads(ledger);
                     }
                 }
             }
@@ -352,14 +352,14 @@ impl Steering {
     }
 
     fn begin_move(&mut self, now: Instant, ledger: &PoolLedger, target: Target, steps_back: bool) {
-        let round = self.guests.next_round();
+        let round = self.preloads.next_round();
         self.roster.take_loaded_bytes();
         // The move pauses while the new owners read the last checkpoints, so those should be quick to read.
         for (owner, groups) in target.losses(ledger.members) {
             self.roster.order(&owner, Order::Arrange(groups.into_values().collect()));
         }
         self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None, steps_back });
-        self.choose_guests(ledger);
+        self.choose_preloads(ledger);
     }
 
     /// Whether the store keeps refusing the checkpoint that is being written.
@@ -415,7 +415,7 @@ impl Steering {
         for (name, part) in &ledger.checkpoint.parts {
             self.roster.order(name, Order::Committed(*part));
         }
-        self.guests.follow(&mut self.roster, ledger.checkpoint);
+        self.preloads.follow(&mut self.roster, ledger.checkpoint);
         self.mirrors.follow(now, &mut self.roster, ledger);
     }
 
@@ -426,12 +426,12 @@ impl Steering {
         self.mirrors = Mirrors::default();
         self.suspects.clear();
         self.skew.note_placement(now);
-        self.choose_guests(ledger);
+        self.choose_preloads(ledger);
     }
 
-    /// The new owners of a planned move, or else the heirs of those who may be about to be given up.
-    fn choose_guests(&mut self, ledger: &PoolLedger) {
-        let guests = match &self.moving {
+    /// The new owners of a planned move, or else the successors of those who may be about to be given up.
+    fn choose_preloads(&mut self, ledger: &PoolLedger) {
+        let preloads = match &self.moving {
             Some(moving) => moving.target.gains(ledger.members),
             None if self.suspects.is_empty() => BTreeMap::new(),
             None => {
@@ -440,7 +440,7 @@ impl Steering {
                 target.gains(ledger.members)
             }
         };
-        self.guests.invite(guests, &mut self.roster, ledger.checkpoint);
+        self.preloads.invite(preloads, &mut self.roster, ledger.checkpoint);
     }
 
     /// Loading a silent member's vnodes takes about as long as waiting to be sure of it, so the two overlap.
@@ -453,7 +453,7 @@ impl Steering {
         }
         if suspects != self.suspects && self.moving.is_none() {
             self.suspects = suspects;
-            self.choose_guests(ledger);
+            self.choose_preloads(ledger);
         }
     }
 }

@@ -7,10 +7,10 @@ use freshet_protocol::control::Round;
 use freshet_protocol::{Epoch, Name};
 use tokio::time::Instant;
 
-use super::{Guests, Known, Roster, Target};
+use super::{Known, Preloads, Roster, Target};
 use crate::log::Members;
 
-/// A move whose guests are still not loaded goes ahead without them, and its pause is longer.
+/// A move whose vnodes are still not preloaded goes ahead without them, and its pause is longer.
 const PRELOAD_MAX: Duration = Duration::from_secs(120);
 /// A slow worker gets this long to write its last checkpoint. Then the move starts from the one before, and replays.
 const SLOW_HANDOVER_MAX: Duration = Duration::from_millis(600);
@@ -24,11 +24,11 @@ const URGENT_STORE_WAIT_MAX: Duration = Duration::from_secs(1);
 pub struct Move {
     pub target: Target,
     pub began: Instant,
-    /// The first round of guests that included this move's.
+    /// The first round of preloading that included this move's.
     pub round: Round,
     /// The last epoch of the old generation, once the new owners are ready. No later one is dispatched.
     pub last_epoch: Option<Epoch>,
-    /// Since when the new owners have had their guests.
+    /// Since when the new owners have had their vnodes preloaded.
     pub preloaded: Option<Instant>,
     /// It starts from the last checkpoint once they have, and does not wait for the epochs that were dispatched.
     pub steps_back: bool,
@@ -43,8 +43,8 @@ pub enum Preload {
 
 impl Move {
     /// A joiner that is stuck is waited for as long as it holds up nothing else.
-    pub fn preload(&self, now: Instant, roster: &Roster, guests: &Guests, members: &Members) -> Preload {
-        let round = self.round.max(guests.previous);
+    pub fn preload(&self, now: Instant, roster: &Roster, preloads: &Preloads, members: &Members) -> Preload {
+        let round = self.round.max(preloads.previous);
         let hosts = self.target.gains(members).into_keys().filter_map(|name| roster.get(&name));
         let loading: Vec<&Known> = hosts.filter(|known| known.progress.hosted < Some(round)).collect();
         if loading.is_empty() {

@@ -1,6 +1,6 @@
 //! Tells a slow worker from a busy one, and from noise.
 //!
-//! Every epoch waits for every member at every level, so a worker that stutters delays them all however little it owns.
+//! Every epoch waits for every member at every stage, so a worker that stutters delays them all however little it owns.
 //! A slow worker therefore loses all its weight, and with it its place among the relays. It is judged by how long a
 //! fixed amount of work takes it, by how much of the time it runs at all, and by its round trip, against its peers. None
 //! depends on what it owns, so a hot vnode does not count against it, and it can be seen to recover while it owns nothing.
@@ -240,7 +240,7 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
     let timeout = roster.failure_timeout;
     for known in roster.iter_mut().filter(|known| now - known.heard < timeout) {
         let pace = known.vitals.pace;
-        // It is stopped because of all that it has to do. With a quota like theirs, its heirs would be stopped as well.
+        // It is stopped because of all that it has to do. With a quota like theirs, its successors would be stopped as well.
         let is_overworked =
             known.vitals.cpu_quota.is_some_and(|quota| quota.is_used_up) && tightness(known) <= SLOW * usual_tightness;
         let unless_overworked = |ratio: f32| if is_overworked { 1.0 } else { ratio };

@@ -56,7 +56,7 @@ fn limit_shares(workers: &mut [(f64, f64)]) {
 }
 
 /// The workers that stay keep the ratios of their weights, so that vnodes move only to those that come and from those
-/// that go. Whatever moves for skew have made of those weights, a newcomer gets an even share, and no heir gets much more.
+/// that go. Whatever moves for skew have made of those weights, a newcomer gets an even share, and no successor gets much more.
 fn candidates(before: &Members, workers: &[Identity]) -> Vec<Candidate> {
     let weights: BTreeMap<_, _> = before.workers.iter().map(|it| (&it.name, it.threads)).zip(&before.weights).collect();
     let old_weight = |it: &Identity| weights.get(&(&it.name, it.threads)).map(|weight| f64::from(**weight));

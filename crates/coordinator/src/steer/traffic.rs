@@ -1,6 +1,6 @@
 //! Chooses the exchange's route by how much it carries.
 //!
-//! Hubs save messages, which is what a large cluster's levels mostly wait for. But all bytes of a group pass through one
+//! Hubs save messages, which is what a large cluster's stages mostly wait for. But all bytes of a group pass through one
 //! thread of its hub, so under heavy traffic the grid is better. A change is a move in which no vnode moves.
 
 use std::time::Duration;

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use freshet_protocol::trace::{Activity, Delay, Hotspot, PathStep, Span};
-use freshet_protocol::{Epoch, Level, Name};
+use freshet_protocol::{Epoch, Name, Stage};
 use tokio::time::Instant;
 
 /// What the leader itself saw of an epoch.
@@ -69,14 +69,14 @@ pub fn find(epoch: Epoch, milestones: &Milestones, timelines: &BTreeMap<Name, Ti
     let Milestones { proposed, durable, generation_began, ref generation_cause, finished } = *milestones;
     let mut walk = Walk { timelines, cursor: finished, floor: durable.max(generation_began), steps: Vec::new() };
     let activities = timelines.values().flat_map(|timeline| &timeline.0);
-    let levels = activities.filter_map(|(activity, _)| match activity {
-        Activity::Stage(of, level, _) if *of == epoch => Some(level.0),
+    let stages = activities.filter_map(|(activity, _)| match activity {
+        Activity::Stage(of, stage, _) if *of == epoch => Some(stage.0),
         _ => None,
     });
-    let mut waiter: Option<(&Name, Level)> = None;
-    for level in levels.max().into_iter().flat_map(|deepest| (0..=deepest).rev().map(Level)) {
+    let mut waiter: Option<(&Name, Stage)> = None;
+    for stage in stages.max().into_iter().flat_map(|deepest| (0..=deepest).rev().map(Stage)) {
         let is_stage =
-            |activity: &Activity| matches!(activity, Activity::Stage(of, at, _) if (*of, *at) == (epoch, level));
+            |activity: &Activity| matches!(activity, Activity::Stage(of, at, _) if (*of, *at) == (epoch, stage));
         let runs = timelines.iter().filter_map(|(worker, timeline)| Some((worker, timeline.last(is_stage)?)));
         let Some((worker, (Activity::Stage(_, _, hotspot), time))) = runs.max_by_key(|(_, (_, time))| time.end) else {
             continue;
@@ -85,16 +85,16 @@ pub fn find(epoch: Epoch, milestones: &Milestones, timelines: &BTreeMap<Name, Ti
             Some((waiter, next)) => walk.wait(waiter, next, time.end, Some(worker)),
             None => walk.report(worker, time.end),
         }
-        walk.compute(worker, level, time.start, hotspot);
-        waiter = Some((worker, level));
+        walk.compute(worker, stage, time.start, hotspot);
+        waiter = Some((worker, stage));
     }
-    if let Some((worker, level)) = waiter {
+    if let Some((worker, stage)) = waiter {
         if let Some((_, time)) = timelines[worker].last(|activity| *activity == Activity::Read(epoch)) {
-            walk.wait(worker, level, time.end, None);
-            let reading = walk.back_to_with_pauses(worker, level, time.start);
-            walk.push(reading, Delay::Read, Some((worker, level)), format!("{worker} read its input from the store"));
+            walk.wait(worker, stage, time.end, None);
+            let reading = walk.back_to_with_pauses(worker, stage, time.start);
+            walk.push(reading, Delay::Read, Some((worker, stage)), format!("{worker} read its input from the store"));
         }
-        walk.wait(worker, level, walk.floor, None);
+        walk.wait(worker, stage, walk.floor, None);
     }
     let before_generation = length(&(durable..generation_began));
     let description = match generation_cause.as_str() {
@@ -114,23 +114,23 @@ impl Walk<'_> {
     }
 
     /// Makes a step of the time for which the worker was paused, and returns the rest.
-    fn back_to_with_pauses(&mut self, worker: &Name, level: Level, time: Instant) -> Duration {
+    fn back_to_with_pauses(&mut self, worker: &Name, stage: Stage, time: Instant) -> Duration {
         let period = self.back_to(time);
         let paused = self.timelines[worker].paused(&period);
-        self.pause(worker, level, paused);
+        self.pause(worker, stage, paused);
         length(&period).saturating_sub(paused)
     }
 
-    fn push(&mut self, took: Duration, cause: Delay, place: Option<(&Name, Level)>, description: String) {
-        let (worker, stage) = place.map(|(worker, level)| (worker.clone(), level)).unzip();
+    fn push(&mut self, took: Duration, cause: Delay, place: Option<(&Name, Stage)>, description: String) {
+        let (worker, stage) = place.map(|(worker, stage)| (worker.clone(), stage)).unzip();
         let duration_ms = took.as_millis() as u32;
         if duration_ms > 0 {
             self.steps.push(PathStep { duration_ms, cause, stage, worker, hotspot: None, description });
         }
     }
 
-    fn pause(&mut self, worker: &Name, level: Level, took: Duration) {
-        self.push(took, Delay::Paused, Some((worker, level)), format!("the process of {worker} did not get to run"));
+    fn pause(&mut self, worker: &Name, stage: Stage, took: Duration) {
+        self.push(took, Delay::Paused, Some((worker, stage)), format!("the process of {worker} did not get to run"));
     }
 
     fn report(&mut self, worker: &Name, since: Instant) {
@@ -138,26 +138,26 @@ impl Walk<'_> {
         self.push(took, Delay::Report, None, format!("the coordinator had yet to hear that {worker} had finished"));
     }
 
-    fn compute(&mut self, worker: &Name, level: Level, since: Instant, hotspot: &Option<Hotspot>) {
-        let took = self.back_to_with_pauses(worker, level, since);
-        let mut description = format!("{worker} computed stage {level}");
+    fn compute(&mut self, worker: &Name, stage: Stage, since: Instant, hotspot: &Option<Hotspot>) {
+        let took = self.back_to_with_pauses(worker, stage, since);
+        let mut description = format!("{worker} computed stage {stage}");
         if let Some(Hotspot { operator, view, micros, vnode }) = hotspot {
             description += &format!(", {} ms of it in operator {operator}", micros / 1000);
             description.extend(view.iter().map(|view| format!(" (for {view})")));
             description.extend(vnode.iter().map(|vnode| format!(", mostly on vnode {vnode}")));
         }
         let steps_before = self.steps.len();
-        self.push(took, Delay::Compute, Some((worker, level)), description);
+        self.push(took, Delay::Compute, Some((worker, stage)), description);
         if let Some(step) = self.steps.get_mut(steps_before) {
             step.hotspot.clone_from(hotspot);
         }
     }
 
     /// Explains why a worker did not begin a stage at `since`, when the last `sender` had ended the stage before it.
-    fn wait(&mut self, worker: &Name, level: Level, since: Instant, sender: Option<&Name>) {
+    fn wait(&mut self, worker: &Name, stage: Stage, since: Instant, sender: Option<&Name>) {
         let (period, timeline) = (self.back_to(since), &self.timelines[worker]);
         let paused = timeline.paused(&period);
-        self.pause(worker, level, paused);
+        self.pause(worker, stage, paused);
         let mut unexplained = length(&period).saturating_sub(paused);
 
         let mut occupations: BTreeMap<(Delay, &str), Duration> = BTreeMap::new();
@@ -175,7 +175,7 @@ impl Walk<'_> {
         }
         for ((cause, doing), took) in occupations {
             unexplained = unexplained.saturating_sub(took);
-            self.push(took, cause, Some((worker, level)), format!("before stage {level}, {worker} {doing}"));
+            self.push(took, cause, Some((worker, stage)), format!("before stage {stage}, {worker} {doing}"));
         }
 
         let Some(sender) = sender else {
@@ -189,20 +189,20 @@ impl Walk<'_> {
                 self.push(
                     took,
                     Delay::Restore,
-                    Some((restorer, level)),
+                    Some((restorer, stage)),
                     format!("{restorer} got its vnodes from the store"),
                 );
             }
             let description = format!("{worker} waited for its order or for earlier epochs");
-            return self.push(unexplained, Delay::Queue, Some((worker, level)), description);
+            return self.push(unexplained, Delay::Queue, Some((worker, stage)), description);
         };
         // Any worker may be a relay on the way, so one that stood still for most of the time is taken for the cause.
         let pauses = self.timelines.iter().map(|(name, timeline)| (timeline.paused(&period), name));
         match pauses.filter(|(_, name)| *name != worker).max() {
-            Some((paused, relay)) if paused > length(&period) / 2 => self.pause(relay, level, unexplained),
+            Some((paused, relay)) if paused > length(&period) / 2 => self.pause(relay, stage, unexplained),
             _ => {
-                let description = format!("stage {level}'s records went from {sender} to {worker}");
-                self.push(unexplained, Delay::Exchange, Some((worker, level)), description);
+                let description = format!("stage {stage}'s records went from {sender} to {worker}");
+                self.push(unexplained, Delay::Exchange, Some((worker, stage)), description);
             }
         }
     }
@@ -234,22 +234,22 @@ mod tests {
         find(Epoch(1), &milestones, &timelines).into_iter().map(describe).collect()
     }
 
-    fn stage(level: u16) -> Activity {
-        Activity::Stage(Epoch(1), Level(level), None)
+    fn computing(stage: u16) -> Activity {
+        Activity::Stage(Epoch(1), Stage(stage), None)
     }
 
     #[test]
     fn the_path_follows_the_last_worker_of_each_stage() {
-        let a = [(Activity::Read(Epoch(1)), 5..105), (stage(0), 105..300), (stage(1), 310..320)];
-        let b = [(stage(0), 5..6), (Activity::Checkpoint, 200..500), (stage(1), 520..1000)];
+        let a = [(Activity::Read(Epoch(1)), 5..105), (computing(0), 105..300), (computing(1), 310..320)];
+        let b = [(computing(0), 5..6), (Activity::Checkpoint, 200..500), (computing(1), 520..1000)];
         let expected = ["5 Log ", "100 Read a", "195 Compute a", "20 Exchange b", "200 Checkpoint b", "480 Compute b"];
         assert_eq!(path(&[("a", &a), ("b", &b)]), expected);
     }
 
     #[test]
     fn a_pause_is_told_from_computing_and_from_a_slow_link() {
-        let a = [(stage(0), 5..500), (Activity::Paused, 10..490), (stage(1), 990..1000)];
-        let relay = [(stage(0), 5..6), (Activity::Paused, 450..985), (stage(1), 985..986)];
+        let a = [(computing(0), 5..500), (Activity::Paused, 10..490), (computing(1), 990..1000)];
+        let relay = [(computing(0), 5..6), (Activity::Paused, 450..985), (computing(1), 985..986)];
         let expected = ["5 Log ", "15 Compute a", "480 Paused a", "490 Paused relay", "10 Compute a"];
         assert_eq!(path(&[("a", &a), ("relay", &relay)]), expected);
     }

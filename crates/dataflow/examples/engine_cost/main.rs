@@ -153,7 +153,7 @@ struct Bench {
     flags: Flags,
     catalog: PoolCatalog,
     engines: Vec<Dataflow>,
-    levels: Vec<Cost>,
+    stages: Vec<Cost>,
     answers: Cost,
     saves: Cost,
     events: Events,
@@ -198,7 +198,7 @@ impl Bench {
             engine.set_catalog(encoded.clone()).unwrap();
             engine
         };
-        let (engines, (levels, answers, saves, digests)) =
+        let (engines, (stages, answers, saves, digests)) =
             ((0..members as u16).map(engine).collect(), Default::default());
         let events = match &flags.data {
             Some(folder) => Events::Files {
@@ -209,7 +209,7 @@ impl Bench {
                 Events::Tidewater(flags.mix, Fleet { hot_share: flags.hot_share, ..Fleet::new(flags.seed, 2_000_000) })
             }
         };
-        Self { flags, catalog, engines, levels, answers, saves, events, digests }
+        Self { flags, catalog, engines, stages, answers, saves, events, digests }
     }
 
     /// The first epoch builds the views, the second fills the dimensions, and the rest have the events.
@@ -269,7 +269,7 @@ impl Bench {
     /// Runs one epoch, and returns the CPU-seconds that the engines took.
     fn step(&mut self, epoch: u64, edit: Option<&str>) -> f64 {
         let seconds =
-            |this: &Self| this.levels.iter().chain([&this.answers, &this.saves]).map(Cost::seconds).sum::<f64>();
+            |this: &Self| this.stages.iter().chain([&this.answers, &this.saves]).map(Cost::seconds).sum::<f64>();
         let ((work, slices), before) = (self.seal(epoch, edit), seconds(self));
         self.run(&work, &slices);
         self.finish(work.epoch);
@@ -279,18 +279,18 @@ impl Bench {
     fn run(&mut self, work: &Work, slices: &[Bytes]) {
         let members = self.engines.len();
         let mut inboxes = vec![Vec::new(); members];
-        for level in 0.. {
-            self.levels.resize(self.levels.len().max(level + 1), Cost::default());
-            let (cost, mut done) = (&mut self.levels[level], false);
+        for stage in 0.. {
+            self.stages.resize(self.stages.len().max(stage + 1), Cost::default());
+            let (cost, mut done) = (&mut self.stages[stage], false);
             let received = std::mem::replace(&mut inboxes, vec![Vec::new(); members]);
             for (me, (engine, payloads)) in self.engines.iter_mut().zip(received).enumerate() {
-                let step = if level == 0 {
+                let step = if stage == 0 {
                     let mine = work.inputs.iter().copied().zip(slices.iter().cloned());
                     let (inputs, slices) = mine.skip((me + work.epoch.0 as usize) % members).step_by(members).unzip();
                     let work = Work { inputs, ..work.clone() };
                     cost.time(me, || engine.begin(&work, slices))
                 } else {
-                    cost.time(me, || engine.resume(work.epoch, Level(level as u16), payloads))
+                    cost.time(me, || engine.resume(work.epoch, Stage(stage as u16), payloads))
                 };
                 cost.note_hotspot(me, engine.take_hotspot());
                 match step.unwrap() {
@@ -331,13 +331,13 @@ impl Bench {
                 self.saves.time(me, || engine.forget(epoch));
             }
         }
-        self.levels.iter_mut().chain([&mut self.answers, &mut self.saves]).for_each(Cost::close_epoch);
+        self.stages.iter_mut().chain([&mut self.answers, &mut self.saves]).for_each(Cost::close_epoch);
     }
 
     fn report(&mut self) {
         let (epochs, events) = (self.flags.epochs, self.flags.epochs * self.flags.epoch_events);
-        let levels = self.levels.iter().enumerate().map(|(level, cost)| (format!("level {level}"), cost));
-        let costs: Vec<_> = levels.chain([("answers".into(), &self.answers), ("saves".into(), &self.saves)]).collect();
+        let stages = self.stages.iter().enumerate().map(|(stage, cost)| (format!("stage {stage}"), cost));
+        let costs: Vec<_> = stages.chain([("answers".into(), &self.answers), ("saves".into(), &self.saves)]).collect();
         let all = costs.iter().fold(Cost::default(), |all, (_, cost)| all.plus(cost));
         println!("            CPU s  us a member and epoch  busiest/mean  in an epoch   MB out  waited for");
         for (name, cost) in costs.iter().chain([&("all".into(), &all)]) {
@@ -423,7 +423,7 @@ fn main() {
     let (last, mut tenths) = (warm_epochs + epochs + 2, [(0.0, 0); 10]);
     for epoch in 1..=last {
         if epoch == warm_epochs + 3 {
-            (bench.levels, bench.answers, bench.saves) = Default::default();
+            (bench.stages, bench.answers, bench.saves) = Default::default();
         }
         let seconds = bench.step(epoch, None);
         if let Some(timed) = epoch.checked_sub(warm_epochs + 3) {

@@ -8,7 +8,7 @@
 //! - [`Credit`] raises the limits for work that is in proportion to the rows that an epoch reads.
 //! - [`pace`] tells a view that is getting through costly rows from one that spins.
 //! - [`pairs`] says which of the views that share a join have caused its cost.
-//! - The lanes take [`turns`] in a level that does not fit in memory.
+//! - The lanes take [`turns`] in a stage that does not fit in memory.
 //! - [`Wiring`] says which views or which table a site works for.
 
 mod abort;
@@ -71,19 +71,19 @@ pub struct Limits {
     simulated_step: Option<Duration>,
     /// How many lanes there are.
     lanes: u64,
-    /// The bytes that the running level can have in memory, and how far a level that is merely large may pass that.
+    /// The bytes that the running stage can have in memory, and how far a stage that is merely large may pass that.
     memory_room: AtomicU64,
     overdraft: u64,
-    /// The running level is in a [`Trial`], and that [`Trial::limits_each_step`].
+    /// The running stage is in a [`Trial`], and that [`Trial::limits_each_step`].
     is_on_trial: AtomicBool,
     limits_each_step: AtomicBool,
     /// The views of its [`Trial::irreplaceable`].
     irreplaceable: Mutex<BTreeSet<ViewId>>,
-    /// The bytes that the lanes together have allocated in the running level, and the part of those that has no credit.
+    /// The bytes that the lanes together have allocated in the running stage, and the part of those that has no credit.
     allocated: AtomicI64,
     unearned: AtomicI64,
     turns: turns::Turns,
-    /// The generation has ended, or a lane has halted, so the running level is of no use.
+    /// The generation has ended, or a lane has halted, so the running stage is of no use.
     pub interrupted: AtomicBool,
     /// Until the watchdog passes it on.
     suspect: Mutex<Option<Suspect>>,
@@ -177,13 +177,13 @@ impl Limits {
         credit::gathered_nanos_max(self.cpu)
     }
 
-    /// Lets a level that is merely large take so many bytes more than are left.
+    /// Lets a stage that is merely large take so many bytes more than are left.
     pub fn with_overdraft(self, overdraft: u64) -> Limits {
         Limits { overdraft, ..self }
     }
 
-    /// A level begins, for which so many bytes of memory are left.
-    pub fn begin_level(&self, memory_room: u64, trial: Option<&Trial>) {
+    /// A stage begins, for which so many bytes of memory are left.
+    pub fn begin_stage(&self, memory_room: u64, trial: Option<&Trial>) {
         self.memory_room.store(memory_room, Relaxed);
         self.is_on_trial.store(trial.is_some(), Relaxed);
         self.limits_each_step.store(trial.is_some_and(Trial::limits_each_step), Relaxed);

@@ -30,10 +30,10 @@ const CHARGE_BYTES_MIN: i64 = 256 << 10;
 const REVIEW_CPU: Duration = Duration::from_millis(100);
 /// If judging it takes long, it is put off until the epoch has worked this many times as long again.
 const WORK_PER_REVIEW_TIME: u32 = 10;
-/// The memory is judged each time that a level has allocated this much more. Each lane counts for its share of that, or the second amount.
+/// The memory is judged each time that a stage has allocated this much more. Each lane counts for its share of that, or the second amount.
 const REVIEW_BYTES: i64 = 32 << 20;
 const LANE_REVIEW_BYTES_MIN: i64 = 2 << 20;
-/// If judging it takes long, it is put off until the level has allocated so many bytes for each nanosecond of that.
+/// If judging it takes long, it is put off until the stage has allocated so many bytes for each nanosecond of that.
 const BYTES_PER_REVIEW_NANO: i64 = 4;
 /// A view that can be built again answers for at least this share of an exploding join's cost, however few of the pairs it
 /// wants. That bounds the wait for a join that can't be narrowed.
@@ -43,7 +43,7 @@ const NARROWED_SHARE_MAX: f64 = 0.5;
 /// A view is too slow only if it takes this many times as long as the median of the others. If all are slow, the cluster
 /// is overloaded.
 const OUTLIER_FACTOR: u64 = 4;
-/// A level that does not fit is blamed on a culprit that has allocated at least one part in so many. Without one, the
+/// A stage that does not fit is blamed on a culprit that has allocated at least one part in so many. Without one, the
 /// epoch is too large for all views together, and admission makes the next ones smaller.
 const MEMORY_PARTS: u64 = 16;
 /// A runaway has by itself allocated this many times the credit, which leaves room for its rows as columns and as records.
@@ -106,7 +106,7 @@ pub struct Account {
     old_and_new_batches: Batches,
     /// The nanoseconds that reviews have taken, and that the watchdog has yet to hand to the lane.
     rebate: Cell<u64>,
-    /// As [`Probe::credit`] and the probe's samples, between two levels.
+    /// As [`Probe::credit`] and the probe's samples, between two stages.
     credit: Credit,
     samples: BTreeMap<usize, PairSample>,
 }
@@ -127,18 +127,18 @@ struct Supervisor {
     wiring: Arc<Wiring>,
     epoch: Epoch,
     cpu: Account,
-    /// The steps of this level that were for one change, by [`Probe::cause`].
+    /// The steps of this stage that were for one change, by [`Probe::cause`].
     by_change: BTreeMap<usize, Tally>,
-    /// Of this level alone. What earlier ones have kept is in the meter.
+    /// Of this stage alone. What earlier ones have kept is in the meter.
     memory: Charges,
     allocated: i64,
-    /// The same for the running step of a trial, and what had been allocated before it. Otherwise the level is one step.
+    /// The same for the running step of a trial, and what had been allocated before it. Otherwise the stage is one step.
     step_memory: Charges,
     allocated_before_step: i64,
     /// The part of the step's memory that has no credit, and so is in [`Limits::unearned`].
     unearned_bytes: i64,
     reviewed_bytes: i64,
-    /// The level has been seen to take more than its room, which brings one review forward.
+    /// The stage has been seen to take more than its room, which brings one review forward.
     has_passed_room: bool,
     turn: Option<Turn>,
     /// The views that had taken the most CPU time at the last review, if that was long and no exploding join's doing.
@@ -156,7 +156,7 @@ struct Leader {
     join: Option<usize>,
 }
 
-/// How many times the room of a level it may take.
+/// How many times the room of a stage it may take.
 fn rooms(leader: &Leader) -> u64 {
     let is_widely_shared = leader.join.is_none()
         && matches!(&leader.culprit, Culprit::Views(views)
@@ -216,7 +216,7 @@ pub fn supervise<T>(
 }
 
 impl Supervisor {
-    /// `allocated` is what the level holds, and is about to allocate.
+    /// `allocated` is what the stage holds, and is about to allocate.
     #[inline]
     fn check(&mut self, allocated: usize) -> Result<(), Halt> {
         if self.limits.interrupted.load(Relaxed) {

@@ -1,6 +1,6 @@
-//! Lets one lane at a time go on with a level that has outgrown its memory.
+//! Lets one lane at a time go on with a stage that has outgrown its memory.
 //!
-//! What such a level allocates goes to the swap file. Many lanes would evict each other's pages, and wait for each other in
+//! What such a stage allocates goes to the swap file. Many lanes would evict each other's pages, and wait for each other in
 //! the kernel. A runaway would also fill the credit of every lane before any of them had proof against it.
 
 use std::sync::Arc;
@@ -28,7 +28,7 @@ pub struct Turn {
 }
 
 impl Turn {
-    /// Waits for the turn. It gives none if the level fits in its room.
+    /// Waits for the turn. It gives none if the stage fits in its room.
     pub fn wait_if_needed(limits: &Arc<Limits>, probe: &Probe) -> Result<Option<Turn>, Halt> {
         while limits.allocated.load(Relaxed).max(0) as u64 > limits.memory_room.load(Relaxed) {
             if limits.interrupted.load(Relaxed) {
@@ -78,7 +78,7 @@ mod tests {
                 lane.join().unwrap()
             })
         };
-        limits.begin_level(100, None);
+        limits.begin_stage(100, None);
         assert!(matches!(Turn::wait_if_needed(&limits, &Probe::default()), Ok(None)));
         limits.allocated.store(101, Relaxed);
         let mut first = Turn::wait_if_needed(&limits, &Probe::default()).ok();

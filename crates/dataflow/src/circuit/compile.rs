@@ -9,7 +9,7 @@ use freshet_operators::{Built, Input};
 use freshet_plan::{Expr, Graph, Node, NodeId, Op, PoolCatalog, Selection, Stream, Table, Task, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::Source;
-use freshet_protocol::{CatalogVersion, Level, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Stage, TableId, ViewId};
 use freshet_rows::lookup::IndexLayout;
 use freshet_sharing::narrowing::narrowings;
 
@@ -79,7 +79,7 @@ impl Circuit {
             built,
             is_restoring,
             stopped: stopped.clone(),
-            levels: vec![Operators::default()],
+            stages: vec![Operators::default()],
             ..Circuit::default()
         };
         let mut compiler = Compiler {
@@ -101,7 +101,7 @@ impl Circuit {
         let mut circuit = compiler.circuit;
         circuit.costs = Costs::new(&circuit.vertices);
         circuit.wiring = Arc::new(Wiring::of(&circuit));
-        let too_deep = circuit.vertices.iter().filter(|vertex| vertex.level + 1 >= Level::COUNT.into());
+        let too_deep = circuit.vertices.iter().filter(|vertex| vertex.stage + 1 >= Stage::COUNT.into());
         let too_deep: Vec<_> = too_deep.filter_map(|vertex| vertex.view).collect();
         if too_deep.is_empty() { Ok(circuit) } else { Err(broken(too_deep, TOO_DEEP)) }
     }
@@ -137,8 +137,8 @@ impl Compiler<'_> {
     fn add_node(&mut self, id: NodeId) {
         let node = &self.graph.nodes[&id];
         let inputs: Vec<_> = node.inputs.iter().map(|stream| self.port_or_silence(*stream)).collect();
-        let level = inputs.iter().map(|input| self.circuit.vertices[input.vertex].level).max();
-        let deeper = level.map_or(0, |level| level + 1);
+        let stage = inputs.iter().map(|input| self.circuit.vertices[input.vertex].stage).max();
+        let deeper = stage.map_or(0, |stage| stage + 1);
         match node.task {
             Task::Op(Op::Table(table)) => {
                 self.alias(id, Source::Table(table));
@@ -173,9 +173,9 @@ impl Compiler<'_> {
                     is_clock: self.is_clock(*stream),
                 });
                 let known: Vec<_> = known.collect();
-                let (role, level, append_only) = match freshet_operators::build(node, &known) {
+                let (role, stage, append_only) = match freshet_operators::build(node, &known) {
                     Built::Stateless(transform) => {
-                        (Role::Stateless(transform), level.unwrap_or(0), known.iter().all(|input| input.append_only))
+                        (Role::Stateless(transform), stage.unwrap_or(0), known.iter().all(|input| input.append_only))
                     }
                     Built::Stateful(operator) => {
                         let append_only = operator.is_append_only();
@@ -183,14 +183,14 @@ impl Compiler<'_> {
                     }
                 };
                 let inputs = self.narrow(id, inputs, &known);
-                let vertex = self.add(id, role, level, inputs, &node.outputs);
+                let vertex = self.add(id, role, stage, inputs, &node.outputs);
                 let narrowing = self.circuit.narrowings.get(&id).filter(|_| !self.restored.contains(&id));
                 self.circuit.purges.extend(narrowing.map(|narrowing| Purge::new(vertex, narrowing)));
                 self.circuit.vertices[vertex].kind = Kind::of(&node.task);
                 self.circuit.vertices[vertex].append_only = append_only;
-                // Its errors need a deeper level to be added up in, even while it is being built and no sink reads it.
-                let levels = &mut self.circuit.levels;
-                levels.resize(levels.len().max(level + 2), Operators::default());
+                // Its errors need a deeper stage to be added up in, even while it is being built and no sink reads it.
+                let stages = &mut self.circuit.stages;
+                stages.resize(stages.len().max(stage + 2), Operators::default());
             }
         }
     }
@@ -208,8 +208,8 @@ impl Compiler<'_> {
             let Built::Stateless(filter) = freshet_operators::build(&node, &known[side..=side]) else {
                 unreachable!("a filter has no state")
             };
-            let level = self.circuit.vertices[input.vertex].level;
-            let vertex = self.add(NAMELESS, Role::Stateless(filter), level, vec![*input], &node.outputs);
+            let stage = self.circuit.vertices[input.vertex].stage;
+            let vertex = self.add(NAMELESS, Role::Stateless(filter), stage, vec![*input], &node.outputs);
             *input = Port { vertex, index: 0 };
         }
         inputs
@@ -218,7 +218,7 @@ impl Compiler<'_> {
     /// Keeps the columns that were added to a table after this node was planned from the node's readers.
     fn trim(&mut self, id: NodeId, node: &Node) {
         let input = self.port(Stream { node: id, output: 0 });
-        let Vertex { level, append_only, .. } = self.circuit.vertices[input.vertex];
+        let Vertex { stage, append_only, .. } = self.circuit.vertices[input.vertex];
         if self.types(input).len() == node.outputs[0].len() {
             return;
         }
@@ -227,7 +227,7 @@ impl Compiler<'_> {
         let Built::Stateless(transform) = freshet_operators::build(&projection, &[]) else {
             unreachable!("a projection has no state")
         };
-        let vertex = self.add(NAMELESS, Role::Stateless(transform), level, vec![input], &node.outputs);
+        let vertex = self.add(NAMELESS, Role::Stateless(transform), stage, vec![input], &node.outputs);
         self.circuit.vertices[vertex].append_only = append_only;
         self.trimmed.insert(id, Port { vertex, index: 0 });
     }
@@ -246,8 +246,8 @@ impl Compiler<'_> {
             Some(_) => Gate::Logged { is_open: !self.circuit.is_restoring },
             None => Gate::Stored { source, placer: Placer::new(&types, self.key(source)) },
         };
-        let level = self.circuit.vertices[input.vertex].level;
-        let vertex = self.add(id, Role::Gate(gate), level, vec![input], &[types]);
+        let stage = self.circuit.vertices[input.vertex].stage;
+        let vertex = self.add(id, Role::Gate(gate), stage, vec![input], &[types]);
         self.circuit.vertices[vertex].gated = true;
         self.circuit.vertices[vertex].append_only = self.is_append_only(node.inputs[0]);
         match logged {
@@ -259,23 +259,23 @@ impl Compiler<'_> {
         }
     }
 
-    fn add(&mut self, node: NodeId, role: Role, level: usize, inputs: Vec<Port>, outputs: &[Vec<Type>]) -> usize {
-        let Circuit { vertices, levels, by_node, is_restoring, .. } = &mut self.circuit;
+    fn add(&mut self, node: NodeId, role: Role, stage: usize, inputs: Vec<Port>, outputs: &[Vec<Type>]) -> usize {
+        let Circuit { vertices, stages, by_node, is_restoring, .. } = &mut self.circuit;
         let (vertex, is_restored) = (vertices.len(), self.restored.contains(&node));
         for (index, input) in inputs.iter().enumerate() {
             vertices[input.vertex].outputs[input.index].readers.push(Port { vertex, index });
         }
-        levels.resize(levels.len().max(level + 1), Operators::default());
+        stages.resize(stages.len().max(stage + 1), Operators::default());
         if let Role::Stateful(operator) = &role
             && !(is_restored && *is_restoring)
         {
-            levels[level].add(vertex, operator.wake());
+            stages[stage].add(vertex, operator.wake());
         }
         by_node.insert(node, vertex);
         vertices.push(Vertex {
             node,
             placed_as: self.graph.placed_as(node),
-            level,
+            stage,
             outputs: outputs.iter().map(|types| Output { types: types.clone(), readers: Vec::new() }).collect(),
             append_only: matches!(role, Role::Source(_)),
             gated: is_restored || inputs.iter().any(|input| vertices[input.vertex].gated),

@@ -1,8 +1,8 @@
-//! The graph, made ready to run: its nodes as vertices in topological order, each with its level and its readers.
+//! The graph, made ready to run: its nodes as vertices in topological order, each with its stage and its readers.
 //!
 //! - Tables have vertices whether or not a view reads them, and the graph's table nodes are only names for those.
-//! - Whoever reads a view is wired to the input of its sink, which saves a level.
-//! - A vertex with state is one level deeper than its deepest input. Any other runs wherever its input appears.
+//! - Whoever reads a view is wired to the input of its sink, which saves a stage.
+//! - A vertex with state is one stage deeper than its deepest input. Any other runs wherever its input appears.
 
 mod compile;
 pub mod narrowed;
@@ -116,8 +116,8 @@ pub struct Circuit {
     pub left_out: BTreeSet<NodeId>,
     /// The views whose build has not ended.
     pub unborn: BTreeSet<ViewId>,
-    /// The vertices that may be called without records, by level.
-    levels: Vec<Operators>,
+    /// The vertices that may be called without records, by stage.
+    stages: Vec<Operators>,
     by_node: HashMap<NodeId, usize>,
 }
 
@@ -133,7 +133,7 @@ pub struct Vertex {
     pub node: NodeId,
     /// As [`Graph::placed_as`].
     pub placed_as: NodeId,
-    pub level: usize,
+    pub stage: usize,
     pub inputs: Vec<Port>,
     pub outputs: Vec<Output>,
     pub append_only: bool,
@@ -271,18 +271,18 @@ impl Circuit {
         })
     }
 
-    /// The last level.
+    /// The last stage.
     pub fn depth(&self) -> usize {
-        self.levels.len() - 1
+        self.stages.len() - 1
     }
 
     pub fn follows_time(&self) -> bool {
-        self.levels.iter().any(|level| !level.every_epoch.is_empty())
+        self.stages.iter().any(|stage| !stage.every_epoch.is_empty())
     }
 
-    /// The operators of a level that are called even without records.
-    pub fn woken(&self, level: usize, first: bool, watermarks_moved: bool) -> impl Iterator<Item = usize> {
-        let Operators { all, on_watermark, every_epoch } = &self.levels[level];
+    /// The operators of a stage that are called even without records.
+    pub fn woken(&self, stage: usize, first: bool, watermarks_moved: bool) -> impl Iterator<Item = usize> {
+        let Operators { all, on_watermark, every_epoch } = &self.stages[stage];
         let lists = [(first, all), (watermarks_moved, on_watermark), (true, every_epoch)];
         lists.into_iter().filter(|(due, _)| *due).flat_map(|(_, vertices)| vertices.iter().copied())
     }

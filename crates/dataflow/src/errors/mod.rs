@@ -1,7 +1,7 @@
 //! Which views are in error at each epoch.
 //!
 //! An error is a row with a signed count, so retracting its cause cancels it. Every worker sends its errors to [`HOME`],
-//! where an epoch's last level adds them up. A view is in error while any node that it depends on has a positive sum.
+//! where an epoch's last stage adds them up. A view is in error while any node that it depends on has a positive sum.
 //!
 //! - The sums belong to nodes and not to views, like all other state. So a view that comes to share a node shares its
 //!   errors, and a replan keeps or rebuilds them with the node.

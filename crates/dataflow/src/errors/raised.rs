@@ -1,4 +1,4 @@
-//! The errors that one level raises on one worker, and the records that take them to [`HOME`].
+//! The errors that one stage raises on one worker, and the records that take them to [`HOME`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -44,7 +44,7 @@ pub struct History {
     times: VecDeque<(Epoch, Timestamp)>,
     /// The epoch that began last, and its own time.
     newest: Option<(Epoch, Timestamp)>,
-    /// Sections that were loaded and not yet merged into the logs. Those of guests stay here.
+    /// Sections that were loaded and not yet merged into the logs. Those of preloaded vnodes stay here.
     loaded: BTreeMap<Vnode, Vec<Vec<u8>>>,
     /// The size of those sections when they were last trimmed, and the bytes that have been loaded since.
     trimmed_bytes: usize,
@@ -481,17 +481,17 @@ mod tests {
     }
 
     #[test]
-    fn an_heir_trims_what_it_loads_and_keeps_what_is_promised() {
-        let (mut heir, views) = (History::default(), ViewSet::from_iter([ViewId(1)]));
-        heir.restart(Epoch(40), &[], &[true; freshet_protocol::VNODES + 1]);
+    fn a_successor_trims_what_it_loads_and_keeps_what_is_promised() {
+        let (mut successor, views) = (History::default(), ViewSet::from_iter([ViewId(1)]));
+        successor.restart(Epoch(40), &[], &[true; freshet_protocol::VNODES + 1]);
         for vnode in (1..=4).map(Vnode) {
             let (_, section) = owner_of(vnode, 40).save(Epoch(40), Epoch(40), &[vnode]).next().unwrap();
-            heir.load(vnode, true, &[Bytes::from(section)]).unwrap();
-            assert!(heir.footprint() <= 65 << 20);
+            successor.load(vnode, true, &[Bytes::from(section)]).unwrap();
+            assert!(successor.footprint() <= 65 << 20);
         }
-        let kept = heir.changes(&views, Epoch(24), Epoch(40)).unwrap();
+        let kept = successor.changes(&views, Epoch(24), Epoch(40)).unwrap();
         assert_eq!(Logged::copy_all(&kept).unwrap().iter().flat_map(|it| Changes::read(&it.rows)).count(), 64);
-        assert!(heir.changes(&views, Epoch(23), Epoch(40)).is_none());
+        assert!(successor.changes(&views, Epoch(23), Epoch(40)).is_none());
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! How recent changes follow their vnodes: through checkpoints, to guests, and back to an earlier epoch.
+//! How recent changes follow their vnodes: through checkpoints, to preloaded vnodes, and back to an earlier epoch.
 
 use std::collections::BTreeMap;
 
@@ -57,8 +57,8 @@ impl History {
         self.times.retain(|(epoch, _)| *epoch <= checkpoint);
         self.merge();
         let leaving = |vnode: &Vnode| self.owned.get(vnode.index()) == Some(&true) && !owned[vnode.index()];
-        let guests: Vec<_> = keep.iter().copied().filter(leaving).collect();
-        for (vnode, section) in self.save(checkpoint, checkpoint, &guests) {
+        let preloads: Vec<_> = keep.iter().copied().filter(leaving).collect();
+        for (vnode, section) in self.save(checkpoint, checkpoint, &preloads) {
             self.loaded.insert(vnode, vec![section]);
         }
         self.sizes.resize(VNODES + 1, 0);

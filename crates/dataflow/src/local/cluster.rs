@@ -1,4 +1,4 @@
-//! What the workers and the store do: run levels, keep checkpoints, and start generations.
+//! What the workers and the store do: run stages, keep checkpoints, and start generations.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use freshet_protocol::results::Failure;
 use freshet_protocol::runs::{RunChange, RunJob};
 use freshet_protocol::stop::{Culprit, StoppedSince, Trial};
 use freshet_protocol::work::{BuildStep, Input, Work};
-use freshet_protocol::{CatalogVersion, Epoch, Extent, Level, Owners, Rank, VNODES, Vnode};
+use freshet_protocol::{CatalogVersion, Epoch, Extent, Owners, Rank, Stage, VNODES, Vnode};
 use freshet_state::MemoryStore;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -28,7 +28,7 @@ pub struct Cluster {
     /// By rank.
     pub engines: Vec<Dataflow>,
     /// For each rank, the vnodes of others that it keeps a copy of, as of the checkpoint.
-    guests: Vec<BTreeSet<Vnode>>,
+    preloads: Vec<BTreeSet<Vnode>>,
     pub stopped: Vec<Failure>,
     stopped_since: StoppedSince,
     pub keep: Keep,
@@ -60,7 +60,7 @@ pub struct Cluster {
 struct Open {
     epoch: Epoch,
     /// The one to run next, and what each rank gets for it.
-    level: Level,
+    stage: Stage,
     payloads: Vec<Vec<Bytes>>,
 }
 
@@ -69,11 +69,11 @@ type Member = (Dataflow, Vec<Vnode>);
 
 impl Cluster {
     pub fn new(members: usize, budget: u64, store: Option<MemoryStore>, rng: SmallRng, log: &Log) -> Self {
-        let (engines, guests, stopped, spares, sections, open) = Default::default();
+        let (engines, preloads, stopped, spares, sections, open) = Default::default();
         let (owners, checkpoint, begun, catalog, runs, merged) = Default::default();
         let mut cluster = Self {
             engines,
-            guests,
+            preloads,
             stopped,
             stopped_since: StoppedSince::default(),
             keep: Keep::default(),
@@ -108,10 +108,10 @@ impl Cluster {
         while self.step(log) {}
     }
 
-    /// Runs one level of one epoch on all members, if there is any left to run.
+    /// Runs one stage of one epoch on all members, if there is any left to run.
     pub fn step(&mut self, log: &Log) -> bool {
-        // `None` stands for the next epoch's level 0.
-        let free = |index: &usize| *index == 0 || self.open[index - 1].level > self.open[*index].level;
+        // `None` stands for the next epoch's stage 0.
+        let free = |index: &usize| *index == 0 || self.open[index - 1].stage > self.open[*index].stage;
         let mut choices: Vec<_> = (0..self.open.len()).filter(free).map(Some).collect();
         if let Some([previous, next, ..]) = log.epochs.get(self.begun.0 as usize..) {
             let waits = (next.catalog, next.built, next.is_restoring())
@@ -180,7 +180,7 @@ impl Cluster {
             Ok(step)
         });
         if let Some(payloads) = exchange(steps.collect::<Result<_, _>>()?, &mut self.rng) {
-            self.open.push_back(Open { epoch: self.begun, level: Level(1), payloads });
+            self.open.push_back(Open { epoch: self.begun, stage: Stage(1), payloads });
         }
         Ok(())
     }
@@ -192,14 +192,14 @@ impl Cluster {
     }
 
     fn resume(&mut self, index: usize) -> Result<(), Halt> {
-        let Open { epoch, level, payloads } = &mut self.open[index];
+        let Open { epoch, stage, payloads } = &mut self.open[index];
         let members = self.engines.iter_mut().zip((0..).map(Rank)).zip(std::mem::take(payloads));
         let steps = members.map(|((engine, rank), payloads)| {
-            record(&mut self.calls, rank, || Call::Resume(*epoch, *level, payloads.clone()));
-            engine.resume(*epoch, *level, payloads)
+            record(&mut self.calls, rank, || Call::Resume(*epoch, *stage, payloads.clone()));
+            engine.resume(*epoch, *stage, payloads)
         });
         match exchange(steps.collect::<Result<_, _>>()?, &mut self.rng) {
-            Some(next) => (*level, *payloads) = (level.next(), next),
+            Some(next) => (*stage, *payloads) = (stage.next(), next),
             None => assert!(self.open.pop_front().is_some() && index == 0, "epochs finish in order"),
         }
         Ok(())
@@ -221,7 +221,7 @@ impl Cluster {
         self.checkpoint_at(upto);
     }
 
-    /// Guests catch up with it at once.
+    /// Preloaded vnodes catch up with it at once.
     pub fn checkpoint_at(&mut self, upto: Epoch) {
         let share = *[0.0, 0.0, 0.5, 1.0].choose(&mut self.rng).expect("there are some");
         let whole: Vec<_> = all_vnodes().filter(|_| self.rng.random_bool(share)).collect();
@@ -251,8 +251,8 @@ impl Cluster {
             store.collect_garbage(self.runs.iter().chain(merged).chain(self.keep.runs()));
         }
         self.checkpoint = upto;
-        for (engine, guests) in self.engines.iter_mut().zip(&self.guests) {
-            guests.iter().for_each(|vnode| load(&self.sections, engine, *vnode, older.get(vnode).map_or(0, |n| *n)));
+        for (engine, preloads) in self.engines.iter_mut().zip(&self.preloads) {
+            preloads.iter().for_each(|vnode| load(&self.sections, engine, *vnode, older.get(vnode).map_or(0, |n| *n)));
         }
     }
 
@@ -264,17 +264,17 @@ impl Cluster {
         self.start(log, members, owners);
     }
 
-    /// New owners load their vnodes as guests, epochs go on, and the next checkpoint is where they take over.
+    /// New owners preload their vnodes, epochs go on, and the next checkpoint is where they take over.
     pub fn rebalance(&mut self, log: &Log, count: usize) {
-        let (old, standing) = (self.engines.len(), self.guests.clone());
+        let (old, standing) = (self.engines.len(), self.preloads.clone());
         let mut members = self.dissolve();
         let owners = self.regroup(&mut members, count);
-        self.guests = standing;
-        self.guests.resize(members.len(), BTreeSet::new());
+        self.preloads = standing;
+        self.preloads.resize(members.len(), BTreeSet::new());
         for vnode in Vnode::all().filter(|vnode| owners[vnode.index()] != self.owners[vnode.index()]) {
-            let heir = owners[vnode.index()].index();
-            if self.guests[heir].insert(vnode) {
-                load(&self.sections, &mut members[heir].0, vnode, 0);
+            let successor = owners[vnode.index()].index();
+            if self.preloads[successor].insert(vnode) {
+                load(&self.sections, &mut members[successor].0, vnode, 0);
             }
         }
         self.engines = members.into_iter().map(|(engine, _)| engine).collect();
@@ -299,8 +299,8 @@ impl Cluster {
     }
 
     fn dissolve(&mut self) -> Vec<Member> {
-        let members = self.engines.drain(..).zip(self.guests.drain(..)).zip((0..).map(Rank));
-        let member = |((engine, guests), rank)| (engine, owned(&self.owners, rank).chain(guests).collect());
+        let members = self.engines.drain(..).zip(self.preloads.drain(..)).zip((0..).map(Rank));
+        let member = |((engine, preloads), rank)| (engine, owned(&self.owners, rank).chain(preloads).collect());
         members.map(member).collect()
     }
 
@@ -370,7 +370,7 @@ impl Cluster {
             engine.restart(layout, &keep);
             let kept = BTreeSet::from_iter(keep);
             missing.push(&mine - &kept);
-            self.guests.push(&kept - &mine);
+            self.preloads.push(&kept - &mine);
             self.engines.push(engine);
         }
         self.set_catalog(log, log.epochs[at].catalog.version);
@@ -406,7 +406,7 @@ fn all_vnodes() -> impl Iterator<Item = Vnode> {
     Vnode::all().chain([Vnode::SHARED])
 }
 
-/// What each rank gets for the next level, unless the epoch has finished.
+/// What each rank gets for the next stage, unless the epoch has finished.
 fn exchange(steps: Vec<Next>, rng: &mut SmallRng) -> Option<Vec<Vec<Bytes>>> {
     let finished = matches!(steps[0], Next::Done { .. });
     let mut inboxes = vec![Vec::new(); steps.len()];

@@ -1,6 +1,6 @@
 //! A whole cluster in one thread, for tests: a log, workers in lock step, checkpoints and faults, all from a seed.
 //!
-//! It uses every freedom that [`freshet_protocol::engine`] gives a worker. Slices go to any member, levels of several
+//! It uses every freedom that [`freshet_protocol::engine`] gives a worker. Slices go to any member, stages of several
 //! epochs interleave, payloads come in any order, and a build takes several steps. None of it may show in an answer.
 //!
 //! ```text
@@ -148,7 +148,7 @@ impl Local {
         self.log.settle()
     }
 
-    /// Runs some of the sealed epochs' levels, and then one of: nothing, a checkpoint, a move, or a crash.
+    /// Runs some of the sealed epochs' stages, and then one of: nothing, a checkpoint, a move, or a crash.
     pub fn shake(&mut self) {
         let (log, members) = (&self.log, self.rng.random_range(1..=self.members_max));
         for _ in 0..self.rng.random_range(0..24) {
@@ -169,7 +169,7 @@ impl Local {
         self.cluster.checkpoint_at(self.log.last());
     }
 
-    /// Moves vnodes among this many members, by way of guests and a checkpoint.
+    /// Moves vnodes among this many members, by way of preloading and a checkpoint.
     pub fn rebalance(&mut self, members: usize) {
         self.cluster.rebalance(&self.log, members);
     }

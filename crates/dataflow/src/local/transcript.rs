@@ -1,8 +1,8 @@
 //! All that a cluster's members were given, so that the engines of a later version can be given the same.
 //!
-//! During an upgrade, workers of two versions send each other records, and both divide the same graph into levels. In a
+//! During an upgrade, workers of two versions send each other records, and both divide the same graph into stages. In a
 //! replay every payload is one that the recording version sent. So the answers come out right only if this version reads
-//! those records as they were meant, and expects each at the same level.
+//! those records as they were meant, and expects each at the same stage.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Work;
-use freshet_protocol::{Epoch, Level, Owners, Rank, ViewId};
+use freshet_protocol::{Epoch, Owners, Rank, Stage, ViewId};
 use serde::{Deserialize, Serialize};
 
 use super::Local;
@@ -31,7 +31,7 @@ pub struct Transcript {
 pub(super) enum Call {
     SetCatalog(Bytes),
     Begin(Box<Work>, Vec<Bytes>),
-    Resume(Epoch, Level, Vec<Bytes>),
+    Resume(Epoch, Stage, Vec<Bytes>),
 }
 
 impl Local {
@@ -75,7 +75,7 @@ impl Transcript {
             match call {
                 Call::SetCatalog(catalog) => engine.set_catalog(catalog)?,
                 Call::Begin(work, slices) => drop(engine.begin(&work, slices)?),
-                Call::Resume(epoch, level, payloads) => drop(engine.resume(epoch, level, payloads)?),
+                Call::Resume(epoch, stage, payloads) => drop(engine.resume(epoch, stage, payloads)?),
             }
         }
         let differs = |(view, rows): &(ViewId, Bytes)| local.rows_as_bytes(*view, self.epoch).as_ref() != Some(rows);

@@ -1,4 +1,4 @@
-//! What an epoch keeps from one level to the next.
+//! What an epoch keeps from one stage to the next.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -47,7 +47,7 @@ pub struct Flight {
     pub(super) raised: Raised,
     /// The vertices that were pushed to and not yet flushed.
     pub(super) unflushed: BTreeSet<usize>,
-    /// Records wait here, by the level that receives them, until the level before it has run.
+    /// Records wait here, by the stage that receives them, until the stage before it has run.
     waiting: Vec<Waiting>,
     waiting_bytes: u64,
 }
@@ -64,7 +64,7 @@ struct Waiting {
 }
 
 impl Flight {
-    /// `payload_bytes` are, for each level, about how many a payload has had.
+    /// `payload_bytes` are, for each stage, about how many a payload has had.
     pub fn new(work: &Work, payload_bytes: &[usize]) -> Self {
         Self {
             epoch: work.epoch,
@@ -85,22 +85,22 @@ impl Flight {
         }
     }
 
-    pub fn take_payloads(&mut self, level: usize, members: usize) -> Vec<Bytes> {
-        let Waiting { payloads, bytes, .. } = std::mem::take(&mut self.waiting[level]);
+    pub fn take_payloads(&mut self, stage: usize, members: usize) -> Vec<Bytes> {
+        let Waiting { payloads, bytes, .. } = std::mem::take(&mut self.waiting[stage]);
         self.waiting_bytes -= bytes.values().sum::<u64>();
         payloads.map_or_else(|| vec![Bytes::new(); members], Payloads::finish)
     }
 
-    /// Lets `write` add records for a level, and returns how many bytes it did. `input` is the one that the node is reading.
+    /// Lets `write` add records for a stage, and returns how many bytes it did. `input` is the one that the node is reading.
     pub(super) fn send(
         &mut self,
         layout: &Layout,
         (node, placed_as): (NodeId, NodeId),
         input: Option<usize>,
-        level: usize,
+        stage: usize,
         write: impl FnOnce(&mut Outbox),
     ) -> u64 {
-        let Waiting { payloads, expected_bytes, uncharged_bytes, .. } = &mut self.waiting[level];
+        let Waiting { payloads, expected_bytes, uncharged_bytes, .. } = &mut self.waiting[stage];
         let held_before = held_bytes();
         let payloads = payloads.get_or_insert_with(|| Payloads::new(layout.members, *expected_bytes));
         let mut errors = self.raised.by(node, input);
@@ -119,8 +119,8 @@ impl Flight {
     }
 
     /// Counts records that wait for a vertex against the memory budget.
-    pub(super) fn charge(&mut self, vertex: usize, level: usize, bytes: u64) {
-        *self.waiting[level].bytes.entry(vertex).or_default() += bytes;
+    pub(super) fn charge(&mut self, vertex: usize, stage: usize, bytes: u64) {
+        *self.waiting[stage].bytes.entry(vertex).or_default() += bytes;
         self.waiting_bytes += bytes;
     }
 

@@ -1,4 +1,4 @@
-//! One level of one epoch. Operators receive their records, and what they emit is pushed depth first through the
+//! One stage of one epoch. Operators receive their records, and what they emit is pushed depth first through the
 //! stateless vertices until it reaches sending halves. Only vertices with input are touched.
 
 mod flight;
@@ -89,9 +89,9 @@ impl<'a> Run<'a> {
         }
     }
 
-    pub fn level(
+    pub fn stage(
         &mut self,
-        level: usize,
+        stage: usize,
         payloads: &[Bytes],
         state: &mut State,
         history: &mut History,
@@ -101,14 +101,14 @@ impl<'a> Run<'a> {
         for mut payload in payloads.iter().map(|payload| &payload[..]) {
             while !payload.is_empty() {
                 let (node, records) = Records::take(&mut payload)?;
-                match circuit.find(node).filter(|vertex| circuit.vertices[*vertex].level == level) {
+                match circuit.find(node).filter(|vertex| circuit.vertices[*vertex].stage == stage) {
                     Some(vertex) => runs.push((vertex, Some(records))),
                     None if node == ledger::NODE => self.read_records(records, &mut errors)?,
-                    None => return Err(Stop::Malformed(format!("level {level} has no {node:?}"))),
+                    None => return Err(Stop::Malformed(format!("stage {stage} has no {node:?}"))),
                 }
             }
         }
-        runs.extend(circuit.woken(level, self.flight.first, self.flight.watermarks_moved).map(|vertex| (vertex, None)));
+        runs.extend(circuit.woken(stage, self.flight.first, self.flight.watermarks_moved).map(|vertex| (vertex, None)));
         runs.sort_by_key(|(vertex, _)| *vertex);
 
         let (mut records, mut watermarks) = (Vec::new(), BTreeMap::new());
@@ -141,7 +141,7 @@ impl<'a> Run<'a> {
             })?;
             self.probe.calm();
         }
-        for &(vertex, retention) in circuit.expiring.iter().filter(|(it, _)| circuit.vertices[*it].level == level) {
+        for &(vertex, retention) in circuit.expiring.iter().filter(|(it, _)| circuit.vertices[*it].stage == stage) {
             let (time, leaps) = (self.flight.time, self.flight.leaps.clone());
             if self.flight.first || retention.is_due(self.flight.previous_time, time, &leaps) {
                 self.timed(vertex, |_| {
@@ -149,21 +149,21 @@ impl<'a> Run<'a> {
                 });
             }
         }
-        for purge in circuit.purges.iter().filter(|purge| circuit.vertices[purge.vertex].level == level) {
+        for purge in circuit.purges.iter().filter(|purge| circuit.vertices[purge.vertex].stage == stage) {
             self.timed(purge.vertex, |run| {
                 let reading = |bytes| run.probe.credit.read(0, bytes as usize);
                 purge.advance(&circuit.vertices[purge.vertex], state, epoch, run.owned, reading);
             });
         }
-        if level == 0 {
+        if stage == 0 {
             self.flight.unflushed.append(&mut circuit.unsent.borrow_mut());
         }
         while let Some(vertex) = self.flight.unflushed.pop_first() {
             self.timed(vertex, |run| run.flush(vertex))?;
         }
 
-        if level == circuit.depth() {
-            // Only sinks and tables run in this level, and they raise no errors.
+        if stage == circuit.depth() {
+            // Only sinks and tables run in this stage, and they raise no errors.
             return Ledger::open(state, epoch).close_epoch(circuit, self.flight, &errors);
         }
         self.check_batches()?;
@@ -293,10 +293,10 @@ impl<'a> Run<'a> {
         write: impl FnOnce(&mut Outbox),
     ) -> Result<(), OverBudget> {
         let this = &self.circuit.vertices[vertex];
-        let sent = self.flight.send(self.layout, (this.node, this.placed_as), input, this.level, write);
+        let sent = self.flight.send(self.layout, (this.node, this.placed_as), input, this.stage, write);
         // What goes to a table is bounded by the epoch's input, and no view's fault.
         if sent > 0 && this.owner.is_none() {
-            self.flight.charge(vertex, this.level, sent);
+            self.flight.charge(vertex, this.stage, sent);
             self.storing_nanos += rows as u64 * STORING_NANOS_PER_ROW + sent * STORING_NANOS_PER_BYTE;
             if self.storing_nanos >= STORING_NANOS_MIN {
                 // All lanes will share that work, so only a lane's share of it delays the epoch.

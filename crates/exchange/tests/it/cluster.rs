@@ -4,19 +4,19 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use freshet_exchange::{Budget, Exchange, Route, Routing};
-use freshet_protocol::{Epoch, Level, Rank};
+use freshet_protocol::{Epoch, Rank, Stage};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-/// The length of a payload, by epoch, level, sender and receiver.
-pub type Sizes = Box<dyn Fn(Epoch, Level, usize, usize) -> usize>;
+/// The length of a payload, by epoch, stage, sender and receiver.
+pub type Sizes = Box<dyn Fn(Epoch, Stage, usize, usize) -> usize>;
 
 pub struct Cluster {
     pub exchanges: Vec<Exchange>,
-    /// By worker: the epoch that it has begun last, and the level that each unfinished epoch waits for.
+    /// By worker: the epoch that it has begun last, and the stage that each unfinished epoch waits for.
     pub begun: Vec<usize>,
-    open: Vec<BTreeMap<usize, Level>>,
-    /// The epochs, with their numbers of levels.
+    open: Vec<BTreeMap<usize, Stage>>,
+    /// The epochs, with their numbers of stages.
     epochs: Vec<(Epoch, u16)>,
     sizes: Sizes,
     links: BTreeMap<(usize, usize), VecDeque<Bytes>>,
@@ -43,44 +43,44 @@ impl Cluster {
         }
     }
 
-    fn payload(&self, epoch: Epoch, level: Level, from: usize, to: usize) -> Bytes {
-        let salt = epoch.0 as usize * 31 + usize::from(level.0) * 17 + from * 7 + to * 3;
-        (0..(self.sizes)(epoch, level, from, to)).map(|index| (salt + index + index / 251) as u8).collect()
+    fn payload(&self, epoch: Epoch, stage: Stage, from: usize, to: usize) -> Bytes {
+        let salt = epoch.0 as usize * 31 + usize::from(stage.0) * 17 + from * 7 + to * 3;
+        (0..(self.sizes)(epoch, stage, from, to)).map(|index| (salt + index + index / 251) as u8).collect()
     }
 
-    fn send(&mut self, worker: usize, index: usize, level: Level) {
+    fn send(&mut self, worker: usize, index: usize, stage: Stage) {
         let epoch = self.epochs[index].0;
-        let payloads = (0..self.exchanges.len()).map(|to| self.payload(epoch, level, worker, to)).collect();
-        self.exchanges[worker].send(epoch, level, payloads);
-        self.open[worker].insert(index, level);
+        let payloads = (0..self.exchanges.len()).map(|to| self.payload(epoch, stage, worker, to)).collect();
+        self.exchanges[worker].send(epoch, stage, payloads);
+        self.open[worker].insert(index, stage);
     }
 
     /// Begins the worker's next epoch, unless `open_max` are open. A change of depth waits for all earlier epochs.
     pub fn begin(&mut self, worker: usize, open_max: usize) -> bool {
         let index = self.begun[worker];
-        let fits = |&(_, levels): &(Epoch, u16)| self.open[worker].keys().all(|&open| self.epochs[open].1 == levels);
+        let fits = |&(_, stages): &(Epoch, u16)| self.open[worker].keys().all(|&open| self.epochs[open].1 == stages);
         let begins = self.open[worker].len() < open_max && self.epochs.get(index).is_some_and(fits);
         if begins {
             self.begun[worker] += 1;
-            self.send(worker, index, Level(1));
+            self.send(worker, index, Stage(1));
             self.flush(worker);
         }
         begins
     }
 
-    /// Runs one level that has all its payloads, and checks them.
+    /// Runs one stage that has all its payloads, and checks them.
     pub fn resume(&mut self, worker: usize) -> bool {
-        for (index, level) in self.open[worker].clone() {
-            let (epoch, levels) = self.epochs[index];
-            let Some(payloads) = self.exchanges[worker].take(epoch, level) else { continue };
-            let expected = (0..self.exchanges.len()).map(|from| self.payload(epoch, level, from, worker));
+        for (index, stage) in self.open[worker].clone() {
+            let (epoch, stages) = self.epochs[index];
+            let Some(payloads) = self.exchanges[worker].take(epoch, stage) else { continue };
+            let expected = (0..self.exchanges.len()).map(|from| self.payload(epoch, stage, from, worker));
             assert!(
                 payloads.into_payloads().into_iter().eq(expected.filter(|payload| !payload.is_empty())),
-                "{epoch} {level}"
+                "{epoch} {stage}"
             );
             self.open[worker].remove(&index);
-            if level.0 < levels {
-                self.send(worker, index, level.next());
+            if stage.0 < stages {
+                self.send(worker, index, stage.next());
             }
             self.flush(worker);
             return true;
@@ -183,6 +183,6 @@ pub fn any_route(members: usize, rng: &mut StdRng) -> Route {
 }
 
 /// Epochs 1 to `count`, all with the same number of stages.
-pub fn epochs(count: u64, levels: u16) -> Vec<(Epoch, u16)> {
-    (1..=count).map(|epoch| (Epoch(epoch), levels)).collect()
+pub fn epochs(count: u64, stages: u16) -> Vec<(Epoch, u16)> {
+    (1..=count).map(|epoch| (Epoch(epoch), stages)).collect()
 }

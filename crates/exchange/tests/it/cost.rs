@@ -1,4 +1,4 @@
-//! What a level costs in frames and network delays.
+//! What a stage costs in frames and network delays.
 
 use freshet_exchange::Budget;
 use freshet_exchange::Routing::{self, Direct, Grid2, Grid3, HubGrid, Hubs};
@@ -7,7 +7,7 @@ use freshet_protocol::Rank;
 use crate::cluster::{Cluster, epochs, route};
 
 #[test]
-fn an_empty_level_is_one_tiny_frame_for_each_peer() {
+fn an_empty_stage_is_one_tiny_frame_for_each_peer() {
     for (members, routing, peers) in [(8, Direct, 7), (100, Grid2, 18), (1000, Grid3, 27)] {
         let route = route(members, routing);
         let hops = route.hops();
@@ -31,7 +31,7 @@ fn ordinary_traffic_needs_no_more_frames_and_no_round_trips() {
 }
 
 #[test]
-fn a_member_behind_a_hub_sends_and_gets_one_frame_a_level() {
+fn a_member_behind_a_hub_sends_and_gets_one_frame_a_stage() {
     for (routing, hops, between_hubs) in [(Hubs, 3, 35), (HubGrid, 4, 10)] {
         let route = route(180, routing);
         assert_eq!(route.peers(Rank(36 + 7)), [Rank(7)], "the hub is on its machine");

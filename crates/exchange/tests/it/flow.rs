@@ -9,8 +9,8 @@ use crate::cluster::{Cluster, Sizes, any_route, epochs, route};
 
 /// Payload sizes that are mostly zero or small, and now and then `most` bytes.
 fn skewed(seed: u64, most: usize) -> Sizes {
-    Box::new(move |epoch, level, from, to| {
-        let key = [epoch.0, level.0.into(), from as u64, to as u64];
+    Box::new(move |epoch, stage, from, to| {
+        let key = [epoch.0, stage.0.into(), from as u64, to as u64];
         let hash =
             key.iter().fold(seed, |hash, part| (hash ^ part).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29));
         [0, 0, 0, 1, 2, most / 10, most / 3, most][hash as usize % 8]
@@ -19,13 +19,13 @@ fn skewed(seed: u64, most: usize) -> Sizes {
 
 /// Epochs that skip numbers and differ in their number of stages.
 fn uneven_epochs(rng: &mut StdRng) -> Vec<(Epoch, u16)> {
-    let (mut epoch, mut levels) = (0, 3);
+    let (mut epoch, mut stages) = (0, 3);
     let next = |_| {
         epoch += rng.random_range(1..4);
         if rng.random_bool(0.2) {
-            levels = rng.random_range(1..5);
+            stages = rng.random_range(1..5);
         }
-        (Epoch(epoch), levels)
+        (Epoch(epoch), stages)
     };
     (0..8).map(next).collect()
 }

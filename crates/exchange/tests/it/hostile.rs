@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use freshet_exchange::{Budget, Exchange, ExchangeError, Routing};
-use freshet_protocol::{Epoch, Level, Rank};
+use freshet_protocol::{Epoch, Rank, Stage};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -10,7 +10,7 @@ use crate::cluster::{any_route, route};
 
 fn first_frame(budget: Budget) -> Bytes {
     let mut sender = Exchange::new(Rank(1), route(2, Routing::Direct), budget);
-    sender.send(Epoch(1), Level(1), vec![Bytes::from(vec![0; 100]); 2]);
+    sender.send(Epoch(1), Stage(1), vec![Bytes::from(vec![0; 100]); 2]);
     sender.poll_frame().unwrap().1
 }
 
@@ -21,7 +21,7 @@ fn each_breach_has_its_error() {
     assert_eq!(receiver.receive(Rank(1), frame.slice(..50)), Err(ExchangeError::Malformed));
     assert_eq!(receiver.receive(Rank(9), frame.clone()), Err(ExchangeError::Misrouted));
     assert_eq!(receiver.receive(Rank(1), frame.clone()), Ok(()));
-    let repeated = ExchangeError::OutOfOrder { epoch: Epoch(1), level: Level(1) };
+    let repeated = ExchangeError::OutOfOrder { epoch: Epoch(1), stage: Stage(1) };
     assert_eq!(receiver.receive(Rank(1), frame.clone()), Err(repeated));
 
     let mut frugal = Exchange::new(Rank(0), route(2, Routing::Direct), Budget { reserved: 120, lendable: 0 });
@@ -43,9 +43,9 @@ fn damaged_repeated_and_misdelivered_frames_never_panic() {
             if rng.random_bool(0.1) {
                 sent[from.index()] += 1;
                 let payloads = (0..members).map(|_| vec![1; rng.random_range(0..9)].into()).collect();
-                sender.send(Epoch(sent[from.index()]), Level(1), payloads);
+                sender.send(Epoch(sent[from.index()]), Stage(1), payloads);
             }
-            sender.take(Epoch(rng.random_range(1..4)), Level(1));
+            sender.take(Epoch(rng.random_range(1..4)), Stage(1));
             sender.waiting_for();
             let Some((mut to, frame)) = sender.poll_frame() else { continue };
             let mut frame = frame.to_vec();

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use freshet_exchange::{Budget, Exchange, Route, Routing};
-use freshet_protocol::{Epoch, Level, Message, Rank};
+use freshet_protocol::{Epoch, Message, Rank, Stage};
 use rand::prelude::*;
 
 use super::damage::{damaged, decodes_damaged};
@@ -18,11 +18,11 @@ pub(super) fn frame(rng: &mut SmallRng) -> bool {
     let (route, ranks) = (Route::new(&routing.topology(&vec![(); members])), || (0..members as u16).map(Rank));
     let budget = Budget { reserved: rng.random_range(1..10_000), lendable: rng.random_range(0..1000) };
     let mut exchanges: Vec<_> = ranks().map(|me| Exchange::new(me, route.clone(), budget)).collect();
-    let shuffles = [(Epoch(1), Level(1)), (Epoch(2), Level(1)), (Epoch(1), Level(2))];
-    for (exchange, (epoch, level)) in (0..members).flat_map(|member| shuffles.map(|shuffle| (member, shuffle))) {
+    let shuffles = [(Epoch(1), Stage(1)), (Epoch(2), Stage(1)), (Epoch(1), Stage(2))];
+    for (exchange, (epoch, stage)) in (0..members).flat_map(|member| shuffles.map(|shuffle| (member, shuffle))) {
         exchanges[exchange].send(
             epoch,
-            level,
+            stage,
             ranks().map(|_| Bytes::from(vec![7; rng.random_range(0..40)])).collect(),
         );
     }
@@ -33,8 +33,8 @@ pub(super) fn frame(rng: &mut SmallRng) -> bool {
         if exchanges[to.index()].receive(from, frame).is_err() {
             return false;
         }
-        for (epoch, level) in shuffles {
-            exchanges[to.index()].take(epoch, level);
+        for (epoch, stage) in shuffles {
+            exchanges[to.index()].take(epoch, stage);
         }
     }
     true

@@ -9,7 +9,7 @@ use freshet_protocol::runs::{Capture, RunChange, RunError, RunJob};
 use freshet_protocol::stop::{Culprit, StoppedTable};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::{Operation, Work};
-use freshet_protocol::{Epoch, Level, ObjectKey, ViewId, ViewSet, Vnode};
+use freshet_protocol::{Epoch, ObjectKey, Stage, ViewId, ViewSet, Vnode};
 use serde::{Deserialize, Serialize};
 
 use super::runs::Runs;
@@ -45,15 +45,15 @@ pub struct Model {
     layout: Option<Layout>,
     catalog: Option<Catalog>,
     state: BTreeMap<Vnode, VnodeState>,
-    /// The unfinished epochs, with the level that each is to run next.
-    open: BTreeMap<Epoch, (Work, Level)>,
+    /// The unfinished epochs, with the stage that each is to run next.
+    open: BTreeMap<Epoch, (Work, Stage)>,
     late_rows: BTreeMap<Epoch, u64>,
     last: Option<Work>,
     begun: Epoch,
     forgotten: Epoch,
     /// The view that runs away before the next job, and the epoch in which it does.
     pub runaway: Option<(Epoch, ViewId, Runaway)>,
-    /// What every level ends with, until the next restart.
+    /// What every stage ends with, until the next restart.
     pub halt: Option<Halt>,
     /// Only if it spills.
     runs: Option<Runs>,
@@ -133,14 +133,14 @@ impl Model {
         assert!((oldest..=newest).contains(&epoch), "epoch {epoch} is read, but only {oldest} to {newest} can be");
     }
 
-    /// Sends the records on, unless `level` was the dataflow's last.
-    fn pass(&mut self, epoch: Epoch, level: Level, records: Vec<Record>) -> Option<Next> {
+    /// Sends the records on, unless `stage` was the dataflow's last.
+    fn pass(&mut self, epoch: Epoch, stage: Stage, records: Vec<Record>) -> Option<Next> {
         let depth = self.views().map(|view| view.stages + u8::from(view.table == KEYED)).max().unwrap_or(1);
-        if level.0 == u16::from(depth) {
+        if stage.0 == u16::from(depth) {
             assert!(records.is_empty());
             return None;
         }
-        self.open.get_mut(&epoch).expect("it is open").1 = level.next();
+        self.open.get_mut(&epoch).expect("it is open").1 = stage.next();
         let mut by_rank: BTreeMap<usize, Vec<Record>> = BTreeMap::new();
         for record in records {
             by_rank.entry(self.layout().owners[vnode(record.key).index()].index()).or_default().push(record);
@@ -317,19 +317,19 @@ impl Engine for Model {
             }
         }
         self.late_rows.insert(epoch, late_rows);
-        self.open.insert(epoch, (work.clone(), Level(0)));
-        Ok(self.pass(epoch, Level(0), records).expect("there is always a shuffle"))
+        self.open.insert(epoch, (work.clone(), Stage(0)));
+        Ok(self.pass(epoch, Stage(0), records).expect("there is always a shuffle"))
     }
 
     fn restore(&mut self, _: Epoch, _: freshet_protocol::kept::KeptId, _: &[Load]) -> Result<(), Halt> {
         unreachable!("only runs with the real engine resume views")
     }
 
-    fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Next, Halt> {
+    fn resume(&mut self, epoch: Epoch, stage: Stage, payloads: Vec<Bytes>) -> Result<Next, Halt> {
         self.halt.clone().map_or(Ok(()), Err)?;
         let (work, next) = self.open.get(&epoch).expect("only an open epoch resumes").clone();
-        assert_eq!(level, next, "epoch {epoch} runs its levels in order");
-        assert!(self.open.range(..epoch).all(|(_, (_, next))| *next > level), "level {level} sees epochs in order");
+        assert_eq!(stage, next, "epoch {epoch} runs its stages in order");
+        assert!(self.open.range(..epoch).all(|(_, (_, next))| *next > stage), "stage {stage} sees epochs in order");
 
         let mut arrived: Vec<Record> = payloads.iter().flat_map(|payload| decode::<Vec<Record>>(payload)).collect();
         arrived.sort_by_key(|record| record.position);
@@ -340,10 +340,10 @@ impl Engine for Model {
         }
         let updates = net.into_iter().flat_map(|((relation, key), value)| self.update(&work, relation, key, value));
         let mut records: Vec<Record> = updates.collect();
-        if level == Level(1) {
+        if stage == Stage(1) {
             records.extend(self.scan(&work));
         }
-        Ok(self.pass(epoch, level, records).unwrap_or_else(|| {
+        Ok(self.pass(epoch, stage, records).unwrap_or_else(|| {
             self.open.remove(&epoch);
             Next::Done { late_rows: self.late_rows.remove(&epoch).expect("it has begun") }
         }))

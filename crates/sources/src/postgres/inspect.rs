@@ -51,7 +51,7 @@ struct Relation {
     is_partitioned: bool,
     is_logged: bool,
     /// A table that inherits from it, and is not a partition.
-    heir: Option<String>,
+    successor: Option<String>,
     is_owned: bool,
     has_full_identity: bool,
     /// The columns of the primary key, or of the replica identity index if there is one.
@@ -137,7 +137,7 @@ pub(super) async fn inspect(
          SELECT json_build_object(
              'number', number, 'oid', c.oid::int8, 'name', c.relname, 'is_partitioned', c.relkind = 'p',
              'is_logged', c.relpersistence = 'p' AND c.relkind IN ('r', 'p'),
-             'heir', (SELECT min(child.relname) FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid
+             'successor', (SELECT min(child.relname) FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid
                       WHERE c.relkind = 'r' AND inhparent = c.oid AND child.relpersistence <> 't'),
              'is_owned', pg_has_role(c.relowner, 'USAGE'), 'has_full_identity', c.relreplident = 'f',
              'key', ARRAY(SELECT attname FROM pg_attribute
@@ -190,9 +190,9 @@ fn judge(followed: &Followed, tree: &[Relation]) -> Result<Upstream, String> {
         return Err("only tables that are logged can be replicated, and no views".to_owned());
     }
     // A query of the table shows such a table's rows too, but its key does not cover them.
-    if let Some(heir) = &root.heir {
+    if let Some(successor) = &root.successor {
         return Err(format!(
-            "\"{heir}\" inherits from it, and those rows would be missing; partitions can be followed"
+            "\"{successor}\" inherits from it, and those rows would be missing; partitions can be followed"
         ));
     }
     if !root.is_owned {

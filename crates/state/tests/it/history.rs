@@ -108,7 +108,7 @@ proptest! {
 }
 
 #[test]
-fn a_guest_is_unseen_until_it_is_owned() {
+fn a_preload_is_unseen_until_it_is_owned() {
     let (mut owner, mut host) = (State::default(), State::default());
     let models = run(&mut owner, &[vec![Change::Set(Vnode(0), vec![1], Some(vec![2]))]]);
     host.restart(Epoch(0), &[], |_| false);

@@ -7,7 +7,7 @@ use freshet_protocol::{Epoch, Vnode};
 use freshet_state::{Key, State};
 use proptest::prelude::*;
 
-/// The map belongs to one node and the index to another, as if at different levels.
+/// The map belongs to one node and the index to another, as if at different stages.
 pub const MAP: NodeId = NodeId(1);
 pub const INDEX: NodeId = NodeId(300);
 pub const VNODES: [Vnode; 3] = [Vnode(0), Vnode(4095), Vnode::SHARED];

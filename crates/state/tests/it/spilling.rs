@@ -1,5 +1,5 @@
 //! Long random histories of a state that has next to no memory: it flushes, merges, evicts, steps back and is loaded
-//! by heirs, and must hold what ordinary collections do throughout.
+//! by successors, and must hold what ordinary collections do throughout.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
@@ -40,7 +40,7 @@ impl Host {
         host
     }
 
-    /// As an heir would, from the checkpoint alone.
+    /// As a successor would, from the checkpoint alone.
     fn replace_state(&mut self) {
         self.state = State::default();
         self.state.spill_beyond(self.budget, Arc::new(self.store.clone()));

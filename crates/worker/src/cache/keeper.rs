@@ -18,7 +18,7 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 const ROUND_BYTES: u64 = 8 << 20;
 const RANGE_BYTES_MAX: u32 = 1 << 20;
 /// Files that no node uses are looked for this often, and removed when they are found twice running. In between, a
-/// dead neighbour's runs can be taken over by its heirs.
+/// dead neighbour's runs can be taken over by its successors.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 /// Mirrors grow only while this share of the cache is free, and are given up when half as much is.
 const MIRROR_FREE_SHARE: u64 = 4;
@@ -26,7 +26,7 @@ const MIRROR_FREE_SHARE: u64 = 4;
 /// What a worker wants on its disk.
 #[derive(Default)]
 pub struct Wanted {
-    /// The runs of its own vnodes and of its guests.
+    /// The runs of its own vnodes and of its preloaded vnodes.
     pub own: Vec<Extent>,
     /// The runs of the vnodes that it would inherit.
     pub mirrored: Vec<Extent>,

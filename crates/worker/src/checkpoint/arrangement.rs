@@ -1,7 +1,7 @@
 //! The order in which vnodes are written to objects.
 //!
-//! Placement scatters the vnodes that one heir would get. In the order of their numbers, each heir would have to read
-//! nearly all of every object to get its part, or make a request for each vnode. Grouped by heir, it reads one range.
+//! Placement scatters the vnodes that one successor would get. In the order of their numbers, each successor would have to read
+//! nearly all of every object to get its part, or make a request for each vnode. Grouped by successor, it reads one range.
 
 use std::sync::Arc;
 

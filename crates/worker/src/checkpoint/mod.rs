@@ -251,15 +251,16 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn the_vnodes_of_one_heir_are_side_by_side() {
+    async fn the_vnodes_of_one_successor_are_side_by_side() {
         let (store, mut arrangement) = (Store::over(Arc::new(InMemory::new()), 0), Arrangement::default());
-        let heirs = [0, 1, 2].map(|heir| Vec::from_iter((0..30).filter(|vnode| vnode % 3 == heir).map(Vnode)));
-        arrangement.regroup(&heirs);
+        let successors =
+            [0, 1, 2].map(|successor| Vec::from_iter((0..30).filter(|vnode| vnode % 3 == successor).map(Vnode)));
+        arrangement.regroup(&successors);
         let sections = (0..30).map(|vnode| (Vnode(vnode), vec![1].into())).collect();
         let captured =
             Captured { save: Save { changed_bytes: 30, ..Save::default() }, sections, ..Captured::default() };
         let chains = captured.upload(destination(&store, arrangement)).await.unwrap().chains;
-        for pair in heirs.iter().flat_map(|vnodes| vnodes.windows(2)) {
+        for pair in successors.iter().flat_map(|vnodes| vnodes.windows(2)) {
             let [first, second] = [pair[0], pair[1]].map(|vnode| chains[&vnode].links[0]);
             assert_eq!(first.offset + u64::from(first.len), second.offset);
         }

@@ -8,16 +8,16 @@ use freshet_protocol::{Name, Term, Vnode};
 use super::Roster;
 use crate::log::Checkpoint;
 
-pub struct Guests {
+pub struct Preloads {
     by_host: BTreeMap<Name, Vec<Vnode>>,
     round: Round,
     /// The newest round that was for an older checkpoint than the present one.
     pub previous: Round,
 }
 
-impl Guests {
-    pub fn new(term: Term) -> Guests {
-        Guests { by_host: BTreeMap::new(), round: Round(term, 0), previous: Round(term, 0) }
+impl Preloads {
+    pub fn new(term: Term) -> Preloads {
+        Preloads { by_host: BTreeMap::new(), round: Round(term, 0), previous: Round(term, 0) }
     }
 
     pub fn next_round(&self) -> Round {
@@ -39,7 +39,7 @@ impl Guests {
     }
 
     pub fn send(&self, host: &Name, roster: &mut Roster, checkpoint: &Checkpoint) {
-        let guests = checkpoint.sources(self.by_host.get(host).into_iter().flatten().copied());
-        roster.order(host, Order::Host(Hosting { round: self.round, guests }));
+        let preloads = checkpoint.sources(self.by_host.get(host).into_iter().flatten().copied());
+        roster.order(host, Order::Host(Hosting { round: self.round, preloads }));
     }
 }
