@@ -396,10 +396,14 @@ impl Subscription {
         };
         let lag = if epoch == shown.epoch { self.shared.since(shown.time) } else { self.shared.age(epoch) };
         self.lost.take_if(|_| matches!(body, Body::Snapshot { .. }));
+        Message { epoch: self.public(epoch), lag, source_lag: self.source_lag(), body }
+    }
+
+    /// As [`Message::source_lag`], for the epoch that the client holds.
+    pub fn source_lag(&self) -> Duration {
         // Nothing is known of the sources in a history that a restore has undone.
-        let held = if self.lost.is_some() { Epoch(0) } else { epoch };
-        let fed_tables = self.origin.as_ref().map_or(&[][..], |origin| &origin.fed_tables);
-        Message { epoch: self.public(epoch), lag, source_lag: self.shared.uplink.source_lag(fed_tables, held), body }
+        let held = self.epoch().filter(|_| self.lost.is_none()).unwrap_or_default();
+        self.shared.uplink.source_lag(self.origin.as_ref().map_or(&[], |origin| &origin.fed_tables), held)
     }
 
     async fn step(&mut self, shown: Sealed) -> Option<Step> {

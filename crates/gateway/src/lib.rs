@@ -104,6 +104,7 @@ pub struct Parts {
     sql: sql::Limits,
     pub source_problems: sources::Problems,
     pub caught_up: sources::CaughtUp,
+    followers: sources::Followers,
     /// Why there is no leader, if the store says.
     complaint: watch::Sender<Option<String>>,
     lags: metrics::Lags,
@@ -145,6 +146,7 @@ impl Gateway {
             memory,
             source_problems: Default::default(),
             caught_up: Default::default(),
+            followers: Default::default(),
             complaint: Default::default(),
             lags: Default::default(),
         };

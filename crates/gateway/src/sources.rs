@@ -2,16 +2,19 @@
 //! The crate `sources` does the reading.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
-use freshet_plan::Catalog;
+use freshet_plan::{Catalog, Relation};
 use freshet_protocol::gateway::{Batch, Sequence, Verdict};
 use freshet_protocol::{Epoch, TableId};
+use freshet_sql::Statement;
 use freshet_uplink::Upload;
+use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Error, Gateway, Result};
+use crate::sql::Running;
+use crate::{Error, Gateway, Kind, Result};
 
 /// The prefix of the names of sources' producers. No client may use it.
 pub const PRODUCER_PREFIX: &str = "source:";
@@ -20,6 +23,8 @@ pub const COLUMNS_MASK: u64 = 0xffff;
 
 /// After this long a statement that waits for a copy is answered anyway. The copy continues.
 const COPY_WAIT_MAX: Duration = Duration::from_secs(60);
+/// And this is how long it then waits for the table to have no lag.
+const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How often the other gateways are told again of problems that last.
 const PROBLEMS_INTERVAL: Duration = Duration::from_secs(1);
@@ -59,6 +64,28 @@ impl CaughtUp {
     pub fn add(&self, tables: impl IntoIterator<Item = TableId>, as_of: Instant) {
         self.0.lock().unwrap().extend(tables.into_iter().map(|table| (table, as_of)));
     }
+}
+
+/// Notices for the statement's sender, or why the statement is refused.
+pub type Admitted = Result<Vec<String>>;
+
+/// Asks PostgreSQL whether these tables of a proposed catalog can follow it.
+pub type Admit = dyn Fn(Catalog, Vec<TableId>) -> BoxFuture<'static, Admitted> + Send + Sync;
+
+/// What statements need to know of the tables that follow PostgreSQL.
+#[derive(Default)]
+pub(crate) struct Followers {
+    /// It holds the gateway, so the crate `sources` owns it.
+    admit: OnceLock<Weak<Admit>>,
+    /// An epoch that has the first copy, for each table of which only the coordinator could tell that.
+    copied_by: Mutex<BTreeMap<TableId, Epoch>>,
+}
+
+/// The tables that follow PostgreSQL, and are new or have gained columns.
+fn new_followers(before: &Catalog, after: &Catalog) -> Vec<TableId> {
+    let width = |catalog: &Catalog, id: TableId| catalog.tables.get(&id).map(|table| table.columns.len());
+    let is_new = |id: &&TableId| after.followed(**id).is_some() && width(before, **id) != width(after, **id);
+    after.sources.keys().filter(is_new).copied().collect()
 }
 
 /// How far one table is behind its source, as the status shows it.
@@ -136,16 +163,59 @@ impl Gateway {
         Ok(self.uplink.ingest(upload, room).await?)
     }
 
+    pub fn admit_tables_with(&self, admit: &Arc<Admit>) {
+        self.followers.admit.get_or_init(|| Arc::downgrade(admit));
+    }
+
+    /// Refuses DDL that makes a table follow what PostgreSQL lacks or denies. Nothing has been applied by then.
+    pub(crate) async fn admit_tables(&self, running: &Running, statements: &Arc<[Statement]>) -> Admitted {
+        let catalogs = self.delivery.catalogs();
+        let may_follow = |statement: &Statement| match statement.tag() {
+            "CREATE TABLE" => statement.words().iter().any(|word| word == "postgres_url"),
+            tag => tag == "ALTER TABLE" && !catalogs.held().catalog.sources.is_empty(),
+        };
+        let admit = self.followers.admit.get().and_then(Weak::upgrade);
+        let Some(admit) = admit.filter(|_| statements.iter().any(may_follow)) else { return Ok(Vec::new()) };
+        let (before, statements, gateway) = (catalogs.confirmed().await?, statements.clone(), self.clone());
+        let propose = move || {
+            let (mut after, stops) = (before.catalog.clone(), gateway.stopped(&before.catalog).into_stops());
+            after.version = after.version.next();
+            let is_valid = freshet_sql::define_request(&mut after, &statements, &stops).is_ok();
+            Ok(is_valid.then(|| (new_followers(&before.catalog, &after), after)))
+        };
+        match running.compute(propose).await? {
+            Some((tables, after)) => admit(after, tables).await,
+            // The statements give their error when they are run.
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// An epoch from which all tables behind these relations have had their first copy from PostgreSQL. Fails if one has
+    /// not, since it would look empty.
+    pub(crate) async fn copied_by(&self, catalog: &Catalog, read: impl IntoIterator<Item = Relation>) -> Result<Epoch> {
+        let mut least = Epoch(0);
+        for id in catalog.fed_tables(read) {
+            let Some(source) = catalog.followed(id) else { continue };
+            let asked = self.followers.copied_by.lock().unwrap().get(&id).copied();
+            if let Some(epoch) = asked.into_iter().chain(self.uplink.cluster().first_caught_up(id)).min() {
+                least = least.max(epoch);
+            } else if self.position(&copy_mark(source.database.slot, id)).await? == 0 {
+                return Err(not_copied(&catalog.tables[&id].name));
+            } else {
+                let epoch = self.uplink.cluster().sealed_epoch().unwrap_or_default();
+                self.followers.copied_by.lock().unwrap().insert(id, epoch);
+                least = least.max(epoch);
+            }
+        }
+        Ok(least)
+    }
+
     /// Waits until each table that follows PostgreSQL, and is new or has gained columns since `before`, has its rows or
     /// a problem.
     /// Returns an epoch that has those rows, or `None` if there was nothing to wait for.
     pub(crate) async fn wait_for_copies(&self, before: &Catalog) -> Option<Epoch> {
         let version = self.delivery.catalogs().newest().await.ok()?;
-        let after = &version.catalog;
-        let width = |catalog: &Catalog, id| catalog.tables.get(id).map(|table| table.live_columns().count());
-        let copies =
-            after.sources.keys().filter(|id| after.followed(**id).is_some() && width(before, id) != width(after, id));
-        let copies: Vec<TableId> = copies.copied().collect();
+        let copies = new_followers(before, &version.catalog);
         let wait = async {
             for &id in &copies {
                 while !self.is_copy_settled(id).await.unwrap_or(false) {
@@ -154,7 +224,20 @@ impl Gateway {
             }
         };
         _ = timeout(COPY_WAIT_MAX, wait).await;
+        // A subscriber who comes next is not to be told that the tables have never been read.
+        let is_lagging = |id: &TableId| {
+            self.uplink.cluster().first_caught_up(*id).is_none() && !self.has_problem(&version.catalog.tables[id].name)
+        };
+        let deadline = Instant::now() + CATCH_UP_WAIT_MAX;
+        while copies.iter().any(is_lagging) && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+        }
         self.uplink.cluster().sealed_epoch().filter(|_| !copies.is_empty())
+    }
+
+    fn has_problem(&self, table: &str) -> bool {
+        let quoted = format!("\"{table}\"");
+        self.problems_of_sources().iter().any(|problem| problem.contains(&quoted))
     }
 
     async fn is_copy_settled(&self, id: TableId) -> Result<bool> {
@@ -162,11 +245,18 @@ impl Gateway {
         let (Some(table), Some(source)) = (version.catalog.tables.get(&id), version.catalog.followed(id)) else {
             return Ok(true);
         };
-        let quoted = format!("\"{}\"", table.name);
-        if self.problems_of_sources().iter().any(|problem| problem.contains(&quoted)) {
+        if self.has_problem(&table.name) {
             return Ok(true);
         }
         let fingerprint = self.position(&copy_mark(source.database.slot, id)).await?;
         Ok((fingerprint & COLUMNS_MASK) as usize == table.live_columns().count())
     }
+}
+
+/// The name may be one that the reader has no right to read, but every token sees it in the status too.
+fn not_copied(table: &str) -> Error {
+    let message = format!("the first copy of table \"{table}\" from PostgreSQL is not complete");
+    let error = Error::new(Kind::Invalid, "copy_incomplete", message);
+    Error { sqlstate: "55000", ..error }
+        .hint("Try again later. If something holds up the copy, the status names the problem.")
 }

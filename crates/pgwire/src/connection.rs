@@ -150,6 +150,9 @@ impl Connection {
             self.portals.retain(|_, portal| portal.is_held);
         }
         self.session.end_exchange();
+        for notice in std::mem::take(&mut self.session.notices) {
+            self.wire.send_notice(&notice).await?;
+        }
         for ((name, value), known) in self.session.settings.reported().zip(&mut self.reported) {
             if value != known {
                 value.clone_into(known);

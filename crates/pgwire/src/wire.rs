@@ -148,6 +148,12 @@ impl Wire {
         std::future::pending().await
     }
 
+    pub async fn send_notice(&mut self, message: &str) -> Result<()> {
+        let fields = [(b'S', "NOTICE"), (b'V', "NOTICE"), (b'C', "00000"), (b'M', message)];
+        let fields = fields.map(|(code, text)| (code, text.replace('\0', "")));
+        self.send(pgwire::messages::response::NoticeResponse::new(fields.into())).await
+    }
+
     pub async fn send_error(&mut self, severity: &str, error: &Error) -> Result<()> {
         self.send(ErrorResponse::new(fields(severity, error))).await
     }

@@ -14,6 +14,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use arrow::array::ArrayRef;
+use freshet_gateway::sources::Admit;
 use freshet_gateway::{Error, FUTURE_MAX, Gateway, Result, pack};
 use freshet_plan::{Catalog, Table};
 use freshet_protocol::gateway::Verdict;
@@ -42,9 +43,16 @@ trait Source: Clone + PartialEq + Send + 'static {
 
 /// Runs the sources that the catalog names, for as long as it is polled. `secrets` is the folder of `--secrets`.
 pub async fn run(gateway: Gateway, secrets: Option<PathBuf>) {
+    let context = Context { gateway: gateway.clone(), secrets: secrets.clone(), problems: Arc::default() };
+    let admit: Arc<Admit> = Arc::new(move |catalog, tables| {
+        let context = context.clone();
+        Box::pin(async move { postgres::admit(&context, &catalog, &tables).await })
+    });
+    gateway.admit_tables_with(&admit);
     tokio::join!(
         supervise::<kafka::Topic>(&gateway, &secrets),
         supervise::<postgres::Database>(&gateway, &secrets),
+        supervise::<postgres::Guard>(&gateway, &secrets),
         supervise::<postgres::UnusedSlot>(&gateway, &secrets),
     );
 }

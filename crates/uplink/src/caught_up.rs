@@ -26,6 +26,11 @@ impl History {
         }
     }
 
+    /// The earliest epoch that is known to have all that the source had at some time. Thinning keeps it.
+    pub fn first(&self, table: TableId) -> Option<Epoch> {
+        Some(self.0.get(&table)?.first()?.epoch)
+    }
+
     /// The time up to which the table has all of its source's changes at this epoch, if any is known.
     pub fn as_of(&self, table: TableId, epoch: Epoch) -> Option<Timestamp> {
         Some(self.0.get(&table)?.iter().rfind(|it| it.epoch <= epoch)?.as_of)

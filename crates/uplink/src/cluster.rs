@@ -74,6 +74,11 @@ impl Cluster {
         Some(self.sealed.get(epoch)?.time + (moment - *heard))
     }
 
+    /// An early epoch by which a table's source had been read to its end, if it ever has.
+    pub fn first_caught_up(&self, table: TableId) -> Option<Epoch> {
+        self.caught_up.first(table)
+    }
+
     /// The time up to which a table has all of its source's changes at this epoch. `None` if no such time is known.
     pub fn caught_up_as_of(&self, table: TableId, epoch: Epoch) -> Option<Timestamp> {
         self.caught_up.as_of(table, epoch)

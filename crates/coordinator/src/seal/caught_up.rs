@@ -16,6 +16,10 @@ use crate::log::Ledger;
 /// overstated by as much.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The log has two times for a table. The first tells a new gateway that the table is complete even in a pool that lags.
+const FIRST: &str = "first_read";
+const LATEST: &str = "read";
+
 /// The newest that this leader has been told of each table.
 #[derive(Default)]
 pub struct CaughtUpTables(BTreeMap<TableId, CaughtUp>);
@@ -29,31 +33,34 @@ impl CaughtUpTables {
 
     /// All that is known, with what the log has.
     pub fn list(&self, ledger: &Ledger) -> Vec<(TableId, CaughtUp)> {
-        let logged = ledger.tables.keys().filter_map(|table| Some((*table, logged(ledger, *table)?)));
-        logged.chain(self.0.iter().map(|(table, known)| (*table, *known))).collect()
+        let of = |table: TableId| {
+            [FIRST, LATEST].into_iter().filter_map(move |it| Some((table, logged(ledger, it, table)?)))
+        };
+        ledger.tables.keys().copied().flat_map(of).chain(self.0.clone()).collect()
     }
 
     /// The positions to seal with the next epoch.
     pub fn due(&mut self, ledger: &Ledger) -> Vec<Sequence> {
         self.0.retain(|table, _| ledger.tables.contains_key(table));
-        let is_due = |table, known: &CaughtUp| {
-            logged(ledger, table)
-                .is_none_or(|old| known.epoch >= old.epoch && known.as_of.since(old.as_of) >= LOG_INTERVAL)
-        };
-        let position = |(table, known): (&TableId, &CaughtUp)| {
+        let position = |(&table, known): (&TableId, &CaughtUp)| {
+            let which = match logged(ledger, LATEST, table).or_else(|| logged(ledger, FIRST, table)) {
+                None => FIRST,
+                Some(old) if known.epoch >= old.epoch && known.as_of.since(old.as_of) >= LOG_INTERVAL => LATEST,
+                Some(_) => return None,
+            };
             let micros = known.as_of.0.max(0) as u64;
-            Sequence { producer: producer(*table), first: micros, last: micros }
+            Some(Sequence { producer: producer(which, table), first: micros, last: micros })
         };
-        self.0.iter().filter(|(table, known)| is_due(**table, known)).map(position).collect()
+        self.0.iter().filter_map(position).collect()
     }
 }
 
 /// Clients can't use a name that begins with `source:`.
-fn producer(table: TableId) -> Arc<str> {
-    format!("source:read:{}", table.0).into()
+fn producer(which: &str, table: TableId) -> Arc<str> {
+    format!("source:{which}:{}", table.0).into()
 }
 
-fn logged(ledger: &Ledger, table: TableId) -> Option<CaughtUp> {
-    let &(micros, epoch) = ledger.producers.get(&producer(table))?;
+fn logged(ledger: &Ledger, which: &str, table: TableId) -> Option<CaughtUp> {
+    let &(micros, epoch) = ledger.producers.get(&producer(which, table))?;
     Some(CaughtUp { epoch, as_of: Timestamp(micros as i64) })
 }

@@ -27,6 +27,10 @@ async fn until_readiness_is(cluster: &Cluster, status: u16) {
 async fn promtool_accepts_the_metrics_the_alerts_and_the_dashboard() {
     let (directory, cluster) = cluster(|layout| Layout { workers: 2, ..layout }).await;
     cluster.client().sql("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t").await.unwrap();
+    // Only a table with a source has a lag, even if that never answers.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let options = format!("kafka_brokers = '{}', kafka_topic = 'events'", silent.local_addr().unwrap());
+    cluster.client().sql(&format!("CREATE TABLE fed (n INT) WITH ({options})")).await.unwrap();
     // A view has a cost only once it has had work.
     let began = std::time::Instant::now();
     let metrics = loop {

@@ -1,8 +1,12 @@
 //! Tables that follow a real PostgreSQL by logical replication.
 
+mod lag;
+mod mirror;
+mod publication;
+
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -21,19 +25,30 @@ use crate::support::{cluster, eventually, freshet, spawn, succeeds, until_proble
 /// PostgreSQL refuses to run as root.
 const NOBODY: u32 = 65_534;
 
-/// A server whose superuser, `postgres`, needs no password. The user `reader` needs one, and TLS.
+/// A server on which the users `postgres` and `odd` need no password. The user `reader` needs one, and TLS.
 struct Postgres {
     server: Option<Process>,
     directory: TempDir,
     port: String,
+    /// The folder of the server's programs. If it is empty, they are on the `PATH`.
+    programs: PathBuf,
 }
 
 impl Postgres {
     fn start() -> Postgres {
+        Postgres::start_from(PathBuf::new())
+    }
+
+    fn start_18() -> Postgres {
+        Postgres::start_from(std::env::var_os("POSTGRES_18_BIN").expect("scripts/test sets POSTGRES_18_BIN").into())
+    }
+
+    fn start_from(programs: PathBuf) -> Postgres {
         let (directory, port) = (tempfile::tempdir().unwrap(), free_address().unwrap().port().to_string());
-        let mut postgres = Postgres { server: None, directory, port };
+        let mut postgres = Postgres { server: None, directory, port, programs };
         let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
-        let rules = "host all postgres 127.0.0.1/32 trust\nhostssl all reader 127.0.0.1/32 scram-sha-256\n".to_owned();
+        let rules =
+            "host all postgres,odd 127.0.0.1/32 trust\nhostssl all reader 127.0.0.1/32 scram-sha-256\n".to_owned();
         for (name, text) in
             [("crt", certified.cert.pem()), ("key", certified.signing_key.serialize_pem()), ("hba", rules)]
         {
@@ -57,7 +72,8 @@ impl Postgres {
     }
 
     fn server_program(&self, program: &str) -> Command {
-        let (mut command, owner) = (Command::new(program), self.directory.path().metadata().unwrap());
+        let (mut command, owner) =
+            (Command::new(self.programs.join(program)), self.directory.path().metadata().unwrap());
         command.current_dir(&self.directory).args(["-D", "data"]).uid(owner.uid()).gid(owner.gid());
         command
     }
@@ -92,11 +108,17 @@ impl Postgres {
         self.run();
     }
 
+    /// Unlike a kill, this has it end its other processes and free its shared memory.
+    fn stop(&mut self) {
+        if let Some(mut server) = self.server.take() {
+            server.signal(Signal::QUIT);
+            eventually("PostgreSQL has ended", || server.exit_status());
+        }
+    }
+
     /// Stops the server, runs a shell script in the folder that has its `data`, and starts it again.
     fn while_stopped(&mut self, script: &str) {
-        let mut server = self.server.take().unwrap();
-        server.signal(Signal::QUIT);
-        eventually("PostgreSQL has ended", || server.exit_status());
+        self.stop();
         let (mut shell, owner) = (Command::new("sh"), self.directory.path().metadata().unwrap());
         succeeds(shell.current_dir(&self.directory).args(["-ec", script]).uid(owner.uid()).gid(owner.gid()));
         self.run();
@@ -123,12 +145,8 @@ impl Postgres {
 }
 
 impl Drop for Postgres {
-    /// Unlike a kill, this has it end its other processes and free its shared memory.
     fn drop(&mut self) {
-        if let Some(server) = &mut self.server {
-            server.signal(Signal::QUIT);
-            eventually("PostgreSQL has ended", || server.exit_status());
-        }
+        self.stop();
     }
 }
 
@@ -395,17 +413,20 @@ async fn what_can_not_be_followed_is_a_named_problem_and_never_a_gap() {
         client.sql(&create("t", "id INT PRIMARY KEY").replace("reader@", "reader:hunter2@")).await.unwrap_err();
     assert!(refusal.to_string().contains("password") && !refusal.to_string().contains("hunter2"), "{refusal}");
 
+    let refusal = mirror::refusal(&cluster, &create("t", "id INT PRIMARY KEY, v INT")).await;
+    assert!(refusal.contains("password authentication failed"), "{refusal}");
+    // A server that can't be asked does not fail the statement, and a changed secret is read again.
+    std::fs::remove_file(secrets.path().join("pg")).unwrap();
     client.sql(&create("t", "id INT PRIMARY KEY, v INT")).await.unwrap();
+    std::fs::write(secrets.path().join("pg"), "wrong").unwrap();
     until_problem(&cluster, &["\"t\"", "password authentication failed"]).await;
     std::fs::write(secrets.path().join("pg"), "it's secret\n").unwrap();
     until_t(&cluster, json!([[1, 1]])).await;
 
-    // A table that was never copied holds up no other, and is not published, which would make it refuse updates.
-    client.sql(&create("keyless", "id INT PRIMARY KEY")).await.unwrap();
-    until_problem(&cluster, &["\"keyless\"", "replica identity"]).await;
+    // Publishing this table would make it refuse updates.
+    assert!(mirror::refusal(&cluster, &create("keyless", "id INT PRIMARY KEY")).await.contains("replica identity"));
     postgres.sql("UPDATE keyless SET id = 1; UPDATE t SET v = '2'");
     until_t(&cluster, json!([[1, 2]])).await;
-    client.sql("DROP TABLE keyless").await.unwrap();
 
     postgres.sql("INSERT INTO t VALUES (2, '2'), (3, 'three')");
     until_problem(&cluster, &["\"t\"", "column \"v\"", "three"]).await;

@@ -72,10 +72,11 @@ async fn respond(
     let rows = match outcome {
         Outcome::Rows(rows) => rows,
         Outcome::Done { epoch, rows } => {
-            return Ok(Json(
-                json!({"epoch": gateway.uplink.public(epoch), "columns": [], "rows": [], "written": rows}),
-            )
-            .into_response());
+            let mut reply = json!({"epoch": gateway.uplink.public(epoch), "columns": [], "rows": [], "written": rows});
+            if !session.notices.is_empty() {
+                reply["notices"] = json!(session.notices);
+            }
+            return Ok(Json(reply).into_response());
         }
     };
     let (epoch, memory) = (gateway.uplink.public(rows.epoch), gateway.memory.statements.clone());

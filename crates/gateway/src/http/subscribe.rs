@@ -79,7 +79,9 @@ pub(super) async fn fetch(
         message = subscription.poll(wait) => message,
     };
     let epoch = subscription.held().unwrap_or_default();
-    let mut first = format!(r#"{{"epoch":{epoch},"messages":["#).into_bytes();
+    // A stalled source causes no message, and a poller must learn of it all the same.
+    let source_lag = subscription.source_lag().as_millis();
+    let mut first = format!(r#"{{"epoch":{epoch},"source_lag_ms":{source_lag},"messages":["#).into_bytes();
     let body = match piece(message.map(Json::from), &mut first).await? {
         None => Body::from(first),
         rest => {

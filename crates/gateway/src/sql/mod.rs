@@ -96,6 +96,8 @@ pub struct Session {
     grant: Grant,
     /// What `SET` has done.
     pub settings: Settings,
+    /// What its statements have had to say beside their results, until a front end takes it.
+    pub notices: Vec<String>,
     /// How many statements of the present request have changed something.
     changes: u64,
     written: BTreeMap<TableId, Written>,
@@ -125,6 +127,7 @@ impl Gateway {
             min_epoch,
             grant,
             settings: Settings::default(),
+            notices: Vec::new(),
             changes: 0,
             written: BTreeMap::new(),
             is_in_doubt: false,
@@ -222,6 +225,7 @@ impl Session {
         self.grant.may_administer()?;
         let (gateway, running) = (self.gateway.clone(), self.start()?);
         let version = async || gateway.delivery.catalogs().newest().await.ok().map(|it| it.catalog.version);
+        self.notices.extend(gateway.admit_tables(&running, &statements).await?);
         let before = version().await;
         self.is_in_doubt = true;
         let defined = gateway.define(&running, statements, step).await;

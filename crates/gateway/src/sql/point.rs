@@ -285,7 +285,8 @@ impl Session {
         let mut lookup = query.lookup.clone();
         lookup.conditions.extend(parts.conditions(columns, parameters)?);
         let find = async {
-            let least = self.min_epoch.max(version.since);
+            let copied = gateway.copied_by(catalog, [(*source).into()]).await.ok()?;
+            let least = self.min_epoch.max(version.since).max(copied);
             let at = gateway.delivery.until_readable(std::slice::from_ref(route), least).await;
             // The reader chooses `min_epoch`, and that epoch may have policies that this catalog lacks.
             if at.catalog.version > catalog.version {

@@ -148,6 +148,11 @@ impl Running {
             |version: &Version| sources.iter().map(|(source, _)| Route::of(&version.catalog, *source)).collect();
         let mut routes: Vec<Route> = routes_in(version);
         let mut least = if sources.is_empty() { min_epoch } else { min_epoch.max(version.since) };
+        let copied = gateway.copied_by(&version.catalog, sources.iter().map(|(source, _)| (*source).into())).await?;
+        if pinned.as_ref().is_some_and(|pinned| pinned.epoch < copied) {
+            return Err(Error::conflict("the transaction's snapshot is from before a table's first copy"));
+        }
+        least = least.max(copied);
         loop {
             let readable = || {
                 let (newest, pinned) = (gateway.until_readable(&routes, least), pinned.clone());

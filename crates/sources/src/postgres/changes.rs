@@ -1,7 +1,7 @@
 //! Gathers the changes of some transactions into the writes of one batch, keeping only the outcome for each key.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -13,7 +13,6 @@ use pg_walstream::{ColumnInfo, TupleData};
 
 use super::inspect::Upstream;
 use super::staged::Staged;
-use super::values::{check_key, without_padding};
 use super::{Followed, Stop};
 use crate::Context;
 
@@ -27,10 +26,7 @@ type Row = Vec<Option<String>>;
 /// How to read the stream's rows of one table.
 pub(super) struct Layout {
     pub followed: Arc<Followed>,
-    /// Whether the rows are those of a partition, which has only a part of the table.
-    pub is_partition: bool,
-    padded: BTreeSet<usize>,
-    textual: BTreeSet<usize>,
+    pub upstream: Arc<Upstream>,
     /// How many columns the stream's rows have.
     width: usize,
     /// Each column's position in the stream's rows, or why those rows can't be used. A dropped column has no position.
@@ -46,7 +42,7 @@ pub(super) struct RowChange<'a> {
 }
 
 impl Layout {
-    pub fn new(followed: Arc<Followed>, upstream: &Upstream, columns: &[ColumnInfo]) -> Layout {
+    pub fn new(followed: Arc<Followed>, upstream: Arc<Upstream>, columns: &[ColumnInfo]) -> Layout {
         let position = |name: &str| columns.iter().position(|column| *column.name == *name);
         let origin = |index| (index, &followed.table.columns[followed.table.spelled_by(index).unwrap_or(index)]);
         let positions =
@@ -58,14 +54,7 @@ impl Layout {
                 }
                 Some(at) => Ok(Some(at)),
             });
-        Layout {
-            positions: positions.collect(),
-            width: columns.len(),
-            is_partition: upstream.is_partitioned,
-            padded: upstream.padded.clone(),
-            textual: upstream.textual.clone(),
-            followed,
-        }
+        Layout { positions: positions.collect(), width: columns.len(), upstream, followed }
     }
 
     /// A column's text, with the inner `None` for NULL. The outer `None` is a large value that has not changed, which
@@ -77,13 +66,9 @@ impl Layout {
         if value.is_unchanged() || value.is_null() {
             return Ok(value.is_null().then_some(None));
         }
-        let text = str::from_utf8(value.as_bytes()).map_err(|_| "a value is not UTF-8")?;
-        let here = &self.followed.table.columns[column];
-        let text = if self.padded.contains(&column) { without_padding(text, here.ty) } else { text.to_owned() };
-        if self.followed.key().contains(&column) {
-            check_key(&text, here, self.followed.table.declared.get(&column), self.textual.contains(&column))?;
-        }
-        Ok(Some(Some(text)))
+        let name = &self.followed.table.columns[column].name;
+        let text = str::from_utf8(value.as_bytes()).map_err(|_| format!("column \"{name}\": a value is not UTF-8"))?;
+        Ok(Some(Some(self.upstream.admit(&self.followed, column, text)?.into_owned())))
     }
 
     /// A row with only the key's columns.

@@ -28,10 +28,15 @@ const MESSAGE_BYTES_MAX: usize = 1 << 30;
 
 /// These settings make values come as text in the forms that Freshet reads, whatever the user's defaults are. They also
 /// make a copy fail if row-level security would filter it, since the stream is never filtered.
+///
+/// A database in `SQL_ASCII` holds any bytes. If the server checked them for UTF-8, one bad value would end the stream at
+/// the same place for ever, so they are checked here.
 const SESSION_SETTINGS: &str = "SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres'; SET TimeZone = 'UTC'; \
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on; \
-    SET row_security = off; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; \
-    SET jit = off; SET search_path = pg_catalog";
+    SET row_security = off; SET jit = off; SET search_path = pg_catalog; SET quote_all_identifiers = off; \
+    SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout', 'transaction_timeout', \
+        'idle_in_transaction_session_timeout', 'idle_session_timeout'); \
+    SELECT set_config('client_encoding', 'SQL_ASCII', false) WHERE current_setting('server_encoding') = 'SQL_ASCII'";
 
 pub(super) struct Connection {
     socket: Box<dyn Socket>,
@@ -39,6 +44,8 @@ pub(super) struct Connection {
     output: BytesMut,
     /// The most that one message, or all rows of [`Connection::rows`], may take of the gateway's memory.
     room_bytes: usize,
+    /// The server's major version.
+    version: u32,
 }
 
 /// One row of a result, as the server sent it.
@@ -50,7 +57,7 @@ impl Row {
         self.0.len()
     }
 
-    /// The text of each value, or `None` for NULL. It ends early if the row is malformed.
+    /// The text of each value, or `None` for NULL. It ends early if the row is malformed, or a value is not UTF-8.
     pub fn values(&self) -> impl Iterator<Item = Option<&str>> {
         let mut rest = self.0.get(2..).unwrap_or_default();
         std::iter::from_fn(move || match usize::try_from(rest.try_get_i32().ok()?) {
@@ -62,6 +69,20 @@ impl Row {
 
 impl Connection {
     pub async fn open(context: &Context, database: &PostgresDatabase) -> Result<Connection, String> {
+        Connection::open_as(context, database, "database").await
+    }
+
+    /// One that takes no commands of replication, and so does not count towards `max_wal_senders`.
+    pub async fn open_for_sql(context: &Context, database: &PostgresDatabase) -> Result<Connection, String> {
+        Connection::open_as(context, database, "off").await
+    }
+
+    /// Whether the server can publish stored generated columns.
+    pub fn sends_generated_columns(&self) -> bool {
+        self.version >= 18
+    }
+
+    async fn open_as(context: &Context, database: &PostgresDatabase, replication: &str) -> Result<Connection, String> {
         let password = match &database.password_secret {
             Some(secret) => Some(context.secret(secret).await?),
             None => None,
@@ -73,8 +94,9 @@ impl Connection {
                 .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
             let socket = secure(socket, database).await?;
             let room_bytes = context.gateway.memory.source_message_bytes;
-            let mut connection = Connection { socket, input: BytesMut::new(), output: BytesMut::new(), room_bytes };
-            connection.log_in(database, password.as_deref()).await?;
+            let mut connection =
+                Connection { socket, input: BytesMut::new(), output: BytesMut::new(), room_bytes, version: 0 };
+            connection.log_in(database, replication, password.as_deref()).await?;
             connection
                 .run(&format!("{SESSION_SETTINGS}; SET wal_sender_timeout = {}", SENDER_TIMEOUT.as_millis()))
                 .await?;
@@ -83,9 +105,14 @@ impl Connection {
         timeout(CONNECT_WAIT_MAX, connect).await.map_err(|_| "it does not answer")?.map_err(|why| why.to_string())
     }
 
-    async fn log_in(&mut self, database: &PostgresDatabase, password: Option<&str>) -> Result<(), Failure> {
+    async fn log_in(
+        &mut self,
+        database: &PostgresDatabase,
+        replication: &str,
+        password: Option<&str>,
+    ) -> Result<(), Failure> {
         let user = &*database.settings["user"];
-        let own = [("replication", "database"), ("application_name", "freshet"), ("client_encoding", "UTF8")];
+        let own = [("replication", replication), ("application_name", "freshet"), ("client_encoding", "UTF8")];
         frontend::startup_message(
             [("user", user), ("database", &database.name)].into_iter().chain(own),
             &mut self.output,
@@ -99,6 +126,11 @@ impl Connection {
                 (b'R', request) => request,
                 (b'Z', _) if scram.is_none() => return Ok(()),
                 (b'Z', _) => return Err("it did not prove that it knows the password".into()),
+                (b'S', ref setting) if let Some(version) = setting.strip_prefix(b"server_version\0") => {
+                    let major = version.split(|byte| !byte.is_ascii_digit()).next().unwrap_or_default();
+                    self.version = String::from_utf8_lossy(major).parse().unwrap_or_default();
+                    continue;
+                }
                 _ => continue,
             };
             match (request.try_get_i32()?, &mut scram) {
@@ -223,6 +255,11 @@ fn describe_error(body: &[u8]) -> String {
     format!("{} [{}]", field(b'M'), field(b'C'))
 }
 
+/// The SQLSTATE of an error that the server sent.
+pub(super) fn sqlstate(error: &str) -> Option<&str> {
+    Some(error.strip_suffix(']')?.rsplit_once('[')?.1)
+}
+
 /// Quotes an identifier.
 pub(super) fn name(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
@@ -244,7 +281,7 @@ mod tests {
 
     fn answering(answer: &[u8]) -> Connection {
         let socket = Box::new(tokio::io::join(std::io::Cursor::new(answer.to_vec()), tokio::io::sink()));
-        Connection { socket, input: BytesMut::new(), output: BytesMut::new(), room_bytes: 1 << 20 }
+        Connection { socket, input: BytesMut::new(), output: BytesMut::new(), room_bytes: 1 << 20, version: 0 }
     }
 
     #[tokio::test]

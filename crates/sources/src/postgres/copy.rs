@@ -1,6 +1,5 @@
 //! Reads whole tables as they were at one known position of PostgreSQL's log.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_formats::decode_values;
@@ -13,7 +12,6 @@ use super::connection::{Connection, Row, lsn, name};
 use super::inspect::Upstream;
 use super::slot::Slot;
 use super::staged::Staged;
-use super::values::check_key;
 use super::{Followed, Stop};
 use crate::Context;
 
@@ -33,6 +31,8 @@ impl Snapshot {
         let name = format!("{}_copy_{:08x}", slot.name, rand::random::<u32>());
         let create = format!("CREATE_REPLICATION_SLOT {name} TEMPORARY LOGICAL pgoutput USE_SNAPSHOT");
         let [_, position] = connection.rows(&create).await?.pop().ok_or("the new slot has no position")?;
+        // The snapshot outlives its slot, which PostgreSQL would end with the copy once `max_slot_wal_keep_size` is passed.
+        connection.run(&format!("DROP_REPLICATION_SLOT {name}")).await?;
         Ok(Snapshot { connection, position: lsn(&position)? })
     }
 
@@ -40,6 +40,9 @@ impl Snapshot {
     pub async fn copy(mut self, context: Context, tables: Vec<(Arc<Followed>, Upstream)>) -> Result<Vec<Staged>, Stop> {
         let mut clears = Changes::default();
         for (followed, upstream) in &tables {
+            if let Some(why) = &upstream.misfit {
+                return Err(Stop::CopyFailed(followed.id, why.clone()));
+            }
             self.lock(followed, upstream).await?;
             clears.clear(followed);
         }
@@ -75,7 +78,7 @@ impl Snapshot {
         let value = |(index, column): (usize, &Column)| match column.ty {
             _ if let Some(of) = followed.table.spelled_by(index) => name(&followed.table.columns[of].name),
             _ if column.name.is_empty() => "NULL".to_owned(),
-            _ if !upstream.padded.contains(&index) => name(&column.name),
+            _ if !upstream.types[&index].is_padded(column.ty) => name(&column.name),
             // The cast removes the padding.
             Type::Array(_) => format!("{}::text[]", name(&column.name)),
             _ => format!("{}::text", name(&column.name)),
@@ -97,7 +100,7 @@ impl Snapshot {
                 rows.push(row);
             }
             // One part is decoded and stored while the next is read.
-            let next = stage(context.clone(), followed.clone(), upstream.textual.clone(), rows);
+            let next = stage(context.clone(), followed.clone(), upstream.clone(), rows);
             let next = AbortOnDropHandle::new(tokio::spawn(next));
             let is_last = bytes < HELD_BYTES_MAX;
             if let Some(previous) = staging.take() {
@@ -124,25 +127,25 @@ fn leaves(upstream: &Upstream) -> String {
     format!("'{{{}}}'::oid[]", oids.join(","))
 }
 
+fn check(followed: &Followed, upstream: &Upstream, row: &Row) -> Result<(), String> {
+    let mut values = row.values();
+    for (index, Column { name, .. }) in followed.table.columns.iter().enumerate() {
+        let value = values.next().ok_or_else(|| format!("column \"{name}\": a value is missing or is not UTF-8"))?;
+        value.map(|text| upstream.admit(followed, index, text)).transpose()?;
+    }
+    values.next().map_or(Ok(()), |_| Err("the server sent a malformed row".to_owned()))
+}
+
 async fn stage(
     context: Context,
     followed: Arc<Followed>,
-    textual: BTreeSet<usize>,
+    upstream: Upstream,
     rows: Vec<Row>,
 ) -> Result<Vec<Staged>, Stop> {
     let shared = context.clone();
     let pack = move || {
         let Followed { id, table, .. } = &*followed;
-        if rows.iter().any(|row| row.values().count() != table.columns.len()) {
-            return Ok(Err(Stop::CopyFailed(*id, "the server sent a malformed row".to_owned())));
-        }
-        let check = |row: &Row, column: usize| match row.values().nth(column).flatten() {
-            Some(text) => {
-                check_key(text, &table.columns[column], table.declared.get(&column), textual.contains(&column))
-            }
-            None => Ok(()),
-        };
-        if let Err(why) = rows.iter().try_for_each(|row| followed.key().iter().try_for_each(|at| check(row, *at))) {
+        if let Err(why) = rows.iter().try_for_each(|row| check(&followed, &upstream, row)) {
             return Ok(Err(Stop::CopyFailed(*id, why)));
         }
         Ok(match decode_values(rows.iter().map(Row::values), table, Operation::Insert) {

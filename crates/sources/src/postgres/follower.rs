@@ -12,9 +12,10 @@ use sha2::{Digest, Sha256};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::connection::{Connection, lsn};
+use super::connection::{Connection, lsn, sqlstate};
 use super::copy::Snapshot;
 use super::inspect::{Inspection, OUTDATED, Upstream, can_see, inspect};
+use super::publication::publish;
 use super::sealed::Sealed;
 use super::session::{Copying, Session};
 use super::slot::Slot;
@@ -41,6 +42,10 @@ pub(super) struct Follower {
     /// The tables that need a blocking copy, because the stream had a change that can't be applied, or because their
     /// definition changed during a copy. This need not be stored: another gateway would find out in the same way.
     stale: BTreeSet<TableId>,
+    /// The table that was found to share a transaction with a held one, until it is held too.
+    entangled: Option<TableId>,
+    /// The tables that were held when this gateway last had the slot.
+    held: Vec<TableId>,
     failures: BTreeMap<TableId, Failure>,
     /// Why the last attempt failed. It is reported until an attempt gets further.
     problem: Option<String>,
@@ -58,12 +63,21 @@ struct Failure {
 
 impl Follower {
     pub fn new(context: Context, database: Database, slot: Slot) -> Follower {
-        let (stale, failures) = Default::default();
-        Follower { context, database, slot, stale, failures, problem: None, copy_began: (Instant::now(), 0) }
+        let (stale, entangled, held, failures) = Default::default();
+        Follower {
+            context,
+            database,
+            slot,
+            stale,
+            entangled,
+            held,
+            failures,
+            problem: None,
+            copy_began: (Instant::now(), 0),
+        }
     }
 
     pub async fn run(mut self) {
-        const UNDEFINED_OBJECT: &str = "[42704]";
         loop {
             self.wait_while_stopped().await;
             let Err(stop) = self.attempt().await;
@@ -79,12 +93,19 @@ impl Follower {
                     self.failures.insert(table, Failure { why, retry_at, sequence });
                     self.report(&Inspection::new(), None);
                 }
+                Stop::Entangled(table) => self.entangled = Some(table),
                 // The pause lets the status catch up with the refusal.
                 Stop::TableStopped => sleep(RETRY_INTERVAL).await,
                 Stop::Problem(why) => {
-                    // The stream can never get past a change that was made while there was no publication.
-                    let is_final = why.ends_with(UNDEFINED_OBJECT) && why.starts_with("publication");
-                    self.problem = Some(if is_final { self.slot.useless("its publication was dropped") } else { why });
+                    // The stream can never get past a change that was made while there was no publication, or that has a
+                    // character which the server can't convert.
+                    self.problem = Some(match sqlstate(&why) {
+                        Some("42704") if why.starts_with("publication") => {
+                            self.slot.useless("its publication was dropped")
+                        }
+                        Some("22P05") => self.slot.useless(&format!("{why}. Correct that value")),
+                        _ => why,
+                    });
                     self.report(&Inspection::new(), None);
                     sleep(RETRY_INTERVAL).await;
                 }
@@ -111,9 +132,15 @@ impl Follower {
 
     fn report(&self, inspection: &Inspection, of_database: Option<&str>) {
         let Database { address, tables } = &self.database;
-        let refusals = inspection.iter().filter_map(|(id, upstream)| Some((id, upstream.as_ref().err()?)));
-        let failures = self.failures.iter().map(|(id, failure)| (id, &failure.why));
-        let of_tables = refusals.chain(failures).map(|(id, why)| tables[id].problem(why));
+        let refusals = inspection.iter().filter_map(|(id, upstream)| match upstream {
+            Ok(upstream) => Some((id, upstream.misfit.as_deref()?)),
+            Err(refusal) => Some((id, refusal.why.as_str())),
+        });
+        let failures = self.failures.iter().map(|(id, failure)| (id, failure.why.as_str()));
+        let held = self.held.iter().filter(|id| !self.failures.contains_key(id));
+        let held =
+            held.map(|id| (id, "it waits for a new copy, together with a table that has a value which does not fit"));
+        let of_tables = refusals.chain(failures).chain(held).map(|(id, why)| tables[id].problem(why));
         let of_database = of_database.or(self.problem.as_deref()).map(|why| {
             let names: Vec<_> = tables.values().map(|followed| format!("\"{}\"", followed.table.name)).collect();
             let (names, place) = (names.join(", "), format!("{}:{}/{}", address.host, address.port, address.name));
@@ -128,7 +155,9 @@ impl Follower {
         let (mut session, inspection) = stream.meanwhile(self.prepare(&mut control)).await??;
         // Tables that were left out of this session get their next chance when it ends.
         let waiting = self.failures.iter().filter(|(table, _)| !session.has(**table));
-        let retry_at = waiting.map(|(_, failure)| failure.retry_at).min();
+        let retries = waiting.map(|(_, failure)| failure.retry_at);
+        // No table is copied without those that are held.
+        let retry_at = if self.held.is_empty() { retries.min() } else { retries.max() };
         let mut next_probe = Instant::now();
         while session.copying.is_some() || retry_at.is_none_or(|retry_at| Instant::now() < retry_at) {
             let is_due = session.advance(&mut stream).await?;
@@ -152,6 +181,7 @@ impl Follower {
             }
             if is_due {
                 let copied = stream.meanwhile(session.seal()).await??;
+                self.held = session.held();
                 self.stale.retain(|table| !copied.contains(table));
                 self.failures.retain(|table, _| !session.has(*table) || session.copying.is_some());
                 self.report(&inspection, None);
@@ -196,7 +226,7 @@ impl Follower {
                     {
                         return Ok(stream);
                     }
-                    if !self.failures.is_empty() {
+                    if !self.failures.is_empty() || !self.held.is_empty() {
                         self.drop_mended_failures(&Sealed::read(&context, &slot, &self.database).await?);
                     }
                     let next_inspection = Instant::now() + RETRY_INTERVAL;
@@ -244,10 +274,12 @@ impl Follower {
     }
 
     /// Forgets the failed copies that another gateway has made since. No batch is sealed while a table that has rows
-    /// needs a copy.
+    /// needs a copy, unless it is held.
     fn drop_mended_failures(&mut self, sealed: &Sealed) {
-        let is_mended =
-            |id: &TableId, failure: &mut Failure| sealed.copies[id] != 0 && sealed.sequence > failure.sequence;
+        self.held.retain(|id| sealed.is_held(*id));
+        let is_mended = |id: &TableId, failure: &mut Failure| {
+            sealed.has_rows(*id) && !sealed.is_held(*id) && sealed.sequence > failure.sequence
+        };
         for (id, _) in self.failures.extract_if(.., is_mended) {
             self.stale.remove(&id);
         }
@@ -268,8 +300,9 @@ impl Follower {
         }
 
         let inspection = inspect(control, &self.database, &slot).await?;
+        self.hold(&inspection, &mut sealed).await?;
         self.refuse_to_leave_behind(&inspection, &sealed)?;
-        slot.publish(control, &inspection.values().flatten().map(|upstream| upstream.oid).collect()).await?;
+        publish(control, &slot.name, &inspection.values().flatten().map(|upstream| upstream.oid).collect()).await?;
         let mut inspection = inspect(control, &self.database, &slot).await?;
         self.failures.retain(|id, _| inspection[id].is_ok());
         self.stale.retain(|id| sealed.copies[id] != 0 || !self.failures.contains_key(id));
@@ -281,12 +314,15 @@ impl Follower {
             let mut snapshot = self.snapshot(&inspection).await?;
             inspection = inspect(&mut snapshot.connection, &self.database, &slot).await?;
             let copied = self.choose_copies(&inspection, &sealed)?;
-            let ids = || copied.iter().map(|(followed, _)| followed.id);
+            let blocks = |(followed, upstream): &(Arc<Followed>, Upstream)| {
+                let is_aside = sealed.is_held(followed.id) && sealed.is_copy_of(followed.id, upstream);
+                self.stale.contains(&followed.id) || sealed.has_rows(followed.id) && !is_aside
+            };
             self.copy_began = (Instant::now(), sealed.sequence);
             copying = Some(Copying {
                 position: snapshot.position,
                 fingerprints: copied.iter().map(|(followed, upstream)| (followed.id, upstream.fingerprint)).collect(),
-                is_blocking: ids().any(|id| sealed.copies[&id] != 0 || self.stale.contains(&id)),
+                is_blocking: copied.iter().any(blocks),
                 later: Default::default(),
                 task: AbortOnDropHandle::new(tokio::spawn(snapshot.copy(context.clone(), copied))),
             });
@@ -296,6 +332,23 @@ impl Follower {
         let mut followed = self.followable(&inspection);
         followed.retain(|(table, _)| sealed.copies[&table.id] != 0 || is_copied(table.id));
         Ok((Session::new((context, slot), (server, confirmed), sealed, followed, copying), inspection))
+    }
+
+    /// Holds the tables that can't go on for a value, and those that share a transaction with them.
+    ///
+    /// A table whose definition has changed is never held. That transaction may have changed its rows without the stream
+    /// saying so, and other tables' rows too.
+    async fn hold(&mut self, inspection: &Inspection, sealed: &mut Sealed) -> Result<(), Stop> {
+        let mut tables = Vec::from_iter(self.entangled);
+        if self.resting_with_rows(sealed).is_some() {
+            tables.extend(&self.stale);
+        }
+        tables.retain(|id| inspection[id].as_ref().is_ok_and(|upstream| sealed.is_copy_of(*id, upstream)));
+        sealed.hold(&self.context, &self.slot, &tables).await?;
+        self.stale.retain(|id| !tables.contains(id));
+        self.entangled = None;
+        self.held = inspection.keys().copied().filter(|id| sealed.is_held(*id)).collect();
+        Ok(())
     }
 
     fn followable(&self, inspection: &Inspection) -> Vec<(Arc<Followed>, Upstream)> {
@@ -312,6 +365,9 @@ impl Follower {
         let mut tables = self.followable(inspection);
         if tables.iter().any(|(_, upstream)| !upstream.is_published) {
             return Err(Stop::Restart);
+        }
+        if self.resting_with_rows(sealed).is_some() {
+            return Ok(Vec::new());
         }
         tables.retain(|(table, upstream)| {
             self.stale.contains(&table.id) || sealed.copies[&table.id] != upstream.fingerprint
@@ -332,15 +388,19 @@ impl Follower {
         self.failures.get(&table).is_some_and(|failure| Instant::now() < failure.retry_at)
     }
 
-    /// Fails if a table that was already copied can't be followed. All such tables must stay at one position, so none
-    /// may advance without it.
+    /// A table that has rows, and can't be copied again just now.
+    fn resting_with_rows(&self, sealed: &Sealed) -> Option<TableId> {
+        self.failures.keys().copied().find(|id| sealed.has_rows(*id) && self.is_resting(*id))
+    }
+
+    /// Fails if a table that was already copied can neither be followed nor held. None may advance without it.
     fn refuse_to_leave_behind(&self, inspection: &Inspection, sealed: &Sealed) -> Result<(), String> {
-        for (id, upstream) in inspection.iter().filter(|(id, _)| sealed.copies[id] != 0) {
-            let name = &self.database.tables[id].table.name;
-            match upstream {
-                Err(why) => return Err(format!("they wait for \"{name}\": {why}")),
-                Ok(_) if self.is_resting(*id) => return Err(format!("they wait for \"{name}\"")),
-                Ok(_) => {}
+        let waiting_for = |id: TableId| format!("they wait for \"{}\"", self.database.tables[&id].table.name);
+        for (&id, upstream) in inspection.iter().filter(|(id, _)| sealed.has_rows(**id)) {
+            let upstream = upstream.as_ref().map_err(|refusal| format!("{}: {}", waiting_for(id), refusal.why))?;
+            let needs_copy = !sealed.is_copy_of(id, upstream) || self.stale.contains(&id);
+            if let Some(resting) = self.resting_with_rows(sealed).filter(|_| needs_copy) {
+                return Err(waiting_for(resting));
             }
         }
         Ok(())

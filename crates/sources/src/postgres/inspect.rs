@@ -1,15 +1,19 @@
 //! Looks at a table's definition in PostgreSQL: whether it can be followed, and whether an earlier copy still holds.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_gateway::sources::COLUMNS_MASK;
-use freshet_plan::Type;
+use freshet_plan::Column;
 use freshet_protocol::TableId;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
 use super::connection::{Connection, literal};
+use super::fit::SourceType;
+use super::publication::{HAS_VIRTUAL_IDENTITY, IDENTITY_INDEX};
 use super::slot::Slot;
+use super::values::without_padding;
 use super::{Database, Followed};
 
 /// A table in PostgreSQL that can be followed.
@@ -21,12 +25,11 @@ pub(super) struct Upstream {
     pub is_published: bool,
     /// The OIDs under which the stream sends its changes: those of its partitions, or else its own.
     pub leaves: BTreeSet<u32>,
-    /// The columns of the Freshet table whose values PostgreSQL pads with spaces.
-    pub padded: BTreeSet<usize>,
-    /// The columns of the Freshet table whose values, or their items, differ in PostgreSQL whenever their texts do.
-    /// That is assumed of any type but numbers, times, truth values, bytes, `jsonb` and bits of a fixed length.
-    pub textual: BTreeSet<usize>,
-    /// A hash of the table's definition, which is never 0. It changes whenever rows may have changed without the stream
+    /// The type there of each of the Freshet table's live columns, by its position.
+    pub types: BTreeMap<usize, SourceType>,
+    /// Why a column's values would have another meaning here, if one's would. The table is then not copied.
+    pub misfit: Option<String>,
+    /// A hash of the table's definition, which is never 0 and has 63 bits. It changes whenever rows may have changed without the stream
     /// saying so:
     /// - the table, its key or a followed column was dropped and created again;
     /// - such a column's definition, or the labels of its enum, were altered;
@@ -39,7 +42,37 @@ pub(super) struct Upstream {
 pub(super) const OUTDATED: u64 = COLUMNS_MASK + 1;
 
 /// Each table as it is in PostgreSQL, or why it can't be followed.
-pub(super) type Inspection = BTreeMap<TableId, Result<Upstream, String>>;
+pub(super) type Inspection = BTreeMap<TableId, Result<Upstream, Refusal>>;
+
+/// Why a table can't be followed.
+#[derive(Clone, PartialEq)]
+pub(super) struct Refusal {
+    pub sqlstate: &'static str,
+    pub why: String,
+}
+
+impl Refusal {
+    pub fn new(sqlstate: &'static str, why: impl Into<String>) -> Refusal {
+        Refusal { sqlstate, why: why.into() }
+    }
+}
+
+impl From<String> for Refusal {
+    fn from(why: String) -> Refusal {
+        Refusal::new("55000", why)
+    }
+}
+
+impl Upstream {
+    /// A column's text as it is stored here, unless that would be another value.
+    pub fn admit<'a>(&self, followed: &Followed, column: usize, text: &'a str) -> Result<Cow<'a, str>, String> {
+        let Some(there) = self.types.get(&column) else { return Ok(text.into()) };
+        let here = &followed.table.columns[column];
+        let text = if there.is_padded(here.ty) { without_padding(text, here.ty).into() } else { Cow::from(text) };
+        there.check(&text, here, followed.table.declared.get(&column), followed.key().contains(&column))?;
+        Ok(text)
+    }
+}
 
 /// A followed table or one of its partitions, as the query describes it.
 #[derive(Deserialize)]
@@ -51,9 +84,10 @@ struct Relation {
     is_partitioned: bool,
     is_logged: bool,
     /// A table that inherits from it, and is not a partition.
-    successor: Option<String>,
+    child: Option<String>,
     is_owned: bool,
     has_full_identity: bool,
+    has_virtual_identity: bool,
     /// The columns of the primary key, or of the replica identity index if there is one.
     key: BTreeSet<String>,
     is_published: bool,
@@ -66,10 +100,9 @@ struct Relation {
 #[derive(Deserialize)]
 struct Attribute {
     name: String,
-    is_generated: bool,
-    is_padded: bool,
-    has_padded_items: bool,
-    is_textual: bool,
+    /// `s` if it is a stored generated column, `v` if it is a virtual one, and otherwise empty.
+    generated: String,
+    source_type: SourceType,
     history: String,
 }
 
@@ -106,14 +139,20 @@ const TYPE_DEFINITION: &str = "
               WHERE attrelid = part.typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)) ORDER BY part.oid)
     FROM part";
 
-/// The start of a subquery over the type `t` of the column `a`, and each type beneath it through domains and arrays.
-const TYPE_LAYERS: &str = "
-    WITH RECURSIVE layer (oid, typmod) AS (
-        SELECT t.oid, a.atttypmod
-        UNION
-        SELECT coalesce(nullif(typbasetype, 0), typelem), greatest(typmod, typtypmod)
-        FROM layer JOIN pg_type USING (oid))
-    SELECT FROM layer JOIN pg_type item USING (oid)";
+/// A subquery for the [`SourceType`] of the column `a`, whose type is `t`.
+const SOURCE_TYPE: &str = "
+    WITH RECURSIVE layer (depth, oid, typmod, is_array) AS (
+        SELECT 0, t.oid, a.atttypmod, false
+        UNION ALL
+        SELECT depth + 1, coalesce(nullif(typbasetype, 0), typelem), greatest(typmod, typtypmod), is_array OR typtype <> 'd'
+        FROM layer JOIN pg_type USING (oid) WHERE typtype = 'd' OR typoutput = 'array_out'::regproc)
+    SELECT json_build_object(
+        'base', concat(nullif(item.typnamespace::regnamespace::text, 'pg_catalog') || '.', item.typname),
+        'modifier', typmod, 'is_array', is_array, 'is_enum', item.typtype = 'e',
+        'is_textual', item.typcategory NOT IN ('A', 'B', 'D', 'N', 'T')
+            AND item.typoutput NOT IN ('jsonb_out'::regproc, 'byteaout'::regproc)
+            AND (item.oid <> 'bit'::regtype OR typmod < 0))
+    FROM layer JOIN pg_type item USING (oid) ORDER BY depth DESC LIMIT 1";
 
 /// Inspects all tables that follow a database. This fails only if the query does.
 ///
@@ -137,9 +176,10 @@ pub(super) async fn inspect(
          SELECT json_build_object(
              'number', number, 'oid', c.oid::int8, 'name', c.relname, 'is_partitioned', c.relkind = 'p',
              'is_logged', c.relpersistence = 'p' AND c.relkind IN ('r', 'p'),
-             'successor', (SELECT min(child.relname) FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid
+             'child', (SELECT min(child.relname) FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid
                       WHERE c.relkind = 'r' AND inhparent = c.oid AND child.relpersistence <> 't'),
              'is_owned', pg_has_role(c.relowner, 'USAGE'), 'has_full_identity', c.relreplident = 'f',
+             'has_virtual_identity', {HAS_VIRTUAL_IDENTITY},
              'key', ARRAY(SELECT attname FROM pg_attribute
                           WHERE attrelid = c.oid AND attnum = ANY ((i.indkey::int2[])[0:i.indnkeyatts - 1])),
              'is_published', r.oid IS NOT NULL,
@@ -149,24 +189,14 @@ pub(super) async fn inspect(
                       WHERE conrelid = c.oid AND conindid = i.indexrelid AND contype IN ('p', 'u')), i.indexrelid)) END,
              'columns', ARRAY(
                  SELECT json_build_object(
-                     'name', a.attname, 'is_generated', a.attgenerated <> '',
-                     'is_padded', t.typoutput = 'bpcharout'::regproc,
-                     'has_padded_items', t.typcategory = 'A' AND EXISTS (
-                         {TYPE_LAYERS} WHERE item.typoutput = 'bpcharout'::regproc),
-                     'is_textual', EXISTS (
-                         {TYPE_LAYERS}
-                         WHERE item.typtype <> 'd' AND item.typcategory NOT IN ('A', 'B', 'D', 'N', 'T')
-                         AND item.typoutput NOT IN ('jsonb_out'::regproc, 'byteaout'::regproc)
-                         AND (item.oid <> 'bit'::regtype OR layer.typmod < 0)),
+                     'name', a.attname, 'generated', a.attgenerated, 'source_type', ({SOURCE_TYPE}),
                      'history', concat_ws(':', a.attnum, a.atttypid, a.atttypmod, a.xmin,
+                         CASE WHEN 'money'::regtype IN (t.oid, t.typbasetype, t.typelem) THEN current_setting('lc_monetary') END,
                          CASE WHEN t.typnamespace <> 'pg_catalog'::regnamespace THEN ({TYPE_DEFINITION}) END))
                  FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
                  WHERE attachment IS NULL AND a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped))
          FROM tree, LATERAL (SELECT * FROM pg_class WHERE oid = tree.oid OFFSET 0) c
-         LEFT JOIN LATERAL (
-             SELECT * FROM pg_index WHERE indrelid = c.oid AND indimmediate AND indisvalid
-             AND CASE c.relreplident WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
-             LIMIT 1) i ON true
+         LEFT JOIN LATERAL (SELECT * FROM {IDENTITY_INDEX} LIMIT 1) i ON true
          LEFT JOIN pg_publication p ON p.pubname = '{publication}'
          LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = c.oid
          ORDER BY number, attachment IS NOT NULL, c.oid"
@@ -178,55 +208,63 @@ pub(super) async fn inspect(
     let trees: BTreeMap<_, _> = trees.collect();
     let mut inspection = Inspection::new();
     for ((id, followed), number) in database.tables.iter().zip(1..) {
-        inspection.insert(*id, judge(followed, trees.get(&number).copied().unwrap_or_default()));
+        let tree = trees.get(&number).copied().unwrap_or_default();
+        inspection.insert(*id, judge(followed, tree, connection.sends_generated_columns()));
     }
     Ok(inspection)
 }
 
 /// Decides whether a table can be followed. `tree` has the table in PostgreSQL, and then all of its partitions.
-fn judge(followed: &Followed, tree: &[Relation]) -> Result<Upstream, String> {
-    let (root, partitions) = tree.split_first().ok_or("there is no such table")?;
+fn judge(followed: &Followed, tree: &[Relation], sends_generated_columns: bool) -> Result<Upstream, Refusal> {
+    let (root, partitions) = tree.split_first().ok_or(Refusal::new("42P01", "there is no such table"))?;
     if !root.is_logged {
-        return Err("only tables that are logged can be replicated, and no views".to_owned());
+        return Err(Refusal::new("42809", "only tables that are logged can be replicated, and no views"));
     }
     // A query of the table shows such a table's rows too, but its key does not cover them.
-    if let Some(successor) = &root.successor {
+    if let Some(child) = &root.child {
         return Err(format!(
-            "\"{successor}\" inherits from it, and those rows would be missing; partitions can be followed"
-        ));
+            "\"{child}\" inherits from it, and those rows would be missing; partitions can be followed"
+        )
+        .into());
     }
     if !root.is_owned {
-        return Err("the user must be its owner or a member of that role, to publish it".to_owned());
+        return Err(Refusal::new("42501", "the user must be its owner or a member of that role, to publish it"));
     }
-    let (mut digest, mut padded, mut textual) = (Sha256::new(), BTreeSet::new(), BTreeSet::new());
+    let (mut digest, mut types, mut misfit) = (Sha256::new(), BTreeMap::new(), None);
     tree.iter().for_each(|relation| digest.update(format!("{} ", relation.history)));
-    for (index, column) in followed.table.live_columns() {
-        let there = root.columns.iter().find(|there| there.name == column.name);
-        let there = there.ok_or_else(|| format!("it has no column \"{}\"", column.name))?;
-        if there.is_generated {
-            return Err(format!("its column \"{}\" is generated, and those are not replicated", column.name));
+    for (index, Column { name, ty }) in followed.table.live_columns() {
+        let there = root.columns.iter().find(|there| there.name == *name);
+        let there = there.ok_or_else(|| Refusal::new("42703", format!("it has no column \"{name}\"")))?;
+        if !(there.generated.is_empty() || there.generated == "s" && sends_generated_columns) {
+            let why = "only stored ones are replicated, and only from version 18 on";
+            return Err(format!("its column \"{name}\" is generated, and {why}").into());
         }
-        digest.update(format!(" {} {}", column.name, there.history));
-        let is_padded = if matches!(column.ty, Type::Array(_)) { there.has_padded_items } else { there.is_padded };
-        padded.extend(is_padded.then_some(index));
-        textual.extend(there.is_textual.then_some(index));
+        digest.update(format!(" {name} {}", there.history));
+        misfit = misfit.or_else(|| Some(format!("column \"{name}\" {}", there.source_type.misfit(*ty)?)));
+        types.insert(index, there.source_type.clone());
     }
-    // These checks also keep a table without a replica identity out of the publication. PostgreSQL would then refuse all
-    // updates of it.
+    // These checks also keep a table out of the publication if PostgreSQL would then refuse all updates of it.
     let key = followed.key().iter().map(|column| followed.table.columns[*column].name.clone()).collect();
     if root.key != key {
-        return Err(format!("its primary key or replica identity there, {:?}, is not the primary key here", root.key));
+        let why = format!("its primary key or replica identity there, {:?}, is not the primary key here", root.key);
+        return Err(why.into());
+    }
+    if let Some(Relation { name, .. }) = tree.iter().find(|it| it.has_virtual_identity && !it.is_partitioned) {
+        return Err(format!(
+            "\"{name}\" has a virtual generated column and REPLICA IDENTITY FULL, so PostgreSQL would refuse its updates \
+             while it is published; give it REPLICA IDENTITY DEFAULT"
+        )
+        .into());
     }
     for Relation { name, is_logged, has_full_identity, key: identity, .. } in
         partitions.iter().filter(|partition| !partition.is_partitioned)
     {
         if !is_logged {
-            return Err(format!("its partition \"{name}\" is not logged, so its changes can't be replicated"));
+            return Err(format!("its partition \"{name}\" is not logged, so its changes can't be replicated").into());
         }
         if !has_full_identity && !identity.is_superset(&key) {
-            return Err(format!(
-                "the replica identity of its partition \"{name}\", {identity:?}, lacks the primary key"
-            ));
+            let why = format!("the replica identity of its partition \"{name}\", {identity:?}, lacks the primary key");
+            return Err(why.into());
         }
     }
     let digest = u64::from_be_bytes(*digest.finalize().first_chunk().expect("a digest has 32 bytes"));
@@ -235,8 +273,8 @@ fn judge(followed: &Followed, tree: &[Relation]) -> Result<Upstream, String> {
         is_partitioned: root.is_partitioned,
         is_published: root.is_published,
         leaves: tree.iter().filter(|relation| !relation.is_partitioned).map(|leaf| leaf.oid).collect(),
-        padded,
-        textual,
+        types,
+        misfit,
         fingerprint: digest >> 1 & !COLUMNS_MASK | followed.table.live_columns().count() as u64,
     })
 }

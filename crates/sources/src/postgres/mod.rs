@@ -3,17 +3,23 @@
 //! All tables that follow one database share a publication and a replication slot, which is one producer. A batch
 //! holds whole transactions, over all tables, and sets the position in PostgreSQL's write-ahead log (LSN) as a mark.
 //!
-//! - The tables that have been copied always hold what the database held at the sealed position.
+//! - The tables that have been copied hold what the database held at the sealed position, unless they are held.
 //! - Only a sealed position is confirmed to the slot, so PostgreSQL keeps all that another gateway needs to take over.
 //! - Whatever the stream can't express is mended by copying the table again: a new column, a rewritten table, a value
 //!   that does not fit. A copy replaces the table's rows in one epoch.
+//! - If that copy fails on a value, the table is *held* where it is, and the others go on. A table that shares a later
+//!   transaction with a held one is held too, so no transaction shows in part. All held tables are copied together, and
+//!   no other table is copied without them (journal 2561).
 //! - PostgreSQL gives a slot to one connection at a time, which elects the gateway that does the work.
 
+mod admit;
 mod changes;
 mod connection;
 mod copy;
+mod fit;
 mod follower;
 mod inspect;
+mod publication;
 mod sealed;
 mod session;
 mod slot;
@@ -31,7 +37,9 @@ use freshet_plan::{Catalog, PostgresDatabase, Table};
 use freshet_protocol::TableId;
 use tokio::time::{Instant, sleep};
 
+pub(super) use self::admit::admit;
 use self::connection::Connection;
+pub(super) use self::publication::Guard;
 use self::slot::Slot;
 use super::{Context, Source};
 
@@ -76,6 +84,8 @@ enum Stop {
     Unusable(TableId, String),
     /// This table can't be copied as it is.
     CopyFailed(TableId, String),
+    /// A transaction changes this table and one that is held, so this one must be held too.
+    Entangled(TableId),
     /// The cluster has stopped one of the tables, and refuses every batch until that is resumed or dropped.
     TableStopped,
     /// The database can't be followed, for this reason.

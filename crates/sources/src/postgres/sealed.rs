@@ -11,13 +11,17 @@ use freshet_protocol::gateway::{Batch, Sequence};
 use freshet_uplink::Upload;
 use futures::future::{try_join, try_join_all};
 
-use super::inspect::OUTDATED;
+use super::inspect::{OUTDATED, Upstream};
 use super::slot::Slot;
 use super::{Database, Stop};
 use crate::Context;
 
 /// The names of the marks that every batch sets.
 const MARKS: [&str; 4] = ["server", "position", "commit", "commit_time"];
+
+/// This bit of a table's mark says that the table is *held*: it stays as it is while the others go on, until it has been
+/// copied again. The other bits are still its fingerprint.
+const HELD: u64 = 1 << 63;
 
 /// Identifies a transaction: where its commit is in the log, and when it was.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -32,7 +36,7 @@ pub(super) struct Sealed {
     pub sequence: u64,
     /// A hash of the server's system identifier and timeline, or 0 if there is no position.
     pub server: u64,
-    /// The tables that have been copied have all transactions that committed before this position, and no others.
+    /// The tables that are copied and not held have all transactions that committed before this position, and no others.
     pub position: u64,
     /// The last of those that changed a published table.
     pub last_commit: Commit,
@@ -57,6 +61,35 @@ impl Sealed {
         })
     }
 
+    pub fn has_rows(&self, table: TableId) -> bool {
+        self.copies[&table] != 0
+    }
+
+    pub fn is_held(&self, table: TableId) -> bool {
+        self.copies[&table] & HELD != 0
+    }
+
+    /// Whether the table was copied under this definition, so that the stream has told of all its changes since.
+    pub fn is_copy_of(&self, table: TableId, upstream: &Upstream) -> bool {
+        self.copies[&table] & !HELD == upstream.fingerprint
+    }
+
+    /// Seals that these tables are held from the present position on.
+    pub async fn hold(&mut self, context: &Context, slot: &Slot, tables: &[TableId]) -> Result<(), Stop> {
+        let mut next = Sealed { sequence: self.sequence + 1, ..self.clone() };
+        next.copies.iter_mut().filter(|(id, _)| tables.contains(id)).for_each(|(_, mark)| *mark |= HELD);
+        if next.copies == self.copies { Ok(()) } else { self.seal(context, slot, next).await }
+    }
+
+    /// Seals a batch without writes.
+    async fn seal(&mut self, context: &Context, slot: &Slot, next: Sealed) -> Result<(), Stop> {
+        if !context.seal(Upload { batch: self.batch_to(&next, slot), writes: Vec::new() }).await? {
+            return Err(Stop::Restart);
+        }
+        *self = next;
+        Ok(())
+    }
+
     /// The batch, as yet without writes, that makes the log say `next`.
     pub fn batch_to(&self, next: &Sealed, slot: &Slot) -> Batch {
         let values = [next.server, next.position, next.last_commit.position, next.last_commit.time];
@@ -74,11 +107,8 @@ impl Sealed {
         let copies = self.copies.iter().map(|(id, mark)| (*id, if *mark == 0 { 0 } else { OUTDATED })).collect();
         let next =
             Sealed { sequence: self.sequence + 1, server: 0, position: 0, last_commit: Commit::default(), copies };
-        if !context.seal(Upload { batch: self.batch_to(&next, slot), writes: Vec::new() }).await? {
-            return Err(Stop::Restart);
-        }
+        self.seal(context, slot, next).await?;
         tracing::warn!(slot = slot.name, "{why}, so all tables are copied again");
-        *self = next;
         Ok(())
     }
 }

@@ -44,7 +44,7 @@ pub(super) struct Copying {
     /// The fingerprints of the tables being copied, which are sealed together with the copy.
     pub fingerprints: BTreeMap<TableId, u64>,
     /// Whether nothing else is sealed until the copy is. That must be so if some of the tables already have rows in
-    /// Freshet, since those must not fall behind the other tables.
+    /// Freshet and are not held, since those must not fall behind the other tables.
     pub is_blocking: bool,
     /// The changes of the copied tables from `position` on.
     pub later: Changes,
@@ -64,6 +64,9 @@ struct Transaction {
     /// The position of its commit.
     position: u64,
     has_changes: bool,
+    changes_held_table: bool,
+    /// One of the tables that it changes which have rows and are not held.
+    live_table: Option<TableId>,
 }
 
 pub(super) struct Session {
@@ -122,7 +125,17 @@ impl Session {
 
     /// Whether this session follows or copies the table.
     pub fn has(&self, table: TableId) -> bool {
-        self.tables.iter().any(|(followed, _)| followed.id == table)
+        let is_left_out = self.sealed.is_held(table) && !self.is_copying(table);
+        self.tables.iter().any(|(followed, _)| followed.id == table) && !is_left_out
+    }
+
+    fn is_copying(&self, table: TableId) -> bool {
+        self.copying.as_ref().is_some_and(|copying| copying.fingerprints.contains_key(&table))
+    }
+
+    /// The tables that are held.
+    pub fn held(&self) -> Vec<TableId> {
+        self.sealed.copies.keys().copied().filter(|table| self.sealed.is_held(*table)).collect()
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -140,8 +153,8 @@ impl Session {
         let reached = if self.changes.is_empty() { self.position } else { self.sealed.position };
         let count = self.ends.iter().take_while(|(end, _)| self.replay.is_none() && *end <= reached).count();
         let Some((_, moment)) = self.ends.drain(..count).next_back() else { return };
-        let is_copied = |id: &TableId| self.copying.as_ref().is_none_or(|it| !it.fingerprints.contains_key(id));
-        self.context.caught_up(self.tables.iter().map(|(followed, _)| followed.id).filter(is_copied), moment);
+        let is_current = |id: &TableId| !self.is_copying(*id) && !self.sealed.is_held(*id);
+        self.context.caught_up(self.tables.iter().map(|(followed, _)| followed.id).filter(is_current), moment);
     }
 
     /// Whether the next batch is to include the copy.
@@ -258,7 +271,7 @@ impl Session {
             Change::Truncate { relation_ids, .. } => {
                 for oid in relation_ids {
                     self.apply(*oid, |changes, layout| {
-                        if layout.is_partition {
+                        if layout.upstream.is_partitioned {
                             return Err("a partition was truncated".to_owned());
                         }
                         changes.clear(&layout.followed);
@@ -280,11 +293,16 @@ impl Session {
         match message {
             Change::Begin { final_lsn, xid, .. } if open.is_none() && is_in_order(*final_lsn) => {
                 self.transaction_ids.push(*xid);
-                self.transaction = Some(Transaction { position: *final_lsn, has_changes: false });
+                self.transaction = Some(Transaction {
+                    position: *final_lsn,
+                    has_changes: false,
+                    changes_held_table: false,
+                    live_table: None,
+                });
                 self.position = self.position.max(*final_lsn);
             }
             Change::Commit { commit_lsn, end_lsn, timestamp, .. } if open == Some(*commit_lsn) => {
-                if let Some(Transaction { position, has_changes: true }) = self.transaction.take() {
+                if let Some(Transaction { position, has_changes: true, .. }) = self.transaction.take() {
                     let commit = Commit { position, time: (*timestamp).max(0) as u64 };
                     match &mut self.replay {
                         Some(replay) => replay.last_commit = Some(commit),
@@ -295,7 +313,8 @@ impl Session {
             }
             Change::Relation { relation_id, columns, .. } => {
                 let tables = self.tables.iter().filter(|(_, upstream)| upstream.leaves.contains(relation_id));
-                let layouts = tables.map(|(followed, upstream)| Layout::new(followed.clone(), upstream, columns));
+                let layouts =
+                    tables.map(|(followed, upstream)| Layout::new(followed.clone(), upstream.clone().into(), columns));
                 self.layouts.entry(*relation_id).and_modify(|known| *known = Some(layouts.collect()));
             }
             Change::Type { .. } | Change::Origin { .. } => {}
@@ -307,6 +326,7 @@ impl Session {
     /// Calls `change` for each table that follows this OID and has yet to get the current transaction.
     fn apply(&mut self, oid: u32, change: impl Fn(&mut Changes, &Layout) -> Result<(), String>) -> Result<(), Stop> {
         let out_of_order = || "the server sent a change without its transaction or its table".to_owned();
+        let is_blocked = self.is_blocked();
         let layouts = self.layouts.get(&oid).map_or(Some(&[][..]), Option::as_deref);
         let (transaction, layouts) = self.transaction.as_mut().zip(layouts).ok_or_else(out_of_order)?;
         transaction.has_changes = true;
@@ -317,9 +337,19 @@ impl Session {
         }
         for layout in layouts {
             let id = layout.followed.id;
+            if self.sealed.is_held(id) {
+                transaction.changes_held_table = true;
+            } else if self.sealed.has_rows(id) {
+                transaction.live_table = Some(id);
+            }
+            // A blocking copy includes the held tables, and nothing is sealed before it.
+            if let Some(table) = transaction.live_table.filter(|_| transaction.changes_held_table && !is_blocked) {
+                return Err(Stop::Entangled(table));
+            }
             let changes = match self.copying.as_mut().filter(|copying| copying.fingerprints.contains_key(&id)) {
                 Some(copying) if commit < copying.position => continue,
                 Some(copying) => &mut copying.later,
+                None if self.sealed.is_held(id) => continue,
                 None => &mut self.changes,
             };
             change(changes, layout).map_err(|why| Stop::Unusable(id, why))?;

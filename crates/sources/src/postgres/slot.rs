@@ -8,6 +8,7 @@ use freshet_plan::PostgresDatabase;
 use freshet_protocol::TableId;
 
 use super::connection::{Connection, lsn};
+use super::publication::publish;
 use crate::Context;
 
 #[derive(Clone)]
@@ -93,41 +94,9 @@ impl Slot {
     /// Creates the publication and the slot. The publication comes first, since the stream fails at any change that was
     /// made while it did not exist.
     pub async fn create(&self, connection: &mut Connection) -> Result<(), String> {
-        self.publish(connection, &BTreeSet::new()).await?;
+        publish(connection, &self.name, &BTreeSet::new()).await?;
         let create = format!("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput NOEXPORT_SNAPSHOT", self.name);
         connection.run(&create).await
-    }
-
-    /// Creates the publication if there is none, and makes it send every change. Unless `tables` is empty, the tables
-    /// with these OIDs become its only members.
-    pub async fn publish(&self, connection: &mut Connection, tables: &BTreeSet<u32>) -> Result<(), String> {
-        // Through their root, the truncation of a partition is not sent, and a table that follows one gets nothing.
-        const OPTIONS: &str = "(publish = 'insert, update, delete, truncate', publish_via_partition_root = false)";
-        let name = &self.name;
-        // Servers before version 15 have no row filters or column lists, nor the catalog's columns for them.
-        let query = format!(
-            "SELECT prrelid, pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot,
-                 concat(to_json(r) ->> 'prqual', to_json(r) ->> 'prattrs')
-             FROM pg_publication p LEFT JOIN pg_publication_rel r ON prpubid = p.oid WHERE pubname = '{name}'"
-        );
-        let members = connection.rows::<3>(&query).await?;
-        if members.is_empty() {
-            connection.run(&format!("CREATE PUBLICATION {name} WITH {OPTIONS}")).await?;
-        }
-        if tables.is_empty() {
-            return Ok(());
-        }
-        let whole = members.iter().filter(|[.., filter]| filter.is_empty()).filter_map(|[oid, ..]| oid.parse().ok());
-        if *tables != whole.collect() {
-            let oids: Vec<_> = tables.iter().map(u32::to_string).collect();
-            let query = format!("SELECT 'ONLY ' || oid::regclass FROM pg_class WHERE oid IN ({})", oids.join(", "));
-            let names = connection.rows::<1>(&query).await?.into_flattened();
-            connection.run(&format!("ALTER PUBLICATION {name} SET TABLE {}", names.join(", "))).await?;
-        }
-        if members.iter().any(|[_, has_options, _]| has_options != "t") {
-            connection.run(&format!("ALTER PUBLICATION {name} SET {OPTIONS}")).await?;
-        }
-        Ok(())
     }
 
     /// Drops the slot and the publication, if they are there. It fails while somebody streams from the slot.

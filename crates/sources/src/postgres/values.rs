@@ -48,13 +48,7 @@ fn altered(text: &str, ty: Type, declared: Option<&Declared>, is_textual: bool) 
     }
     // A value that can't be read at all is refused when its row is decoded.
     let value = read(text, ty)?;
-    let stored = match declared {
-        Some(Declared::Char(_)) => freshet_scalar::unpadded(value.clone(), ty),
-        Some(Declared::Varchar(Some(length))) => freshet_scalar::fitted(value.clone(), ty, *length),
-        Some(Declared::Places(places)) => freshet_scalar::with_places(value.clone(), ty, *places),
-        Some(Declared::Name) => freshet_scalar::as_name(value.clone(), ty),
-        _ => value.clone(),
-    };
+    let stored = as_declared(value.clone(), ty, declared);
     let here = print_as_key(stored.clone(), ty);
     let is_same = match ty {
         _ if stored != value => false,
@@ -79,8 +73,19 @@ fn altered(text: &str, ty: Type, declared: Option<&Declared>, is_textual: bool) 
     (!is_same).then_some(here)
 }
 
+/// A value as it is stored in a column that is declared so.
+pub(super) fn as_declared(value: Value, ty: Type, declared: Option<&Declared>) -> Value {
+    match declared {
+        Some(Declared::Char(_)) => freshet_scalar::unpadded(value, ty),
+        Some(Declared::Varchar(Some(length))) => freshet_scalar::fitted(value, ty, *length),
+        Some(Declared::Places(places)) => freshet_scalar::with_places(value, ty, *places),
+        Some(Declared::Name) => freshet_scalar::as_name(value, ty),
+        _ => value,
+    }
+}
+
 /// Reads a value as a row's decoder does, which also takes a JSON array for an array, and a number for a timestamp.
-fn read(text: &str, ty: Type) -> Option<Value> {
+pub(super) fn read(text: &str, ty: Type) -> Option<Value> {
     let count = || TimestampUnit::ALL.into_iter().find_map(|unit| timestamp_of_number(text, Some(unit)).ok());
     let count = || matches!(ty, Type::Timestamp | Type::TimestampTz).then(count)?.map(Value::Int);
     freshet_scalar::parse(text, ty).or_else(|_| from_json(JsonText::new(text)?, ty)).ok().or_else(count)
@@ -96,12 +101,12 @@ pub(crate) fn print_as_key(value: Value, ty: Type) -> String {
 }
 
 /// A number's digits, without the zeros at either end. Rounding a number always changes them.
-fn significand(number: &str) -> String {
+pub(super) fn significand(number: &str) -> String {
     let digits: String = number.chars().take_while(|it| !"eE".contains(*it)).filter(char::is_ascii_digit).collect();
     digits.trim_matches('0').to_owned()
 }
 
-fn is_midnight(time: &str) -> bool {
+pub(super) fn is_midnight(time: &str) -> bool {
     !time.contains(|digit| ('1'..='9').contains(&digit))
 }
 
