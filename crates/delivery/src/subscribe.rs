@@ -25,6 +25,8 @@ pub struct Interest {
     pub every: Duration,
     /// Columns and their values as text. Each applies to those of the views that have the column.
     pub filters: Vec<(String, String)>,
+    /// The time zone in which those values are read.
+    pub time_zone: freshet_plan::ZoneName,
     /// For her live queries, and for the views of which she may see only some rows.
     pub planner: Option<Arc<dyn Planner>>,
 }
@@ -197,7 +199,7 @@ impl Shared {
             let live = plan.map(|plan| LiveQuery::find_or_create(self, version, plan, &channel, &reader));
             let one = Followed { name: name.as_str().into(), channel, live, filter: Filter::default() };
             unused.retain(|name| one.output().shape.columns.iter().all(|column| column.name != cut_name(name)));
-            match filter(&one.output().shape, &interest.filters, &declared) {
+            match filter(&one.output().shape, &interest, &declared) {
                 Ok(filter) => {
                     altered.extend(may_be_unfit.then(|| one.name.clone()));
                     followed.push(Followed { filter, ..one });
@@ -253,7 +255,7 @@ fn dropped_since(version: &Version, is_hers: &dyn Fn(&Dropped) -> bool, after: E
 /// Each value is read as SQL reads a constant that is compared with its column.
 fn filter(
     shape: &Shape,
-    filters: &[(String, String)],
+    Interest { filters, time_zone, .. }: &Interest,
     declared: &BTreeMap<usize, Declared>,
 ) -> Result<Filter, Refusal> {
     let (mut columns, mut values, mut can_match) = (Vec::new(), Vec::new(), true);
@@ -264,7 +266,7 @@ fn filter(
                 Type::Array(_) if text.starts_with('[') => {
                     JsonText::new(text).and_then(|json| from_json(json, column.ty))
                 }
-                _ => freshet_scalar::parse(text, column.ty),
+                _ => freshet_scalar::parse_in(text, column.ty, &freshet_scalar::Zone::stored(time_zone)),
             };
             let value = value.map_err(|error| Refusal::BadValue { column: name.clone(), error })?;
             values.push(match declared.get(&index) {

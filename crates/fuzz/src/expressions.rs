@@ -131,6 +131,8 @@ fn compare(call: &Call, session: &mut Session, tally: &mut Tally) -> Option<Stri
         (Err(ours), Err(theirs)) if ours.sqlstate == theirs.sqlstate => "equal errors",
         (_, Err(theirs)) if theirs.sqlstate.starts_with("42") => "calls that PostgreSQL does not have",
         (Err(ours), Ok((Some(value), ty))) if is_beyond_our_limits(&ours, &value, &ty) => "results beyond our limits",
+        // PostgreSQL 15 computes with the integer that stands for an infinity.
+        (Err(_), Ok(_)) if call.sql.contains("age(") && call.sql.contains("infinity") => "results beyond our limits",
         (ours, theirs) => return Some(format!("{ours:?}, not {theirs:?}")),
     };
     tally.add(outcome, 1);

@@ -8,7 +8,7 @@ use freshet_delivery::{
 };
 use freshet_limits::{Budget, Exhausted};
 use freshet_live::Query;
-use freshet_plan::{Catalog, Op, Plan, Relation};
+use freshet_plan::{Catalog, Op, Plan, Relation, ZoneName};
 use freshet_protocol::ViewId;
 use freshet_protocol::results::Source;
 use freshet_sql::{LiveSelect, Parameter, Statement};
@@ -29,6 +29,7 @@ pub struct LiveSql {
     pub name: String,
     pub sql: String,
     pub parameters: Vec<Parameter>,
+    pub time_zone: ZoneName,
 }
 
 struct Subscriber {
@@ -66,7 +67,7 @@ fn check_queries(queries: &[LiveSql], views: &[String]) -> Result<()> {
     if queries.len() > QUERIES_MAX {
         return refuse(format!("a subscription can have at most {QUERIES_MAX} live queries"));
     }
-    for LiveSql { name, sql, parameters } in queries {
+    for LiveSql { name, sql, parameters, .. } in queries {
         let parameter_bytes = parameters.iter().map(|parameter| match parameter {
             Parameter::Unknown(Some(text))
             | Parameter::Literal(text)
@@ -124,8 +125,9 @@ impl Planner for Subscriber {
                             .map(Ok),
                     );
                 }
-                for LiveSql { name, sql, parameters } in queries.iter() {
-                    let (statement, reader) = (only_statement(sql)?, grant.reader().unwrap_or_default());
+                for LiveSql { name, sql, parameters, time_zone } in queries.iter() {
+                    let statement = only_statement(sql)?.in_time_zone(time_zone.clone());
+                    let reader = grant.reader().unwrap_or_default();
                     let select = match freshet_sql::bind_live(catalog, &statement, parameters, reader, resumes) {
                         Ok(select) => select,
                         Err(error) => {

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 
 use freshet_coordinator::Ledger;
 use freshet_format2 as old;
-use freshet_plan::{Catalog, Plans, PoolPlan, Relation, RowSecurity};
+use freshet_plan::{Catalog, Plans, PoolPlan, Relation, RowSecurity, ZoneName};
 use freshet_protocol::index::Index;
 use freshet_protocol::work::Page;
 use freshet_protocol::{DEFAULT_POOL, Extent, Name, TableId};
@@ -48,6 +48,14 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     let mut tree = Tree::of(old);
     tree.edit("Table", |table| table.add("timestamp_unit", NONE))?;
     tree.edit("Catalog", |catalog| catalog.add("row_security", EMPTY_MAP))?;
+
+    // Views and policies were in UTC.
+    for ty in ["Definition", "Policy"] {
+        tree.edit(ty, |it| it.add("time_zone", ZoneName::default()))?;
+    }
+    for ty in ["PendingSwap", "Script"] {
+        tree.edit(ty, |it| it.add("time_zones", EMPTY))?;
+    }
 
     // The default pool's plan has joined those of the others.
     let mut by_pool = BTreeMap::<Name, PoolPlan>::new();

@@ -27,13 +27,14 @@ pub fn watermark_of(expr: &Expr, input: usize, watermarks: &Watermarks) -> Optio
     }
     let column = rising_with(expr)?;
     let watermark = watermarks.column(input, column)?;
-    match freshet_scalar::constant(&expr.substitute(&|_, ty| Expr::literal(Value::Int(watermark), ty))) {
+    let least = freshet_scalar::despite_clock_changes(expr);
+    match freshet_scalar::constant(&least.substitute(&|_, ty| Expr::literal(Value::Int(watermark), ty))) {
         Ok(Value::Int(bound)) => Some(bound),
         _ => None,
     }
 }
 
-/// The one column that a timestamp depends on, if it never falls as that rises.
+/// The one column that a timestamp depends on, if it never falls as that rises, changes of the clocks apart.
 fn rising_with(expr: &Expr) -> Option<usize> {
     if !matches!(expr.ty, Type::Timestamp | Type::TimestampTz) {
         return None;
@@ -46,7 +47,9 @@ fn rising_with(expr: &Expr) -> Option<usize> {
         (Function::Cast | Function::OrNull, [time]) => rising_with(time),
         (Function::Add | Function::Subtract, [time, shift]) if duration(shift) => rising_with(time),
         (Function::Add, [shift, time]) if duration(shift) => rising_with(time),
-        (Function::Named(name), [unit, time, origin @ ..]) if name == "date_trunc" || name == "date_bin" => {
+        (Function::Named(name), [time, shift, _]) if name == "add in zone" && duration(shift) => rising_with(time),
+        (Function::Named(name), [time, _]) if name == "cast in zone" => rising_with(time),
+        (Function::Named(name), [unit, time, origin @ ..]) if name.starts_with("date_trunc") || name == "date_bin" => {
             rising_with(time).filter(|_| fixed(unit) && origin.iter().all(fixed))
         }
         _ => None,

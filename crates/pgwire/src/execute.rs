@@ -168,6 +168,7 @@ impl Connection {
             name: "query".into(),
             sql: query.sql().into(),
             parameters: parameters.to_vec(),
+            time_zone: self.session.settings.zone_name(),
         };
         let queries = Vec::from_iter(subscribe.query.as_ref().map(live));
         // A cut name may have meant another view in an earlier epoch, so only the whole one can be resumed.
@@ -179,6 +180,7 @@ impl Connection {
             after: subscribe.after.map(PublicEpoch),
             every: Duration::from_millis(subscribe.every_ms.unwrap_or(0)).min(EVERY_MAX),
             filters: subscribe.filters.clone(),
+            time_zone: self.session.settings.zone_name(),
         };
         let subscribing = self.front.gateway.subscribe(&self.grant, interest, queries);
         Ok(Cursor::of_subscription(unless_cancelled(&self.cancel, &mut self.wire, subscribing).await?))

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Column, GivenUp, Op, PendingSwap, Plan, Plans, Policy, Pools, PostgresDatabase, PostgresSource, RowSecurity,
-    Script, Statistics, TableSource, Token,
+    Script, Statistics, TableSource, Token, ZoneName,
 };
 
 /// One version of the cluster's tables, views, access rules and dataflow graphs.
@@ -202,6 +202,8 @@ pub struct Definition {
     pub declared: BTreeMap<usize, Declared>,
     /// The version in which the view got its current name.
     pub named: CatalogVersion,
+    /// The time zone in which its SQL is read, which is that of the session that made it.
+    pub time_zone: ZoneName,
 }
 
 /// A name that a view had before it was renamed, and under which subscribers can still follow it.

@@ -19,6 +19,7 @@ mod statistics;
 mod token;
 mod types;
 mod visit;
+mod zone;
 
 pub use catalog::*;
 pub use expr::*;
@@ -32,3 +33,4 @@ pub use source::*;
 pub use statistics::{ColumnStatistics, Statistics, TableStatistics};
 pub use token::*;
 pub use types::*;
+pub use zone::ZoneName;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Relation};
+use crate::{Catalog, Relation, ZoneName};
 
 /// Why a name is in [`Catalog::row_security`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub struct Policy {
     pub condition: String,
     /// The relation's name when the condition was written, since the condition may qualify its columns with that name.
     pub written_on: String,
+    /// The time zone of the session that wrote the condition. A reader's own plays no part.
+    pub time_zone: ZoneName,
 }
 
 /// The identity for which row policies are evaluated. The default has neither a role nor claims.

@@ -11,7 +11,7 @@ use freshet_protocol::results::Failure;
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Relation};
+use crate::{Catalog, Relation, ZoneName};
 
 /// How many requests that were given up the catalog remembers. The outcome of an older request is unknown.
 const GIVEN_UP_MAX: usize = 100;
@@ -28,6 +28,8 @@ pub struct PendingSwap {
     pub version: CatalogVersion,
     /// The request's statements. The swap applies them again, and checks that they do what was staged.
     pub statements: Vec<String>,
+    /// The time zone of each statement. Those beyond its end are in UTC.
+    pub time_zones: Vec<ZoneName>,
     /// What was stopped when the request was staged. It decides what each `RESUME` does.
     pub stops: Stops,
     /// [`Catalog::next_id`] before the request and after it.
@@ -57,6 +59,8 @@ pub struct StagedMove {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Script {
     pub statements: Vec<String>,
+    /// As [`PendingSwap::time_zones`].
+    pub time_zones: Vec<ZoneName>,
     pub changes: Vec<ScriptChange>,
     /// How many of the changes have been applied.
     pub applied: usize,

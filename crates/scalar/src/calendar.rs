@@ -35,11 +35,18 @@ const LAST_DAY: i64 = Civil { year: YEAR_MAX, month: 12, day: 31 }.days();
 const CYCLE_START_TO_1970: i64 = 719_468;
 pub(crate) const DAYS_IN_400_YEARS: i64 = 146_097;
 
-/// Nanoseconds as microseconds. Halves go to the even neighbour, as in PostgreSQL.
+/// Nanoseconds as microseconds, rounded as their text would be.
 #[inline]
 pub fn round_nanos(nanos: i64) -> i64 {
-    let micros = nanos.div_euclid(1000);
-    micros + (nanos.rem_euclid(1000) + 499 + (micros & 1)) / 1000
+    const NANOS_IN_SECOND: i64 = 1000 * SECOND;
+    let fraction = nanos.rem_euclid(NANOS_IN_SECOND) as f64 / NANOS_IN_SECOND as f64;
+    nanos.div_euclid(NANOS_IN_SECOND) * SECOND + round_seconds(fraction)
+}
+
+/// A fraction of a second as microseconds. PostgreSQL multiplies floats, so their errors decide which way a half goes.
+#[inline]
+pub(crate) fn round_seconds(fraction: f64) -> i64 {
+    (fraction * SECOND as f64).round_ties_even() as i64
 }
 
 /// A date as its year, month and day. Months and days count from 1.

@@ -121,7 +121,10 @@ impl<'a> Estimator<'a> {
             ExprKind::Call(Function::Case, branches) => {
                 branches.chunks(2).filter_map(<[Expr]>::last).map(|result| self.distinct(source, result)).sum()
             }
-            ExprKind::Call(Function::Named(name), _) if name == "date_trunc" => Some(TIME_BUCKETS),
+            ExprKind::Call(Function::Named(name), _) if name.starts_with("date_trunc") => Some(TIME_BUCKETS),
+            ExprKind::Call(Function::Named(name), _) if name == "cast in zone" && expr.ty == Type::Date => {
+                Some(TIME_BUCKETS)
+            }
             ExprKind::Call(Function::Cast, args) if expr.ty == Type::Date && args[0].ty != Type::Text => {
                 Some(TIME_BUCKETS)
             }

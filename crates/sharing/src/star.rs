@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::star::{Readers, Watch};
 use freshet_plan::{Comparison, Expr, ExprKind, Fingerprint, Function, Op, Task, Type, Value};
-use freshet_scalar::can_fail;
+use freshet_scalar::{can_fail, despite_clock_changes};
 
 use crate::demand::Read;
 use crate::predicates::implied;
@@ -138,7 +138,7 @@ impl Arm {
 
         let (order, expiry) = match &lookup.window {
             Some(window) if window.is_clock && watches.keys().all(never_falls) => {
-                (Some(window.term.clone()), watches.keys().cloned().collect())
+                (Some(window.term.clone()), watches.keys().map(despite_clock_changes).collect())
             }
             Some(window) => (Some(window.term.clone()), BTreeSet::new()),
             None => match common_lower_bounds(sources, &readers) {
@@ -248,7 +248,7 @@ fn common_lower_bounds(sources: &Sources, readers: &[&Reader]) -> Option<(Expr, 
             let inner: Option<BTreeMap<Name, Name>> =
                 sides[1].columns().into_iter().map(|name| Some((name, sources.on_the_right(alias, name)?))).collect();
             let inner = inner.filter(|inner| !inner.is_empty())?;
-            Some(sides[1].remap(&|name| inner[&name])).filter(never_falls)
+            Some(sides[1].remap(&|name| inner[&name])).filter(never_falls).as_ref().map(despite_clock_changes)
         })
     };
     readers[0].watched.iter().find_map(|(alias, _)| {
@@ -258,7 +258,7 @@ fn common_lower_bounds(sources: &Sources, readers: &[&Reader]) -> Option<(Expr, 
     })
 }
 
-/// Whether this function of `now()` is known never to decrease.
+/// Whether this function of `now()` is known never to decrease, except when the clocks of a time zone are changed.
 fn never_falls(expr: &Expr) -> bool {
     let is_time = matches!(expr.ty, Type::Timestamp | Type::TimestampTz | Type::Date);
     let is_fixed_span =
@@ -271,8 +271,15 @@ fn never_falls(expr: &Expr) -> bool {
             ExprKind::Call(function, args) => match (function, &args[..]) {
                 (Function::Cast | Function::OrNull, [time]) => never_falls(time),
                 (Function::Add | Function::Subtract, [time, span]) => is_fixed_span(span) && never_falls(time),
+                (Function::Named(name), [time, _]) if name == "cast in zone" => never_falls(time),
                 (Function::Named(name), [field, time]) => {
                     name == "date_trunc" && is_literal(field) && never_falls(time)
+                }
+                (Function::Named(name), [field, time, _]) if name == "date_trunc in zone" => {
+                    is_literal(field) && never_falls(time)
+                }
+                (Function::Named(name), [time, span, _]) => {
+                    name == "add in zone" && is_fixed_span(span) && never_falls(time)
                 }
                 _ => false,
             },

@@ -19,7 +19,7 @@ mod statement;
 mod syntax;
 mod system;
 
-use freshet_plan::{Catalog, Expr, Reader, Relation, Type};
+use freshet_plan::{Catalog, Expr, Reader, Relation, Type, ZoneName};
 
 pub use command::*;
 use define::Definer;
@@ -30,7 +30,7 @@ pub use explain::describe_operator;
 pub use limits::STACK_BYTES;
 use limits::on_large_stack;
 pub use live::{LiveSelect, bind_live, named_relation};
-pub use settings::{Assignment, Control, Settings, Snapshot};
+pub use settings::{Assignment, Control, Settings, Snapshot, zone_name};
 pub use syntax::{CopyFormat, Directive, Subscribe};
 
 /// One statement, known to parse.
@@ -42,12 +42,25 @@ pub struct Statement {
     control: Option<Control>,
     /// Whether the statement says `OR REPLACE`.
     replaces: bool,
+    time_zone: ZoneName,
 }
 
 impl Statement {
     /// The statement's text.
     pub fn sql(&self) -> &str {
         &self.sql
+    }
+
+    /// The statement as sent by a session in this time zone, which a view, a policy or a live query keeps. It is UTC unless
+    /// this is called. Any other statement takes its zone from its [`Environment`].
+    #[must_use]
+    pub fn in_time_zone(self, time_zone: ZoneName) -> Self {
+        Self { time_zone, ..self }
+    }
+
+    /// See [`Statement::in_time_zone`].
+    pub fn time_zone(&self) -> &ZoneName {
+        &self.time_zone
     }
 
     /// PostgreSQL's command tag without counts: `SELECT`, `INSERT`, `CREATE TABLE`, `BEGIN`.
@@ -96,6 +109,16 @@ impl Statement {
 /// Splits a script into its statements.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
     on_large_stack(|| syntax::split(sql))
+}
+
+/// Parses the statements that the catalog has stored for a request, and gives each its time zone back.
+pub fn parse_stored(statements: &[String], time_zones: &[ZoneName]) -> Result<Vec<Statement>> {
+    let mut parsed = Vec::new();
+    for (position, sql) in statements.iter().enumerate() {
+        let time_zone = time_zones.get(position).cloned().unwrap_or_default();
+        parsed.extend(parse(sql)?.into_iter().map(|statement| statement.in_time_zone(time_zone.clone())));
+    }
+    Ok(parsed)
 }
 
 /// Applies DDL statements in order, and returns whether anything changed. It leaves the catalog's `graph`, `build` and

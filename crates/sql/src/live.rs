@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use freshet_plan::{Catalog, Column, Op, Plan, Reader, Relation};
 use freshet_protocol::results::Source;
+use freshet_scalar::{Zone, in_time_zone};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
@@ -79,7 +80,8 @@ pub fn bind_live(
         let vacated_name = vacated.take().filter(|(_, it)| relations.first() == Some(it)).map(|(name, _)| name);
         Ok(LiveSelect { plan: optimized.plan, source, columns, declared, key: optimized.key, relations, vacated_name })
     };
-    on_large_stack(|| with_either_typing(&Parameters::Given(parameters), bind))
+    let zone = Zone::stored(statement.time_zone());
+    on_large_stack(|| in_time_zone(&zone, || with_either_typing(&Parameters::Given(parameters), bind)))
 }
 
 /// The name of the relation that a live query reads. It is found even if [`bind_live`] refuses the query.

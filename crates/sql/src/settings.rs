@@ -94,6 +94,13 @@ fn known(name: &str) -> Option<&'static (&'static str, &'static str, Rule)> {
     all_known().find(|(known, ..)| known.eq_ignore_ascii_case(name))
 }
 
+/// The zone that `SET timezone` would choose for this name.
+pub fn zone_name(name: &str) -> Result<freshet_plan::ZoneName> {
+    let mut settings = Settings::default();
+    settings.start_with("timezone", name)?;
+    Ok(settings.zone_name())
+}
+
 /// One assignment of a `SET` statement.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Assignment {
@@ -329,6 +336,11 @@ impl Settings {
             _ => name,
         };
         name.parse().expect("it was checked when it was set")
+    }
+
+    /// [`Settings::time_zone`], as a view stores it.
+    pub fn zone_name(&self) -> freshet_plan::ZoneName {
+        freshet_plan::ZoneName(self.time_zone().name().to_owned())
     }
 
     /// How long a statement may take to produce its first row.

@@ -87,7 +87,7 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
             Some(Relation::View(_)) if *analyze => {
                 Err(Error::unsupported("EXPLAIN ANALYZE of anything but a materialized view"))
             }
-            Some(Relation::View(id)) => explained(binder.query(&*parse_query(&catalog.views[&id].sql)?)?),
+            Some(Relation::View(id)) => explained(binder.view_query(&catalog.views[&id])?),
             _ => Err(Condition::UNDEFINED_TABLE.error(format!("view \"{name}\" does not exist"))),
         },
         Syntax::Show(name) => {

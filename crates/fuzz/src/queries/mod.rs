@@ -47,6 +47,11 @@ pub fn run_stops(campaign: &Campaign, server: &Server) -> anyhow::Result<Report>
     run_scenarios(campaign, server, generate::stops::scenario)
 }
 
+/// Plays scenarios of the other kinds, with infinite times in their rows and with views in several time zones.
+pub fn run_times(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_scenarios(campaign, server, generate::times::scenario)
+}
+
 /// Plays scenarios with thousands of rows and groups, on clusters of up to 64 members.
 pub fn run_large(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
     run_scenarios(campaign, server, generate::large::scenario)

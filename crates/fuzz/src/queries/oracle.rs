@@ -1,10 +1,11 @@
 //! A scenario's tables and views in PostgreSQL, which recomputes a view whenever it is asked.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
-use freshet_scalar::calendar::MINUTE;
+use freshet_scalar::calendar::{MINUTE, is_infinite};
 use freshet_scalar::text;
 
 use super::marks;
@@ -18,6 +19,8 @@ pub(super) struct Oracle<'a> {
     /// Each table's greatest event time: in the epochs before this one, and so far.
     newest_sealed: Vec<Option<i64>>,
     newest: Vec<Option<i64>>,
+    /// Each view's time zone.
+    zones: BTreeMap<String, &'static str>,
 }
 
 /// What a view must show at an epoch.
@@ -38,11 +41,12 @@ impl<'a> Oracle<'a> {
                 session.query(&format!("CREATE TEMP TABLE {0}_late (LIKE {0})", table.name))?;
             }
         }
-        Ok(Self { session, tables, newest_sealed: vec![None; tables.len()], newest: vec![None; tables.len()] })
+        let newest = vec![None; tables.len()];
+        Ok(Self { session, tables, newest_sealed: newest.clone(), newest, zones: BTreeMap::new() })
     }
 
     pub fn write(&mut self, position: usize, operation: Operation, rows: &[Row]) -> Result<(), Refusal> {
-        let (table, mut sql) = (&self.tables[position], String::new());
+        let (table, mut sql) = (&self.tables[position], "SET timezone = 'UTC';".to_owned());
         for row in rows {
             let mut name = table.name.clone();
             if let (Kind::Keyed(columns), Some(key)) = (table.kind, table.key()) {
@@ -53,7 +57,7 @@ impl<'a> Oracle<'a> {
                 if self.newest_sealed[position].is_some_and(|newest| time < newest - delay * MINUTE) {
                     name += "_late";
                 }
-                self.newest[position] = self.newest[position].max(Some(time));
+                self.newest[position] = self.newest[position].max(Some(time).filter(|time| !is_infinite(*time)));
             }
             if operation == Operation::Insert {
                 let _ = write!(sql, "INSERT INTO {name} VALUES {};", literals(row));
@@ -76,7 +80,9 @@ impl<'a> Oracle<'a> {
     }
 
     /// Returns the short names of its types.
-    pub fn create(&mut self, View { name, query, is_materialized }: &View) -> Result<Vec<String>, Refusal> {
+    pub fn create(&mut self, View { name, query, is_materialized, zone }: &View) -> Result<Vec<String>, Refusal> {
+        self.zones.insert(name.clone(), zone);
+        self.session.query(&format!("SET timezone = '{zone}'"))?;
         let query = marks::for_postgres(query).replace("now()", "current_setting('fuzz.now')::timestamptz");
         // The offset keeps a reader's conditions and expressions out, as materializing does.
         let fence = if *is_materialized { "OFFSET 0" } else { "" };
@@ -92,8 +98,11 @@ impl<'a> Oracle<'a> {
     /// Fails if PostgreSQL has no opinion: it can't plan the query, takes too long, or fails on constants that no
     /// row may ever have reached.
     pub fn read(&mut self, view: &str) -> Result<Expected, Refusal> {
+        self.session.query(&format!("SET timezone = '{}'", self.zones[view]))?;
         match self.session.query(&format!("EXECUTE read_{view}")) {
             Ok(rows) => Ok(Expected::Rows(rows)),
+            // Times are also subtracted where SQL does not say on which rows that is done.
+            Err(refusal) if refusal.message.contains("infinite") => Err(refusal),
             Err(refusal) if refusal.sqlstate.starts_with('2') => {
                 self.session.query(&format!("EXPLAIN SELECT * FROM {view}"))?;
                 Ok(Expected::Failure(refusal))

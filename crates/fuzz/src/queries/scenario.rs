@@ -79,6 +79,7 @@ pub(super) struct View {
     /// With [`marks`].
     pub query: String,
     pub is_materialized: bool,
+    pub zone: &'static str,
 }
 
 impl Table {
@@ -108,7 +109,8 @@ impl fmt::Display for Table {
 impl fmt::Display for View {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let kind = if self.is_materialized { "MATERIALIZED VIEW" } else { "VIEW" };
-        write!(f, "CREATE {kind} {} AS {}", self.name, marks::for_freshet(&self.query))
+        let options = if self.zone == "UTC" { String::new() } else { format!(" WITH (timezone = '{}')", self.zone) };
+        write!(f, "CREATE {kind} {}{options} AS {}", self.name, marks::for_freshet(&self.query))
     }
 }
 

@@ -44,6 +44,13 @@ fn views_equal_postgres_while_tables_are_truncated_and_dropped() -> anyhow::Resu
 }
 
 #[test]
+fn views_equal_postgres_over_infinite_times_and_in_time_zones() -> anyhow::Result<()> {
+    let report = queries::run_times(&seeds(24), &Server::start()?)?;
+    assert_clean(&report, &[("epochs of facts that expire", 10), ("answers compared: with rows", 1000)]);
+    Ok(())
+}
+
+#[test]
 fn views_over_a_retention_equal_postgres_after_they_are_resumed() -> anyhow::Result<()> {
     let report = queries::run_stops(&seeds(24), &Server::start()?)?;
     let reached =

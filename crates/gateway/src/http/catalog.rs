@@ -29,6 +29,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
             "materialized": view.materialized.is_some(),
             "pools": catalog.serving_replicas(*id).iter().map(|replica| &*replica.pool).collect::<Value>(),
             "sql": view.sql,
+            "timezone": view.definition.time_zone.0,
             "covers": covers.collect::<Value>(),
         })
     });

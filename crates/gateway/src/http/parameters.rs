@@ -20,8 +20,8 @@ use crate::{Error, Result};
 const KNOWN: &[(&str, &[&str])] = &[
     ("/v1/sql", &["min_epoch", "params"]),
     ("/v1/tables/{table}/rows", &["producer", "seq", "op", "default."]),
-    ("/v1/subscribe", &["views", "after", "every_ms", "filter.", "query.", "params."]),
-    ("/v1/fetch", &["views", "after", "every_ms", "wait_ms", "filter.", "query.", "params."]),
+    ("/v1/subscribe", &["views", "after", "every_ms", "timezone", "filter.", "query.", "params."]),
+    ("/v1/fetch", &["views", "after", "every_ms", "wait_ms", "timezone", "filter.", "query.", "params."]),
     ("/v1/placement", &["pool"]),
     ("/v1/demo", &["fault"]),
 ];

@@ -113,8 +113,16 @@ fn queries(parameters: &Parameters) -> Result<Vec<LiveSql>> {
     if let Some((name, _)) = parameters.with_prefix("params.").into_iter().find(is_stray) {
         return Err(invalid(format!("there is no `query.{name}` for `params.{name}`")));
     }
-    let query = |(name, sql)| Ok(LiveSql { parameters: parameters.values(&format!("params.{name}"))?, name, sql });
+    let query = |(name, sql)| {
+        let time_zone = time_zone(parameters)?;
+        Ok(LiveSql { parameters: parameters.values(&format!("params.{name}"))?, name, sql, time_zone })
+    };
     parameters.with_prefix("query.").into_iter().map(query).collect()
+}
+
+/// The zone of the live queries and the filters. It is written as for `SET timezone`.
+fn time_zone(parameters: &Parameters) -> Result<freshet_plan::ZoneName> {
+    Ok(parameters.text("timezone").map(freshet_sql::zone_name).transpose()?.unwrap_or_default())
 }
 
 fn interest(parameters: &Parameters) -> Result<Interest> {
@@ -131,6 +139,7 @@ fn interest(parameters: &Parameters) -> Result<Interest> {
         after: parameters.number("after")?.map(PublicEpoch),
         every: Duration::from_millis(parameters.number("every_ms")?.unwrap_or(0)).min(EVERY_MAX),
         filters: parameters.with_prefix("filter."),
+        time_zone: time_zone(parameters)?,
         planner: None,
     })
 }

@@ -170,7 +170,7 @@ impl Session {
 
     async fn run_unlimited(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Outcome> {
         if statement.is_ddl() {
-            return self.define([statement.clone()].into(), None).await;
+            return self.define([statement.clone().in_time_zone(self.settings.zone_name())].into(), None).await;
         }
         if let Some(rows) = self.point_query(statement.sql(), parameters).await {
             return Ok(Outcome::Rows(rows.into()));

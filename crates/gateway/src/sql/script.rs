@@ -39,18 +39,21 @@ impl Session {
             self.grant.may_administer()?;
         }
         let mut changes = split(&statements);
+        let time_zone = self.settings.zone_name();
+        let mut statements = Vec::from_iter(statements.into_iter().map(|it| it.in_time_zone(time_zone.clone())));
         if changes.len() > 1 {
             self.gateway.until_no_script().await?;
         }
         if statements.len() > 1 && !statements.iter().all(Statement::is_ddl) {
             let version = self.gateway.delivery.catalogs().certain().await?;
-            let (grant, settings, statements) = (self.grant.clone(), self.settings.clone(), statements.clone());
+            let (grant, settings) = (self.grant.clone(), self.settings.clone());
             let plan = move || {
                 let mut catalog = version.catalog.clone();
                 catalog.version = catalog.version.next();
-                plan(&catalog, &statements, changes, &grant, &settings)
+                let statements = rehearse(&catalog, &statements, &grant, &settings, |_, _, _| Ok(()))?;
+                Ok((plan(&catalog, &statements, changes, &grant, &settings)?, statements))
             };
-            changes = self.start()?.compute(plan).await?;
+            (changes, statements) = self.start()?.compute(plan).await?;
         }
         let since = self.gateway.uplink.cluster().sealed_epoch().unwrap_or_default();
         let mut script = Script { changes, since, runner: rand::random(), writer: self.writer, ..Script::default() };
@@ -58,6 +61,7 @@ impl Session {
             return self.run_or_undo(&statements, &script).await;
         }
         script.statements = statements.iter().map(|statement| statement.sql().to_owned()).collect();
+        script.time_zones = statements.iter().map(|statement| statement.time_zone().clone()).collect();
         // It must go on to its last change, or be undone, even if its client hangs up.
         let blank = self.gateway.session(self.client.clone(), self.min_epoch, self.grant.clone());
         let (mut session, gateway) = (std::mem::replace(self, blank), self.gateway.clone());
@@ -192,7 +196,7 @@ fn split(statements: &[Statement]) -> Vec<ScriptChange> {
     changes
 }
 
-/// Checks the script, and gives changes that apply its DDL whole or not at all.
+/// Gives changes that apply the DDL of a rehearsed script whole or not at all.
 fn plan(
     catalog: &Catalog,
     statements: &[Statement],
@@ -200,7 +204,6 @@ fn plan(
     grant: &Grant,
     settings: &Settings,
 ) -> Result<Vec<ScriptChange>> {
-    rehearse(catalog, statements, grant, settings, |_, _, _| Ok(()))?;
     if changes.len() <= 1 || plan_undos(catalog, statements, &mut changes)? {
         return Ok(changes);
     }
@@ -245,15 +248,20 @@ pub(super) fn not_atomic() -> Error {
 }
 
 /// Goes through the statements on a copy of the catalog. `check` gets each query and write, with its position.
+///
+/// Returns the statements, each with the time zone that the session has at its place, since DDL may be moved from there.
 fn rehearse(
     catalog: &Catalog,
     statements: &[Statement],
     grant: &Grant,
     settings: &Settings,
     check: impl Fn(usize, &Command, &Settings) -> Result<()>,
-) -> Result<()> {
-    let (mut catalog, mut settings, mut position) = (catalog.clone(), settings.clone(), 0);
+) -> Result<Vec<Statement>> {
+    let (mut catalog, mut settings, mut rehearsed) = (catalog.clone(), settings.clone(), Vec::new());
     for run in statements.chunk_by(|a, b| a.is_ddl() && b.is_ddl()) {
+        let (position, time_zone) = (rehearsed.len(), settings.zone_name());
+        rehearsed.extend(run.iter().map(|statement| statement.clone().in_time_zone(time_zone.clone())));
+        let run = &rehearsed[position..];
         if run[0].is_ddl() {
             settings.check_writable(run[0].tag())?;
             if freshet_sql::define(&mut catalog, run)? {
@@ -273,7 +281,6 @@ fn rehearse(
                 settings.note_change();
             }
         }
-        position += run.len();
     }
-    Ok(())
+    Ok(rehearsed)
 }

@@ -301,10 +301,9 @@ impl Gateway {
 
         (session.writer, session.written, session.runner) = (script.writer, script.written.clone(), Some(fenced));
         session.follow(self.newest_epoch().await?);
-        let mut statements = Vec::new();
-        for sql in &script.statements {
-            statements.extend(session.parse(sql.clone()).await?);
-        }
+        let (sql, time_zones) = (script.statements.clone(), script.time_zones.clone());
+        let statements = session.start()?.compute(move || Ok(freshet_sql::parse_stored(&sql, &time_zones)?)).await?;
+        session.settings.start_with("timezone", &statements[0].time_zone().0)?;
         let next = fenced.statement.max(last.statements.start + 1);
         if session.catch_up(&statements[..next], last.statements.start).await?
             && session.undo(script.applied - 1).await?

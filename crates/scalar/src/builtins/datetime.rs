@@ -62,7 +62,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "justify_days"(span: Interval) -> Interval = span.justify_days()?;
     partial "justify_interval"(span: Interval) -> Interval = span.justify()?;
 
-    partial "to_timestamp"(seconds: Float8) -> Timestamp = from_epoch(seconds)?;
+    partial "to_timestamp"(seconds: Float8) -> Timestamp = from_finite_epoch(seconds)?;
     partial "make_date"(year: Int4, month: Int4, day: Int4) -> Date = make_date(year, month, day)? as i32;
     partial "make_time"(hour: Int4, minute: Int4, second: Float8) -> Time = make_time(hour, minute, second)?;
     partial "make_timestamp"(year: Int4, month: Int4, day: Int4, hour: Int4, minute: Int4, second: Float8) -> Timestamp =
@@ -100,12 +100,16 @@ fn round_timestamp(at: i64, unit: i32) -> Result<i64> {
     if_finite(at, || calendar::timestamp(round(at - YEAR_2000, unit) + YEAR_2000))
 }
 
-fn from_epoch(seconds: f64) -> Result<i64> {
+pub(super) fn from_epoch(seconds: f64) -> Result<i64> {
     match seconds {
         f64::INFINITY => Ok(calendar::INFINITY),
         f64::NEG_INFINITY => Ok(calendar::NEGATIVE_INFINITY),
-        _ => calendar::timestamp(micros(seconds - (YEAR_2000 / SECOND) as f64).saturating_add(YEAR_2000)),
+        _ => from_finite_epoch(seconds),
     }
+}
+
+fn from_finite_epoch(seconds: f64) -> Result<i64> {
+    calendar::timestamp(micros(seconds - (YEAR_2000 / SECOND) as f64).saturating_add(YEAR_2000))
 }
 
 #[inline]
@@ -115,7 +119,7 @@ fn add_days(day: i64, days: i64) -> Result<i32> {
 
 /// The microseconds from one timestamp to another. `kind` is what an error calls the two.
 #[inline]
-fn difference(later: i64, earlier: i64, kind: &str) -> Result<i64> {
+pub(super) fn difference(later: i64, earlier: i64, kind: &str) -> Result<i64> {
     if is_infinite(later) || is_infinite(earlier) {
         return Err(Code::DatetimeOverflow.error(format!("cannot subtract infinite {kind}")));
     }

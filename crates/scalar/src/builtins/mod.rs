@@ -2,7 +2,7 @@
 //!
 //! Each is one line in a table. That line gives the function's name, its types and its body for one row, and is used
 //! for both type checking and evaluation. To add a function, add a line. A name with a space in it is internal, and
-//! can't be called from SQL.
+//! can't be called from SQL. To correct a function that has been released, see [`revisions`].
 
 /// Declares a table of functions. Each line is `total|partial "name"(arg: Type, ..) -> Type = body;`.
 ///
@@ -45,10 +45,12 @@ mod math;
 mod number_template;
 mod patterns;
 mod real;
+mod revisions;
 mod search;
 mod strings;
 mod system;
 mod time_template;
+mod wildcards;
 mod zone;
 
 use std::sync::LazyLock;
@@ -61,6 +63,8 @@ pub use self::arrays::{as_name, fitted, fitted_text, unpadded};
 pub use self::datetime::with_places;
 pub(crate) use self::field::Field;
 pub(crate) use self::json::wrong_kind;
+pub use self::revisions::original;
+pub(crate) use self::revisions::revised;
 pub use self::zone::Zone;
 use crate::decimal::{numeric, scale_of, with_scale};
 use crate::eval::kernel::{Check, Kernel};
@@ -82,6 +86,8 @@ const TABLES: &[&[Builtin]] = &[
     math::FUNCTIONS,
     number_template::FUNCTIONS,
     patterns::FUNCTIONS,
+    revisions::CASTS,
+    revisions::FUNCTIONS,
     strings::FUNCTIONS,
     system::FUNCTIONS,
     time_template::FUNCTIONS,

@@ -16,7 +16,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 };
 
 #[derive(Clone)]
-struct Template {
+pub(super) struct Template {
     prefix: String,
     /// The part of the template before the decimal point, which consists of `9`, `0` and `,`.
     whole: String,
@@ -58,12 +58,12 @@ impl Template {
         self.fraction.as_ref().map_or(0, String::len)
     }
 
-    fn print(&self, value: BigDecimal) -> Result<String> {
+    pub fn print(&self, value: BigDecimal) -> Result<String> {
         Ok(self.lay_out(&value.round(self.places() as i32).to_string()))
     }
 
     /// Leaves out the places beyond the float's reliable `digits`.
-    fn print_float(&self, value: f64, digits: u32) -> Result<String> {
+    pub fn print_float(&self, value: f64, digits: u32) -> Result<String> {
         Code::NotSupported.unless(value.is_finite(), "to_char needs a finite number")?;
         let places = (digits as usize).saturating_sub(format!("{:.0}", value.abs()).len());
         if places >= self.places() {
@@ -74,6 +74,14 @@ impl Template {
         // The point goes with the last place, unless the number does not fit.
         let fits = number.trim_start_matches('-').len() <= self.whole.replace(',', "").len();
         Ok(Self { fraction: fraction.filter(|_| !fits || places > 0), ..self.clone() }.lay_out(&number))
+    }
+
+    /// PostgreSQL ends a number before a point that has no places after it, unless the number does not fit.
+    pub fn without_bare_point(&self, mut printed: String) -> String {
+        if self.fraction.as_deref() == Some("") && !printed.contains('#') {
+            printed.truncate(printed.rfind('.').unwrap_or(printed.len()));
+        }
+        printed
     }
 
     /// Formats a number's text, which must already have as many decimal places as the template.

@@ -11,6 +11,7 @@ use super::Builtin;
 use super::cases::in_either_case;
 use super::search::{Groups, Regex};
 use super::strings::{check_growth, lower};
+use super::wildcards::Wildcards;
 use crate::error::quoted;
 use crate::eval::kernel::{Bool, Int4, Parsed, Text, Word};
 use crate::{Code, Error, Result};
@@ -86,12 +87,16 @@ fn compile(source: &str, ignore_case: bool) -> Result<Regex> {
     Regex::new(source, builder.build().ok()).ok_or_else(invalid)
 }
 
+/// With more `%` than this, a `LIKE` is not matched as a regular expression, whose work grows with their number.
+const PERCENTS_FOR_REGEX_MAX: usize = 16;
+
 #[derive(Clone)]
 enum Like {
     Equals(String),
     StartsWith(String),
     EndsWith(String),
     Contains(Box<Finder<'static>>),
+    Many(Wildcards),
     Other(Regex),
 }
 
@@ -126,7 +131,13 @@ impl FromStr for Like {
                 let part =
                     |(run, wildcard): (&String, char)| regex::escape(run) + if wildcard == '%' { ".*" } else { "." };
                 let body: String = runs.iter().zip(wildcards.chars()).map(part).collect();
-                Self::Other(compile(&format!("^{body}{}$", regex::escape(&run)), false)?)
+                // Every pattern is compiled, so that one limit on size holds for all.
+                let regex = compile(&format!("^{body}{}$", regex::escape(&run)), false)?;
+                if wildcards.matches('%').count() <= PERCENTS_FOR_REGEX_MAX {
+                    return Ok(Self::Other(regex));
+                }
+                runs.push(run);
+                Self::Many(Wildcards::new(runs, &wildcards))
             }
         })
     }
@@ -140,6 +151,7 @@ impl Like {
             Self::StartsWith(text) => s.starts_with(text),
             Self::EndsWith(text) => s.ends_with(text),
             Self::Contains(finder) => finder.find(s.as_bytes()).is_some(),
+            Self::Many(wildcards) => wildcards.matches(s),
             Self::Other(regex) => regex.is_match(s),
         }
     }

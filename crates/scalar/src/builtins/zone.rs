@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 
-use freshet_plan::{Type, Value};
+use freshet_plan::{Type, Value, ZoneName};
 use freshet_rows::array::{self, List};
 
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
@@ -19,6 +19,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "utc_to_local"(zone: Parsed<Zone>, at: Timestamp) -> Timestamp = zone.to_local(at)?;
     partial "local_to_utc"(zone: Parsed<Zone>, local: Timestamp) -> Timestamp = zone.to_utc(local)?;
     partial "date_trunc"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.truncate(field, at)?;
+    partial "date_trunc in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.truncate(field, at)?;
     partial "add in zone"(at: Timestamp, span: Interval, zone: Parsed<Zone>) -> Timestamp = zone.add(at, span)?;
     partial "extract in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> VarNumeric =
         field.of_timestamp(zone.to_local_for(field, at)?)?.map(BigDecimal::from);
@@ -78,6 +79,11 @@ impl Zone {
         &UTC
     }
 
+    /// The zone that the catalog has stored under this name.
+    pub fn stored(name: &ZoneName) -> Zone {
+        name.0.parse().expect("only a known zone is stored, and the time zone database forgets no name")
+    }
+
     /// Whether the zone is named `UTC` or `Etc/UTC`. Other zones with an offset of zero do not count.
     pub fn is_utc(&self) -> bool {
         ["UTC", "Etc/UTC"].iter().any(|name| self.1.eq_ignore_ascii_case(name))
@@ -134,6 +140,17 @@ impl Zone {
     /// The zone's offset at an instant, in microseconds east of UTC.
     pub(crate) fn offset_at(&self, at: i64) -> Result<i64> {
         Ok(i64::from(self.0.to_offset(instant(at)?).seconds()) * SECOND)
+    }
+
+    /// The most that its clocks are set forward or back at once, in microseconds. Changes before 1970 do not count.
+    pub(crate) fn greatest_change(&self) -> i64 {
+        /// Enough to reach the rules that hold for ever, in every zone.
+        const CHANGES_MAX: usize = 300;
+        let start = jiff::Timestamp::UNIX_EPOCH;
+        let later = self.0.following(start).take(CHANGES_MAX).map(|change| change.offset());
+        let offsets = Vec::from_iter([self.0.to_offset(start)].into_iter().chain(later));
+        let changes = offsets.windows(2).map(|pair| (pair[1].seconds() - pair[0].seconds()).abs());
+        i64::from(changes.max().unwrap_or(0)) * SECOND
     }
 
     /// Its offset and its abbreviation at an instant.

@@ -16,7 +16,7 @@ use crate::calendar::{self, DAY};
 use crate::decimal::{DIGITS_MAX, scale_of};
 use crate::oid::{named_oid, split_named_oid};
 use crate::text::json::print_jsonb;
-use crate::text::{decimal, float4, float8};
+use crate::text::{decimal, float4, float8, parse_as_released};
 use crate::{BigDecimal, Code, Decimal, Result, parse, print};
 
 pub(super) fn can_fail(from: Type, to: Type) -> bool {
@@ -36,7 +36,16 @@ pub(super) fn can_fail(from: Type, to: Type) -> bool {
     }
 }
 
+/// Evaluates [`freshet_plan::Function::Cast`]. Only the plans of format 2 read a date or a time with it.
 pub(super) fn cast(call: &Call) -> Operand {
+    convert(call, parse_as_released)
+}
+
+pub(crate) fn revised(call: &Call) -> Operand {
+    convert(call, parse)
+}
+
+fn convert(call: &Call, parse: impl Fn(&str, Type) -> Result<Value> + Copy) -> Operand {
     let arg = &call.args[0];
     macro_rules! each {
         (|$value:ident: $param:ty| $body:expr) => {{
@@ -60,7 +69,7 @@ pub(super) fn cast(call: &Call) -> Operand {
         (Type::NamedOid | Type::Oid, Type::Int4) => each!(|bytes: Bytea| split_named_oid(bytes).0 as i32),
         (Type::NamedOid | Type::Oid, Type::Int8) => each!(|bytes: Bytea| i64::from(split_named_oid(bytes).0)),
         (Type::NamedOid, _) => each!(|bytes: Bytea| named_oid(split_named_oid(bytes).0, "")),
-        (Type::Array(_), Type::Array(to)) => each!(|list: AnyArray| cast_items(list, to)?),
+        (Type::Array(_), Type::Array(to)) => each!(|list: AnyArray| cast_items(list, to, parse)?),
         (Type::Int2, _) => from_integer(call, Int2::reader(arg, call.memo)),
         (Type::Int4, _) => from_integer(call, Int4::reader(arg, call.memo)),
         (Type::Int8, _) => from_integer(call, Int8::reader(arg, call.memo)),
@@ -109,9 +118,9 @@ fn from_jsonb(json: jsonb::Jsonb, to: Type) -> Result<Value> {
     }
 }
 
-fn cast_items(list: List, to: Element) -> Result<Vec<u8>> {
+fn cast_items(list: List, to: Element, parse: impl Fn(&str, Type) -> Result<Value> + Copy) -> Result<Vec<u8>> {
     let items = Operand::new(list.column(), list.element.ty());
-    let result = cast(&Call { len: items.array.len(), args: &[items], ty: to.ty(), memo: &Memo::new() });
+    let result = convert(&Call { len: items.array.len(), args: &[items], ty: to.ty(), memo: &Memo::new() }, parse);
     match result.failures.into_iter().next() {
         Some(failure) => Err(failure.error),
         None => Ok(array::of_column(to, &result.array)),

@@ -5,7 +5,7 @@ use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 use super::check::sample;
 use super::{cast, constant, magnitude};
 use crate::builtins;
-use crate::calendar::EARLIEST_TIMESTAMP;
+use crate::calendar::{DAY, EARLIEST_TIMESTAMP, INFINITY};
 
 /// A call is not folded if its result is this many bytes longer than its arguments. Otherwise a short statement could
 /// produce a huge plan.
@@ -103,14 +103,23 @@ pub fn can_fail(expr: &Expr) -> bool {
     itself || args.iter().any(can_fail)
 }
 
-/// Whether arithmetic overflow is the only way in which the expression can fail. The planner computes such an
+/// Whether the expression can fail only by arithmetic overflow, or for an infinite time. The planner computes such an
 /// expression wherever that is cheapest, even outside its `CASE`, or for a row that a join then drops.
 pub fn is_tame(expr: &Expr) -> bool {
     match &expr.kind {
         ExprKind::Call(Function::Add | Function::Subtract | Function::Multiply, args) => args.iter().all(is_tame),
         ExprKind::Call(Function::Cast, args) if args[0].ty != Type::Text => is_tame(&args[0]),
+        ExprKind::Call(Function::Named(name), args) if only_overflows(name, args) => args.iter().all(is_tame),
         _ => !can_fail(expr),
     }
+}
+
+/// Whether a function of times fails only at or beyond the ends of their range.
+fn only_overflows(name: &str, args: &[Expr]) -> bool {
+    let has_constant_texts = args.iter().all(|arg| is_literal(arg) || !matches!(arg.ty, Type::Text | Type::Array(_)));
+    let in_zone = ["add", "cast", "date part", "date_trunc", "extract"];
+    let is_zoned = name.strip_suffix(" in zone").is_some_and(|name| in_zone.contains(&name));
+    has_constant_texts && (is_zoned || name == "- v2" || name == "extract v2")
 }
 
 /// Some functions can fail only because of their pattern or field. If that argument is a constant, this tries it and
@@ -123,6 +132,10 @@ fn fails_by_constant(name: &str, first: &Expr, second: &Expr) -> Option<bool> {
         }
         "date part" if is_literal(first) => Some(fails(vec![first.clone(), sample(second.ty)], Type::Float8)),
         "extract" if is_literal(first) => Some(fails(vec![first.clone(), sample(second.ty)], Type::VarNumeric)),
+        "extract v2" if is_literal(first) => {
+            let infinity = Value::Int(if second.ty == Type::Date { INFINITY / DAY } else { INFINITY });
+            Some(fails(vec![first.clone(), Expr::literal(infinity, second.ty)], Type::VarNumeric))
+        }
         // The decade of the earliest timestamp begins before it.
         "date_trunc" if is_literal(first) && matches!(second.ty, Type::Timestamp | Type::TimestampTz) => {
             Some(fails(vec![first.clone(), Expr::literal(Value::Int(EARLIEST_TIMESTAMP), second.ty)], second.ty))

@@ -5,7 +5,7 @@
 //! drop those of rows that did not need the argument.
 
 mod bulk;
-mod cast;
+pub(crate) mod cast;
 pub(crate) mod caught;
 mod check;
 mod choice;

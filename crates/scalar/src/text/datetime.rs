@@ -10,63 +10,91 @@ use crate::{Code, Error, Result};
 
 /// Parses a date, and returns it in days since 1970. A time of day after the date is ignored.
 pub fn date(text: &str) -> Result<i32> {
-    match infinity(text) {
-        Some(micros) => Ok((micros / DAY) as i32),
-        None => calendar::date(moment(text, Type::Date)?.days),
-    }
-}
-
-/// The infinite timestamp that the text names, if it names one.
-fn infinity(text: &str) -> Option<i64> {
-    let (micros, word) = match text.trim_ascii().strip_prefix('-') {
-        Some(word) => (calendar::NEGATIVE_INFINITY, word),
-        None => (calendar::INFINITY, text),
-    };
-    word.trim_ascii().eq_ignore_ascii_case("infinity").then_some(micros)
+    Syntax::Current.date(text)
 }
 
 /// Parses a time of day, and returns it in microseconds. A date before it and a zone after it are ignored.
 pub fn time(text: &str) -> Result<i64> {
-    let mut cursor = Cursor(text.trim_ascii().as_bytes());
-    match cursor.clock().filter(|_| cursor.zone().is_some()) {
-        Some(clock) => clock.micros().ok_or_else(|| field_overflow(text)),
-        None => Ok(moment(text, Type::Time)?.time),
-    }
+    Syntax::Current.time(text)
 }
 
 /// Parses a `timestamp`, and returns it in microseconds since 1970. As in PostgreSQL, a zone after it is ignored.
 #[inline]
 pub fn timestamp(text: &str) -> Result<i64> {
-    if let Some(micros) = usual_timestamp(text.as_bytes()).or_else(|| infinity(text)) {
-        return Ok(micros);
-    }
-    let Moment { days, time, .. } = moment(text, Type::Timestamp)?;
-    calendar::timestamp(days * DAY + time)
+    usual_timestamp(text.as_bytes()).map_or_else(|| Syntax::Current.timestamp(text), Ok)
 }
 
 /// Parses a `timestamptz`, and returns it in microseconds since 1970. A text without a zone is in UTC.
 #[inline]
 pub fn timestamptz(text: &str) -> Result<i64> {
-    if let Some(micros) = usual_timestamp(text.as_bytes()).or_else(|| infinity(text)) {
-        return Ok(micros);
+    usual_timestamp(text.as_bytes()).map_or_else(|| Syntax::Current.timestamptz(text), Ok)
+}
+
+/// Which texts are read, and how.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Syntax {
+    Current,
+    /// That of the casts in the plans of format 2, which must keep their results. It lacks the infinities, `AM` and `PM`
+    /// and a zone right after a date, and it rounds a fraction by its first nine digits.
+    Released,
+}
+
+impl Syntax {
+    pub fn date(self, text: &str) -> Result<i32> {
+        match self.infinity(text) {
+            Some(micros) => Ok((micros / DAY) as i32),
+            None => calendar::date(moment(text, Type::Date, self)?.days),
+        }
     }
-    if let Some((local, zone)) = text.trim_ascii().rsplit_once(' ')
-        && zone.starts_with(char::is_alphabetic)
-    {
-        return zone.parse::<Zone>()?.to_utc(timestamp(local)?);
+
+    pub fn time(self, text: &str) -> Result<i64> {
+        let mut cursor = Cursor(text.trim_ascii().as_bytes(), self);
+        match cursor.clock().filter(|_| cursor.zone().is_some()) {
+            Some(clock) => clock.micros().ok_or_else(|| field_overflow(text)),
+            None => Ok(moment(text, Type::Time, self)?.time),
+        }
     }
-    let Moment { days, time, offset } = moment(text, Type::TimestampTz)?;
-    calendar::timestamp(days * DAY + time - offset)
+
+    pub fn timestamp(self, text: &str) -> Result<i64> {
+        if let Some(micros) = usual_timestamp(text.as_bytes()).or_else(|| self.infinity(text)) {
+            return Ok(micros);
+        }
+        let Moment { days, time, .. } = moment(text, Type::Timestamp, self)?;
+        calendar::timestamp(days * DAY + time)
+    }
+
+    pub fn timestamptz(self, text: &str) -> Result<i64> {
+        if let Some(micros) = usual_timestamp(text.as_bytes()).or_else(|| self.infinity(text)) {
+            return Ok(micros);
+        }
+        if let Some((local, zone)) = text.trim_ascii().rsplit_once(' ')
+            && zone.starts_with(char::is_alphabetic)
+            && Cursor(zone.as_bytes(), self).half_of_day().is_none()
+        {
+            return zone.parse::<Zone>()?.to_utc(self.timestamp(local)?);
+        }
+        let Moment { days, time, offset } = moment(text, Type::TimestampTz, self)?;
+        calendar::timestamp(days * DAY + time - offset)
+    }
+
+    /// The infinite timestamp that the text names, if it names one.
+    fn infinity(self, text: &str) -> Option<i64> {
+        let (micros, word) = match text.trim_ascii().strip_prefix('-') {
+            Some(word) => (calendar::NEGATIVE_INFINITY, word),
+            None => (calendar::INFINITY, text),
+        };
+        (self == Self::Current && word.trim_ascii().eq_ignore_ascii_case("infinity")).then_some(micros)
+    }
 }
 
 /// Whether a timestamp's text says which instant it is, by a zone or an offset after its date.
 pub(super) fn has_zone(text: &str) -> bool {
-    let mut cursor = Cursor(text.trim_ascii().as_bytes());
+    let mut cursor = Cursor(text.trim_ascii().as_bytes(), Syntax::Current);
     if cursor.date().is_none() {
         return true;
     }
-    let rest = cursor.0.strip_prefix(b"T").or(cursor.0.strip_prefix(b"t")).unwrap_or(cursor.0);
-    rest.iter().any(|byte| byte.is_ascii_alphabetic() || b"+-".contains(byte))
+    cursor.clock_after_date();
+    cursor.0.iter().any(|byte| byte.is_ascii_alphabetic() || b"+-".contains(byte))
 }
 
 /// A fast path for the form that programs usually write, `2027-01-04T08:00:00.123456`, whose fields are at fixed
@@ -125,19 +153,9 @@ fn field_overflow(text: &str) -> Error {
 }
 
 #[inline]
-fn moment(text: &str, ty: Type) -> Result<Moment> {
-    let mut cursor = Cursor(text.trim_ascii().as_bytes());
-    let mut fields = || {
-        let date = cursor.date()?;
-        let clock = match cursor.0 {
-            [b'T' | b't' | b' ', rest @ ..] => {
-                cursor.0 = rest.trim_ascii_start();
-                cursor.clock()?
-            }
-            _ => Clock::default(),
-        };
-        Some((date, clock, cursor.zone()?))
-    };
+fn moment(text: &str, ty: Type, syntax: Syntax) -> Result<Moment> {
+    let mut cursor = Cursor(text.trim_ascii().as_bytes(), syntax);
+    let mut fields = || Some((cursor.date()?, cursor.clock_after_date()?, cursor.zone()?));
     match fields() {
         Some(((year, month, day), clock, offset)) => match (Civil::new(year, month, day), clock.micros()) {
             (Some(civil), Some(time)) => Ok(Moment { days: civil.days(), time, offset }),
@@ -149,7 +167,7 @@ fn moment(text: &str, ty: Type) -> Result<Moment> {
 }
 
 /// The text that is still to be read.
-struct Cursor<'a>(&'a [u8]);
+struct Cursor<'a>(&'a [u8], Syntax);
 
 impl Cursor<'_> {
     #[inline]
@@ -185,6 +203,31 @@ impl Cursor<'_> {
         Some((year, field()?, field()?))
     }
 
+    /// Reads the time of day that follows a date. It is midnight if there is none.
+    #[inline]
+    fn clock_after_date(&mut self) -> Option<Clock> {
+        let is_zone = |rest: &[u8]| self.1 == Syntax::Current && Cursor(rest, self.1).zone().is_some();
+        match self.0 {
+            [b' ', rest @ ..] if is_zone(rest) => Some(Clock::default()),
+            [b'T' | b't' | b' ', rest @ ..] => {
+                self.0 = rest.trim_ascii_start();
+                self.clock()
+            }
+            _ => Some(Clock::default()),
+        }
+    }
+
+    /// Reads `AM` or `PM`, and returns the hour at which that half of the day starts.
+    #[inline]
+    fn half_of_day(&mut self) -> Option<i64> {
+        let (word, rest) = self.0.trim_ascii_start().split_first_chunk::<2>()?;
+        let half = [b"am", b"pm"].iter().position(|half| word.eq_ignore_ascii_case(*half))?;
+        (self.1 == Syntax::Current && rest.first().is_none_or(u8::is_ascii_whitespace)).then(|| {
+            self.0 = rest;
+            12 * half as i64
+        })
+    }
+
     #[inline]
     fn clock(&mut self) -> Option<Clock> {
         let hour = self.number(1, 4)?;
@@ -195,18 +238,28 @@ impl Cursor<'_> {
         }
         let second = if self.eat(b':') { self.number(1, 2)? } else { 0 };
         let fraction = if self.eat(b'.') { self.fraction()? } else { 0 };
+        let hour = match self.half_of_day() {
+            Some(start) if hour <= 12 => start + hour % 12,
+            // This is out of range, as it should be.
+            Some(_) => hour + 24,
+            None => hour,
+        };
         Some(Clock { hour, minute, second, fraction })
     }
 
-    /// Reads the fraction of a second, and returns it in microseconds, rounded half to even.
+    /// Reads the fraction of a second, and returns it in microseconds.
     #[inline]
     fn fraction(&mut self) -> Option<i64> {
         const NANOS_IN_LAST_DIGIT: [i64; 10] =
             [0, 100_000_000, 10_000_000, 1_000_000, 100_000, 10_000, 1000, 100, 10, 1];
-        let before = self.0.len();
-        let nanos = self.number(1, 9)? * NANOS_IN_LAST_DIGIT[before - self.0.len()];
+        let digits = self.0;
+        let nanos = self.number(1, 9)? * NANOS_IN_LAST_DIGIT[digits.len() - self.0.len()];
         while self.number(1, 9).is_some() {}
-        Some(crate::calendar::round_nanos(nanos))
+        Some(match (self.1, &digits[..digits.len() - self.0.len()]) {
+            (Syntax::Released, _) => nanos / 1000 + (nanos % 1000 + 499 + ((nanos / 1000) & 1)) / 1000,
+            (_, digits) if digits.len() <= 9 => calendar::round_nanos(nanos),
+            (_, digits) => calendar::round_seconds(format!(".{}", digits.escape_ascii()).parse().ok()?),
+        })
     }
 
     /// Reads the rest of the text as a zone, and returns its offset in microseconds east of UTC.

@@ -3,6 +3,7 @@
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
 
 use super::{print, type_name};
+use crate::original;
 
 /// The expression as SQL, or close to it. `column` names a column by its position.
 pub fn expression(shown: &Expr, column: &dyn Fn(usize) -> String) -> String {
@@ -11,6 +12,9 @@ pub fn expression(shown: &Expr, column: &dyn Fn(usize) -> String) -> String {
         _ if let Some(text) = crate::eval::caught::description(shown) => text.to_owned(),
         ExprKind::Column(at) => column(*at),
         ExprKind::Literal(value) => literal(value, shown.ty),
+        ExprKind::Call(function, args) if original(function) != *function => {
+            expression(&Expr::call(original(function), args.clone(), shown.ty), column)
+        }
         ExprKind::Call(Function::Cast, args) => format!("{}::{}", operand(&args[0], column), type_name(shown.ty)),
         ExprKind::Call(function @ Function::Named(name), args) if infix(function).is_none() => {
             format!("{name}({})", list(args))
@@ -27,7 +31,9 @@ pub fn expression(shown: &Expr, column: &dyn Fn(usize) -> String) -> String {
 /// As [`expression`], but in parentheses if it could not stand beside an operator without them.
 pub fn operand(inner: &Expr, column: &dyn Fn(usize) -> String) -> String {
     match &inner.kind {
-        ExprKind::Call(function, _) if infix(function).is_some() => format!("({})", expression(inner, column)),
+        ExprKind::Call(function, _) if infix(&original(function)).is_some() => {
+            format!("({})", expression(inner, column))
+        }
         _ => expression(inner, column),
     }
 }

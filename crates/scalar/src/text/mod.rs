@@ -11,7 +11,7 @@ use std::fmt::Write;
 
 pub use array::array_items;
 pub use datetime::{date, time, timestamp, timestamptz, write_date, write_time, write_timestamp};
-use freshet_plan::{Type, Value};
+use freshet_plan::{Element, Type, Value};
 use freshet_rows::array::List;
 use freshet_rows::jsonb::{Jsonb, Kind};
 pub use interval::{interval, interval_of_fields};
@@ -61,6 +61,25 @@ pub fn family_name(ty: Type) -> String {
 /// Reads a value as PostgreSQL reads a literal.
 pub fn parse(text: &str, ty: Type) -> Result<Value> {
     parse_in(text, ty, Zone::utc())
+}
+
+/// Like [`parse`], but reads dates and times as the casts in the plans of format 2 do.
+pub(crate) fn parse_as_released(text: &str, ty: Type) -> Result<Value> {
+    let syntax = datetime::Syntax::Released;
+    Ok(match ty {
+        Type::Date => Value::Int(syntax.date(text)?.into()),
+        Type::Time => Value::Int(syntax.time(text)?),
+        Type::Timestamp => Value::Int(syntax.timestamp(text)?),
+        Type::TimestampTz => Value::Int(syntax.timestamptz(text)?),
+        Type::Array(element @ (Element::Date | Element::Time | Element::Timestamp | Element::TimestampTz)) => {
+            let bytes = &array::parse_array(text, Element::Text, Zone::utc())?;
+            let read =
+                |item| if let Value::Text(item) = item { parse_as_released(&item, element.ty()) } else { Ok(item) };
+            let items = List { bytes, element: Element::Text }.values().map(read);
+            Value::Bytes(freshet_rows::array::of_values(element, items.collect::<Result<Vec<_>>>()?))
+        }
+        _ => parse(text, ty)?,
+    })
 }
 
 /// Reads a value as it stands in a JSON document. A string is read as its text would be, unless the type is JSON itself.

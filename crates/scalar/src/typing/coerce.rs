@@ -146,7 +146,10 @@ fn convert(expr: Expr, ty: Type, allowed: Context) -> Option<Result<Expr>> {
     {
         return Some(Ok(Expr::call(Function::Named("to_time".to_owned()), args[..2].to_vec(), ty)));
     }
-    let cast = zoned_cast(&expr, ty).unwrap_or_else(|| Expr::call(Function::Cast, vec![expr], ty));
+    let item = |ty| if let Type::Array(element) = ty { element.ty() } else { ty };
+    let reads_time = item(expr.ty) == Type::Text && (is_instant(item(ty)) || item(ty) == Type::Time);
+    let function = if reads_time { Function::Named("cast v2".to_owned()) } else { Function::Cast };
+    let cast = zoned_cast(&expr, ty).unwrap_or_else(|| Expr::call(function, vec![expr], ty));
     Some(match literal.then(|| constant(&cast)) {
         Some(Ok(value)) => Ok(Expr::literal(value, ty)),
         Some(Err(error)) if unknown => Err(error),

@@ -13,4 +13,4 @@ mod zoned;
 pub use coerce::{assign, cast, cast_to_numeric, coerce, common_type, comparable, number, unify, unify_to_compare};
 pub use functions::{case, in_list, resolve};
 pub use operators::{binary, unary};
-pub use zoned::{in_time_zone, is_in_utc};
+pub use zoned::{despite_clock_changes, in_time_zone, is_in_utc};

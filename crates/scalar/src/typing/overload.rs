@@ -36,7 +36,7 @@ pub(super) fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
     if ty == Type::VarNumeric && matches!(builtin.params, [Some(Type::Numeric { .. }), ..]) {
         args[0] = coerce(args[0].clone(), ty)?;
     }
-    super::zoned::zoned_call(function, args, ty)
+    super::zoned::zoned_call(function, args, ty).map(builtins::revised)
 }
 
 /// The cost of converting the arguments for one overload. Costs are compared field by field, in this order.

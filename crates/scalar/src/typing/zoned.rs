@@ -1,16 +1,16 @@
 //! Applies the session's time zone, which affects how a `timestamptz` is parsed and printed, which fields it has, and
 //! how days are added to it.
 //!
-//! The zone is added as an argument to the calls that depend on it, so evaluation needs to know nothing of sessions. In
-//! UTC, which is the zone of every materialized view, nothing is added.
+//! The zone is added as an argument to the calls that depend on it, so evaluation needs to know nothing of sessions. Nor does the
+//! planner, which shares only equal expressions. In UTC nothing is added.
 
 use std::cell::RefCell;
 
-use freshet_plan::{Element, Expr, Function, Type};
+use freshet_plan::{Element, Expr, ExprKind, Function, Type, Value};
 
 use super::coerce::cast;
 use super::functions::text;
-use crate::{Result, Zone};
+use crate::{Result, Zone, fold};
 
 thread_local! {
     /// The zone in which expressions are being typed, or `None` for UTC. It is a thread-local because every typing rule
@@ -47,6 +47,28 @@ pub(super) fn zoned_cast(expr: &Expr, ty: Type) -> Option<Expr> {
     depends.then(|| Expr::call(Function::Named("cast in zone".to_owned()), vec![expr.clone(), zone_argument()], ty))
 }
 
+/// Whether it is a constant interval without days and months.
+fn is_hours(span: &Expr) -> bool {
+    span.ty == Type::Interval
+        && matches!(fold(span.clone()).kind, ExprKind::Literal(Value::Interval { months: 0, days: 0, .. }))
+}
+
+/// A lower bound of what an expression gives, now or once the time that it reads has risen. The expression must never
+/// fall, except where it converts between instants and local times, which do fall when the clocks are changed.
+pub fn despite_clock_changes(expr: &Expr) -> Expr {
+    let ExprKind::Call(function, args) = &expr.kind else { return expr.clone() };
+    let mut args = Vec::from_iter(args.iter().map(despite_clock_changes));
+    if let ("add in zone" | "cast in zone", [time, .., zone]) = (crate::builtins::name_of(function), &mut args[..])
+        && let (Type::Timestamp | Type::TimestampTz, ExprKind::Literal(Value::Text(zone))) = (time.ty, &zone.kind)
+        && let Ok(zone) = zone.parse::<Zone>()
+    {
+        // Adding days converts twice, and each conversion can meet a change.
+        let slack = Value::Interval { months: 0, days: 0, micros: 2 * zone.greatest_change() };
+        *time = Expr::call(Function::Subtract, vec![time.clone(), Expr::literal(slack, Type::Interval)], time.ty);
+    }
+    Expr::call(function.clone(), args, expr.ty)
+}
+
 /// The call of a builtin, changed to see its `timestamptz` arguments in the session's zone.
 pub(super) fn zoned_call(function: Function, mut args: Vec<Expr>, ty: Type) -> Result<Expr> {
     let named = |name: &str, args: Vec<Expr>| {
@@ -55,13 +77,15 @@ pub(super) fn zoned_call(function: Function, mut args: Vec<Expr>, ty: Type) -> R
     let (name, types) = (crate::builtins::name_of(&function), args.iter().map(|arg| arg.ty).collect::<Vec<_>>());
     Ok(match (name, &types[..]) {
         _ if is_in_utc() => Expr::call(function, args, ty),
+        // Hours are as long in every zone, and the planner knows more about a plain sum.
+        ("+" | "-", _) if args.iter().any(is_hours) => Expr::call(function, args, ty),
         ("+", [Type::TimestampTz, Type::Interval]) => named("add in zone", args),
         ("+", [Type::Interval, Type::TimestampTz]) => named("add in zone", args.into_iter().rev().collect()),
         ("-", [Type::TimestampTz, Type::Interval]) => {
             let backwards = super::unary("-", args.remove(1))?;
             named("add in zone", vec![args.remove(0), backwards])
         }
-        ("date_trunc", [_, Type::TimestampTz]) => named("date_trunc", args),
+        ("date_trunc", [_, Type::TimestampTz]) => named("date_trunc in zone", args),
         ("extract", [_, Type::TimestampTz]) => named("extract in zone", args),
         ("date part", [_, Type::TimestampTz]) => named("date part in zone", args),
         ("to_timestamp", [Type::Text, Type::Text]) => named("to_timestamp in zone", args),

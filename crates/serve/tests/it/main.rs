@@ -15,4 +15,5 @@ mod retained;
 mod row_security;
 mod sql;
 mod subscribe;
+mod time_zones;
 mod writes;

@@ -15,7 +15,7 @@ use crate::cluster::{Cluster, options};
 const ROOT: &str = "the root token";
 
 /// Adds a gateway, and gives its address for PostgreSQL clients.
-async fn listen(cluster: &mut Cluster, adjust: impl FnOnce(&mut Options)) -> SocketAddr {
+pub async fn listen(cluster: &mut Cluster, adjust: impl FnOnce(&mut Options)) -> SocketAddr {
     let address = freshet_launch::free_address().unwrap();
     let adjust = |options: &mut Options| {
         options.pg_listen = Some(address);
@@ -25,7 +25,7 @@ async fn listen(cluster: &mut Cluster, adjust: impl FnOnce(&mut Options)) -> Soc
     address
 }
 
-fn conninfo(address: SocketAddr, more: &str) -> String {
+pub fn conninfo(address: SocketAddr, more: &str) -> String {
     format!("host={} port={} user=anybody {more}", address.ip(), address.port())
 }
 
@@ -35,7 +35,7 @@ fn spawn(command: &mut Command) -> Child {
 }
 
 /// What it prints, and then its complaints.
-async fn psql(conninfo: &str, script: &str) -> String {
+pub async fn psql(conninfo: &str, script: &str) -> String {
     let mut psql = spawn(Command::new("psql").args(["--no-psqlrc", "--no-password", conninfo]));
     psql.stdin.take().unwrap().write_all(script.as_bytes()).await.ok();
     let output = psql.wait_with_output().await.unwrap();

@@ -10,7 +10,7 @@ use freshet_plan::{
     Aggregate, Comparison, Counting, Expr, ExprKind, Function, Join, JoinKey, JoinKind, Op, Plan, Task, Type, Value,
 };
 use freshet_scalar::calendar::{DAY, EARLIEST_TIMESTAMP};
-use freshet_scalar::{can_fail, can_overflow};
+use freshet_scalar::{can_fail, can_overflow, is_tame};
 
 use super::Normalizer;
 use super::checks::never;
@@ -230,6 +230,11 @@ fn fails_for_ordinary_times(expr: &Expr) -> bool {
     match &expr.kind {
         ExprKind::Call(Function::Add | Function::Subtract, args)
             if matches!(expr.ty, Type::Timestamp | Type::TimestampTz) && args.iter().any(is_short) =>
+        {
+            args.iter().any(fails_for_ordinary_times)
+        }
+        ExprKind::Call(Function::Named(name), args)
+            if is_tame(expr) && (name != "add in zone" || is_short(&args[1])) =>
         {
             args.iter().any(fails_for_ordinary_times)
         }

@@ -147,7 +147,7 @@ impl Binder<'_> {
                     written_at: view.definition.next_id,
                     ..Binder::new(self.context, self.find, Parameters::Given(&[]))
                 };
-                let mut query = binder.query(&*parse_query(&view.sql)?)?;
+                let mut query = binder.view_query(view)?;
                 // A plain view has no policies, so with row security it shows no rows.
                 if self.context.reader.is_some_and(|it| it.obeys_policies()) && catalog.is_protected(relation) {
                     query.rel.update(|rel| rel.filter(vec![crate::rel::exprs::boolean(false)]));
@@ -155,6 +155,12 @@ impl Binder<'_> {
                 Ok(Query { names: view.columns.iter().map(|column| column.name.clone()).collect(), ..query })
             }
         }
+    }
+
+    /// Binds a view's SQL, in the view's own time zone.
+    pub fn view_query(&mut self, view: &freshet_plan::View) -> Result<Query> {
+        let zone = freshet_scalar::Zone::stored(&view.definition.time_zone);
+        freshet_scalar::in_time_zone(&zone, || self.query(&*parse_query(&view.sql)?))
     }
 
     pub(super) fn source(&self, op: Op, columns: &[Column]) -> Result<Query> {

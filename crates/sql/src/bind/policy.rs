@@ -2,7 +2,7 @@
 //! row.
 
 use freshet_plan::{Catalog, Expr, Function, Policy, Reader, Relation, Type, Value};
-use freshet_scalar as scalar;
+use freshet_scalar::{self as scalar, Zone};
 use sqlparser::ast;
 
 use super::scope::Scope;
@@ -52,7 +52,8 @@ pub fn policy_condition(catalog: &Catalog, relation: Relation, policy: &Policy, 
     let mut binder = Binder { is_policy: true, ..Binder::new(&context, &find, Parameters::Given(&[])) };
     let written = parse_expression(&policy.condition)?;
     binder.within(scope, |binder| {
-        let condition = scalar::fold(binder.condition(&written)?);
+        let condition = scalar::in_time_zone(&Zone::stored(&policy.time_zone), || binder.condition(&written))?;
+        let condition = scalar::fold(condition);
         if !binder.level().attachments.is_empty() {
             return Err(Error::unsupported("a subquery or the time in a policy")
                 .hint("Compute that as a column of the view, and compare the column with the claims."));

@@ -126,6 +126,7 @@ impl<'a> Binder<'a> {
         let environment = self.environment(relation.name)?;
         let procedures = system::procedures();
         let value = |column: &SystemColumn, text: &str| match column.ty {
+            Type::Array(_) if text.is_empty() => Ok(Value::Null),
             Type::NamedOid => Ok(Value::Bytes(match procedures.iter().find(|(_, name)| name == text) {
                 Some((oid, name)) => named_oid(*oid, name),
                 None => named_oid(0, "-"),

@@ -10,7 +10,7 @@ use super::system::{Object, look_up, or_refusal, text_by_oid, typed};
 use super::{Binder, Clause, Parameters};
 use crate::error::refuse;
 use crate::rel::exprs::{as_literal, boolean, if_else, integer, is_not_null, is_null, null, text};
-use crate::syntax::{Offsets, parse_name, parse_query};
+use crate::syntax::{Offsets, parse_name};
 use crate::system::{self, Class, Kind};
 use crate::{Assignment, Result};
 
@@ -184,7 +184,7 @@ impl<'a> Binder<'a> {
             let find = |name: &str| context.catalog.find(name);
             let mut binder = Binder::new(&context, &find, Parameters::Given(&[]));
             binder.written_at = view.definition.next_id;
-            binder.query(&*parse_query(&view.sql)?)?;
+            binder.view_query(view)?;
             let mut spans: Vec<_> = binder.mentions.iter().map(|mention| mention.span).collect();
             spans.sort();
             spans.dedup();

@@ -209,7 +209,7 @@ impl Binder<'_> {
                 ("tumble", [size, offset @ ..]) if offset.len() <= 1 => {
                     let size = binder.length(size)?;
                     let start = binder.bin(&size, time, offset)?;
-                    Ok([start.clone(), binary("+", start, size)?])
+                    Ok([start.clone(), shifted("+", start, size)?])
                 }
                 ("hop", [slide, size, offset @ ..]) if offset.len() <= 1 => {
                     let (slide, size) = (binder.length(slide)?, binder.length(size)?);
@@ -217,13 +217,13 @@ impl Binder<'_> {
                     // in. The optimizer can then aggregate by panes.
                     let stop = binder.bin(&slide, time.clone(), offset)?;
                     let before = match span(&size) % span(&slide) {
-                        0 => binary("-", stop.clone(), size.clone())?,
-                        _ => binder.bin(&slide, binary("-", time, size.clone())?, offset)?,
+                        0 => shifted("-", stop.clone(), size.clone())?,
+                        _ => binder.bin(&slide, shifted("-", time, size.clone())?, offset)?,
                     };
-                    let start = binary("+", before, slide.clone())?;
+                    let start = shifted("+", before, slide.clone())?;
                     let var = binder.context.var(stop.ty);
                     query.rel.update(|rel| rel.then(Op::Series { start, stop, step: slide }, vec![var]));
-                    Ok([var.expr(), binary("+", var.expr(), size)?])
+                    Ok([var.expr(), shifted("+", var.expr(), size)?])
                 }
                 ("session", [gap, keys @ ..]) => {
                     let keys = keys.iter().map(|key| binder.descriptor(key)).collect::<Result<_>>()?;
@@ -267,7 +267,7 @@ impl Binder<'_> {
         let mut origin = Expr::literal(Value::Int(0), time.ty);
         if let [offset] = offset {
             let offset = self.constant(offset, Type::Interval, "a window's offset")?;
-            origin = binary("+", origin, Expr::literal(offset, Type::Interval))?;
+            origin = shifted("+", origin, Expr::literal(offset, Type::Interval))?;
         }
         Ok(scalar::resolve("date_bin", vec![stride.clone(), time, origin])?)
     }
@@ -277,7 +277,7 @@ impl Binder<'_> {
     fn sessions(&self, rel: &mut Rel, time: Expr, gap: Expr, keys: Vec<Expr>) -> Result<[Expr; 2]> {
         let [previous, start, last] = [(); 3].map(|()| self.context.var(time.ty));
         let order = vec![ascending(time.clone())];
-        let continues = compare(time.clone(), Comparison::LtEq, binary("+", previous.expr(), gap.clone())?);
+        let continues = compare(time.clone(), Comparison::LtEq, shifted("+", previous.expr(), gap.clone())?);
         let latest = |arg: Expr, frame| WindowCall::Aggregate(aggregate(AggregateFunction::Max, arg), frame);
         let lag = WindowCall::Shift { arg: time.clone(), offset: -1, default: null(time.ty) };
         let session = keys.iter().cloned().chain([start.expr()]).collect();
@@ -291,8 +291,13 @@ impl Binder<'_> {
                 )
                 .window(session, Vec::new(), vec![(last, latest(time, WHOLE_PARTITION))])
         });
-        Ok([start.expr(), binary("+", last.expr(), gap)?])
+        Ok([start.expr(), shifted("+", last.expr(), gap)?])
     }
+}
+
+/// Moves a time by a window's length. A window's days have 24 hours in every time zone, as those of `date_bin` have.
+fn shifted(op: &str, time: Expr, length: Expr) -> scalar::Result<Expr> {
+    scalar::in_time_zone(scalar::Zone::utc(), || binary(op, time, length))
 }
 
 /// A window's length in microseconds.

@@ -20,6 +20,7 @@ use freshet_plan::{
     View, cut_name, may_be_cut,
 };
 use freshet_protocol::{CatalogVersion, Name, TableId, ViewId};
+use freshet_scalar::{Zone, in_time_zone};
 use sqlparser::ast;
 
 use crate::bind::{Binder, Mention, Parameters};
@@ -133,12 +134,12 @@ impl<'a> Definer<'a> {
     fn apply(&mut self, statement: &Statement) -> Result<bool> {
         match parse_statement(statement.sql())?.with_whole_names(self.catalog) {
             Syntax::CreateTable(create) => self.create_table(&create),
-            Syntax::CreateView(create) => self.create_view(&create, statement.sql()).map_err(|error| Error {
+            Syntax::CreateView(create) => self.create_view(&create, statement).map_err(|error| Error {
                 message: format!("{} (in view \"{}\")", error.message, create.name),
                 ..error
             }),
             Syntax::CreateIndex(create) => self.create_index(&create),
-            Syntax::Policy(policy) => self.policy(&policy, statement.sql()),
+            Syntax::Policy(policy) => self.policy(&policy, statement),
             Syntax::Drop(drop) => self.drop(&drop),
             Syntax::SetViewOptions(set) => self.set_view_options(&set),
             Syntax::AlterPool(set) => self.alter_pool(&set),
@@ -204,7 +205,7 @@ impl<'a> Definer<'a> {
         self.catalog.tables.insert(id, table);
     }
 
-    fn create_view(&mut self, create: &CreateView, statement: &str) -> Result<bool> {
+    fn create_view(&mut self, create: &CreateView, statement: &Statement) -> Result<bool> {
         if create.if_not_exists && self.is_taken(&create.name) {
             return Ok(false);
         }
@@ -218,13 +219,14 @@ impl<'a> Definer<'a> {
         let predecessor = if let Some(Relation::View(old)) = replaced { self.catalog.views.get(&old) } else { None };
         let pools = pools::of_new_view(create, predecessor)?;
         let (column_names, next_id) = (create.column_names.clone(), self.catalog.next_id);
-        let definition = Definition { column_names, next_id, named: self.catalog.version, ..Definition::default() };
+        let (named, time_zone) = (self.catalog.version, time_zone(create, statement)?);
+        let definition = Definition { column_names, next_id, named, time_zone, ..Definition::default() };
         let Bound { columns, reads, mentions, optimized, outer_names, declared } =
             self.bind(&create.query, &definition, create.materialized)?;
         let cut_names = mentions.iter().filter(|mention| mention.is_cut).map(|mention| mention.relation).collect();
         let view = View {
             name: create.name.clone(),
-            sql: self.with_whole_names(create.query_text(statement), &definition, cut_names)?,
+            sql: self.with_whole_names(create.query_text(statement.sql()), &definition, cut_names)?,
             definition: Definition { outer_names, declared, ..definition },
             columns,
             reads,
@@ -246,7 +248,8 @@ impl<'a> Definer<'a> {
 
     /// Binds a view's query to the relations that there are now. It also plans it if `plans` is set.
     fn bind(&self, query: &ast::Query, definition: &Definition, plans: bool) -> Result<Bound> {
-        Context::planning(self.catalog, |context| self.bind_in(context, query, definition, plans))
+        let bind = || Context::planning(self.catalog, |context| self.bind_in(context, query, definition, plans));
+        in_time_zone(&Zone::stored(&definition.time_zone), bind)
     }
 
     fn bind_in(&self, context: &Context, query: &ast::Query, definition: &Definition, plans: bool) -> Result<Bound> {
@@ -407,6 +410,15 @@ impl<'a> Definer<'a> {
         Condition::DEPENDENT_OBJECTS
             .error(format!("cannot drop {} \"{name}\" because view \"{reader}\" depends on it", kind.name()))
             .hint("Use DROP ... CASCADE to drop the dependent objects too.")
+    }
+}
+
+/// The time zone that a new view's options name, or else that of the session.
+fn time_zone(create: &CreateView, statement: &Statement) -> Result<freshet_plan::ZoneName> {
+    match create.time_zone.as_ref().map(|name| pools::constant(name, freshet_plan::Type::Text)).transpose()? {
+        Some(freshet_plan::Value::Text(name)) => crate::zone_name(&name),
+        Some(_) => Err(Condition::INVALID_PARAMETER.error("the option timezone can't be NULL")),
+        None => Ok(statement.time_zone().clone()),
     }
 }
 

@@ -5,10 +5,10 @@ use freshet_plan::{Catalog, Policy, Reader, Relation};
 use super::Definer;
 use crate::bind::policy_condition;
 use crate::syntax::{PolicyAction, PolicyStatement};
-use crate::{Condition, Error, Result};
+use crate::{Condition, Error, Result, Statement};
 
 impl Definer<'_> {
-    pub(super) fn policy(&mut self, statement: &PolicyStatement, sql: &str) -> Result<bool> {
+    pub(super) fn policy(&mut self, statement: &PolicyStatement, sent: &Statement) -> Result<bool> {
         let PolicyStatement { action, name, relation: on, roles, .. } = statement;
         let is_optional = *action == PolicyAction::Drop { if_exists: true };
         let Some(&relation) = self.names.get(on) else {
@@ -16,13 +16,14 @@ impl Definer<'_> {
             return Condition::UNDEFINED_TABLE.unless(is_optional, missing).map(|()| false);
         };
         let old = self.catalog.policies.get(&relation).and_then(|policies| policies.get(name));
-        let condition = statement.condition(sql).map(str::to_owned);
+        let condition = statement.condition(sent.sql()).map(str::to_owned);
+        let time_zone = sent.time_zone().clone();
         let new = match (action, old) {
             (PolicyAction::Create, None) => {
                 self.check_protectable(relation, on)?;
                 self.set_row_security(relation, true)?;
                 let condition = condition.expect("the grammar requires it");
-                Some(Policy { roles: roles.clone().unwrap_or_default(), condition, written_on: on.clone() })
+                Some(Policy { roles: roles.clone().unwrap_or_default(), condition, written_on: on.clone(), time_zone })
             }
             (PolicyAction::Create, Some(_)) => {
                 return Err(Condition::DUPLICATE_OBJECT.error(format!("policy \"{name}\" for \"{on}\" already exists")));
@@ -30,6 +31,7 @@ impl Definer<'_> {
             (PolicyAction::Alter, Some(old)) => Some(Policy {
                 roles: roles.as_ref().unwrap_or(&old.roles).clone(),
                 written_on: if condition.is_some() { on.clone() } else { old.written_on.clone() },
+                time_zone: if condition.is_some() { time_zone } else { old.time_zone.clone() },
                 condition: condition.unwrap_or_else(|| old.condition.clone()),
             }),
             (PolicyAction::Drop { .. }, Some(_)) => None,

@@ -16,7 +16,7 @@ use crate::{Condition, Error, Result};
 
 const INVALID: Condition = Condition::INVALID_PARAMETER;
 
-fn constant(value: &Expr, ty: Type) -> Result<Value> {
+pub(super) fn constant(value: &Expr, ty: Type) -> Result<Value> {
     Ok(scalar::constant(&scalar::coerce(literal(value)?, ty)?)?)
 }
 
@@ -29,7 +29,7 @@ fn unrecognized(option: &SqlOption, hint: &str) -> Error {
 /// The [`freshet_plan::Materialized::pools`] of a new view. If it names no pool and replaces another view, it inherits
 /// that view's pools.
 pub fn of_new_view(create: &CreateView, replaced: Option<&View>) -> Result<Vec<Name>> {
-    INVALID.unless(create.materialized || create.options.is_empty(), "only a materialized view can have options")?;
+    INVALID.unless(create.materialized || create.options.is_empty(), "a plain view has no option but timezone")?;
     match replaced.and_then(|view| view.materialized.as_ref()) {
         Some(replaced) if create.options.is_empty() => Ok(replaced.pools.clone()),
         _ => named_pools(&create.options),

@@ -163,6 +163,7 @@ impl Definer<'_> {
         let key = |view: &View| view.materialized.as_ref().map(|materialized| materialized.key.clone());
         let has_same_rows = (&before.sql, &before.columns, key(&before)) == (&view.sql, &view.columns, key(&view))
             && before.definition.outer_names == view.definition.outer_names
+            && before.definition.time_zone == view.definition.time_zone
             && self.reads_same_rows(&before)
             && view.materialized.as_ref().is_none_or(|view| self.forgetful_table(&view.plan).is_none());
         let id = self.add_view(view);

@@ -14,7 +14,7 @@ use freshet_plan::{Catalog, Column, GivenUp, PendingSwap, Relation, StagedMove, 
 use freshet_protocol::{Name, TableId, ViewId};
 
 use super::Definer;
-use crate::{Condition, Error, Result, Statement, parse};
+use crate::{Condition, Error, Result, Statement, parse_stored};
 
 /// What a request has done or staged, by id, since it may also have changed the names.
 #[derive(Clone, Debug, Default)]
@@ -58,6 +58,7 @@ pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &S
             let pending = PendingSwap {
                 version: catalog.version,
                 statements: statements.iter().map(|statement| statement.sql().to_owned()).collect(),
+                time_zones: statements.iter().map(|statement| statement.time_zone().clone()).collect(),
                 stops: stops.clone(),
                 first_id: before.next_id,
                 end_id: catalog.next_id,
@@ -190,7 +191,7 @@ pub fn swap(catalog: &mut Catalog) -> Result<()> {
         set_pools(catalog, *view, staged.from.clone());
     }
 
-    let statements: Vec<_> = pending.statements.iter().map(|sql| parse(sql)).collect::<Result<_>>()?;
+    let statements = parse_stored(&pending.statements, &pending.time_zones)?;
     let before = catalog.clone();
     if pending.first_id < pending.end_id {
         catalog.next_id = pending.first_id;
@@ -200,7 +201,7 @@ pub fn swap(catalog: &mut Catalog) -> Result<()> {
     definer.taken_ids = pending.end_id..before.next_id;
     definer.request = pending.version;
     definer.stops = pending.stops.clone();
-    definer.apply_all(&statements.concat())?;
+    definer.apply_all(&statements)?;
     if catalog.next_id != before.next_id || !changed(&before, catalog).all(|it| pending.changed.contains(&it)) {
         return Err(overtaken());
     }

@@ -3,7 +3,7 @@
 
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
 use freshet_scalar::calendar::DAY;
-use freshet_scalar::{Zone, binary, cast, fold, in_time_zone};
+use freshet_scalar::{binary, cast, fold, original};
 
 use crate::rel::Ids;
 use crate::rel::exprs::{args, as_literal, compare, is_over, text};
@@ -22,7 +22,7 @@ pub fn separate(conjunct: &Expr, left: &Ids, right: &Ids) -> Option<Expr> {
     }
     let (difference, bound) = in_seconds(&sides[0], &sides[1]).unwrap_or((&sides[0], sides[1].clone()));
     let operands = match &difference.kind {
-        ExprKind::Call(Function::Subtract, operands) => operands,
+        ExprKind::Call(function, operands) if original(function) == Function::Subtract => operands,
         _ => named(difference, "age").filter(|operands| operands.len() == 2 && is_under_a_month(&bound))?,
     };
     let bound = match (operands[0].ty, operands[1].ty, as_literal(&bound)?) {
@@ -35,8 +35,7 @@ pub fn separate(conjunct: &Expr, left: &Ids, right: &Ids) -> Option<Expr> {
         _ => return None,
     };
     let (later, earlier) = (operands[0].clone(), operands[1].clone());
-    // In a difference every day has 24 hours, whatever the session's zone.
-    let shifted = |op, time, ty| in_time_zone(Zone::utc(), || cast(binary(op, time, bound).ok()?, ty).ok());
+    let shifted = |op, time, ty| cast(binary(op, time, bound).ok()?, ty).ok();
     if is_over(&later, left) && is_over(&earlier, right) {
         Some(compare(later.clone(), *comparison, shifted("+", earlier, later.ty)?))
     } else if is_over(&later, right) && is_over(&earlier, left) {

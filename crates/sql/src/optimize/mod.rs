@@ -125,6 +125,11 @@ const PLAN_PASSES: &[fn(Plan) -> Plan] = &[panes::add_up_panes, peaks::find_peak
 
 /// Runs [`PASSES`] on a bound query, lowers it to a plan that yields `outputs`, and runs [`PLAN_PASSES`] on that.
 pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optimized> {
+    // Binding has put each time zone into the expressions that depend on it. In those that a rewrite adds, a day has 24 hours.
+    freshet_scalar::in_time_zone(freshet_scalar::Zone::utc(), || run_passes(context, rel, outputs))
+}
+
+fn run_passes(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optimized> {
     let vars: Vec<Var> = outputs.iter().map(|expr| context.var(expr.ty)).collect();
     let mut rel = rel.map(vars.iter().copied().zip(outputs).collect());
     let mut optimizer = Optimizer { context, outputs: &vars, key: None };

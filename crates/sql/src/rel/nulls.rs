@@ -6,12 +6,19 @@ use super::{Context, Ids, Rel};
 
 /// The strict functions, which are NULL if any argument is. Only those that are common in conditions are listed.
 const STRICT: &[&str] = &[
+    "- v2",
     "abs",
+    "add in zone",
     "age",
+    "cast in zone",
+    "cast v2",
     "date_bin",
     "date part",
     "date_trunc",
+    "date_trunc in zone",
     "extract",
+    "extract in zone",
+    "extract v2",
     "ilike",
     "length",
     "like",
@@ -21,6 +28,10 @@ const STRICT: &[&str] = &[
     "textcat",
     "upper",
 ];
+
+/// Functions that have a value whenever their arguments have.
+const ALWAYS_VALUED: &[&str] =
+    &["- v2", "add in zone", "cast in zone", "cast v2", "date_bin", "date_trunc", "date_trunc in zone"];
 
 /// The arguments of which any one, if NULL, makes the expression NULL.
 fn strict_args(expr: &Expr) -> &[Expr] {
@@ -66,9 +77,9 @@ pub fn never_null(expr: &Expr, present: &Ids) -> bool {
         ExprKind::Literal(value) => *value != Value::Null,
         ExprKind::Call(Function::IsNull | Function::IsNotDistinctFrom, _) => true,
         ExprKind::Call(Function::Coalesce, args) => args.iter().any(|arg| never_null(arg, present)),
-        ExprKind::Call(Function::Named(name), _) if name != "date_trunc" && name != "date_bin" => false,
+        ExprKind::Call(Function::Named(name), _) if !ALWAYS_VALUED.contains(&name.as_str()) => false,
         // An infinite timestamp has no time of day.
-        ExprKind::Call(Function::Cast, _) if expr.ty == Type::Time => false,
+        ExprKind::Call(..) if expr.ty == Type::Time => false,
         ExprKind::Call(Function::Case | Function::OrNull | Function::Catch | Function::Raise, _) => false,
         ExprKind::Call(_, args) => args.iter().all(|arg| never_null(arg, present)),
     }

@@ -25,6 +25,8 @@ pub struct CreateView {
     pub or_replace: bool,
     pub if_not_exists: bool,
     pub column_names: Vec<String>,
+    /// The value of the option `timezone`, which is not among the others.
+    pub time_zone: Option<Box<ast::Expr>>,
     pub options: Vec<ast::SqlOption>,
     pub query: Box<ast::Query>,
     query_span: Span,
@@ -107,7 +109,16 @@ pub fn create(parser: &mut Parser) -> Result<Syntax> {
     }
     let column_names =
         parser.parse_parenthesized_column_list(IsOptional::Optional, false)?.iter().map(identifier).collect();
-    let options = parser.parse_options(Keyword::WITH)?;
+    let (mut options, mut time_zone) = (Vec::new(), None);
+    for option in parser.parse_options(Keyword::WITH)? {
+        match option {
+            ast::SqlOption::KeyValue { key, value } if identifier(&key) == "timezone" => {
+                let is_first = time_zone.replace(Box::new(value)).is_none();
+                crate::Condition::INVALID_PARAMETER.unless(is_first, "the option timezone is given twice")?;
+            }
+            _ => options.push(option),
+        }
+    }
     parser.expect_keyword_is(Keyword::AS)?;
     let start = parser.peek_token_ref().span.start;
     let query = parser.parse_query()?;
@@ -120,6 +131,7 @@ pub fn create(parser: &mut Parser) -> Result<Syntax> {
         or_replace,
         if_not_exists,
         column_names,
+        time_zone,
         options,
         query,
         query_span,

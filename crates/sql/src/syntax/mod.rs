@@ -125,12 +125,13 @@ pub fn split(script: &str) -> Result<Vec<Statement>> {
                 tag,
                 control: None,
                 replaces: false,
+                time_zone: Default::default(),
             },
             None => {
                 let syntax = parse_all(tokens, statement)?;
                 let replaces = matches!(&syntax, Syntax::CreateView(view) if view.or_replace);
                 let control = if let Syntax::Control(_, control) = &syntax { Some(control.clone()) } else { None };
-                Statement { sql, tag: syntax.tag(), directive: None, control, replaces }
+                Statement { sql, tag: syntax.tag(), directive: None, control, replaces, time_zone: Default::default() }
             }
         })
     };

@@ -60,8 +60,16 @@ fn class(class: &Class, has_index: bool) -> Row {
         Kind::View(_) => ('v', 0),
         Kind::Index { .. } => ('i', BTREE),
     };
+    // `pg_dump` writes these options into the statement, so a view keeps its zone in a dump.
+    let options = match class.kind {
+        Kind::View(view) if view.definition.time_zone != Default::default() => {
+            format!("{{\"timezone={}\"}}", view.definition.time_zone.0)
+        }
+        _ => String::new(),
+    };
     row![
         oid: class.oid,
+        reloptions: options,
         relname: class.name,
         relkind: kind,
         relam: access_method,

@@ -1,6 +1,11 @@
-//! One-off queries in a session whose time zone is not UTC.
+//! Queries and views of a session whose time zone is not UTC.
+
+use std::time::Duration;
 
 use freshet_dataflow::local::Local;
+use freshet_plan::{Task, Value};
+use freshet_protocol::results::Source;
+use freshet_protocol::work::Operation;
 use freshet_sql::{Command, Environment, parse};
 
 /// The clocks of Oslo go forward between the two rows.
@@ -31,5 +36,52 @@ fn session_zone_arithmetic() {
         let rows = local.run_once(&select.plan).unwrap();
         let printed: Vec<_> = rows.iter().map(|row| freshet_scalar::print(&row[0], select.plan.types[0])).collect();
         assert_eq!(printed, [expected], "{query}");
+    }
+}
+
+/// A day before now falls by an hour twice around a change of the clocks, so rows come back into the window.
+#[test]
+fn moving_bounds_follow_the_clocks_of_their_zone() {
+    let (mut local, environment) = (Local::new(2, 0), Environment::default());
+    environment.settings.borrow_mut().start_with("timezone", "Europe/Oslo").unwrap();
+    let conditions = [
+        "zoned > now() - INTERVAL '1 day'",
+        "zoned >= current_date",
+        "zoned::date = current_date - 1",
+        "zoned >= date_trunc('day', now())",
+        "plain > localtimestamp - INTERVAL '30 minutes'",
+        "plain > now() - INTERVAL '1 day'",
+    ];
+    let queries = conditions.map(|condition| format!("SELECT count(*) FROM t WHERE {condition}"));
+    let views = queries.iter().enumerate().map(|(at, query)| format!("CREATE MATERIALIZED VIEW v{at} AS {query};"));
+    let copy = "CREATE MATERIALIZED VIEW copy AS SELECT * FROM t";
+    let ddl =
+        parse(&format!("CREATE TABLE t (zoned TIMESTAMPTZ, plain TIMESTAMP); {} {copy}", String::from_iter(views)));
+    let zone = environment.settings.borrow().zone_name();
+    let ddl = Vec::from_iter(ddl.unwrap().into_iter().map(|statement| statement.in_time_zone(zone.clone())));
+    local.alter(|catalog| freshet_sql::define(catalog, &ddl)).unwrap();
+    let indexes = local.catalog().graph.nodes.values().filter_map(|node| match &node.task {
+        Task::FactIndex(index) => Some(index.expiry.len()),
+        _ => None,
+    });
+    assert!(indexes.min() > Some(0), "old rows must expire");
+
+    let table = *local.catalog().tables.keys().next().unwrap();
+    for day in ["2027-03-27", "2027-10-30"] {
+        let start = freshet_scalar::text::timestamp(day).unwrap();
+        local.pass_time(Duration::from_micros((start - local.time().0) as u64));
+        for _ in 0..3 * 52 {
+            local.pass_time(Duration::from_mins(20));
+            let at = |minutes: i64| Value::Int(local.time().0 + minutes * 60_000_000);
+            local.write(table, Operation::Insert, &[vec![at(-1), at(100)]]);
+            local.settle();
+            for (id, query) in Vec::from_iter(local.catalog().views.keys().copied()).into_iter().zip(&queries) {
+                let bound =
+                    environment.bind(local.catalog(), &parse(&query.replace("FROM t", "FROM copy")).unwrap()[0], &[]);
+                let Ok(Command::Select(select)) = bound else { panic!("{query}") };
+                let standing = local.rows(Source::View(id)).unwrap().remove(0).0;
+                assert_eq!(local.run_once(&select.plan).unwrap(), [standing], "{query} at {:?}", local.time());
+            }
+        }
     }
 }

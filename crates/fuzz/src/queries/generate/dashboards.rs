@@ -150,7 +150,7 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
     // Many facts would have too many partners in a join with other facts.
     let second_facts = if bulk < 100 { *[0.0, 0.1, 0.8].choose(&mut rng).expect("there are choices") } else { 0.0 };
     let shaking = *[0.0, 0.2, 0.7].choose(&mut rng).expect("there are choices");
-    let view = |name: String, query: String| View { name, query, is_materialized: true };
+    let view = |name: String, query: String| View { name, query, is_materialized: true, zone: "UTC" };
 
     let mut steps = vec![Step::Create(BLOCKS.map(|(name, _, query)| view(name.to_owned(), query.to_owned())).to_vec())];
     let (mut minute, mut views) = (0, 0);
@@ -216,7 +216,7 @@ fn rankings(seed: u64, epoch: u32) -> Option<Vec<View>> {
             columns.join(", "),
             rng.random_range(1..3)
         );
-        View { name: format!("r{epoch}_{number}"), query, is_materialized: true }
+        View { name: format!("r{epoch}_{number}"), query, is_materialized: true, zone: "UTC" }
     };
     has_rankings.then(|| (0..3).map(ranking).collect())
 }

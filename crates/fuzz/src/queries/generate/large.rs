@@ -106,14 +106,19 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
             let count = rng.random_range(if epoch == 0 { 8..30 } else { 1..4 });
             let view = |number| {
                 let (facts, groups) = pick(&shapes, rng);
-                View { name: format!("v{number}"), query: query(facts, groups, rng), is_materialized: true }
+                View {
+                    name: format!("v{number}"),
+                    query: query(facts, groups, rng),
+                    is_materialized: true,
+                    zone: "UTC",
+                }
             };
             steps.push(Step::Create((views..views + count).map(view).collect()));
             views += count;
         }
         if rng.random_bool(0.03) {
             let (facts, groups) = pick(&shapes, rng);
-            let view = |(query, number)| View { name: format!("v{number}"), query, is_materialized: true };
+            let view = |(query, number)| View { name: format!("v{number}"), query, is_materialized: true, zone: "UTC" };
             steps.push(Step::Create(family(facts, groups, rng).zip(views..).map(view).collect()));
             views += FAMILY_VIEWS;
         }

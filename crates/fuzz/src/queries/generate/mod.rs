@@ -18,6 +18,7 @@ mod script;
 mod select;
 pub(super) mod stops;
 mod subquery;
+pub(super) mod times;
 pub(super) mod truncations;
 
 use rand::prelude::*;

@@ -122,7 +122,7 @@ impl Views {
         if query.rows <= READABLE_GROWTH_MAX * self.blank.relations[0].rows && rng.random_bool(0.4) {
             self.blank.relations.push(Relation { sql: name.clone(), ..query.clone() });
         }
-        View { name, query: query.sql, is_materialized }
+        View { name, query: query.sql, is_materialized, zone: "UTC" }
     }
 
     fn drop(&mut self, rng: &mut SmallRng) -> String {
