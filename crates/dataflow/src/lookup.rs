@@ -10,7 +10,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use freshet_protocol::results::{Found, OnError, Reply, Source};
 use freshet_protocol::{Epoch, Vnode};
-use freshet_rows::lookup::{Collector, IndexLayout, Lookup};
+use freshet_rows::lookup::{Collector, IndexLayout, IndexRange, Lookup};
 use freshet_rows::vnode_of;
 use freshet_state::{Index, Key, Map, ResidentTable, Rows, Tables};
 
@@ -97,8 +97,9 @@ impl<'a> Store<'a> {
                 answers.push((*position, Found::Postponed));
                 continue;
             }
-            let mut reader =
-                Reader { layout, collector: Collector::new(lookup.clone(), layout.rows.clone()), bytes: 0 };
+            let (ranges, collector) =
+                (Vec::from_iter(layout.ranges(lookup)), Collector::new(lookup.clone(), layout.rows.clone()));
+            let mut reader = Reader { layout, ranges: &ranges, collector, bytes: 0 };
             for key in keys {
                 reader.read(self, Key::new(vnode_of(key), key), &corrections[&key[..]]);
             }
@@ -139,6 +140,7 @@ impl<'a> Store<'a> {
 /// Reads the keys of one lookup.
 struct Reader<'a> {
     layout: &'a IndexLayout,
+    ranges: &'a [IndexRange],
     collector: Collector,
     /// Of the entries so far. Reading stops once that is over [`READ_BYTES_MAX`].
     bytes: usize,
@@ -162,12 +164,13 @@ impl Reader<'_> {
 
     /// Of a view or an index, given the entries that the key has now.
     fn read_rows(&mut self, present: Rows, corrections: &BTreeMap<&[u8], i64>) {
-        let range = self.layout.range(self.collector.lookup());
-        let entries = present.range(Included(&range.from), range.below.as_deref().map_or(Unbounded, Excluded));
-        if range.backwards {
-            self.read_in_order(entries.rev(), corrections, range.ordered_by);
-        } else {
-            self.read_in_order(entries, corrections, range.ordered_by);
+        for range in self.ranges {
+            let entries = present.range(Included(&range.from), range.below.as_deref().map_or(Unbounded, Excluded));
+            if range.backwards {
+                self.read_in_order(entries.rev(), corrections, range.ordered_by);
+            } else {
+                self.read_in_order(entries, corrections, range.ordered_by);
+            }
         }
         self.read_removed(corrections, |entry| present.count(entry) != 0);
     }

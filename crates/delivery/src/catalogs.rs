@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use freshet_plan::{Catalog, Relation};
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch};
-use freshet_rows::lookup::{IndexLayout, Lookup};
+use freshet_rows::lookup::{IndexLayout, Lookup, Visible};
 use freshet_store::StoreError;
 use freshet_uplink::{Unanswered, Uplink};
 use tokio::sync::{Notify, watch};
@@ -69,15 +69,9 @@ impl Version {
         self.names.get(name).copied()
     }
 
-    /// Whether a key or an index finds the rows of a lookup.
-    pub fn can_look_up(&self, source: Source, lookup: &Lookup) -> bool {
-        self.access_paths(source).iter().any(|path| path.layout.keys(lookup).is_some())
-    }
-
-    /// The columns of a relation's key and of its indexes.
-    pub fn indexed_columns(&self, source: Source) -> Vec<usize> {
-        let layouts = self.access_paths(source).iter().map(|path| &path.layout);
-        layouts.flat_map(|layout| layout.key.iter().chain(&layout.sorted)).copied().collect()
+    /// Whether a key or an index finds the rows of a lookup, for a reader to whom these rows are visible.
+    pub fn can_look_up(&self, source: Source, lookup: &Lookup, visible: &Visible) -> bool {
+        self.access_paths(source).iter().any(|path| visible.confine(lookup, &path.layout).is_some())
     }
 
     pub(crate) fn access_paths(&self, source: Source) -> &[AccessPath] {

@@ -163,6 +163,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().finish_moves());
             tasks.spawn(gateway.clone().replan_views(replans));
             tasks.spawn(gateway.clone().watch_swaps());
+            tasks.spawn(gateway.clone().watch_policies());
             tasks.spawn(gateway.clone().watch_scripts());
             tasks.spawn(gateway.clone().watch_complaints());
             tasks.spawn(gateway.clone().watch_store());

@@ -193,8 +193,7 @@ fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
 fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, select: LiveSelect) -> Result<LivePlan> {
     let LiveSelect { plan, source, columns, declared, key, relations, vacated_name } = select;
     let row_filter = grant.row_filter(&version.catalog, source);
-    let query = Query::new(&plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref())
-        .filtering_first(&version.indexed_columns(source));
+    let query = Query::new(&plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref());
     let mut memory = budget.claim();
     memory.resize(query.bytes.saturating_sub(PLAN_BYTES_FREE)).map_err(|why| match why {
         Exhausted::ForNow => Error::overloaded("the plans of other live queries hold this gateway's memory"),

@@ -2,7 +2,7 @@
 
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
 use freshet_rows::Codec;
-use freshet_rows::lookup::{Condition, NULL, Test, is_comparable, successor};
+use freshet_rows::lookup::{Condition, NULL, Test, column_of, successor};
 
 /// Adds the conjuncts that can be tested on bytes to `conditions`, and returns the conjunction of the others.
 pub fn split(predicate: &Expr, conditions: &mut Vec<Condition>) -> Option<Expr> {
@@ -35,12 +35,12 @@ fn condition(expr: &Expr) -> Option<Condition> {
         }
         (Function::In, [left, list @ ..]) => {
             let values = list.iter().filter(|value| value.kind != ExprKind::Literal(Value::Null));
-            Some(one_of(column(left)?, values.map(constant).collect::<Option<_>>()?))
+            Some(one_of(column_of(left)?, values.map(constant).collect::<Option<_>>()?))
         }
-        (Function::IsNull, [arg]) => Some(one_of(column(arg)?, vec![NULL.to_vec()])),
+        (Function::IsNull, [arg]) => Some(one_of(column_of(arg)?, vec![NULL.to_vec()])),
         (Function::Not, [arg]) => match &arg.kind {
             ExprKind::Column(column) => Some(one_of(*column, vec![boolean(false)])),
-            ExprKind::Call(Function::IsNull, args) => Some(between(column(&args[0])?, Vec::new(), NULL.to_vec())),
+            ExprKind::Call(Function::IsNull, args) => Some(between(column_of(&args[0])?, Vec::new(), NULL.to_vec())),
             _ => None,
         },
         (Function::Or, _) => {
@@ -59,7 +59,7 @@ fn condition(expr: &Expr) -> Option<Condition> {
 }
 
 fn compare(left: &Expr, comparison: Comparison, right: &Expr) -> Option<Condition> {
-    let (column, value) = (column(left)?, constant(right)?);
+    let (column, value) = (column_of(left)?, constant(right)?);
     Some(match comparison {
         Comparison::Eq => one_of(column, vec![value]),
         Comparison::Lt => between(column, Vec::new(), value),
@@ -78,24 +78,6 @@ fn one_of(column: usize, mut values: Vec<Vec<u8>>) -> Condition {
 
 fn between(column: usize, from: Vec<u8>, below: Vec<u8>) -> Condition {
     Condition { column, test: Test::Between { from, below } }
-}
-
-/// The column whose bytes are those of the expression's value. A cast to a wider type of one kind changes no byte.
-pub fn column(expr: &Expr) -> Option<usize> {
-    match &expr.kind {
-        ExprKind::Column(column) => is_comparable(expr.ty).then_some(*column),
-        ExprKind::Call(Function::Cast, args) => {
-            let is_wider = match (args[0].ty, expr.ty) {
-                (Type::Int2, Type::Int4 | Type::Int8) | (Type::Int4, Type::Int8) | (Type::Float4, Type::Float8) => true,
-                (Type::Numeric { precision, scale }, Type::Numeric { precision: wider, scale: same }) => {
-                    precision <= wider && scale == same
-                }
-                _ => false,
-            };
-            column(&args[0]).filter(|_| is_wider)
-        }
-        _ => None,
-    }
 }
 
 fn constant(expr: &Expr) -> Option<Vec<u8>> {

@@ -21,5 +21,5 @@ mod stage;
 
 pub use arrangement::{Arrangement, ArrangementKey, Probe};
 pub use evaluator::{Evaluator, Stall};
-pub use query::{Query, common_lookup, is_light_plan, lookup_before_filter};
+pub use query::{Query, common_lookup, is_light_plan, visible_through};
 pub use stage::{EncodedRowFilter, RowFilter};

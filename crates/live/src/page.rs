@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 
 use freshet_operators::Evaluator;
 use freshet_plan::{Expr, TopN, Type};
+use freshet_rows::lookup::column_of;
 use freshet_rows::lookup::{RowLayout, SortColumn};
 use freshet_rows::{Changes, Codec, Field};
 
-use crate::conditions;
 use crate::stage::ErrorCounts;
 
 /// A window has room for at least this many rows beyond its page, and for half as many as there are up to its end.
@@ -35,7 +35,7 @@ enum SortKeys {
 impl Paging {
     pub fn new(top: &TopN, input: &[Type], names: &[String]) -> Paging {
         let sort_column = |key: &freshet_plan::SortKey| {
-            let column = conditions::column(&key.expr)?;
+            let column = column_of(&key.expr)?;
             Some(SortColumn { column, descending: key.descending, nulls_first: key.nulls_first })
         };
         let exprs = top.order.iter().map(|key| -> &Expr { &key.expr });

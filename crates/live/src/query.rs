@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 use freshet_plan::{Column, Counting, Expr, ExprKind, Function, Op, Plan, TopN, Type, Value};
 use freshet_protocol::results::Source;
 use freshet_rows::Codec;
-use freshet_rows::lookup::{Condition, Lookup, RowLayout, SortColumn, Test};
+use freshet_rows::lookup::{Condition, Lookup, RowLayout, SortColumn, Test, Visible, column_of};
 use freshet_scalar::{can_fail, fold, text};
 
 use crate::arrangement::Probe;
@@ -38,8 +38,8 @@ pub struct Query {
     /// What the lookup's rows pass first: the rest of the row filter, and then the plan's first stateless steps.
     pub(crate) first_stages: Vec<Stage>,
     pub(crate) body: Body,
-    /// So many of the lookup's first conditions come from the row filter.
-    filter_conditions: usize,
+    /// The lookup's first conditions, which come from the row filter.
+    pub visible: Visible,
     /// The only conditions that may choose which changes are looked at, if hidden ones can be among those.
     probed: Option<Lookup>,
 }
@@ -78,23 +78,18 @@ fn reads(plan: &Plan, source: Source) -> bool {
     }
 }
 
-/// The conditions that every row of `source` must pass to matter to the plan, given the reader's row filter.
-pub fn common_lookup(plan: &Plan, source: Source, row_filter: Option<&Expr>) -> Lookup {
-    let mut conditions = common_conditions(plan, source).unwrap_or_else(|| vec![conditions::impossible()]);
-    if let Some(row_filter) = row_filter {
-        conditions::split(&fold(row_filter.clone()), &mut conditions);
-    }
-    Lookup { conditions, ..Lookup::default() }
+/// The conditions that every row of `source` must pass to matter to the plan, after those of the reader's row filter.
+pub fn common_lookup(plan: &Plan, source: Source, visible: &Visible) -> Lookup {
+    let mut lookup = visible.lookup();
+    lookup.conditions.extend(common_conditions(plan, source).unwrap_or_else(|| vec![conditions::impossible()]));
+    lookup
 }
 
-/// The part of a [`common_lookup`] that may meet hidden rows: the row filter's conditions, and then the reader's on the
-/// `indexed` columns. See [`Query::filtering_first`].
-pub fn lookup_before_filter(lookup: &Lookup, row_filter: &Expr, indexed: &[usize]) -> Lookup {
+/// What a lookup can tell of the rows that pass a row filter.
+pub fn visible_through(row_filter: Option<&Expr>) -> Visible {
     let mut conditions = Vec::new();
-    conditions::split(&fold(row_filter.clone()), &mut conditions);
-    let is_early = |it: &&Condition| indexed.contains(&it.column) || **it == conditions::impossible();
-    conditions.extend(lookup.conditions.iter().filter(is_early).cloned());
-    Lookup { conditions, ..Lookup::default() }
+    let is_partial = row_filter.is_some_and(|it| conditions::split(&fold(it.clone()), &mut conditions).is_some());
+    Visible { conditions, is_partial }
 }
 
 /// `None` if the plan does not read the source.
@@ -130,7 +125,7 @@ impl Query {
             builder.is_light = is_light(&rest);
             builder.stages.push(Stage::hide(&types, &rest));
         }
-        let filter_conditions = builder.conditions.len();
+        let visible = Visible { conditions: builder.conditions.clone(), is_partial: !builder.stages.is_empty() };
         let (layout, mut lookup) = (RowLayout::new(&types), Lookup::default());
         let (last_steps, below) = stateless_steps(plan);
         let (first_stages, body) = match &below.op {
@@ -151,14 +146,14 @@ impl Query {
                 (first_stages, Body::Page { paging, last_stages: builder.add(&last_steps, source), bound_codec })
             }
             _ => {
-                builder.conditions.extend(common_lookup(plan, source, None).conditions);
+                builder.conditions.extend(common_lookup(plan, source, &Visible::default()).conditions);
                 builder.is_light = false;
                 (builder.add(&[], source), Body::Dataflow { plan: plan.clone(), source, columns: columns.to_vec() })
             }
         };
         lookup.conditions = builder.conditions;
         let bytes = PLAN_COPIES * size_of_parts(&(plan, row_filter));
-        Query {
+        let mut query = Query {
             layout,
             lookup,
             bytes,
@@ -166,27 +161,25 @@ impl Query {
             follows_time: follows_time(plan),
             first_stages,
             body,
-            filter_conditions,
+            visible,
             probed: None,
-        }
+        };
+        query.filter_first();
+        query
     }
 
-    /// Moves the reader's conditions on all but the `indexed` columns behind the row filter. The time that the query takes
-    /// would otherwise tell her which hidden rows pass them.
-    #[must_use]
-    pub fn filtering_first(mut self, indexed: &[usize]) -> Query {
-        let is_late = |it: &Condition| !indexed.contains(&it.column) && it.test != conditions::impossible().test;
+    /// Moves the reader's conditions behind the row filter. The time that the query takes would otherwise tell her which
+    /// hidden rows pass them.
+    fn filter_first(&mut self) {
         if let Some(Stage::Hide(filter)) = self.first_stages.first_mut() {
-            filter.then_test(self.lookup.conditions.extract_if(self.filter_conditions.., |it| is_late(it)));
+            let is_possible = |it: &mut Condition| it.test != conditions::impossible().test;
+            filter.then_test(self.lookup.conditions.extract_if(self.visible.conditions.len().., is_possible));
         }
         // A probe always searches by a condition that has one value, so it passes over the rows that fail it.
         let is_equality = |it: &Condition| matches!(&it.test, Test::OneOf(values) if values.len() == 1);
-        let (of_filter, own) = self.lookup.conditions.split_at(self.filter_conditions);
-        if self.finds_hidden_rows() || !of_filter.iter().all(is_equality) {
-            let conditions = of_filter.iter().chain(own.iter().filter(|it| !is_late(it))).cloned().collect();
-            self.probed = Some(Lookup { conditions, ..Lookup::default() });
+        if self.finds_hidden_rows() || !self.visible.conditions.iter().all(is_equality) {
+            self.probed = Some(self.visible.lookup());
         }
-        self
     }
 
     /// Selects the lookup's rows from runs of changes. `has_bound` is whether its window has one.
@@ -228,7 +221,7 @@ impl Query {
     /// Whether its lookup can find rows that the reader may not see, because the conditions cover only part of the
     /// row filter.
     pub fn finds_hidden_rows(&self) -> bool {
-        matches!(self.first_stages.first(), Some(Stage::Hide(_)))
+        self.visible.is_partial
     }
 
     /// Calls `keep` with the rows that the reader may see, of those that `offer` gives. They must have passed the lookup.
@@ -289,7 +282,7 @@ impl Builder {
                     self.stages.push(Stage::project(&input.types, &self.names, exprs));
                     self.names =
                         exprs.iter().map(|expr| text::expression(expr, &|at| self.names[at].clone())).collect();
-                    self.origins = exprs.iter().map(|expr| self.origins[conditions::column(expr)?]).collect();
+                    self.origins = exprs.iter().map(|expr| self.origins[column_of(expr)?]).collect();
                     exprs.clone()
                 }
                 other => unreachable!("{other:?} is not a stateless step"),
@@ -308,7 +301,7 @@ impl Builder {
             return Vec::new();
         }
         let sort_column = |key: &freshet_plan::SortKey| {
-            let column = self.origins[conditions::column(&key.expr)?]?;
+            let column = self.origins[column_of(&key.expr)?]?;
             Some(SortColumn { column, descending: key.descending, nulls_first: key.nulls_first })
         };
         let mut order: Vec<SortColumn> = top.order.iter().map_while(sort_column).collect();
@@ -395,15 +388,11 @@ mod tests {
         let source = Plan { op: Op::View(view), inputs: Vec::new(), types: types.clone() };
         let plan = Plan { op: Op::Filter(wanted), inputs: vec![source], types: types.clone() };
         let policy = compare(1, Comparison::NotEq, 0);
-        let query = Query::new(&plan, Source::View(view), &columns, Some(&policy)).filtering_first(&[0]);
-        let early = lookup_before_filter(&common_lookup(&plan, Source::View(view), Some(&policy)), &policy, &[0]);
+        let query = Query::new(&plan, Source::View(view), &columns, Some(&policy));
 
         let row = |values: [i64; 3]| Codec::rows(&types).encode_values(&values.map(Value::Int));
         let rows = [[1, 0, 50], [1, 0, 150], [1, 7, 50], [1, 7, 150]].map(row);
-        for lookup in [&query.lookup, &early] {
-            assert!(rows.iter().all(|row| lookup.matches(&query.layout, row)), "no salary decides what is read");
-            assert!(!lookup.matches(&query.layout, &row([2, 7, 150])));
-        }
+        assert_eq!(query.lookup.conditions, [], "neither an id nor a salary decides what is read");
         let mut kept = Vec::new();
         query.pass_visible(|offer| rows.iter().for_each(|row| offer(row, 1)), |row, _| kept.push(row.to_vec()));
         assert_eq!(kept, rows[3..]);
@@ -420,7 +409,7 @@ mod tests {
         let query = |plan: &Plan, comparison| {
             let mut query = Query::new(plan, Source::View(view), &columns, Some(&compare(1, comparison, 5)));
             query.lookup.order = vec![SortColumn::ascending(2)];
-            query.filtering_first(&[0])
+            query
         };
         for (comparison, meets_hidden_rows) in
             [(Comparison::NotEq, true), (Comparison::Lt, true), (Comparison::Eq, false)]

@@ -204,6 +204,8 @@ pub struct Definition {
     pub named: CatalogVersion,
     /// The time zone in which its SQL is read, which is that of the session that made it.
     pub time_zone: ZoneName,
+    /// Whether it is an index that no statement has asked for. Gateways make and drop those as the policies need them.
+    pub is_automatic: bool,
 }
 
 /// A name that a view had before it was renamed, and under which subscribers can still follow it.

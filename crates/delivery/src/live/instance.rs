@@ -638,8 +638,9 @@ impl LiveQuery {
                 return Err(Halt::Ended(Failure::dropped(self.source.id)));
             }
             let asked = self.query.for_workers(lookup);
+            let wanted = (&*asked, &self.query.visible);
             let find = async {
-                match self.shared.look_up(&version, definition.source, &asked, at.clone(), Some(&route), on_error).await
+                match self.shared.look_up(&version, definition.source, wanted, at.clone(), Some(&route), on_error).await
                 {
                     Some((epoch, Ok(found))) => (epoch, Ok(Box::pin(self.without_hidden_rows(lookup, found)).await)),
                     Some(found) => found,

@@ -12,7 +12,7 @@ use freshet_live::{Arrangement, Probe, Query};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, Found, OnError, Question, Reply, Source, ViewError};
 use freshet_protocol::{Epoch, Name, Vnode};
-use freshet_rows::lookup::{Collected, Collector, Lookup};
+use freshet_rows::lookup::{Collected, Collector, Lookup, Visible};
 use freshet_rows::{Changes, vnode_of};
 use freshet_uplink::{Contents, Unread};
 use tokio::sync::oneshot;
@@ -113,10 +113,10 @@ impl Delivery {
         &self,
         version: &Version,
         source: Source,
-        lookup: &Lookup,
+        wanted: (&Lookup, &Visible),
         at: Sealed,
     ) -> Option<Result<Collected, Unread>> {
-        Some(self.0.look_up(version, source, lookup, at, None, OnError::Refuse).await?.1)
+        Some(self.0.look_up(version, source, wanted, at, None, OnError::Refuse).await?.1)
     }
 }
 
@@ -126,21 +126,24 @@ impl Shared {
         self: &Arc<Self>,
         version: &Version,
         source: Source,
-        lookup: &Lookup,
+        (lookup, visible): (&Lookup, &Visible),
         at: Sealed,
         follows: Option<&Route>,
         on_error: OnError,
     ) -> Option<(Epoch, Result<Collected, Unread>)> {
-        let usable = version.access_paths(source).iter().filter(|path| path.layout.keys(lookup).is_some());
         let is_built = |path: &&crate::catalogs::AccessPath| {
             path.stored_in == source || path.route.is_readable_at(&at, &self.visible.borrow())
         };
+        let built = version.access_paths(source).iter().filter(is_built);
+        let usable = built.filter_map(|path| Some((path, visible.confine(lookup, &path.layout)?)));
         // A whole key finds one row, so nothing beats it.
-        let best =
-            usable.filter(is_built).max_by_key(|it| (it.stored_in == source, it.layout.range(lookup).columns_used))?;
+        let (best, asked) = usable.max_by_key(|(path, asked)| {
+            let columns_used = path.layout.ranges(asked).next().map_or(usize::MAX, |range| range.columns_used);
+            (path.stored_in == source, **asked == *lookup, columns_used)
+        })?;
         let place = Place { source: best.stored_in, pools: best.route.pools().collect(), on_error };
-        let encoded = Bytes::from(lookup.encode());
-        let vnodes: Vec<Vnode> = best.layout.keys(lookup)?.iter().map(|key| vnode_of(key)).collect();
+        let encoded = Bytes::from(asked.encode());
+        let vnodes: Vec<Vnode> = best.layout.keys(&asked)?.iter().map(|key| vnode_of(key)).collect();
         let (epoch, parts) = loop {
             let (reply, parts) = oneshot::channel();
             let request = KeyRequest {

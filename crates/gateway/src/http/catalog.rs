@@ -38,7 +38,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
             Relation::Table(table) => &catalog.tables[table].name,
             Relation::View(view) => &catalog.views[view].name,
         };
-        Some(json!({"id": id, "name": index.name, "on": on, "columns": index.index.as_ref()?}))
+        Some(json!({"id": id, "name": index.name, "on": on, "columns": index.index.as_ref()?, "automatic": index.definition.is_automatic}))
     });
     let indexes: Value = indexes.collect();
     let policies = catalog.policies.iter().flat_map(|(relation, policies)| {

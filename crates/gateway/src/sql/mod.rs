@@ -8,6 +8,7 @@ mod fair;
 mod locks;
 mod order;
 mod point;
+mod policy_indexes;
 mod pools;
 mod reader;
 mod replan;

@@ -15,7 +15,7 @@ use freshet_plan::{Op, Plan, Type, Value};
 use freshet_protocol::CatalogVersion;
 use freshet_protocol::results::Source;
 use freshet_rows::Codec;
-use freshet_rows::lookup::{Condition, Test};
+use freshet_rows::lookup::{Condition, Test, Visible};
 use freshet_sql::{Command, Parameter, Select};
 use tokio::time::timeout;
 
@@ -211,11 +211,15 @@ impl Template {
             let unusual = Error::new(Kind::Invalid, "invalid_parameter", "an unusual value");
             return if columns.iter().all(|(_, ty)| is_plain(*ty)) { Err(unusual) } else { Ok(None) };
         };
-        let (planned, query) = (common_lookup(&full.plan, source, None), Query::new(&select.plan, source, all, None));
+        let all_rows = Visible::default();
+        let (planned, query) =
+            (common_lookup(&full.plan, source, &all_rows), Query::new(&select.plan, source, all, None));
         let agrees = name == parts.relation.to_ascii_lowercase()
             && planned.conditions.len() == conditions.len()
             && conditions.iter().all(|condition| planned.conditions.contains(condition));
-        let is_quick = agrees && query.is_simple() && version.can_look_up(source, &planned);
+        // Under a policy, an index may begin with columns that only the policy gives.
+        let has_path = version.can_look_up(source, &planned, &all_rows) || catalog.is_protected(source.into());
+        let is_quick = agrees && query.is_simple() && has_path;
         Ok(is_quick.then(|| Template {
             select,
             query: query.into(),
@@ -292,7 +296,7 @@ impl Session {
             if at.catalog.version > catalog.version {
                 return None;
             }
-            Some((at.clone(), gateway.delivery.look_up(version, *source, &lookup, at).await?.ok()?))
+            Some((at.clone(), gateway.delivery.look_up(version, *source, (&lookup, &query.visible), at).await?.ok()?))
         };
         let (at, found) = tokio::select! {
             biased;

@@ -12,13 +12,13 @@ use std::time::Duration;
 
 use freshet_dataflow::OneShot;
 use freshet_delivery::{Route, Version};
-use freshet_live::{Evaluator, Query, RowFilter, Stall, common_lookup, is_light_plan, lookup_before_filter};
+use freshet_live::{Evaluator, Query, RowFilter, Stall, common_lookup, is_light_plan, visible_through};
 use freshet_plan::{Expr, Op, Plan, Type};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Source;
 use freshet_protocol::status::{WorkerState, WorkerStatus};
 use freshet_protocol::{DEFAULT_POOL, Epoch, PublicEpoch};
-use freshet_rows::lookup::{Collected, Lookup};
+use freshet_rows::lookup::{Collected, Lookup, Visible};
 use freshet_rows::{Batch, Codec};
 use freshet_sql::Select;
 use freshet_uplink::Unread;
@@ -53,6 +53,7 @@ pub(super) struct Input {
     pub moment: Option<Arc<Moment>>,
     /// The rows that the reader may see.
     pub row_filter: Option<Expr>,
+    pub visible: Visible,
     /// As [`crate::Grant::hides_error_values`].
     pub hides_error_values: bool,
     /// What all rows that matter have in common, if a key or an index finds them.
@@ -202,8 +203,9 @@ impl Running {
     ) -> Vec<Input> {
         let input = |(source, types): &(Source, Vec<Type>)| {
             let row_filter = self.grant().row_filter(&version.catalog, *source);
+            let visible = visible_through(row_filter.as_ref());
             let lookup =
-                Some(common_lookup(plan, *source, row_filter.as_ref())).filter(|it| version.can_look_up(*source, it));
+                Some(common_lookup(plan, *source, &visible)).filter(|it| version.can_look_up(*source, it, &visible));
             let keeper = match source {
                 Source::Table(id)
                     if let table = &version.catalog.tables[id]
@@ -220,6 +222,7 @@ impl Running {
                 keeper,
                 moment: moment.cloned(),
                 row_filter,
+                visible,
                 hides_error_values,
                 lookup,
             }
@@ -260,9 +263,7 @@ impl Running {
         let is_light = is_light_plan(&select.plan);
         let (version, select, source, row_filter) = (version.clone(), select.clone(), *source, row_filter.clone());
         let prepare = move || {
-            let query =
-                Query::new(&select.plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref());
-            Ok(query.filtering_first(&version.indexed_columns(source)))
+            Ok(Query::new(&select.plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref()))
         };
         let query = if is_light { prepare() } else { self.compute(prepare).await }?;
         Ok(query.is_simple().then(|| query.into()))
@@ -277,11 +278,18 @@ impl Running {
         (input, route): (&Input, &Route),
         at: Sealed,
     ) -> Result<Option<Rows>, Stop> {
-        let found = if input.row_filter.is_some() {
-            let (asked, room) = (query.for_workers(&query.lookup), Room::UpTo(VISIBLE_LOOKUP_BYTES_MAX));
-            self.visible_rows(version, (input, route), (&query.lookup, &asked), at.clone(), room).await?
+        // The query has put the reader's conditions behind the policy, but only rows that pass them count towards its limit.
+        let conditions = input.lookup.iter().flat_map(|it| it.conditions.clone()).collect();
+        let lookup = if query.finds_hidden_rows() {
+            Lookup { conditions, ..query.lookup.clone() }
         } else {
-            self.look_up(version, input.source, &query.lookup, at.clone()).await?
+            query.lookup.clone()
+        };
+        let found = if input.row_filter.is_some() {
+            let room = Room::UpTo(VISIBLE_LOOKUP_BYTES_MAX);
+            self.visible_rows(version, (input, route), &lookup, at.clone(), room).await?
+        } else {
+            self.look_up(version, input.source, (&lookup, &input.visible), at.clone()).await?
         };
         let Some(found) = found else { return Ok(None) };
         let is_quick = query.is_light && found.rows.as_bytes().len() <= INLINE_BYTES_MAX;
@@ -309,10 +317,10 @@ impl Running {
         &self,
         version: &Version,
         source: Source,
-        lookup: &Lookup,
+        wanted: (&Lookup, &Visible),
         at: Sealed,
     ) -> Result<Option<Collected>, Stop> {
-        let found = patiently("the workers", self.gateway().delivery.look_up(version, source, lookup, at)).await?;
+        let found = patiently("the workers", self.gateway().delivery.look_up(version, source, wanted, at)).await?;
         found.transpose().map_err(|unread| Stop::of(unread, self.grant().hides_error_values(&version.catalog, source)))
     }
 
@@ -327,21 +335,15 @@ impl Running {
         let (mut read, mut claim) = (Vec::new(), self.claim());
         let mut retained = Vec::new();
         for (position, (input, route)) in inputs.iter().zip(routes).enumerate() {
-            if let (Some(row_filter), Keeper::Workers) = (&input.row_filter, input.keeper) {
-                let lookup = common_lookup(&select.plan, input.source, Some(row_filter));
-                let asked = lookup_before_filter(&lookup, row_filter, &version.indexed_columns(input.source));
-                let found = self.visible_rows(
-                    version,
-                    (input, route),
-                    (&lookup, &asked),
-                    at.clone(),
-                    Room::Claimed(&mut claim),
-                );
+            if input.row_filter.is_some() && input.keeper == Keeper::Workers {
+                let (lookup, room) =
+                    (common_lookup(&select.plan, input.source, &input.visible), Room::Claimed(&mut claim));
+                let found = self.visible_rows(version, (input, route), &lookup, at.clone(), room);
                 read.extend(found.await?.map(|found| (position, vec![Page::from(found.rows.into_bytes())])));
                 continue;
             }
             if let Some(lookup) = &input.lookup
-                && let Some(found) = self.look_up(version, input.source, lookup, at.clone()).await?
+                && let Some(found) = self.look_up(version, input.source, (lookup, &input.visible), at.clone()).await?
             {
                 claim.force(claim.bytes() + found.rows.as_bytes().len());
                 read.push((position, vec![Page::from(found.rows.into_bytes())]));

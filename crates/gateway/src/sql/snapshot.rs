@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use freshet_delivery::{Route, Version};
-use freshet_live::{EncodedRowFilter, common_lookup, lookup_before_filter};
+use freshet_live::{EncodedRowFilter, common_lookup, visible_through};
 use freshet_plan::{Catalog, Op, Plan, Relation};
 use freshet_protocol::gateway::{Keys, Sealed};
 use freshet_protocol::results::{Question, Source};
@@ -208,7 +208,9 @@ impl Session {
             kept.sealed.clone().filter(|at| tables.is_disjoint(written) && relations.iter().all(|it| existed(at, it)));
         let least = if tables.is_empty() { min_epoch } else { min_epoch.max(*epoch) };
         let lookup = match relations[..] {
-            [Relation::Table(id)] => Some((Source::Table(id), common_lookup(&select.plan, Source::Table(id), None))),
+            [Relation::Table(id)] => {
+                Some((Source::Table(id), common_lookup(&select.plan, Source::Table(id), &Default::default())))
+            }
             _ => None,
         };
         let rows = running.select(version, select, least, pinned, Some(&kept.moment)).await?;
@@ -261,12 +263,18 @@ async fn keys_read(
     let keys = layout.keys(&lookup)?;
     if let Some(predicate) = running.grant().row_filter(&version.catalog, table) {
         let at = running.gateway().uplink.cluster().at_or_after(epoch)?;
-        let asked = lookup_before_filter(&lookup, &predicate, &layout.key);
-        let found = running.look_up(version, table, &asked, at).await.ok()??.rows.into_bytes();
+        let visible = visible_through(Some(&predicate));
+        let mut by_key = visible.lookup();
+        by_key.conditions.extend(lookup.conditions.into_iter().filter(|it| layout.key.contains(&it.column)));
+        let asked = if visible.is_partial { &visible.lookup() } else { &by_key };
+        let found = running.look_up(version, table, (asked, &visible), at).await.ok()??.rows.into_bytes();
         let types: Vec<_> = version.catalog.describe(table.into()).1.iter().map(|column| column.ty).collect();
         let count = move || {
             let (filter, mut visible) = (EncodedRowFilter::new(&types, &predicate), 0);
-            filter.pass(|offer| Changes::read(&found).for_each(|(row, n)| offer(row, n)), |_, n| visible += n);
+            filter.pass(
+                |offer| Changes::read(&found).for_each(|(row, n)| offer(row, n)),
+                |row, n| visible += n * i64::from(by_key.matches(&layout.rows, row)),
+            );
             visible
         };
         spawn_blocking(count).await.ok().filter(|visible| *visible == keys.len() as i64)?;

@@ -27,23 +27,24 @@ pub(super) enum Room<'a> {
 
 impl Running {
     /// The visible rows that pass a lookup, in the order of their bytes. `None` if they are beyond a [`Room::UpTo`].
-    /// `asked` is the part of that lookup which may meet hidden rows.
     pub(super) async fn visible_rows(
         &self,
         version: &Version,
         (input, route): (&Input, &Route),
-        (lookup, asked): (&Lookup, &Lookup),
+        lookup: &Lookup,
         at: Sealed,
         mut room: Room<'_>,
     ) -> Result<Option<Collected>, Stop> {
         let (gateway, layout) = (self.gateway(), RowLayout::new(&input.types));
         let (mut found, mut reader) = (None, None);
-        match self.look_up(version, input.source, asked, at.clone()).await? {
+        let of_policy = input.visible.lookup();
+        let asked = if input.visible.is_partial { &of_policy } else { lookup };
+        match self.look_up(version, input.source, (asked, &input.visible), at.clone()).await? {
             Some(rows) => found = Some(vec![Page::from(rows.rows.into_bytes())]),
             None => reader = Some(Reader::open(gateway, input, route, at.epoch).await?),
         }
         let predicate = input.row_filter.as_ref().expect("the relation has a policy");
-        let filter = Arc::new((EncodedRowFilter::new(&input.types, predicate), asked.clone(), layout.clone()));
+        let filter = Arc::new((EncodedRowFilter::new(&input.types, predicate), of_policy, layout.clone()));
         let (mut collector, mut claimed) = (Collector::new(lookup.clone(), layout), 0);
         while let Some(pages) = match &mut reader {
             Some(reader) => reader.next().await?,
@@ -52,10 +53,10 @@ impl Running {
             let filter = filter.clone();
             // This has no supervisor, whose limit on memory would count the hidden rows.
             let collect = move || {
-                let (filter, asked, layout) = &*filter;
+                let (filter, of_policy, layout) = &*filter;
                 let rows = pages.iter().flat_map(|page| Changes::read(&page.bytes));
                 filter.pass(
-                    |offer| rows.filter(|(row, _)| asked.matches(layout, row)).for_each(|(row, n)| offer(row, n)),
+                    |offer| rows.filter(|(row, _)| of_policy.matches(layout, row)).for_each(|(row, n)| offer(row, n)),
                     |row, count| _ = collector.add(row, count),
                 );
                 collector

@@ -25,7 +25,7 @@ pub struct IndexRange {
     pub from: Vec<u8>,
     pub below: Option<Vec<u8>>,
     pub backwards: bool,
-    /// The index's first sorted column that the lookup does not fix to one value, if the lookup sorts by that column
+    /// The index's first sorted column that has several values in the range, if the lookup sorts by that column
     /// first. Once the limit has been reached, reading can then stop as soon as this column's value changes.
     pub ordered_by: Option<usize>,
     /// How many of the index's `sorted` columns narrow the range or give the order.
@@ -76,24 +76,24 @@ impl IndexLayout {
     /// The keys under which the lookup's rows can be. `None` if its conditions don't list the values of every key
     /// column, or list too many combinations or too large ones.
     pub fn keys(&self, lookup: &Lookup) -> Option<Vec<Vec<u8>>> {
-        self.key.iter().try_fold(vec![Vec::new()], |keys, column| {
-            let values = lookup.values(*column).filter(|values| keys.len() * values.len() <= KEYS_MAX)?;
-            let repeats =
-                |parts: &[Vec<u8>], times: usize| parts.iter().map(Vec::len).sum::<usize>() * times.saturating_sub(1);
-            if repeats(&keys, values.len()) + repeats(values, keys.len()) > REPEATED_BYTES_MAX {
-                return None;
-            }
-            Some(keys.iter().flat_map(|key| values.iter().map(|value| [&key[..], value].concat())).collect())
-        })
+        self.key.iter().try_fold(vec![Vec::new()], |keys, column| combine(&keys, lookup.values(*column)?, KEYS_MAX))
     }
 
-    /// The range of each key's entries in which the lookup's rows can be.
-    pub fn range(&self, lookup: &Lookup) -> IndexRange {
-        let (mut prefix, mut fixed) = (Vec::new(), 0);
-        while let Some([value]) = self.sorted.get(fixed).and_then(|column| lookup.values(*column)) {
-            prefix.extend_from_slice(value);
-            fixed += 1;
+    /// The ranges of each key's entries in which the lookup's rows can be: one for each combination of the values that it
+    /// lists for the first sorted columns.
+    pub fn ranges(&self, lookup: &Lookup) -> impl Iterator<Item = IndexRange> {
+        let keys: usize = self.key.iter().map(|column| lookup.values(*column).map_or(1, <[_]>::len)).product();
+        let (mut prefixes, mut fixed) = (vec![Vec::new()], 0);
+        while let Some(values) = self.sorted.get(fixed).and_then(|column| lookup.values(*column))
+            && let Some(longer) = combine(&prefixes, values, KEYS_MAX / keys.max(1))
+        {
+            (prefixes, fixed) = (longer, fixed + 1);
         }
+        prefixes.into_iter().map(move |prefix| self.range(lookup, prefix, fixed))
+    }
+
+    /// `prefix` has the values of the first `fixed` sorted columns.
+    fn range(&self, lookup: &Lookup, prefix: Vec<u8>, fixed: usize) -> IndexRange {
         let mut range = IndexRange { from: prefix.clone(), columns_used: fixed, ..IndexRange::default() };
         range.below = prefix.iter().any(|byte| *byte < 0xff).then(|| successor(&prefix));
         let Some(&next) = self.sorted.get(fixed) else { return range };
@@ -115,6 +115,14 @@ impl IndexLayout {
         range.columns_used += usize::from(bounds.is_some() || range.ordered_by.is_some());
         range
     }
+}
+
+/// Each prefix followed by each value. `None` if those are too many or too large.
+fn combine(prefixes: &[Vec<u8>], values: &[Vec<u8>], count_max: usize) -> Option<Vec<Vec<u8>>> {
+    let repeats = |parts: &[Vec<u8>], times: usize| parts.iter().map(Vec::len).sum::<usize>() * times.saturating_sub(1);
+    let fits = prefixes.len() * values.len() <= count_max
+        && repeats(prefixes, values.len()) + repeats(values, prefixes.len()) <= REPEATED_BYTES_MAX;
+    fits.then(|| prefixes.iter().flat_map(|it| values.iter().map(|value| [&it[..], value].concat())).collect())
 }
 
 #[cfg(test)]

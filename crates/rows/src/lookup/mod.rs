@@ -6,14 +6,16 @@
 
 mod collector;
 mod index;
+mod visible;
 
 use std::borrow::Cow;
 
-use freshet_plan::{Element, Type};
+use freshet_plan::{Element, Expr, ExprKind, Function, Type};
 use serde::{Deserialize, Serialize};
 
 pub use collector::{Collected, Collector};
 pub use index::{IndexLayout, IndexRange};
+pub use visible::Visible;
 
 use crate::{Changes, Codec, Field, numeric};
 
@@ -59,6 +61,24 @@ pub struct SortColumn {
 /// Whether values of this type can be compared by the bytes that they have in a row.
 pub fn is_comparable(ty: Type) -> bool {
     ty.has_one_form() || ty.is_float() || is_plain_numeric(ty)
+}
+
+/// The column whose bytes are those of the expression's value. A cast to a wider type of one kind changes no byte.
+pub fn column_of(expr: &Expr) -> Option<usize> {
+    match &expr.kind {
+        ExprKind::Column(column) => is_comparable(expr.ty).then_some(*column),
+        ExprKind::Call(Function::Cast, args) => {
+            let is_wider = match (args[0].ty, expr.ty) {
+                (Type::Int2, Type::Int4 | Type::Int8) | (Type::Int4, Type::Int8) | (Type::Float4, Type::Float8) => true,
+                (Type::Numeric { precision, scale }, Type::Numeric { precision: wider, scale: same }) => {
+                    precision <= wider && scale == same
+                }
+                _ => false,
+            };
+            column_of(&args[0]).filter(|_| is_wider)
+        }
+        _ => None,
+    }
 }
 
 /// Whether it is a plain `numeric`, or an array of them.

@@ -158,3 +158,64 @@ async fn a_total_of_a_protected_view_may_be_for_everybody() {
     let total = "CREATE MATERIALIZED VIEW board_total AS SELECT count(*) AS id FROM board";
     assert_eq!(Scene::start().await.sees_after(total, "board_total").await, json!([[2]]));
 }
+
+async fn automatic_indexes(cluster: &Cluster) -> Vec<String> {
+    let catalog = cluster.get(0, "/v1/catalog").await.1;
+    let automatic = catalog["indexes"].as_array().unwrap().iter().filter(|index| index["automatic"] == true);
+    let mut columns: Vec<_> = automatic.map(|index| index["columns"].to_string().replace('"', "")).collect();
+    columns.sort();
+    columns
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lookups_under_a_policy_get_indexes_that_begin_with_its_columns() {
+    let scene = Scene::start().await;
+    let rows = "INSERT INTO loads SELECT n, CASE n % 2 WHEN 1 THEN 'ann' ELSE 'bob' END FROM generate_series(1, 9) n";
+    let view = |columns| format!("CREATE OR REPLACE MATERIALIZED VIEW board AS SELECT {columns} FROM loads");
+    scene.cluster.sql(&format!("{rows}; {}", view("*, id % 3 AS bay"))).await;
+    let using = |condition| format!("ALTER POLICY own ON board USING ({condition})");
+    for (statement, indexes) in [
+        ("CREATE INDEX ON board (bay)".to_owned(), &["[dispatcher,bay]", "[dispatcher,id]"][..]),
+        (using("current_user = dispatcher AND id < 100"), &["[dispatcher]"]),
+        (using("lower(dispatcher) = current_user"), &[]),
+        (
+            using("dispatcher IN (current_user, 'all') OR current_user = 'boss'"),
+            &["[dispatcher,bay]", "[dispatcher,id]"],
+        ),
+        ("CREATE INDEX own_id ON board (dispatcher, id, bay)".to_owned(), &["[dispatcher,bay]"]),
+        (
+            "DROP INDEX own_id; ALTER TABLE board RENAME TO b; ALTER TABLE b RENAME TO board".to_owned(),
+            &["[dispatcher,bay]", "[dispatcher,id]"],
+        ),
+    ] {
+        let epoch = scene.cluster.sql(&statement).await;
+        while automatic_indexes(&scene.cluster).await != indexes {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+        for (rest, ids) in [
+            ("id = 3", json!([[3]])),
+            ("id = 4", json!([])),
+            ("id = 4 AND dispatcher = 'bob'", json!([])),
+            ("id IN (1, 2, 7, 8) ORDER BY id DESC LIMIT 1", json!([[7]])),
+            ("bay = 0 ORDER BY id", json!([[3], [9]])),
+            ("bay IN (0, 2) ORDER BY bay DESC, id LIMIT 2", json!([[3], [5]])),
+        ] {
+            let query = format!("SELECT id FROM board WHERE {rest}");
+            let mut selected = scene.ann.select(&query, epoch).await.unwrap().rows;
+            selected.sort_by_key(|row| row[0].as_i64());
+            assert_eq!(json!(selected), ids, "{statement}: {query}");
+            let mut live = scene.get(&format!("/v1/fetch?query.q={}", query.replace(' ', "+"))).await;
+            let live = live["messages"][0]["views"]["q"]["rows"].as_array_mut().unwrap();
+            live.sort_by_key(|row| row[0].as_i64());
+            assert_eq!(json!(live), ids, "{statement}: {query}");
+        }
+    }
+    // Neither tools nor a replacement have to know of them.
+    let listed = "SELECT indexname FROM pg_indexes WHERE tablename = 'board'";
+    assert_eq!(scene.cluster.select(listed, 0).await, json!([["board_bay_idx"]]));
+    scene.cluster.sql(&view("dispatcher, id % 3 AS bay")).await;
+    scene.cluster.sql("ALTER TABLE board DISABLE ROW LEVEL SECURITY").await;
+    while !automatic_indexes(&scene.cluster).await.is_empty() {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+}

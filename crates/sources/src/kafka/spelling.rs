@@ -106,7 +106,9 @@ pub(super) async fn stored(gateway: &Gateway, topic: &Topic, writes: &[KeyWrite]
         let (version, mut needs_scan) = (&version, false);
         let look_up = |lookup: Lookup| {
             let at = at.clone();
-            async move { (patiently(gateway.delivery.look_up(version, source, &lookup, at)).await, lookup) }
+            async move {
+                (patiently(gateway.delivery.look_up(version, source, (&lookup, &Default::default()), at)).await, lookup)
+            }
         };
         let mut answers = stream::iter(std::mem::take(&mut unread)).map(look_up).buffer_unordered(LOOKUPS_AT_ONCE);
         while let Some((answer, lookup)) = answers.next().await {

@@ -44,7 +44,7 @@ pub use first_use::{Trial, has_several_readings};
 pub use literal::{data_type, literal, named_type};
 pub use padding::declared;
 pub use parameter::with_either_typing;
-pub use policy::{any_policy, policy_condition};
+pub use policy::{any_policy, policy_condition, policy_for_any_reader};
 use query::Cte;
 use scope::Scope;
 use window::WindowUse;
@@ -87,6 +87,8 @@ pub struct Binder<'a> {
     is_trying: bool,
     /// Whether a policy's condition is being bound.
     is_policy: bool,
+    /// What stands for the reader's name and claims in a policy that is bound for no reader in particular.
+    any_reader: Option<Var>,
 }
 
 /// A place where the SQL names a table or a view.
@@ -196,6 +198,7 @@ impl<'a> Binder<'a> {
             depth: 0,
             is_trying: false,
             is_policy: false,
+            any_reader: None,
         }
     }
 

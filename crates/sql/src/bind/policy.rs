@@ -32,24 +32,36 @@ pub fn any_policy<'a>(
         Err(none) if none.is_empty() => boolean(false),
         // A policy that raises an error for a row must not keep another policy from passing that row.
         Err(several) => {
-            or(several.into_iter().map(|one| Expr::call(Function::OrNull, vec![one], Type::Bool)).collect())
+            let or_null =
+                |one| if scalar::can_fail(&one) { Expr::call(Function::OrNull, vec![one], Type::Bool) } else { one };
+            or(several.into_iter().map(or_null).collect())
         }
     }
 }
 
 /// Binds one policy's condition. The result refers to the relation's columns by position.
 pub fn policy_condition(catalog: &Catalog, relation: Relation, policy: &Policy, reader: Reader) -> Result<Expr> {
+    bind(catalog, relation, policy, Some(reader))
+}
+
+/// As [`policy_condition`], but the reader's name and claims are a column of text that follows the relation's own.
+pub fn policy_for_any_reader(catalog: &Catalog, relation: Relation, policy: &Policy) -> Result<Expr> {
+    bind(catalog, relation, policy, None)
+}
+
+fn bind(catalog: &Catalog, relation: Relation, policy: &Policy, reader: Option<Reader>) -> Result<Expr> {
     let columns = match relation {
         Relation::Table(id) => &catalog.tables[&id].columns,
         Relation::View(id) => &catalog.views[&id].columns,
     };
     let (mut context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
-    context.reader = Some(reader);
+    context.reader = Some(reader.unwrap_or_default());
     // These are the context's first variables, so each one's number is its column's position.
     let vars: Vec<Var> = columns.iter().map(|column| context.var(column.ty)).collect();
     context.declare(relation, &vars);
     let scope = Scope::new(Some(&policy.written_on), columns.iter().map(|column| column.name.clone()), &vars);
-    let mut binder = Binder { is_policy: true, ..Binder::new(&context, &find, Parameters::Given(&[])) };
+    let any_reader = reader.is_none().then(|| context.var(Type::Text));
+    let mut binder = Binder { is_policy: true, any_reader, ..Binder::new(&context, &find, Parameters::Given(&[])) };
     let written = parse_expression(&policy.condition)?;
     binder.within(scope, |binder| {
         let condition = scalar::in_time_zone(&Zone::stored(&policy.time_zone), || binder.condition(&written))?;
@@ -69,10 +81,10 @@ impl Binder<'_> {
         let Some(reader) = self.context.reader else { return Ok(None) };
         match (name, args) {
             ("current_user" | "session_user" | "user" | "current_role", []) if self.is_policy => {
-                Ok(Some(text(reader.role)))
+                Ok(Some(self.any_reader.map_or_else(|| text(reader.role), Var::expr)))
             }
             ("current_setting", [setting] | [setting, _]) if is_claims_setting(setting) => {
-                Ok(Some(reader.claims.map_or(null(Type::Text), text)))
+                Ok(Some(self.any_reader.map_or_else(|| reader.claims.map_or(null(Type::Text), text), Var::expr)))
             }
             ("current_setting", _) if self.is_policy => Err(Error::unsupported("another setting in a policy")
                 .hint(format!("A client could change it. Only '{CLAIMS_SETTING}' comes from her JWT."))),

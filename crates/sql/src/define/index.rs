@@ -10,7 +10,8 @@ use crate::{Condition, Error, Result};
 
 impl Definer<'_> {
     pub(super) fn create_index(&mut self, create: &CreateIndex) -> Result<bool> {
-        let name = create.name.clone().unwrap_or_else(|| self.unused_index_name(create));
+        let name =
+            create.name.clone().unwrap_or_else(|| self.unused_index_name(&create.relation, &create.columns, "idx"));
         if create.if_not_exists && self.is_taken(&name) {
             return Ok(false);
         }
@@ -63,9 +64,9 @@ impl Definer<'_> {
     }
 
     /// As PostgreSQL names it: `late_desk_idx`, then `late_desk_idx1` and so on.
-    fn unused_index_name(&self, create: &CreateIndex) -> String {
-        let labels = std::iter::once("idx".to_owned()).chain((1..).map(|number| format!("idx{number}")));
-        let mut names = labels.map(|label| derived_name(&create.relation, &create.columns.join("_"), &label));
+    pub(super) fn unused_index_name(&self, on: &str, columns: &[String], label: &str) -> String {
+        let labels = std::iter::once(label.to_owned()).chain((1..).map(|number| format!("{label}{number}")));
+        let mut names = labels.map(|label| derived_name(on, &columns.join("_"), &label));
         names.find(|name| self.claim(name).is_ok()).expect("there are more numbers than names")
     }
 }

@@ -4,6 +4,7 @@
 mod alter;
 mod index;
 mod policy;
+pub mod policy_indexes;
 mod pools;
 mod replace;
 mod resume;

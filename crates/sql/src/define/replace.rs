@@ -78,8 +78,14 @@ impl Definer<'_> {
         if let Some(indexed) = &old.index {
             // The indexed relation may have a new id by now, so find it by the name in the index's SQL.
             let (on, _) = self.describe(self.bind_again(id, false).map_err(invalid)?.reads[0]);
-            let index = self.index(old.name.clone(), &on, indexed).map_err(invalid)?;
-            self.succeed(id, index);
+            match self.index(old.name.clone(), &on, indexed) {
+                Ok(mut index) => {
+                    index.definition.is_automatic = old.definition.is_automatic;
+                    self.succeed(id, index);
+                }
+                Err(_) if old.definition.is_automatic => self.remove(Relation::View(id)),
+                Err(error) => return Err(invalid(error)),
+            }
             return Ok(());
         }
         let bound = self.bind_again(id, old.materialized.is_some()).map_err(invalid)?;

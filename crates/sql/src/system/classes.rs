@@ -74,7 +74,11 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
         classes.push(class);
         classes.extend(key);
     }
-    for (id, view) in catalog.views.iter().filter(|(id, _)| !catalog.is_staged(Relation::View(**id))) {
+    for (id, view) in catalog
+        .views
+        .iter()
+        .filter(|(id, view)| !catalog.is_staged(Relation::View(**id)) && !view.definition.is_automatic)
+    {
         let (oid, name) = (oid_of(Relation::View(*id)), view.name.clone());
         if let Some(key) = &view.index {
             let Some(on) = classes.iter().find(|class| class.oid == oid_of(view.reads[0])) else { continue };
