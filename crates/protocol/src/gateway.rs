@@ -275,10 +275,17 @@ pub struct Retained {
     pub upto: Epoch,
     /// The epochs up to this time are past the retention, although some may still be listed.
     pub expired: Option<Timestamp>,
+    /// Whether it is certain to have all rows that it ever got, and to keep them for [`Retained::WHOLE_FOR`].
+    pub is_whole: bool,
     /// Each is a [`crate::work::Page`], which also lists other tables' inputs. The oldest comes first.
     pub pages: Vec<Extent>,
     /// The epochs since the last page.
     pub recent: Vec<PastEpoch>,
+}
+
+impl Retained {
+    /// The time that a gateway has to begin a backfill which must miss no row.
+    pub const WHOLE_FOR: Duration = Duration::from_secs(5);
 }
 
 /// Sent only after a log entry that follows the decision is durable, so a deposed leader can send none.

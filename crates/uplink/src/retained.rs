@@ -20,6 +20,8 @@ pub struct RetainedSlices {
     after: Option<Epoch>,
     upto: Epoch,
     expired: Option<Timestamp>,
+    /// As [`Retained::is_whole`].
+    pub is_whole: bool,
     /// The pages that have not been read, and the slices that have been listed but not read. The newest is last in each.
     pages: Vec<Extent>,
     inputs: Vec<Input>,
@@ -35,9 +37,9 @@ impl RetainedSlices {
         after: Option<Epoch>,
         retained: Retained,
     ) -> RetainedSlices {
-        let Retained { expired, pages, recent, .. } = retained;
+        let Retained { expired, is_whole, pages, recent, .. } = retained;
         let mut slices =
-            RetainedSlices { store, table, after, upto, expired, pages, inputs: Vec::new(), slices_max: 1 };
+            RetainedSlices { store, table, after, upto, expired, is_whole, pages, inputs: Vec::new(), slices_max: 1 };
         slices.list(recent);
         slices
     }

@@ -45,8 +45,14 @@ impl Ledger {
             let inputs: Vec<_> = work.inputs.iter().filter(|input| input.table == id).copied().collect();
             (!inputs.is_empty()).then_some(PastEpoch { epoch: work.epoch, time: work.time, inputs })
         };
-        let recent = self.epochs.iter().filter_map(own_inputs).collect();
-        Some(Retained { upto: sealed.epoch, expired, pages: pages.map(|page| page.extent).collect(), recent })
+        let recent: Vec<_> = self.epochs.iter().filter_map(own_inputs).collect();
+        let stays = |time| table.retains(time, sealed.time + Retained::WHOLE_FOR, &self.leaps);
+        let of_pages = self.pages.iter().filter(|page| stays(page.first_time)).flat_map(|page| &page.rows);
+        let of_recent = recent.iter().filter(|past| stays(past.time)).flat_map(|past| &past.inputs);
+        let staying_rows = of_pages.filter(|(table, _)| *table == id).map(|(_, rows)| *rows).sum::<u64>()
+            + of_recent.map(|input| u64::from(input.slice.rows)).sum::<u64>();
+        let (pages, is_whole) = (pages.map(|page| page.extent).collect(), staying_rows >= table.rows);
+        Some(Retained { upto: sealed.epoch, expired, is_whole, pages, recent })
     }
 }
 

@@ -13,8 +13,10 @@ use freshet_sharing::Resumable;
 use freshet_sql::{Condition, Defined, Statement};
 use freshet_store::Block;
 use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
 
 use super::Running;
+use super::history::{LACKS_RETENTIONS, Retentions};
 use super::replan::Hindrance;
 use super::snapshot::relations_of;
 use super::takeover::{SCRIPT_RUNNING, Step};
@@ -94,8 +96,10 @@ impl Gateway {
         let is_alone = statements.len() == 1;
         let unwritten = if let Some(Step::End(_, unwritten, _)) = &step { unwritten.clone() } else { Vec::new() };
         let planned = Arc::new(Mutex::new(Planned::default()));
-        let (noted, gateway) = (planned.clone(), self.clone());
+        let retentions = Arc::new(Retentions::default());
+        let (noted, answers, gateway) = (planned.clone(), retentions.clone(), self.clone());
         let change = move |catalog: &mut Catalog| {
+            let began = Instant::now();
             Step::check(step.as_ref(), catalog, &statements)?;
             let step = step.clone().map(|step| step.based_on(catalog)).transpose()?;
             let stops = gateway.stopped(catalog).into_stops();
@@ -105,6 +109,7 @@ impl Gateway {
                 (catalog.former_names.clone(), catalog.vacated_names.clone())
             });
             let defined = freshet_sql::define_request(catalog, &statements, &stops)?;
+            answers.check(catalog, &defined.history_at_stake, began)?;
             let mut found = BTreeSet::new();
             if builds && !defined.has_changed {
                 // `IF NOT EXISTS` found its view, which may be one that is still being built.
@@ -126,6 +131,7 @@ impl Gateway {
             // The wait is outside, since the script may need the turn to build.
             match self.change_unless_written(Planner::Statement { running, builds }, change.clone(), &unwritten).await {
                 Err(error) if error.code == SCRIPT_RUNNING => self.until_no_script().await?,
+                Err(error) if error.code == LACKS_RETENTIONS => retentions.ask(&self.uplink).await?,
                 epoch => break epoch?,
             }
         };

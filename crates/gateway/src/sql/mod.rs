@@ -5,6 +5,7 @@ mod define;
 mod explain;
 mod failure;
 mod fair;
+mod history;
 mod locks;
 mod order;
 mod point;

@@ -167,6 +167,73 @@ async fn a_longer_retention_does_not_bring_expired_rows_back_and_a_shorter_one_t
     assert_eq!(cluster.select("SELECT * FROM other, later", epoch).await, json!([[3, 1]]));
 }
 
+const LAST_PING: &str = "SELECT truck, count(*) FROM pings JOIN known ON id = truck GROUP BY truck";
+
+/// Gives a view whose row for the truck 1 is past the retention.
+async fn with_history() -> Cluster {
+    let cluster = Cluster::start(
+        "CREATE TABLE pings (truck INT) WITH (retention = '1 day'); CREATE TABLE trucks (id INT PRIMARY KEY);
+         CREATE MATERIALIZED VIEW fleet AS SELECT id FROM trucks; CREATE VIEW known AS SELECT id FROM fleet;
+         CREATE MATERIALIZED VIEW seen AS SELECT truck FROM pings JOIN known ON id = truck;
+         INSERT INTO trucks VALUES (1), (2); INSERT INTO pings VALUES (1)",
+    )
+    .await;
+    // Nothing has expired yet, so nothing is lost.
+    cluster.sql(&format!("CREATE OR REPLACE MATERIALIZED VIEW seen AS {LAST_PING}")).await;
+    cluster.sql("ALTER TABLE pings SET (retention = '1 millisecond')").await;
+    cluster.sql("ALTER TABLE pings SET (retention = '1 day'); INSERT INTO pings VALUES (2)").await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn same_definition_loses_history() {
+    let cluster = with_history().await;
+    for statement in [
+        &format!("CREATE OR REPLACE MATERIALIZED VIEW seen AS {LAST_PING}"),
+        &format!("ALTER TABLE pings ADD speed INT; CREATE OR REPLACE MATERIALIZED VIEW seen AS {LAST_PING}"),
+        "create or replace materialized view seen as select p.truck, count(*) from pings p join known k on k.id = p.truck group by 1",
+        "CREATE OR REPLACE MATERIALIZED VIEW fleet AS SELECT id FROM trucks; CREATE OR REPLACE VIEW known AS SELECT id FROM fleet",
+        "CREATE INDEX ON seen (count); CREATE INDEX ON fleet (id); CREATE POLICY few ON seen USING (count = 1)",
+        "ALTER TABLE pings DROP speed; ALTER TABLE trucks ADD name TEXT; ALTER TABLE trucks RENAME TO lorries",
+        "ALTER MATERIALIZED VIEW seen RESUME",
+        "ALTER MATERIALIZED VIEW fleet RESUME CASCADE",
+        "CREATE MATERIALIZED VIEW twin AS SELECT truck, max(id) FROM pings JOIN known ON id = truck GROUP BY truck",
+        "CREATE OR REPLACE MATERIALIZED VIEW twin WITH (history = 'discard') AS SELECT 1; DROP MATERIALIZED VIEW twin",
+    ] {
+        let epoch = cluster.sql(statement).await;
+        assert_eq!(
+            cluster.select("SELECT * FROM seen ORDER BY 1", epoch).await,
+            json!([[1, 1], [2, 1]]),
+            "{statement}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_statement_that_would_lose_history_is_refused() {
+    let cluster = with_history().await;
+    let _pool = cluster.add_relayed_worker("other").await;
+    while !cluster.get(0, "/v1/status").await.1["workers"].to_string().contains("other") {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let changed = format!("{LAST_PING} HAVING count(*) > 0");
+    for statement in [
+        &format!("CREATE OR REPLACE MATERIALIZED VIEW seen AS {changed}"),
+        &format!("CREATE OR REPLACE MATERIALIZED VIEW seen WITH (pool = 'other') AS {LAST_PING}"),
+        "CREATE OR REPLACE MATERIALIZED VIEW seen AS SELECT 1",
+        "CREATE OR REPLACE MATERIALIZED VIEW fleet WITH (history = 'discard') AS SELECT id FROM trucks WHERE id > 0",
+        "CREATE OR REPLACE VIEW known AS SELECT id FROM trucks",
+        "ALTER MATERIALIZED VIEW seen SET (pool = 'other')",
+        "TRUNCATE trucks",
+    ] {
+        let refusal = cluster.client(0).sql(statement).await.unwrap_err().to_string();
+        assert!(refusal.contains("retention"), "{statement}: {refusal}");
+    }
+    assert_eq!(cluster.select("SELECT truck FROM seen ORDER BY 1", 0).await, json!([[1], [2]]));
+    let discard = format!("CREATE OR REPLACE MATERIALIZED VIEW seen WITH (history = 'discard') AS {changed}");
+    assert_eq!(cluster.select("SELECT truck FROM seen", cluster.sql(&discard).await).await, json!([[2]]));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replacement_whose_view_is_stopped_changes_nothing() {
     let cluster = Cluster::start(SCHEMA).await;

@@ -2,6 +2,7 @@
 //! readers.
 
 mod alter;
+mod history;
 mod index;
 mod policy;
 pub mod policy_indexes;
@@ -59,6 +60,7 @@ pub struct Definer<'a> {
     resumed: BTreeSet<TableId>,
     placed: BTreeSet<ViewId>,
     to_resume: Vec<ViewId>,
+    history_at_stake: BTreeMap<TableId, String>,
 }
 
 /// A view's query after binding, and after planning if that was asked for.
@@ -97,6 +99,7 @@ impl<'a> Definer<'a> {
             resumed: BTreeSet::new(),
             placed: BTreeSet::new(),
             to_resume: Vec::new(),
+            history_at_stake: BTreeMap::new(),
         }
     }
 
@@ -218,7 +221,10 @@ impl<'a> Definer<'a> {
         }
 
         let predecessor = if let Some(Relation::View(old)) = replaced { self.catalog.views.get(&old) } else { None };
-        let pools = pools::of_new_view(create, predecessor)?;
+        Condition::INVALID_PARAMETER
+            .unless(create.materialized || create.options.is_empty(), "a plain view has no option but timezone")?;
+        let (discards_history, options) = history::split_option(&create.options)?;
+        let pools = pools::of_new_view(&options, predecessor)?;
         let (column_names, next_id) = (create.column_names.clone(), self.catalog.next_id);
         let (named, time_zone) = (self.catalog.version, time_zone(create, statement)?);
         let definition = Definition { column_names, next_id, named, time_zone, ..Definition::default() };
@@ -236,7 +242,14 @@ impl<'a> Definer<'a> {
             index: None,
         };
         match replaced {
-            Some(Relation::View(old)) => self.replace_view(old, view)?,
+            Some(Relation::View(old)) if discards_history => self.replace_view(old, view)?,
+            Some(Relation::View(old)) if self.can_stand_for(old, &view, &create.query) => {
+                return Ok(self.restate(old, view));
+            }
+            Some(Relation::View(old)) => {
+                self.note_history_at_stake(old);
+                self.replace_view(old, view)?;
+            }
             _ => {
                 if create.materialized {
                     self.secure_next_version(&view.name, &view.columns);

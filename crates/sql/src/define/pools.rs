@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use freshet_plan::{Move, Relation, Type, Value, View, is_pool_name};
 use freshet_protocol::gateway::PoolSettings;
-use freshet_protocol::{DEFAULT_POOL, Name};
+use freshet_protocol::{DEFAULT_POOL, Name, ViewId};
 use freshet_scalar as scalar;
 use sqlparser::ast::{Expr, SqlOption};
 
 use super::Definer;
 use super::table::duration;
 use crate::bind::literal;
-use crate::syntax::{CreateView, SetOptions, identifier};
+use crate::syntax::{SetOptions, identifier};
 use crate::{Condition, Error, Result};
 
 const INVALID: Condition = Condition::INVALID_PARAMETER;
@@ -28,11 +28,10 @@ fn unrecognized(option: &SqlOption, hint: &str) -> Error {
 
 /// The [`freshet_plan::Materialized::pools`] of a new view. If it names no pool and replaces another view, it inherits
 /// that view's pools.
-pub fn of_new_view(create: &CreateView, replaced: Option<&View>) -> Result<Vec<Name>> {
-    INVALID.unless(create.materialized || create.options.is_empty(), "a plain view has no option but timezone")?;
+pub fn of_new_view(options: &[SqlOption], replaced: Option<&View>) -> Result<Vec<Name>> {
     match replaced.and_then(|view| view.materialized.as_ref()) {
-        Some(replaced) if create.options.is_empty() => Ok(replaced.pools.clone()),
-        _ => named_pools(&create.options),
+        Some(replaced) if options.is_empty() => Ok(replaced.pools.clone()),
+        _ => named_pools(options),
     }
 }
 
@@ -66,16 +65,23 @@ impl Definer<'_> {
                 return Err(Condition::UNDEFINED_TABLE.error(format!("materialized view \"{name}\" does not exist")));
             }
         };
-        let view = self.catalog.views.get_mut(&id).filter(|view| view.index.is_none());
-        let view = view.and_then(|view| view.materialized.as_mut()).ok_or_else(not_materialized)?;
+        let view = &self.catalog.views[&id];
+        view.materialized.as_ref().filter(|_| view.index.is_none()).ok_or_else(not_materialized)?;
         INVALID.unless(!options.is_empty(), "SET needs an option, as in SET (pool = 'adhoc')")?;
-        let from = std::mem::replace(&mut view.pools, named_pools(options)?);
+        Ok(self.place(id, named_pools(options)?))
+    }
+
+    /// Sets the pools of a materialized view, and tells whether that moves it.
+    pub(super) fn place(&mut self, id: ViewId, pools: Vec<Name>) -> bool {
+        let view = self.catalog.views.get_mut(&id).and_then(|view| view.materialized.as_mut());
+        let view = view.expect("it is a materialized view");
+        let from = std::mem::replace(&mut view.pools, pools);
         self.placed.insert(id);
         if from == view.pools {
-            return Ok(false);
+            return false;
         }
         self.catalog.pools.moves.entry(id).or_insert(Move { version: self.request, from });
-        Ok(true)
+        true
     }
 
     pub(super) fn alter_pool(&mut self, SetOptions { name, options }: &SetOptions) -> Result<bool> {

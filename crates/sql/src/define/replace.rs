@@ -58,7 +58,7 @@ impl Definer<'_> {
     }
 
     /// The views that read any of these relations, directly or not. Each comes after those that it reads.
-    fn all_readers(&self, relations: impl IntoIterator<Item = Relation>) -> BTreeSet<ViewId> {
+    pub(super) fn all_readers(&self, relations: impl IntoIterator<Item = Relation>) -> BTreeSet<ViewId> {
         let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(relations));
         while let Some(relation) = unvisited.pop() {
             let new = self.readers_of(relation).into_iter().filter(|reader| found.insert(*reader));

@@ -26,6 +26,9 @@ pub struct Defined {
     pub placed: BTreeSet<ViewId>,
     /// The origins of the views that `RESUME CASCADE` leaves to the caller, to be resumed one by one in this order.
     pub to_resume: Vec<ViewId>,
+    /// The append-only tables that the views which it replaces have read, each with the name of one such view. The
+    /// caller must refuse the request if rows of one of them are past its retention.
+    pub history_at_stake: BTreeMap<TableId, String>,
 }
 
 /// As [`define_request`] where nothing is stopped. Returns whether anything changed.
@@ -47,7 +50,7 @@ pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &S
     let mut definer = Definer::new(catalog);
     definer.stops = stops.clone();
     let has_changed = definer.apply_all(statements)?;
-    let Definer { successors, stopped_before, resumed, placed, to_resume, .. } = definer;
+    let Definer { successors, stopped_before, resumed, placed, to_resume, history_at_stake, .. } = definer;
     if let Some(before) = before {
         let moves = moves(&before, catalog, &placed);
         let may_fail_alone = statements.len() > 1
@@ -72,7 +75,7 @@ pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &S
             stage(catalog, after, pending);
         }
     }
-    Ok(Defined { has_changed, resumed, placed, to_resume })
+    Ok(Defined { has_changed, resumed, placed, to_resume, history_at_stake })
 }
 
 fn is_drop(statement: &Statement) -> bool {

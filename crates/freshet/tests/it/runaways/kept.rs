@@ -131,6 +131,6 @@ async fn replacing_a_stopped_view_begins_again_from_what_is_retained() {
     scene.add_expired_moves(50).await;
     scene.stop_total().await;
     let query = format!("SELECT count(*), sum({SLOW}) FROM moves JOIN ports ON id = port");
-    scene.run(&format!("CREATE OR REPLACE MATERIALIZED VIEW total AS {query}")).await;
+    scene.run(&format!("CREATE OR REPLACE MATERIALIZED VIEW total WITH (history = 'discard') AS {query}")).await;
     assert_eq!(scene.run("SELECT twice FROM doubled").await, json!([[0]]));
 }

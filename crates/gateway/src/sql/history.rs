@@ -1,0 +1,58 @@
+//! Refuses a replacement that would drop rows which are past their table's retention.
+//!
+//! A change of the catalog can't wait for the coordinator, who knows whether there are such rows. So it fails with
+//! [`LACKS_RETENTIONS`], and is made again once the answers are here.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use freshet_plan::Catalog;
+use freshet_protocol::gateway::Retained;
+use freshet_protocol::{Epoch, TableId};
+use freshet_sql::Condition;
+use freshet_uplink::Uplink;
+use tokio::time::Instant;
+
+use crate::{Error, Kind, Result};
+
+/// No client sees this code.
+pub(super) const LACKS_RETENTIONS: &str = "lacks_retentions";
+
+/// The tables that one request needs to know about. For each, whether it had all its rows, and when that was asked.
+#[derive(Default)]
+pub(super) struct Retentions(Mutex<BTreeMap<TableId, Option<(bool, Instant)>>>);
+
+impl Retentions {
+    /// `at_stake` is [`freshet_sql::Defined::history_at_stake`], of a change that `began` at this time.
+    pub fn check(&self, catalog: &Catalog, at_stake: &BTreeMap<TableId, String>, began: Instant) -> Result<()> {
+        let (mut answers, mut outcome) = (self.0.lock().expect("its holders do not panic"), Ok(()));
+        for (id, view) in at_stake {
+            let Some(table) = catalog.tables.get(id).filter(|table| table.retention.is_some()) else { continue };
+            match answers.entry(*id).or_default() {
+                Some((true, asked)) if began < *asked + Retained::WHOLE_FOR / 2 => {}
+                Some((false, _)) => {
+                    let message = format!(
+                        "replacing view \"{view}\" would lose the rows that are past the retention of \"{}\"",
+                        table.name
+                    );
+                    let hint = "If it may lose them, write WITH (history = 'discard') before AS. \
+                                To keep them, give the new query another name.";
+                    let error = Error::new(Kind::Invalid, Condition::NOT_IN_PREREQUISITE_STATE.code, message);
+                    return Err(Error { sqlstate: "55000", ..error }.hint(hint));
+                }
+                _ => outcome = Err(Error::new(Kind::Unavailable, LACKS_RETENTIONS, "the retained rows are not known")),
+            }
+        }
+        outcome
+    }
+
+    pub async fn ask(&self, uplink: &Uplink) -> Result<()> {
+        let tables = Vec::from_iter(self.0.lock().expect("its holders do not panic").keys().copied());
+        let asked = Instant::now();
+        let retained = futures::future::try_join_all(tables.iter().map(|id| uplink.retained(*id, Epoch(0)))).await?;
+        // A table that the coordinator lacks has been dropped, with its views.
+        let answers = retained.into_iter().map(|it| Some((it.is_none_or(|it| it.is_whole), asked)));
+        self.0.lock().expect("its holders do not panic").extend(tables.into_iter().zip(answers));
+        Ok(())
+    }
+}
