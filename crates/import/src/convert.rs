@@ -48,6 +48,7 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     let mut tree = Tree::of(old);
     tree.edit("Table", |table| table.add("timestamp_unit", NONE))?;
     tree.edit("Catalog", |catalog| catalog.add("row_security", EMPTY_MAP))?;
+    tree.edit("Definition", |definition| definition.add("is_automatic", false))?;
 
     // Views and policies were in UTC.
     for ty in ["Definition", "Policy"] {
@@ -73,10 +74,13 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     Ok(catalog)
 }
 
-/// In format 2, a relation was protected exactly while it had a policy.
+/// In format 2, a relation was protected exactly while it had a policy. The names that it has given up get row security
+/// too, as they would have at the rename.
 fn enable_row_security(catalog: &mut Catalog) {
     let protected = catalog.policies.keys().filter(|relation| catalog.defined_in(**relation).is_some());
     catalog.row_security = protected.map(|it| (catalog.describe(*it).0.to_owned(), RowSecurity::Enabled)).collect();
+    let vacated = catalog.vacated_names.iter().filter(|(_, (relation, _))| catalog.policies.contains_key(relation));
+    catalog.row_security.extend(vacated.map(|(name, _)| (name.clone(), RowSecurity::Enabled)));
     catalog.note_row_security_of_sources();
 }
 
