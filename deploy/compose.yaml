@@ -11,6 +11,13 @@ x-node: &node
   volumes:
     - store:/var/lib/freshet
 
+x-coordinator: &coordinator
+  <<: *node
+  volumes:
+    - store:/var/lib/freshet
+    # The note of where the log ends must outlast the container. By it, an older copy of the store is noticed.
+    - notes:/var/cache/freshet
+
 x-worker: &worker
   <<: *node
   # A worker that is told to stop first hands its share to the others.
@@ -21,10 +28,10 @@ x-worker: &worker
 
 services:
   c1:
-    <<: *node
+    <<: *coordinator
     command: coordinator --name c1 --listen 0.0.0.0:7001 --advertise c1:7001
   c2:
-    <<: *node
+    <<: *coordinator
     command: coordinator --name c2 --listen 0.0.0.0:7001 --advertise c2:7001
   w1:
     <<: *worker
@@ -49,4 +56,5 @@ services:
 
 volumes:
   store:
+  notes:
   cache:

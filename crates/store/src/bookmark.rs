@@ -9,6 +9,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
@@ -24,6 +25,8 @@ pub(crate) struct Bookmark {
     /// What the file said when this process started.
     found: u64,
     updates: SyncSender<u64>,
+    /// Why the file could not be opened, or the last write failed.
+    trouble: Arc<Mutex<Option<String>>>,
 }
 
 /// Returns the folder with a shared lock, which keeps other clusters' workers from clearing it, the file, and its contents.
@@ -44,26 +47,40 @@ impl Store {
         // The checksum covers this name, so another cluster's file counts as damaged.
         let name = self.stored_name(BOOKMARK);
         let ((report, found), (updates, updated)) = (oneshot::channel(), sync_channel::<u64>(1));
+        let trouble = Arc::new(Mutex::new(Some("its disk does not answer".to_owned())));
+        let shared_trouble = Arc::clone(&trouble);
         std::thread::spawn(move || {
             let folder = folder();
+            let note = |error: Option<io::Error>| {
+                *shared_trouble.lock().expect("noting can't panic") =
+                    error.map(|it| format!("{}: {it}", folder.display()));
+            };
             let (_lock, file, stored) = match open(&folder) {
                 Ok(opened) => opened,
-                Err(error) => {
-                    return tracing::warn!(folder = %folder.display(), %error, "can't note where the log ends");
-                }
+                Err(error) => return note(Some(error)),
             };
             let entries = Block::unpack(&stored.into(), &name, 0).ok().and_then(|bytes| bytes[..].try_into().ok());
             if entries.is_none() {
                 _ = file.set_len(0);
             }
+            note(None);
             _ = report.send(entries.map_or(0, u64::from_le_bytes));
             for entries in updated {
-                _ = file.write_all_at(&Block::plain(&[entries.to_le_bytes()]).place(&name, 0), 0);
+                note(file.write_all_at(&Block::plain(&[entries.to_le_bytes()]).place(&name, 0), 0).err());
             }
         });
-        if let Ok(Ok(found)) = tokio::time::timeout(OPEN_WAIT_MAX, found).await {
-            _ = self.0.bookmark.set(Bookmark { found, updates });
-        }
+        let found = tokio::time::timeout(OPEN_WAIT_MAX, found).await.ok().and_then(Result::ok).unwrap_or(0);
+        _ = self.0.bookmark.set(Bookmark { found, updates, trouble });
+        self.bookmark_trouble().inspect(|trouble| tracing::warn!("this coordinator {trouble}"));
+    }
+
+    /// Why the bookmark is not being kept, as the rest of a sentence about the coordinator.
+    pub fn bookmark_trouble(&self) -> Option<String> {
+        let why = self.0.bookmark.get()?.trouble.lock().expect("noting can't panic").clone()?;
+        Some(format!(
+            "can't note where the log ends ({why}), so it would not notice an older copy of the store. \
+             Restart it with a --cache that it can write, and that outlasts a restart"
+        ))
     }
 
     /// The log had at least this many entries before this process started.
@@ -85,11 +102,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn hung_disk_holds_up_start_of_coordinator() {
-        let store = Store::over(std::sync::Arc::new(object_store::memory::InMemory::new()), 0);
+        let store = Store::over(Arc::new(object_store::memory::InMemory::new()), 0);
         let hang = || loop {
             std::thread::park();
         };
         store.keep_bookmark_in(hang).await;
         assert_eq!(store.bookmark(), 0);
+        assert!(store.bookmark_trouble().unwrap().contains("does not answer"));
     }
 }

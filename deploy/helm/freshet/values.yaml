@@ -21,6 +21,11 @@ coordinators:
   replicas: 2
   resources:
     requests: { cpu: 1, memory: 1Gi }
+  # Each has a persistent claim, on which it notes in a few bytes how far it has written the log.
+  note:
+    volumeSize: 1Gi
+    # The default is the cluster's default class.
+    storageClass: ""
 
 gateways:
   replicas: 2

@@ -74,6 +74,8 @@ pub struct Leader {
     pub slow_store: Option<Duration>,
     pub problem: Option<String>,
     pub store_trouble: Option<String>,
+    /// Why this process can't note where the log ends.
+    pub bookmark_trouble: Option<String>,
     outbox: Vec<(Peer, Message)>,
     /// Connections for the driver to close.
     pub hang_ups: Vec<Peer>,
@@ -115,6 +117,7 @@ impl Leader {
             slow_store: None,
             problem: None,
             store_trouble: None,
+            bookmark_trouble: None,
             outbox: Vec::new(),
             hang_ups: Vec::new(),
         }

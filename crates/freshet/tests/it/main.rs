@@ -7,6 +7,7 @@ mod broker;
 mod clients;
 mod commands;
 mod console;
+mod deployment;
 mod documents;
 mod durability;
 mod faults;
