@@ -15,7 +15,7 @@ use std::time::Duration;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::{CatalogVersion, Epoch, Name, ViewId, ViewSet};
-use freshet_uplink::Uplink;
+use freshet_uplink::{Cluster, Uplink};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Semaphore;
@@ -184,7 +184,9 @@ pub(crate) async fn run(shared: &Shared, pool: &Name) {
     let turns = Semaphore::new(BACKLOGS_READ_MAX);
     // Holds each watched view at most once.
     let mut backlogs = FuturesUnordered::new();
-    let mut done = uplink.until(|cluster| cluster.computed_epoch(pool)).await;
+    // A restored cluster replays epochs that no gateway is told of, so the first round waits for the oldest known one.
+    let oldest_known = |cluster: &Cluster| cluster.at_or_after(Epoch(0)).map_or(Epoch(0), |oldest| oldest.epoch);
+    let mut done = uplink.until(|cluster| Some(cluster.computed_epoch(pool)?.max(oldest_known(cluster)))).await;
     loop {
         let mut next = std::pin::pin!(next_round(shared, &uplink, pool, &mut done));
         let mut round = loop {

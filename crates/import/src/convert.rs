@@ -19,7 +19,7 @@ use freshet_format2 as old;
 use freshet_plan::{Catalog, Plans, PoolPlan, Relation, RowSecurity, ZoneName};
 use freshet_protocol::index::Index;
 use freshet_protocol::work::Page;
-use freshet_protocol::{DEFAULT_POOL, Extent, Name, TableId};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Extent, Name, TableId};
 use freshet_store::Identity;
 
 use crate::ImportError;
@@ -89,6 +89,9 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
     let mut tree = Tree::of(old);
     tree.replace("Extent", |extent| Ok(places.get(&extent).copied().unwrap_or(extent)))?;
     tree.edit("Ledger", |ledger| ledger.add("leaps", EMPTY))?;
+    // A restore left only its own epoch among the recent ones, so the oldest of them is never before that.
+    let shown_from = old.recent.front().map_or(0, |sealed| sealed.epoch.0);
+    tree.edit("Ledger", |ledger| ledger.add("shown_from", Epoch(shown_from)))?;
     tree.edit("Work", |work| work.add("leaps", EMPTY))?;
     tree.edit("Table", |table| table.add("diversion", NONE))?;
     let errors: Vec<_> = newest.sources.keys().filter_map(|fed| newest.errors_table(Relation::Table(*fed))).collect();

@@ -155,7 +155,7 @@ impl Node {
             Notice::Time(time) => self.clock.heard(time),
             Notice::Late(epoch, tables) => self.cluster.send_modify(|cluster| cluster.add_late(epoch, tables)),
             Notice::Sealed(epochs) => {
-                epochs.last().into_iter().for_each(|newest| self.clock.heard(newest.time));
+                epochs.last().into_iter().for_each(|newest| self.clock.heard_of_epoch(newest.time));
                 self.cluster.send_modify(|cluster| cluster.add_sealed(epochs));
             }
             Notice::Members { pool, generation, addresses } => {

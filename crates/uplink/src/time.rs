@@ -18,8 +18,16 @@ const RATE_MIN: f64 = 0.9;
 #[derive(Clone)]
 pub(crate) struct ClusterClock {
     pub own: Clock,
+    heard: Arc<Mutex<Option<Heard>>>,
+}
+
+#[derive(Clone, Copy)]
+struct Heard {
     /// What the cluster's time was at least, and when.
-    heard: Arc<Mutex<Option<(Timestamp, Instant)>>>,
+    time: Timestamp,
+    at: Instant,
+    /// Whether a leader has told the present time. Until then it is only that of an epoch, which may be from a backup.
+    is_present: bool,
 }
 
 impl ClusterClock {
@@ -28,22 +36,41 @@ impl ClusterClock {
     }
 
     pub fn now(&self) -> Timestamp {
-        let (own, heard) = (self.own.now(), *self.heard.lock().unwrap());
-        let told = heard.map_or(own, |(time, at)| time + at.elapsed());
-        if own.since(told) > DELAY_MAX { told } else { own.max(told) }
+        let own = self.own.now();
+        let Some(heard) = *self.heard.lock().unwrap() else { return own };
+        let told = heard.time + heard.at.elapsed();
+        if heard.is_present && own.since(told) > DELAY_MAX { told } else { own.max(told) }
     }
 
-    /// The leader has said that the cluster's time has reached this.
+    /// The leader has said that the cluster's time is this now.
     pub fn heard(&self, time: Timestamp) {
-        let (mut heard, now) = (self.heard.lock().unwrap(), Instant::now());
-        let least = heard.map_or(time, |(earlier, at)| earlier + (now - at).mul_f64(RATE_MIN));
-        *heard = Some((time.max(least), now));
+        self.note(time, true);
+    }
+
+    /// An epoch was sealed at this time, however long ago.
+    pub fn heard_of_epoch(&self, time: Timestamp) {
+        self.note(time, false);
+    }
+
+    fn note(&self, time: Timestamp, is_present: bool) {
+        let (mut heard, at) = (self.heard.lock().unwrap(), Instant::now());
+        let least = heard.map_or(time, |earlier| earlier.time + (at - earlier.at).mul_f64(RATE_MIN));
+        let is_present = is_present || heard.is_some_and(|earlier| earlier.is_present);
+        *heard = Some(Heard { time: time.max(least), at, is_present });
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_epoch_of_an_old_backup_is_old_before_the_leader_knows_the_time() {
+        let (sealed, day) = (Timestamp(0), Duration::from_secs(86_400));
+        let clock = ClusterClock::new(Clock::Simulated { origin: sealed + day, at: Instant::now() });
+        clock.heard_of_epoch(sealed);
+        assert_eq!(clock.now().since(sealed), day);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn an_epoch_ages_alike_whatever_this_machines_clock_says() {

@@ -316,7 +316,8 @@ impl Ledger {
 
         self.numbering.skip(newest.epoch, PUBLIC_GAP);
         self.numbered_from = self.numbered_from.map(|origin| origin - Duration::from_micros(PUBLIC_GAP));
-        self.recent = [Sealed { epoch: renumber(newest.epoch), ..newest.clone() }].into();
+        self.shown_from = renumber(newest.epoch);
+        self.recent = [Sealed { epoch: self.shown_from, ..newest.clone() }].into();
         for work in &mut self.epochs {
             *work = Arc::new(Work { epoch: renumber(work.epoch), ..Work::clone(work) });
         }

@@ -50,6 +50,9 @@ pub struct Ledger {
     /// As [`Work::leaps`], of the newest epoch.
     pub leaps: Arc<[Leap]>,
     pub recent: VecDeque<Sealed>,
+    /// The newest epoch of the backup that the cluster was last restored from, or 0. The epochs before it have been
+    /// renumbered beyond all that the original acknowledged, although they lack some of that. So they are never shown.
+    pub shown_from: Epoch,
     /// All since the last page, and so all since the oldest checkpoint.
     pub epochs: VecDeque<Arc<Work>>,
     pub pages: Vec<PageRef>,
@@ -259,9 +262,11 @@ impl Ledger {
     }
 
     /// What a gateway must know to show any pool: the recent epochs, and all since the oldest checkpoint. Oldest first.
+    /// A gateway shows no epoch that it does not know, so those before [`Ledger::shown_from`] are left out.
     pub fn known_epochs(&self) -> Vec<Sealed> {
         let first_recent = self.recent.front().map(|sealed| sealed.epoch);
         let older = self.epochs.iter().take_while(|work| Some(work.epoch) < first_recent);
+        let older = older.filter(|work| work.epoch >= self.shown_from);
         older.map(|work| self.sealed_of(work)).chain(self.recent.iter().cloned()).collect()
     }
 

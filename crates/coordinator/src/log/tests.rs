@@ -305,6 +305,25 @@ async fn backup_keeps_truncated_copy() {
 }
 
 #[tokio::test]
+async fn a_gateway_of_a_restored_cluster_knows_no_epoch_before_the_backups_newest() {
+    let mut writer = Writer::over(in_memory()).await;
+    writer.seal(3).await;
+    for restores in 0..3 {
+        let extent = writer.segment(Epoch(0)).await;
+        let seal =
+            |writer: &mut Writer| writer.ledger.apply(&writer.entry(vec![Record::Seal(writer.next_seal(extent))]));
+        seal(&mut writer);
+        writer.ledger.begin_new_cluster(Timestamp(restores));
+        let newest = writer.ledger.sealed().epoch;
+        // A pool may take longer to replay than the ledger keeps recent epochs for.
+        for epochs in [0, 3000] {
+            (0..epochs).for_each(|_| seal(&mut writer));
+            assert_eq!(writer.ledger.known_epochs()[0].epoch, newest);
+        }
+    }
+}
+
+#[tokio::test]
 async fn restored_epochs_by_clock() {
     let mut writer = Writer::over(in_memory()).await;
     writer.seal(1).await;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use freshet_client::{Batch, Client, Format, Message};
+use freshet_client::{Batch, Client, Format, Message, Subscription};
 use freshet_launch::{Cluster, Layout};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::loaded::until;
 use crate::s3::S3;
@@ -104,6 +104,68 @@ async fn a_backup_under_load_restores_beside_its_original_from_s3() {
     let s3 = S3::start();
     let stores = ["original", "backup", "restored"].map(|name| format!("s3://freshet/{name}"));
     back_up_and_restore(stores, s3.environment().map(|(name, value)| (name.to_owned(), value)).collect()).await;
+}
+
+/// All batches are after the last checkpoint, and each takes a while to replay. One pool has computed none of them.
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_cluster_lacks_batches_at_first() {
+    const BATCHES: u64 = 10;
+    let environment = vec![("FRESHET_CHECKPOINT_INTERVAL".into(), "1000s".into())];
+    let (directory, mut cluster) = cluster(|layout| Layout { workers: 1, environment, ..layout }).await;
+    let lagging = cluster.add_to_pool("side").unwrap();
+    cluster.settle().await.unwrap();
+    let client = cluster.client();
+    let views = |suffix, pool| {
+        format!(
+            "CREATE MATERIALIZED VIEW last{suffix} WITH (pool = '{pool}') AS SELECT id, n FROM k WHERE n >= 0;
+             CREATE MATERIALIZED VIEW costly{suffix} WITH (pool = '{pool}') AS SELECT max(md5(repeat(n::text, 5000000))) FROM k;"
+        )
+    };
+    let schema = "CREATE TABLE k (id INT PRIMARY KEY, n INT); INSERT INTO k VALUES (1, 0);";
+    client.sql(&format!("{schema} {} {}", views("", "default"), views("_aside", "side"))).await.unwrap();
+    cluster.kill(&lagging).unwrap();
+    let mut acknowledged = 0;
+    for seq in 1..=BATCHES {
+        let batch = Batch::new("k", Format::Csv, format!("id,n\n1,{seq}\n"));
+        acknowledged = client.ingest("p", seq, &batch, PATIENCE).await.unwrap().epoch;
+    }
+    succeeds(freshet("backup --store store --to backup").current_dir(&directory));
+    let nodes = cluster.kill_all();
+    std::fs::remove_dir_all(directory.path().join("store")).unwrap();
+    succeeds(freshet("restore --from backup --store store").current_dir(&directory));
+    nodes.iter().chain([&lagging]).for_each(|name| cluster.restart(name).unwrap());
+
+    let query = async |text: String, min_epoch| {
+        let is_answered = async || {
+            let answer = client.select(&text, min_epoch).await;
+            answer.inspect(|answer| assert_eq!(answer.rows, [[json!(BATCHES)]], "{text}")).is_ok()
+        };
+        until("an answer", is_answered).await;
+    };
+    let follow = async |mut subscription: Subscription| loop {
+        let message: Value = serde_json::from_str(subscription.next_json().await.unwrap().get()).unwrap();
+        if let Some(views) = message["views"].as_object().filter(|_| message["type"] == "snapshot") {
+            break assert_eq!(views.values().next().unwrap()["rows"], json!([[1, BATCHES]]));
+        }
+    };
+    let read = async |view: &str| {
+        let none: &[&str] = &[];
+        tokio::join!(
+            query(format!("SELECT max(n) FROM {view}"), 0),
+            query(format!("SELECT max(n) FROM {view}"), acknowledged),
+            query(format!("SELECT n FROM {view} WHERE id = 1"), 0),
+            follow(Subscription::new(client.clone(), &[view])),
+            follow(Subscription::new(client.clone(), &[view]).after(Some(acknowledged))),
+            follow(Subscription::new(client.clone(), none).query("q", &format!("SELECT * FROM {view} WHERE id = 1"))),
+        )
+    };
+    let ready = async {
+        let url = client.gateways()[0].join("/readyz").unwrap();
+        until("it is ready", async || reqwest::get(url.clone()).await.is_ok_and(|it| it.status() == 200)).await;
+        assert!(client.status().await.unwrap().visible_epoch > acknowledged, "it is ready before it has results");
+    };
+    until("the gateway listens", async || client.status().await.is_ok()).await;
+    tokio::join!(read("last"), read("last_aside"), query("SELECT n FROM k WHERE id = 1".into(), 0), ready);
 }
 
 #[tokio::test(flavor = "multi_thread")]
