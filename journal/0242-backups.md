@@ -17,4 +17,4 @@ milliseconds since 1970, which the original does not reach at less than one epoc
 
 The simulator takes backups during its faults, and checks that each is whole and has every batch that was acknowledged before it began. In 5,000 seeds it took 90,634, and none failed.
 
-**Price.** A backup that is much slower than the cluster rewrites its state may need many rounds. Objects are copied whole, and their checksums are only checked when they are used.
+**Price.** (Journal 2601 has since added the lease.) A backup that is much slower than the cluster rewrites its state may need many rounds. Objects are copied whole, and their checksums are only checked when they are used.

@@ -4,8 +4,8 @@
 //! the collector both names what must be copied and clears out what only earlier backups needed.
 //!
 //! - A snapshot is written after all objects that it refers to, so an interrupted backup leaves the last one intact.
-//! - The cluster knows nothing of a backup, and goes on collecting. If an object is gone before it has been copied,
-//!   the backup moves on to a newer ledger, which does not need it.
+//! - A [`Lease`] keeps the cluster's collector from what the backup needs. If an object is gone all the same, as when the
+//!   backup may not write to the store or was paused, the backup moves on to a newer ledger, which does not need it.
 //! - Every object is verified, whether it is copied or the backup has it already. A restore verifies all of them before it writes anything.
 
 use std::collections::BTreeSet;
@@ -19,11 +19,14 @@ use freshet_store::{ClusterId, Found, Identity, OpenError, Store, StoreError};
 use futures::future::select_all;
 use futures::{StreamExt, stream};
 
+use super::lease::{Claim, Lease};
 use super::{Checkpoint, Collector, Ledger, Log, Members, SNAPSHOTS, path};
 use crate::Config;
 
 /// Objects in flight. Each is held in memory whole.
 const COPIES_MAX: usize = 8;
+/// A backup that can't write its lease gives up after so many rounds in a row that have come no closer to its end.
+const FUTILE_ROUNDS_MAX: u32 = 5;
 /// A restored cluster's public numbers skip as many as the original would in an outage of 100 days. They stay below 2^53, and so are
 /// exact in JavaScript, for about a thousand restores of one restored cluster from another.
 const PUBLIC_GAP: u64 = 100 * 24 * 3600 * 1_000_000;
@@ -48,6 +51,11 @@ pub enum BackupError {
     Unsound { location: String, error: StoreError },
     #[error("gave up on {place} after {PATIENCE:?}, because {trouble}. Run this again once that is mended")]
     Failing { place: String, trouble: String },
+    #[error(
+        "the cluster deletes objects faster than they can be copied, and the lease that would keep them can't be written ({0}). \
+         Let this command write and delete log/lease-* in the cluster's store"
+    )]
+    Outrun(String),
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(transparent)]
@@ -147,8 +155,11 @@ pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<
     let earlier = log.numbers(SNAPSHOTS).await;
     let (present, damaged) = sound_objects(to).await;
     let source = Source { store: from, imported: None };
-    let (mut ledger, copied) =
-        visit_live_objects(config, source, present, async |key| from.copy_object(key, to).await).await?;
+    let (mut lease, copy) =
+        (Lease::on(from, config.collect_interval).await, async |key| from.copy_object(key, to).await);
+    let outcome = visit_live_objects(config, source, &mut lease, present, copy).await;
+    lease.release().await;
+    let (mut ledger, copied) = outcome?;
     if ledger.next_entry == 0 {
         return Err(BackupError::NothingToCopy);
     }
@@ -182,9 +193,11 @@ pub async fn restore_found(
     cluster_of(found)?;
     let (source, config) = (Source { store: &found.store, imported }, usual_config());
     let verify = async |key| source.store_of(key).verify_object(key).await;
-    let verified = visit_live_objects(&config, source, BTreeSet::new(), verify);
-    let verified = unless_failing(&[found], async { Ok::<_, BackupError>(verified.await) }).await?;
-    let (ledger, _) = verified.map_err(|error| BackupError::Unsound { location: found.location.clone(), error })?;
+    let verified = async { visit_live_objects(&config, source, &mut Lease::none(), BTreeSet::new(), verify).await };
+    let (ledger, _) = unless_failing(&[found], verified).await.map_err(|error| match error {
+        BackupError::Store(error) => BackupError::Unsound { location: found.location.clone(), error },
+        other => other,
+    })?;
     if ledger.next_entry == 0 {
         return Err(BackupError::NothingToCopy);
     }
@@ -207,7 +220,7 @@ async fn restore_verified(
     // The new epochs must be beyond those objects too, or the log would seem to have lost its end.
     let now = present.iter().map(|key| Timestamp(key.born.0 as i64 * 1000)).fold(now, Timestamp::max);
     let copy = async |key| source.store_of(key).copy_object(key, &restored.store).await;
-    let (mut ledger, copied) = visit_live_objects(&usual_config(), source, present, copy).await?;
+    let (mut ledger, copied) = visit_live_objects(&usual_config(), source, &mut Lease::none(), present, copy).await?;
     ledger.begin_new_cluster(now);
     // The first snapshot decides between attempts. One that loses still ends the restore, in case the winner has died.
     let overtaken = || BackupError::Overtaken(to.to_owned());
@@ -239,20 +252,30 @@ fn log_of(config: &Config, store: &Store) -> Log {
 async fn visit_live_objects(
     config: &Config,
     from: Source<'_>,
+    lease: &mut Lease,
     mut done: BTreeSet<ObjectKey>,
     visit: impl AsyncFn(ObjectKey) -> Result<u64, StoreError>,
-) -> Result<(Ledger, Copied), StoreError> {
+) -> Result<(Ledger, Copied), BackupError> {
     let log = log_of(config, from.imported.map_or(from.store, |it| &it.rewritten));
     let collector = Collector::new(log.clone(), config.orphan_epochs);
     let (mut copied, mut vanished) = (Copied::default(), Vec::new());
+    let (mut fewest_missed, mut futile_rounds) = (usize::MAX, 0);
     loop {
-        let ledger = match from.imported {
-            Some(imported) => imported.ledger.clone(),
-            None => log.load().await?,
+        let survey = async {
+            let ledger = match from.imported {
+                Some(imported) => imported.ledger.clone(),
+                None => log.load().await?,
+            };
+            tracing::info!(epoch = %ledger.sealed().epoch, "reading the objects of an epoch");
+            let live = collector.live(&ledger).await;
+            Ok::<_, StoreError>((ledger, live))
         };
-        tracing::info!(epoch = %ledger.sealed().epoch, "reading the objects of an epoch");
-        let errors = match collector.live(&ledger).await {
-            Ok(live) => visit_objects(live, &mut done, &mut copied, &visit).await,
+        let (ledger, live) = lease.hold(Claim::ALL, survey).await?;
+        let errors = match live {
+            Ok(live) => {
+                let claim = Claim::of(ledger.next_entry, live.iter());
+                lease.hold(claim, visit_objects(live, &mut done, &mut copied, &visit)).await
+            }
             Err(error) => vec![error],
         };
         if errors.is_empty() {
@@ -262,7 +285,12 @@ async fn visit_live_objects(
         }
         // The collector deletes only what no later ledger refers to. So an object that two ledgers miss is lost.
         if let Some(lost) = errors.iter().find(|error| vanished.contains(*error)) {
-            return Err(lost.clone());
+            return Err(lost.clone().into());
+        }
+        futile_rounds = if errors.len() < fewest_missed { 0 } else { futile_rounds + 1 };
+        fewest_missed = fewest_missed.min(errors.len());
+        if let Some(refusal) = lease.refusal.as_ref().filter(|_| futile_rounds >= FUTILE_ROUNDS_MAX) {
+            return Err(BackupError::Outrun(refusal.clone()));
         }
         tracing::info!(objects = errors.len(), "some objects can't be read; a newer epoch may not need them");
         vanished = errors;

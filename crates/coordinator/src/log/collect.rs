@@ -1,7 +1,8 @@
 //! Deletes the objects that nobody will read again.
 //!
 //! It judges by any durable ledger, however old, and needs no leadership: what a ledger does not refer to, and is too
-//! old to be named later, no later ledger refers to either.
+//! old to be named later, no later ledger refers to either. A backup of an earlier ledger may, so what its
+//! [lease](super::lease) claims is spared.
 //!
 //! A table may retain more segments than a coordinator can hold the names of. So a listing is only counted, by the
 //! *window* of epochs in which each segment was born, and a bounded number of names is compared with the history's
@@ -16,6 +17,7 @@ use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
 use freshet_store::StoreError;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
+use super::lease::Leases;
 use super::{Ledger, Log, Page, PageRef, Position};
 
 /// Indexes or pages read at once.
@@ -37,6 +39,9 @@ pub struct Collector {
     /// Found in the last round, by a ledger that ended at `judged_at`.
     garbage: Vec<ObjectKey>,
     judged_at: Option<Position>,
+    leases: Leases,
+    /// The garbage that a lease kept from the last deletion, each with where the first ledger ended that did not need it.
+    spared: BTreeMap<ObjectKey, u64>,
 }
 
 struct Settled {
@@ -77,8 +82,9 @@ fn retention_digests(ledger: &Ledger, windows: impl Iterator<Item = u64>) -> BTr
 
 impl Collector {
     pub fn new(log: Log, orphan_epochs: u64) -> Collector {
-        let (settled, cursor, garbage, judged_at) = Default::default();
-        Collector { log, orphan_epochs, candidates_max: CANDIDATES_MAX, settled, cursor, garbage, judged_at }
+        let (settled, cursor, garbage, judged_at, leases, spared) = Default::default();
+        let candidates_max = CANDIDATES_MAX;
+        Collector { log, orphan_epochs, candidates_max, settled, cursor, garbage, judged_at, leases, spared }
     }
 
     /// Deletes what the last round found, and looks for more. It writes nothing, so it also works in a full store.
@@ -142,10 +148,19 @@ impl Collector {
         Ok(())
     }
 
-    /// Deletes what the last call of [`Collector::collect`] found, unless the store has been replaced.
+    /// Deletes what the last call of [`Collector::collect`] found and no lease claims, unless the store has been replaced.
     pub async fn delete_garbage(&mut self) -> Result<(), StoreError> {
         let Some(position) = self.judged_at else { return Ok(()) };
-        for keys in std::mem::take(&mut self.garbage).chunks(DELETIONS_MAX) {
+        // A backup whose lease is not there yet will load a ledger that is at least as new as the one that was judged by.
+        let claims = self.leases.review(&self.log.store).await;
+        let (mut garbage, spared_before) = (std::mem::take(&mut self.garbage), std::mem::take(&mut self.spared));
+        garbage.retain(|&key| {
+            let judged_at = spared_before.get(&key).copied().unwrap_or(position.next_entry);
+            let is_claimed = claims.iter().any(|claim| claim.covers(key, judged_at));
+            self.spared.extend(is_claimed.then_some((key, judged_at)));
+            !is_claimed
+        });
+        for keys in garbage.chunks(DELETIONS_MAX) {
             self.log.check(position).await?;
             self.log.store.delete(keys.iter().map(ObjectKey::to_string).collect()).await;
         }

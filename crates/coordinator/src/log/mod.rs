@@ -18,6 +18,7 @@ mod held;
 mod history;
 mod kept;
 mod latency;
+mod lease;
 mod ledger;
 mod pool;
 #[cfg(test)]

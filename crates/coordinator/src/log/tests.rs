@@ -25,6 +25,8 @@ use crate::Config;
 use crate::leader::Leader;
 use crate::seal::Builder;
 
+mod leases;
+
 const TABLE: TableId = TableId(1);
 const ORPHAN_EPOCHS: u64 = 8;
 

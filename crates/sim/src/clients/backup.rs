@@ -1,4 +1,4 @@
-//! Backs the store up again and again, while the collector deletes from under it.
+//! Backs the store up again and again, beside the collector and through the faults of the store.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,11 +6,14 @@ use std::time::Duration;
 use freshet_protocol::gateway::Verdict;
 use freshet_store::{Store, StoreError};
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tokio::time::sleep;
 
 use crate::world::{Dice, World};
 
 const PAUSE_MAX: Duration = Duration::from_secs(5);
+/// Longer than a hasty collector leaves garbage, so such a backup depends on its lease.
+const SLOW_PUT: Duration = Duration::from_millis(500);
 
 /// Returns once the storm is over. Now and then it starts a new backup, which takes longer than one that it extends.
 pub async fn back_up(world: &World, mut dice: Dice) {
@@ -18,7 +21,9 @@ pub async fn back_up(world: &World, mut dice: Dice) {
     while world.is_stormy() {
         sleep(dice.span(PAUSE_MAX)).await;
         if dice.chance(0.5) {
-            backup = Store::over(Arc::new(InMemory::new()), dice.seed());
+            let link =
+                ThrottleConfig { wait_put_per_call: dice.pick(&[Duration::ZERO, SLOW_PUT]), ..Default::default() };
+            backup = Store::over(Arc::new(ThrottledStore::new(InMemory::new(), link)), dice.seed());
         }
         let acknowledged = {
             let history = world.recorder.history();
@@ -39,6 +44,8 @@ pub async fn back_up(world: &World, mut dice: Dice) {
             }
             // Damage is a fault that the store may be having.
             Err(freshet_coordinator::BackupError::Store(StoreError::Damaged { .. })) => {}
+            // So is one that refuses the lease.
+            Err(freshet_coordinator::BackupError::Outrun(_)) => {}
             Err(freshet_coordinator::BackupError::NothingToCopy) => assert_eq!(acknowledged, None),
             Err(error) => panic!("a backup failed: {error}"),
         }
