@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Event, Network};
 use freshet_protocol::status::Usage;
-use freshet_protocol::{Extent, Message, Peer};
+use freshet_protocol::{Extent, Message, Peer, Witness};
 use freshet_store::{LeaderHint, Store, StoreError};
 use futures::future::{BoxFuture, Fuse, FusedFuture, join};
 use futures::{FutureExt, pin_mut};
@@ -85,16 +85,16 @@ impl Node {
             tracing::info!(term = %ledger.term, "leading");
             let mut leader = Leader::new(self.config.clone(), Instant::now(), ledger, nonce);
             memory.time.inspect(|time| leader.timekeeper.inherit(*time));
-            memory = self.lead(leader).await;
+            memory = self.lead(leader, nonce).await;
             tracing::warn!("deposed; standing by");
             self.log.read_latency.step_down();
         }
     }
 
-    async fn lead(&mut self, mut leader: Leader) -> Memory {
+    async fn lead(&mut self, mut leader: Leader, nonce: u64) -> Memory {
         let Config { name, address, collect_interval, orphan_epochs, .. } = self.config.clone();
         let store = self.log.store.clone();
-        let hint = LeaderHint { term: leader.ledger().term, name, address };
+        let hint = LeaderHint { term: leader.ledger().term, name, address, nonce };
         let mut advertising = pin!(join(advertise(store.clone(), hint), store.withdraw_complaint()));
         let mut appending: Fuse<BoxFuture<Result<Option<Entry>, StoreError>>> = Fuse::terminated();
         // None of these waits for another. A collection may take so long that a page from its ledger would be too old,
@@ -162,19 +162,26 @@ impl Node {
                 },
                 event = self.network.recv() => {
                     let (peer, welcome) = match event {
-                        Event::Message(peer, Message::Vigil(term)) if term > leader.ledger().term => {
+                        // One that began with an entry which we have written has taken over a copy of the store.
+                        Event::Message(peer, Message::Succeeded(term, first_entry))
+                            if term > leader.ledger().term && first_entry >= leader.ledger().next_entry =>
+                        {
                             peers.insert(peer);
                             break None;
                         }
-                        Event::Message(peer, Message::Witness(term, epoch)) => {
+                        Event::Message(peer, Message::Witness(witness @ Witness { term, epoch, .. })) => {
+                            let is_admitted = leader.hear_witness(&peer, witness);
                             let ledger = leader.ledger();
                             // The real log may have had a term of the same number.
                             let may_have_heard_us = term >= ledger.term && has_spoken;
-                            if epoch > if may_have_heard_us { ledger.sealed().epoch } else { inherited } {
+                            if is_admitted && epoch > if may_have_heard_us { ledger.sealed().epoch } else { inherited } {
                                 peers.insert(peer);
                                 memory.refutation = Some(Refutation { epoch, nonce: ledger.last_nonce });
                                 break None;
                             }
+                            (peer, true)
+                        }
+                        Event::Message(peer, Message::Report(_) | Message::Request(_)) if !leader.door.has_admitted(&peer) => {
                             (peer, true)
                         }
                         Event::Message(peer, message) => {
@@ -192,6 +199,7 @@ impl Node {
                 }
             }
             for peer in leader.hang_ups.drain(..) {
+                leader.door.forget(&peer);
                 self.network.close(&peer);
                 peers.remove(&peer);
             }

@@ -88,7 +88,8 @@ pub async fn stand_by(
         never = vigil.keep(config, &log.store, network) => match never {},
     };
     // A predecessor that is only slow to write hangs up on its workers at this, and they come here.
-    vigil.watched.inspect(|watched| network.send(&watched.peer, Message::Vigil(elected.0.term)));
+    let succeeded = || Message::Succeeded(elected.0.term, elected.0.next_entry - 1);
+    vigil.watched.inspect(|watched| network.send(&watched.peer, succeeded()));
     elected
 }
 
@@ -187,7 +188,7 @@ impl Vigil {
         }
         if self.watched.is_none() {
             let peer = Peer::Dialed(address);
-            network.send(&peer, Message::Vigil(term));
+            network.send(&peer, Message::Vigil);
             self.watched = Some(Watched { term, peer, call: Call::First });
         }
     }
@@ -203,7 +204,7 @@ impl Vigil {
             (Event::Closed(_), Call::First) => self.watched = None,
             (Event::Closed(_), Call::Answered) => {
                 watched.call = Call::Repeated;
-                network.send(peer, Message::Vigil(watched.term));
+                network.send(peer, Message::Vigil);
             }
             (Event::Closed(_), Call::Repeated) => _ = self.obituary.send(self.watched.take().map(|dead| dead.term)),
         }

@@ -98,6 +98,8 @@ impl Gateway {
         if !has_leader {
             cluster.problems.push(format!("gateway {} hears from no coordinator", self.name));
             cluster.problems.extend(self.complaint.borrow().clone());
+            let refusal = self.uplink.cluster().refusal.clone();
+            cluster.problems.extend(refusal.map(|reason| format!("gateway {} is not admitted: {reason}", self.name)));
             cluster.state = if heard.is_some() { ClusterState::Unavailable } else { ClusterState::Starting };
         } else if cluster.state == ClusterState::Healthy && visible.epoch == Epoch(0) {
             cluster.state = ClusterState::Starting;

@@ -2,6 +2,8 @@
 //!
 //! The leader's address is looked up in the store, but only while the leader is silent or says that it may have been
 //! replaced. So a healthy cluster makes no store requests for this.
+//!
+//! The link also proves to the leader that this node's store is no copy: see [`Admission`].
 
 use std::pin::Pin;
 use std::time::Duration;
@@ -9,10 +11,10 @@ use std::time::Duration;
 use freshet_protocol::control::Order;
 use freshet_protocol::gateway::Notice;
 use freshet_protocol::status::ClusterState;
-use freshet_protocol::{Epoch, Message, Peer, Term};
-use freshet_store::{LeaderHint, Store};
+use freshet_protocol::{Admission, Epoch, Message, Peer, Term, Witness};
+use freshet_store::{LeaderHint, Store, StoreError};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Fuse, FusedFuture};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::{Event, Network};
@@ -28,9 +30,11 @@ const LOOKUP_INTERVAL: Duration = Duration::from_millis(150);
 /// What [`LeaderLink::recv`] reports.
 #[derive(Debug)]
 pub enum LinkEvent {
-    /// A new connection is being made to the presumed leader, and the caller should send its greeting. Any earlier
-    /// connection has ended, as with `Lost`.
+    /// A new connection is being made to the presumed leader, and the caller should send its greeting. Whatever it
+    /// has sent before may be lost, as with `Lost`.
     Connecting,
+    /// The leader does not admit this node, for a reason in an operator's words. The link will try again.
+    Refused(String),
     /// The connection to the leader ended.
     Lost,
     /// A message from the leader.
@@ -47,6 +51,10 @@ pub struct LeaderLink {
     term: Term,
     /// The last term that was heard from, and the newest epoch. See [`Message::Witness`].
     witnessed: (Term, Epoch),
+    /// Whether any leader has admitted this process.
+    was_admitted: bool,
+    /// Reads the entry that the leader's challenge has named.
+    proving: Fuse<BoxFuture<'static, Result<Option<u64>, StoreError>>>,
     /// When the leader was last heard from.
     heard: Instant,
     /// When the first lookup began after the silence had lasted for nearly [`REDIAL_AFTER`]. An earlier one may have
@@ -68,6 +76,8 @@ impl LeaderLink {
             peer: None,
             term,
             witnessed,
+            was_admitted: false,
+            proving: Fuse::terminated(),
             heard,
             looking_since: None,
             doubtful: false,
@@ -96,6 +106,8 @@ impl LeaderLink {
                     self.silence.as_mut().reset(Instant::now() + LOOKUP_INTERVAL);
                     hint.and_then(|hint| self.follow(hint, network))
                 }
+                // After a damaged read the leader stays silent, and is dialed again.
+                digest = &mut self.proving => digest.ok().map(|digest| self.testify(digest, network)),
                 () = &mut self.silence, if !looking => {
                     self.look_if_silent();
                     None
@@ -125,21 +137,46 @@ impl LeaderLink {
     fn follow(&mut self, hint: LeaderHint, network: &mut Network) -> Option<LinkEvent> {
         // A process that was paused has yet to read what came meanwhile. If it hung up, the leader would take it for dead.
         let has_listened = self.looking_since.is_some_and(|since| since.elapsed() > SILENCE);
-        let stuck = self.peer.is_none() || has_listened && self.heard.elapsed() > REDIAL_AFTER;
+        let stuck =
+            self.peer.is_none() || has_listened && self.heard.elapsed() > REDIAL_AFTER && self.proving.is_terminated();
         // A term that was never heard from may be that of an older copy of the store, which has been taken away again.
-        let (term, epoch) = self.witnessed;
-        if hint.term < if stuck { term } else { self.term.next() } {
+        if hint.term < if stuck { self.witnessed.0 } else { self.term.next() } {
             return None;
         }
         if let Some(old) = self.peer.replace(Peer::Dialed(hint.address)) {
             network.close(&old);
         }
-        self.term = hint.term;
+        (self.term, self.proving) = (hint.term, Fuse::terminated());
+        Some(self.testify(self.was_admitted.then_some(hint.nonce), network))
+    }
+
+    /// Asks to be admitted. The leader has dropped all that came before, so the caller must begin again.
+    fn testify(&mut self, proof: Option<u64>, network: &mut Network) -> LinkEvent {
+        let (term, epoch) = self.witnessed;
         (self.heard, self.looking_since) = (Instant::now(), None);
-        if epoch > Epoch(0) {
-            self.send(network, Message::Witness(term, epoch));
+        self.send(network, Message::Witness(Witness { term, epoch, proof }));
+        LinkEvent::Connecting
+    }
+
+    fn await_admission(&mut self, admission: Admission, address: &str) -> Option<LinkEvent> {
+        // Only an admitted node is told whether the leader may have been replaced.
+        (self.heard, self.looking_since, self.doubtful) = (Instant::now(), None, true);
+        match admission {
+            Admission::Wait => None,
+            Admission::Challenge(path) => {
+                let store = self.store.clone();
+                self.proving = async move { store.digest(&path).await }.boxed().fuse();
+                None
+            }
+            Admission::Refused => {
+                let reason = format!(
+                    "its store lacks the newest log entry of the coordinator at {address}, so the two run on different \
+                     copies of the store. Give it that coordinator's store, or make a cluster of the copy with `freshet restore`"
+                );
+                tracing::error!("this node is not admitted: {reason}");
+                Some(LinkEvent::Refused(reason))
+            }
         }
-        Some(LinkEvent::Connecting)
     }
 
     /// Classifies an event from the network. Returns `None` for a message from a former leader.
@@ -149,7 +186,7 @@ impl LeaderLink {
                 if self.peer != Some(peer) || term < self.term {
                     return None;
                 }
-                (self.term, self.witnessed.0) = (term, term);
+                (self.term, self.witnessed.0, self.was_admitted) = (term, term, true);
                 (self.heard, self.looking_since) = (Instant::now(), None);
                 match &message {
                     Message::Order(_, Order::Run(work)) => self.witnessed.1 = self.witnessed.1.max(work.epoch),
@@ -164,8 +201,12 @@ impl LeaderLink {
                 }
                 Some(LinkEvent::Leader(message))
             }
+            Event::Message(peer, Message::Admission(admission)) => match &peer {
+                Peer::Dialed(address) if self.peer.as_ref() == Some(&peer) => self.await_admission(admission, address),
+                _ => None,
+            },
             Event::Closed(peer) if self.peer.as_ref() == Some(&peer) => {
-                self.peer = None;
+                (self.peer, self.proving) = (None, Fuse::terminated());
                 self.silence.as_mut().reset(Instant::now() + LOOKUP_INTERVAL);
                 Some(LinkEvent::Lost)
             }
@@ -188,7 +229,7 @@ mod tests {
         let mut link = LeaderLink::new(Store::over(Arc::new(InMemory::new()), 0));
         let mut redials = |link: &mut LeaderLink| {
             link.look_if_silent();
-            let hint = LeaderHint { term: Term(1), name: "c1".into(), address: "127.0.0.1:1".into() };
+            let hint = LeaderHint { term: Term(1), name: "c1".into(), address: "127.0.0.1:1".into(), nonce: 0 };
             link.follow(hint, &mut network).is_some()
         };
         assert!(redials(&mut link));

@@ -3,6 +3,7 @@
 //! Everything here is plain data. Rows, state and the catalog pass through as opaque bytes, so that the protocol
 //! crates build, and can be simulated, without Arrow.
 
+mod admission;
 pub mod control;
 pub mod cursor;
 pub mod engine;
@@ -26,6 +27,7 @@ pub mod version;
 mod view_set;
 pub mod work;
 
+pub use admission::{Admission, Witness};
 pub use ids::*;
 pub use numbering::{Numbering, RESTORE_LEAP_MIN};
 pub use objects::*;
@@ -55,12 +57,15 @@ pub enum Message {
     QueryFor(Address, results::Query),
     /// Worker to gateway: that other worker's answer.
     AnswerFrom(Address, results::Answer),
-    /// Between two coordinators: the newest term that the sender knows. A standby's connection to the leader is there
-    /// for its end to be noticed, and to tell the leader when it has been replaced.
-    Vigil(Term),
+    /// Between two coordinators. A standby's connection to the leader is there for its end to be noticed, and to tell
+    /// the leader when it has been replaced. The leader sends this back.
+    Vigil,
+    /// Coordinator to the leader that it has replaced: its term, and the number of that term's first log entry.
+    Succeeded(Term, u64),
     /// Coordinator to the address that a worker advertises, with that worker's incarnation. Only it sends this back.
     Knock(u64),
-    /// Worker or gateway to coordinator, first on each connection: the last term that it has heard from, and the newest
-    /// epoch. A leader whose log lacks that epoch is on an older copy of the store.
-    Witness(Term, Epoch),
+    /// Worker or gateway to coordinator, first on each connection, and again after a [`Admission::Challenge`].
+    Witness(Witness),
+    /// Coordinator to a worker or gateway that it has not admitted.
+    Admission(Admission),
 }

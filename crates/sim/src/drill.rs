@@ -19,8 +19,8 @@ const WARM_UP: Duration = Duration::from_secs(6);
 const FAULT_LASTS: Duration = Duration::from_secs(30);
 /// The fault's end is a change too.
 const AFTERMATH: Duration = Duration::from_secs(8);
-/// Time enough for that, but not for its move to begin.
-const JOINER_SAYS_HELLO: Duration = Duration::from_millis(100);
+/// Time enough for it to be admitted and do that, but not for its move to begin.
+const JOINER_SAYS_HELLO: Duration = Duration::from_millis(150);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A batch that takes longer than this to be published is stale.
 const FRESH: Duration = Duration::from_secs(1);

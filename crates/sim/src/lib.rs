@@ -14,6 +14,7 @@
 
 mod calm;
 mod clients;
+mod copy;
 mod drill;
 mod faults;
 mod history;
@@ -31,6 +32,7 @@ use freshet_protocol::{Epoch, ViewId};
 use futures::future::{join, join_all};
 use tokio::sync::mpsc;
 
+pub use crate::copy::run_beside_a_copy;
 pub use crate::drill::{DRILLS, Drill, Stall, drill};
 use crate::scenario::Scenario;
 pub use crate::sql::Changed;

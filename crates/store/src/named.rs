@@ -12,6 +12,7 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode, PutOptions, PutPayload};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::directory::{Demand, Required};
 use crate::{Block, Store, StoreError};
@@ -27,6 +28,8 @@ pub struct LeaderHint {
     pub term: Term,
     pub name: Name,
     pub address: Address,
+    /// Drawn for the term. A leader on another copy of the store may have the same term and address, but not this.
+    pub nonce: u64,
 }
 
 fn encode(path: &str, value: &impl Serialize) -> Bytes {
@@ -34,6 +37,22 @@ fn encode(path: &str, value: &impl Serialize) -> Bytes {
 }
 
 impl Store {
+    /// What [`Store::digest`] gives for an object that holds this value.
+    pub fn digest_of(value: &impl Serialize) -> u64 {
+        xxh3_64(&version::encode(value))
+    }
+
+    /// A hash of the value at `path`, whatever its type. Returns `None` if there is no such object.
+    pub async fn digest(&self, path: &str) -> Result<Option<u64>, StoreError> {
+        Ok(self.get_unpacked(path).await?.map(|bytes| xxh3_64(&bytes)))
+    }
+
+    /// Tries once to create an empty object, whose name says all. A failure does not count as trouble with the store.
+    pub async fn try_touch(&self, path: &str) -> Result<(), String> {
+        let path = Path::from(self.stored_name(path));
+        self.0.backend.put(&path, PutPayload::new()).await.map(drop).map_err(|error| error.to_string())
+    }
+
     /// Reads the value at `path`. Returns `None` if there is no such object.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, StoreError> {
         let Some(bytes) = self.get_unpacked(path).await? else { return Ok(None) };

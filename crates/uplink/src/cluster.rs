@@ -30,6 +30,8 @@ pub struct Cluster {
     /// When each of the last epochs became the newest one known.
     heard: VecDeque<(Instant, Epoch)>,
     status: Option<(Arc<Status>, Instant)>,
+    /// Why the last leader that was tried has not admitted this gateway.
+    pub refusal: Option<String>,
     /// Of each pool that has had members.
     pub placements: BTreeMap<Name, Arc<Placement>>,
     /// The problems of each other gateway, and when it told them.
@@ -166,7 +168,7 @@ impl Cluster {
     }
 
     pub(crate) fn set_status(&mut self, status: Arc<Status>) {
-        self.status = Some((status, Instant::now()));
+        (self.status, self.refusal) = (Some((status, Instant::now())), None);
     }
 }
 

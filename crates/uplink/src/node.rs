@@ -120,6 +120,7 @@ impl Node {
                 self.requests.abandon_sent(Instant::now());
                 self.greet();
             }
+            LinkEvent::Refused(reason) => self.cluster.send_modify(|cluster| cluster.refusal = Some(reason)),
             LinkEvent::Leader(Message::Notice(_, notice)) => self.note(notice),
             LinkEvent::Other(Event::Message(Peer::Dialed(from), Message::Answer(answer))) => {
                 for questions in self.questions.values_mut() {

@@ -178,7 +178,7 @@ pub async fn run(
                     leader_heard = Instant::now();
                     worker.obey(order);
                 }
-                LinkEvent::Leader(_) | LinkEvent::Lost => {}
+                LinkEvent::Leader(_) | LinkEvent::Lost | LinkEvent::Refused(_) => {}
                 LinkEvent::Other(event) => worker.receive(event),
             },
             wake = poll_fn(|cx| poll_store(cx, member, loader, holdings)) => worker.wake(wake),

@@ -108,11 +108,18 @@ impl Leader {
         self.notify_all(&Notice::Sealed(vec![self.ledger.sealed()]));
     }
 
+    /// Whether any of the pool's members has called this leader. Until then they may be the workers of another cluster, of
+    /// whose store ours is a copy, and gateways must not read from them.
+    pub(super) fn has_met_member(&self, pool: &Name) -> bool {
+        let Some(Pool { steering, .. }) = self.pools.get(pool) else { return false };
+        self.ledger.pool(pool).members.workers.iter().any(|worker| steering.roster.process(worker).is_some())
+    }
+
     pub(super) fn announce_members(&mut self, pool: &Name, gateways: &[Peer]) {
-        let members = Arc::clone(self.ledger.pool(pool).members);
-        if members.workers.is_empty() {
+        if !self.has_met_member(pool) {
             return;
         }
+        let members = Arc::clone(self.ledger.pool(pool).members);
         let (names, addresses) = members.workers.iter().map(|it| (it.name.clone(), it.address.clone())).unzip();
         self.notify(gateways, &Notice::Members { pool: pool.clone(), generation: members.generation, addresses });
         self.notify(

@@ -4,6 +4,7 @@
 //! [`Leader::committed`] carries it out once it is durable. One entry is in flight at a time.
 
 mod cut_off;
+mod door;
 mod gateways;
 mod pools;
 mod runners;
@@ -51,6 +52,7 @@ pub struct Leader {
     pools: BTreeMap<Name, Pool>,
     /// The pools that a worker has called for, and that the next entry is to open.
     unopened: BTreeSet<Name>,
+    pub door: door::Door,
     gateways: BTreeSet<Peer>,
     /// When any of them was last heard from.
     gateway_heard: Instant,
@@ -100,6 +102,7 @@ impl Leader {
             cut_off: CutOff::new(now, ledger.yielded),
             ledger,
             config,
+            door: door::Door::default(),
             gateways: BTreeSet::new(),
             runners: runners::Runners::default(),
             gateway_heard: now,
@@ -139,8 +142,8 @@ impl Leader {
                 self.request(now, peer, request);
                 true
             }
-            Message::Vigil(_) => {
-                self.outbox.push((peer.clone(), Message::Vigil(self.term)));
+            Message::Vigil => {
+                self.outbox.push((peer.clone(), Message::Vigil));
                 true
             }
             // The connection was made only for this answer. On any other, it is our own knock at our own address.
@@ -157,6 +160,7 @@ impl Leader {
             pool.steering.roster.closed(peer);
         }
         self.gateways.remove(peer);
+        self.door.forget(peer);
     }
 
     pub fn take_messages(&mut self) -> Vec<(Peer, Message)> {
@@ -213,6 +217,7 @@ impl Leader {
                 }
             }
             self.send_status(now);
+            self.ask_to_wait();
             self.timings = Timings::default();
         }
         due
@@ -240,7 +245,8 @@ impl Leader {
         records.extend(self.steer_pools(now, seal.as_ref()));
         // First, so that a pool that this entry opens finds the epoch in the ledger, and is not told of it twice.
         records.splice(0..0, seal.map(Record::Seal));
-        if records.is_empty() && self.sealer.verdicts.is_empty() && now - self.proposed < ENTRY_INTERVAL_MAX {
+        let is_awaited = !self.sealer.verdicts.is_empty() || self.door.wants_entry();
+        if records.is_empty() && !is_awaited && now - self.proposed < ENTRY_INTERVAL_MAX {
             return None;
         }
         Some(self.entry(now, records))
@@ -251,6 +257,7 @@ impl Leader {
         records.extend(self.slow_store.map(Record::SlowStore));
         self.promised = std::mem::take(&mut self.sealer.verdicts);
         self.proposed = now;
+        self.door.note_proposal();
         Entry {
             term: self.term,
             leader: self.config.name.clone(),
@@ -265,6 +272,7 @@ impl Leader {
         self.cut_off.entry_took = now - self.proposed;
         note(&mut self.timings.log_ms, now - self.proposed);
         self.ledger.apply(entry);
+        self.challenge(entry);
         for record in &entry.records {
             match record {
                 Record::Seal(seal) => {

@@ -48,6 +48,7 @@ impl Leader {
             let roster = &pool.steering.roster;
             roster.get(&worker).is_some_and(|known| roster.is_alive(now, known))
         });
+        let had_met_member = self.has_met_member(&own);
         let Some(pool) = self.pools.get_mut(&own) else {
             self.unopened.insert(own);
             return false;
@@ -55,6 +56,8 @@ impl Leader {
         let is_welcome = !has_namesake && pool.report(now, &self.ledger.pool(&own), peer, report);
         if !is_welcome {
             self.problem = Some(format!("two running workers are named {worker}; rename one"));
+        } else if !had_met_member {
+            self.announce_members(&own, &self.gateways.iter().cloned().collect::<Vec<_>>());
         }
         is_welcome
     }

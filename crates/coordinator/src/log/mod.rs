@@ -55,6 +55,10 @@ fn path(folder: &str, number: u64) -> String {
     format!("{folder}/{number:016}")
 }
 
+pub fn entry_path(number: u64) -> String {
+    path(ENTRIES, number)
+}
+
 /// Where a ledger ends.
 #[derive(Clone, Copy)]
 pub struct Position {

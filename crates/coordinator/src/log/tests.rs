@@ -175,7 +175,11 @@ async fn missing_log_is_not_noticed() {
         match has_snapshot {
             true => writer.log.compact(&writer.ledger).await,
             false => {
-                writer.log.store.set_leader(&LeaderHint { term: Term(1), name: "c".into(), address: "c".into() }).await
+                writer
+                    .log
+                    .store
+                    .set_leader(&LeaderHint { term: Term(1), name: "c".into(), address: "c".into(), nonce: 0 })
+                    .await
             }
         }
         writer.seal(1).await;

@@ -91,7 +91,7 @@ pub async fn start(seed: u64) -> (Handle, Delivery) {
 
 pub async fn start_with_memory(seed: u64, memory: Budget) -> (Handle, Delivery) {
     let store = Store::over(Arc::new(object_store::memory::InMemory::new()), seed);
-    store.set_leader(&LeaderHint { term: Term(1), name: "c".into(), address: "c".into() }).await;
+    store.set_leader(&LeaderHint { term: Term(1), name: "c".into(), address: "c".into(), nonce: 0 }).await;
     let mut object = store.object(Kind::Catalog, Epoch(0));
     let extent = Some(object.push(Block::pack(&catalog().encode())));
     let redefined = (0..VIEWS).map(|id| (Relation::View(ViewId(id)), CatalogVersion(2))).collect();

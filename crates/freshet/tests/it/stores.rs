@@ -5,14 +5,15 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use freshet_client::{Batch, Format, Message, Subscription};
+use freshet_client::{Batch, Client, Format, Message, Status, Subscription};
 use freshet_launch::{Cluster, Layout, free_address};
+use freshet_store::{Found, Identity};
 use object_store::ObjectStoreExt;
 use serde_json::json;
 
 use crate::loaded::until;
 use crate::s3::S3;
-use crate::support::{cluster, eventually, fails, freshet, succeeds, until_problem, until_rows};
+use crate::support::{cluster, eventually, fails, freshet, spawn, succeeds, until_problem, until_rows};
 
 const NODES: [&str; 4] = ["c1", "c2", "w1", "g1"];
 
@@ -190,6 +191,54 @@ async fn a_bucket_is_recognized_under_another_endpoint_and_its_copy_is_refused()
     let rename = |(name, value): (&str, String)| (name.to_owned(), value.replace("127.0.0.1", "localhost"));
     let environment = original.environment().map(rename).collect();
     crate::support::cluster(|layout| Layout { store: S3::STORE.into(), environment, ..layout }).await;
+}
+
+/// Nothing tells a copy from its original on a clone of the whole machine. Here the copy is given its own place instead.
+#[tokio::test(flavor = "multi_thread")]
+async fn s3_copy_joins_the_original() {
+    let (directory, mut cluster) = cluster(|layout| Layout { workers: 1, ..layout }).await;
+    let first =
+        cluster.client().sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await.unwrap().epoch;
+    let copy = directory.path().join("copy");
+    cluster.pause("c1").unwrap();
+    cluster.pause("w1").unwrap();
+    succeeds(Command::new("cp").arg("-R").args([&directory.path().join("store"), &copy]));
+    cluster.resume("c1").unwrap();
+    cluster.resume("w1").unwrap();
+    let found = Found::at(copy.to_str().unwrap()).await.unwrap();
+    let Some(Identity::Cluster { id, secret, .. }) = found.identity else { panic!("it is a cluster's store") };
+    found.store.set("identity", &Identity::Cluster { id, secret, home: found.place }).await;
+    cluster.client().sql("INSERT INTO t VALUES (2)").await.unwrap();
+
+    let start = |role: &str, address| {
+        let mut node = freshet(&format!("{role} --store copy --name stray-{role} --listen {address}"));
+        node.current_dir(&directory).env("FRESHET_CACHE", directory.path().join("stray-cache"));
+        spawn(node)
+    };
+    let address = free_address().unwrap();
+    let _strays = [start("worker", free_address().unwrap()), start("gateway", address)];
+    let stray = Client::new(&[format!("http://{address}")], None).unwrap();
+    let is_told = |status: Status| status.problems.iter().any(|it| it.contains("different copies of the store"));
+    until("the gateway says why it waits", async || stray.status().await.is_ok_and(is_told)).await;
+    assert_eq!(stray.status().await.unwrap().visible_epoch, 0);
+
+    // With a coordinator, the copy is a cluster that has nothing of the original's since.
+    let _coordinator = start("coordinator", free_address().unwrap());
+    let has_own_rows =
+        async || stray.select("SELECT id FROM t", first).await.inspect(|it| assert_eq!(it.rows, [[1]])).is_ok();
+    until("the copy answers", has_own_rows).await;
+    let workers = cluster.client().status().await.unwrap().workers;
+    assert_eq!(Vec::from_iter(workers.iter().map(|worker| &*worker.name)), ["w1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_that_can_keep_no_note_is_a_problem() {
+    let (_directory, mut cluster) = cluster(with_own_cache).await;
+    cluster.kill("c1").unwrap();
+    let note = bookmark(&cluster);
+    fs::remove_file(&note).and_then(|()| fs::create_dir(&note)).unwrap();
+    cluster.restart("c1").unwrap();
+    until_problem(&cluster, &["coordinator c1 can't note where the log ends", "--cache"]).await;
 }
 
 /// A file in the place of a folder refuses one kind of object, as a full directory does.

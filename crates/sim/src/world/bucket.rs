@@ -77,6 +77,11 @@ impl Bucket {
         Bucket { objects: Arc::default(), health: Arc::new(Mutex::new(Health { dice, latency, ailments: Vec::new() })) }
     }
 
+    /// Another bucket, with the objects that this one has now.
+    pub fn copy(&self, dice: Dice) -> Bucket {
+        Bucket { objects: Arc::new(self.objects.fork()), ..Bucket::new(dice, self.health().latency) }
+    }
+
     pub fn health(&self) -> MutexGuard<'_, Health> {
         self.health.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
     }

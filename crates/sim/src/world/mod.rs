@@ -23,7 +23,8 @@ use tokio::time::Instant;
 use tracing::Instrument;
 
 pub use bucket::{Ailment, Bucket, Symptom};
-use compute::{Core, Simulated, Slowdown};
+use compute::Simulated;
+pub use compute::{Core, Slowdown};
 pub use dice::Dice;
 pub use process::Panic;
 use process::{Pause, Process};
@@ -42,6 +43,11 @@ pub const WRONG_CLOCK_AHEAD: std::time::Duration = std::time::Duration::from_sec
 /// A machine. It runs one process at a time, always under the same name, which is also its address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Host(usize);
+
+impl Host {
+    /// A machine on the same network that is no part of the cluster, and that no fault strikes.
+    pub const STRANGER: Host = Host(usize::MAX);
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Role {
