@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 
 use freshet_coordinator::Ledger;
 use freshet_format2 as old;
-use freshet_plan::{Catalog, Plans, PoolPlan, Relation, RowSecurity, ZoneName};
+use freshet_plan::{Catalog, Envelope, Plans, PoolPlan, Relation, RowSecurity, ZoneName};
 use freshet_protocol::index::Index;
 use freshet_protocol::work::Page;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Extent, Name, TableId};
@@ -49,6 +49,11 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     tree.edit("Table", |table| table.add("timestamp_unit", NONE))?;
     tree.edit("Catalog", |catalog| catalog.add("row_security", EMPTY_MAP))?;
     tree.edit("Definition", |definition| definition.add("is_automatic", false))?;
+    tree.edit("KafkaSource", |source| {
+        let is_debezium: bool = source.take("debezium")?.into_type()?;
+        source.add("envelope", if is_debezium { Envelope::Debezium } else { Envelope::None })?;
+        source.add("binary", NONE)
+    })?;
 
     // Views and policies were in UTC.
     for ty in ["Definition", "Policy"] {

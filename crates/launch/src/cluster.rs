@@ -302,7 +302,7 @@ impl Cluster {
         last.context("no gateway is running")
     }
 
-    fn log_path(&self, name: &str) -> PathBuf {
+    pub fn log_path(&self, name: &str) -> PathBuf {
         self.layout.logs.join(format!("{name}.log"))
     }
 

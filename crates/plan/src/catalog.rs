@@ -291,7 +291,7 @@ pub enum Declared {
     /// `varchar`. Its trailing spaces count, except in a comparison with a `char(n)`. Those beyond its length are removed
     /// when it is written.
     Varchar(Option<u32>),
-    /// A time or a timestamp whose seconds are rounded to so many decimal places when it is written. There are fewer than 6.
+    /// A time or a timestamp whose seconds are rounded to so many decimal places when it is written. There are at most 6.
     Places(u8),
     /// A `name`, which is cut to 63 bytes when it is written.
     Name,

@@ -45,6 +45,26 @@ pub struct SchemaRegistry {
     pub login: Option<(String, String)>,
 }
 
+/// What each value of a topic is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Envelope {
+    /// A row. One that shows itself to be a flattened event is read as that.
+    None,
+    /// A change event of Debezium.
+    Debezium,
+    /// The row of such an event, in Debezium's encodings.
+    Flattened,
+}
+
+/// The values of a Debezium connector's `binary.handling.mode`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BinaryHandling {
+    Bytes,
+    Base64,
+    Base64UrlSafe,
+    Hex,
+}
+
 /// A Kafka topic that feeds a table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KafkaSource {
@@ -56,9 +76,10 @@ pub struct KafkaSource {
     pub secrets: BTreeMap<String, String>,
     /// If there is a registry, keys and values are Avro in Confluent's framing. Otherwise they are JSON.
     pub registry: Option<SchemaRegistry>,
-    /// Whether each value is a Debezium change event rather than a row.
-    pub debezium: bool,
-    /// For Debezium's events, the position of a `bigint` column without a name. Each row records in it how its key is
+    pub envelope: Envelope,
+    /// How Debezium writes bytes, if the table says so.
+    pub binary: Option<BinaryHandling>,
+    /// For Debezium's records, the position of a `bigint` column without a name. Each row records in it how its key is
     /// spelled in the source, so that two rows there can't become one here.
     pub spelling: Option<usize>,
     /// The dead-letter table, for records that can't be decoded as rows. See [`KafkaSource::errors_table`].
@@ -93,7 +114,9 @@ impl Catalog {
     pub fn never_null(&self, id: TableId) -> &[usize] {
         let table = &self.tables[&id];
         match self.sources.get(&id) {
-            Some(TableSource::Kafka(source)) if source.debezium => table.key.as_deref().unwrap_or_default(),
+            Some(TableSource::Kafka(source)) if source.envelope != Envelope::None => {
+                table.key.as_deref().unwrap_or_default()
+            }
             _ => &table.required,
         }
     }

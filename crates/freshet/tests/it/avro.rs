@@ -88,23 +88,26 @@ async fn debezium_in_json_is_read_with_and_without_its_schema() {
     let events = [
         (1, Some(json!({"schema": schema, "payload": {"op": "r", "after": row(1, json!("+y4="), 1_706_933_106_007)}}))),
         (2, Some(json!({"op": "c", "after": row(2, json!("-12.34"), 1_706_933_106_007_000)}))),
-        (3, Some(json!({"op": "c", "after": row(3, json!({"scale": 2, "value": "+y4="}), 1_706_933_106_007)}))),
+        (3, Some(json!({"op": "c", "after": row(3, json!({"scale": 2, "value": "+y4="}), 1_706_933_106_007_000)}))),
         (4, Some(json!({"op": "c", "after": {"id": 4}}))),
         (4, Some(json!({"op": "d", "before": {"id": 4, "price": "no matter"}, "after": null}))),
         (5, Some(json!({"op": "c", "after": {"id": 5}}))),
         (5, None),
         (
             1,
-            Some(json!({"op": "u", "after": {"id": 1, "price": "-12.34", "day": 19_756, "at": 1_706_933_106_007_i64,
-            "bytes": "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "doc": UNAVAILABLE, "list": UNAVAILABLE.as_bytes()}})),
+            Some(
+                json!({"op": "u", "after": {"id": 1, "price": "-12.34", "day": 19_756, "at": 1_706_933_106_007_000_i64,
+            "bytes": "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "doc": UNAVAILABLE, "list": UNAVAILABLE.as_bytes()}}),
+            ),
         ),
         (6, Some(json!({"id": 6}))),
         (7, Some(json!({"op": "t"}))),
+        (8, Some(json!({"op": "c", "after": row(8, json!("-12.34"), 1_706_933_106_007)}))),
     ];
     let record =
         |(id, event): (i32, Option<Value>)| (0, json!({ "id": id }).to_string(), event.map(|event| event.to_string()));
     Producer::new(broker.address, &[]).send(events.map(record)).await;
-    until_rows(&cluster, r#"SELECT "offset" FROM events_errors ORDER BY 1"#, json!([[8], [9]])).await;
+    until_rows(&cluster, r#"SELECT "offset" FROM events_errors ORDER BY 1"#, json!([[8], [9], [10]])).await;
     let same = "price = -12.34 AND day = '2024-02-03' AND at = '2024-02-03 04:05:06.007' AND bytes = '\\x00ff' AND doc ->> 'a' = '1' AND list IS NULL";
     until_rows(
         &cluster,

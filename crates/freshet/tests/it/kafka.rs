@@ -4,11 +4,13 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use freshet_launch::{Cluster, Layout};
+use reqwest::Method;
 use serde_json::json;
 use tokio::time::sleep;
 
 use crate::broker::{Broker, Mock, Producer, guard};
-use crate::support::{cluster, until_problem, until_rows};
+use crate::operations::ask;
+use crate::support::{cluster, eventually, until_problem, until_rows};
 
 fn source(brokers: impl ToString) -> String {
     format!("kafka_brokers = '{}', kafka_topic = 'events'", brokers.to_string())
@@ -99,7 +101,7 @@ async fn records_replace_and_delete_in_order_and_bad_ones_are_kept() {
     let create = format!("CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH ({})", source(broker.address));
     let errors = json!([
         [2, r#"column "n": invalid input syntax for type integer: "many""#, r#"{"id": 3, "n": "many"}"#],
-        [6, "a line must be a JSON object", ""],
+        [6, "it is not a JSON object", ""],
         [7, r#"column "id": invalid input syntax for type integer: "two""#, "two"],
     ]);
     // A table of the same name is another table, and starts from the beginning.
@@ -296,7 +298,8 @@ async fn kafka_backlog_goes_late() {
     }
     let (_directory, cluster) = cluster(|layout| Layout { gateways: 2, ..layout }).await;
     let columns = "at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1' SECOND";
-    cluster.client().sql(&format!("CREATE TABLE t ({columns}) WITH ({})", source(broker.address()))).await.unwrap();
+    let options = format!("{}, timestamp_unit = 'milliseconds'", source(broker.address()));
+    cluster.client().sql(&format!("CREATE TABLE t ({columns}) WITH ({options})")).await.unwrap();
     let counts = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM t_late)";
     until_rows(&cluster, counts, json!([[records, 0]])).await;
 
@@ -317,7 +320,8 @@ async fn a_record_from_the_far_future_makes_no_backlog_late() {
     }
     let (_directory, cluster) = cluster(|layout| layout).await;
     let columns = "at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1' SECOND";
-    cluster.client().sql(&format!("CREATE TABLE t ({columns}) WITH ({})", source(broker.address()))).await.unwrap();
+    let options = format!("{}, timestamp_unit = 'milliseconds'", source(broker.address()));
+    cluster.client().sql(&format!("CREATE TABLE t ({columns}) WITH ({options})")).await.unwrap();
     let counts = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM t_late)";
     until_rows(&cluster, counts, json!([[2 * SECONDS + 1, 0]])).await;
 }
@@ -431,4 +435,24 @@ async fn an_idle_topic_does_not_lag_and_a_lost_one_does() {
     tokio::time::timeout(Duration::from_secs(60), until_state("healthy")).await.unwrap();
     drop(broker);
     tokio::time::timeout(Duration::from_secs(60), until_state("degraded")).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rejected_topic_looks_healthy() {
+    let broker = Mock::start(1);
+    let bad = |n| (0, String::new(), Some(json!({ "id": format!("secret-{n}") }).to_string()));
+    Producer::new(broker.address(), &[]).send((0..50).map(bad).chain([event(0, 1)])).await;
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql(&format!("CREATE TABLE parcels (id INT) WITH ({})", source(broker.address()))).await.unwrap();
+    until_rows(&cluster, "SELECT id, (SELECT count(*) FROM parcels_errors) FROM parcels", json!([[1, 50]])).await;
+
+    assert!(!until_problem(&cluster, &["parcels_errors"]).await.contains("secret"));
+    let (_, metrics) = ask(&cluster, Method::GET, "/metrics").await;
+    for line in [r#"freshet_rejected_records_total{table="parcels"} 50"#, "freshet_ingested_rows_total 1"] {
+        assert!(metrics.lines().any(|other| other == line), "{line} is not in {metrics}");
+    }
+    let read_log = || std::fs::read_to_string(cluster.log_path("g1")).unwrap();
+    let log =
+        eventually("the records are logged", || Some(read_log()).filter(|log| log.contains("records were rejected")));
+    assert!(!log.contains("secret-"), "{log}");
 }

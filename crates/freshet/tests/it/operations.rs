@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::support::{cluster, in_repository, succeeds};
 
-async fn ask(cluster: &Cluster, method: Method, path: &str) -> (u16, String) {
+pub async fn ask(cluster: &Cluster, method: Method, path: &str) -> (u16, String) {
     let url = cluster.client().gateways()[0].join(path).unwrap();
     let response = reqwest::Client::new().request(method, url).send().await.unwrap();
     (response.status().as_u16(), response.text().await.unwrap())

@@ -5,16 +5,17 @@
 
 use std::collections::BTreeMap;
 use std::io::Write as _;
+use std::sync::Arc;
 
 use apache_avro::Schema;
 use apache_avro::reader::datum::GenericDatumReader;
-use apache_avro::schema::{DecimalSchema, InnerDecimalSchema, NamesRef, ResolvedSchema, UuidSchema};
+use apache_avro::schema::{DecimalSchema, InnerDecimalSchema, NamesRef, RecordField, ResolvedSchema, UuidSchema};
 use apache_avro::types::Value as Avro;
-use freshet_formats::write_value;
-use freshet_plan::{Type, Value};
+use freshet_formats::{FieldNames, write_value};
+use freshet_plan::{Envelope, Table, Type, Value};
 use num_bigint::BigInt;
 
-use super::debezium::Hints;
+use super::debezium::{self, Hints};
 use super::schema::{Pruned, json_bytes};
 
 /// The largest string or list in one record. The library allocates the size that a record declares before it reads the
@@ -29,11 +30,18 @@ pub(super) fn unframe(bytes: &[u8]) -> Option<(u32, &[u8])> {
     Some((u32::from_be_bytes(*id), datum))
 }
 
+/// An id is unique only within a context of the registry, and a topic's keys and values may be in different ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SchemaId {
+    pub number: u32,
+    pub is_key: bool,
+}
+
 /// A schema from the registry.
 pub(super) struct WriterSchema {
     /// The schemas that this one refers to, in dependency order, and last this schema itself.
     parts: Vec<Schema>,
-    hints: Hints,
+    pub hints: Arc<Hints>,
     /// More than it takes of the memory.
     pub bytes: usize,
 }
@@ -43,7 +51,7 @@ pub(super) struct WriterSchema {
 pub(super) struct TooLarge;
 
 /// The schemas by their ids. An error says why the records with that id can't be read.
-pub(super) type Schemas = BTreeMap<u32, Result<WriterSchema, String>>;
+pub(super) type Schemas = BTreeMap<SchemaId, Result<WriterSchema, String>>;
 
 impl WriterSchema {
     /// The inner error says why the schema is not valid.
@@ -51,16 +59,16 @@ impl WriterSchema {
         if references.iter().map(String::as_str).chain([text]).any(|text| json_bytes(text) > room_bytes) {
             return Err(TooLarge);
         }
-        let Pruned { root, references, heap_bytes, stack_bytes } = match Pruned::new(text, references) {
+        let Pruned { root, references: pruned, heap_bytes, stack_bytes } = match Pruned::new(text, references) {
             Ok(pruned) if pruned.heap_bytes + pruned.stack_bytes > room_bytes => return Err(TooLarge),
             Ok(pruned) => pruned,
             Err(why) => return Ok(Err(why)),
         };
         apache_avro::util::max_allocation_bytes(ALLOCATION_BYTES_MAX);
-        let parse = || Schema::parse_str_with_list(&root, &references).map_err(|error| error.to_string());
+        let parse = || Schema::parse_str_with_list(&root, &pruned).map_err(|error| error.to_string());
         Ok(stacker::grow(stack_bytes, parse).map(|(root, mut parts)| {
             parts.push(root);
-            WriterSchema { parts, hints: Hints::of_avro(text), bytes: heap_bytes + text.len() }
+            WriterSchema { parts, hints: Hints::of_avro(text, references).into(), bytes: heap_bytes + text.len() }
         }))
     }
 }
@@ -69,7 +77,30 @@ impl WriterSchema {
 pub fn avro_to_json(schema: &str, datum: &[u8]) -> Result<Vec<u8>, String> {
     let schema =
         WriterSchema::parse(schema, &[], ALLOCATION_BYTES_MAX).map_err(|TooLarge| "the schema is too large")?;
-    Reader::new(&schema?)?.to_json(datum)
+    Reader::new(&schema?, None)?.to_json(datum)
+}
+
+/// What the datums of a schema are read for.
+#[derive(Clone, Copy)]
+pub(super) struct Use<'a> {
+    pub table: &'a Table,
+    pub envelope: Envelope,
+    pub is_key: bool,
+}
+
+impl Use<'_> {
+    /// Whether a column may read the field that these names lead to.
+    fn reads(self, path: &[&str]) -> bool {
+        let is_read = |names: FieldNames, field| !names.columns([field]).is_ok_and(|columns| columns[0].is_none());
+        match (self.envelope, path) {
+            _ if self.is_key => true,
+            (Envelope::Debezium, &["after", field]) => is_read(FieldNames::new(self.table), field),
+            (Envelope::Debezium, &["before", field]) => is_read(FieldNames::of_key(self.table), field),
+            (Envelope::Debezium, &[field]) => matches!(field, "before" | "after"),
+            (Envelope::None | Envelope::Flattened, &[field]) => is_read(FieldNames::new(self.table), field),
+            _ => true,
+        }
+    }
 }
 
 /// Reads the datums of one schema.
@@ -77,17 +108,19 @@ pub(super) struct Reader<'a> {
     root: &'a Schema,
     resolved: ResolvedSchema<'a>,
     datums: GenericDatumReader<'a>,
-    pub hints: &'a Hints,
+    pub hints: &'a Arc<Hints>,
+    /// Without one, every field is read.
+    purpose: Option<Use<'a>>,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(schema: &'a WriterSchema) -> Result<Reader<'a>, String> {
+    pub fn new(schema: &'a WriterSchema, purpose: Option<Use<'a>>) -> Result<Reader<'a>, String> {
         let root = schema.parts.last().expect("a schema is its own last part");
         let resolve =
             || ResolvedSchema::new_with_schemata(schema.parts.iter().collect()).map_err(|why| why.to_string());
         let datums = GenericDatumReader::builder(root).resolved_writer_schemata(resolve()?).build();
         let datums = datums.map_err(|why| why.to_string())?;
-        Ok(Reader { root, resolved: resolve()?, datums, hints: &schema.hints })
+        Ok(Reader { root, resolved: resolve()?, datums, hints: &schema.hints, purpose })
     }
 
     pub fn to_json(&self, whole: &[u8]) -> Result<Vec<u8>, String> {
@@ -99,7 +132,9 @@ impl<'a> Reader<'a> {
         if may_have_long_number(whole) && skip(&mut { whole }, self.root, self.resolved.get_names()).is_none() {
             return Err("it is not valid Avro: a number has more than 64 bits".to_owned());
         }
-        let mut writer = Writer { names: self.resolved.get_names(), out: Vec::new() };
+        let is_debezium = self.hints.is_flattened || self.purpose.is_some_and(|it| it.envelope != Envelope::None);
+        let (names, purpose) = (self.resolved.get_names(), self.purpose);
+        let mut writer = Writer { names, purpose, is_debezium, path: Vec::new(), out: Vec::new() };
         writer.value(value, self.root)?;
         Ok(writer.out)
     }
@@ -162,6 +197,11 @@ fn take_long(datum: &mut &[u8]) -> Option<i64> {
 
 struct Writer<'a> {
     names: &'a NamesRef<'a>,
+    purpose: Option<Use<'a>>,
+    /// Debezium uses Avro's timestamps for those without a time zone, and has counts that stand for the infinities.
+    is_debezium: bool,
+    /// The names of the fields of records that the value is in.
+    path: Vec<&'a str>,
     out: Vec<u8>,
 }
 
@@ -179,10 +219,10 @@ impl<'a> Writer<'a> {
                 self.value(*value, &union.variants()[branch as usize])?
             }
             (Avro::Record(values), Schema::Record(record)) => {
-                self.object(values.into_iter().zip(record.fields.iter().map(|field| &field.schema)))?;
+                self.object(values.into_iter().zip(&record.fields), Self::field)?;
             }
             (Avro::Map(values), Schema::Map(map)) => {
-                self.object(BTreeMap::from_iter(values).into_iter().map(|entry| (entry, &*map.types)))?;
+                self.object(BTreeMap::from_iter(values).into_iter().map(|entry| (entry, &*map.types)), Self::value)?;
             }
             (Avro::Array(values), Schema::Array(array)) => {
                 self.out.push(b'[');
@@ -196,31 +236,62 @@ impl<'a> Writer<'a> {
             }
             (Avro::Decimal(units), Schema::Decimal(decimal)) => {
                 let units = Vec::try_from(units).map_err(|error| error.to_string())?;
-                self.out.extend(decimal_text(&units, decimal.scale)?.bytes());
+                self.out.extend(decimal_text(&units, decimal.scale.try_into().unwrap_or(i64::MAX))?.bytes());
+            }
+            (Avro::Date(days), _) if self.is_debezium => {
+                let (value, ty) = debezium::date(days.into())?;
+                write_value(&value, ty, &mut self.out);
+            }
+            (Avro::TimestampMillis(count) | Avro::TimestampMicros(count) | Avro::TimestampNanos(count), _)
+                if let Some(infinity) = debezium::infinity(count).filter(|_| self.is_debezium) =>
+            {
+                write_value(&Value::Int(infinity), Type::Timestamp, &mut self.out);
             }
             // The column rounds these digits as it does those of any text, and two keys may differ by them.
             (Avro::TimestampNanos(nanos) | Avro::LocalTimestampNanos(nanos), _) if nanos % 1000 != 0 => {
                 const SECOND: i64 = 1_000_000_000;
                 self.out.push(b'"');
                 freshet_scalar::text::write_timestamp(nanos.div_euclid(SECOND) * 1_000_000, b'T', &mut self.out);
-                write!(self.out, ".{:09}\"", nanos.rem_euclid(SECOND)).expect("a vector can grow");
+                let zone = if matches!(schema, Schema::TimestampNanos) && !self.is_debezium { "Z" } else { "" };
+                write!(self.out, ".{:09}{zone}\"", nanos.rem_euclid(SECOND)).expect("a vector can grow");
             }
             // The library prints a zero without its places, and a small number with an exponent that may be too large.
             (Avro::BigDecimal(number), _) => {
                 let (units, scale) = number.as_bigint_and_exponent();
-                let plain =
-                    usize::try_from(scale).ok().and_then(|it| decimal_text(&units.to_signed_bytes_be(), it).ok());
+                let plain = decimal_text(&units.to_signed_bytes_be(), scale).ok().filter(|_| scale >= 0);
                 self.out.extend(plain.unwrap_or_else(|| number.to_string()).bytes());
             }
             (value, _) => {
                 let (value, ty) = scalar(value)?;
+                let ty = if ty == Type::TimestampTz && self.is_debezium { Type::Timestamp } else { ty };
                 write_value(&value, ty, &mut self.out);
             }
         }
         Ok(())
     }
 
-    fn object(&mut self, fields: impl Iterator<Item = ((String, Avro), &'a Schema)>) -> Result<(), String> {
+    /// A value that can't be written, such as a date that is out of range, matters only if a column reads it.
+    fn field(&mut self, value: Avro, field: &'a RecordField) -> Result<(), String> {
+        let start = self.out.len();
+        self.path.push(&field.name);
+        let mut outcome = self.value(value, &field.schema);
+        if outcome.is_err()
+            && self.out.len() <= ALLOCATION_BYTES_MAX
+            && self.purpose.is_some_and(|it| !it.reads(&self.path))
+        {
+            self.out.truncate(start);
+            self.out.extend(b"null");
+            outcome = Ok(());
+        }
+        self.path.pop();
+        outcome
+    }
+
+    fn object<S>(
+        &mut self,
+        fields: impl Iterator<Item = ((String, Avro), S)>,
+        write: fn(&mut Self, Avro, S) -> Result<(), String>,
+    ) -> Result<(), String> {
         self.out.push(b'{');
         for (index, ((name, value), schema)) in fields.enumerate() {
             if index > 0 {
@@ -228,7 +299,7 @@ impl<'a> Writer<'a> {
             }
             serde_json::to_writer(&mut self.out, &name).expect("a vector can grow");
             self.out.push(b':');
-            self.value(value, schema)?;
+            write(self, value, schema)?;
         }
         self.out.push(b'}');
         Ok(())
@@ -276,13 +347,14 @@ pub(super) fn temporal(count: i64, ty: Type) -> Result<(Value, Type), String> {
 }
 
 /// Prints a decimal that is given as a big-endian integer in two's complement, with the point `scale` digits from the
-/// right.
-pub(super) fn decimal_text(units: &[u8], scale: usize) -> Result<String, String> {
+/// right. A negative scale adds zeros.
+pub(super) fn decimal_text(units: &[u8], scale: i64) -> Result<String, String> {
     let units = BigInt::from_signed_bytes_be(units);
     // Ten bits hold three digits.
-    if scale > SCALE_MAX || units.bits() > SCALE_MAX as u64 * 10 / 3 {
+    if scale.unsigned_abs() > SCALE_MAX as u64 || units.bits() > SCALE_MAX as u64 * 10 / 3 {
         return Err("a decimal has too many digits".to_owned());
     }
+    let (units, scale) = (units * BigInt::from(10).pow(scale.min(0).unsigned_abs() as u32), scale.max(0) as usize);
     let mut digits = format!("{:0>width$}", units.magnitude().to_string(), width = scale + 1);
     if scale > 0 {
         digits.insert(digits.len() - scale, '.');
@@ -317,9 +389,9 @@ mod tests {
     fn debezium_keys_merge_by_nanoseconds() {
         let schema = WriterSchema::parse(r#"{"type": "long", "logicalType": "timestamp-nanos"}"#, &[], usize::MAX);
         let schema = schema.unwrap().unwrap();
-        let reader = Reader::new(&schema).unwrap();
+        let reader = Reader::new(&schema, None).unwrap();
         // These bytes are 1 and -1.
-        assert_eq!(reader.to_json(&[2]).unwrap(), br#""1970-01-01T00:00:00.000000001""#);
-        assert_eq!(reader.to_json(&[1]).unwrap(), br#""1969-12-31T23:59:59.999999999""#);
+        assert_eq!(reader.to_json(&[2]).unwrap(), br#""1970-01-01T00:00:00.000000001Z""#);
+        assert_eq!(reader.to_json(&[1]).unwrap(), br#""1969-12-31T23:59:59.999999999Z""#);
     }
 }

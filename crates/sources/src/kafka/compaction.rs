@@ -72,13 +72,12 @@ impl Absence {
         match self.doubt {
             0 => None,
             TOO_LONG => Some(
-                "it was compacted while the table was behind for longer than its delete.retention.ms, so the table may \
-                 have rows whose tombstones it has missed; drop the table and create it again",
+                "the topic was compacted while the table was behind for longer than its delete.retention.ms; drop the \
+                 table and create it again",
             ),
             _ => Some(
-                "it was compacted while the table was behind, so the table may have rows whose tombstones it has missed; \
-                 allow this user DescribeConfigs on the topic, so that its delete.retention.ms can decide that, or drop \
-                 the table and create it again",
+                "the topic was compacted while the table was behind; allow this user DescribeConfigs on it, so that its \
+                 delete.retention.ms can tell whether a tombstone was lost, or drop the table and create it again",
             ),
         }
     }

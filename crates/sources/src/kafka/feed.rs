@@ -87,7 +87,7 @@ impl Feed {
             settings.insert(setting.clone(), context.secret(name).await?);
         }
         let registry = match &topic.source.registry {
-            Some(registry) => Some(Registry::new(&context, registry).await?),
+            Some(registry) => Some(Registry::new(&context, registry, &topic.source.topic).await?),
             None => None,
         };
         let client =

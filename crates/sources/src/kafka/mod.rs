@@ -15,6 +15,7 @@ mod buffer;
 mod compaction;
 mod debezium;
 mod feed;
+mod fields;
 mod position;
 mod reader;
 mod records;
@@ -22,7 +23,9 @@ mod registry;
 mod rejections;
 mod schema;
 mod spelling;
-mod unit;
+#[cfg(test)]
+mod testing;
+mod translate;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

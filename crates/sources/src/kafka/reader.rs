@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Topic;
-use super::avro::{ALLOCATION_BYTES_MAX, Schemas, unframe};
+use super::avro::{ALLOCATION_BYTES_MAX, Schemas};
 use super::buffer::{Buffer, Diverged};
 use super::compaction::Absence;
 use super::feed::{Feed, Finding, SURVEY_INTERVAL, truncation};
@@ -176,8 +176,11 @@ impl Reader {
             problems.extend(self.buffer.awaited().first().map(|partition| format!("partition {partition}: {why}")));
         }
         problems.extend(self.refusal.clone().filter(|(since, _)| since.elapsed() > QUIET_MAX).map(|(_, why)| why));
-        problems.extend(self.absence.problem().map(str::to_owned));
-        self.feed.context.report(problems.iter().map(|why| self.feed.topic.problem(why)).collect());
+        let topic @ Topic { table, source, .. } = &self.feed.topic;
+        let stale =
+            |why| format!("table \"{}\" may have rows that topic \"{}\" has deleted: {why}", table.name, source.topic);
+        let problems = problems.iter().map(|why| topic.problem(why)).chain(self.absence.problem().map(stale));
+        self.feed.context.report(problems.collect());
     }
 
     /// Fetches records, and seals one batch of them if it can.
@@ -248,8 +251,8 @@ impl Reader {
             let Some((partition, item)) = next else { break };
             let outcome = match item {
                 Item::Record(mut record) => {
-                    // Only a tombstone and Debezium's events need their keys.
-                    record.key.take_if(|_| record.value.is_some() && !self.feed.topic.source.debezium);
+                    // Only a tombstone and a table with a key have a use for it.
+                    record.key.take_if(|_| record.value.is_some() && self.feed.topic.table.key.is_none());
                     self.buffer.push(partition, record)
                 }
                 Item::Hidden(offsets) => self.buffer.pass(partition, offsets).map(|()| false),
@@ -390,8 +393,7 @@ impl Reader {
         let mut threads = feed.context.gateway.memory.ingest_buffer_bytes / (4 << 20);
         if let Some(registry) = &feed.registry {
             let records = ranges.iter().flat_map(|(partition, range)| &queues[partition].records[range.clone()]);
-            let parts = records.flat_map(|record| record.key.iter().chain(&record.value));
-            registry.load(parts.filter_map(|part| Some(unframe(part)?.0)).collect()).await?;
+            registry.load_for(&feed.topic, &Vec::from_iter(records)).await?;
             threads = 4 * feed.context.gateway.memory.ingest_buffer_bytes / ALLOCATION_BYTES_MAX;
         }
         let schemas = feed.registry.as_ref().map(|registry| registry.schemas.clone()).unwrap_or_default();

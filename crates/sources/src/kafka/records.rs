@@ -2,7 +2,6 @@
 //!
 //! What a record becomes must not depend on how a gateway divides a partition into batches.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -13,13 +12,13 @@ use foldhash::HashMap;
 use freshet_formats::{Format, RowError, decode};
 use freshet_gateway::encode_keys;
 use freshet_kafka::Record;
-use freshet_plan::{KafkaSource, Table, Value};
+use freshet_plan::{Envelope, KafkaSource, Table, Value};
 use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
 
-use super::avro::{self, Schemas, WriterSchema};
-use super::debezium::{self, Change, Hints};
-use super::spelling::{CONFLICT, KeyWrite, Spelling};
+use super::avro::Schemas;
+use super::spelling::{CONFLICT, KeyWrite};
+use super::translate::{Line, Translator};
 use crate::shortened;
 
 /// How many bytes of a bad record are kept in the dead-letter table.
@@ -51,15 +50,7 @@ pub(super) fn chunks<'a>(
     mut records: &'a [Record],
     conflicts: &'a [(i32, u64)],
 ) -> impl Iterator<Item = Chunk<'a>> {
-    let reader = |schema: &'a Result<WriterSchema, String>| avro::Reader::new(schema.as_ref()?);
-    let readers = schemas.iter().map(|(id, schema)| (*id, reader(schema)));
-    let avro = source.registry.as_ref().map(|_| readers.collect());
-    let mut translator = Translator {
-        table,
-        spelling: source.spelling,
-        avro,
-        debezium: source.debezium.then(debezium::Reader::default),
-    };
+    let mut translator = Translator::new(table, source, schemas);
     let mut previous = None;
     std::iter::from_fn(move || {
         let chunk =
@@ -94,13 +85,13 @@ pub(super) fn event_times(
 }
 
 fn first_chunk<'a>(
-    translator: &mut Translator,
+    translator: &mut Translator<'a>,
     partition: i32,
     previous: Option<&Record>,
     records: &'a [Record],
     conflicts: &[(i32, u64)],
 ) -> Chunk<'a> {
-    let (table, is_debezium) = (translator.table, translator.debezium.is_some());
+    let (table, is_debezium) = (translator.table, translator.source.envelope == Envelope::Debezium);
     let mut errors = Vec::new();
     let mut refuse = |record: &Record, why: String| {
         // Debezium sends a delete event before each tombstone, which then adds nothing. But compaction removes that event.
@@ -132,10 +123,10 @@ fn first_chunk<'a>(
     }
     let mut decoded = Vec::new();
     for group in groups {
-        decoded.extend(group.decode(table, &mut refuse));
+        decoded.extend(group.decode(translator, &mut refuse));
     }
     let mut keys = Vec::new();
-    if let Some(column) = translator.spelling {
+    if let Some(column) = translator.source.spelling {
         for Group { operation, lines, columns } in &mut decoded {
             columns[column] = Arc::new(Int64Array::from_iter(lines.iter().map(|line| line.spelling)));
             let (encoded, is_delete) = (encode_keys(table, columns), *operation == Operation::Delete);
@@ -152,13 +143,6 @@ fn first_chunk<'a>(
     Chunk { records: &records[..count], runs: in_order(table, decoded), errors, keys }
 }
 
-struct Line<'a> {
-    record: &'a Record,
-    /// One line of NDJSON, which is never blank.
-    json: Vec<u8>,
-    spelling: Spelling,
-}
-
 /// Records that have the same operation, each as a line of NDJSON.
 struct Group<'a> {
     operation: Operation,
@@ -170,10 +154,16 @@ struct Group<'a> {
 impl Group<'_> {
     /// Decodes the lines, and passes those that are not valid rows to `refuse`. Large or wide rows decode into several
     /// pieces, so this returns one group for each piece, in order.
-    fn decode(mut self, table: &Table, mut refuse: impl FnMut(&Record, String)) -> Vec<Self> {
+    fn decode(mut self, translator: &mut Translator, mut refuse: impl FnMut(&Record, String)) -> Vec<Self> {
+        let table = translator.table;
         let read = |text: &[u8]| decode(Format::Ndjson, text, table, self.operation);
         let all = |lines: &[Line]| lines.iter().map(|line| &line.json[..]).collect::<Vec<_>>().concat();
-        let pieces = read(&all(&self.lines)).unwrap_or_else(|_| {
+        // A line that lacks a column of the key is no row. So it costs other topics nothing to look for those only now.
+        let pieces = read(&all(&self.lines)).or_else(|error| {
+            let amended = self.lines.iter_mut().filter_map(|line| translator.add_key(line)).count();
+            if amended > 0 { read(&all(&self.lines)) } else { Err(error) }
+        });
+        let pieces = pieces.unwrap_or_else(|_| {
             self.lines.retain(|Line { record, json, .. }| {
                 read(json).map_err(|error| refuse(record, RowError { row: None, ..error }.to_string())).is_ok()
             });
@@ -218,61 +208,6 @@ fn in_order(table: &Table, groups: Vec<Group>) -> Vec<Run> {
     runs.into_iter().map(run).collect()
 }
 
-type AvroReaders<'a> = BTreeMap<u32, Result<avro::Reader<'a>, String>>;
-
-/// A record's key or value as JSON, with the hints of its Avro schema.
-fn to_json<'a>(avro: Option<&AvroReaders<'a>>, bytes: &'a [u8]) -> Result<(Cow<'a, [u8]>, Option<&'a Hints>), String> {
-    // Keys are often plain text in a topic whose values are Avro.
-    let Some((readers, (id, datum))) = avro.zip(avro::unframe(bytes)) else { return Ok((bytes.into(), None)) };
-    let reader = readers[&id].as_ref()?;
-    Ok((reader.to_json(datum)?.into(), Some(reader.hints)))
-}
-
-/// Converts a record from its format and its envelope to a line of NDJSON.
-struct Translator<'a> {
-    table: &'a Table,
-    /// As [`KafkaSource::spelling`].
-    spelling: Option<usize>,
-    /// If the format is Avro, a reader for each schema id.
-    avro: Option<AvroReaders<'a>>,
-    debezium: Option<debezium::Reader>,
-}
-
-impl Translator<'_> {
-    /// The record's operation, and its row.
-    fn line<'r>(&mut self, record: &'r Record) -> Result<(Operation, Line<'r>), String> {
-        let (table, bytes) = (self.table, record.bytes().unwrap_or_default());
-        if self.avro.is_some() && record.value.is_some() && avro::unframe(bytes).is_none() {
-            return Err("it does not start with a schema's id".to_owned());
-        }
-        let (json, hints) = to_json(self.avro.as_ref(), bytes)?;
-        let mut spelling = None;
-        let (operation, json) = match (&mut self.debezium, &record.value, table.key.as_deref()) {
-            (Some(debezium), value, _) => {
-                let read = if value.is_some() { debezium::Reader::event } else { debezium::Reader::key };
-                let change: Change = read(debezium, &json, hints, table)?;
-                let key = record.key.as_deref().and_then(|key| to_json(self.avro.as_ref(), key).ok());
-                spelling = change.spelling(&key.map(|(key, _)| key).unwrap_or_default(), table)?;
-                (change.operation, change.row.into())
-            }
-            (None, Some(_), _) => (Operation::Insert, json),
-            (None, None, Some(&[column])) if record.key.is_some() && !json.starts_with(b"{") => {
-                let text =
-                    serde_json::from_slice(&json).unwrap_or_else(|_| String::from_utf8_lossy(&json).into_owned());
-                (
-                    Operation::Delete,
-                    serde_json::json!({ &table.columns[column].name: text }).to_string().into_bytes().into(),
-                )
-            }
-            (None, None, Some(_)) => (Operation::Delete, json),
-            (None, None, None) => (Operation::Insert, Cow::default()),
-        };
-        let json = Some(json.trim_ascii()).filter(|json| json.starts_with(b"{")).unwrap_or(b"null");
-        let json = json.iter().map(|&byte| if byte == b'\n' { b' ' } else { byte }).chain([b'\n']).collect();
-        Ok((operation, Line { record, json, spelling }))
-    }
-}
-
 fn error_row(partition: i32, record: &Record, error: String) -> Vec<Value> {
     let kept = |bytes: &[u8]| {
         let bytes = &bytes[..bytes.len().min(KEPT_BYTES_MAX)];
@@ -293,6 +228,7 @@ mod tests {
     use freshet_plan::{Catalog, TableSource};
     use freshet_rows::Batch;
 
+    use super::super::avro::{SchemaId, WriterSchema};
     use super::super::spelling;
     use super::*;
 
@@ -411,9 +347,10 @@ mod tests {
             ("bytea", r#""qw==""#, r#""\\xab""#),
             ("time", r#""04:00:00""#, r#""04:00:00Z""#),
             ("date", r#""2027-01-04""#, r#""2027-01-04T00:00:00Z""#),
-            ("timestamp", r#""2027-01-04T08:00:00+01:00""#, r#""2027-01-04T08:00:00+02:00""#),
+            ("timestamp", r#""2027-01-04T08:00:00""#, r#""2027-01-04T08:00:00Z""#),
+            ("timestamptz", r#""2027-01-04T08:00:00+01:00""#, r#""2027-01-04T09:00:00+02:00""#),
             ("timestamptz", r#""2027-01-04T08:00:00.0000001Z""#, r#""2027-01-04T08:00:00.0000002Z""#),
-            ("timestamp", "1799049600000", "1799049600000000"),
+            ("timestamp", r#""2027-01-04T08:00:00""#, "1799049600000000"),
         ] {
             for (first, second, expected) in [(one, other, 0), (other, one, 0), (one, one, 1), (other, other, 1)] {
                 assert_eq!(
@@ -443,7 +380,10 @@ mod tests {
         let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
         let schema = r#"{"type": "record", "name": "Event", "fields": [
             {"name": "id", "type": "int"}, {"name": "unused", "type": {"type": "array", "items": "null"}}]}"#;
-        let schemas = Schemas::from([(1, WriterSchema::parse(schema, &[], usize::MAX).unwrap())]);
+        let schemas = Schemas::from([(
+            SchemaId { number: 1, is_key: false },
+            WriterSchema::parse(schema, &[], usize::MAX).unwrap(),
+        )]);
 
         // Schema 1, the id 0, and a list of a million nulls, which takes 5 MB as JSON.
         let record =

@@ -5,12 +5,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_formats::FieldNames;
+use freshet_kafka::Record;
 use freshet_plan::SchemaRegistry;
 use reqwest::StatusCode;
 use serde::Deserialize;
 use tokio::sync::RwLock;
 
-use super::avro::{Schemas, TooLarge, WriterSchema};
+use super::Topic;
+use super::avro::{SchemaId, Schemas, TooLarge, WriterSchema, unframe};
+use super::translate::unframe_key;
 use crate::{Context, shortened};
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -23,6 +27,7 @@ const SCHEMA_BYTES_MAX: usize = 8 << 20;
 
 pub(super) struct Registry {
     url: String,
+    topic: String,
     login: Option<(String, String)>,
     client: reqwest::Client,
     /// The most memory that `schemas` may take, and that reading one more may take.
@@ -48,19 +53,47 @@ struct Reference {
 }
 
 impl Registry {
-    pub async fn new(context: &Context, registry: &SchemaRegistry) -> Result<Registry, String> {
+    pub async fn new(context: &Context, registry: &SchemaRegistry, topic: &str) -> Result<Registry, String> {
         let login = match &registry.login {
             Some((user, secret)) => Some((user.clone(), context.secret(secret).await?)),
             None => None,
         };
         let client = reqwest::Client::builder().timeout(ANSWER_WAIT_MAX).build().map_err(|error| error.to_string())?;
         let room_bytes = context.gateway.memory.source_message_bytes;
-        Ok(Registry { url: registry.url.clone(), login, client, room_bytes, schemas: Arc::default() })
+        Ok(Registry {
+            url: registry.url.clone(),
+            topic: topic.to_owned(),
+            login,
+            client,
+            room_bytes,
+            schemas: Arc::default(),
+        })
+    }
+
+    /// Loads the schemas that these records need. A key that is not needed may be anything, so its id is not asked for.
+    pub async fn load_for(&self, Topic { table, source, .. }: &Topic, records: &[&Record]) -> Result<(), String> {
+        let of_value = |record: &Record| Some(SchemaId { number: unframe(record.value.as_ref()?)?.0, is_key: false });
+        let of_key = |record: &&Record| Some(SchemaId { number: unframe_key(record.key.as_ref()?)?.0, is_key: true });
+        let needs_key = |record: &&&Record| record.value.is_none() || source.spelling.is_some();
+        let mut ids = BTreeSet::from_iter(records.iter().filter_map(|record| of_value(record)));
+        ids.extend(records.iter().filter(needs_key).filter_map(of_key));
+        self.load(ids.clone()).await?;
+
+        let names = FieldNames::of_key(table);
+        let lacks_key = |(_, schema): &(&SchemaId, &Result<WriterSchema, String>)| {
+            let columns = schema.as_ref().ok().and_then(|schema| names.columns(schema.hints.field_names()).ok());
+            columns.is_some_and(|columns| table.key.iter().flatten().any(|at| !columns.contains(&Some(*at))))
+        };
+        let keyless = BTreeSet::from_iter(self.schemas.read().await.iter().filter(lacks_key).map(|(id, _)| *id));
+        let (known, is_keyless) =
+            (ids.len(), |record: &&&Record| of_value(record).is_some_and(|id| keyless.contains(&id)));
+        ids.extend(records.iter().filter(is_keyless).filter_map(of_key));
+        if ids.len() > known { self.load(ids).await } else { Ok(()) }
     }
 
     /// Makes sure that `schemas` has an entry for each of these ids. It fails if the registry does not answer, so that
     /// the records are retried and not treated as bad.
-    pub async fn load(&self, ids: BTreeSet<u32>) -> Result<(), String> {
+    async fn load(&self, ids: BTreeSet<SchemaId>) -> Result<(), String> {
         let mut schemas = self.schemas.write().await;
         // Bad records may have any number of different ids, so failed lookups are not cached.
         schemas.retain(|_, schema| schema.is_ok());
@@ -91,9 +124,11 @@ impl Registry {
     ///
     /// A wrong URL gives a 404 too, and so may a proxy while the registry is away. So a 404 means an unknown id only with
     /// the registry's own error code.
-    async fn schema(&self, id: u32) -> Result<Result<WriterSchema, String>, String> {
+    async fn schema(&self, SchemaId { number: id, is_key }: SchemaId) -> Result<Result<WriterSchema, String>, String> {
         let mut room = SCHEMA_BYTES_MAX;
-        let answer = match self.get(&["schemas", "ids", &id.to_string()], &mut room).await? {
+        // The registry finds the id's context by the subject, and falls back to its default context.
+        let subject = format!("{}-{}", self.topic, if is_key { "key" } else { "value" });
+        let answer = match self.get(&["schemas", "ids", &id.to_string()], ("subject", &subject), &mut room).await? {
             (StatusCode::OK, answer) if !answer.schema.is_empty() => answer,
             (StatusCode::NOT_FOUND, answer) if answer.error_code == SCHEMA_NOT_FOUND => {
                 return Ok(Err(format!("the registry has no schema {id}")));
@@ -123,7 +158,9 @@ impl Registry {
                 continue;
             }
             let Reference { subject, version } = reference;
-            let (status, answer) = self.get(&["subjects", &subject, "versions", &version.to_string()], room).await?;
+            // A subject that is deleted softly still serves the schemas that refer to it.
+            let path = ["subjects", &subject, "versions", &version.to_string()];
+            let (status, answer) = self.get(&path, ("deleted", "true"), room).await?;
             if status != StatusCode::OK {
                 return Err(format!("it answers {status} for version {version} of {subject}"));
             }
@@ -134,9 +171,15 @@ impl Registry {
     }
 
     /// Takes the bytes of the answer from `room`.
-    async fn get(&self, path: &[&str], room: &mut usize) -> Result<(StatusCode, Answer), String> {
+    async fn get(
+        &self,
+        path: &[&str],
+        (name, value): (&str, &str),
+        room: &mut usize,
+    ) -> Result<(StatusCode, Answer), String> {
         let mut url = reqwest::Url::parse(&self.url).map_err(|error| error.to_string())?;
         url.path_segments_mut().map_err(|()| "its URL has no path")?.pop_if_empty().extend(path);
+        url.query_pairs_mut().append_pair(name, value);
         let mut request = self.client.get(url);
         if let Some((user, password)) = &self.login {
             request = request.basic_auth(user, Some(password));
@@ -161,12 +204,19 @@ mod tests {
 
     use super::*;
 
+    fn ids(numbers: impl IntoIterator<Item = u32>) -> BTreeSet<SchemaId> {
+        numbers.into_iter().map(|number| SchemaId { number, is_key: false }).collect()
+    }
+
     async fn answering(answers: Vec<(u16, &'static str)>) -> Registry {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         tokio::spawn(async move {
             for (status, body) in answers {
                 let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
+                let first = request.next_line().await.unwrap().unwrap();
+                let query = if first.starts_with("GET /subjects/") { "?deleted=true " } else { "?subject=t-value " };
+                assert!(first.contains(query), "{first}");
                 while !request.next_line().await.unwrap().unwrap().is_empty() {}
                 let answer = format!("HTTP/1.1 {status} X\r\nConnection: close\r\n\r\n{body}");
                 request.into_inner().write_all(answer.as_bytes()).await.ok();
@@ -174,14 +224,14 @@ mod tests {
         });
 
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
-        Registry { url, login: None, client, room_bytes: 64 << 20, schemas: Arc::default() }
+        Registry { url, topic: "t".to_owned(), login: None, client, room_bytes: 64 << 20, schemas: Arc::default() }
     }
 
     #[tokio::test]
     async fn hostile_registry_fills_memory() {
         let padded = format!(r#"{{"schema": "\"int\""}}{}"#, " ".repeat(SCHEMA_BYTES_MAX));
         let registry = answering(vec![(200, padded.leak())]).await;
-        assert!(registry.load([1].into()).await.is_err());
+        assert!(registry.load(ids([1])).await.is_err());
     }
 
     fn answer(schema: Json, references: Json) -> (u16, &'static str) {
@@ -202,14 +252,14 @@ mod tests {
             answer(record(format!("R{n}"), [deep]), json!([{ "subject": "s", "version": n % 10 + 1 }]))
         };
         let registry = answering((0..=10).map(link).collect()).await;
-        registry.load([1].into()).await.unwrap();
+        registry.load(ids([1])).await.unwrap();
 
         let chain = (1..3000).map(|n| record(format!("R{n}"), [json!(format!("R{}", n - 1))]));
         let mut schema = record("E", [record("R0", [])].into_iter().chain(chain).chain([json!("R2999")]));
         schema["fields"][3000]["default"] = json!(1);
         let registry = answering(vec![answer(schema, json!([]))]).await;
-        registry.load([1].into()).await.unwrap();
-        assert!(registry.schemas.read().await[&1].is_ok());
+        registry.load(ids([1])).await.unwrap();
+        assert!(registry.schemas.read().await.values().next().unwrap().is_ok());
     }
 
     #[tokio::test]
@@ -218,28 +268,28 @@ mod tests {
         let nested = (0..35).fold(wide("E"), |inner, n| record(format!("E{n}"), [inner]));
         let padded = json!({ "type": "int", "padding": vec![json!({}); 200_000] });
         for schema in [nested, padded, wide(&format!("{}.E", "a".repeat(10_000)))] {
-            let error = answering(vec![answer(schema, json!([]))]).await.load([1].into()).await.unwrap_err();
+            let error = answering(vec![answer(schema, json!([]))]).await.load(ids([1])).await.unwrap_err();
             assert!(error.contains("--memory"), "{error}");
         }
 
         let registry = answering(vec![answer(wide("E"), json!([])); 20]).await;
         for id in 0..10 {
-            registry.load([id].into()).await.unwrap();
+            registry.load(ids([id])).await.unwrap();
         }
         assert!(registry.schemas.read().await.len() < 10);
-        assert!(registry.load((10..20).collect()).await.unwrap_err().contains("--memory"));
+        assert!(registry.load(ids(10..20)).await.unwrap_err().contains("--memory"));
 
         let registry = answering(vec![answer(json!("x".repeat(100_000)), json!([]))]).await;
-        registry.load([1].into()).await.unwrap();
-        assert!(registry.schemas.read().await[&1].as_ref().is_err_and(|why| why.len() < 10_000));
+        registry.load(ids([1])).await.unwrap();
+        assert!(registry.schemas.read().await.values().next().unwrap().as_ref().is_err_and(|why| why.len() < 10_000));
     }
 
     #[tokio::test]
     async fn avro_registry_away() {
         let answers = [(200, r#"{"schema": "\"int\""}"#), (404, r#"{"error_code": 40403}"#), (404, "page not found")];
         let registry = answering(answers.into()).await;
-        registry.load([1, 2].into()).await.unwrap();
+        registry.load(ids([1, 2])).await.unwrap();
         assert_eq!(registry.schemas.read().await.values().map(Result::is_ok).collect::<Vec<_>>(), [true, false]);
-        assert!(registry.load([3].into()).await.is_err(), "the record must wait, and not be taken for a bad one");
+        assert!(registry.load(ids([3])).await.is_err(), "the record must wait, and not be taken for a bad one");
     }
 }

@@ -42,7 +42,7 @@ pub fn declared(written: &DataType) -> Option<Declared> {
         CharacterLength::Max => None,
     };
     match super::literal::item_type(written).unwrap_or(written) {
-        DataType::Timestamp(Some(places @ ..6), _) | DataType::Time(Some(places @ ..6), _) => {
+        DataType::Timestamp(Some(places @ ..=6), _) | DataType::Time(Some(places @ ..=6), _) => {
             Some(Declared::Places(*places as u8))
         }
         DataType::Custom(name, _) if builtin_name(name) == "bpchar" => Some(Declared::Char(None)),

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use freshet_plan::{
-    Catalog, Column, KafkaSource, PostgresDatabase, PostgresSource, SchemaRegistry, Table, TableSource, Type, Value,
+    BinaryHandling, Catalog, Column, Envelope, KafkaSource, PostgresDatabase, PostgresSource, SchemaRegistry, Table,
+    TableSource, Type, Value,
 };
 use freshet_protocol::TableId;
 use percent_encoding::percent_decode_str;
@@ -33,7 +34,8 @@ const OPTIONS: &[(&str, &str, &[&str])] = &[
     ("kafka_ssl_certificate_pem", "ssl.certificate.pem", &[]),
     ("kafka_ssl_key_secret", "ssl.key.pem", &[]),
     ("format", "", &["json", "avro"]),
-    ("envelope", "", &["none", "debezium"]),
+    ("envelope", "", &["none", "debezium", "debezium_flattened"]),
+    ("binary_handling_mode", "", &["bytes", "base64", "base64-url-safe", "hex"]),
     ("schema_registry", "", &[]),
     ("schema_registry_username", "", &[]),
     ("schema_registry_password_secret", "", &[]),
@@ -51,7 +53,7 @@ type Options = BTreeMap<&'static str, String>;
 
 /// Whether the option belongs to a source, so that [`source`] has to check it.
 pub fn is_source_option(option: &SqlOption) -> bool {
-    let prefixes = ["kafka_", "postgres_", "schema_registry", "format", "envelope"];
+    let prefixes = ["kafka_", "postgres_", "schema_registry", "format", "envelope", "binary_"];
     let SqlOption::KeyValue { key, .. } = option else { return false };
     prefixes.iter().any(|prefix| identifier(key).starts_with(prefix))
 }
@@ -117,11 +119,22 @@ fn kafka(mut options: Options, table: &mut Table, errors: TableId) -> Result<Kaf
     let registry = registry(&mut options)?;
     let is_avro = options.get("format").is_some_and(|format| format == "avro");
     INVALID.unless(is_avro == registry.is_some(), "format = 'avro' and schema_registry go together")?;
-    let debezium = options.get("envelope").is_some_and(|envelope| envelope == "debezium");
+    let envelope = match options.get("envelope").map(String::as_str) {
+        Some("debezium") => Envelope::Debezium,
+        Some("debezium_flattened") => Envelope::Flattened,
+        _ => Envelope::None,
+    };
+    let binary = options.get("binary_handling_mode").map(|mode| match mode.as_str() {
+        "base64" => BinaryHandling::Base64,
+        "base64-url-safe" => BinaryHandling::Base64UrlSafe,
+        "hex" => BinaryHandling::Hex,
+        _ => BinaryHandling::Bytes,
+    });
+    let debezium = envelope != Envelope::None;
     INVALID.unless(!debezium || table.key.is_some(), "a table of Debezium's changes needs a PRIMARY KEY")?;
     let spelling = debezium.then_some(table.columns.len());
     table.columns.extend(spelling.map(|_| Column { name: String::new(), ty: Type::Int8 }));
-    Ok(KafkaSource { topic, settings, secrets, registry, debezium, spelling, errors })
+    Ok(KafkaSource { topic, settings, secrets, registry, envelope, binary, spelling, errors })
 }
 
 fn registry(options: &mut Options) -> Result<Option<SchemaRegistry>> {

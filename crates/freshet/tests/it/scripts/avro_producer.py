@@ -41,7 +41,7 @@ class Registry(BaseHTTPRequestHandler):
         self.answer(200, {"id": len(schemas)})
 
     def do_GET(self):
-        number = self.path.removeprefix("/schemas/ids/")
+        number = self.path.split("?")[0].removeprefix("/schemas/ids/")
         if number.isdigit() and Registry.outages > 0:
             Registry.outages -= 1
             self.answer(500, {"error_code": 50001})
