@@ -80,7 +80,7 @@ pub struct Ack {
     pub late_rows: u64,
     /// Whether the cluster already had this batch, from an earlier attempt.
     pub duplicate: bool,
-    /// Names the columns that got no field, although they may have been meant to.
+    /// Says how the batch was read, if its sender may not have meant that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
 }

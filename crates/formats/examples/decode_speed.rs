@@ -51,6 +51,9 @@ fn main() {
     let mut arrow = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
     arrow.write(&batch).unwrap();
 
+    let camel_case = ndjson.replace("_at", "At").replace("_id", "Id").replace("_kph", "Kph").replace("_c", "C");
+    assert_eq!(read(Format::Ndjson, camel_case.as_bytes()), expected);
+    time("camelCase JSON", || drop(black_box(read(Format::Ndjson, camel_case.as_bytes()))));
     for (format, body) in
         [(Format::Ndjson, ndjson.into()), (Format::Csv, csv.into()), (Format::Arrow, arrow.into_inner().unwrap())]
     {

@@ -26,13 +26,22 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
     let names = reader.header().map_err(|reason| blame(RowError::batch(format!("in the header: {reason}"))))?;
     // Spaces around a name are ignored, unless a column's name has them.
     let is_exact = |name: &str| target.names.find(name).is_some_and(|found| found.likeness == Likeness::Exact);
+    let is_spaced = names.len() > 1 && names[1..].iter().all(|name| name.starts_with(' ') && !is_exact(name));
     let names = Vec::from_iter(names.iter().map(|name| if is_exact(name) { name } else { name.trim() }));
     let columns =
         target.columns(names.into_iter()).map_err(|error| if error.column.is_none() { blame(error) } else { error })?;
+    if is_spaced {
+        target.notice("the header has a space after each comma; in a row, such a space was stored as part of a text");
+    }
     while !reader.rest.is_empty() {
         // With one column, a blank line is a row with a NULL. With more columns it can't be a row, and is skipped.
-        if columns.len() > 1 && reader.line_break() {
-            continue;
+        if columns.len() > 1 && reader.rest[0] <= b',' {
+            if reader.blank_line() {
+                continue;
+            }
+            if reader.after_line_of(b",").is_some() {
+                target.notice("some rows have nothing but commas, and were stored as rows of NULL");
+            }
         }
         for (position, &column) in columns.iter().enumerate() {
             let field = reader.field().map_err(|reason| target.error(0, column, reason))?;
@@ -139,6 +148,22 @@ impl<'a> Reader<'a> {
         let ([b'\r', b'\n', rest @ ..] | [b'\n' | b'\r', rest @ ..]) = self.rest else { return false };
         self.rest = rest;
         true
+    }
+
+    /// Skips the next line if it has nothing but spaces.
+    #[inline]
+    fn blank_line(&mut self) -> bool {
+        let Some(rest) = self.after_line_of(b" \t") else { return false };
+        self.rest = rest;
+        self.line_break();
+        true
+    }
+
+    /// The text from the end of the next line on, if that line has only these bytes.
+    #[inline]
+    fn after_line_of(&self, bytes: &[u8]) -> Option<&'a [u8]> {
+        let rest = &self.rest[self.rest.iter().take_while(|byte| bytes.contains(byte)).count()..];
+        matches!(rest, [] | [b'\r' | b'\n', ..]).then_some(rest)
     }
 
     /// Reads a field, and the comma or line break that ends it.

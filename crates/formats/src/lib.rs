@@ -6,6 +6,7 @@
 
 mod builder;
 mod csv;
+mod doubts;
 mod epoch;
 mod error;
 mod ipc;
@@ -87,7 +88,7 @@ pub fn decode_each(
 }
 
 /// Like [`decode_each`]. `defaults` are further fields with their values, for each row that has no field for their
-/// columns. Returns a warning for the sender, if a column got no field although it may have been meant to.
+/// columns. Returns a warning, if the batch was read in a way that its sender may not have meant.
 pub fn decode_with_defaults(
     format: Format,
     body: &[u8],

@@ -231,7 +231,7 @@ impl<'a> Scanner<'a> {
     }
 
     /// Reads a value as text, or as `None` if it is `null`. For an array or an object, the text is its JSON.
-    #[inline]
+    #[inline(always)]
     fn value(&mut self) -> Scanned<Option<Cow<'a, str>>> {
         self.rest = self.rest.trim_ascii_start();
         let length = match self.rest.as_bytes() {
@@ -243,6 +243,9 @@ impl<'a> Scanner<'a> {
             [b't', b'r', b'u', b'e', ..] => 4,
             [b'f', b'a', b'l', b's', b'e', ..] => 5,
             [b'[' | b'{', ..] => self.parse::<IgnoredAny>()?.1,
+            [b'N', b'a', b'N', ..] | [b'I', b'n', b'f', ..] | [b'-', b'I', b'n', b'f', ..] => {
+                return Err("invalid JSON: NaN and Infinity must be in quotes");
+            }
             bytes => number_length(bytes).ok_or("invalid JSON: expected a value")?,
         };
         Ok(Some(self.take(length).into()))

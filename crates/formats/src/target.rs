@@ -11,6 +11,7 @@ use freshet_protocol::work::Operation;
 use freshet_rows::data_type;
 
 use crate::builder::Builder;
+use crate::doubts::Doubts;
 use crate::names::{FieldNames, Likeness};
 use crate::{DECODED_BYTES_MAX, Format, PIECE_ROWS_MAX, RowError};
 
@@ -19,9 +20,6 @@ const PIECE_TEXT_BYTES_MAX: usize = 8 << 20;
 
 /// A piece also ends once its fixed-width values take this many bytes, which matters for tables with many columns.
 const PIECE_FIXED_BYTES_MAX: usize = 8 << 20;
-
-/// How many names a warning lists.
-const LISTED_MAX: usize = 8;
 
 const NULL_REFUSED: &str = "a value is required, but it is NULL or missing";
 
@@ -32,8 +30,7 @@ pub(crate) struct Target<'a> {
     pub names: FieldNames<'a>,
     /// Some columns, each with its text for the rows that have no field for it.
     defaults: Vec<(usize, &'a str)>,
-    /// The first few fields that are for no column.
-    ignored: Vec<String>,
+    doubts: Doubts,
     required: Vec<bool>,
     /// The bytes that one row takes, apart from the contents of its strings.
     row_bytes: usize,
@@ -87,7 +84,7 @@ impl<'a> Target<'a> {
         Ok(Self {
             table,
             defaults: Vec::new(),
-            ignored: Vec::new(),
+            doubts: Doubts::default(),
             names: if operation == Operation::Delete { FieldNames::of_key(table) } else { FieldNames::new(table) },
             required: (0..table.columns.len()).map(|column| required.contains(&column)).collect(),
             row_bytes,
@@ -132,36 +129,24 @@ impl<'a> Target<'a> {
 
     /// Notes a field that is for no column.
     pub fn note_ignored(&mut self, field: &str) {
-        let field = freshet_plan::cut_name(field);
-        if self.ignored.len() <= LISTED_MAX && !self.ignored.iter().any(|other| other == field) {
-            self.ignored.push(field.to_owned());
-        }
+        self.doubts.ignored(field);
     }
 
-    /// Names the columns for which no row had a field, if some field was ignored, since that may be the same one under
-    /// another name. It also does so if a header leaves a column out of rows that replace others.
+    /// Notes something that the sender may not have meant.
+    #[cold]
+    pub fn notice(&mut self, notice: &'static str) {
+        self.doubts.notices.insert(notice);
+    }
+
+    /// What the sender should be told about a batch that has been read whole.
     pub fn warning(&self, format: Format) -> Option<String> {
         let is_missing = |(column, _): &(usize, _)| {
             let Slot { filled, noted, is_in_header, .. } = self.slots[*column];
-            filled == 0
-                && noted.0 == 0
-                && !is_in_header
-                && self.names.is_read(*column)
-                && self.default(*column).is_none()
+            let had_field = filled > 0 || noted.0 > 0 || is_in_header || self.default(*column).is_some();
+            !had_field && self.names.is_read(*column)
         };
-        let missing = Vec::from_iter(self.table.live_columns().filter(is_missing).map(|(_, it)| it.name.clone()));
-        let replaces = self.table.key.is_some();
-        if self.rows == 0 || missing.is_empty() || self.ignored.is_empty() && (!replaces || format == Format::Ndjson) {
-            return None;
-        }
-        let mut warning = format!("no field was found for {}, so NULL was stored", listed(&missing));
-        if replaces {
-            warning += " in place of any earlier value";
-        }
-        if !self.ignored.is_empty() {
-            warning += &format!("; no column was found for {}", listed(&self.ignored));
-        }
-        Some(warning)
+        let missing = Vec::from_iter(self.table.live_columns().filter(is_missing).map(|(_, it)| &*it.name));
+        self.doubts.warning(&missing, self.table.key.is_some(), format).filter(|_| self.rows > 0)
     }
 
     pub fn builder(&self, ty: Type) -> Builder {
@@ -223,10 +208,14 @@ impl<'a> Target<'a> {
     }
 
     /// Sets a column of the current row. One that is never set is NULL.
-    #[inline]
+    #[inline(always)]
     pub fn set(&mut self, column: usize, text: &str) -> Result<(), RowError> {
         self.open_text_bytes += text.len();
-        self.fill(column, |builder| builder.push(text))
+        self.fill(
+            column,
+            #[inline(always)]
+            |builder| builder.push(text),
+        )
     }
 
     /// Whether the column must be set by [`Self::set_json`] from a JSON value that begins with this byte.
@@ -244,7 +233,7 @@ impl<'a> Target<'a> {
         self.fill(column, |builder| builder.push_json(json))
     }
 
-    #[inline]
+    #[inline(always)]
     fn fill(
         &mut self,
         column: usize,
@@ -269,14 +258,22 @@ impl<'a> Target<'a> {
         is_set
     }
 
-    #[inline]
-    pub fn end_row(&mut self) -> Result<(), RowError> {
+    #[inline(never)]
+    fn fill_defaults(&mut self) -> Result<(), RowError> {
         for at in 0..self.defaults.len() {
             let (column, text) = self.defaults[at];
             if self.field_of(column).is_none() && !self.slots[column].is_in_header {
                 self.reserve(text.len())?;
                 self.set(column, text)?;
             }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn end_row(&mut self) -> Result<(), RowError> {
+        if !self.defaults.is_empty() {
+            self.fill_defaults()?;
         }
         for (column, slot) in self.slots.iter_mut().enumerate().filter(|(_, slot)| slot.filled <= self.rows) {
             if self.required[column] {
@@ -352,11 +349,6 @@ impl<'a> Target<'a> {
             self.close_piece();
         }
     }
-}
-
-fn listed(names: &[String]) -> String {
-    let shown = Vec::from_iter(names.iter().take(LISTED_MAX).map(|name| format!("\"{name}\"")));
-    shown.join(", ") + if names.len() > LISTED_MAX { " and more" } else { "" }
 }
 
 fn map(values: &ArrayRef, ty: Type, change: impl Fn(Value) -> Value) -> ArrayRef {

@@ -29,14 +29,15 @@ pub fn check_head(format: Format, head: &[u8]) -> Result<(), RowError> {
     Err(RowError::batch(reason))
 }
 
-/// Replaces the error about a CSV text's header, if its first line has another separator than the comma.
+/// Replaces the error about a CSV text's header, if its first line has another separator than the comma. Otherwise
+/// that line may be a title or a row.
 pub(crate) fn blame_separator(text: &[u8], error: RowError) -> RowError {
     let mut first_line = text.iter().take_while(|byte| !b"\r\n".contains(byte));
     let separator = match first_line.find(|byte| b";\t|".contains(byte)) {
         Some(b';') => "semicolons",
         Some(b'\t') => "tabs",
         Some(_) => "vertical bars",
-        None => return error,
+        None => return RowError::batch(format!("{error}; the first line must be the header")),
     };
     RowError::batch(format!(
         "the header has {separator}, but the separator must be a comma; save it with commas, or use COPY with a DELIMITER"

@@ -67,6 +67,7 @@ fn a_bad_json_row_is_named() {
         (br#"{"v": 1}"#, r#"row 2, column "id": a value is required, but it is NULL or missing"#),
         (br#"{"id": 2, "id": 3, "v": 4}"#, r#"row 2, column "id": it is given twice"#),
         (br#"{"id": 2, "v": "#, r#"row 2, column "v": invalid JSON: expected a value"#),
+        (br#"{"id": 2, "v": NaN}"#, r#"row 2, column "v": invalid JSON: NaN and Infinity must be in quotes"#),
         (br#"{"id": 2,}"#, "row 2: invalid JSON: expected another field, or the end of the object"),
         (br#"{"id": 2} {"id": 3}"#, "row 2: there is text after the object"),
         (
@@ -84,6 +85,18 @@ fn a_bad_json_row_is_named() {
 fn csv_tells_null_from_empty() {
     let body = "\u{feff}v,other,id\r\n,x,1\r\n\"\",,2\n\n\"a,\"\"b\"\"\nc\",,3";
     assert_eq!(read(Csv, Type::Text, body), r#"[1,null][2,""][3,"a,\"b\"\nc"]"#);
+}
+
+#[test]
+fn csv_as_people_type_it_is_read_or_warned_of() {
+    assert_eq!(read(Csv, Type::Text, "id,v\n1,a\n \t \r\n2,b\n  "), r#"[1,"a"][2,"b"]"#);
+    let table = freshet_plan::Table { key: None, required: Vec::new(), ..table(Type::Text) };
+    let warning = |body: &str| {
+        freshet_formats::decode_with_defaults(Csv, body.as_bytes(), &[], &table, Operation::Insert, &mut drop).unwrap()
+    };
+    assert!(warning("id,v\n1,a\n,\n").unwrap().contains("nothing but commas"));
+    assert!(warning("id, v\n1, a\n").unwrap().contains("a space after each comma"));
+    assert_eq!(warning("id,v\n,a\n1, \n"), None);
 }
 
 #[test]
@@ -112,7 +125,10 @@ fn a_bad_csv_row_is_named() {
         (b"id,v\n1\n", r#"row 1, column "v": the row has fewer fields than the header"#),
         (b"id,v\n1,2,3\n", "row 1: the row has more fields than the header"),
         (b"id,id\n1,2\n", r#"column "id": it is given twice"#),
-        (b"1,2\n", r#"the header names none of the columns; the nearest to "1" is "v""#),
+        (
+            b"1,2\n",
+            r#"the header names none of the columns; the nearest to "1" is "v"; the first line must be the header"#,
+        ),
     ] {
         assert_eq!(read(Csv, MONEY, body), error);
     }
