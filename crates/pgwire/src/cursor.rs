@@ -33,6 +33,8 @@ pub struct Cursor {
     /// The claim on the memory budget for the rows in `ready`, if they are wide.
     memory: Option<Claim>,
     source: Source,
+    /// That of the last message of a subscription.
+    source_lag: Duration,
 }
 
 enum Source {
@@ -73,6 +75,7 @@ impl Cursor {
         Cursor {
             columns: rows.columns.clone(),
             ready: VecDeque::new(),
+            source_lag: Duration::ZERO,
             memory: None,
             source: Source::Query(rows, Instant::now()),
         }
@@ -83,6 +86,7 @@ impl Cursor {
         Cursor {
             columns,
             ready: VecDeque::new(),
+            source_lag: Duration::ZERO,
             memory: None,
             source: Source::Feed(Feed { subscription, message: None }.into()),
         }
@@ -199,7 +203,8 @@ impl Cursor {
         true
     }
 
-    fn accept(&mut self, Message { epoch, body, .. }: Message) {
+    fn accept(&mut self, Message { epoch, body, source_lag, .. }: Message) {
+        self.source_lag = source_lag;
         if let Some(InError { error, .. }) = body.errors().first() {
             if matches!(body, Body::Snapshot { .. }) {
                 self.mark(epoch, "snapshot", None);
@@ -241,6 +246,8 @@ impl Cursor {
     }
 
     fn mark(&mut self, epoch: PublicEpoch, kind: &str, reason: Option<String>) {
+        let is_lagging = kind == "progress" && !self.source_lag.is_zero();
+        let reason = if is_lagging { Some(format!("source_lag_ms: {}", self.source_lag.as_millis())) } else { reason };
         let mut row = head(epoch, kind, reason).to_vec();
         row.resize(self.columns.len(), Value::Null);
         self.ready.push_back((row, 1));

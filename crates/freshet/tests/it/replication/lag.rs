@@ -66,8 +66,13 @@ async fn stalled_source_looks_fresh() {
     let [backup, store] = ["backup", "restored"].map(|name| directory.path().join(name).display().to_string());
     succeeds(&mut freshet(&format!("backup --store {} --to {backup}", cluster.layout().store)));
     succeeds(&mut freshet(&format!("restore --from {backup} --store {store}")));
-    let (_directory, restored) = crate::support::cluster(|layout| Layout { store, ..layout }).await;
+    let address = free_address().unwrap();
+    let gateway_flags = vec![format!("--pg-listen={address}")];
+    let (_directory, restored) = crate::support::cluster(|layout| Layout { store, gateway_flags, ..layout }).await;
     check(restored.client()).await;
+    let fetch = "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE v; FETCH 3 FROM c";
+    let rows = succeeds(Command::new("psql").args([&format!("postgresql://any@{address}/any"), "-qAtX", "-c", fetch]));
+    assert!(rows.contains("|progress|source_lag_ms: "), "{rows}");
 
     postgres.run();
     until_lag(&restored.client(), "views=v", |lag| lag == 0).await;

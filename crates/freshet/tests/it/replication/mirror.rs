@@ -193,3 +193,24 @@ async fn a_table_can_not_be_read_before_its_first_copy_is_complete() {
     postgres.sql("UPDATE t SET v = '{}'");
     until_rows(&cluster, "SELECT * FROM n", json!([[2]])).await;
 }
+
+/// A slot would end the copy once the log had grown by `max_slot_wal_keep_size`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_copy_holds_no_slot_and_outlasts_the_servers_timeouts() {
+    let postgres = Postgres::start_18();
+    postgres.sql(&format!(
+        "CREATE TABLE t ({ID_AND_V}); INSERT INTO t SELECT n, repeat('x', 30000) FROM generate_series(1, 400) n;
+         CREATE ROLE odd SUPERUSER LOGIN; ALTER ROLE odd SET transaction_timeout = '1s'"
+    ));
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let link = format!("odd@127.0.0.1:{}", slow_link(&postgres.port).await);
+    let ddl = postgres.follow("t", ID_AND_V).replace(&format!("postgres@127.0.0.1:{}", postgres.port), &link);
+    let client = cluster.client();
+    let created = tokio::spawn(async move { client.sql(&ddl).await.map(drop) });
+    let slots =
+        "SELECT (SELECT count(*) FROM pg_replication_slots) FROM pg_stat_activity WHERE query LIKE 'SELECT \"id\"%'";
+    assert_eq!(eventually("the copy runs", || Some(postgres.sql(slots)).filter(|slots| !slots.is_empty())), "1");
+    assert!(refusal(&cluster, "SELECT count(*) FROM t").await.starts_with("copy_incomplete"));
+    created.await.unwrap().unwrap();
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[400]])).await;
+}
