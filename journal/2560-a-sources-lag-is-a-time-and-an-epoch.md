@@ -36,4 +36,13 @@ since a change of a definition alters rows without a message. The insert positio
 
 ## Measurements
 
-MEASURED
+One run each, with two gateways and PostgreSQL 15 on one machine:
+
+| Situation | `source_lag_ms` |
+| --- | --- |
+| idle, under an open transaction with 20,000 rows, and under 100 rows each 10 ms | 0 in all 303 samples |
+| the sender frozen for 8 s | 8,156 |
+| PostgreSQL stopped for 60 s | 60,120 and 60,134 on the two gateways, and 0 for a view without a source |
+| the same, after all nodes were killed and restarted | 62,147 and 62,160 |
+
+The coordinator wrote to the store 56 times in 20 s without a source, and 52 times with an idle one.

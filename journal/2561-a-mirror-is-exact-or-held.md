@@ -7,6 +7,9 @@ Values were read as an `INSERT` reads them, which rounds. After a source's colum
 We could have refused every pair of types that allows a loss. That would refuse a plain `numeric` in a `NUMERIC(10, 2)`, which is common and usually exact. So the types decide only whether a value must be checked, and equal types cost one `match` for each value.
 Pairs in which no value keeps its meaning are refused outright, such as an instant in a column without a zone. A table of an earlier release with such a pair keeps following, with a problem, until it needs a copy.
 
+In three alternating runs of `scripts/bench-replication`, a first copy of a million rows took 2.9, 3.0 and 2.4 s before, and 3.3, 2.9 and 2.7 s after. The new build was less optimized, and its statement also waits to be caught up.
+Unpaced pgbench gave 22,000 to 25,100 rows a second before, and 20,400 to 28,200 after. Both have equal types on the two sides. Columns that need the check were not timed.
+
 `lc_monetary` is the one setting that we leave alone. Forcing `C` looked right, but `money` is an integer whose decimal places come from that setting, so 1,234 yen would print as $12.34.
 
 ## One bad value
