@@ -1,3 +1,5 @@
+mod pinned;
+
 use std::cmp::Ordering;
 
 use freshet_plan::{Type, Value};
