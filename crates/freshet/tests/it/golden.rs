@@ -168,6 +168,19 @@ async fn write_archive() {
     );
 }
 
+/// The first release left the `Z` out of an instant in JSON. All timestamps of `create.sql` are instants.
+fn with_zones(row: &str) -> String {
+    let mut values: Vec<Value> = serde_json::from_str(row).unwrap();
+    for value in &mut values {
+        if let Value::String(text) = value
+            && text.get(10..11) == Some("T")
+        {
+            text.push('Z');
+        }
+    }
+    json!(values).to_string()
+}
+
 async fn check_archive(format: Format, archive: PathBuf) {
     let unpacked = unpack(&archive);
     // Only builds of one format ever exchange records.
@@ -182,7 +195,10 @@ async fn check_archive(format: Format, archive: PathBuf) {
     let mut harbor = Harbor { client: cluster.client(), epoch: 0 };
     harbor.epoch = harbor.client.status().await.unwrap().sealed_epoch;
 
-    let recorded: Contents = serde_json::from_slice(&fs::read(unpacked.path().join(CONTENTS)).unwrap()).unwrap();
+    let mut recorded: Contents = serde_json::from_slice(&fs::read(unpacked.path().join(CONTENTS)).unwrap()).unwrap();
+    if format == 2 {
+        recorded.values_mut().flatten().for_each(|row| *row = with_zones(row));
+    }
     assert_eq!(harbor.contents().await, recorded);
     for round in FIRST_NEW_ROUND..FIRST_NEW_ROUND + 3 {
         harbor.edit(round).await;
