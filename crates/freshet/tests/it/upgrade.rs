@@ -3,7 +3,7 @@
 use freshet_launch::Layout;
 
 use crate::golden::Harbor;
-use crate::loaded::{Loaded, QUERY};
+use crate::loaded::{Loaded, QUERY, until};
 use crate::support::{cluster, freshet, succeeds};
 
 async fn replace(it: &mut Loaded, nodes: &[&str]) {
@@ -43,5 +43,11 @@ async fn a_cluster_is_replaced_node_by_node() {
     exercise(&mut harbor, 3).await;
     it.keeps_up(&screen).await;
     assert_eq!(screen.snapshots(), 1);
+    // The status rightly reports the late rows that each round sends to this table.
+    it.sql("DROP TABLE moves CASCADE").await;
+    until("the late rows to be forgotten", async || {
+        !it.client.status().await.unwrap().problems.concat().contains("moves_late")
+    })
+    .await;
     it.finish().await;
 }
