@@ -12,7 +12,7 @@
 
 - A protected view that is renamed to `v__dbt_backup` would lose it, so a rename gives it to the new name as well.
 - A plain view over a protected one is filtered by that one's policies. A materialized view of the same SQL is not. So the name of such a plain view is remembered, and protects a table or materialized view that takes it.
-- The right `v*` reads `v__dbt_tmp` or `v_new` before the swap. We first meant to protect every name that extends a protected one, or everything that is computed from a protected relation. Both would empty totals such as `v_total`, which the manual lets everybody read. So only dbt's working names are protected, and longer names with all the original's columns while some token has a matching prefix. A next version under a longer name that also drops a column is a new view like any other, and needs its policy in the same request.
+- The right `v*` reads `v__dbt_tmp` or `v_new` before the swap. We first meant to protect every name that extends a protected one, or everything that is computed from a protected relation. Both would empty totals such as `v_total`, which the manual lets everybody read. So only dbt's working names are protected, and longer names with the columns of one of the original's policies while some token has a matching prefix. (Asking for all its columns missed a version that renames one.) A next version under an unrelated name is a new view like any other, and needs its policy in the same request.
 - `v__dbt_tmp` kept its bit, and so would have turned `v` on again after a `DISABLE`. That now clears the working names too.
 
 **Cost.** After dbt has dropped a view, its readers see nothing until a hook makes the policy again. The catalog keeps each protected name until it is disabled.

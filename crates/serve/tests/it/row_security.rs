@@ -154,9 +154,11 @@ async fn only_disable_turns_row_security_off() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_total_of_a_protected_view_may_be_for_everybody() {
+async fn a_longer_name_is_protected_only_if_it_could_be_the_next_version() {
     let total = "CREATE MATERIALIZED VIEW board_total AS SELECT count(*) AS id FROM board";
-    assert_eq!(Scene::start().await.sees_after(total, "board_total").await, json!([[2]]));
+    let scene = Scene::start().await;
+    assert_eq!(scene.sees_after(total, "board_total").await, json!([[2]]));
+    scene.deploy(&["CREATE MATERIALIZED VIEW board2 AS SELECT id AS load, dispatcher FROM loads"]).await;
 }
 
 async fn automatic_indexes(cluster: &Cluster) -> Vec<String> {

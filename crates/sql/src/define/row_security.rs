@@ -1,9 +1,10 @@
 //! Which names have row security. Invariant: only `DISABLE ROW LEVEL SECURITY` turns it off, and a relation that has it
 //! keeps it under any new name. So no way of putting one relation in the place of another shows a token more rows.
 
-use freshet_plan::{Column, Relation, RowSecurity, may_be_cut};
+use freshet_plan::{Catalog, Column, Expr, Relation, RowSecurity, may_be_cut};
 
 use super::Definer;
+use crate::bind::policy_for_any_reader;
 use crate::syntax::RelationKind;
 use crate::{Condition, Result};
 
@@ -50,16 +51,27 @@ impl Definer<'_> {
         let catalog = &*self.catalog;
         let is_copy_of = |secured: &str| {
             let Some(original) = self.names.get(secured) else { return false };
-            let is_kept = |old: &Column| old.name.is_empty() || columns.iter().any(|new| new.name == old.name);
             let rights = catalog.tokens.values().flat_map(|token| &token.rights.subscribe);
             let mut prefixes = rights.filter_map(|right| right.strip_suffix('*'));
-            catalog.describe(*original).1.iter().all(is_kept) && prefixes.any(|prefix| secured.starts_with(prefix))
+            prefixes.any(|prefix| secured.starts_with(prefix)) && could_succeed(catalog, *original, columns)
         };
         let mut secured = catalog.row_security.keys();
         if secured.any(|it| is_working_copy(name, it) || name.starts_with(it) && is_copy_of(it)) {
             self.catalog.row_security.insert(name.to_owned(), RowSecurity::Enabled);
         }
     }
+}
+
+/// Whether these columns include those that one of the relation's policies reads, or else all of its columns.
+fn could_succeed(catalog: &Catalog, relation: Relation, columns: &[Column]) -> bool {
+    let old = catalog.describe(relation).1;
+    let is_kept = |old: &Column| old.name.is_empty() || columns.iter().any(|new| new.name == old.name);
+    let fits = |condition: Expr| {
+        let read = Vec::from_iter(condition.columns().into_iter().filter_map(|at| old.get(at)));
+        !read.is_empty() && read.into_iter().all(is_kept)
+    };
+    let policies = catalog.policies.get(&relation).into_iter().flat_map(|policies| policies.values());
+    old.iter().all(is_kept) || policies.filter_map(|it| policy_for_any_reader(catalog, relation, it).ok()).any(fits)
 }
 
 /// Whether the name is one that dbt derives from `original`, as in `board__dbt_tmp`. It shortens the original to fit.

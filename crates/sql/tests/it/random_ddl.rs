@@ -1,0 +1,94 @@
+//! Random requests of DDL over a few names, which must never lift row security or rebuild a view with history unasked.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_plan::{Catalog, Relation, Stops};
+use freshet_protocol::ViewId;
+use freshet_sql::{PolicyIndexes, define_request, parse, swap};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+const NAMES: [&str; 4] = ["a", "a__dbt_tmp", "b", "c"];
+/// `X` and `Y` stand for names.
+const STATEMENTS: [&str; 21] = [
+    "CREATE TABLE X (id INT PRIMARY KEY, owner TEXT)",
+    "CREATE TABLE X (id INT, owner TEXT) WITH (retention = '1 day')",
+    "CREATE OR REPLACE VIEW X AS SELECT id, owner FROM Y",
+    "CREATE OR REPLACE MATERIALIZED VIEW X AS SELECT id, owner FROM Y",
+    "CREATE OR REPLACE MATERIALIZED VIEW X AS SELECT id, max(owner) AS owner FROM Y GROUP BY id",
+    "CREATE OR REPLACE MATERIALIZED VIEW X AS SELECT id, Y.owner FROM Y JOIN pings USING (id)",
+    "CREATE OR REPLACE MATERIALIZED VIEW X AS SELECT owner, count(*) FROM pings GROUP BY owner",
+    "CREATE INDEX ON X (id)",
+    "CREATE POLICY p ON X USING (owner = current_user)",
+    "CREATE POLICY q ON X USING (owner = current_user AND id > 0)",
+    "DROP POLICY p ON X",
+    "ALTER TABLE X ENABLE ROW LEVEL SECURITY",
+    "ALTER TABLE X DISABLE ROW LEVEL SECURITY",
+    "ALTER TABLE X RENAME TO Y",
+    "ALTER TABLE X RENAME TO z; ALTER TABLE Y RENAME TO X; ALTER TABLE z RENAME TO Y",
+    "ALTER TABLE X ADD note TEXT",
+    "ALTER TABLE X DROP note",
+    "TRUNCATE X",
+    "DROP TABLE X CASCADE",
+    "DROP VIEW X CASCADE",
+    "DROP MATERIALIZED VIEW X CASCADE",
+];
+
+/// Also tells whether the gateway would have to ask if rows have expired.
+fn apply(catalog: &Catalog, sql: &str) -> Option<(Catalog, bool)> {
+    let mut new = Catalog { version: catalog.version.next(), ..catalog.clone() };
+    let defined = define_request(&mut new, &parse(sql).unwrap(), &Stops::default()).ok()?;
+    if new.pending.is_some() {
+        new.version = new.version.next();
+        swap(&mut new).unwrap_or_else(|error| panic!("{sql}: {}", error.message));
+    }
+    PolicyIndexes::of(&new).apply(&mut new).unwrap();
+    assert!(PolicyIndexes::of(&new).are_in_place(), "{sql}");
+    Some((new, !defined.history_at_stake.is_empty()))
+}
+
+fn protected(catalog: &Catalog) -> BTreeMap<&'static str, Relation> {
+    let named = NAMES.into_iter().filter_map(|name| Some((name, catalog.find(name)?)));
+    named.filter(|(_, relation)| catalog.is_protected(*relation)).collect()
+}
+
+#[test]
+fn ddl_never_lifts_row_security_or_drops_history_unasked() {
+    let schema = "CREATE TABLE pings (id INT, owner TEXT) WITH (retention = '1 day')";
+    let mut applied = BTreeSet::new();
+    for seed in 0..100 {
+        let (mut random, mut catalog) = (SmallRng::seed_from_u64(seed), apply(&Catalog::default(), schema).unwrap().0);
+        let mut secured = BTreeSet::new();
+        for _ in 0..150 {
+            let count = random.random_range(1..=2);
+            let mut statement = || {
+                let [x, y] = [(); 2].map(|()| *NAMES.choose(&mut random).unwrap());
+                let pattern = *STATEMENTS.choose(&mut random).unwrap();
+                let words = pattern.replace("Y.", &format!("{y}.")).replace(" Y", &format!(" {y}"));
+                (pattern, words.replace(" X", &format!(" {x}")))
+            };
+            let (patterns, statements): (Vec<_>, Vec<_>) = (0..count).map(|_| statement()).unzip();
+            let sql = statements.join("; ");
+            let Some((new, is_at_stake)) = apply(&catalog, &sql) else { continue };
+            applied.extend(patterns);
+            if sql.contains("DISABLE") {
+                secured.clear();
+            } else {
+                let kept = protected(&catalog).into_values().filter(|it| new.defined_in(*it).is_some());
+                let mut due = kept.chain(secured.iter().filter_map(|name: &&str| new.find(name)));
+                assert!(due.all(|relation| new.is_protected(relation)), "seed {seed}: {sql}");
+            }
+            secured.extend(protected(&new).into_keys());
+
+            let is_rebuilt = |id: &ViewId| {
+                let mut tables = catalog.logged_tables(*id).into_iter();
+                !new.views.contains_key(id) && tables.any(|table| new.tables.contains_key(&table))
+            };
+            let may_lose = is_at_stake || sql.contains("CASCADE");
+            assert!(may_lose || !catalog.views.keys().any(is_rebuilt), "seed {seed}: {sql}");
+            catalog = new;
+        }
+    }
+    assert_eq!(applied.len(), STATEMENTS.len());
+}
