@@ -57,6 +57,7 @@ nav:
       - docs/reference/sql.md
       - docs/reference/sql-differences.md
       - docs/reference/postgres.md
+      - docs/reference/transactions.md
       - docs/reference/limits.md
       - docs/reference/glossary.md
   - Explanation:

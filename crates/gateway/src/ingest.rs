@@ -13,8 +13,8 @@ use bytes::Bytes;
 use freshet_delivery::Version;
 use freshet_formats::Format;
 use freshet_limits::supervise;
-use freshet_plan::{Relation, Table};
-use freshet_protocol::gateway::{Batch, Keys, Read, Sequence, Verdict, Write, WriterId};
+use freshet_plan::{Catalog, Relation, Table};
+use freshet_protocol::gateway::{Batch, Keys, Read, Sequence, Verdict, Write, WriterId, WrittenKeys};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp};
 use freshet_rows::{Codec, key_hash};
@@ -63,7 +63,7 @@ pub struct Admission {
     destination: Destination,
     /// Whose share of the buffer it takes, if it has no producer.
     client: String,
-    pub(crate) version: Arc<Version>,
+    version: Arc<Version>,
     table: TableId,
     room: Room,
     turn: Option<Turn>,
@@ -126,26 +126,27 @@ impl Destination {
         let Some(Relation::Table(id)) = version.find(name) else {
             return Err(Error::new(Kind::NotFound, "undefined_table", format!("there is no table \"{name}\"")));
         };
-        if self.operation == Operation::Delete && version.catalog.tables[&id].key.is_none() {
-            let message = format!("\"{name}\" is append-only, so rows can't be deleted from it");
-            return Err(Error::new(Kind::Invalid, "wrong_object_type", message).hint("Give the table a PRIMARY KEY."));
-        }
-        if version.catalog.followed(id).is_some() {
-            let message = format!("\"{name}\" follows a table of PostgreSQL, so it takes no other writes");
-            return Err(Error::new(Kind::Invalid, "wrong_object_type", message).hint("Write to the table there."));
-        }
-        Ok(id)
+        check_target(&version.catalog, id, self.operation).map(|()| id)
     }
+}
+
+/// Fails if clients can't do this to the table.
+pub(crate) fn check_target(catalog: &Catalog, id: TableId, operation: Operation) -> Result<()> {
+    let name = &catalog.tables[&id].name;
+    if operation == Operation::Delete && catalog.tables[&id].key.is_none() {
+        let message = format!("\"{name}\" is append-only, so rows can't be deleted from it");
+        return Err(Error::new(Kind::Invalid, "wrong_object_type", message).hint("Give the table a PRIMARY KEY."));
+    }
+    if catalog.followed(id).is_some() {
+        let message = format!("\"{name}\" follows a table of PostgreSQL, so it takes no other writes");
+        return Err(Error::new(Kind::Invalid, "wrong_object_type", message).hint("Write to the table there."));
+    }
+    Ok(())
 }
 
 impl Admission {
     pub fn table(&self) -> (TableId, &Table) {
         (self.table, &self.version.catalog.tables[&self.table])
-    }
-
-    /// Numbers a statement's batch. No refusal frees such a number for other rows.
-    pub(crate) fn number(&mut self, sequence: Sequence) {
-        (self.destination.sequence, self.arrived) = (Some(sequence), None);
     }
 
     /// For a batch that turns out larger than was said.
@@ -214,6 +215,7 @@ impl Admission {
                 write.slices.extend(encode_slices(&columns));
             })?;
             write.event_times = times.bounds(horizon);
+            let keys = vec![WrittenKeys { table: id, keys, is_checked: read.is_some() }];
             let batch = Batch { sequence: destination.sequence, keys, read, writer, arrived, ..Batch::default() };
             Ok((Upload { batch, writes: vec![write] }, times))
         };
@@ -307,7 +309,7 @@ pub(crate) fn summarize_keys(table: &Table, slices: &[Vec<ArrayRef>]) -> Keys {
     keys
 }
 
-fn add_keys(keys: &mut Keys, table: &Table, columns: &[ArrayRef]) {
+pub(crate) fn add_keys(keys: &mut Keys, table: &Table, columns: &[ArrayRef]) {
     match keys {
         Keys::Hashes(hashes) if table.key.is_some() && hashes.len() + columns[0].len() <= LISTED_KEYS_MAX => {
             hashes.extend(encode_keys(table, columns).iter().map(hash_key));
@@ -352,7 +354,7 @@ pub fn pack(
 }
 
 /// Cuts rows into slices, and gives each with its number of rows.
-fn encode_slices(columns: &[ArrayRef]) -> impl Iterator<Item = (Block, u32)> {
+pub(crate) fn encode_slices(columns: &[ArrayRef]) -> impl Iterator<Item = (Block, u32)> {
     let total = columns.first().map_or(0, |column| column.len());
     (0..total).step_by(SLICE_ROWS_MAX).map(move |start| {
         let rows = SLICE_ROWS_MAX.min(total - start);

@@ -164,7 +164,6 @@ impl Gateway {
             tasks.spawn(gateway.clone().replan_views(replans));
             tasks.spawn(gateway.clone().watch_swaps());
             tasks.spawn(gateway.clone().watch_policies());
-            tasks.spawn(gateway.clone().watch_scripts());
             tasks.spawn(gateway.clone().watch_complaints());
             tasks.spawn(gateway.clone().watch_store());
             tasks.spawn(gateway.clone().share_caught_up());

@@ -59,9 +59,10 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     for ty in ["Definition", "Policy"] {
         tree.edit(ty, |it| it.add("time_zone", ZoneName::default()))?;
     }
-    for ty in ["PendingSwap", "Script"] {
-        tree.edit(ty, |it| it.add("time_zones", EMPTY))?;
-    }
+    tree.edit("PendingSwap", |it| it.add("time_zones", EMPTY))?;
+
+    tree.edit("Catalog", |catalog| catalog.take("script").map(drop))?;
+    tree.edit("PendingSwap", |pending| pending.add("runner", NONE))?;
 
     // The default pool's plan has joined those of the others.
     let mut by_pool = BTreeMap::<Name, PoolPlan>::new();

@@ -1,7 +1,7 @@
 //! One client's connection: handles its messages in order, and implements the simple query protocol.
 //!
-//! Each statement takes effect by itself. `BEGIN` and `COMMIT` only decide how long cursors, settings and a snapshot
-//! live, and a `ROLLBACK` that would have to undo a change is an error.
+//! Outside `BEGIN`, a simple query is one transaction, and so are the extended protocol's messages up to a `Sync`. The
+//! session holds the transaction, which is therefore rolled back when the connection ends.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -10,11 +10,14 @@ use std::time::Duration;
 
 use freshet_gateway::{Error, Grant, Memory, Session, hold_text};
 use freshet_limits::Claim;
+use freshet_plan::LATE_SUFFIX;
 use freshet_protocol::Epoch;
 use freshet_sql::Statement;
 use futures::future::select;
 use pgwire::messages::PgWireFrontendMessage as Request;
-use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::response::{
+    CommandComplete, EmptyQueryResponse, NoticeResponse, ReadyForQuery, TransactionStatus,
+};
 use pgwire::messages::startup::ParameterStatus;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -22,7 +25,7 @@ use tokio::time::{sleep, timeout};
 use super::execute::{Portal, State, gives_rows};
 use super::extended::Prepared;
 use super::startup::Greeted;
-use super::wire::{Fault, Result, Wire, violation};
+use super::wire::{Fault, Result, Wire, fields, violation};
 use super::{Front, refusal};
 
 /// A query whose result is not read for this long is closed, since it counts among its token's running
@@ -35,6 +38,9 @@ const FAREWELL_MAX: Duration = Duration::from_secs(10);
 /// The bytes of prepared statements and portals that a connection may keep without charging the gateway's memory
 /// budget. It is enough for a driver's statement cache.
 const FREE_STATEMENT_BYTES: usize = 256 * 1024;
+
+/// A connection whose open transaction holds more than this is closed if it is idle while the gateway is short of memory.
+const IDLE_TRANSACTION_BYTES_MAX: usize = 1024 * 1024;
 
 pub struct Connection {
     pub front: Arc<Front>,
@@ -100,10 +106,13 @@ impl Connection {
                 _ => Err(violation("this message is out of place")),
             };
             self.wire.holding = None;
-            let outcome = outcome.and_then(|()| self.account_for_statements());
+            let mut outcome = outcome.and_then(|()| self.account_for_statements());
+            if ends_exchange && outcome.is_ok() {
+                outcome = unless_cancelled(&self.cancel, &mut self.wire, self.session.commit_request()).await;
+            }
             failed = match outcome {
                 Err(Fault::Refused(error)) => {
-                    let error = self.session.explain_failure(error);
+                    let error = self.session.fail(error);
                     self.wire.send_error("ERROR", &error).await.map(|()| !ends_exchange)?
                 }
                 outcome => outcome.map(|()| false)?,
@@ -127,6 +136,10 @@ impl Connection {
                 request = self.wire.receive(&self.front.gateway.memory.text) => return request,
                 _ = select(Box::pin(statements.eviction()), Box::pin(delivery.eviction())), if any_holds => {
                     self.portals.retain(|_, portal| !holds(portal));
+                }
+                () = statements.eviction(), if self.session.held_bytes() > IDLE_TRANSACTION_BYTES_MAX => {
+                    let message = "the transaction was rolled back, since it was idle while others needed its memory";
+                    return Err(Fault::Fatal(Error::overloaded(message)));
                 }
                 () = sleep(IDLE_QUERY_MAX / 4), if !self.portals.is_empty() => {}
             }
@@ -153,13 +166,24 @@ impl Connection {
         for notice in std::mem::take(&mut self.session.notices) {
             self.wire.send_notice(&notice).await?;
         }
+        for (table, rows) in std::mem::take(&mut self.session.late_rows) {
+            let (rows, were, are) =
+                if rows == 1 { ("1 row".into(), "was", "is") } else { (format!("{rows} rows"), "were", "are") };
+            let message = format!("{rows} {were} behind the watermark of {table}, and {are} in {table}{LATE_SUFFIX}");
+            let warning = refusal("01000", message).hint("No view of the table has a late row.");
+            self.wire.send(NoticeResponse::new(fields("WARNING", &warning))).await?;
+        }
         for ((name, value), known) in self.session.settings.reported().zip(&mut self.reported) {
             if value != known {
                 value.clone_into(known);
                 self.wire.send(ParameterStatus::new(name.into(), value.into())).await?;
             }
         }
-        let status = if is_in_transaction { TransactionStatus::Transaction } else { TransactionStatus::Idle };
+        let status = match (is_in_transaction, self.session.has_failed()) {
+            (false, _) => TransactionStatus::Idle,
+            (true, false) => TransactionStatus::Transaction,
+            (true, true) => TransactionStatus::Error,
+        };
         self.wire.send(ReadyForQuery::new(status)).await
     }
 
@@ -173,12 +197,15 @@ impl Connection {
         if statements.is_empty() {
             return self.wire.send(EmptyQueryResponse::new()).await;
         }
+        let mut rest = &statements[..];
         for run in statements.chunk_by(|first, second| first.is_ddl() && second.is_ddl()) {
+            unless_cancelled(&self.cancel, &mut self.wire, self.session.look_ahead(rest)).await?;
+            rest = &rest[run.len()..];
             match run {
                 [statement] => self.simple_statement(statement).await?,
                 // Consecutive DDL statements are applied as one change of the catalog, with one backfill.
                 ddl => {
-                    unless_cancelled(&self.cancel, &mut self.wire, self.session.run_script(ddl.to_vec())).await?;
+                    unless_cancelled(&self.cancel, &mut self.wire, self.session.run_ddl(ddl)).await?;
                     for statement in ddl {
                         self.wire.send(CommandComplete::new(statement.tag().into())).await?;
                     }

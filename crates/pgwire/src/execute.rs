@@ -69,6 +69,20 @@ impl Portal {
         Portal::new(tag, State::Open(cursor))
     }
 
+    /// Whether running it writes rows or changes the catalog.
+    pub fn changes_something(&self) -> bool {
+        let writes = matches!(self.tag, "INSERT" | "UPDATE" | "DELETE") || self.is_copy();
+        matches!(&self.state, State::Bound(statement, _) if writes || statement.is_ddl())
+    }
+
+    pub fn is_copy(&self) -> bool {
+        self.tag == "COPY"
+    }
+
+    fn statement(&self) -> Option<&Statement> {
+        if let State::Bound(statement, _) = &self.state { Some(statement) } else { None }
+    }
+
     /// The result's columns. The list is empty unless the portal is open.
     pub fn columns(&self) -> Vec<Column> {
         if let State::Open(cursor) = &self.state { cursor.columns.clone() } else { Vec::new() }
@@ -147,6 +161,9 @@ impl Connection {
 
     /// Starts the portal's statement, if it is one that returns rows of its own.
     async fn begin(&mut self, portal: &mut Portal) -> Result<()> {
+        if !matches!(portal.state, State::Empty) {
+            self.session.check_not_failed(portal.statement())?;
+        }
         if let State::Bound(statement, parameters) = &portal.state
             && gives_rows(statement)
             && portal.tag != "FETCH"
@@ -204,11 +221,12 @@ impl Connection {
                 tag_with(portal.tag, sent)
             }
             State::Bound(statement, parameters) => {
+                let is_rolled_back = statement.control() == Some(&Control::Commit) && self.session.has_failed();
                 let count = match statement.directive() {
                     Some(directive) => self.direct(directive, &parameters, &portal.formats).await?,
                     None => self.change(&statement, &parameters).await?,
                 };
-                tag_with(portal.tag, count)
+                tag_with(if is_rolled_back { "ROLLBACK" } else { portal.tag }, count)
             }
         };
         self.wire.send(CommandComplete::new(tag)).await
@@ -226,7 +244,7 @@ impl Connection {
     /// Runs a statement that returns no rows. Returns the number of rows that it wrote.
     async fn change(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<u64> {
         if let Some(control) = statement.control() {
-            return self.control(control).map(|()| 0);
+            self.close_for(control);
         }
         match unless_cancelled(&self.cancel, &mut self.wire, self.session.run(statement, parameters)).await? {
             Outcome::Done { rows, .. } => Ok(rows),
@@ -234,7 +252,8 @@ impl Connection {
         }
     }
 
-    fn control(&mut self, control: &Control) -> Result<()> {
+    /// Closes what does not outlive such a statement.
+    fn close_for(&mut self, control: &Control) {
         match control {
             Control::Commit | Control::Rollback => self.portals.retain(|_, portal| portal.is_held),
             Control::DiscardAll => {
@@ -243,7 +262,6 @@ impl Connection {
             }
             _ => {}
         }
-        Ok(self.session.settings.apply(control).map_err(freshet_gateway::Error::from)?)
     }
 
     /// Carries out a directive. Returns the number of rows sent or received.

@@ -110,6 +110,14 @@ impl Wire {
         }
     }
 
+    /// Whether the next request is a `Sync`, which may follow a `Flush`. If it `waits`, it waits for that to begin.
+    pub async fn is_sync_next(&mut self, waits: bool) -> Result<bool> {
+        if waits && self.inbound.is_empty() && self.socket.read_buf(&mut self.inbound).await.map_err(gone)? == 0 {
+            return Err(Fault::Gone);
+        }
+        Ok(matches!(self.inbound[..], [b'S', ..] | [b'H', 0, 0, 0, 4, b'S', ..]))
+    }
+
     /// Buffers a message, and flushes once [`PIECE_BYTES`] have gathered. So it waits for a slow reader, and never
     /// holds much for it.
     pub async fn send(&mut self, message: impl Message) -> Result<()> {

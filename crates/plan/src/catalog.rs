@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Column, GivenUp, Op, PendingSwap, Plan, Plans, Policy, Pools, PostgresDatabase, PostgresSource, RowSecurity,
-    Script, Statistics, TableSource, Token, ZoneName,
+    Statistics, TableSource, Token, ZoneName,
 };
 
 /// One version of the cluster's tables, views, access rules and dataflow graphs.
@@ -35,8 +35,6 @@ pub struct Catalog {
     pub vacated_names: BTreeMap<String, (Relation, CatalogVersion)>,
     /// A request that replaces views. It takes effect once the new views have been backfilled.
     pub pending: Option<PendingSwap>,
-    /// A request that has made some of its changes of the catalog, and is to make more.
-    pub script: Option<Script>,
     /// The latest replacements and moves that were given up, by the versions in which they began.
     pub given_up: BTreeMap<CatalogVersion, GivenUp>,
     /// The views that stayed stopped when a view that they read was resumed, because a backfill would have cost them

@@ -1,14 +1,13 @@
-//! What the catalog remembers of the requests that take more than one of its versions: replacements, moves and scripts.
+//! What the catalog remembers of the requests that take more than one of its versions: replacements and moves.
 //!
 //! Any gateway may end such a request. The version that gives one up also records why, so the gateway that took the
 //! request answers from that record, whatever has happened to its tables and views since.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
-use freshet_protocol::gateway::{RunnerId, WriterId};
+use freshet_protocol::gateway::RunnerId;
 use freshet_protocol::results::Failure;
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Relation, ZoneName};
@@ -30,6 +29,9 @@ pub struct PendingSwap {
     pub statements: Vec<String>,
     /// The time zone of each statement. Those beyond its end are in UTC.
     pub time_zones: Vec<ZoneName>,
+    /// Present if the request is a transaction whose writes must be applied with the swap. Only its own gateway has them,
+    /// so any other can only give it up.
+    pub runner: Option<RunnerId>,
     /// What was stopped when the request was staged. It decides what each `RESUME` does.
     pub stops: Stops,
     /// [`Catalog::next_id`] before the request and after it.
@@ -52,69 +54,6 @@ pub struct PendingSwap {
 pub struct StagedMove {
     pub from: Vec<Name>,
     pub to: Vec<Name>,
-}
-
-/// A request with a query or a write between two changes of the catalog. It has all that another gateway needs to undo
-/// the request's DDL or to finish it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Script {
-    pub statements: Vec<String>,
-    /// As [`PendingSwap::time_zones`].
-    pub time_zones: Vec<ZoneName>,
-    pub changes: Vec<ScriptChange>,
-    /// How many of the changes have been applied.
-    pub applied: usize,
-    /// The version that staged the last of those, if it is a [`PendingSwap`] and so may yet be given up.
-    pub staged: Option<CatalogVersion>,
-    /// The version of its first change, and an epoch before that.
-    pub began: CatalogVersion,
-    pub since: Epoch,
-    /// The only one who may go on with it, and the version since which that is so.
-    pub runner: RunnerId,
-    pub claimed: CatalogVersion,
-    /// The session whose writes are the request's own.
-    pub writer: WriterId,
-    /// What it had written before the last change that was applied.
-    pub written: BTreeMap<TableId, Written>,
-}
-
-/// One change of the catalog.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ScriptChange {
-    /// It applies the DDL among the statements at these positions.
-    pub statements: Range<usize>,
-    /// What takes it back, with all earlier changes. The last change has none.
-    pub undo: Option<Undo>,
-}
-
-/// The way from a changed catalog back to the earlier one.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Undo {
-    pub sql: String,
-    /// The tables that lose values by it, by their present names, each with how many columns it had before. A new table
-    /// had none.
-    pub widths: BTreeMap<String, usize>,
-}
-
-/// What a request has written to one table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Written {
-    pub statements: u64,
-    /// The columns before this position have kept their values in all rows.
-    pub first_changed: usize,
-    /// The tables and views that it was computed from.
-    pub originals: BTreeSet<Relation>,
-}
-
-impl Written {
-    pub const NOTHING: Written = Written { statements: 0, first_changed: usize::MAX, originals: BTreeSet::new() };
-
-    /// Adds one statement.
-    pub fn add(&mut self, first_changed: usize, originals: impl Iterator<Item = Relation>) {
-        self.statements += 1;
-        self.first_changed = self.first_changed.min(first_changed);
-        self.originals.extend(originals);
-    }
 }
 
 /// A move whose old pools still serve the view.

@@ -34,7 +34,7 @@ pub enum Request {
     LastWrite(Ticket, Vec<(TableId, Keys)>, WriterId),
     /// All problems that this gateway has now. The coordinator passes them on, as a [`Notice::Problems`].
     Problems(Name, Problems),
-    /// This gateway is running a script. It says so a few times a second, and gets no answer.
+    /// This gateway is running a commit. It says so a few times a second, and gets no answer.
     Running(RunnerId),
     /// The verdict is `Applied` if nobody has said so of this runner for too long, and `Conflict` otherwise.
     IsGone(Ticket, RunnerId),
@@ -49,7 +49,7 @@ pub struct CaughtUp {
     pub as_of: Timestamp,
 }
 
-/// One gateway's turn at a request that changes the catalog several times. It is drawn at random.
+/// Names a commit that has both DDL and writes, which only its own gateway can finish. It is drawn at random.
 pub type RunnerId = u64;
 
 /// Pairs a verdict with its request, on one connection.
@@ -59,13 +59,13 @@ pub type Ticket = u64;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub sequence: Option<Sequence>,
-    /// In the order in which they apply. A client's batch has one. A source's may have many, to several tables, or none.
+    /// In the order in which they apply. A producer's batch has one. A transaction's may have many, to several tables, or none.
     pub writes: Vec<Write>,
     /// Other producers whose positions are set if the batch applies, whatever they were. A source records in them what
     /// must be sealed together with its rows, such as which tables it has copied.
     pub marks: Vec<(Arc<str>, u64)>,
-    /// The keys that it writes.
-    pub keys: Keys,
+    /// The keys that it writes. It may write any key of a table that is not listed.
+    pub keys: Vec<WrittenKeys>,
     /// Present if its rows were computed from those that they replace.
     pub read: Option<Read>,
     /// The SQL session that it comes from.
@@ -77,6 +77,15 @@ pub struct Batch {
 
 /// Drawn at random by a gateway.
 pub type WriterId = u64;
+
+/// What a batch writes of one table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WrittenKeys {
+    pub table: TableId,
+    pub keys: Keys,
+    /// Whether the batch's [`Read`] is of these keys.
+    pub is_checked: bool,
+}
 
 /// Some keys of a table, or more than those.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -97,12 +106,12 @@ impl Keys {
     }
 }
 
-/// What a statement's batch depends on.
+/// What the batch of a statement or a transaction depends on.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Read {
-    /// If one of the batch's keys may have been written after this epoch, the verdict is `Conflict`.
+    /// If one of the batch's checked keys may have been written after this epoch, the verdict is `Conflict`.
     pub epoch: Epoch,
-    /// The statement's own lock, which ends when the batch is judged.
+    /// Its own locks, which end when the batch is judged.
     pub lock: Option<LockId>,
 }
 
@@ -118,6 +127,11 @@ pub struct Lock {
 }
 
 impl Batch {
+    /// The keys that it writes of one of the tables that it writes.
+    pub fn keys_of(&self, table: TableId) -> &Keys {
+        self.keys.iter().find(|written| written.table == table).map_or(&Keys::Any, |written| &written.keys)
+    }
+
     /// The slices of all its writes.
     pub fn slices(&self) -> impl Iterator<Item = &Slice> {
         self.writes.iter().flat_map(|write| &write.slices)
@@ -173,8 +187,8 @@ pub struct CatalogChange {
     /// Every pool that has views or settings in the new version. One that has views must be open, or the verdict is
     /// `Conflict`.
     pub pools: Vec<PoolRules>,
-    /// If one of these tables was written after its epoch, the verdict is `Conflict`.
-    pub unwritten: Vec<(TableId, Epoch)>,
+    /// The writes of its transaction, to tables as the new version has them. Both apply in one epoch, or neither does.
+    pub batch: Option<Batch>,
 }
 
 /// What the coordinator must know of a pool's part of the catalog.

@@ -38,8 +38,6 @@ pub struct Write {
     /// The columns that a plain `INSERT` into a keyed table leaves out. The caller must refuse to replace a row that has
     /// a value in one of them.
     pub omitted: Vec<usize>,
-    /// The columns before this position keep their values in all rows. It is 0 for all but an `UPDATE`.
-    pub first_changed: usize,
 }
 
 /// What becomes of two rows of one statement that have the same key.

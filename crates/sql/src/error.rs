@@ -42,7 +42,6 @@ conditions! {
     UNSUPPORTED "0A000" "feature_not_supported",
     INVALID_PARAMETER "22023" "invalid_parameter_value",
     READ_ONLY "25006" "read_only_sql_transaction",
-    CANNOT_ROLL_BACK "2D000" "invalid_transaction_termination",
     UNDEFINED_SAVEPOINT "3B001" "invalid_savepoint_specification",
     DEPENDENT_OBJECTS "2BP01" "dependent_objects_still_exist",
     SYNTAX "42601" "syntax_error",

@@ -31,7 +31,7 @@ pub use explain::describe_operator;
 pub use limits::STACK_BYTES;
 use limits::on_large_stack;
 pub use live::{LiveSelect, bind_live, named_relation};
-pub use settings::{Assignment, Control, Settings, Snapshot, zone_name};
+pub use settings::{Assignment, Control, Settings, zone_name};
 pub use syntax::{CopyFormat, Directive, Subscribe};
 
 /// One statement, known to parse.

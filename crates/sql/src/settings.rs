@@ -1,9 +1,9 @@
 //! A session's settings. Each is obeyed, or changes nothing that Freshet does, or is refused.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use freshet_protocol::{Epoch, TableId};
+use freshet_protocol::Epoch;
 use freshet_scalar::Zone;
 
 use crate::{Condition, Error, Result};
@@ -135,7 +135,7 @@ struct Savepoint {
     name: String,
     session: Values,
     local: Values,
-    changes: u64,
+    changes: usize,
 }
 
 /// What is known of the present transaction. Outside `BEGIN`, that is the client's present request.
@@ -145,18 +145,10 @@ struct Transaction {
     before: Option<Values>,
     /// Oldest first.
     savepoints: VecDeque<Savepoint>,
-    /// How many of its statements have changed something, or may have. Nothing can undo those.
-    changes: u64,
-    snapshot: Option<Snapshot>,
-}
-
-/// What a transaction sees under `REPEATABLE READ`.
-#[derive(Clone, Debug)]
-pub struct Snapshot {
-    /// The epoch that its first query read.
-    pub epoch: Epoch,
-    /// The tables that it has written since, or may have.
-    pub written: BTreeSet<TableId>,
+    /// See [`Settings::changes`].
+    changes: usize,
+    /// Under `REPEATABLE READ`, the epoch that its first query read.
+    snapshot: Option<Epoch>,
 }
 
 /// The values of one session's settings, by their names in lower case, and the transaction that they belong to.
@@ -176,7 +168,7 @@ impl Settings {
         Ok(())
     }
 
-    /// Carries out a statement. A `ROLLBACK` fails if it would have to undo a change, but still ends the transaction.
+    /// Carries out a statement. Committing or undoing the transaction's changes is up to the caller.
     pub fn apply(&mut self, control: &Control) -> Result<()> {
         let find = |name: &String| self.transaction.savepoints.iter().rposition(|savepoint| savepoint.name == *name);
         match control {
@@ -190,13 +182,7 @@ impl Settings {
             }
             Control::ResetAll | Control::DiscardAll => self.session.clear(),
             Control::Commit => _ = self.end_transaction(),
-            Control::Rollback => {
-                let Transaction { before, changes, .. } = self.end_transaction();
-                if let Some(before) = before {
-                    self.session = before;
-                }
-                check_undoable(changes)?;
-            }
+            Control::Rollback => self.roll_back(),
             Control::Savepoint(name) => {
                 let Transaction { savepoints, changes, .. } = &mut self.transaction;
                 let (session, local) = (self.session.clone(), self.local.clone());
@@ -215,12 +201,18 @@ impl Settings {
                 let position = find(name).ok_or_else(unknown)?;
                 self.transaction.savepoints.truncate(position + 1);
                 let Savepoint { session, local, changes, .. } = self.transaction.savepoints[position].clone();
-                (self.session, self.local) = (session, local);
-                check_undoable(self.transaction.changes - changes)?;
+                (self.session, self.local, self.transaction.changes) = (session, local, changes);
             }
             Control::Nothing => {}
         }
         Ok(())
+    }
+
+    /// Ends the transaction, and restores the values from before its `BEGIN`.
+    pub fn roll_back(&mut self) {
+        if let Some(before) = self.end_transaction().before {
+            self.session = before;
+        }
     }
 
     /// Takes over the values of a copy, in which a query has called `set_config`.
@@ -238,7 +230,12 @@ impl Settings {
         self.transaction.before.is_some()
     }
 
-    /// Records that a statement has changed rows or the catalog, or may have.
+    /// How many changes the transaction has made. `ROLLBACK TO` sets it back to what it was at the savepoint.
+    pub fn changes(&self) -> usize {
+        self.transaction.changes
+    }
+
+    /// Records that a statement has added a write or DDL to the transaction.
     pub fn note_change(&mut self) {
         self.transaction.changes += 1;
     }
@@ -246,7 +243,7 @@ impl Settings {
     /// Records that a query has read this epoch. Under `REPEATABLE READ`, the first one fixes the snapshot.
     pub fn note_query(&mut self, epoch: Epoch) {
         if self.is_repeatable_read() {
-            self.transaction.snapshot.get_or_insert(Snapshot { epoch, written: BTreeSet::new() });
+            self.transaction.snapshot.get_or_insert(epoch);
         }
     }
 
@@ -255,16 +252,9 @@ impl Settings {
         self.transaction.snapshot = None;
     }
 
-    /// Records a write in [`Snapshot::written`], if there is a snapshot.
-    pub fn note_write(&mut self, table: TableId) {
-        if let Some(snapshot) = &mut self.transaction.snapshot {
-            snapshot.written.insert(table);
-        }
-    }
-
-    /// The transaction's snapshot, if it has taken one.
-    pub fn snapshot(&self) -> Option<&Snapshot> {
-        self.transaction.snapshot.as_ref()
+    /// The epoch of the transaction's snapshot, if it has taken one.
+    pub fn snapshot(&self) -> Option<Epoch> {
+        self.transaction.snapshot
     }
 
     pub(crate) fn assign(&mut self, Assignment { name, value, is_local }: &Assignment) -> Result<()> {
@@ -365,15 +355,6 @@ impl Settings {
     }
 }
 
-fn check_undoable(changes: u64) -> Result<()> {
-    if changes == 0 {
-        return Ok(());
-    }
-    Err(Condition::CANNOT_ROLL_BACK
-        .error("ROLLBACK can't undo a write or DDL, since each statement takes effect by itself")
-        .hint("The changes remain. Undo them with statements of your own."))
-}
-
 fn unrecognized(name: &str) -> Error {
     Condition::UNDEFINED_OBJECT
         .error(format!("unrecognized configuration parameter \"{name}\""))
@@ -414,7 +395,7 @@ fn checked(name: &str, value: &str, default: &str, rule: Rule) -> Result<String>
         Rule::Isolation => match value.to_ascii_lowercase().as_str() {
             level @ ("read uncommitted" | "read committed" | "repeatable read") => level.to_owned(),
             "serializable" => {
-                return Err(Error::unsupported("SERIALIZABLE").hint("Each statement takes effect by itself."));
+                return Err(Error::unsupported("SERIALIZABLE").hint("REPEATABLE READ is the strongest level."));
             }
             _ => return Err(invalid()),
         },

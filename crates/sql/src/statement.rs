@@ -5,7 +5,7 @@ use freshet_protocol::work::Operation;
 use freshet_scalar::text::{quote_identifier, quote_literal};
 use sqlparser::ast;
 
-use crate::bind::{Binder, Query, Replacement, first_assigned, updates_on_conflict};
+use crate::bind::{Binder, Query, Replacement, updates_on_conflict};
 use crate::error::refuse;
 use crate::explain::explain;
 use crate::optimize::optimize;
@@ -56,11 +56,7 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
             (_, None) => RepeatedKeys::LastWins,
         };
         let plan = optimize(context, rel, row)?.plan;
-        let first_changed = match syntax {
-            Syntax::Update(update) => first_assigned(&catalog.tables[&table], update)?,
-            _ => 0,
-        };
-        Ok(Command::Write(Write { table, operation, plan, repeated_keys, omitted, first_changed }))
+        Ok(Command::Write(Write { table, operation, plan, repeated_keys, omitted }))
     };
     let explained = |query: Query| {
         Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))

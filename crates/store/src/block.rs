@@ -12,6 +12,7 @@ const HEADER_BYTES: usize = 13;
 
 /// Bytes that are ready to be stored: compressed, and with a header and a checksum. [`Block::place`] then ties the
 /// checksum to where they are stored.
+#[derive(Clone)]
 pub struct Block(Vec<u8>);
 
 impl Block {

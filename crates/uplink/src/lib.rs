@@ -25,8 +25,8 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{
-    BuildChanges, CatalogChange, CaughtUp, Keys, Lock, LockId, PoolRules, Problems, Request, RunnerId, TableRules,
-    Ticket, Verdict, Write, WriterId,
+    Batch, BuildChanges, CatalogChange, CaughtUp, Keys, Lock, LockId, PoolRules, Problems, Request, RunnerId,
+    TableRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
 use freshet_protocol::{
@@ -184,7 +184,7 @@ impl Uplink {
         batch.writes
     }
 
-    /// Stores a catalog, and makes it the successor of `base` unless that has one.
+    /// Stores a catalog, and makes it the successor of `base` unless that has one. The batch must have been staged.
     pub async fn alter(
         &self,
         base: CatalogVersion,
@@ -192,7 +192,7 @@ impl Uplink {
         tables: Vec<TableRules>,
         builds: BuildChanges,
         pools: Vec<PoolRules>,
-        unwritten: Vec<(TableId, Epoch)>,
+        batch: Option<Batch>,
     ) -> Result<Verdict, Unanswered> {
         let stored = async {
             let mut object = self.store.object(Kind::Catalog, self.until(Cluster::sealed_epoch).await);
@@ -201,10 +201,8 @@ impl Uplink {
             extent
         };
         let extent = timeout(VERDICT_WAIT_MAX, stored).await.map_err(|_| Unanswered::Unknown)?;
-        self.request(move |ticket| {
-            Request::Alter(ticket, CatalogChange { base, extent, tables, builds, pools, unwritten })
-        })
-        .await
+        self.request(move |ticket| Request::Alter(ticket, CatalogChange { base, extent, tables, builds, pools, batch }))
+            .await
     }
 
     /// Tells the other gateways all problems of this one. They forget them unless it is repeated every second.

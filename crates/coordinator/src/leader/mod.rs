@@ -356,14 +356,8 @@ mod tests {
                 }];
                 let object = ObjectKey { kind: Kind::Catalog, born: leader.ledger.sealed().epoch, nonce: 0 };
                 let (base, extent) = (leader.ledger.sealed().catalog.version, Extent { object, offset: 0, len: 0 });
-                let change = CatalogChange {
-                    base,
-                    extent,
-                    tables: Vec::new(),
-                    pools,
-                    builds: Default::default(),
-                    unwritten: Vec::new(),
-                };
+                let change =
+                    CatalogChange { base, extent, tables: Vec::new(), pools, builds: Default::default(), batch: None };
                 leader.sealer.alter((Peer::Accepted(2), 0), change);
             }
             leader.tick(now);

@@ -1,6 +1,6 @@
-//! Tells a gateway whether the one that runs a script is gone.
+//! Tells a gateway whether the one that runs a commit is gone.
 //!
-//! This is only a failure detector. A wrong answer costs the script's client its reply, but nothing is applied twice.
+//! This is only a failure detector. A wrong answer has the commit given up, and nothing of it is applied.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

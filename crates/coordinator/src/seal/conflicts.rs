@@ -1,4 +1,4 @@
-//! Keeps a statement that reads rows and then writes them from undoing what others wrote in between.
+//! Keeps a statement or a transaction that reads rows and then writes them from undoing what others wrote in between.
 //!
 //! This is optimistic concurrency control, in which the first writer wins: a batch is refused if one of its keys was
 //! written after the epoch that it read. That check alone makes the outcome right. The locks only let a statement that
@@ -67,7 +67,10 @@ impl Writes {
     /// Whether the batch would overwrite something that its statement has not seen.
     pub fn conflict_with(&self, batch: &Batch) -> bool {
         let Some(read) = batch.read else { return false };
-        batch.writes.iter().any(|write| self.last(write.table, &batch.keys, None) > read.epoch)
+        batch
+            .keys
+            .iter()
+            .any(|written| written.is_checked && self.last(written.table, &written.keys, None) > read.epoch)
     }
 
     pub fn record(&mut self, batch: &Batch, epoch: Epoch) {
@@ -78,7 +81,7 @@ impl Writes {
         for write in batch.writes.iter().filter(|write| !write.slices.is_empty()) {
             let known = self.tables.entry(write.table).or_default();
             known.all.record(batch.writer, epoch);
-            match &batch.keys {
+            match batch.keys_of(write.table) {
                 Keys::Any => known.unlisted.record(batch.writer, epoch),
                 Keys::Hashes(hashes) => {
                     for hash in hashes {
@@ -106,7 +109,7 @@ struct Claim {
     heard: Instant,
 }
 
-/// Each statement has at most one lock, so there can be no deadlock. Gateways' connections bound their number.
+/// Locks of one id are asked for one by one, in the order of their tables, so there can be no deadlock. Gateways' connections bound their number.
 #[derive(Default)]
 pub struct Locks {
     held: Vec<Claim>,
@@ -119,7 +122,7 @@ fn overlap(one: &Lock, other: &Lock) -> bool {
 }
 
 pub fn covers(lock: &Lock, batch: &Batch) -> bool {
-    batch.writes.iter().any(|write| write.table == lock.table) && lock.keys.overlap(&batch.keys)
+    batch.writes.iter().any(|write| write.table == lock.table) && lock.keys.overlap(batch.keys_of(lock.table))
 }
 
 impl Locks {

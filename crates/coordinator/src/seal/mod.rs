@@ -217,7 +217,7 @@ impl Sealer {
             self.offers.iter().any(|offer| offer.since < asked && conflicts::covers(lock, &offer.batch))
         }));
         let (epoch, open) = (before.epoch.next(), before.epoch.0 - admission.computed().max(self.replica_computed).0);
-        let change = self.next_change(ledger, epoch);
+        let mut change = self.next_change(ledger, epoch);
         let room = admission.room(now);
         let has_memory = admission.short_of_memory.is_none();
         let resuming = if room > 0 && has_memory { ledger.tables_to_feed() } else { Vec::new() };
@@ -245,8 +245,13 @@ impl Sealer {
             catalog = CatalogRef { version: change.base.next(), extent: Some(change.extent), since: epoch };
             builds = self.builders.change(ledger, &change.builds, catalog, time);
         }
+        let mut intake = Intake::default();
+        if let Some(batch) = change.as_mut().and_then(|change| change.batch.take()) {
+            self.writes.record(&batch, epoch);
+            intake.push(batch, ledger);
+        }
         let (tables, pools) = change.map(|change| (change.tables, change.pools)).unzip();
-        let intake = self.take_batches(now, ledger, tables.as_deref(), room, admission);
+        let intake = self.take_batches(now, ledger, tables.as_deref(), (intake, room), admission);
         let changes_retention = tables
             .iter()
             .flatten()
@@ -293,11 +298,13 @@ impl Sealer {
                 // It would go back to nodes that the end of the build has freed.
                 BuildChange::Cancel | BuildChange::Reduce => !ledger.builds.contains_key(pool),
             });
-            let stale = change.base != ledger.sealed().catalog.version
-                || self.is_too_old(change.extent.object, ledger)
-                || change.unwritten.iter().any(|(table, since)| self.writes.last(*table, &Keys::Any, None) > *since);
+            let stale = change.base != ledger.sealed().catalog.version || self.is_too_old(change.extent.object, ledger);
             let lacks_pool =
                 change.pools.iter().any(|pool| !pool.views.is_empty() && !ledger.can_take_views(&pool.name));
+            if let Some(refusal) = change.batch.as_ref().and_then(|batch| self.refusal_beside_change(batch, ledger)) {
+                self.verdicts.push((asker, refusal));
+                continue;
+            }
             if !crosses_build && !stale && !lacks_pool && !change.pools.iter().any(|pool| ledger.revives_stop(pool)) {
                 self.verdicts.push((asker, Verdict::Applied(epoch)));
                 return Some(change);
@@ -306,15 +313,29 @@ impl Sealer {
         }
     }
 
+    /// Why the batch that comes with a change of the catalog can't be applied. It ends the batch's own locks.
+    fn refusal_beside_change(&mut self, batch: &Batch, ledger: &Ledger) -> Option<Verdict> {
+        if let Some(lock) = batch.read.and_then(|read| read.lock) {
+            self.locks.release(lock);
+        }
+        match batch.writes.iter().find(|write| ledger.is_stopped(write.table)) {
+            Some(write) => Some(Verdict::Stopped(write.table)),
+            None if batch.slices().any(|slice| self.is_too_old(slice.extent.object, ledger)) => {
+                Some(Verdict::Overloaded)
+            }
+            None => self.writes.conflict_with(batch).then_some(Verdict::Conflict),
+        }
+    }
+
     fn take_batches(
         &mut self,
         now: Instant,
         ledger: &Ledger,
         new_tables: Option<&[TableRules]>,
-        room: u64,
+        (mut intake, room): (Intake, u64),
         admission: &Admission,
     ) -> Intake {
-        let (mut intake, epoch) = (Intake::default(), ledger.sealed().epoch.next());
+        let epoch = ledger.sealed().epoch.next();
         let catalog_changed = if new_tables.is_some() { epoch } else { ledger.sealed().catalog.since };
         self.refusals.begin(epoch);
         if let Some(tables) = new_tables {

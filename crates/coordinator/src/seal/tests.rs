@@ -1,4 +1,4 @@
-use freshet_protocol::gateway::{BuildChanges, Lock, LockId, Read};
+use freshet_protocol::gateway::{BuildChanges, Lock, LockId, Read, WrittenKeys};
 use freshet_protocol::work::{Operation, Slice};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Extent, Kind, Term};
 
@@ -42,17 +42,15 @@ impl Bench {
     }
 
     fn define(&mut self, tables: Vec<TableRules>, build: BuildChange) -> Verdict {
-        self.define_if(tables, build, Vec::new())
+        self.define_with(tables, build, None)
     }
 
-    fn define_if(&mut self, tables: Vec<TableRules>, build: BuildChange, unwritten: Vec<(TableId, Epoch)>) -> Verdict {
+    fn define_with(&mut self, tables: Vec<TableRules>, build: BuildChange, batch: Option<Batch>) -> Verdict {
         let extent = Extent { object: ObjectKey { kind: Kind::Catalog, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let base = self.ledger.sealed().catalog.version;
         let builds = BuildChanges { by_pool: [(DEFAULT_POOL.into(), build)].into(), end_together: false };
-        self.sealer.alter(
-            (Peer::Accepted(0), 0),
-            CatalogChange { base, extent, tables, pools: Vec::new(), builds, unwritten },
-        );
+        self.sealer
+            .alter((Peer::Accepted(0), 0), CatalogChange { base, extent, tables, pools: Vec::new(), builds, batch });
         self.seal(Timestamp(0));
         self.sealer.verdicts.pop().expect("it was judged").1
     }
@@ -114,6 +112,10 @@ impl Bench {
 
     /// Offers a batch of one row. `read` is the epoch that its statement has read, and its lock.
     fn write(&mut self, ticket: Ticket, keys: Keys, read: Option<(u64, Option<LockId>)>) {
+        self.sealer.offer(self.now, (GATEWAY, ticket), Bench::batch(keys, read));
+    }
+
+    fn batch(keys: Keys, read: Option<(u64, Option<LockId>)>) -> Batch {
         let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let (slices, operation) = (vec![Slice { extent, rows: 1, bytes: 0 }], Operation::Insert);
         let writes = vec![Write {
@@ -124,7 +126,7 @@ impl Bench {
             event_times: Default::default(),
         }];
         let read = read.map(|(epoch, lock)| Read { epoch: Epoch(epoch), lock });
-        self.sealer.offer(self.now, (GATEWAY, ticket), Batch { writes, keys, read, ..Batch::default() });
+        Batch { writes, keys: vec![WrittenKeys { table: TABLE, keys, is_checked: true }], read, ..Batch::default() }
     }
 
     fn lock(&mut self, id: LockId, keys: Keys) {
@@ -186,15 +188,19 @@ fn dead_leader_halves_script_no_more_since_the_next_leader_knows_who_wrote_a_tab
 }
 
 #[test]
-fn an_undo_drops_no_table_that_was_written_after_its_lock_had_ended() {
+fn a_change_of_the_catalog_and_its_batch_apply_together_or_not_at_all() {
     let mut bench = Bench::with_table();
     bench.lock(10, Keys::Any);
     bench.judge();
     bench.sealer = Bench::new().sealer;
     bench.write(1, key(7), None);
     assert_eq!(bench.judge(), (vec![1], vec![]));
-    assert_eq!(bench.define_if(Vec::new(), BuildChange::Keep, vec![(TABLE, Epoch(2))]), Verdict::Conflict);
-    assert_eq!(bench.define_if(Vec::new(), BuildChange::Keep, vec![(TABLE, Epoch(3))]), Verdict::Applied(Epoch(5)));
+    let tables = vec![bench.ledger.tables[&TABLE].rules];
+    let mut define =
+        |read| bench.define_with(tables.clone(), BuildChange::Keep, Some(Bench::batch(key(7), Some((read, None)))));
+    assert_eq!((define(2), define(3)), (Verdict::Conflict, Verdict::Applied(Epoch(5))));
+    bench.write(2, key(7), Some((4, None)));
+    assert_eq!(bench.judge(), (vec![], vec![2]), "the change has written the key");
 }
 
 #[test]

@@ -30,5 +30,6 @@ mod s3;
 mod spilling;
 mod stores;
 mod support;
+mod transactions;
 mod tutorial;
 mod upgrade;

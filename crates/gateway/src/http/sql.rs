@@ -46,7 +46,7 @@ pub(super) async fn run(
     let min_epoch = gateway.first_epoch_from(PublicEpoch(parameters.number("min_epoch")?.unwrap_or(0))).await?;
     let mut session = gateway.session(grant.qualify(&client.to_string()), min_epoch, grant.clone());
     let (sql, values) = (String::from_utf8(sql.into()).map_err(not_text)?, parameters.values("params")?);
-    respond(&gateway, grant, &mut session, sql, &values).await.map_err(|error| session.explain_failure(error))
+    respond(&gateway, grant, &mut session, sql, &values).await.map_err(|error| session.fail(error))
 }
 
 async fn respond(
@@ -69,6 +69,7 @@ async fn respond(
             },
         },
     };
+    let late_rows: u64 = session.late_rows.values().sum();
     let rows = match outcome {
         Outcome::Rows(rows) => rows,
         Outcome::Done { epoch, rows } => {
@@ -76,24 +77,30 @@ async fn respond(
             if !session.notices.is_empty() {
                 reply["notices"] = json!(session.notices);
             }
+            if late_rows > 0 {
+                reply["late_rows"] = late_rows.into();
+            }
             return Ok(Json(reply).into_response());
         }
     };
     let (epoch, memory) = (gateway.uplink.public(rows.epoch), gateway.memory.statements.clone());
-    let body = match (Reply { epoch, rows, begun: false, any: false, wide_row: None, memory }).piece().await? {
-        (whole, None) => Body::from(whole),
-        (first, rest) => {
-            let next = |rest: Option<Reply>| async move {
-                futures::future::OptionFuture::from(rest.map(Reply::piece)).await.transpose()
-            };
-            in_pieces(first, stream::try_unfold(rest, next), gateway.memory.statements.clone(), grant)
-        }
-    };
+    let body =
+        match (Reply { epoch, late_rows, rows, begun: false, any: false, wide_row: None, memory }).piece().await? {
+            (whole, None) => Body::from(whole),
+            (first, rest) => {
+                let next = |rest: Option<Reply>| async move {
+                    futures::future::OptionFuture::from(rest.map(Reply::piece)).await.transpose()
+                };
+                in_pieces(first, stream::try_unfold(rest, next), gateway.memory.statements.clone(), grant)
+            }
+        };
     Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
 }
 
 struct Reply {
     epoch: PublicEpoch,
+    /// Of the writes before the query.
+    late_rows: u64,
     rows: Box<Rows>,
     begun: bool,
     any: bool,
@@ -119,7 +126,11 @@ impl Reply {
                 continue;
             }
             let Some(batch) = self.rows.next().await? else {
-                out.extend(b"]}");
+                out.push(b']');
+                if self.late_rows > 0 {
+                    out.extend(format!(r#","late_rows":{}"#, self.late_rows).bytes());
+                }
+                out.push(b'}');
                 return Ok((out, None));
             };
             let json = JsonRows::new(&batch.columns, &types);

@@ -1,79 +1,106 @@
 //! `COPY FROM`: a write whose rows the front end receives and decodes.
 
-use std::sync::Arc;
-
 use arrow::array::ArrayRef;
-use freshet_delivery::Version;
-use freshet_plan::{Column, Op, Plan, Table};
+use freshet_plan::{Column, Op, Plan, Relation, Table};
 use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
 use freshet_sql::{RepeatedKeys, Write};
+use freshet_uplink::Room;
 
 use super::Session;
 use super::rights::refuse_blind_insert;
+use super::schema::Schema;
 use super::stored::types_of;
+use crate::ingest::{check_target, table_changed};
 use crate::{Admission, Destination, Error, Kind, Result};
 
 /// A `COPY FROM` that waits for its data.
 pub struct CopyIn {
     /// The columns that the data has.
     pub columns: Vec<Column>,
-    version: Arc<Version>,
+    schema: Schema,
     /// Its plan has no rows.
     write: Write,
-    admission: Admission,
+    way: Way,
+}
+
+enum Way {
+    /// Whole rows that are alone in their transaction are ingested as they are decoded.
+    Direct(Box<Admission>),
+    /// Any others are decoded first, and are then written like those of an `INSERT`.
+    Collected(Room),
 }
 
 impl CopyIn {
     /// Makes room for so many bytes of data in all.
     pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
-        self.admission.grow_to(bytes)
+        match &mut self.way {
+            Way::Direct(admission) => admission.grow_to(bytes),
+            Way::Collected(room) => Ok(room.grow_to(bytes)?),
+        }
     }
 }
 
 impl Session {
     /// Begins to copy into these columns of a table, or into all of them if none are named.
     pub async fn begin_copy(&mut self, name: &str, columns: &[String]) -> Result<CopyIn> {
-        let version = self.gateway.catalog_since(self.min_epoch).await?;
-        let name = version.catalog.whole_name(name);
+        let schema = self.schema(&self.start()?, true).await?;
+        let (catalog, operation) = (schema.catalog(), Operation::Insert);
+        let name = catalog.whole_name(name);
         self.grant.may_ingest(name)?;
         self.settings.check_writable("COPY FROM")?;
-        let destination = Destination { table: name.into(), operation: Operation::Insert, sequence: None };
-        let admission = self.gateway.admit(destination, &self.client, 0).await?;
-        let (version, (id, table)) = (admission.version.clone(), admission.table());
-        let (columns, write) = (named_columns(table, columns)?, |omitted| Write {
+        self.transaction.check_unaltered(&schema.stored.catalog)?;
+        let Some(Relation::Table(id)) = catalog.find(name) else {
+            return Err(Error::new(Kind::NotFound, "undefined_table", format!("there is no table \"{name}\"")));
+        };
+        check_target(catalog, id, operation)?;
+        let table = &catalog.tables[&id];
+        let columns = named_columns(table, columns)?;
+        let omitted = table.live_columns().filter(|(_, column)| table.key.is_some() && !columns.contains(column));
+        let write = Write {
             table: id,
-            operation: Operation::Insert,
+            operation,
             plan: Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: types_of(table) },
             repeated_keys: RepeatedKeys::LastWins,
-            omitted,
-            first_changed: 0,
-        });
-        let omitted = table.live_columns().filter(|(_, column)| table.key.is_some() && !columns.contains(column));
-        let write = write(omitted.map(|(at, _)| at).collect());
-        refuse_blind_insert(&self.grant, &version.catalog, &write, "COPY")?;
-        Ok(CopyIn { columns, version, write, admission })
+            omitted: omitted.map(|(at, _)| at).collect(),
+        };
+        refuse_blind_insert(&self.grant, catalog, &write, "COPY")?;
+        let way = if self.is_alone() && write.omitted.is_empty() {
+            let destination = Destination { table: name.into(), operation, sequence: None };
+            let admission = self.gateway.admit(destination, &self.client, 0).await?;
+            if admission.table().1.columns != table.columns {
+                return Err(table_changed(name));
+            }
+            Way::Direct(admission.into())
+        } else {
+            Way::Collected(self.gateway.uplink.admit(self.client.as_str().into(), 0).await?)
+        };
+        Ok(CopyIn { columns, schema, write, way })
     }
 
     /// Writes the slices that `decode` hands over, each with all of the table's columns. Returns how many rows they had.
     pub async fn copy(
         &mut self,
-        CopyIn { version, write, admission, .. }: CopyIn,
+        CopyIn { schema, write, way, .. }: CopyIn,
         decode: impl FnOnce(&Table, &mut dyn FnMut(Vec<ArrayRef>)) -> Result<()> + Send + 'static,
     ) -> Result<u64> {
         self.grant.is_valid()?;
-        if write.omitted.is_empty() {
-            return Ok(self.submit(admission, |admission| admission.ingest_each(decode)).await?.rows);
-        }
-        let (running, table) = (self.start()?, admission.table().1.clone());
+        let room = match way {
+            Way::Direct(admission) => return Ok(self.submit(*admission, |it| it.ingest_each(decode)).await?.rows),
+            Way::Collected(room) => room,
+        };
+        let (running, table) = (self.start()?, schema.catalog().tables[&write.table].clone());
         let collect = move || {
             let mut batches = Vec::new();
-            decode(&table, &mut |columns| batches.push(Batch::inserts(columns.clone(), columns[0].len())))?;
+            decode(&table, &mut |columns| batches.extend(Batch::inserts(columns.clone(), columns[0].len()).chunks()))?;
+            drop(room);
             Ok(batches)
         };
-        let batches = running.compute(collect).await?;
-        drop(admission);
-        Ok(self.write(&running, &version, write, Some(batches)).await?.rows)
+        let batches = Some(running.compute(collect).await?);
+        match self.is_alone() {
+            true => Ok(self.write(&running, &schema, write, batches).await?.rows),
+            false => self.write_later(&running, &schema, write, batches).await,
+        }
     }
 }
 

@@ -16,10 +16,9 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
 use super::Running;
+use super::commit::Commit;
 use super::history::{LACKS_RETENTIONS, Retentions};
 use super::replan::Hindrance;
-use super::snapshot::relations_of;
-use super::takeover::{SCRIPT_RUNNING, Step};
 use crate::{Error, Gateway, Kind, Result};
 
 /// Each conflict means that somebody else's change went through, so only a storm of DDL uses these up.
@@ -46,7 +45,7 @@ pub enum Planner<'a> {
 }
 
 struct Draft {
-    version: CatalogVersion,
+    new: Catalog,
     catalog: Block,
     tables: Vec<TableRules>,
     changes: BuildChanges,
@@ -63,7 +62,6 @@ struct Planned {
     defined: Defined,
     /// The views that it names, if it has changed nothing.
     found: BTreeSet<ViewId>,
-    made: Vec<Relation>,
     /// That version, if it has only staged the request.
     staged: Option<CatalogVersion>,
     /// The moves that it begins or joins, each as its view and its [`freshet_plan::Move::version`].
@@ -71,43 +69,35 @@ struct Planned {
 }
 
 impl Planned {
-    fn of(defined: Defined, found: BTreeSet<ViewId>, earlier: &BTreeSet<Relation>, catalog: &Catalog) -> Planned {
+    fn of(defined: Defined, found: BTreeSet<ViewId>, catalog: &Catalog) -> Planned {
         let staged = catalog.pending.as_ref().map(|pending| pending.version).filter(|it| *it == catalog.version);
         let begun_in = |view| catalog.pools.moves.get(view).map(|it| it.version).or(staged);
         let moves = defined.placed.iter().filter_map(|view| Some((*view, begun_in(view)?))).collect();
-        let made = relations_of(catalog).filter(|it| !earlier.contains(it)).collect();
-        Planned { defined, found, made, staged, moves }
+        Planned { defined, found, staged, moves }
     }
 }
 
 impl Gateway {
-    /// Applies all of the statements or none. Returns the first epoch at which what they made can be used, and
-    /// the relations among that.
+    /// Applies all of the statements or none, together with the writes of their transaction unless they change nothing.
+    /// Returns the first epoch at which what they made can be used.
     pub(super) async fn define(
         &self,
         running: &Running,
         statements: Arc<[Statement]>,
-        step: Option<Step>,
-    ) -> Result<(Epoch, Vec<Relation>)> {
+        mut commit: Option<&mut Commit>,
+    ) -> Result<Epoch> {
         let builds = statements.iter().any(|statement| {
             matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX" | "ALTER MATERIALIZED VIEW")
         });
         let before = self.delivery.catalogs().newest().await?;
-        let is_alone = statements.len() == 1;
-        let unwritten = if let Some(Step::End(_, unwritten, _)) = &step { unwritten.clone() } else { Vec::new() };
+        let is_alone = statements.len() == 1 && commit.is_none();
+        let runner = commit.as_ref().map(|commit| commit.runner);
         let planned = Arc::new(Mutex::new(Planned::default()));
         let retentions = Arc::new(Retentions::default());
         let (noted, answers, gateway) = (planned.clone(), retentions.clone(), self.clone());
         let change = move |catalog: &mut Catalog| {
             let began = Instant::now();
-            Step::check(step.as_ref(), catalog, &statements)?;
-            let step = step.clone().map(|step| step.based_on(catalog)).transpose()?;
             let stops = gateway.stopped(catalog).into_stops();
-            let earlier = relations_of(catalog).collect();
-            let old_names = matches!(step, Some(Step::End(..))).then(|| {
-                super::takeover::forget_names_given_up(catalog);
-                (catalog.former_names.clone(), catalog.vacated_names.clone())
-            });
             let defined = freshet_sql::define_request(catalog, &statements, &stops)?;
             answers.check(catalog, &defined.history_at_stake, began)?;
             let mut found = BTreeSet::new();
@@ -117,28 +107,26 @@ impl Gateway {
                 found =
                     catalog.views.iter().filter(|(_, view)| names.contains(&view.name)).map(|(id, _)| *id).collect();
             }
-            // A name that an undo takes back must lead nowhere, since a token for it could go on reading under it.
-            if let Some((former, vacated)) = old_names {
-                catalog.former_names.retain(|name, _| former.contains_key(name));
-                catalog.vacated_names.retain(|name, _| vacated.contains_key(name));
+            if let Some(pending) = catalog.pending.as_mut().filter(|pending| pending.version == catalog.version) {
+                pending.runner = runner;
             }
-            let has_changed = defined.has_changed || step.is_some();
-            step.iter().for_each(|step| step.record(catalog));
-            *noted.lock().unwrap() = Planned::of(defined, found, &earlier, catalog);
+            let has_changed = defined.has_changed;
+            *noted.lock().unwrap() = Planned::of(defined, found, catalog);
             Ok(has_changed)
         };
         let mut epoch = loop {
-            // The wait is outside, since the script may need the turn to build.
-            match self.change_unless_written(Planner::Statement { running, builds }, change.clone(), &unwritten).await {
-                Err(error) if error.code == SCRIPT_RUNNING => self.until_no_script().await?,
+            let planner = Planner::Statement { running, builds };
+            match self.change_with_writes(planner, change.clone(), commit.as_deref_mut()).await {
                 Err(error) if error.code == LACKS_RETENTIONS => retentions.ask(&self.uplink).await?,
                 epoch => break epoch?,
             }
         };
-        let Planned { defined, found, made, staged, moves } = std::mem::take(&mut *planned.lock().unwrap());
+        let Planned { defined, found, staged, moves } = std::mem::take(&mut *planned.lock().unwrap());
         if let Some(request) = staged {
-            epoch =
-                self.finish_swap(running, request).await.map_err(|error| Error::unavailable(error).hint(UNKNOWN))??;
+            epoch = self
+                .finish_swap(running, request, commit)
+                .await
+                .map_err(|error| Error::unavailable(error).hint(UNKNOWN))??;
         }
         let settle = async {
             let epoch = epoch.max(self.until_placed(&(&defined.placed | &found), &moves).await?);
@@ -151,7 +139,7 @@ impl Gateway {
                 .map(|built| built.map_or(epoch, |built| built.max(epoch)))
         };
         // A refusal would say that none of the statements has taken effect.
-        settle.await.map(|epoch| (epoch, made)).map_err(|error| {
+        settle.await.map_err(|error| {
             if is_alone || !defined.has_changed {
                 return error;
             }
@@ -211,15 +199,15 @@ impl Gateway {
 
     /// `change` tells whether it changed anything, and is run again if another change comes first.
     pub async fn change_catalog(&self, planner: Planner<'_>, change: impl Change + Clone) -> Result<Epoch> {
-        self.change_unless_written(planner, change, &[]).await
+        self.change_with_writes(planner, change, None).await
     }
 
-    /// Fails with [`Kind::Conflict`] if one of these tables may have been written after its epoch.
-    async fn change_unless_written(
+    /// The commit's writes are applied with the change, if that puts the commit's DDL into effect.
+    pub(super) async fn change_with_writes(
         &self,
         planner: Planner<'_>,
         change: impl Change + Clone,
-        unwritten: &[(TableId, Epoch)],
+        mut commit: Option<&mut Commit>,
     ) -> Result<Epoch> {
         let builds = matches!(planner, Planner::Statement { builds: true, .. });
         let mut place_in_queue: Option<(Name, OwnedMutexGuard<()>)> = None;
@@ -256,7 +244,7 @@ impl Gateway {
                 }
                 draft => draft?,
             };
-            let Some(Draft { version, catalog, tables, changes, pools, needs_idle, building }) = draft else {
+            let Some(Draft { new, catalog, tables, changes, pools, needs_idle, building }) = draft else {
                 return Ok(sealed.epoch);
             };
             if let Some((pool, &running)) = sealed.building.iter().find(|(pool, _)| needs_idle.contains(*pool)) {
@@ -280,11 +268,14 @@ impl Gateway {
                 lifted.await?;
                 continue;
             }
-            let verdict = self.uplink.alter(base, catalog, tables, changes, pools.clone(), unwritten.to_vec()).await;
-            let Verdict::Applied(epoch) = verdict.map_err(|why| Error::from(why).hint(UNKNOWN))? else {
-                if !unwritten.is_empty() {
-                    return Err(Error::conflict("a write or another change of the catalog came first"));
-                }
+            let batch = match &mut commit {
+                Some(commit) => commit.offer_with(&old.catalog, &new).await?,
+                None => None,
+            };
+            let verdict = self.uplink.alter(base, catalog, tables, changes, pools.clone(), batch).await;
+            let verdict = verdict.map_err(|why| Error::from(why).hint(UNKNOWN))?;
+            commit.as_mut().map_or(Ok(()), |commit| commit.note_change(verdict))?;
+            let Verdict::Applied(epoch) = verdict else {
                 tokio::time::sleep(Duration::from_millis(self.uplink.store().nonce() % BACKOFF_MAX_MS)).await;
                 continue;
             };
@@ -292,7 +283,7 @@ impl Gateway {
             // Until then another gateway may take the old catalog for the newest.
             let leases_run_out = tokio::time::sleep(freshet_delivery::CATALOG_LEASE);
             let epoch = if builds && !building.is_empty() {
-                self.built_in(&building, version).await
+                self.built_in(&building, new.version).await
             } else {
                 self.uplink.until(|cluster| cluster.at_or_after(epoch)).await.epoch
             };
@@ -344,13 +335,13 @@ fn draft(
         holds_errors: crate::late::rejecting_table(&new, *id).is_some(),
     });
     Ok(Some(Draft {
-        version: new.version,
         tables: rules.collect(),
         catalog: Block::pack(&new.encode()),
         changes,
         pools,
         needs_idle,
         building,
+        new,
     }))
 }
 

@@ -30,7 +30,19 @@ pub(super) struct LockGuard {
     pub id: LockId,
     /// An epoch that has all writes to the locked keys so far.
     pub epoch: Epoch,
-    _watchdog: Option<AbortOnDropHandle<()>>,
+    watchdog: Option<AbortOnDropHandle<()>>,
+}
+
+impl LockGuard {
+    /// For a holder that may go on to read any pool: releases the locks by the time that one would count as behind.
+    pub fn expiring(mut self) -> LockGuard {
+        let (uplink, id) = (self.uplink.clone(), self.id);
+        self.watchdog = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            sleep(POOL_LAG_MAX).await;
+            uplink.unlock(id);
+        })));
+        self
+    }
 }
 
 impl Drop for LockGuard {
@@ -74,14 +86,14 @@ impl Running {
         patiently(format!("epoch {}", gateway.uplink.public(sealed)), wait).await?;
 
         let (uplink, id) = (gateway.uplink.clone(), rand::random());
-        let mut guard = LockGuard { uplink, id, epoch: sealed, _watchdog: None };
+        let mut guard = LockGuard { uplink, id, epoch: sealed, watchdog: None };
         for (table, keys) in keys {
             let Ok(Verdict::Applied(epoch)) = gateway.uplink.lock(Lock { id, table, keys }).await else {
                 return Ok(None);
             };
             let (gateway, routes) = (gateway.clone(), routes.clone());
             guard.epoch = epoch;
-            guard._watchdog.get_or_insert_with(|| {
+            guard.watchdog.get_or_insert_with(|| {
                 AbortOnDropHandle::new(tokio::spawn(async move {
                     tokio::select! {
                         () = gateway.until_behind(&routes, epoch) => {}

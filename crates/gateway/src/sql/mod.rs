@@ -1,5 +1,7 @@
 //! Runs SQL: DDL as a change of the catalog, a query over the workers' rows at one epoch, a write as a batch.
 
+mod buffer;
+mod commit;
 mod copy;
 mod define;
 mod explain;
@@ -16,14 +18,14 @@ mod replan;
 mod rights;
 mod rows;
 mod scan;
+mod schema;
 mod script;
 mod select;
 mod snapshot;
 mod stored;
 mod swap;
-mod takeover;
 mod threads;
-mod undo;
+mod transaction;
 mod visible;
 mod write;
 
@@ -32,23 +34,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_dataflow::OneShot;
-use freshet_delivery::Version;
-use freshet_plan::{Plan, Type, Value, Written};
-use freshet_protocol::gateway::{RunnerId, WriterId};
+use freshet_plan::{Plan, Type, Value};
+use freshet_protocol::gateway::{Keys, WriterId};
 use freshet_protocol::{Epoch, Name, TableId, Timestamp};
 use freshet_rows::Batch;
-use freshet_sql::{Command, Description, Environment, Explain, Parameter, Settings, Statement};
+use freshet_sql::{Command, Description, Environment, Explain, Parameter, Select, Settings, Statement, Write};
 use tokio::sync::Mutex;
 
+use commit::Commit;
 pub use copy::CopyIn;
 pub use define::Planner;
-use failure::Effect;
 use fair::Permits;
+use locks::LockGuard;
 use rights::{permit, refuse_blind_insert};
 pub use rows::Rows;
+use schema::Schema;
 use snapshot::KeptSnapshot;
-use takeover::{Runner, Step};
 pub(crate) use threads::{Running, Shares, StatementThreads};
+use transaction::Transaction;
 
 use crate::limits::{Cores, Memory};
 use crate::{Error, Gateway, Grant, Kind, Result};
@@ -70,8 +73,6 @@ pub(crate) struct Limits {
     building: Mutex<()>,
     /// Those that have found a pool busy with another build queue up here, by pool.
     build_queues: std::sync::Mutex<BTreeMap<Name, Arc<Mutex<()>>>>,
-    /// The last of this gateway's runners to leave its script with an unknown outcome.
-    left_script: std::sync::Mutex<Option<RunnerId>>,
 }
 
 impl Limits {
@@ -84,7 +85,6 @@ impl Limits {
             replanning: Cores::new(1),
             building: Mutex::default(),
             build_queues: Default::default(),
-            left_script: Default::default(),
         }
     }
 }
@@ -100,16 +100,22 @@ pub struct Session {
     pub settings: Settings,
     /// What its statements have had to say beside their results, until a front end takes it.
     pub notices: Vec<String>,
-    /// How many statements of the present request have changed something.
+    /// How many of the rows that it has committed were late, by their table's name, until a front end takes that.
+    pub late_rows: BTreeMap<String, u64>,
+    /// How many transactions of the present request have changed something.
     changes: u64,
-    written: BTreeMap<TableId, Written>,
+    transaction: Transaction,
+    /// The keys over which its last commit has met a conflict.
+    contested: Vec<(TableId, Keys)>,
+    /// On those keys, while their request runs again.
+    lock: Option<LockGuard>,
+    /// Whether the running statement is known to be its request's last.
+    is_last: bool,
     /// Whether a change has been handed over, and its outcome is not known yet.
     is_in_doubt: bool,
     /// Tells its writes from those of others.
     writer: WriterId,
     kept: Option<KeptSnapshot>,
-    /// Present between the first and the last change of a script.
-    runner: Option<Runner>,
 }
 
 pub enum Outcome {
@@ -131,11 +137,14 @@ impl Gateway {
             settings: Settings::default(),
             notices: Vec::new(),
             changes: 0,
-            written: BTreeMap::new(),
+            late_rows: BTreeMap::new(),
+            transaction: Transaction::default(),
+            contested: Vec::new(),
+            lock: None,
+            is_last: true,
             is_in_doubt: false,
             writer: rand::random(),
             kept: None,
-            runner: None,
         }
     }
 }
@@ -153,15 +162,30 @@ impl Session {
 
     /// Runs one statement, as far as its first rows.
     pub async fn run(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Outcome> {
-        if let Some(control) = statement.control() {
-            self.grant.is_valid()?;
-            self.settings.apply(control)?;
-            return Ok(Outcome::Done { epoch: self.gateway.delivery.visible().epoch, rows: 0 });
+        self.check_not_failed(Some(statement))?;
+        if statement.is_ddl() {
+            return self.run_ddl(std::slice::from_ref(statement)).await;
         }
-        let Some(limit) = self.settings.statement_timeout() else {
-            return self.run_unlimited(statement, parameters).await;
+        self.within_timeout(async |session| session.run_unlimited(statement, parameters).await).await
+    }
+
+    /// Runs consecutive DDL statements as one.
+    pub async fn run_ddl(&mut self, statements: &[Statement]) -> Result<Outcome> {
+        self.check_not_failed(None)?;
+        self.settings.check_writable(statements[0].tag())?;
+        self.grant.may_administer()?;
+        let (running, zone) = (self.start()?, self.settings.zone_name());
+        let statements = statements.iter().map(|statement| statement.clone().in_time_zone(zone.clone())).collect();
+        let define = async |session: &mut Session| match session.is_alone() {
+            true => session.define_now(&running, statements, None).await,
+            false => session.define_later(&running, statements).await,
         };
-        tokio::time::timeout(limit, self.run_unlimited(statement, parameters)).await.unwrap_or_else(|_| {
+        self.within_timeout(define).await.map(|()| self.done(0))
+    }
+
+    async fn within_timeout<T>(&mut self, work: impl AsyncFnOnce(&mut Session) -> Result<T>) -> Result<T> {
+        let Some(limit) = self.settings.statement_timeout() else { return work(self).await };
+        tokio::time::timeout(limit, work(self)).await.unwrap_or_else(|_| {
             let error = Error::new(Kind::Invalid, "query_canceled", "canceling statement due to statement timeout");
             Err(Error {
                 sqlstate: "57014",
@@ -170,49 +194,70 @@ impl Session {
         })
     }
 
+    fn done(&self, rows: u64) -> Outcome {
+        Outcome::Done { epoch: self.min_epoch.max(self.gateway.delivery.visible().epoch), rows }
+    }
+
+    /// The catalog for the next statement. It must be `exact` for one that reads or writes rows.
+    async fn schema(&mut self, running: &Running, exact: bool) -> Result<Schema> {
+        let version = match &mut self.transaction.ddl {
+            Some(ddl) => return ddl.schema(running).await,
+            None if exact => self.gateway.catalog_since(self.min_epoch).await?,
+            None => self.gateway.delivery.catalogs().newest().await?,
+        };
+        Ok(version.into())
+    }
+
+    /// A newer catalog in which a statement that has failed may succeed.
+    async fn newer_schema(&self, tried: &Schema) -> Option<Schema> {
+        let newest = self.gateway.delivery.catalogs().certain().await.ok()?;
+        (self.transaction.ddl.is_none() && newest.catalog.version > tried.stored.catalog.version).then(|| newest.into())
+    }
+
     async fn run_unlimited(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Outcome> {
-        if statement.is_ddl() {
-            return self.define([statement.clone().in_time_zone(self.settings.zone_name())].into(), None).await;
+        if let Some(control) = statement.control() {
+            self.grant.is_valid()?;
+            return self.control(control).await;
         }
         if let Some(rows) = self.point_query(statement.sql(), parameters).await {
             return Ok(Outcome::Rows(rows.into()));
         }
         let running = self.start()?;
-        let mut version = match statement.touches_rows() {
-            true => self.gateway.catalog_since(self.min_epoch).await?,
-            false => self.gateway.delivery.catalogs().newest().await?,
-        };
+        let mut schema = self.schema(&running, statement.touches_rows()).await?;
         loop {
             // What looks wrong, or gone, may be so only in a catalog that is no longer the newest.
-            let error = match self.attempt(&running, &version, statement, parameters).await {
+            let error = match self.attempt(&running, &schema, statement, parameters).await {
+                // A transaction with DDL of its own can't move on to a newer catalog.
+                Err(error) if error.kind == Kind::NotFound && self.transaction.ddl.is_some() => {
+                    return Err(commit::conflict("others have dropped or replaced something that it reads"));
+                }
                 Err(error) if error.kind == Kind::Invalid || error.kind == Kind::NotFound => error,
                 Err(error) if error.code == crate::ingest::TABLE_CHANGED => error,
                 outcome => return outcome,
             };
-            match self.gateway.delivery.catalogs().certain().await {
-                Ok(newer) if newer.catalog.version > version.catalog.version => version = newer,
-                _ => return Err(error),
-            }
+            schema = self.newer_schema(&schema).await.ok_or(error)?;
         }
     }
 
     /// What a statement takes and gives. Only those who may run it are told.
-    pub async fn describe(&self, statement: Statement, declared: Vec<Option<Type>>) -> Result<Description> {
+    pub async fn describe(&mut self, statement: Statement, declared: Vec<Option<Type>>) -> Result<Description> {
+        self.check_not_failed(Some(&statement))?;
         let running = self.start()?;
-        let attempt = |version: Arc<Version>| {
+        let schema = self.schema(&running, false).await?;
+        let attempt = |schema: Schema| {
             let (statement, declared, grant) = (statement.clone(), declared.clone(), self.grant.clone());
-            let (catalog, settings) = (version.clone(), self.settings.clone());
+            let settings = self.settings.clone();
             let describe = move |environment: &Environment, grant: &Grant| {
-                let description = environment.describe(&catalog.catalog, &statement, &declared)?;
+                let description = environment.describe(schema.catalog(), &statement, &declared)?;
                 let nulls: Vec<_> =
                     description.parameters.iter().map(|ty| Parameter::Typed(Value::Null, *ty)).collect();
-                permit(grant, &catalog.catalog, &environment.bind(&catalog.catalog, &statement, &nulls)?)?;
+                permit(grant, schema.catalog(), &environment.bind(schema.catalog(), &statement, &nulls)?)?;
                 Ok(description)
             };
             running.compute(move || Ok(in_session(&grant, settings, |environment| describe(environment, &grant))?.0))
         };
-        match attempt(self.gateway.delivery.catalogs().newest().await?).await {
-            Err(_) => attempt(self.gateway.delivery.catalogs().certain().await?).await,
+        match attempt(schema.clone()).await {
+            Err(error) => attempt(self.newer_schema(&schema).await.ok_or(error)?).await,
             described => described,
         }
     }
@@ -222,48 +267,58 @@ impl Session {
         self.min_epoch = self.min_epoch.max(epoch);
     }
 
-    async fn define(&mut self, statements: Arc<[Statement]>, step: Option<Step>) -> Result<Outcome> {
-        self.settings.check_writable(statements[0].tag())?;
-        self.grant.may_administer()?;
-        let (gateway, running) = (self.gateway.clone(), self.start()?);
+    /// Applies DDL, together with the writes of its transaction.
+    async fn define_now(
+        &mut self,
+        running: &Running,
+        statements: Arc<[Statement]>,
+        commit: Option<&mut Commit>,
+    ) -> Result<()> {
+        let gateway = self.gateway.clone();
         let version = async || gateway.delivery.catalogs().newest().await.ok().map(|it| it.catalog.version);
-        self.notices.extend(gateway.admit_tables(&running, &statements).await?);
+        self.notices.extend(gateway.admit_tables(running, &statements).await?);
         let before = version().await;
         self.is_in_doubt = true;
-        let defined = gateway.define(&running, statements, step).await;
-        self.settle(match &defined {
-            Ok(_) if before.is_none() || version().await != before => Effect::Changed,
-            Err(error) if matches!(error.kind, Kind::Unavailable | Kind::Internal | Kind::PartlyApplied) => {
-                Effect::Unknown
-            }
-            _ => Effect::Nothing,
-        });
-        let (epoch, made) = defined?;
-        if let Some(kept) = &mut self.kept {
-            kept.note_own_ddl(made, gateway.delivery.catalogs().newest().await.ok());
-        }
-        self.min_epoch = self.min_epoch.max(epoch);
-        Ok(Outcome::Done { epoch, rows: 0 })
+        let defined = gateway.define(running, statements, commit).await;
+        self.is_in_doubt = false;
+        self.follow(defined?);
+        self.changes += u64::from(before.is_none() || version().await != before);
+        Ok(())
     }
 
     async fn attempt(
         &mut self,
         running: &Running,
-        version: &Arc<Version>,
+        schema: &Schema,
         statement: &Statement,
         parameters: &[Parameter],
     ) -> Result<Outcome> {
         let (gateway, epoch) = (self.gateway.clone(), self.gateway.delivery.visible().epoch);
-        let (catalog, statement, parameters) = (version.clone(), statement.clone(), parameters.to_vec());
+        let (version, catalog, statement, parameters) =
+            (&schema.stored, schema.clone(), statement.clone(), parameters.to_vec());
         let (grant, settings, tag) = (self.grant.clone(), self.settings.clone(), statement.tag());
-        let bind = move |environment: &Environment| Ok(environment.bind(&catalog.catalog, &statement, &parameters)?);
+        let reader = grant.clone();
+        let bind = move |environment: &Environment| {
+            let mut command = environment.bind(catalog.catalog(), &statement, &parameters)?;
+            permit(&reader, catalog.catalog(), &command)?;
+            if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &mut command {
+                catalog.resolve_views(plan);
+            }
+            Ok(command)
+        };
+        self.transaction.check_unaltered(&version.catalog)?;
         let (command, settings) = running.compute(move || in_session(&grant, settings, bind)).await?;
-        permit(&self.grant, &version.catalog, &command)?;
+        if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &command {
+            self.check_readable(schema, plan).await?;
+        }
         let rows = match command {
             Command::Select(select) => {
+                if self.transaction.needs_newest && tag == "SELECT" && self.settings.snapshot().is_none() {
+                    self.sync().await?;
+                }
                 let rows = match tag {
-                    "SELECT" => self.query(running, version, select, self.min_epoch).await?,
-                    _ => self.select(running, version, select, self.min_epoch).await?,
+                    "SELECT" => self.query(running, schema, select, self.min_epoch).await?,
+                    _ => self.select(running, schema, select, self.min_epoch).await?,
                 };
                 // A query that fails does not change a setting with `set_config`.
                 self.settings.take_values(settings);
@@ -271,9 +326,16 @@ impl Session {
             }
             Command::Write(write) => {
                 self.settings.check_writable(tag)?;
-                refuse_blind_insert(&self.grant, &version.catalog, &write, tag)?;
-                let written = self.write(running, version, write, None).await?;
+                refuse_blind_insert(&self.grant, schema.catalog(), &write, tag)?;
+                if !self.is_alone() {
+                    return self.write_later(running, schema, write, None).await.map(|rows| self.done(rows));
+                }
+                let written = self.write(running, schema, write, None).await?;
                 return Ok(Outcome::Done { epoch: written.epoch, rows: written.rows });
+            }
+            Command::Explain(Explain::View(view) | Explain::Analysis(view)) if !schema.is_stored(view) => {
+                let message = "the view has no operators before its transaction is committed";
+                return Err(freshet_sql::Error::new(freshet_sql::Condition::NOT_IN_PREREQUISITE_STATE, message).into());
             }
             Command::Explain(Explain::Text(text)) => Rows::of_text(epoch, "QUERY PLAN", &text),
             Command::Explain(Explain::View(view)) => Rows::of_text(

@@ -244,6 +244,9 @@ impl Templates {
 impl Session {
     /// The rows of a point query. `None` if the statement must be run in the general way.
     pub async fn point_query(&mut self, sql: &str, parameters: &[Parameter]) -> Option<Rows> {
+        if !self.transaction.is_empty() {
+            return None;
+        }
         let parts =
             Parts::read(sql).filter(|_| !self.settings.is_repeatable_read() && self.settings.snapshot().is_none())?;
         let running = self.start().ok()?;

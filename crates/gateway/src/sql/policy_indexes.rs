@@ -62,6 +62,6 @@ impl Gateway {
 
 /// A request that takes several versions of the catalog must find its own changes in them, so the indexes wait for its end.
 fn due(catalog: &Catalog) -> Option<PolicyIndexes> {
-    let is_settled = catalog.pending.is_none() && catalog.script.is_none();
+    let is_settled = catalog.pending.is_none();
     is_settled.then(|| PolicyIndexes::of(catalog)).filter(|indexes| !indexes.are_in_place())
 }

@@ -21,6 +21,7 @@ use freshet_sql::Select;
 use tokio::task::spawn_blocking;
 
 use super::Running;
+use super::buffer::{Overlay, Overlays};
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
 use super::rows::announce_copies;
 use super::select::{Input, Stop, source};
@@ -37,6 +38,8 @@ pub(super) struct Scan {
     /// For the workers' pages, before they count towards any limit. The size of the hidden rows would show otherwise.
     page_filter: Option<Arc<EncodedRowFilter>>,
     pipeline: Arc<Pipeline>,
+    /// Whether the transaction's own rows are yet to come, after the stored ones.
+    has_own_rows: bool,
 }
 
 struct Pipeline {
@@ -45,6 +48,7 @@ struct Pipeline {
     steps: OnceLock<Vec<Step>>,
     select: Arc<Select>,
     row_filter: Option<Expr>,
+    overlay: Option<Arc<Overlay>>,
 }
 
 enum Step {
@@ -62,7 +66,7 @@ impl Scan {
     /// `None` if the query is of another kind. `routes` are those of what it reads.
     pub async fn of(
         running: &Running,
-        select: &Arc<Select>,
+        (select, overlays): (&Arc<Select>, &Overlays),
         inputs: &[Input],
         routes: &[Route],
         epoch: Epoch,
@@ -83,14 +87,19 @@ impl Scan {
             return Ok(None);
         }
         let (select, mut row_filter) = (select.clone(), input.row_filter.clone());
-        let of_pages = row_filter.take_if(|_| input.keeper == Keeper::Workers);
+        let (overlay, is_paged) = (overlays.get(&input.source).cloned(), input.keeper == Keeper::Workers);
+        let of_pages = row_filter.clone().filter(|_| is_paged);
+        // A transaction's own rows are on no page.
+        row_filter.take_if(|_| is_paged && overlay.is_none());
         Ok(Some(Scan {
             page_filter: of_pages.map(|predicate| EncodedRowFilter::new(&input.types, &predicate).into()),
             running: running.clone(),
             pages_memory: running.claim(),
             reader: Reader::open(running.gateway(), input, route, epoch).await?,
             pages: Vec::new(),
-            pipeline: Pipeline { select, row_filter, decoder: Decoder::new(input), steps: OnceLock::new() }.into(),
+            has_own_rows: overlay.is_some(),
+            pipeline: Pipeline { select, row_filter, overlay, decoder: Decoder::new(input), steps: OnceLock::new() }
+                .into(),
         }))
     }
 
@@ -108,7 +117,7 @@ impl Scan {
             return Ok(None);
         }
         while self.pages.is_empty() {
-            let Some(pages) = self.reader.next().await? else { return Ok(None) };
+            let Some(pages) = self.reader.next().await? else { return self.own_rows().await };
             self.pages = match self.page_filter.clone() {
                 Some(filter) => spawn_blocking(move || visible(&filter, &pages)).await.map_err(Error::internal)?,
                 None => pages,
@@ -123,6 +132,21 @@ impl Scan {
             pages.push(page);
         }
         Ok(Some(self.running.compute(move || pipeline.run(&pages)).await?))
+    }
+
+    async fn own_rows(&mut self) -> Result<Option<Vec<Batch>>, Stop> {
+        self.reader = Reader::Store { cursors: Vec::new(), is_snapshot: false };
+        if !std::mem::take(&mut self.has_own_rows) {
+            return Ok(None);
+        }
+        let pipeline = self.pipeline.clone();
+        let run = move || {
+            let mut batches = Vec::new();
+            pipeline.overlay.iter().flat_map(|it| it.rows()).try_for_each(|rows| pipeline.push(rows, &mut batches))?;
+            announce_copies(&batches);
+            Ok(batches)
+        };
+        Ok(Some(self.running.compute(run).await?))
     }
 }
 
@@ -159,14 +183,18 @@ impl Pipeline {
         steps
     }
 
+    fn push(&self, batch: Batch, batches: &mut Vec<Batch>) -> Result<()> {
+        let steps = self.steps.get_or_init(|| self.compile());
+        if !steps.iter().any(Step::is_satisfied) {
+            batches.push(steps.iter().try_fold(batch, |batch, step| step.apply(batch))?);
+        }
+        Ok(())
+    }
+
     fn run(&self, pages: &[Page]) -> Result<Vec<Batch>> {
         let mut batches = Vec::new();
         self.decoder.decode(pages, |batch| {
-            let steps = self.steps.get_or_init(|| self.compile());
-            if !steps.iter().any(Step::is_satisfied) {
-                batches.push(steps.iter().try_fold(batch, |batch, step| step.apply(batch))?);
-            }
-            Ok(())
+            self.push(self.overlay.iter().fold(batch, |batch, overlay| overlay.remaining(batch)), &mut batches)
         })?;
         announce_copies(&batches);
         Ok(batches)

@@ -25,6 +25,7 @@ use freshet_uplink::Unread;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::timeout;
 
+use super::buffer::Overlays;
 use super::fair::Permit;
 use super::order::sort;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
@@ -120,15 +121,15 @@ impl Running {
     pub(super) async fn select(
         &self,
         version: &Arc<Version>,
-        select: Select,
+        (select, overlays): (Select, Overlays),
         min_epoch: Epoch,
         pinned: Option<Sealed>,
         moment: Option<&Arc<Moment>>,
     ) -> Result<Rows> {
-        let read: Vec<Source> = sources(&select.plan).into_iter().map(|(source, _)| source).collect();
+        let read: Vec<Source> = stored_sources(&select.plan, version).into_iter().map(|(source, _)| source).collect();
         tokio::select! {
             biased;
-            rows = self.first_rows(version, select, min_epoch, pinned, moment) => rows,
+            rows = self.first_rows(version, (select, overlays), min_epoch, pinned, moment) => rows,
             error = self.gateway().until_stopped(&version.catalog, &read) => Err(error),
         }
     }
@@ -136,15 +137,15 @@ impl Running {
     async fn first_rows(
         &self,
         version: &Arc<Version>,
-        select: Select,
+        (select, overlays): (Select, Overlays),
         min_epoch: Epoch,
         mut pinned: Option<Sealed>,
         moment: Option<&Arc<Moment>>,
     ) -> Result<Rows> {
         let gateway = self.gateway();
-        let (sources, select) = (sources(&select.plan), Arc::new(select));
+        let (sources, select) = (stored_sources(&select.plan, version), Arc::new(select));
         let inputs = self.inputs(version, &select.plan, &sources, moment);
-        let query = self.prepare_lookup(version, &select, &inputs).await?;
+        let query = if overlays.is_empty() { self.prepare_lookup(version, &select, &inputs).await? } else { None };
         let routes_in =
             |version: &Version| sources.iter().map(|(source, _)| Route::of(&version.catalog, *source)).collect();
         let mut routes: Vec<Route> = routes_in(version);
@@ -174,10 +175,13 @@ impl Running {
                     let _turn = self.take_turn().await?;
                     at = readable().await?;
                     self.check_policies(version, &inputs, at.clone()).await?;
-                    match Scan::of(self, &select, &inputs, &routes, at.epoch).await {
+                    match Scan::of(self, (&select, &overlays), &inputs, &routes, at.epoch).await {
                         Err(stop) => Err(stop),
                         Ok(Some(scan)) => Rows::streamed(at.epoch, select.columns.clone(), scan).await,
-                        Ok(None) => self.run_whole(version, select.clone(), &inputs, &routes, at.clone()).await,
+                        Ok(None) => {
+                            self.run_whole(version, (select.clone(), overlays.clone()), &inputs, &routes, at.clone())
+                                .await
+                        }
                     }
                 }
             };
@@ -206,6 +210,12 @@ impl Running {
             let visible = visible_through(row_filter.as_ref());
             let lookup =
                 Some(common_lookup(plan, *source, &visible)).filter(|it| version.can_look_up(*source, it, &visible));
+            // The workers know nothing of the columns that a transaction has added.
+            let width = version.catalog.describe((*source).into()).1.len();
+            let lookup = lookup.map(|mut lookup| {
+                lookup.conditions.retain(|condition| condition.column < width);
+                lookup
+            });
             let keeper = match source {
                 Source::Table(id)
                     if let table = &version.catalog.tables[id]
@@ -327,7 +337,7 @@ impl Running {
     async fn run_whole(
         &self,
         version: &Version,
-        select: Arc<Select>,
+        (select, overlays): (Arc<Select>, Overlays),
         inputs: &[Input],
         routes: &[Route],
         at: Sealed,
@@ -379,9 +389,17 @@ impl Running {
                 let (source, decoder, row_filter) = &feeds[position];
                 let row_filter = row_filter.as_ref().map(RowFilter::new);
                 decoder.decode(&pages, |batch| {
+                    let batch = overlays.get(source).iter().fold(batch, |batch, overlay| overlay.remaining(batch));
                     query.feed(*source, row_filter.iter().fold(batch, |batch, filter| filter.apply(&batch)));
                     Ok(())
                 })?;
+            }
+            for (source, overlay) in &overlays {
+                let row_filter = feeds.iter().find(|feed| feed.0 == *source).and_then(|feed| feed.2.as_ref());
+                let row_filter = row_filter.map(RowFilter::new);
+                for batch in overlay.rows() {
+                    query.feed(*source, row_filter.iter().fold(batch, |batch, filter| filter.apply(&batch)));
+                }
             }
             Ok(sorted_rows(&select, query.finish()?, at.epoch))
         };
@@ -435,6 +453,11 @@ pub(super) fn source(plan: &Plan) -> Option<Source> {
         Op::View(id) => Some(Source::View(id)),
         _ => None,
     }
+}
+
+/// Those of [`sources`] that the workers have. A transaction may have made the others.
+pub(super) fn stored_sources(plan: &Plan, version: &Version) -> BTreeSet<(Source, Vec<Type>)> {
+    sources(plan).into_iter().filter(|(source, _)| !is_gone(*source, version)).collect()
 }
 
 pub(super) fn sources(plan: &Plan) -> BTreeSet<(Source, Vec<Type>)> {

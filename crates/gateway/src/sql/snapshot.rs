@@ -1,8 +1,8 @@
 //! `REPEATABLE READ`: all queries of a transaction see the epoch and the `now()` of its first one, and its own writes.
 //! The query of an `UPDATE`, a `DELETE` or an `INSERT` counts as one.
 //!
-//! A query reads that very epoch while the workers keep it, which the session asks them to. Afterwards, or to see the
-//! transaction's writes, it reads a newer one. That is as good only if nobody else has written what it reads in between,
+//! A query reads that very epoch while the workers keep it, which the session asks them to. Afterwards
+//! it reads a newer one. That is as good only if nobody else has written what it reads in between,
 //! and otherwise it fails with 40001.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,14 +17,15 @@ use freshet_protocol::results::{Question, Source};
 use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::Changes;
 use freshet_rows::lookup::{IndexLayout, Lookup};
-use freshet_sql::{Select, Snapshot};
+use freshet_sql::Select;
 use freshet_uplink::{RetainedSlices, Uplink};
 use futures::future::{OptionFuture, join, join_all, try_join_all};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::select::sources;
+use super::schema::Schema;
+use super::select::{sources, stored_sources};
 use super::write::{relations_behind, tables_behind};
 use super::{Rows, Running, Session};
 use crate::ingest::hash_key;
@@ -51,7 +52,7 @@ pub(super) struct Moment {
     /// that it is asked, so a transaction asks once. A row that has since left the store fails the query.
     tables: Mutex<BTreeMap<TableId, RetainedSlices>>,
     /// Unset during the first query, which may try several epochs.
-    fixed_at: OnceLock<Instant>,
+    fixed: OnceLock<()>,
 }
 
 impl Moment {
@@ -62,19 +63,19 @@ impl Moment {
     /// What `now()` is for a query that reads an epoch of this time.
     pub fn now(&self, of_epoch: Timestamp) -> Timestamp {
         let mut now = self.now.lock().expect("bookkeeping can't panic");
-        if self.fixed_at.get().is_none() {
+        if self.fixed.get().is_none() {
             *now = of_epoch;
         }
         *now
     }
 
     pub fn get(&self, table: TableId) -> Option<RetainedSlices> {
-        self.fixed_at.get().and_then(|_| self.tables().get(&table).cloned())
+        self.fixed.get().and_then(|_| self.tables().get(&table).cloned())
     }
 
     /// Keeps what the first query reads.
     pub fn offer(&self, table: TableId, slices: &RetainedSlices) {
-        if self.fixed_at.get().is_none() {
+        if self.fixed.get().is_none() {
             self.tables().insert(table, slices.clone());
         }
     }
@@ -88,47 +89,35 @@ impl Moment {
         Ok(())
     }
 
-    /// Whether rows that are not listed may have expired: those that the transaction has written, or any of a table that
-    /// had no retention at the snapshot.
-    fn may_miss_rows(&self, id: TableId, then: &Catalog, now: &Catalog, is_written: bool) -> bool {
-        let Some(retention) = now.tables.get(&id).and_then(|table| table.retention) else { return false };
-        let had_none = then.tables.get(&id).is_some_and(|table| table.retention.is_none());
-        (had_none && !self.tables().contains_key(&id))
-            || (is_written && self.fixed_at.get().is_some_and(|at| at.elapsed() >= retention))
+    /// Whether rows may have expired without being listed, since their table had no retention at the snapshot.
+    fn may_miss_rows(&self, id: TableId, then: &Catalog, now: &Catalog) -> bool {
+        let expires = |catalog: &Catalog| catalog.tables.get(&id).map(|table| table.retention.is_some());
+        (expires(then), expires(now)) == (Some(false), Some(true)) && !self.tables().contains_key(&id)
     }
 }
 
 /// While it is held, the workers are asked to keep the transaction's snapshot.
 pub(super) struct KeptSnapshot {
     /// The snapshot's epoch, which the uplink forgets after a few minutes.
-    sealed: Option<Sealed>,
+    pub sealed: Option<Sealed>,
     first: Arc<Version>,
-    /// What the names stood for then, or after the transaction's own DDL.
-    names: Arc<Version>,
-    /// The relations that its own DDL has made.
-    made: BTreeSet<Relation>,
     moment: Arc<Moment>,
     _keeper: DropGuard,
 }
 
 impl KeptSnapshot {
-    pub fn note_own_ddl(&mut self, made: Vec<Relation>, newest: Option<Arc<Version>>) {
-        self.made.extend(made);
-        self.names = newest.unwrap_or_else(|| self.names.clone());
-    }
-
     /// Whether others may have put the relation in the place of one that the transaction knows. `TRUNCATE` and
     /// `CREATE OR REPLACE` do that, and the old rows are gone. The successor may have been renamed since.
     fn may_be_successor(&self, relation: Relation, now: &Catalog) -> bool {
         let then = &self.first.catalog;
-        let is_known = |it: Relation| self.made.contains(&it) || then.defined_in(it).is_some() && !then.is_staged(it);
+        let is_known = |it: Relation| then.defined_in(it).is_some() && !then.is_staged(it);
         let is_gone = |it: Relation| now.defined_in(it).is_none();
-        self.names.find(now.describe(relation).0).is_some_and(|old| old != relation)
-            || !is_known(relation) && relations_of(then).chain(self.made.iter().copied()).any(is_gone)
+        self.first.find(now.describe(relation).0).is_some_and(|old| old != relation)
+            || !is_known(relation) && relations_of(then).any(is_gone)
     }
 }
 
-pub(super) fn relations_of(catalog: &Catalog) -> impl Iterator<Item = Relation> {
+fn relations_of(catalog: &Catalog) -> impl Iterator<Item = Relation> {
     let tables = catalog.tables.keys().copied().map(Relation::Table);
     tables.chain(catalog.views.keys().copied().map(Relation::View))
 }
@@ -138,24 +127,25 @@ impl Session {
     pub(super) async fn query(
         &mut self,
         running: &Running,
-        version: &Arc<Version>,
+        schema: &Schema,
         select: Select,
         min_epoch: Epoch,
     ) -> Result<Rows> {
-        let settings = &self.settings;
+        let (settings, version) = (&self.settings, &schema.stored);
         if !settings.is_repeatable_read() || settings.snapshot().is_some() {
-            return self.select(running, version, select, min_epoch).await;
+            return self.select(running, schema, select, min_epoch).await;
         }
         // The query may take longer than the workers keep its epoch unasked.
         let moment = Arc::new(Moment::default());
         self.keep_snapshot(version, &moment, self.gateway.delivery.visible().epoch);
         let reads_nothing = sources(&select.plan).is_empty();
-        let rows = running.select(version, select, min_epoch, None, Some(&moment)).await?;
+        let overlays = self.transaction.overlays(schema, &select.plan);
+        let rows = running.select(version, (select, overlays), min_epoch, None, Some(&moment)).await?;
         // A query that reads nothing has the epoch of the default pool, which may be far behind the other pools.
         let newest = self.gateway.uplink.cluster().sealed_epoch().filter(|_| reads_nothing);
         let epoch = rows.epoch.max(newest.unwrap_or_default());
         self.keep_snapshot(version, &moment, epoch);
-        moment.fixed_at.get_or_init(Instant::now);
+        moment.fixed.get_or_init(|| ());
         if self.settings.is_in_transaction() {
             moment.complete(&self.gateway.uplink, &version.catalog, epoch).await?;
         }
@@ -169,14 +159,8 @@ impl Session {
             tokio::spawn(ended.clone().run_until_cancelled_owned(keep(uplink.clone(), epoch)));
         }
         let sealed = uplink.cluster().at_or_after(epoch).filter(|at| at.epoch == epoch);
-        self.kept = Some(KeptSnapshot {
-            sealed,
-            first: version.clone(),
-            names: version.clone(),
-            made: BTreeSet::new(),
-            moment: moment.clone(),
-            _keeper: ended.drop_guard(),
-        });
+        self.kept =
+            Some(KeptSnapshot { sealed, first: version.clone(), moment: moment.clone(), _keeper: ended.drop_guard() });
     }
 
     /// Starts a query at an epoch that the transaction's isolation level allows, and that is at least `min_epoch` unless
@@ -184,14 +168,16 @@ impl Session {
     pub(super) async fn select(
         &self,
         running: &Running,
-        version: &Arc<Version>,
+        schema: &Schema,
         select: Select,
         min_epoch: Epoch,
     ) -> Result<Rows> {
-        let (Some(Snapshot { epoch, written }), Some(kept)) = (self.settings.snapshot(), &self.kept) else {
-            return running.select(version, select, min_epoch, None, None).await;
+        let (version, overlays) = (&schema.stored, self.transaction.overlays(schema, &select.plan));
+        let (Some(epoch), Some(kept)) = (&self.settings.snapshot(), &self.kept) else {
+            return running.select(version, (select, overlays), min_epoch, None, None).await;
         };
-        let relations: Vec<Relation> = sources(&select.plan).into_iter().map(|(source, _)| source.into()).collect();
+        let relations: Vec<Relation> =
+            stored_sources(&select.plan, version).into_iter().map(|(source, _)| source.into()).collect();
         let behind = relations_behind(&version.catalog, relations.iter().copied());
         if behind.iter().any(|it| kept.may_be_successor(*it, &version.catalog)) {
             return Err(out_of_date("replaced or truncated something that it reads"));
@@ -204,8 +190,7 @@ impl Session {
                     && Route::of(&version.catalog, Source::View(*id)).is_built_at(at)
             }
         };
-        let pinned =
-            kept.sealed.clone().filter(|at| tables.is_disjoint(written) && relations.iter().all(|it| existed(at, it)));
+        let pinned = kept.sealed.clone().filter(|at| relations.iter().all(|it| existed(at, it)));
         let least = if tables.is_empty() { min_epoch } else { min_epoch.max(*epoch) };
         let lookup = match relations[..] {
             [Relation::Table(id)] => {
@@ -213,10 +198,10 @@ impl Session {
             }
             _ => None,
         };
-        let rows = running.select(version, select, least, pinned, Some(&kept.moment)).await?;
+        let rows = running.select(version, (select, overlays), least, pinned, Some(&kept.moment)).await?;
         let may_miss_rows = |relation: &Relation| {
             matches!(relation, Relation::Table(id)
-                if kept.moment.may_miss_rows(*id, &kept.first.catalog, &version.catalog, written.contains(id)))
+                if kept.moment.may_miss_rows(*id, &kept.first.catalog, &version.catalog))
         };
         if relations.iter().any(may_miss_rows) {
             return Err(conflict("rows may have passed their retention since the snapshot"));
@@ -290,5 +275,5 @@ pub(super) fn out_of_date(what: &str) -> Error {
 
 fn conflict(why: &str) -> Error {
     Error::conflict(format!("could not serialize access: {why}"))
-        .hint("Begin a new transaction, or use READ COMMITTED. What this one has written remains.")
+        .hint("Begin a new transaction, or use READ COMMITTED.")
 }

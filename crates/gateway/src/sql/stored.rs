@@ -1,6 +1,6 @@
 //! Reads the rows that a write is about to replace, to see whether it would erase values or whether they have changed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use freshet_plan::{Expr, Function, Op, Plan, Table, Type};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::{Epoch, TableId};
 use freshet_rows::lookup::is_comparable;
-use freshet_rows::{Batch, Codec};
+use freshet_rows::{Batch, Codec, key_hash};
 use freshet_sql::Select;
 use futures::{StreamExt, stream};
 
@@ -38,6 +38,8 @@ pub(super) fn types_of(table: &Table) -> Vec<Type> {
 
 /// The rows that a table has for some keys.
 pub(super) struct Stored {
+    /// A hash of each row, by its key.
+    pub digests: HashMap<Box<[u8]>, u64>,
     /// One of the watched columns in which one of the rows has a value.
     pub filled: Option<usize>,
     /// The epochs that were read. Each lookup may have had another.
@@ -55,22 +57,23 @@ impl Running {
         (least, pinned): (Epoch, Option<Sealed>),
     ) -> Result<Stored> {
         let table = &version.catalog.tables[&id];
-        let (of_table, wanted) = (table.clone(), keys.clone());
+        let (of_table, wanted, codec) = (table.clone(), keys.clone(), Codec::rows(&types_of(table)));
         let queries = self.compute(move || Ok(queries(id, &of_table, &wanted))).await?;
-        let start = |select| self.select(version, select, least, pinned.clone(), None);
+        let start = |select| self.select(version, (select, Default::default()), least, pinned.clone(), None);
         let mut results = stream::iter(queries).map(start).buffer_unordered(LOOKUPS_AT_ONCE);
-        let (mut filled, mut epochs) = (None, BTreeSet::new());
+        let (mut digests, mut filled, mut epochs) = (HashMap::new(), None, BTreeSet::new());
         while let Some(mut rows) = results.next().await.transpose()? {
             epochs.insert(rows.epoch);
             while let Some(batch) = rows.next().await? {
-                let found = encode_keys(table, &batch.columns);
-                for (row, _) in found.iter().enumerate().filter(|(_, key)| keys.contains(*key)) {
+                let (found, encoded) = (encode_keys(table, &batch.columns), codec.encode(&batch.columns, batch.len()));
+                for (row, key) in found.iter().enumerate().filter(|(_, key)| keys.contains(*key)) {
+                    digests.insert(key.into(), key_hash(encoded.get(row)));
                     filled = filled.or(watched.iter().copied().find(|at| batch.columns[*at].is_valid(row)));
                 }
             }
         }
         let epochs = epochs.first().copied().unwrap_or(least)..=epochs.last().copied().unwrap_or(least);
-        Ok(Stored { filled, epochs })
+        Ok(Stored { digests, filled, epochs })
     }
 }
 

@@ -3,6 +3,9 @@
 //! The gateway that took the request does this. If it has died, or its client has left, any other does so a little later.
 //! They can't both succeed, since each change of the catalog names the version that it was made from. The reply comes
 //! from the outcome that the catalog has recorded, so a request that is refused is no longer pending.
+//!
+//! A transaction's writes must be applied with its swap, and only its own gateway has them. If that is gone, the others give
+//! the request up.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,6 +14,7 @@ use freshet_plan::{Catalog, GivenUp, Outcome, PendingSwap, Relation, assigned_po
 use freshet_protocol::{CatalogVersion, Epoch, Name, ViewId};
 use tokio::time::{sleep, timeout};
 
+use super::commit::Commit;
 use super::{Planner, Running};
 use crate::{Error, Gateway, Grant, Kind, Result};
 
@@ -22,10 +26,15 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 impl Gateway {
     /// Ends the request that was staged in this version. Returns an epoch at which it has taken effect, or else the
     /// refusal. The outer error leaves the outcome unknown.
-    pub(super) async fn finish_swap(&self, running: &Running, request: CatalogVersion) -> Result<Result<Epoch>> {
+    pub(super) async fn finish_swap(
+        &self,
+        running: &Running,
+        request: CatalogVersion,
+        mut commit: Option<&mut Commit>,
+    ) -> Result<Result<Epoch>> {
         let ended = loop {
             self.until_swap_is_due(request).await?;
-            self.swap_or_give_up(running, request).await?;
+            self.swap_or_give_up(running, request, commit.as_deref_mut()).await?;
             let newest = self.delivery.catalogs().newest().await?;
             if pending_since(&newest.catalog, request).is_none() {
                 break newest;
@@ -44,7 +53,12 @@ impl Gateway {
         }
     }
 
-    async fn swap_or_give_up(&self, running: &Running, request: CatalogVersion) -> Result<Epoch> {
+    async fn swap_or_give_up(
+        &self,
+        running: &Running,
+        request: CatalogVersion,
+        commit: Option<&mut Commit>,
+    ) -> Result<Epoch> {
         let gateway = self.clone();
         let swap = move |catalog: &mut Catalog| {
             let Some(pending) = pending_since(catalog, request) else { return Ok(false) };
@@ -55,10 +69,14 @@ impl Gateway {
             }
             Ok(true)
         };
-        let reason = match self.change_catalog(Planner::Statement { running, builds: false }, swap).await {
+        let reason = match self.change_with_writes(Planner::Statement { running, builds: false }, swap, commit).await {
             Err(error) if !matches!(error.kind, Kind::Unavailable | Kind::Overloaded) => error.message,
             outcome => return outcome,
         };
+        self.give_up(request, reason).await
+    }
+
+    async fn give_up(&self, request: CatalogVersion, reason: String) -> Result<Epoch> {
         let abandon = move |catalog: &mut Catalog| {
             let is_pending = pending_since(catalog, request).is_some();
             if is_pending {
@@ -114,10 +132,17 @@ impl Gateway {
             sleep(TAKEOVER_INTERVAL).await;
             let Ok(version) = self.delivery.catalogs().newest().await else { continue };
             let Some(pending) = &version.catalog.pending else { continue };
+            if let Some(runner) = pending.runner {
+                if self.uplink.is_gone(runner).await == Ok(true) {
+                    // If this fails, it is tried again in the next round.
+                    self.give_up(pending.version, "its gateway or its client was gone".into()).await.ok();
+                }
+                continue;
+            }
             let finish = async {
                 self.until_swap_is_due(pending.version).await?;
                 sleep(TAKEOVER_INTERVAL).await;
-                self.finish_swap(&self.start_statement(&Grant::default())?, pending.version).await?
+                self.finish_swap(&self.start_statement(&Grant::default())?, pending.version, None).await?
             };
             if let Err(error) = finish.await {
                 tracing::warn!(version = %pending.version, "a pending replacement of views did not succeed: {error}");

@@ -8,13 +8,12 @@
 //! covers that read too, so it need not be of the newest epoch unless it finds a value.
 
 use std::collections::{BTreeSet, HashSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::Array;
-use freshet_delivery::{Route, Version};
+use freshet_delivery::Route;
 use freshet_limits::Claim;
-use freshet_plan::{Catalog, Column, Op, Relation, SortKey, Table, Written};
+use freshet_plan::{Catalog, Column, Op, Relation, SortKey, Table};
 use freshet_protocol::gateway::{Keys, Read};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
@@ -23,8 +22,8 @@ use freshet_rows::{Batch, Codec};
 use freshet_sql::{RepeatedKeys, Select, Write};
 use tokio::time::Instant;
 
-use super::failure::Effect;
 use super::locks::LockGuard;
+use super::schema::Schema;
 use super::select::sources;
 use super::stored::{duplicate_key, keys_of, would_erase};
 use super::{Running, Session};
@@ -33,28 +32,29 @@ use crate::ingest::{summarize_keys, table_changed};
 use crate::{Acknowledgement, Admission, Destination, Error, Kind, Result};
 
 /// As for a batch that is sent as such.
-const WRITE_BYTES_MAX: usize = 64 * 1024 * 1024;
+pub(super) const WRITE_BYTES_MAX: usize = 64 * 1024 * 1024;
 /// After this long, a statement that still meets conflicts is given up.
-const CONFLICT_TIME_MAX: Duration = Duration::from_secs(60);
+pub(super) const CONFLICT_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// The rows that one attempt is to write.
-struct Computed {
-    batches: Vec<Batch>,
+pub(super) struct Computed {
+    pub batches: Vec<Batch>,
     bytes: usize,
     /// The epoch that they were computed from.
-    epoch: Epoch,
+    pub epoch: Epoch,
     _memory: Claim,
 }
 
 impl Session {
-    /// The `given` rows, which are those of a `COPY`, take the place of the plan's.
+    /// Applies a write that is alone in its transaction. The `given` rows, which are those of a `COPY`, take the place of the plan's.
     pub(super) async fn write(
         &mut self,
         running: &Running,
-        version: &Arc<Version>,
+        schema: &Schema,
         write: Write,
         given: Option<Vec<Batch>>,
     ) -> Result<Acknowledgement> {
+        let version = &schema.stored;
         let (gateway, table) = (self.gateway.clone(), &version.catalog.tables[&write.table]);
         let is_checked = table.key.is_some() && reads_its_target(&version.catalog, &write);
         let (mut needs_newest, mut first_conflict, mut lock) =
@@ -68,7 +68,7 @@ impl Session {
                 None => Epoch(0),
             };
             let least = self.min_epoch.max(newest);
-            let rows = self.compute(running, version, (&write, given.clone()), least).await?;
+            let rows = self.compute(running, schema, (&write, given.clone()), least).await?;
             let mut read = is_checked.then_some(rows.epoch);
             if !write.omitted.is_empty() {
                 let (of_table, batches) = (table.clone(), rows.batches.clone());
@@ -93,29 +93,8 @@ impl Session {
                 return Err(table_changed(&table.name));
             }
             admission.read = read.map(|epoch| Read { epoch, lock: lock.as_ref().map(|lock| lock.id) });
-            let runner = self.runner;
-            if let Some(runner) = runner {
-                admission.number(runner.sequence());
-            }
-            let ingest = async |admission: Admission| {
-                let written = admission.ingest_with(|_| Ok(slices)).await?;
-                // Either it was sent twice, or another gateway has taken over the script.
-                if let Some(runner) = runner.filter(|_| written.duplicate) {
-                    gateway.script_of(runner.id).await?;
-                }
-                Ok(written)
-            };
-            let written = self.submit(admission, ingest).await;
-            if let (Ok(_), Some(runner)) = (&written, &mut self.runner) {
-                runner.note_written();
-            }
-            let conflict = match written {
+            let conflict = match self.submit(admission, |admission| admission.ingest_with(|_| Ok(slices))).await {
                 Err(error) if error.kind == Kind::Conflict => error,
-                Ok(written) if written.rows > 0 => {
-                    let noted = self.written.entry(write.table).or_insert(Written::NOTHING);
-                    noted.add(write.first_changed, relations_read(&write));
-                    return Ok(written);
-                }
                 outcome => return outcome,
             };
             // Under `REPEATABLE READ` it would only read the same rows again.
@@ -138,24 +117,16 @@ impl Session {
     }
 
     /// Has `ingest` send an admitted batch, and keeps track of whether that changed anything.
-    pub async fn submit<F: Future<Output = Result<Acknowledgement>>>(
+    pub(super) async fn submit<F: Future<Output = Result<Acknowledgement>>>(
         &mut self,
         mut admission: Admission,
         ingest: impl FnOnce(Admission) -> F,
     ) -> Result<Acknowledgement> {
-        let table = admission.table().0;
+        let table = admission.table().1.name.clone();
         admission.writer = Some(self.writer);
         self.is_in_doubt = true;
         let written = ingest(admission).await;
-        let effect = match &written {
-            Ok(written) if written.rows > 0 => Effect::Changed,
-            Err(error) if error.sqlstate == OUTCOME_UNKNOWN => Effect::Unknown,
-            _ => Effect::Nothing,
-        };
-        self.settle(effect);
-        if effect != Effect::Nothing {
-            self.settings.note_write(table);
-        }
+        self.is_in_doubt = false;
         let written = written.map_err(|error| match error.kind {
             _ if error.sqlstate == OUTCOME_UNKNOWN => {
                 error.hint("The rows may or may not have been written. Look before you try again.")
@@ -163,18 +134,26 @@ impl Session {
             Kind::Unavailable => error.hint("Nothing was applied. Try again, on any gateway."),
             _ => error,
         })?;
-        self.min_epoch = self.min_epoch.max(written.epoch);
+        self.changes += u64::from(written.rows > 0);
+        self.follow(written.epoch);
+        self.note_late_rows(table, written.late_rows);
         Ok(written)
     }
 
-    async fn compute(
+    pub(super) fn note_late_rows(&mut self, table: String, rows: u64) {
+        if rows > 0 {
+            *self.late_rows.entry(table).or_default() += rows;
+        }
+    }
+
+    pub(super) async fn compute(
         &mut self,
         running: &Running,
-        version: &Arc<Version>,
+        schema: &Schema,
         (write, given): (&Write, Option<Vec<Batch>>),
         min_epoch: Epoch,
     ) -> Result<Computed> {
-        let (table, plan) = (&version.catalog.tables[&write.table], &write.plan);
+        let (table, plan) = (&schema.catalog().tables[&write.table], &write.plan);
         let (mut batches, mut bytes, mut epoch) = (Vec::new(), 0, min_epoch);
         let mut memory = running.claim();
         let order = if let RepeatedKeys::ByOrder(order) = &write.repeated_keys { order.clone() } else { Vec::new() };
@@ -188,7 +167,7 @@ impl Session {
         } else {
             let columns = plan.types.iter().map(|&ty| Column { name: String::new(), ty }).collect();
             let select = Select { plan: plan.clone(), columns, order };
-            let mut rows = self.query(running, version, select, min_epoch).await?;
+            let mut rows = self.query(running, schema, select, min_epoch).await?;
             epoch = rows.epoch;
             while let Some(batch) = rows.next().await? {
                 bytes += batch
@@ -209,7 +188,7 @@ impl Session {
             batches = running.compute(move || check_distinct(&table, &rule, &batches).map(|()| batches)).await?;
             batches
                 .iter_mut()
-                .for_each(|batch| batch.columns.truncate(version.catalog.tables[&write.table].columns.len()));
+                .for_each(|batch| batch.columns.truncate(schema.catalog().tables[&write.table].columns.len()));
         }
         Ok(Computed { batches, bytes, epoch, _memory: memory })
     }
@@ -234,15 +213,15 @@ pub(super) fn tables_behind(catalog: &Catalog, relations: impl Iterator<Item = R
     relations_behind(catalog, relations).into_iter().filter_map(table).collect()
 }
 
-pub(super) fn relations_read(write: &Write) -> impl Iterator<Item = Relation> {
+fn relations_read(write: &Write) -> impl Iterator<Item = Relation> {
     sources(&write.plan).into_iter().map(|(source, _)| source.into())
 }
 
-fn reads_its_target(catalog: &Catalog, write: &Write) -> bool {
+pub(super) fn reads_its_target(catalog: &Catalog, write: &Write) -> bool {
     tables_behind(catalog, relations_read(write)).contains(&write.table)
 }
 
-pub(super) fn check_required(table: &Table, operation: Operation, batch: &Batch) -> Result<()> {
+fn check_required(table: &Table, operation: Operation, batch: &Batch) -> Result<()> {
     let required =
         if operation == Operation::Delete { table.key.as_deref().unwrap_or_default() } else { &table.required };
     let Some(column) = required.iter().find(|column| batch.columns[**column].null_count() > 0) else { return Ok(()) };

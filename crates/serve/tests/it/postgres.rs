@@ -96,8 +96,23 @@ async fn psycopg_passes(check: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rollback_keeps_writes() {
-    psycopg_passes("rollback_keeps_writes").await;
+async fn transactions_apply_whole_or_not_at_all() {
+    let run = async |check| {
+        let mut cluster = Cluster::start("SELECT 1").await;
+        let address = listen(&mut cluster, |options| options.memory_bytes = 256 << 20).await;
+        succeeds(python("transactions_client.py", check, &conninfo(address, ""))).await;
+    };
+    let checks = [
+        "failed_transaction_commits_half",
+        "requests_are_transactions",
+        "lost_connection",
+        "ddl",
+        "conflicts",
+        "cursors_and_late_rows",
+        "bounded",
+        "against_a_model",
+    ];
+    futures::future::join_all(checks.map(run)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,6 @@
 //! Writes beside each other, and what a refusal says about them.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -217,9 +217,10 @@ async fn rollback_keeps_writes_over_http() {
     for script in
         ["BEGIN; DELETE FROM t; ROLLBACK", "TRUNCATE t; ROLLBACK", "SAVEPOINT s; DELETE FROM t; ROLLBACK TO s"]
     {
-        let (status, reply) = run(&cluster, 0, script).await;
-        assert_eq!((status, &reply["error"]["code"]), (400, &json!("invalid_transaction_termination")), "{script}");
+        cluster.sql(script).await;
     }
+    let (status, reply) = run(&cluster, 0, "BEGIN; DELETE FROM t").await;
+    assert_eq!((status, &reply["error"]["code"]), (400, &json!("invalid_transaction_state")));
     cluster.sql("BEGIN; TABLE t; ROLLBACK; BEGIN; INSERT INTO t VALUES (2); COMMIT").await;
     assert_eq!(newest(&cluster, "SELECT id FROM t ORDER BY id").await, json!([[1], [2]]));
 }
@@ -238,14 +239,17 @@ async fn failed_request_half_applied() {
     }
     for script in ["DROP TABLE marks; {}; DROP TABLE old", "CREATE TABLE v (n INT); {}; TRUNCATE t; {}; DROP TABLE old"]
     {
-        assert_eq!(run(&cluster, 0, &script.replace("{}", bad)).await.1["error"]["code"], "feature_not_supported");
+        assert_eq!(run(&cluster, 0, &script.replace("{}", bad)).await, alone);
     }
     let names = "SELECT relname FROM pg_class WHERE relname IN ('old', 'New', 'v', 'i')";
     assert_eq!(newest(&cluster, names).await, json!([["old"]]));
 
     for first in ["INSERT INTO t VALUES (1)", "TRUNCATE t"] {
-        let (status, reply) = run(&cluster, 0, &format!("{first}; {bad}")).await;
-        let message = "statement 2 failed: division by zero; the statements before it took effect";
+        let before = newest(&cluster, "TABLE t").await;
+        assert_eq!(run(&cluster, 0, &format!("{first}; {bad}")).await, alone);
+        assert_eq!(newest(&cluster, "TABLE t").await, before);
+        let (status, reply) = run(&cluster, 0, &format!("{first}; COMMIT; {bad}")).await;
+        let message = "statement 3 failed: division by zero; the statements before it took effect";
         assert_eq!((status, &reply["error"]["message"]), (409, &json!(message)));
     }
     cluster.sql(&format!("TRUNCATE t; BEGIN; DROP TABLE marks; {make}; INSERT INTO t VALUES (1); COMMIT")).await;
@@ -253,7 +257,7 @@ async fn failed_request_half_applied() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_migration_applies_whole_or_is_undone() {
+async fn a_migration_applies_whole_or_not_at_all() {
     let cluster = start(
         "CREATE TABLE t (id INT PRIMARY KEY, a INT); CREATE INDEX i ON t (a); INSERT INTO t VALUES (1, 0), (2, 4);
          CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t",
@@ -275,39 +279,48 @@ async fn a_migration_applies_whole_or_is_undone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_migration_outlasts_its_client() {
-    let cluster = start("CREATE TABLE old (n INT)").await;
-    let until_named = async |name: &str| {
-        while run(&cluster, 1, &format!("TABLE {name}")).await.0 != 200 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
-    let script = format!(
-        "CREATE TABLE first (n INT); {} ALTER TABLE old RENAME TO last",
-        "INSERT INTO old VALUES (1);".repeat(20)
-    );
-    let mut client = TcpStream::connect(cluster.gateways[0]).await.unwrap();
-    let request =
-        format!("POST /v1/sql HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{script}", script.len());
-    client.write_all(request.as_bytes()).await.unwrap();
-    until_named("first").await;
-    drop(client);
-    tokio::time::timeout(Duration::from_secs(120), until_named("last")).await.expect("the script went on");
+async fn undo_drops_moved_rows() {
+    let cluster = start("CREATE TABLE t (id INT PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 0), (2, 0)").await;
+    for moves in [
+        "CREATE TABLE new (id INT); INSERT INTO new SELECT 2 FROM t WHERE id = 2; DELETE FROM t WHERE id = 2",
+        "ALTER TABLE t ADD COLUMN b INT; UPDATE t SET b = a + 2, a = NULL",
+    ] {
+        let script = format!("{moves}; SELECT 1 / (id - 1) FROM t; DROP TABLE marks");
+        assert_eq!(run(&cluster, 0, &script).await.0, 400);
+        assert_eq!(newest(&cluster, "TABLE t ORDER BY id").await, json!([[1, 0], [2, 0]]));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn undo_drops_moved_rows() {
-    let cluster = start("CREATE TABLE t (id INT PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 0), (2, 0)").await;
-    for (moves, query) in [
-        (
-            "CREATE TABLE new (id INT); INSERT INTO new SELECT 2 FROM t WHERE id = 2; DELETE FROM t WHERE id = 2",
-            "TABLE new",
-        ),
-        ("ALTER TABLE t ADD COLUMN b INT; UPDATE t SET b = a + 2, a = NULL", "SELECT b FROM t"),
+async fn a_request_is_run_again_and_is_not_starved_by_writers_of_its_rows() {
+    let cluster = &start("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (0, 0), (1, 0)").await;
+    let (is_over, sent) = (AtomicBool::new(false), AtomicU64::new(0));
+    let produce = async |gateway| {
+        while !is_over.load(Relaxed) {
+            let row = format!("{{\"id\": 0, \"n\": {}}}", sent.fetch_add(1, Relaxed));
+            cluster.post(gateway, "/v1/tables/t/rows", "application/x-ndjson", row).await;
+        }
+    };
+    let both = "UPDATE t SET n = -1 WHERE id = 0; UPDATE t SET n = n + 1 WHERE id = 1";
+    let update = async {
+        join_all([0, 1, 0, 1].map(|gateway| write(cluster, gateway, both))).await;
+        is_over.store(true, Relaxed);
+    };
+    join(join_all([0, 1, 0, 1].map(produce)), update).await;
+    assert_eq!(newest(cluster, "SELECT n FROM t WHERE id = 1").await, json!([[4]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reply_counts_the_late_rows() {
+    let table =
+        "CREATE TABLE t (at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 day'); INSERT INTO t VALUES ('2020-02-01')";
+    let (cluster, late) = (start(table).await, "INSERT INTO t VALUES ('2020-01-01');");
+    for (script, count) in [
+        (late.into(), json!(1)),
+        (format!("{late} {late} TABLE t"), json!(2)),
+        ("INSERT INTO t VALUES ('2020-02-02')".into(), Value::Null),
     ] {
-        let script = format!("{moves}; SELECT 1 / (id - 1) FROM t; DROP TABLE marks");
-        assert_eq!(run(&cluster, 0, &script).await.0, 409);
-        assert_eq!(newest(&cluster, query).await, json!([[2]]));
+        assert_eq!(run(&cluster, 0, &script).await.1["late_rows"], count, "{script}");
     }
 }
 
@@ -317,14 +330,9 @@ async fn a_script_may_empty_and_fill_one_table_after_another() {
     let fill = |value| format!("TRUNCATE a; INSERT INTO a VALUES ({value}); TRUNCATE b; INSERT INTO b VALUES (2)");
     cluster.sql(&fill("0")).await;
     cluster.sql(&fill("1")).await;
-    for (script, code) in [
-        (fill("NULL"), "not_null_violation"),
-        (fill("(SELECT max(n) FROM b)"), "feature_not_supported"),
-        ("TRUNCATE b; INSERT INTO a VALUES (3); TRUNCATE a".into(), "feature_not_supported"),
-    ] {
-        let (status, reply) = run(&cluster, 0, &script).await;
-        assert_eq!((status, &reply["error"]["code"]), (400, &json!(code)), "{script}");
-    }
+    assert_eq!(run(&cluster, 0, &fill("NULL")).await.1["error"]["code"], "not_null_violation");
+    assert_eq!(newest(&cluster, "SELECT * FROM a, b").await, json!([[1, 2]]));
+    cluster.sql(&fill("(SELECT max(n) - 1 FROM b)")).await;
     assert_eq!(newest(&cluster, "SELECT * FROM a, b").await, json!([[1, 2]]));
 }
 
@@ -428,40 +436,26 @@ async fn a_partial_insert_does_not_tell_a_hidden_key() {
     }
 }
 
-/// Sends a script to a gateway, and kills that once `has_begun` gives a row. Returns when the script has been ended.
-async fn kill_during(cluster: &mut Cluster, script: String, has_begun: &str) {
-    let (gateway, runtime) = cluster.add_mortal_gateway().await;
-    let request = tokio::spawn(cluster.http.post(cluster.url(gateway, "/v1/sql")).body(script).send());
-    while run(cluster, 1, has_begun).await.1["rows"][0].is_null() {
-        assert!(!request.is_finished() || run(cluster, 1, has_begun).await.1["rows"][0].is_array());
-        tokio::time::sleep(Duration::from_millis(5)).await;
-    }
-    runtime.shutdown_background();
-    // Other DDL waits for the script.
-    cluster.sql("CREATE TABLE afterwards (n INT); DROP TABLE afterwards").await;
-}
-
+/// Also `a_migration_outlasts_its_client`: a request is whole or absent, whenever its gateway dies.
 #[tokio::test(flavor = "multi_thread")]
 async fn dead_gateway_halves_script() {
-    let mut cluster = start("CREATE TABLE old (n INT)").await;
-    let script = format!("CREATE TABLE new (n INT); {} DROP TABLE old", "INSERT INTO old VALUES (1);".repeat(200));
-    kill_during(&mut cluster, script, "SELECT count(*) FROM new").await;
-    assert_ne!(run(&cluster, 0, "TABLE new").await.0, run(&cluster, 0, "TABLE old").await.0);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_dead_gateways_script_that_has_moved_rows_is_run_to_its_end() {
-    let mut cluster =
-        start("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (0); CREATE TABLE old (n INT)").await;
-    let inserts = (1..=30).map(|n| format!("INSERT INTO new VALUES ({n}, '2020-01-01');")).collect::<Vec<_>>().concat();
-    let script = format!(
-        "SET timezone = 'Asia/Tokyo'; CREATE TABLE new (id INT, at TIMESTAMPTZ); INSERT INTO new SELECT id, NULL FROM t;
-         DELETE FROM t; {inserts} DROP TABLE old"
-    );
-    kill_during(&mut cluster, script, "SELECT id FROM new WHERE id = 2").await;
-    assert_ne!(run(&cluster, 0, "TABLE old").await.0, 200);
-    let counts = "SELECT count(*), count(DISTINCT id), count(*) FILTER (WHERE at = '2019-12-31 15:00Z') FROM new";
-    assert_eq!(newest(&cluster, counts).await, json!([[31, 31, 30]]));
+    let mut cluster = start("").await;
+    for (n, micros) in [0, 5_000, 20_000, 50_000, 150_000].into_iter().enumerate() {
+        let old = format!("CREATE TABLE old{n} (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW v{n} AS TABLE old{n}");
+        cluster.sql(&format!("{old}; INSERT INTO old{n} VALUES (1)")).await;
+        let script = format!(
+            "CREATE TABLE new{n} (id INT); INSERT INTO new{n} TABLE old{n}; DELETE FROM old{n};
+             CREATE OR REPLACE MATERIALIZED VIEW v{n} AS SELECT -id AS id FROM new{n}"
+        );
+        let (gateway, runtime) = cluster.add_mortal_gateway().await;
+        tokio::spawn(cluster.http.post(cluster.url(gateway, "/v1/sql")).body(script).send());
+        tokio::time::sleep(Duration::from_micros(micros)).await;
+        runtime.shutdown_background();
+        // An `ALTER` waits for a pending swap.
+        cluster.sql(&format!("ALTER TABLE old{n} ADD COLUMN late INT")).await;
+        let rows = newest(&cluster, &format!("SELECT id FROM old{n} UNION ALL TABLE v{n}")).await;
+        assert!(rows == json!([[1], [1]]) || rows == json!([[-1]]), "after {micros} microseconds: {rows}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -475,109 +469,6 @@ async fn constant_waits_for_default_pool() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_drop_beside_a_script_does_not_keep_the_rest_from_being_undone() {
-    let cluster =
-        start("CREATE TABLE wide (n INT); CREATE TABLE t (n INT); CREATE VIEW v AS SELECT 1; CREATE TABLE old (n INT)")
-            .await;
-    // The script goes on until `old` is gone, at the latest. Each of its writes takes an epoch.
-    let script = format!(
-        "CREATE TABLE new (n INT); ALTER TABLE wide ADD COLUMN m INT; ALTER TABLE t RENAME TO u; ALTER VIEW v RENAME TO w;
-         {} SELECT 1 / count(*) FROM new; DROP TABLE old",
-        "INSERT INTO old VALUES (1);".repeat(500)
-    );
-    let request = tokio::spawn(cluster.http.post(cluster.url(0, "/v1/sql")).body(script).send());
-    while run(&cluster, 1, "TABLE new").await.0 != 200 && !request.is_finished() {
-        tokio::time::sleep(Duration::from_millis(5)).await;
-    }
-    let drops = "DROP TABLE IF EXISTS wide; DROP TABLE IF EXISTS u; DROP VIEW IF EXISTS w; DROP TABLE old";
-    assert_eq!(run(&cluster, 1, drops).await.0, 200);
-    assert_ne!(request.await.unwrap().unwrap().status(), 200);
-    assert_ne!(run(&cluster, 0, "TABLE new").await.0, 200);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn drop_beside_script_loses_copies() {
-    let cluster = start("CREATE TABLE old (n INT); INSERT INTO old VALUES (1)").await;
-    // The script goes on until `old` is gone. Each of its writes takes an epoch.
-    let script = format!(
-        "CREATE TABLE new (n INT); INSERT INTO new SELECT n FROM old; {} DROP TABLE old",
-        "INSERT INTO old VALUES (2);".repeat(500)
-    );
-    let request = tokio::spawn(cluster.http.post(cluster.url(0, "/v1/sql")).body(script).send());
-    while run(&cluster, 1, "TABLE new").await.1["rows"][0].is_null() && !request.is_finished() {
-        tokio::time::sleep(Duration::from_millis(5)).await;
-    }
-    assert_eq!(run(&cluster, 1, "DROP TABLE IF EXISTS old").await.0, 200);
-    request.await.unwrap().unwrap();
-    assert_eq!(newest(&cluster, "TABLE new").await, json!([[1]]));
-}
-
-/// Has another client send `beside` after a script's `copy`, and before the script fails. Gives the script's status, or
-/// `None` if the script had ended by then.
-async fn fail_beside(cluster: &Cluster, copy: &str, beside: &str) -> Option<u16> {
-    // The script fails at its first query after `go` has a row. Each of its writes takes an epoch.
-    let wait = "INSERT INTO begun VALUES (1); SELECT 1 / (count(*) - 1) FROM go;".repeat(300);
-    let script = format!("{copy}; {wait} SELECT 1 / (count(*) - count(*)) FROM go; DROP TABLE go");
-    let request = tokio::spawn(cluster.http.post(cluster.url(0, "/v1/sql")).body(script).send());
-    while run(cluster, 1, "TABLE begun").await.1["rows"][0].is_null() && !request.is_finished() {
-        tokio::time::sleep(Duration::from_millis(5)).await;
-    }
-    assert_eq!(run(cluster, 1, &format!("{beside}; INSERT INTO go VALUES (1)")).await.0, 200);
-    let status = request.await.unwrap().unwrap().status().as_u16();
-    (newest(cluster, "SELECT count(*) FROM begun").await != json!([[300]])).then_some(status)
-}
-
-const BESIDE_SCRIPT: &str = "CREATE TABLE begun (n INT); CREATE TABLE go (n INT);
-    CREATE TABLE old (id INT PRIMARY KEY, n INT); INSERT INTO old VALUES (1, 7), (2, 7);
-    CREATE MATERIALIZED VIEW v AS SELECT n FROM old; CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2)";
-
-#[tokio::test(flavor = "multi_thread")]
-async fn write_beside_script_loses_copies() {
-    let copy = "CREATE TABLE new (n INT); INSERT INTO new SELECT n FROM";
-    let chain = "CREATE TABLE step (id INT PRIMARY KEY, n INT); CREATE TABLE new (n INT);
-                 INSERT INTO step SELECT * FROM old; INSERT INTO new SELECT n FROM step; DELETE FROM step";
-    let column = "ALTER TABLE t ADD COLUMN n INT; UPDATE t SET n = (SELECT n FROM old WHERE old.id = t.id)";
-    for (copy, beside, copies) in [
-        (&*format!("{copy} old"), "DELETE FROM old WHERE id = 1", "TABLE new"),
-        (&*format!("{copy} v"), "INSERT INTO old VALUES (1, 8)", "TABLE new"),
-        (chain, "DELETE FROM old", "TABLE new"),
-        (column, "UPDATE old SET n = NULL", "SELECT n FROM t"),
-    ] {
-        let cluster = start(BESIDE_SCRIPT).await;
-        if let Some(status) = fail_beside(&cluster, copy, beside).await {
-            assert_eq!((status, newest(&cluster, copies).await), (409, json!([[7], [7]])), "{copy}");
-        }
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_script_is_undone_if_its_originals_have_only_gained_rows() {
-    let cluster = start(BESIDE_SCRIPT).await;
-    let copy = "CREATE TABLE new (id INT PRIMARY KEY, n TEXT); INSERT INTO new SELECT id, n + 1 FROM old;
-                INSERT INTO new VALUES (0, NULL)";
-    fail_beside(&cluster, copy, "INSERT INTO old VALUES (2, 7), (3, 9)").await;
-    assert_eq!(run(&cluster, 0, "TABLE new").await.0, 400);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn second_migration_undoes_the_first() {
-    let cluster = start("CREATE TABLE old (n INT); CREATE TABLE busy (n INT)").await;
-    // The script is checked before `new` exists, and makes its first change afterwards.
-    let script = format!(
-        "{} CREATE TABLE IF NOT EXISTS new (n INT); CREATE TABLE own (n INT); SELECT 1 / count(*) FROM old; DROP TABLE old",
-        "INSERT INTO busy VALUES (1);".repeat(60)
-    );
-    let request = tokio::spawn(cluster.http.post(cluster.url(0, "/v1/sql")).body(script).send());
-    while run(&cluster, 1, "TABLE busy").await.1["rows"][0].is_null() {
-        tokio::time::sleep(Duration::from_millis(5)).await;
-    }
-    // If this comes late, it waits for the script to be undone.
-    assert_eq!(run(&cluster, 1, "CREATE TABLE new (n INT)").await.0, 200);
-    assert_ne!(request.await.unwrap().unwrap().status(), 200);
-    assert_eq!((run(&cluster, 0, "TABLE new").await.0, run(&cluster, 0, "TABLE own").await.0), (200, 400));
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn timed_out_script_loses_moved_rows() {
     let cluster = start("").await;
     // With one of these limits, the `DELETE` is likely to be cancelled after its batch has been sent.
@@ -588,7 +479,6 @@ async fn timed_out_script_loses_moved_rows() {
              SET statement_timeout = {limit}; DELETE FROM old{limit}; DROP TABLE old{limit}"
         );
         run(&cluster, 0, &script).await;
-        // Other DDL waits for the script.
         let epoch = cluster
             .sql(&format!(
                 "CREATE TABLE IF NOT EXISTS old{limit} (id INT); CREATE TABLE IF NOT EXISTS new{limit} (id INT)"

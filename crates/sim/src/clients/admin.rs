@@ -118,7 +118,7 @@ pub(super) async fn alter(world: &World, uplink: &Uplink, change: impl FnOnce(&m
     };
     let pools = world.scenario.pools.iter().enumerate().map(rules).collect();
     let verdict =
-        uplink.alter(base, Block::pack(&encode(&catalog)), catalog.tables(), build.clone(), pools, Vec::new()).await;
+        uplink.alter(base, Block::pack(&encode(&catalog)), catalog.tables(), build.clone(), pools, None).await;
     tracing::debug!(%version, ?catalog, ?build, ?verdict);
     matches!(verdict, Ok(Verdict::Applied(_))).then(|| world.recorder.history().saw_catalog(version, &catalog))
 }

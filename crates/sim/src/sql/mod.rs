@@ -186,12 +186,9 @@ impl Client<'_> {
             }
             // Once it has been made, this is a conflict.
             let (block, tables) = (Block::pack(&new.encode()), new.tables.iter().map(rules).collect());
-            timeout(
-                PATIENCE,
-                uplink.alter(self.catalog.version, block, tables, build.clone(), pools.clone(), Vec::new()),
-            )
-            .await
-            .ok();
+            timeout(PATIENCE, uplink.alter(self.catalog.version, block, tables, build.clone(), pools.clone(), None))
+                .await
+                .ok();
             self.pause().await;
         }
         tracing::info!(version = %new.version, since = %self.catalog_since, replicas = ?new.pools.replicas, "CATALOG");

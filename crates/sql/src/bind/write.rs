@@ -36,15 +36,6 @@ pub fn updates_on_conflict(insert: &ast::Insert) -> bool {
     matches!(&insert.on, Some(OnInsert::OnConflict(ast::OnConflict { action: OnConflictAction::DoUpdate(_), .. })))
 }
 
-/// The position of the first of the table's columns that the statement assigns.
-pub fn first_assigned(table: &Table, update: &ast::Update) -> Result<usize> {
-    let names = update.assignments.iter().flat_map(|assignment| match &assignment.target {
-        AssignmentTarget::ColumnName(name) => std::slice::from_ref(name),
-        AssignmentTarget::Tuple(names) => names,
-    });
-    Ok(positions(table, names)?.into_iter().min().unwrap_or(0))
-}
-
 impl<'a> Binder<'a> {
     pub fn insert(&mut self, insert: &ast::Insert) -> Result<(Batch, Replacement)> {
         refuse(insert.returning.is_some() || insert.output.is_some(), "RETURNING")?;

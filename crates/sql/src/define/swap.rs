@@ -62,6 +62,7 @@ pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &S
                 version: catalog.version,
                 statements: statements.iter().map(|statement| statement.sql().to_owned()).collect(),
                 time_zones: statements.iter().map(|statement| statement.time_zone().clone()).collect(),
+                runner: None,
                 stops: stops.clone(),
                 first_id: before.next_id,
                 end_id: catalog.next_id,

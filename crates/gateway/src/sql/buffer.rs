@@ -1,0 +1,231 @@
+//! What an open transaction has written to one table, and how its queries see that.
+//!
+//! The rows are in a log, so that `ROLLBACK TO` is a truncation. For a keyed table, only each key's last record counts.
+//! That record also says what the key's stored row was when the transaction first depended on it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use arrow::array::BooleanArray;
+use freshet_delivery::Version;
+use freshet_limits::Claim;
+use freshet_live::common_lookup;
+use freshet_plan::{Catalog, Plan, Table, Type};
+use freshet_protocol::results::Source;
+use freshet_protocol::work::Operation;
+use freshet_protocol::{Epoch, TableId};
+use freshet_rows::lookup::IndexLayout;
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, varint};
+
+use super::select::sources;
+use crate::ingest::encode_keys;
+
+/// What a key takes in [`TableWrites::latest`] beside its own bytes, with the spare room of the map and the allocator.
+const KEY_OVERHEAD_BYTES: usize = 64;
+
+/// What the stored row of a key must be for the transaction to commit.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Expected {
+    /// The write does not depend on it.
+    Anything,
+    Absent,
+    /// The row with this hash.
+    Row(u64),
+    /// The workers had let go of the epoch that was read, so any write to the key since then is a conflict.
+    Unknown,
+}
+
+pub(super) struct Record<'a> {
+    pub is_delete: bool,
+    pub expected: Expected,
+    /// It is empty for an append-only table.
+    pub key: &'a [u8],
+    pub row: &'a [u8],
+}
+
+impl<'a> Record<'a> {
+    fn write(&self, log: &mut Vec<u8>) {
+        let (tag, digest) = match self.expected {
+            Expected::Anything => (0, 0),
+            Expected::Absent => (1, 0),
+            Expected::Row(digest) => (2, digest),
+            Expected::Unknown => (3, 0),
+        };
+        varint::put(log, tag << 1 | u64::from(self.is_delete));
+        varint::put(log, digest);
+        varint::put_bytes(log, self.key);
+        varint::put_bytes(log, self.row);
+    }
+
+    /// `None` at the end of the log.
+    fn take(log: &mut &'a [u8]) -> Option<Record<'a>> {
+        let (head, digest) = (varint::take(log)?, varint::take(log)?);
+        let expected =
+            [Expected::Anything, Expected::Absent, Expected::Row(digest), Expected::Unknown][head as usize >> 1];
+        Some(Record {
+            is_delete: head & 1 == 1,
+            expected,
+            key: varint::take_bytes(log)?,
+            row: varint::take_bytes(log)?,
+        })
+    }
+}
+
+pub(super) struct TableWrites {
+    /// The catalog by which the stored rows were read. It lacks a table that the transaction has made.
+    pub version: Arc<Version>,
+    /// The earliest epoch at which an [`Expected`] row was read.
+    pub read: Option<Epoch>,
+    log: Vec<u8>,
+    /// Where each key's last record begins.
+    latest: HashMap<Box<[u8]>, usize>,
+    key_bytes: usize,
+    /// It covers [`TableWrites::bytes`].
+    pub memory: Claim,
+}
+
+/// A cursor keeps the writes as they were when it was opened, and the next write then goes to a copy.
+impl Clone for TableWrites {
+    fn clone(&self) -> Self {
+        let (mut memory, version) = (self.memory.budget().claim(), self.version.clone());
+        memory.force(self.bytes());
+        TableWrites { version, log: self.log.clone(), latest: self.latest.clone(), memory, ..*self }
+    }
+}
+
+impl TableWrites {
+    pub fn new(version: Arc<Version>, memory: Claim) -> TableWrites {
+        TableWrites { version, read: None, log: Vec::new(), latest: HashMap::new(), key_bytes: 0, memory }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.log.len() + self.key_bytes
+    }
+
+    /// A position for [`TableWrites::truncate`].
+    pub fn end(&self) -> usize {
+        self.log.len()
+    }
+
+    pub fn has(&self, key: &[u8]) -> bool {
+        self.latest.contains_key(key)
+    }
+
+    /// A key that was written before keeps what was expected of it then.
+    pub fn push(&mut self, mut record: Record) {
+        if let Some(earlier) = self.get(record.key) {
+            record.expected = earlier.expected;
+        }
+        self.index(record.key, self.log.len());
+        record.write(&mut self.log);
+    }
+
+    fn index(&mut self, key: &[u8], position: usize) {
+        if !key.is_empty() && self.latest.insert(key.into(), position).is_none() {
+            self.key_bytes += key.len() + KEY_OVERHEAD_BYTES;
+        }
+    }
+
+    /// Takes back what was written from this position on.
+    pub fn truncate(&mut self, end: usize) {
+        let mut log = std::mem::take(&mut self.log);
+        log.truncate(end);
+        log.shrink_to_fit();
+        (self.latest, self.key_bytes) = Default::default();
+        records(&log).for_each(|(position, record)| self.index(record.key, position));
+        self.log = log;
+        self.memory.force(self.bytes());
+    }
+
+    fn get(&self, key: &[u8]) -> Option<Record<'_>> {
+        Record::take(&mut &self.log[*self.latest.get(key)?..])
+    }
+
+    /// The records that count, in the order in which they were written.
+    pub fn outcome(&self) -> impl Iterator<Item = Record<'_>> {
+        let counts = |(position, record): &(usize, Record)| self.latest.get(record.key).is_none_or(|it| it == position);
+        records(&self.log).filter(counts).map(|(_, record)| record)
+    }
+
+    /// The rows that the transaction leaves inserted, or those that it leaves deleted.
+    pub fn batches(&self, operation: Operation, types: &[Type]) -> impl Iterator<Item = Batch> {
+        decode(self.outcome().filter(move |record| record.is_delete == (operation == Operation::Delete)), types)
+    }
+
+    /// The rows that it has given these keys.
+    pub fn rows_of<'a>(&self, keys: impl Iterator<Item = &'a [u8]>, types: &[Type]) -> impl Iterator<Item = Batch> {
+        decode(keys.filter_map(|key| self.get(key)).filter(|record| !record.is_delete), types)
+    }
+}
+
+fn records(log: &[u8]) -> impl Iterator<Item = (usize, Record<'_>)> {
+    let mut rest = log;
+    std::iter::from_fn(move || Some((log.len() - rest.len(), Record::take(&mut rest)?)))
+}
+
+/// A row from before the transaction added a column has NULL there.
+fn decode<'a>(mut records: impl Iterator<Item = Record<'a>>, types: &[Type]) -> impl Iterator<Item = Batch> {
+    let codec = Codec::rows(types);
+    std::iter::from_fn(move || {
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        while rows.len() < BATCH_ROWS_MAX
+            && bytes < BATCH_BYTES_MAX
+            && let Some(record) = records.next()
+        {
+            bytes += record.row.len();
+            rows.push((record.row, 1));
+        }
+        (!rows.is_empty()).then(|| codec.batch(rows))
+    })
+}
+
+/// The relations that one query must not read just as they are stored.
+pub(super) type Overlays = BTreeMap<Source, Arc<Overlay>>;
+
+/// A table that the transaction has made, widened or written.
+pub(super) struct Overlay {
+    /// As the transaction has it.
+    table: Table,
+    writes: Option<Arc<TableWrites>>,
+    /// The only keys whose rows matter to the query, if its conditions list them.
+    keys: Option<Vec<Vec<u8>>>,
+}
+
+impl Overlay {
+    /// `own` is the transaction's catalog, and `stored` the one that the workers have.
+    pub fn all(
+        plan: &Plan,
+        own: &Catalog,
+        stored: &Catalog,
+        written: &BTreeMap<TableId, Arc<TableWrites>>,
+    ) -> Overlays {
+        let overlay = |(source, _)| {
+            let (Source::Table(id) | Source::Late(id)) = source else { return None };
+            let (table, writes) = (&own.tables[&id], written.get(&id).filter(|_| source == Source::Table(id)).cloned());
+            if writes.is_none() && stored.tables.get(&id).is_some_and(|it| it.columns.len() == table.columns.len()) {
+                return None;
+            }
+            let keys =
+                IndexLayout::of(own, source).and_then(|it| it.keys(&common_lookup(plan, source, &Default::default())));
+            Some((source, Arc::new(Overlay { table: table.clone(), writes, keys })))
+        };
+        sources(plan).into_iter().filter_map(overlay).collect()
+    }
+
+    /// These stored rows, without those that the transaction has replaced or deleted.
+    pub fn remaining(&self, stored: Batch) -> Batch {
+        let (Some(writes), Some(_)) = (&self.writes, &self.table.key) else { return stored };
+        let keys = encode_keys(&self.table, &stored.columns);
+        stored.filter(&BooleanArray::from(Vec::from_iter(keys.iter().map(|key| !writes.has(key)))))
+    }
+
+    /// The rows that the transaction adds to the remaining ones.
+    pub fn rows(&self) -> Vec<Batch> {
+        let types = super::stored::types_of(&self.table);
+        match (&self.writes, &self.keys) {
+            (Some(writes), Some(keys)) => writes.rows_of(keys.iter().map(Vec::as_slice), &types).collect(),
+            (Some(writes), None) => writes.batches(Operation::Insert, &types).collect(),
+            (None, _) => Vec::new(),
+        }
+    }
+}

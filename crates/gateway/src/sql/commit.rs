@@ -1,0 +1,295 @@
+//! Commits a transaction: all of its writes are one batch, which one epoch applies or none. If it has DDL, the batch is
+//! part of the change of the catalog that puts the DDL into effect.
+//!
+//! The coordinator refuses the batch if one of its keys may have been written since the transaction read it. It knows keys
+//! only by hashes, and not at all for a large batch or after a change of leader. So a refusal is checked against the rows
+//! themselves. If they are as the transaction saw them, the batch is offered again under locks. Otherwise it is 40001.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_delivery::Route;
+use freshet_plan::{Catalog, Relation, Table};
+use freshet_protocol::gateway::{Batch, Keys, Read, RunnerId, Verdict, WrittenKeys};
+use freshet_protocol::work::Operation;
+use freshet_protocol::{Epoch, TableId, Timestamp};
+use freshet_sql::{Control, Statement};
+use freshet_uplink::{UnstoredWrite, Upload};
+use tokio::time::{Instant, sleep};
+
+use super::buffer::{Expected, TableWrites};
+use super::locks::LockGuard;
+use super::select::patiently;
+use super::stored::{KeySet, types_of};
+use super::write::{CONFLICT_TIME_MAX, WRITE_BYTES_MAX};
+use super::{Running, Session};
+use crate::error::OUTCOME_UNKNOWN;
+use crate::ingest::{add_keys, encode_slices};
+use crate::{Error, EventTimes, FUTURE_MAX, Result, pack};
+
+/// How often a commit with DDL tells the coordinator that it is still running.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A transaction's writes, on their way to an epoch.
+pub(super) struct Commit {
+    running: Running,
+    /// Names it in a [`freshet_plan::PendingSwap`], which no other gateway may then apply.
+    pub runner: RunnerId,
+    parts: Vec<Part>,
+    upload: Upload,
+    /// The rows that it depends on are known to have been as expected at this epoch.
+    read: Option<Epoch>,
+    first_conflict: Option<Instant>,
+    lock: Option<LockGuard>,
+    /// Whether the batch is with the coordinator, and has no verdict yet.
+    is_offered: bool,
+    applied: Option<Epoch>,
+    /// Why it can't be applied, if that was found on the way to a change of the catalog.
+    refusal: Option<Error>,
+}
+
+/// The writes to one table.
+struct Part {
+    /// In the transaction's catalog.
+    id: TableId,
+    table: Table,
+    writes: Arc<TableWrites>,
+    times: EventTimes,
+}
+
+impl Session {
+    /// Ends the transaction, which is rolled back if this fails or is dropped.
+    pub(super) async fn commit(&mut self) -> Result<()> {
+        let mut settings = self.settings.clone();
+        let mut transaction = std::mem::take(&mut self.transaction);
+        self.roll_back();
+        if !transaction.is_empty() {
+            let running = self.start()?;
+            let own = match &mut transaction.ddl {
+                Some(ddl) => Some(ddl.schema(&running).await?),
+                None => None,
+            };
+            // The writes to a table that the transaction has since dropped or truncated are left out.
+            let part = |(id, writes): (TableId, Arc<TableWrites>)| {
+                let catalog = own.as_ref().map_or(&writes.version.catalog, |schema| schema.catalog());
+                Some(Part { id, table: catalog.tables.get(&id)?.clone(), writes, times: EventTimes::default() })
+            };
+            let parts: Vec<_> = transaction.tables.into_iter().filter_map(part).collect();
+            let ddl = transaction.ddl.map(|ddl| ddl.statements().cloned().collect());
+            self.apply(running, ddl, parts).await?;
+        }
+        settings.apply(&Control::Commit)?;
+        self.settings = settings;
+        Ok(())
+    }
+
+    async fn apply(&mut self, running: Running, ddl: Option<Arc<[Statement]>>, mut parts: Vec<Part>) -> Result<()> {
+        if let (Some(ddl), []) = (&ddl, &parts[..]) {
+            return self.define_now(&running, ddl.clone(), None).await;
+        }
+        let uplink = self.gateway.uplink.clone();
+        let horizon = uplink.now() + FUTURE_MAX;
+        let (parts, mut upload) =
+            running.compute(move || Ok(encode(&mut parts, horizon)).map(|it| (parts, it))).await?;
+        upload.batch.writer = Some(self.writer);
+        if ddl.is_some() || upload.bytes() > WRITE_BYTES_MAX {
+            upload.batch.writes = patiently("the store", uplink.stage(std::mem::take(&mut upload.writes))).await?;
+        }
+        let mut commit = Commit {
+            running: running.clone(),
+            runner: rand::random(),
+            read: parts.iter().filter_map(|part| part.writes.read).min(),
+            parts,
+            upload,
+            first_conflict: None,
+            lock: self.lock.take(),
+            is_offered: false,
+            applied: None,
+            refusal: None,
+        };
+        self.contested = commit.checked_keys();
+        if let Some(ddl) = ddl {
+            let runner = commit.runner;
+            let heartbeat = async {
+                loop {
+                    uplink.keep_running(runner);
+                    sleep(HEARTBEAT_INTERVAL).await;
+                }
+            };
+            let defined = tokio::select! {
+                biased;
+                never = heartbeat => match never as Infallible {},
+                defined = self.define_now(&running, ddl, Some(&mut commit)) => defined,
+            };
+            defined.map_err(|error| match commit.refusal.take() {
+                Some(refusal) => refusal,
+                None if commit.is_offered => Error { sqlstate: OUTCOME_UNKNOWN, ..error },
+                None => error,
+            })?;
+            if commit.applied.is_none() {
+                // The DDL had nothing to change.
+                let newest = self.gateway.delivery.catalogs().certain().await?;
+                commit.upload.batch = commit.batch_for(&newest.catalog, &newest.catalog)?;
+            }
+        }
+        while commit.applied.is_none() {
+            let room = uplink.admit(self.client.as_str().into(), commit.upload.bytes()).await?;
+            let read = commit.validate().await?;
+            let upload =
+                Upload { batch: Batch { read, ..commit.upload.batch.clone() }, writes: commit.upload.writes.clone() };
+            self.is_in_doubt = true;
+            let verdict = uplink.ingest(upload, room).await;
+            self.is_in_doubt = verdict == Err(freshet_uplink::Unanswered::Unknown);
+            commit.note(verdict?)?;
+        }
+        self.changes += 1;
+        let epoch = commit.applied.unwrap_or_default();
+        self.follow(epoch);
+        // A table that the transaction has made has no watermark yet.
+        for part in commit.parts.into_iter().filter(|part| part.writes.version.catalog.tables.contains_key(&part.id)) {
+            self.note_late_rows(part.table.name, self.gateway.count_late_rows(part.id, &part.times, epoch));
+        }
+        Ok(())
+    }
+}
+
+fn encode(parts: &mut [Part], horizon: Timestamp) -> Upload {
+    let (mut batch, mut writes) = (Batch::default(), Vec::<UnstoredWrite>::new());
+    for Part { id, table, writes: own, times } in parts {
+        let (mut keys, types) = (Keys::Hashes(Vec::new()), types_of(table));
+        for operation in [Operation::Delete, Operation::Insert] {
+            let mut write = pack(*id, table, operation, Vec::new(), horizon);
+            for rows in own.batches(operation, &types) {
+                add_keys(&mut keys, table, &rows.columns);
+                times.add(table, &rows.columns);
+                write.slices.extend(encode_slices(&rows.columns));
+            }
+            write.event_times = times.bounds(horizon);
+            writes.extend(Some(write).filter(|write| !write.slices.is_empty()));
+        }
+        batch.keys.push(WrittenKeys { table: *id, keys, is_checked: own.read.is_some() });
+    }
+    Upload { batch, writes }
+}
+
+impl Commit {
+    /// The batch that goes with this change of the catalog. There is none unless that puts the transaction's DDL into
+    /// effect: the change may only stage it, or give it up.
+    pub async fn offer_with(&mut self, old: &Catalog, new: &Catalog) -> Result<Option<Batch>> {
+        let staged =
+            |it: &Catalog| it.pending.as_ref().filter(|it| it.runner == Some(self.runner)).map(|it| it.version);
+        let is_given_up = |request| !matches!(new.outcome(request), freshet_plan::Outcome::Applied);
+        if staged(new).is_some() || staged(old).is_some_and(is_given_up) {
+            return Ok(None);
+        }
+        let batch = match self.batch_for(old, new) {
+            Ok(batch) => self.validate().await.map(|read| Batch { read, ..batch }),
+            refused => refused,
+        };
+        (self.is_offered, self.refusal) = (batch.is_ok(), batch.clone().err());
+        batch.map(Some)
+    }
+
+    /// Takes the verdict on a change of the catalog, which may have had the batch.
+    pub fn note_change(&mut self, verdict: Verdict) -> Result<()> {
+        if !std::mem::take(&mut self.is_offered) {
+            return Ok(());
+        }
+        self.note(verdict).inspect_err(|error| self.refusal = Some(error.clone()))
+    }
+
+    fn note(&mut self, verdict: Verdict) -> Result<()> {
+        self.lock = None;
+        let name = |id| self.parts.iter().find(|part| part.id == id).map_or("a table", |part| &part.table.name);
+        match verdict {
+            Verdict::Applied(epoch) => self.applied = Some(epoch),
+            Verdict::Conflict => _ = self.first_conflict.get_or_insert_with(Instant::now),
+            Verdict::Stopped(id) => return Err(Error::table_stopped(format!("\"{}\" is stopped", name(id)))),
+            Verdict::Unknown => {
+                return Err(conflict("others have altered, truncated or dropped a table that it writes"));
+            }
+            _ => return Err(Error::overloaded("the cluster is too far behind for more input")),
+        }
+        Ok(())
+    }
+
+    /// The batch, with the ids and versions that its tables have once the DDL has turned the `old` catalog into the `new`.
+    fn batch_for(&self, old: &Catalog, new: &Catalog) -> Result<Batch> {
+        let mut batch = self.upload.batch.clone();
+        let is_made = |id: &TableId| !old.tables.contains_key(id) || old.is_staged(Relation::Table(*id));
+        let counterpart = |id: TableId| {
+            let Part { table, writes, .. } = self.parts.iter().find(|part| part.id == id).expect("it was encoded");
+            let is_stored = writes.version.catalog.tables.contains_key(&id);
+            let is_same = |(real, it): &(&TableId, &Table)| {
+                (if is_stored { **real == id } else { is_made(real) })
+                    && (&it.name, &it.columns, &it.required) == (&table.name, &table.columns, &table.required)
+            };
+            let (id, table) = new.tables.iter().find(is_same).ok_or_else(|| altered(&table.name))?;
+            Ok::<_, Error>((*id, table.alterations.version))
+        };
+        for write in &mut batch.writes {
+            (write.table, write.altered) = counterpart(write.table)?;
+        }
+        for keys in &mut batch.keys {
+            keys.table = counterpart(keys.table)?.0;
+        }
+        Ok(batch)
+    }
+
+    fn checked_keys(&self) -> Vec<(TableId, Keys)> {
+        let checked = self.upload.batch.keys.iter().filter(|written| written.is_checked);
+        checked.map(|written| (written.table, written.keys.clone())).collect()
+    }
+
+    /// What the next offer depends on. After a conflict, it fails unless the stored rows are as expected.
+    async fn validate(&mut self) -> Result<Option<Read>> {
+        if let (Some(since), Some(_)) = (self.first_conflict, self.read) {
+            if since.elapsed() > CONFLICT_TIME_MAX {
+                return Err(conflict("others have kept writing its tables"));
+            }
+            // A transaction that has lost should not hold others up, so the first look is without locks.
+            let began = Instant::now();
+            self.read = Some(self.compare(self.running.gateway().newest_epoch().await?).await?);
+            self.lock = self.running.lock(self.checked_keys(), vec![Route::default_pool()], began.elapsed()).await?;
+            if let Some(lock) = &self.lock {
+                self.read = Some(self.compare(lock.epoch).await?);
+            }
+        }
+        Ok(self.read.map(|epoch| Read { epoch, lock: self.lock.as_ref().map(|lock| lock.id) }))
+    }
+
+    /// Fails unless the stored rows are as expected. Each was so at some time from the returned epoch on.
+    async fn compare(&self, least: Epoch) -> Result<Epoch> {
+        for Part { id, table, writes, .. } in self.parts.iter().filter(|part| part.writes.read.is_some()) {
+            let own = writes.clone();
+            let list = move || {
+                let checked = own.outcome().filter(|record| record.expected != Expected::Anything);
+                Ok(Arc::new(checked.map(|record| record.key.into()).collect::<KeySet>()))
+            };
+            let keys = self.running.compute(list).await?;
+            let stored = match self.running.stored(&writes.version, (*id, keys), &[], (least, None)).await {
+                Err(error) if error.kind == crate::Kind::NotFound => return Err(altered(&table.name)),
+                stored => stored?,
+            };
+            let own = writes.clone();
+            let compare = move || {
+                let found = |key| stored.digests.get(key).map_or(Expected::Absent, |digest| Expected::Row(*digest));
+                Ok(own.outcome().all(|it| it.expected == Expected::Anything || it.expected == found(it.key)))
+            };
+            if !self.running.compute(compare).await? {
+                return Err(conflict(&format!("others have changed a row of \"{}\" that it changes", table.name)));
+            }
+        }
+        Ok(least)
+    }
+}
+
+pub(super) fn altered(table: &str) -> Error {
+    conflict(&format!("others have altered, truncated or dropped \"{table}\""))
+}
+
+pub(super) fn conflict(why: &str) -> Error {
+    Error::conflict(format!("could not serialize access: during the transaction, {why}"))
+        .hint("Nothing was applied. Run the transaction again.")
+}

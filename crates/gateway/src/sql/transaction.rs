@@ -1,0 +1,327 @@
+//! An open transaction: the statements after `BEGIN`, or else those of one request.
+//!
+//! Until its commit, all that it has done is in this gateway's memory and nowhere else. So it holds no lock, and a
+//! rollback, a lost connection and a dead gateway all come to the same. Only a statement that is alone in its transaction
+//! takes effect directly, since it can then run again after a conflict.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::Array;
+use freshet_plan::{Catalog, Plan, Table};
+use freshet_protocol::gateway::Sealed;
+use freshet_protocol::results::Source;
+use freshet_protocol::work::Operation;
+use freshet_protocol::{Epoch, TableId};
+use freshet_rows::{Batch, Codec};
+use freshet_sql::{Control, Statement, Write};
+
+use super::buffer::{Expected, Overlay, Overlays, Record, TableWrites};
+use super::commit::altered;
+use super::schema::{Ddl, Schema};
+use super::select::sources;
+use super::stored::{KeySet, keys_of, types_of, would_erase};
+use super::write::reads_its_target;
+use super::{Outcome, Running, Session};
+use crate::ingest::{check_target, encode_keys};
+use crate::{Error, Kind, Result};
+
+/// One transaction may hold one part in so many of the memory for statements. Its commit needs as much again.
+const MEMORY_SHARE: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Transaction {
+    /// One for each change that [`freshet_sql::Settings::changes`] counts.
+    steps: Vec<Step>,
+    pub tables: BTreeMap<TableId, Arc<TableWrites>>,
+    pub ddl: Option<Ddl>,
+    /// After an error within `BEGIN`, it can only be rolled back.
+    pub is_failed: bool,
+    /// Whether its next query must first learn the newest epoch. A query after a write sees all that was acknowledged
+    /// before that write, as it does outside a transaction.
+    pub needs_newest: bool,
+    /// Whether one of its writes has learned the newest epoch.
+    has_synced: bool,
+}
+
+/// How to take one change back.
+enum Step {
+    /// With the end of the table's writes before it.
+    Write(TableId, usize),
+    Ddl,
+}
+
+impl Transaction {
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.tables.values().map(|writes| writes.bytes()).sum::<usize>() + self.steps.len() * size_of::<Step>()
+    }
+
+    pub fn overlays(&self, schema: &Schema, plan: &Plan) -> Overlays {
+        match self.is_empty() {
+            true => Overlays::new(),
+            false => Overlay::all(plan, schema.catalog(), &schema.stored.catalog, &self.tables),
+        }
+    }
+
+    /// Keeps only its first so many changes.
+    fn roll_back_to(&mut self, changes: usize) {
+        let mut ends = BTreeMap::new();
+        for step in self.steps.drain(changes..).rev() {
+            match step {
+                Step::Write(table, end) => _ = ends.insert(table, end),
+                Step::Ddl => self.ddl.as_mut().expect("it has this DDL").pop(),
+            }
+        }
+        for (table, end) in ends {
+            match end {
+                0 => _ = self.tables.remove(&table),
+                end => Arc::make_mut(self.tables.get_mut(&table).expect("it was written")).truncate(end),
+            }
+        }
+        self.ddl.take_if(|ddl| ddl.runs.is_empty());
+        self.is_failed = false;
+    }
+
+    /// Fails if others have altered, truncated or dropped a table since the transaction wrote it.
+    pub fn check_unaltered(&self, now: &Catalog) -> Result<()> {
+        self.tables.iter().try_for_each(|(id, writes)| check_unaltered(*id, &writes.version.catalog, now))
+    }
+}
+
+fn check_unaltered(id: TableId, then: &Catalog, now: &Catalog) -> Result<()> {
+    let version = |catalog: &Catalog| catalog.tables.get(&id).map(|table| table.alterations.version);
+    match then.tables.get(&id) {
+        Some(table) if then.version < now.version && version(then) != version(now) => Err(altered(&table.name)),
+        _ => Ok(()),
+    }
+}
+
+/// What the transaction must find of a statement's keys at its commit.
+struct Expectations {
+    epoch: Epoch,
+    /// As [`super::stored::Stored::digests`], unless that epoch could no longer be read.
+    digests: Option<std::collections::HashMap<Box<[u8]>, u64>>,
+}
+
+impl Expectations {
+    fn of(&self, key: &[u8]) -> Expected {
+        let Some(digests) = &self.digests else { return Expected::Unknown };
+        digests.get(key).map_or(Expected::Absent, |digest| Expected::Row(*digest))
+    }
+}
+
+impl Session {
+    /// Whether an error has ended all work in the transaction, which `COMMIT` would then roll back.
+    pub fn has_failed(&self) -> bool {
+        self.transaction.is_failed
+    }
+
+    /// The memory that the transaction's writes take.
+    pub fn held_bytes(&self) -> usize {
+        self.transaction.bytes()
+    }
+
+    /// Fails if the transaction has failed, unless this statement ends that.
+    pub fn check_not_failed(&self, statement: Option<&Statement>) -> Result<()> {
+        let control = statement.and_then(Statement::control);
+        if !self.has_failed() || matches!(control, Some(Control::Commit | Control::Rollback | Control::RollbackTo(_))) {
+            return Ok(());
+        }
+        let message = "current transaction is aborted, commands ignored until end of transaction block";
+        Err(Error { sqlstate: "25P02", ..Error::new(Kind::Invalid, "in_failed_sql_transaction", message) }
+            .hint("Send ROLLBACK, or ROLLBACK TO a savepoint."))
+    }
+
+    /// Whether the running statement is all of its transaction.
+    pub(super) fn is_alone(&self) -> bool {
+        self.is_last && !self.settings.is_in_transaction() && self.transaction.is_empty()
+    }
+
+    pub(super) async fn control(&mut self, control: &Control) -> Result<Outcome> {
+        match control {
+            Control::Commit if !self.has_failed() => self.commit().await?,
+            Control::Commit | Control::Rollback => self.roll_back(),
+            Control::RollbackTo(_) => {
+                self.settings.apply(control)?;
+                self.transaction.roll_back_to(self.settings.changes());
+            }
+            _ => self.settings.apply(control)?,
+        }
+        Ok(self.done(0))
+    }
+
+    pub(super) fn roll_back(&mut self) {
+        (self.transaction, self.kept) = Default::default();
+        self.settings.roll_back();
+    }
+
+    fn note(&mut self, step: Step) {
+        self.transaction.steps.push(step);
+        self.transaction.needs_newest = true;
+        self.settings.note_change();
+    }
+
+    /// Adds DDL to the transaction.
+    pub(super) async fn define_later(&mut self, running: &Running, statements: Arc<[Statement]>) -> Result<()> {
+        let mut first = None;
+        let ddl = match &mut self.transaction.ddl {
+            Some(ddl) => ddl,
+            None => {
+                let base = self.gateway.delivery.catalogs().certain().await?;
+                self.transaction.check_unaltered(&base.catalog)?;
+                first.insert(Ddl::new(base))
+            }
+        };
+        ddl.push(running, statements).await?;
+        self.transaction.ddl = self.transaction.ddl.take().or(first);
+        self.note(Step::Ddl);
+        Ok(())
+    }
+
+    /// Adds a write to the transaction, and returns how many rows it has. `given` is as for [`Session::write`].
+    pub(super) async fn write_later(
+        &mut self,
+        running: &Running,
+        schema: &Schema,
+        write: Write,
+        given: Option<Vec<Batch>>,
+    ) -> Result<u64> {
+        let (id, table) = (write.table, &schema.catalog().tables[&write.table]);
+        check_target(schema.catalog(), id, write.operation)?;
+        let reads_stored = |(source, _): &(_, _)| schema.stored.catalog.defined_in(From::from(*source)).is_some();
+        if sources(&write.plan).iter().any(reads_stored) && self.settings.snapshot().is_none() {
+            self.sync().await?;
+        }
+        let rows = self.compute(running, schema, (&write, given), self.min_epoch).await?;
+        if rows.batches.iter().all(Batch::is_empty) {
+            return Ok(0);
+        }
+        let expectations = match table.key {
+            Some(_) => self.expectations(running, schema, &write, (&rows.batches, rows.epoch)).await?,
+            None => None,
+        };
+
+        let (of_table, batches) = (table.clone(), rows.batches.clone());
+        let encode = move || {
+            let codec = Codec::rows(&types_of(&of_table));
+            let keys = |batch: &Batch| of_table.key.as_ref().map(|_| encode_keys(&of_table, &batch.columns));
+            Ok(Vec::from_iter(batches.iter().map(|it| (keys(it), codec.encode(&it.columns, it.len())))))
+        };
+        let encoded = running.compute(encode).await?;
+        drop(rows);
+
+        // From here on a failure leaves some of the rows behind, for the rollback that must follow it.
+        let blank = || TableWrites::new(schema.stored.clone(), running.claim()).into();
+        let end = self.transaction.tables.entry(id).or_insert_with(blank).end();
+        self.note(Step::Write(id, end));
+        let bytes_max = self.gateway.memory.statements.capacity() / MEMORY_SHARE;
+        let (held, mut count) = (self.transaction.bytes(), 0);
+        let writes = Arc::make_mut(self.transaction.tables.get_mut(&id).expect("it was just added"));
+        let held_elsewhere = held - writes.bytes();
+        writes.read = writes.read.into_iter().chain(expectations.as_ref().map(|it| it.epoch)).min();
+        for (keys, rows) in encoded {
+            for (at, row) in rows.iter().enumerate() {
+                let key = keys.as_ref().map_or(&[][..], |keys| keys.get(at));
+                let expected = expectations.as_ref().map_or(Expected::Anything, |it| it.of(key));
+                writes.push(Record { is_delete: write.operation == Operation::Delete, expected, key, row });
+            }
+            count += rows.len() as u64;
+            let bytes = writes.bytes();
+            if held_elsewhere + bytes > bytes_max {
+                let message = format!("one transaction can hold at most {} MiB on this gateway", bytes_max >> 20);
+                return Err(Error::new(Kind::TooLarge, "too_large", message)
+                    .hint("Nothing was applied. Commit in smaller parts, or give the gateway more --memory."));
+            }
+            writes.memory.resize_patiently(bytes).await?;
+            tokio::task::yield_now().await;
+        }
+        Ok(count)
+    }
+
+    /// A transaction with DDL stays with the catalog that it began from. This fails if a table that the plan reads is no
+    /// longer as that has it, since its newer rows could then not be read.
+    pub(super) async fn check_readable(&self, schema: &Schema, plan: &Plan) -> Result<()> {
+        if self.transaction.ddl.is_none() {
+            return Ok(());
+        }
+        let now = self.gateway.delivery.catalogs().confirmed().await?;
+        sources(plan).into_iter().try_for_each(|(source, _)| match source {
+            Source::Table(id) | Source::Late(id) => check_unaltered(id, &schema.stored.catalog, &now.catalog),
+            Source::View(_) => Ok(()),
+        })
+    }
+
+    /// Makes later statements see every write that has been acknowledged.
+    pub(super) async fn sync(&mut self) -> Result<()> {
+        self.follow(self.gateway.newest_epoch().await?);
+        (self.transaction.needs_newest, self.transaction.has_synced) = (false, true);
+        Ok(())
+    }
+
+    /// Reads the stored rows that a write to a keyed table depends on, if it depends on any. Its rows were computed at
+    /// `epoch`. It fails if the write would erase a value.
+    async fn expectations(
+        &mut self,
+        running: &Running,
+        schema: &Schema,
+        write: &Write,
+        (batches, epoch): (&[Batch], Epoch),
+    ) -> Result<Option<Expectations>> {
+        let (id, table) = (write.table, &schema.catalog().tables[&write.table]);
+        // Under `REPEATABLE READ`, the client may have computed whole rows from those in its snapshot.
+        let snapshot = self.settings.snapshot().filter(|_| self.grant.may_read(&table.name).is_ok());
+        let read = if reads_its_target(&schema.stored.catalog, write) { Some(epoch) } else { snapshot };
+        if read.is_none() && write.omitted.is_empty() {
+            return Ok(None);
+        }
+        let (of_table, batches, omitted) = (table.clone(), batches.to_vec(), write.omitted.clone());
+        let own = self.transaction.tables.get(&id).cloned();
+        let keys = running.compute(move || untouched_keys(&of_table, &batches, &omitted, own.as_deref())).await?;
+        let Some(stored_table) = schema.stored.catalog.tables.get(&id).filter(|_| !keys.is_empty()) else {
+            return Ok(None);
+        };
+        let watched = Vec::from_iter(write.omitted.iter().copied().filter(|at| *at < stored_table.columns.len()));
+        let (keys, mut needs_newest) = (Arc::new(keys), !self.transaction.has_synced);
+        loop {
+            if read.is_none() && needs_newest {
+                self.sync().await?;
+            }
+            let at = (read.unwrap_or(self.min_epoch), read.and_then(|epoch| self.sealed_at(epoch)));
+            let stored = running.stored(&schema.stored, (id, keys.clone()), &watched, at).await?;
+            match stored.filled {
+                Some(column) if read.is_some() || needs_newest => return Err(would_erase(table, column)),
+                Some(_) => needs_newest = true,
+                None => {
+                    let is_exact = read.is_none_or(|epoch| stored.epochs == (epoch..=epoch));
+                    let epoch = read.unwrap_or(*stored.epochs.start());
+                    return Ok(Some(Expectations { epoch, digests: is_exact.then_some(stored.digests) }));
+                }
+            }
+        }
+    }
+
+    fn sealed_at(&self, epoch: Epoch) -> Option<Sealed> {
+        let kept = self.kept.as_ref().and_then(|kept| kept.sealed.clone());
+        kept.into_iter().chain(self.gateway.uplink.cluster().at_or_after(epoch)).find(|at| at.epoch == epoch)
+    }
+}
+
+/// The keys of these rows that the transaction has not written yet. It fails if one of the others has a value in an
+/// `omitted` column.
+fn untouched_keys(table: &Table, batches: &[Batch], omitted: &[usize], own: Option<&TableWrites>) -> Result<KeySet> {
+    let mut keys = keys_of(table, batches);
+    let Some(own) = own else { return Ok(keys) };
+    if !omitted.is_empty() {
+        for rows in own.rows_of(keys.iter().map(|key| &key[..]), &types_of(table)) {
+            if let Some(column) = omitted.iter().find(|at| rows.columns[**at].null_count() < rows.len()) {
+                return Err(would_erase(table, *column));
+            }
+        }
+    }
+    keys.retain(|key| !own.has(key));
+    Ok(keys)
+}
