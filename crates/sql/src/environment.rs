@@ -68,8 +68,8 @@ impl Environment<'_> {
                 let mut binder = Binder::new(context, &find, parameters.clone());
                 binder.quotes_parameters = quotes_parameters;
                 let syntax = syntax::parse_statement(statement.sql())?;
-                binder.settle_parameters(statement.sql(), &syntax);
-                let command = statement::plan(context, &mut binder, &syntax)?;
+                let plan = |binder: &mut Binder| statement::plan(context, binder, &syntax);
+                let command = binder.with_settled_parameters(statement.sql(), &syntax, plan)?;
                 let inferred = if let Parameters::Inferred(types) = binder.parameters { types } else { Vec::new() };
                 Ok((command, inferred.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect()))
             })

@@ -46,6 +46,7 @@ conditions! {
     DEPENDENT_OBJECTS "2BP01" "dependent_objects_still_exist",
     SYNTAX "42601" "syntax_error",
     DUPLICATE_COLUMN "42701" "duplicate_column",
+    AMBIGUOUS_PARAMETER "42P08" "ambiguous_parameter",
     AMBIGUOUS_COLUMN "42702" "ambiguous_column",
     UNDEFINED_COLUMN "42703" "undefined_column",
     UNDEFINED_OBJECT "42704" "undefined_object",

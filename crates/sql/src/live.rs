@@ -57,8 +57,7 @@ pub fn bind_live(
         context.reader = Some(reader);
         let mut binder = Binder::new(&context, &find, Parameters::Given(parameters));
         binder.quotes_parameters = quotes_parameters;
-        binder.settle_parameters(statement.sql(), &syntax);
-        let bound = binder.query(query)?;
+        let bound = binder.with_settled_parameters(statement.sql(), &syntax, |binder| binder.query(query))?;
         check_one_select(statement.sql())?;
         // The query is bound again whenever its reader resumes, and by then a cut name may mean another relation.
         if binder.mentions.iter().any(|mention| mention.is_cut) {

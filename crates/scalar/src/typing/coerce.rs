@@ -136,6 +136,11 @@ fn convert(expr: Expr, ty: Type, allowed: Context) -> Option<Result<Expr>> {
     if expr.ty == ty {
         return Some(Ok(expr));
     }
+    if let ExprKind::Literal(Value::Text(text)) = &expr.kind
+        && let Some(read) = super::watch::watched(text, ty)
+    {
+        return Some(Ok(read));
+    }
     let (literal, unknown) = (is_literal(&expr), is_unknown(&expr));
     if !unknown && context(expr.ty, ty)? > allowed {
         return None;

@@ -10,6 +10,7 @@ use super::coerce::{
 use super::nested::{array_function, json_function, plain};
 use super::operators::binary;
 use super::overload;
+use super::watch::is_watching;
 use super::zoned::{in_time_zone, zone_argument};
 use crate::builtins::{Field, Zone};
 use crate::decimal::numeric;
@@ -240,6 +241,7 @@ fn extract(args: Vec<Expr>) -> Result<Expr> {
     let mut call = overload::call(Function::Named("extract".to_owned()), args)?;
     if let ExprKind::Call(_, args) = &call.kind
         && let ExprKind::Literal(Value::Text(field)) = &args[0].kind
+        && !is_watching()
     {
         let scale = field.parse::<Field>()?.scale();
         call.ty = numeric(if args[1].ty == Type::Date { 0 } else { scale });
@@ -258,7 +260,7 @@ fn at_time_zone(zone: Expr, at: Expr) -> Result<Expr> {
         let shifted = match &zone.kind {
             ExprKind::Literal(Value::Text(name)) if name.eq_ignore_ascii_case("utc") => at,
             _ if zone.ty == Type::Interval => binary(op, at, zone)?,
-            ExprKind::Literal(Value::Text(known)) => {
+            ExprKind::Literal(Value::Text(known)) if !is_watching() => {
                 known.parse::<Zone>().and_then(|_| resolve(name, vec![zone.clone(), at]))?
             }
             _ => resolve(name, vec![zone, at])?,

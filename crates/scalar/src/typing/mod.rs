@@ -8,9 +8,11 @@ mod functions;
 pub mod nested;
 mod operators;
 mod overload;
+mod watch;
 mod zoned;
 
 pub use coerce::{assign, cast, cast_to_numeric, coerce, common_type, comparable, number, unify, unify_to_compare};
 pub use functions::{case, in_list, resolve};
 pub use operators::{binary, unary};
+pub use watch::watching_literals;
 pub use zoned::{despite_clock_changes, in_time_zone, is_in_utc};

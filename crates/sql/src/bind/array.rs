@@ -7,6 +7,7 @@ use sqlparser::ast::{self, AccessExpr, Subscript};
 use super::expr::{is_row, row_fields};
 use super::first_use::Taken;
 use super::function::Call;
+use super::parameter::{of_any_size, parameter_index};
 use super::table_function::series_order;
 use super::{Binder, Clause, Query};
 use crate::error::refuse;
@@ -205,7 +206,7 @@ impl Binder<'_> {
         array: &ast::Expr,
         all: bool,
     ) -> Result<Expr> {
-        let (mut value, op) = (self.expr(left)?, op.to_string());
+        let (value, op) = (self.expr(left)?, op.to_string());
         // Each item of `ARRAY['2027-01-04', ..]` can still take the type of the value.
         let (list, items) = if let ast::Expr::Array(listed) = array {
             (
@@ -213,20 +214,26 @@ impl Binder<'_> {
                 Some(listed.elem.iter().map(|item| self.expr_near(item, value.ty)).collect::<Result<_>>()?),
             )
         } else {
-            let list = self.expr_near(array, nested::plain(value.clone())?.ty.array().unwrap_or(Type::Text))?;
+            let ty = nested::plain(value.clone())?.ty.array().unwrap_or(Type::Text);
+            let mut list = self.expr_near(array, ty)?;
+            // Otherwise its items are read one by one, and a trial would not see that it is an array.
+            if parameter_index(array).is_some_and(|index| self.context.is_on_trial(index)) {
+                list = freshet_scalar::cast(list, ty)?;
+            }
             (list.clone(), nested::listed_items(&list)?)
         };
         if let Type::Array(element) = list.ty {
             self.infer(left, element.ty());
             let kind = self.context.declared(&list).filter(|it| !matches!(it, Declared::Varchar(_)));
-            self.context.note_taken(&value, Taken::As(kind));
+            let taken =
+                if element.ty() == Type::Text { Taken::As(kind) } else { Taken::Converted(of_any_size(element.ty())) };
+            self.context.note_taken(&value, taken);
         }
         // Without items, only the array's type tells what the value must be.
         let Some(mut items) = items.filter(|items: &Vec<Expr>| !items.is_empty() || list.ty == Type::Text) else {
             return Ok(nested::quantified(value, &op, list, all)?);
         };
         if matches!(array, ast::Expr::Array(_)) {
-            self.context.note_type_among(left, &mut value, &items);
             self.context.trim_alike(&mut items);
             self.context.unpad_alike(&value, &mut items);
         }

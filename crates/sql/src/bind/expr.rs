@@ -23,8 +23,7 @@ impl Binder<'_> {
     pub(super) fn expr(&mut self, written: &ast::Expr) -> Result<Expr> {
         let mut expr = self.nested(|binder| binder.expr_unchecked(written))?;
         self.context.trim_operands(&mut expr);
-        self.context.note_common_type(written, expr.ty);
-        exprs::args(&expr).iter().for_each(|arg| self.context.note_taken(arg, Taken::As(None)));
+        self.context.note_texts(&expr);
         self.charge(expr)
     }
 
@@ -181,13 +180,13 @@ impl Binder<'_> {
                 nested::array(items)?
             });
         }
-        let bound = match self.later_use(operand) {
-            Some(typed) if ty == Type::Text => typed.clone(),
+        let operand = match self.later_use(operand) {
+            Some(typed) if ty == Type::Text || typed.ty != Type::Text => typed.clone(),
             _ => self.expr_near(operand, ty)?,
         };
-        self.context.note_cast(operand);
-        let operand = bound;
-        self.context.note_taken(&operand, Taken::As(super::declared(written)));
+        if ty == Type::Text {
+            self.context.note_taken(&operand, Taken::As(super::declared(written)));
+        }
         check(operand.ty)?;
         let operand = if operand.ty != ty && matches!(ty, Type::Text | Type::Bytea) {
             self.context.printed(operand)

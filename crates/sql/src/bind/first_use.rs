@@ -1,38 +1,47 @@
-//! Finds the use that settles the type of a parameter that came without one.
+//! Gives a parameter that came without a type, and is used several times, one type for all its uses.
 //!
-//! In PostgreSQL that is the first use in its order of analysis, and the later ones cast from that type. The binder has
-//! another order, and learns which kind of text a constant becomes only when it is done with the expression around it.
-//! So a statement for which that can matter is first bound on trial. Each use then has a constant of its own, by which it
-//! is recognized where it takes a type.
+//! In PostgreSQL that is the type of the first use in its order of analysis, and the later ones cast from it. The binder
+//! has another order. So such a statement is first bound on trial, in which each use reads the value for itself, as a quoted
+//! literal with a mark of its own. The typing rules report what each mark becomes.
+//!
+//! Marks that differ break a statement in which two expressions must be equal, such as one that `GROUP BY` repeats. All uses
+//! then get the same mark, which shows whether they agree but not which is first. If they don't, the statement is refused.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
-use freshet_plan::{Declared, Expr, Function, NAME_BYTES_MAX, Type, Value};
+use freshet_plan::{Declared, Expr, NAME_BYTES_MAX, Type, Value};
 use freshet_scalar as scalar;
-use sqlparser::ast::{self, Spanned};
+use sqlparser::ast;
 use sqlparser::tokenizer::Span;
 
-use super::parameter::{of_any_size, parameter_index};
+use super::parameter::of_any_size;
 use super::{Binder, Parameters, Query, padding};
 use crate::rel::Context;
-use crate::rel::exprs::{as_literal, null, text};
+use crate::rel::exprs::{args, as_literal, null, text};
 use crate::syntax::Syntax;
-use crate::{Environment, Parameter, Result};
+use crate::{Condition, Environment, Error, Parameter, Result};
 
 /// The length of the white space that a trial appends to a value, in order to tell its uses apart.
 const MARK_BYTES: usize = 32;
 
 /// The value that a trial gives to a parameter of a statement that is only described.
-pub const STAND_IN: &str = "0";
+pub const STAND_IN: &str = "1";
+
+/// A parameter's type can decide those of others, so a trial settles only one whose uses disagree. After so many trials
+/// it settles all the rest.
+const TRIALS_MAX: usize = 16;
 
 /// What a use makes of a parameter.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Taken {
     /// This kind of text.
     As(Option<Declared>),
-    /// It is the value for a column of this kind, or a column of the result. The rest of its part comes first.
-    Last(Option<Declared>),
+    /// Another type than text.
+    Converted(Type),
+    /// It is the value for a column, or a column of the result. The rest of its part comes first.
+    Last,
     /// Nothing, as in `$1 IS NULL`.
     Not,
 }
@@ -41,10 +50,8 @@ struct Use {
     index: usize,
     span: Span,
     part: usize,
-    ty: Option<Type>,
-    taken: Option<Taken>,
-    /// Whether it is the operand of a cast.
-    is_cast: bool,
+    /// All that was noted of it, in order.
+    taken: Vec<Taken>,
 }
 
 /// The uses that a trial has met.
@@ -52,8 +59,10 @@ struct Use {
 pub struct Trial {
     /// The parameters that are on trial.
     indexes: BTreeSet<usize>,
+    /// Whether each use has a mark of its own. Otherwise all uses of a parameter count as one.
+    tells_uses_apart: bool,
     uses: Vec<Use>,
-    by_span: BTreeMap<Span, usize>,
+    by_span: BTreeMap<(usize, Option<Span>), usize>,
     by_mark: BTreeMap<String, usize>,
     /// The positions in `uses`, in PostgreSQL's order.
     order: Vec<usize>,
@@ -61,14 +70,41 @@ pub struct Trial {
     part: usize,
 }
 
+impl Trial {
+    /// Notes what becomes of a literal, if it is a marked one. Returns it without its mark.
+    fn note<'t>(&mut self, literal: &'t str, taken: Taken) -> Option<&'t str> {
+        let (value, mark) = literal.split_at_checked(literal.len().checked_sub(MARK_BYTES)?)?;
+        let noted = &mut self.uses[*self.by_mark.get(mark)?].taken;
+        if !noted.contains(&taken) {
+            noted.push(taken);
+        }
+        Some(value)
+    }
+
+    /// Each parameter's uses. Both the parameters and their uses are in PostgreSQL's order.
+    fn by_parameter(&self) -> Vec<Vec<&Use>> {
+        let (mut lists, mut positions) = (Vec::<Vec<&Use>>::new(), BTreeMap::new());
+        for it in self.order.iter().map(|at| &self.uses[*at]) {
+            let position = *positions.entry(it.index).or_insert(lists.len());
+            lists.resize(lists.len().max(position + 1), Vec::new());
+            lists[position].push(it);
+        }
+        lists
+    }
+}
+
 impl Context<'_> {
+    pub(super) fn is_on_trial(&self, index: usize) -> bool {
+        self.trial.as_ref().is_some_and(|trial| trial.borrow().indexes.contains(&index))
+    }
+
     /// In a trial, the constant for this use of a parameter.
     pub(super) fn marked(&self, index: usize, span: Span, value: &str) -> Option<String> {
         let mut trial = self.trial.as_ref()?.borrow_mut();
-        let Trial { indexes, uses, by_span, by_mark, order, part } = &mut *trial;
+        let Trial { indexes, tells_uses_apart, uses, by_span, by_mark, order, part } = &mut *trial;
         indexes.get(&index)?;
-        let at = *by_span.entry(span).or_insert_with(|| {
-            uses.push(Use { index, span, part: *part, ty: None, taken: None, is_cast: false });
+        let at = *by_span.entry((index, tells_uses_apart.then_some(span))).or_insert_with(|| {
+            uses.push(Use { index, span, part: *part, taken: Vec::new() });
             *order.push_mut(uses.len() - 1)
         });
         let mark: String = (0..MARK_BYTES).map(|bit| if (at + 1) >> bit & 1 == 1 { '\t' } else { ' ' }).collect();
@@ -78,77 +114,19 @@ impl Context<'_> {
 
     /// In a trial, notes what becomes of a value, if it is a parameter.
     pub(super) fn note_taken(&self, value: &Expr, taken: Taken) {
-        let (Some(trial), Some(Value::Text(text))) = (&self.trial, as_literal(value)) else { return };
-        let trial = &mut *trial.borrow_mut();
-        if let Some(at) = text.get(text.len().saturating_sub(MARK_BYTES)..).and_then(|mark| trial.by_mark.get(mark)) {
-            trial.uses[*at].taken.get_or_insert(taken);
+        if let (Some(trial), Some(Value::Text(literal))) = (&self.trial, as_literal(value)) {
+            trial.borrow_mut().note(literal, taken);
         }
     }
 
-    pub(super) fn note_type(&self, written: &ast::Expr, ty: Type) {
-        let Some(trial) = &self.trial else { return };
-        let trial = &mut *trial.borrow_mut();
-        if let Some(at) = trial.by_span.get(&written.span()) {
-            trial.uses[*at].ty.get_or_insert(ty);
-        }
-    }
-
-    /// In a trial, notes the type of the parameters among a `CASE`'s results or an array's items.
-    pub(super) fn note_common_type(&self, written: &ast::Expr, ty: Type) {
-        let (items, ty): (Vec<_>, _) = match (written, ty) {
-            _ if self.trial.is_none() => return,
-            (ast::Expr::Case { conditions, else_result, .. }, _) => {
-                (conditions.iter().map(|when| &when.result).chain(else_result.as_deref()).collect(), ty)
+    /// In a trial, notes that the parameters which are still literals inside a finished expression are texts.
+    pub(super) fn note_texts(&self, expr: &Expr) {
+        if self.trial.is_some() {
+            let has_kind = matches!(self.declared(expr), Some(Declared::Char(_) | Declared::Name));
+            for arg in args(expr).iter().filter(|_| !has_kind) {
+                self.note_taken(arg, Taken::As(None));
+                self.note_texts(arg);
             }
-            (ast::Expr::Array(array), Type::Array(element)) => (array.elem.iter().collect(), element.ty()),
-            _ => return,
-        };
-        if ty != Type::Text {
-            let parameters = items.into_iter().filter(|item| parameter_index(item).is_some());
-            parameters.for_each(|item| self.note_type(item, of_any_size(ty)));
-        }
-    }
-
-    /// In a trial, notes that a parameter takes the type that these values have in common, unless that is a text.
-    /// It becomes a NULL, since its value in the trial need not be one of that type.
-    pub(super) fn note_type_among(&self, written: &ast::Expr, bound: &mut Expr, values: &[Expr]) {
-        if self.trial.is_some()
-            && parameter_index(written).is_some()
-            && let Ok(ty) = scalar::common_type(values)
-            && !matches!(ty, Type::Text | Type::Array(_))
-        {
-            self.note_type(written, of_any_size(ty));
-            *bound = null(ty);
-        }
-    }
-
-    /// In a trial, notes the types of the parameters that are columns of a set operation. Its branches are matched from
-    /// the left, so those after a parameter's own do not count, except for the second.
-    pub(super) fn note_branches(&self, written: &[&ast::SetExpr], branches: &mut [Query]) {
-        for (position, mut branch) in written.iter().copied().enumerate().filter(|_| self.trial.is_some()) {
-            while let ast::SetExpr::Query(query) = branch {
-                branch = &query.body;
-            }
-            let ast::SetExpr::Select(select) = branch else { continue };
-            let items = select.projection.iter().map_while(|item| match item {
-                ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-                _ => None,
-            });
-            for (at, item) in items.enumerate().filter(|(_, item)| parameter_index(item).is_some()) {
-                let column = branches[..=position.max(1)].iter().filter_map(|it| it.outputs.get(at).cloned());
-                let column = Vec::from_iter(column);
-                if let Some(bound) = branches[position].outputs.get_mut(at) {
-                    self.note_type_among(item, bound, &column);
-                }
-            }
-        }
-    }
-
-    pub(super) fn note_cast(&self, operand: &ast::Expr) {
-        let (Some(trial), Some(_)) = (&self.trial, parameter_index(operand)) else { return };
-        let trial = &mut *trial.borrow_mut();
-        if let Some(at) = trial.by_span.get(&operand.span()) {
-            trial.uses[*at].is_cast = true;
         }
     }
 
@@ -184,105 +162,149 @@ impl Binder<'_> {
         Ok(query)
     }
 
-    /// Binds a clause that PostgreSQL comes to later. A trial forgets the types that it gives to parameters, and returns
-    /// them for [`Self::recall`].
-    pub(super) fn ahead<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, BTreeMap<usize, Type>)> {
-        let known = self.context.trial.as_ref().map(|_| self.parameter_types.clone());
+    /// Settles the types of the parameters that are used several times, and then calls `bind`. It fails with 42P08 if the
+    /// statement is valid, but PostgreSQL's choice of such a type is not known.
+    pub fn with_settled_parameters<T>(
+        &mut self,
+        sql: &str,
+        syntax: &Syntax,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let untried = if self.quotes_parameters { BTreeSet::new() } else { self.settle_parameters(sql, syntax)? };
+        // A trial also fails if the statement is wrong, and that error must come first.
         let bound = bind(self)?;
-        Ok((bound, known.map(|known| std::mem::replace(&mut self.parameter_types, known)).unwrap_or_default()))
+        untried
+            .into_iter()
+            .find(|index| !has_one_cast(sql, *index))
+            .map_or(Ok(bound), |index| Err(ambiguous(index, &[])))
     }
 
-    pub(super) fn recall(&mut self, mut types: BTreeMap<usize, Type>) {
-        if !types.is_empty() {
-            types.append(&mut self.parameter_types);
-            self.parameter_types = types;
+    /// Returns the parameters for which no trial could be bound.
+    fn settle_parameters(&mut self, sql: &str, syntax: &Syntax) -> Result<BTreeSet<usize>> {
+        let (mut open, mut trials) = (doubtful(sql, &self.parameters), 0);
+        while !open.is_empty() {
+            trials += 1;
+            if let Some(trial) = self.trial(syntax, &open, true) {
+                let mut parameters = trial.by_parameter().into_iter();
+                parameters.find(|uses| !self.settle_by_first(uses) && trials < TRIALS_MAX);
+                open = parameters.map(|uses| uses[0].index).collect();
+                continue;
+            }
+            let Some(trial) = self.trial(syntax, &open, false) else { break };
+            let (agreed, disputed): (Vec<_>, Vec<_>) = trial.uses.iter().partition(|all| self.readings(all).len() <= 1);
+            if let ([], [all, ..]) = (&agreed[..], &disputed[..]) {
+                return Err(ambiguous(all.index, &self.readings(all)));
+            }
+            for all in agreed {
+                self.settle_by_first(&[all]);
+            }
+            open = disputed.iter().map(|all| all.index).collect();
         }
+        Ok(open)
     }
 
-    /// Fills in [`Binder::later_uses`], and the type of each parameter that is used both as a text and otherwise. If the trial fails, each use is left to read the value for itself.
-    pub fn settle_parameters(&mut self, sql: &str, syntax: &Syntax) {
-        if self.quotes_parameters || matches!(self.parameters, Parameters::Given([])) {
-            return;
-        }
-        let indexes = doubtful(sql, &self.parameters);
-        if indexes.is_empty() {
-            return;
-        }
+    /// Binds the statement with these parameters on trial. Returns `None` if that fails.
+    fn trial(&self, syntax: &Syntax, indexes: &BTreeSet<usize>, tells_uses_apart: bool) -> Option<Trial> {
         // The trial must neither change a setting nor run a recursion.
         let environment = self.context.environment.map(|it| Environment {
             settings: it.settings.clone(),
             evaluate: &|_| Ok(Vec::new()),
             ..*it
         });
+        let trial = Rc::new(RefCell::new(Trial { indexes: indexes.clone(), tells_uses_apart, ..Trial::default() }));
         let mut context = Context::new(self.context.catalog);
         (context.environment, context.reader) = (environment.as_ref(), self.context.reader);
-        context.trial = Some(RefCell::new(Trial { indexes, ..Trial::default() }));
+        context.trial = Some(trial.clone());
         context.asks_for_types.set(true);
         let mut binder = Binder::new(&context, self.find, self.parameters.clone());
-        let is_bound = match syntax {
-            Syntax::Query(query) | Syntax::ExplainQuery(query) => binder
-                .query(query)
-                .map(|query| query.outputs.iter().for_each(|output| context.note_taken(output, Taken::Last(None))))
-                .is_ok(),
+        (binder.parameter_types, binder.later_uses) = (self.parameter_types.clone(), self.later_uses.clone());
+
+        let (noted, has_values) = (trial.clone(), matches!(self.parameters, Parameters::Given(_)));
+        let watcher = move |literal: &str, ty| {
+            let value = noted.borrow_mut().note(literal, Taken::Converted(of_any_size(ty)))?;
+            Some(scalar::cast(text(value), ty).ok().filter(|_| has_values).unwrap_or(null(ty)))
+        };
+        let is_bound = scalar::watching_literals(Rc::new(watcher), || match syntax {
+            Syntax::Query(query) | Syntax::ExplainQuery(query) => binder.query(query).is_ok_and(|query| {
+                for taken in [Taken::Last, Taken::As(None)] {
+                    query.outputs.iter().for_each(|output| context.note_taken(output, taken));
+                }
+                true
+            }),
             Syntax::Insert(insert) => binder.insert(insert).is_ok(),
             Syntax::Update(update) => binder.update(update).is_ok(),
             Syntax::Delete(delete) => binder.delete(delete).is_ok(),
-            _ => false,
-        };
-        let Some(trial) = context.trial.as_ref().filter(|_| is_bound).map(RefCell::take) else { return };
-        let mut uses = BTreeMap::<usize, Vec<&Use>>::new();
-        for it in trial.order.iter().map(|at| &trial.uses[*at]) {
-            uses.entry(it.index).or_default().push(it);
+            _ => true,
+        });
+        is_bound.then(|| trial.take())
+    }
+
+    /// The parameter's value, unless the statement is only being described.
+    fn value_of(&self, index: usize) -> Option<&str> {
+        let Parameters::Given(given) = self.parameters else { return None };
+        if let Parameter::Unknown(value) = &given[index] { value.as_deref() } else { None }
+    }
+
+    /// The types that a use was read as. Kinds of text count only if they differ for the value.
+    fn readings(&self, it: &Use) -> Vec<Reading> {
+        let kinds_differ = self.value_of(it.index).is_some_and(has_several_readings);
+        let mut readings = Vec::new();
+        for taken in &it.taken {
+            let reading = match *taken {
+                Taken::Converted(ty) => (ty, None),
+                Taken::As(kind) => (Type::Text, kind.filter(|_| kinds_differ)),
+                Taken::Last | Taken::Not => continue,
+            };
+            crate::rel::exprs::intern(&mut readings, reading);
         }
-        for (index, mut uses) in uses {
-            if let Some(ty) = contested_type(&uses) {
-                self.settle(index, ty);
-            }
-            uses.retain(|it| it.taken != Some(Taken::Not));
-            let (Parameters::Given(given), false) = (&self.parameters, uses.is_empty()) else { continue };
-            let Parameter::Unknown(Some(value)) = &given[index] else { continue };
-            let first_part = uses.partition_point(|it| it.part == uses[0].part);
-            let first = uses[..first_part].iter().position(|it| !matches!(it.taken, Some(Taken::Last(_))));
-            let (settling, later) = (uses[first.unwrap_or(0)], &uses[first.map_or(first_part, |first| first + 1)..]);
-            if settling.given_type() == Some(Type::Text) {
-                // Beside a `jsonb`, a text literal would be read as one, and the result of a cast is not.
-                let as_text = Expr::call(Function::Cast, vec![text(value)], Type::Text);
-                let misread = later.iter().filter(|it| it.ty == Some(Type::Jsonb) && !it.is_cast);
-                self.later_uses.extend(misread.map(|it| (it.span, as_text.clone())));
-            }
-            if let Some(typed) = settling.typed(value) {
-                self.later_uses.extend(later.iter().map(|it| (it.span, typed.clone())));
-            }
+        readings
+    }
+
+    /// Gives a parameter the type of its first use. Returns whether all its uses had that type by themselves.
+    fn settle_by_first(&mut self, uses: &[&Use]) -> bool {
+        let (index, is) = (uses[0].index, |it: &Use, taken| it.taken.first() == Some(&taken));
+        let reading = |it: &Use| self.readings(it).first().copied().unwrap_or((Type::Text, None));
+        let Some(start) = uses.iter().position(|it| !is(it, Taken::Not)) else { return true };
+        let part_end = uses.partition_point(|it| it.part <= uses[start].part);
+        let first = (start..part_end).find(|at| !is(uses[*at], Taken::Last) && !is(uses[*at], Taken::Not));
+        let (ty, kind) = reading(uses[first.unwrap_or(start)]);
+        let all_agree = uses.iter().all(|it| reading(it) == (ty, kind));
+        if all_agree || first.is_some() {
+            self.settle(index, ty);
         }
+        let typed =
+            self.value_of(index).filter(|value| !all_agree || has_several_readings(value)).and_then(|value| match ty {
+                Type::Text => Some(padding::constant(text(value), kind)),
+                _ if ty.is_numeric() => scalar::cast_to_numeric(text(value)).ok(),
+                _ => scalar::cast(text(value), ty).ok(),
+            });
+        if let Some(typed) = typed {
+            let later = &uses[first.map_or(part_end, |first| first + 1)..];
+            self.later_uses.extend(later.iter().map(|it| (it.span, typed.clone())));
+        }
+        all_agree
     }
 }
 
-impl Use {
-    /// The type that this use would give, if that is known.
-    fn given_type(&self) -> Option<Type> {
-        self.ty.or(self.taken.map(|_| Type::Text))
-    }
+/// A type, and for a text its kind.
+type Reading = (Type, Option<Declared>);
 
-    /// The value in the type that this use gives it, unless that can make no difference.
-    fn typed(&self, value: &str) -> Option<Expr> {
-        match (self.ty.unwrap_or(Type::Text), self.taken) {
-            (Type::Text, _) if !has_several_readings(value) => None,
-            (Type::Text, Some(Taken::As(kind) | Taken::Last(kind))) => Some(padding::constant(text(value), kind)),
-            (Type::Text, _) => self.ty.map(|_| padding::constant(text(value), None)),
-            (ty, _) if ty.is_numeric() => scalar::cast_to_numeric(text(value)).ok(),
-            (ty, _) => scalar::cast(text(value), ty).ok(),
-        }
-    }
-}
-
-/// The type that the first of a parameter's uses gives it, if one of them wants a text and another does not.
-fn contested_type(uses: &[&Use]) -> Option<Type> {
-    let at = uses.iter().position(|it| it.taken != Some(Taken::Not))?;
-    let ty = uses[at].given_type().filter(|_| !matches!(uses[at].taken, Some(Taken::Last(_))))?;
-    let is_rival = |it: &&&Use| it.given_type().is_some_and(|other| (other == Type::Text) != (ty == Type::Text));
-    let mut rivals = uses[at..].iter().filter(is_rival).peekable();
-    // Only a cast makes something else of a text. Without one PostgreSQL refuses the statement, and has no type for it.
-    (rivals.peek().is_some() && (ty != Type::Text || rivals.all(|it| it.is_cast))).then_some(ty)
+fn ambiguous(index: usize, readings: &[Reading]) -> Error {
+    let name = |(ty, kind): &Reading| match kind {
+        Some(Declared::Char(_)) => "bpchar".to_owned(),
+        Some(Declared::Varchar(_)) => "varchar".to_owned(),
+        Some(Declared::Name) => "name".to_owned(),
+        _ => scalar::family_name(*ty),
+    };
+    let (number, names) = (index + 1, Vec::from_iter(readings.iter().map(name)));
+    let message = match &names[..] {
+        [] => format!("could not determine one type for all uses of parameter ${number}"),
+        _ => format!("inconsistent types deduced for parameter ${number}: {}", names.join(" versus ")),
+    };
+    let cast = names.first().map_or("text", String::as_str);
+    Condition::AMBIGUOUS_PARAMETER.error(message).hint(format!(
+        "Give every use of it the same cast, such as ${number}::{cast}, or give each use a parameter of its own."
+    ))
 }
 
 /// Whether a `text`, a `char(n)` and a `name` would not all hold this value alike.
@@ -290,21 +312,33 @@ pub fn has_several_readings(value: &str) -> bool {
     value.ends_with(' ') || value.len() > NAME_BYTES_MAX
 }
 
-/// The parameters without a type that the SQL seems to use several times, and whose uses may read them differently.
+/// Each place where the SQL seems to use a parameter, as the parameter's index and the text that follows.
+fn mentions(sql: &str) -> impl Iterator<Item = (usize, &str)> {
+    sql.split('$').skip(1).filter_map(|rest| {
+        let after = rest.trim_start_matches(|it: char| it.is_ascii_digit());
+        Some((rest[..rest.len() - after.len()].parse::<usize>().ok()?.checked_sub(1)?, after))
+    })
+}
+
+/// Whether all uses of a parameter are cast to the same type with `::`.
+fn has_one_cast(sql: &str, index: usize) -> bool {
+    let casts = mentions(sql).filter(|it| it.0 == index).map(|(_, after)| {
+        after.strip_prefix("::")?.split(|it: char| !it.is_alphanumeric() && !"_.[]".contains(it)).next()
+    });
+    matches!(Vec::from_iter(BTreeSet::from_iter(casts))[..], [Some(_)])
+}
+
+/// The parameters without a type that the SQL seems to use several times. `BETWEEN` uses its operand twice.
 fn doubtful(sql: &str, parameters: &Parameters) -> BTreeSet<usize> {
-    let sql = sql.to_ascii_lowercase();
-    let converts = ["::", "cast", "||", "concat", "format", "insert", "update"].iter().any(|word| sql.contains(word));
-    let has_between = sql.contains("between");
     let mut seen = BTreeSet::new();
+    let has_between = std::cell::LazyCell::new(|| sql.to_ascii_lowercase().contains("between"));
     let is_doubtful = |index: &usize| {
         let value = match parameters {
             Parameters::Given(given) if let Some(Parameter::Unknown(Some(value))) = given.get(*index) => value,
             Parameters::Inferred(types) if types.get(*index).is_none_or(Option::is_none) => STAND_IN,
             _ => return false,
         };
-        let is_repeated = !seen.insert(*index);
-        is_repeated && converts || (is_repeated || has_between) && has_several_readings(value)
+        !seen.insert(*index) || has_several_readings(value) && *has_between
     };
-    let index = |rest: &str| rest.split(|it: char| !it.is_ascii_digit()).next()?.parse::<usize>().ok()?.checked_sub(1);
-    sql.split('$').skip(1).filter_map(index).filter(is_doubtful).collect()
+    mentions(sql).map(|(index, _)| index).filter(is_doubtful).collect()
 }

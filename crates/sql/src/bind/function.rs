@@ -226,12 +226,6 @@ impl Binder<'_> {
             {
                 args.iter().for_each(|item| self.context.note_taken(item, Taken::As(self.context.declared(array))))
             }
-            ("array_remove" | "array_replace" | "array_append", [Expr { ty: Type::Array(element), .. }, ..])
-            | ("array_prepend", [_, Expr { ty: Type::Array(element), .. }]) => {
-                let element = [Expr::column(0, element.ty())];
-                let items = written.iter().zip(&mut args).filter(|(_, arg)| arg.ty == Type::Text);
-                items.for_each(|(item, arg)| self.context.note_type_among(item, arg, &element))
-            }
             _ => {}
         }
         // It is resolved as a subscript, whose operands say nothing about its own.

@@ -62,8 +62,9 @@ pub struct Binder<'a> {
     context: &'a Context<'a>,
     find: &'a Find<'a>,
     pub parameters: Parameters<'a>,
-    /// The types that the first uses of given parameters have settled on, by the parameters' positions.
-    parameter_types: BTreeMap<usize, Type>,
+    /// The types that the first uses of given parameters have settled on, by the parameters' positions. On trial, each
+    /// use has a type of its own, and so its place is part of the key.
+    parameter_types: BTreeMap<(usize, Option<Span>), Type>,
     /// For each use of a parameter after the one that settles its type, the value in that type. See [`first_use`].
     later_uses: BTreeMap<Span, Expr>,
     /// Whether every parameter that can be is read as a quoted literal. See [`with_either_typing`].

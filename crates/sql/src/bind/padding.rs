@@ -497,6 +497,7 @@ impl Context<'_> {
             Named(name) if name == "nullif" && self.compare_padded(args) => {
                 // The first argument is also the result, and a constant's spaces can still be printed there.
                 if as_literal(&args[0]).is_some() {
+                    self.note_taken(&args[0], Taken::As(Some(Declared::Char(None))));
                     args[0] = trimmed(retyped(args[0].clone()));
                 }
                 self.trim_compared(args)

@@ -17,7 +17,11 @@ use crate::{Condition, Parameter, Result};
 /// Binds a statement, and if that fails and it has parameters, again with [`Binder::quotes_parameters`].
 pub fn with_either_typing<T>(parameters: &Parameters, bind: impl Fn(bool) -> Result<T>) -> Result<T> {
     match bind(false) {
-        Err(_) if !matches!(parameters, Parameters::Given([])) => bind(true),
+        Err(error)
+            if error.condition != Condition::AMBIGUOUS_PARAMETER && !matches!(parameters, Parameters::Given([])) =>
+        {
+            bind(true)
+        }
         bound => bound,
     }
 }
@@ -27,19 +31,9 @@ impl Binder<'_> {
     pub(super) fn expr_near(&mut self, written: &ast::Expr, ty: Type) -> Result<Expr> {
         let expr = self.expr(written)?;
         self.infer(written, ty);
-        // The value that stands in for it in a trial need not be one of this type, and a marked one is no `uuid`.
-        let is_unreadable = match self.parameters {
-            Parameters::Inferred(_) => ty != Type::Text,
-            Parameters::Given(_) => ty == Type::Uuid && self.context.trial.is_some(),
-        };
-        if is_unreadable && self.quoted(written).is_some() {
-            return Ok(null(ty));
-        }
         // A number that a client has read from a `real` equals it again only as a `real`.
-        let fits = || match ty {
-            Type::Text => self.later_use(written).is_some_and(|typed| typed.ty == Type::Text),
-            _ => ty != Type::Float4 && scalar::assign(Expr::column(0, expr.ty), ty).is_ok(),
-        };
+        let may_convert = self.later_use(written).is_some() || !matches!(ty, Type::Text | Type::Float4);
+        let fits = || may_convert && scalar::assign(Expr::column(0, expr.ty), ty).is_ok();
         Ok(self.quoted(written).filter(|_| !fits()).unwrap_or(expr))
     }
 
@@ -64,13 +58,7 @@ impl Binder<'_> {
         };
         if exprs::args(&call).len() == written.len() {
             for (written, arg) in written.iter().zip(exprs::args(&call)) {
-                // The call may be one of another function, with other arguments, as that of `array_position` is.
-                let is_itself =
-                    |quoted| scalar::cast(quoted, arg.ty).is_ok_and(|it| scalar::fold(it) == scalar::fold(arg.clone()));
-                let is_on_trial = self.context.trial.is_some() && self.quoted(written).is_some();
-                if !is_on_trial || arg.ty.is_numeric() || self.quoted(written).is_some_and(is_itself) {
-                    self.infer(written, arg.ty);
-                }
+                self.infer(written, arg.ty);
             }
         }
         Ok(call)
@@ -79,9 +67,11 @@ impl Binder<'_> {
     /// Records `ty` as the expression's type, if it is a parameter whose type is not known yet.
     pub(super) fn infer(&mut self, written: &ast::Expr, ty: Type) {
         let Some(index) = parameter_index(written) else { return };
-        let ty = of_any_size(ty);
-        self.context.note_type(written, ty);
-        self.settle(index, ty);
+        if self.context.is_on_trial(index) {
+            self.parameter_types.entry((index, Some(written.span()))).or_insert(of_any_size(ty));
+        } else {
+            self.settle(index, of_any_size(ty));
+        }
     }
 
     /// Gives a parameter its type, unless it has one.
@@ -91,7 +81,7 @@ impl Binder<'_> {
                 types.resize(types.len().max(index + 1), None);
                 types[index].get_or_insert(ty)
             }
-            _ => self.parameter_types.entry(index).or_insert(ty),
+            _ => self.parameter_types.entry((index, None)).or_insert(ty),
         };
     }
 
@@ -118,15 +108,16 @@ impl Binder<'_> {
     }
 
     pub(super) fn parameter(&mut self, index: usize, span: Span) -> Result<Expr> {
-        if let Some(typed) = self.later_uses.get(&span).filter(|typed| typed.ty == Type::Text) {
+        if let Some(typed) = self.later_uses.get(&span) {
             return Ok(typed.clone());
         }
+        let known = self.parameter_types.get(&(index, self.context.is_on_trial(index).then_some(span))).copied();
         match &mut self.parameters {
             Parameters::Inferred(types) => {
                 types.resize(types.len().max(index + 1), None);
-                let ty = types[index].or(self.parameter_types.get(&index).copied()).unwrap_or(Type::Text);
-                let marked = self.context.marked(index, span, STAND_IN).filter(|_| ty == Type::Text);
-                Ok(marked.map_or(null(ty), |marked| text(&marked)))
+                let ty = types[index].or(known).unwrap_or(Type::Text);
+                let marked = self.context.marked(index, span, STAND_IN);
+                Ok(marked.map_or(Ok(null(ty)), |marked| scalar::cast(text(&marked), ty))?)
             }
             Parameters::Given(given) => match given.get(index) {
                 Some(Parameter::Typed(value, ty)) => Ok(Expr::literal(value.clone(), *ty)),
@@ -138,14 +129,14 @@ impl Binder<'_> {
                 Some(parameter @ (Parameter::Literal(value) | Parameter::Unknown(Some(value)))) => {
                     let marked = self.context.marked(index, span, value);
                     let value = marked.as_ref().unwrap_or(value);
-                    let typed = match (parameter, self.parameter_types.get(&index)) {
+                    let typed = match (parameter, known) {
                         _ if self.quotes_parameters => None,
                         (Parameter::Literal(_), _) => match value.parse() {
                             Ok(truth) => Some(Expr::literal(Value::Bool(truth), Type::Bool)),
                             Err(_) => scalar::number(value).ok(),
                         },
                         (_, Some(ty)) if ty.is_numeric() => scalar::cast_to_numeric(text(value)).ok(),
-                        (_, Some(ty)) => scalar::cast(text(value), *ty).ok(),
+                        (_, Some(ty)) => scalar::cast(text(value), ty).ok(),
                         (_, None) => None,
                     };
                     Ok(typed.unwrap_or_else(|| text(value)))

@@ -1,9 +1,7 @@
 //! One `SELECT`. All its expressions are bound over the columns of `FROM`; then its operators are stacked in SQL's order:
 //! `WHERE`, grouping, `HAVING`, windows, `DISTINCT`.
 
-use std::collections::BTreeMap;
-
-use freshet_plan::{Expr, Op, SortKey, TopN, Type};
+use freshet_plan::{Expr, Op, SortKey, TopN};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::expr::{is_row, row_fields};
@@ -38,26 +36,24 @@ impl Binder<'_> {
         let (rel, scope) = self.tables(&select.from)?;
         self.within(scope, |binder| {
             let before_filter = binder.context.uses_met();
-            let (rel, types) = binder.ahead(|binder| binder.filter(rel, select.selection.as_ref()))?;
-            binder.outputs(rel, select, order_by, before_filter, types)
+            let rel = binder.filter(rel, select.selection.as_ref())?;
+            binder.outputs(rel, select, order_by, before_filter)
         })
     }
 
-    /// `before_filter` is how many uses of parameters a trial had met before `WHERE`, and `types` are those it knew after.
+    /// `before_filter` is how many uses of parameters a trial had met before `WHERE`.
     fn outputs(
         &mut self,
         mut rel: Rel,
         select: &ast::Select,
         order_by: &[ast::OrderByExpr],
         before_filter: usize,
-        types: BTreeMap<usize, Type>,
     ) -> Result<Query> {
         let after_filter = self.context.uses_met();
         self.name_windows(&select.named_window)?;
         self.level().clause = Clause::Output;
         let (names, mut outputs) = self.select_list(&select.projection)?;
         self.context.met_sooner(before_filter, after_filter);
-        self.recall(types);
         let before_keys = self.context.uses_met();
         self.separate_keys(&mut rel, &select.group_by, &names, &mut outputs)?;
         let mut order = Vec::new();

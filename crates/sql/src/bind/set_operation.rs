@@ -28,7 +28,6 @@ impl Binder<'_> {
         }
         let written: Vec<_> = [first].into_iter().chain(others.into_iter().rev()).collect();
         let mut branches = written.iter().map(|branch| self.body(branch)).collect::<Result<Vec<_>>>()?;
-        self.context.note_branches(&written, &mut branches);
         let vars = self.align(&mut branches, &format!("{op} query"))?;
         let mut outputs: Vec<Expr> = vars.iter().map(|var| var.expr()).collect();
         let vars = self.context.spell_branches(&vars, &mut branches);

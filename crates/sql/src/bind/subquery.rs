@@ -376,6 +376,7 @@ impl Binder<'_> {
         let left = fields.into_iter().zip(&right).map(|(field, other)| self.expr_near(field, other.ty));
         let mut comparison = compare_rows(left.collect::<Result<_>>()?, any.comparison, right)?;
         self.context.trim_operands(&mut comparison);
+        self.context.note_texts(&comparison);
         Ok((rel, self.charge(comparison)?))
     }
 

@@ -250,11 +250,7 @@ impl Binder<'_> {
 
     fn shift(&mut self, over: &Over, arg: &ast::Expr, rest: &[&ast::Expr], direction: i64) -> Result<Expr> {
         let default = rest.get(1).map_or(Ok(null(Type::Text)), |default| self.expr(default))?;
-        let mut values = vec![self.expr(arg)?, default];
-        if let (Some(written), [value, default]) = (rest.get(1), &mut values[..]) {
-            self.context.note_type_among(arg, value, std::slice::from_ref(default));
-            self.context.note_type_among(written, default, std::slice::from_ref(value));
-        }
+        let values = vec![self.expr(arg)?, default];
         let mut values: [Expr; 2] = scalar::unify(values)?.try_into().expect("two in, two out");
         self.context.trim_alike(&mut values);
         let [arg, default] = values;

@@ -87,9 +87,7 @@ impl<'a> Binder<'a> {
         let omitted = table.live_columns().map(|(at, _)| at).filter(|at| !targets.contains(at)).collect();
         let mut row: Vec<Expr> = table.columns.iter().map(|column| null(column.ty)).collect();
         for (output, at) in outputs.into_iter().zip(targets) {
-            if table.columns[at].ty == Type::Text {
-                self.context.note_taken(&output, Taken::Last(table.declared.get(&at).copied()));
-            }
+            self.note_stored(&output, table, at);
             row[at] = assign(output, table, at)?;
         }
         self.context.next_part();
@@ -161,6 +159,14 @@ impl<'a> Binder<'a> {
                 new.iter().zip(changed).map(|(new, changed)| if_else(is_new.clone(), new.expr(), changed)).collect();
             Ok((id, rel.filter(vec![or(vec![is_new, is_changed])]), row))
         })
+    }
+
+    /// In a trial, notes that a value is for this column.
+    fn note_stored(&self, value: &Expr, table: &Table, at: usize) {
+        self.context.note_taken(value, Taken::Last);
+        if table.columns[at].ty == Type::Text {
+            self.context.note_taken(value, Taken::As(table.declared.get(&at).copied()));
+        }
     }
 
     fn assign_all(&mut self, assignments: &[ast::Assignment], table: &Table, row: &mut [Expr]) -> Result<()> {
@@ -254,15 +260,8 @@ impl<'a> Binder<'a> {
             }
             _ => {
                 let typed = self.expr_near(value, table.columns[at].ty)?;
-                let marked = self.quoted(value).filter(|_| typed.ty == Type::Uuid);
-                let taken = Taken::Last(table.declared.get(&at).copied());
-                self.context.note_taken(marked.as_ref().unwrap_or(&typed), taken);
-                if let Some(settled) = self.later_use(value).filter(|it| it.ty != Type::Text)
-                    && table.columns[at].ty == Type::Text
-                {
-                    return assign(settled.clone(), table, at);
-                }
-                if typed.ty == Type::Text && self.later_use(value).is_some() {
+                self.note_stored(&typed, table, at);
+                if self.later_use(value).is_some() {
                     return assign(typed, table, at);
                 }
                 // The type that a parameter has elsewhere in the statement may hold less of it than this column.

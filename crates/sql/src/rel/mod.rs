@@ -72,7 +72,7 @@ pub struct Context<'a> {
     /// Whether the statement has been found to ask for a type's name, so that every cast between kinds of text counts.
     pub asks_for_types: Cell<bool>,
     /// The uses of parameters, if the statement is only bound to find those.
-    pub trial: Option<RefCell<crate::bind::Trial>>,
+    pub trial: Option<std::rc::Rc<RefCell<crate::bind::Trial>>>,
     next_id: Cell<usize>,
 }
 

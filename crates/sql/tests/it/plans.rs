@@ -306,3 +306,44 @@ fn parameter_forgets_an_indirect_first_use() {
     let sql = "SELECT length($1), j || $1 FROM t";
     assert!(plan(sql, "[1, 2 ]") != plan(sql, "[1 , 2]"));
 }
+
+#[test]
+fn parameter_takes_type_of_later_use() {
+    let mut catalog = Catalog::default();
+    let table = "CREATE TABLE t (id INT PRIMARY KEY, c CHAR(2), t TEXT, u UUID, j JSONB, at TIMESTAMPTZ)";
+    define(&mut catalog, &parse(table).unwrap()).unwrap();
+    let plan =
+        |sql: &str, value: &str| bind(&catalog, &parse(sql).unwrap()[0], &[Parameter::Unknown(Some(value.to_owned()))]);
+    let uuid = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11";
+    for (sql, one, other) in [
+        ("SELECT $1::text FROM (SELECT lag(ARRAY[5], 1, $1) OVER ()) AS first", "{05}", "{5}"),
+        ("SELECT $1::text FROM (SELECT ARRAY[5] UNION SELECT $1) AS first", "{05}", "{5}"),
+        ("SELECT coalesce(u, $1), $1::text FROM t", uuid, &uuid.to_uppercase()),
+        ("SELECT id = ANY ($1), concat($1) FROM t", "{05}", "{5}"),
+        ("SELECT id / $1 FROM t GROUP BY id / $1", "05", "5"),
+    ] {
+        assert!(plan(sql, one).expect(sql) == plan(sql, other).expect(sql), "{sql}");
+    }
+    for (sql, value) in [
+        ("SELECT length($1), j || $1 FROM t", "no JSON"),
+        ("SELECT at AT TIME ZONE $1 FROM t GROUP BY at AT TIME ZONE $1", "Europe/Oslo"),
+        ("SELECT date_part($1, at), date_trunc($1, at) FROM t GROUP BY date_part($1, at), 2", "day"),
+        ("SELECT DISTINCT ON (t = $1) c = $1 AND t = $1 FROM t ORDER BY t = $1", "a"),
+        ("SELECT DISTINCT ON (t = $1::bpchar) c = $1::bpchar FROM t ORDER BY t = $1::bpchar", "a "),
+        ("SELECT $1::regclass, $1::regclass::oid", "t"),
+    ] {
+        plan(sql, value).expect(sql);
+        describe(&catalog, &parse(sql).unwrap()[0], &[]).expect(sql);
+    }
+
+    // Where a key is repeated, it is not known which use PostgreSQL meets first.
+    for (sql, value, cast) in [
+        ("SELECT DISTINCT ON (t = $1) c = $1 AND t = $1 FROM t ORDER BY t = $1", "a ", "$1::"),
+        ("SELECT t || $1 FROM t WHERE id > $1::int GROUP BY t || $1", "05", "$1::integer"),
+        ("SELECT bool_or(c = $1) FROM t GROUP BY (t, id) = ($1, 1) ORDER BY (t, id) = ($1, 1)", "a ", "$1::"),
+        ("SELECT t LIKE $1, min((j || $1)::text) FROM t GROUP BY t LIKE $1", "[]", "$1::"),
+    ] {
+        let error = plan(sql, value).expect_err(sql);
+        assert!(error.condition.sqlstate == "42P08" && format!("{error:?}").contains(cast), "{error:?}");
+    }
+}
