@@ -56,12 +56,12 @@ def binary():
 
 
 def settings():
-    """A setting is obeyed from the start and reported, or else refused. No view depends on a session."""
+    """A setting is obeyed from the start and reported, or else refused. A view keeps its maker's zone."""
     with psycopg.connect(address, options="-c timezone=Asia/Tokyo --application-name=a\\ b", autocommit=True) as tokyo:
         assert tokyo.info.parameter_status("application_name") == "a b"
         tokyo.execute("INSERT INTO orders (id, amount, at) VALUES (1, 1, %s)", ["2027-07-01 21:00"])
         tokyo.execute("CREATE MATERIALIZED VIEW hours AS SELECT extract(hour FROM at)::int FROM orders")
-        assert tokyo.execute("SELECT at, extract(hour FROM at), (TABLE hours) FROM orders").fetchone() == (NOON, 21, 12)
+        assert tokyo.execute("SELECT at, extract(hour FROM at), (TABLE hours) FROM orders").fetchone() == (NOON, 21, 21)
         tokyo.execute("SET timezone = 'Europe/Oslo'")
         assert tokyo.info.timezone == ZoneInfo("Europe/Oslo")
         tokyo.execute("RESET ALL")
