@@ -62,7 +62,7 @@ pub async fn around_key(bucket: &dyn ObjectStore, key: &object_store::path::Path
         let log = key.parts().take(depth).chain([log.into()]).collect();
         let mut objects = bucket.list(Some(&log)).take(OBJECTS_MAX);
         while let Some(Ok(object)) = objects.next().await {
-            if object.location.as_ref().ends_with(ending) {
+            if object.location.prefix_matches(&log) && object.location.as_ref().ends_with(ending) {
                 return Some(kind);
             }
         }
