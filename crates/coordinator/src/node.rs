@@ -122,7 +122,7 @@ impl Node {
                     let now = Instant::now();
                     if leader.tick(now) {
                         (leader.usage, leader.store_trouble) = ((self.usage)(&store), store.trouble());
-                        leader.bookmark_trouble = store.bookmark_trouble();
+                        leader.bookmark_trouble = store.bookmark_trouble(&self.config.name);
                     }
                     if appending.is_terminated() && let Some(entry) = leader.propose(now, self.clock.now()) {
                         let (log, position) = (self.log.clone(), leader.ledger().position());

@@ -175,6 +175,11 @@ impl Vigil {
                 biased;
                 hint = &mut lookup => {
                     hint.into_iter().filter(|hint| hint.name != config.name).for_each(|hint| self.watch(hint, network));
+                    if let Some((watched, problem)) = self.watched.as_ref().zip(store.bookmark_trouble(&config.name))
+                        && matches!(watched.call, Call::Answered)
+                    {
+                        network.send(&watched.peer, Message::StandbyProblem(problem));
+                    }
                     lookup = look_up();
                 }
                 event = network.recv() => self.hear(event, network),

@@ -54,6 +54,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         store.probe(&flags.node.store).await?;
         let (root, folder) = (flags.node.cache_root(), freshet_worker::cache_folder_name(store.cluster_id()));
         store.keep_bookmark_in(|| root().join(folder)).await;
+        store.bookmark_trouble(&flags.node.name).inspect(|trouble| tracing::warn!("{trouble}"));
         anyhow::Ok((store, network, address))
     };
     let (store, network, address) = tokio::select! {

@@ -60,6 +60,8 @@ pub enum Message {
     /// Between two coordinators. A standby's connection to the leader is there for its end to be noticed, and to tell
     /// the leader when it has been replaced. The leader sends this back.
     Vigil,
+    /// Standby to leader, after a [`Message::Vigil`]: a problem of its own for the status, which lasts as the connection does.
+    StandbyProblem(String),
     /// Coordinator to the leader that it has replaced: its term, and the number of that term's first log entry.
     Succeeded(Term, u64),
     /// Coordinator to the address that a worker advertises, with that worker's incarnation. Only it sends this back.

@@ -71,14 +71,13 @@ impl Store {
         });
         let found = tokio::time::timeout(OPEN_WAIT_MAX, found).await.ok().and_then(Result::ok).unwrap_or(0);
         _ = self.0.bookmark.set(Bookmark { found, updates, trouble });
-        self.bookmark_trouble().inspect(|trouble| tracing::warn!("this coordinator {trouble}"));
     }
 
-    /// Why the bookmark is not being kept, as the rest of a sentence about the coordinator.
-    pub fn bookmark_trouble(&self) -> Option<String> {
+    /// Why the bookmark is not being kept, in words for the operator of the coordinator of this name.
+    pub fn bookmark_trouble(&self, name: &str) -> Option<String> {
         let why = self.0.bookmark.get()?.trouble.lock().expect("noting can't panic").clone()?;
         Some(format!(
-            "can't note where the log ends ({why}), so it would not notice an older copy of the store. \
+            "coordinator {name} can't note where the log ends ({why}), so it would not notice an older copy of the store. \
              Restart it with a --cache that it can write, and that outlasts a restart"
         ))
     }
@@ -108,6 +107,6 @@ mod tests {
         };
         store.keep_bookmark_in(hang).await;
         assert_eq!(store.bookmark(), 0);
-        assert!(store.bookmark_trouble().unwrap().contains("does not answer"));
+        assert!(store.bookmark_trouble("c").unwrap().contains("does not answer"));
     }
 }

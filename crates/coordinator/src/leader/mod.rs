@@ -78,6 +78,7 @@ pub struct Leader {
     pub store_trouble: Option<String>,
     /// Why this process can't note where the log ends.
     pub bookmark_trouble: Option<String>,
+    standby_problems: BTreeMap<Peer, String>,
     outbox: Vec<(Peer, Message)>,
     /// Connections for the driver to close.
     pub hang_ups: Vec<Peer>,
@@ -121,6 +122,7 @@ impl Leader {
             problem: None,
             store_trouble: None,
             bookmark_trouble: None,
+            standby_problems: BTreeMap::new(),
             outbox: Vec::new(),
             hang_ups: Vec::new(),
         }
@@ -146,6 +148,10 @@ impl Leader {
                 self.outbox.push((peer.clone(), Message::Vigil));
                 true
             }
+            Message::StandbyProblem(problem) => {
+                self.standby_problems.insert(peer.clone(), problem);
+                true
+            }
             // The connection was made only for this answer. On any other, it is our own knock at our own address.
             Message::Knock(incarnation) if matches!(peer, Peer::Dialed(_)) => {
                 self.pools.values_mut().for_each(|pool| pool.steering.roster.note_reached(now, incarnation));
@@ -161,6 +167,7 @@ impl Leader {
         }
         self.gateways.remove(peer);
         self.door.forget(peer);
+        self.standby_problems.remove(peer);
     }
 
     pub fn take_messages(&mut self) -> Vec<(Peer, Message)> {

@@ -44,9 +44,14 @@ impl Leader {
         let of_workers = of_workers.flat_map(|known| [known.vitals.problem.clone(), known.disk_problem()]).flatten();
         let shortages = self.open_pools().filter_map(|pool| pool.steering.shortage().cloned());
         let of_workers = of_workers.chain(self.connected_workers().filter_map(|known| known.address_problem(now)));
-        let unnoted = self.bookmark_trouble.as_ref().map(|why| format!("coordinator {} {why}", self.config.name));
-        let own = [self.problem.clone(), self.store_trouble.clone(), unnoted, self.timekeeper.problem(now)];
-        let problems: BTreeSet<_> = of_workers.chain(shortages).chain(own.into_iter().flatten()).collect();
+        let own = [
+            self.problem.clone(),
+            self.store_trouble.clone(),
+            self.bookmark_trouble.clone(),
+            self.timekeeper.problem(now),
+        ];
+        let of_coordinators = own.into_iter().flatten().chain(self.standby_problems.values().cloned());
+        let problems: BTreeSet<_> = of_workers.chain(shortages).chain(of_coordinators).collect();
         let of_default = pools.iter().find(|pool| *pool.name == *DEFAULT_POOL).expect("there is a default pool");
         Status {
             state: of_default.state,

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use freshet_client::{Batch, Client, Format, Message, Status, Subscription};
-use freshet_launch::{Cluster, Layout, free_address};
+use freshet_launch::{Cluster, Layout, Role, free_address};
 use freshet_store::{Found, Identity};
 use object_store::ObjectStoreExt;
 use serde_json::json;
@@ -239,6 +239,8 @@ async fn a_coordinator_that_can_keep_no_note_is_a_problem() {
     fs::remove_file(&note).and_then(|()| fs::create_dir(&note)).unwrap();
     cluster.restart("c1").unwrap();
     until_problem(&cluster, &["coordinator c1 can't note where the log ends", "--cache"]).await;
+    cluster.add(Role::Coordinator).unwrap();
+    until_problem(&cluster, &["coordinator c2 can't note where the log ends"]).await;
 }
 
 /// A file in the place of a folder refuses one kind of object, as a full directory does.
