@@ -7,7 +7,7 @@ Twenty batches had been acknowledged, the last at epoch 25, and a query with `mi
 | --- | --- |
 | Have the restore wait for a checkpoint of the newest epoch | Not built. A restore runs no workers, and a pool may have none. |
 | Keep the old numbers up to the backup's newest epoch | Not built. It mends `min_epoch`, but a reader without one still sees less than the backup has. |
-| Check a least epoch in each way of reading | Not built. There are seven, and the next would be forgotten. |
+| Check a least epoch in each way of reading | Not built. There are many, and the next would be forgotten. |
 | **Leave those epochs out of what the leader tells gateways** | Chosen. |
 
 Every result is shown at an epoch that a pool's feed has published, and a feed publishes only epochs that the gateway knows. So one filter, by `Ledger::shown_from`, covers every way out and every pool.
