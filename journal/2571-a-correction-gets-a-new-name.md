@@ -9,6 +9,7 @@ Less plainly, it goes for whether a function *can fail*. Operators choose their 
 - *Leave the old name its meaning, and give the correction a new one.* Stored plans and graphs are copied as they are. This was chosen. Typing picks `NAME v2` wherever it exists, and plans and errors print the plain name.
 
 **Price.** An imported view keeps the old results until it is created again, and shares no node that has such a call with a new view. The parser of times has a switch for the released syntax.
+Since a difference of times can now fail, 53 of Courier's 1,200 views have a longer plan. In the two that we read, the joins and aggregates are shared as before, and a union without rows carries the errors. The effect on CPU time was not measured.
 
 **A wrong guess.** `8:30 PM-08` looked like an evening with an offset. The fuzzer showed that PostgreSQL reads `PM-08` as the name of a zone, as we always had. So `PM` must be followed by a space or by nothing.
 

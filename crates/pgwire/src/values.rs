@@ -210,3 +210,22 @@ pub fn decode(bytes: &[u8], ty: Type) -> Option<Value> {
         _ => Value::Int(signed(bytes)),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn infinite_times_are_sent_as_the_ends_of_the_integers() {
+        for (text, ty, bytes) in [
+            ("infinity", Type::Date, &i32::MAX.to_be_bytes()[..]),
+            ("-infinity", Type::Date, &i32::MIN.to_be_bytes()),
+            ("infinity", Type::TimestampTz, &i64::MAX.to_be_bytes()),
+            ("-infinity", Type::Timestamp, &i64::MIN.to_be_bytes()),
+        ] {
+            let value = parse(text, ty).unwrap();
+            assert_eq!(encode(&value, ty).unwrap(), bytes);
+            assert_eq!(decode(bytes, ty), Some(value));
+        }
+    }
+}
