@@ -35,8 +35,11 @@ const SESSION_SETTINGS: &str = "SET DateStyle = 'ISO'; SET IntervalStyle = 'post
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on; \
     SET row_security = off; SET jit = off; SET search_path = pg_catalog; SET quote_all_identifiers = off; \
     SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout', 'transaction_timeout', \
-        'idle_in_transaction_session_timeout', 'idle_session_timeout'); \
+        'lock_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout'); \
     SELECT set_config('client_encoding', 'SQL_ASCII', false) WHERE current_setting('server_encoding') = 'SQL_ASCII'";
+
+pub(super) const LOCK_NOT_AVAILABLE: &str = "55P03";
+pub(super) const CLOSED: &str = "it has closed the connection";
 
 pub(super) struct Connection {
     socket: Box<dyn Socket>,
@@ -183,7 +186,7 @@ impl Connection {
                 self.input.reserve(READ_BYTES);
             }
             if self.socket.read_buf(&mut self.input).await.map_err(|error| error.to_string())? == 0 {
-                return Err("it has closed the connection".to_owned());
+                return Err(CLOSED.to_owned());
             }
         }
     }

@@ -8,7 +8,7 @@ use freshet_protocol::work::Operation;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::changes::{Changes, HELD_BYTES_MAX, describe};
-use super::connection::{Connection, Row, lsn, name};
+use super::connection::{CLOSED, Connection, LOCK_NOT_AVAILABLE, Row, lsn, name, sqlstate};
 use super::inspect::Upstream;
 use super::slot::Slot;
 use super::staged::Staged;
@@ -27,8 +27,9 @@ impl Snapshot {
     /// tables.
     pub async fn take(context: &Context, database: &PostgresDatabase, slot: &Slot) -> Result<Snapshot, String> {
         let mut connection = Connection::open(context, database).await?;
+        connection.run(&format!("SET application_name = '{}'", slot.copy_name())).await?;
         connection.run("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
-        let name = format!("{}_copy_{:08x}", slot.name, rand::random::<u32>());
+        let name = format!("{}_{:08x}", slot.copy_name(), rand::random::<u32>());
         let create = format!("CREATE_REPLICATION_SLOT {name} TEMPORARY LOGICAL pgoutput USE_SNAPSHOT");
         let [_, position] = connection.rows(&create).await?.pop().ok_or("the new slot has no position")?;
         // The snapshot outlives its slot, which PostgreSQL would end with the copy once `max_slot_wal_keep_size` is passed.
@@ -58,8 +59,12 @@ impl Snapshot {
     /// and that it has not lost a partition.
     async fn lock(&mut self, followed: &Followed, upstream: &Upstream) -> Result<(), Stop> {
         let Upstream { oid, .. } = upstream;
-        let lock = format!("LOCK {} IN ACCESS SHARE MODE", relation(followed, upstream));
-        self.connection.run(&lock).await.map_err(|why| Stop::CopyFailed(followed.id, why))?;
+        // Waiting with other tables locked could end a migration in a deadlock. The next snapshot waits for that instead.
+        let lock = format!("LOCK {} IN ACCESS SHARE MODE NOWAIT", relation(followed, upstream));
+        match self.connection.run(&lock).await {
+            Err(why) if sqlstate(&why) == Some(LOCK_NOT_AVAILABLE) => return Err(Stop::Restart),
+            locked => locked.map_err(|why| failed(followed, why))?,
+        }
         let rewritten = format!(
             "SELECT oid FROM pg_class WHERE (oid = {oid} OR oid IN (SELECT relid FROM pg_partition_tree({oid})))
              AND relfilenode <> pg_relation_filenode(oid)
@@ -94,7 +99,7 @@ impl Snapshot {
         loop {
             let (mut rows, mut bytes) = (Vec::new(), 0);
             while bytes < HELD_BYTES_MAX
-                && let Some(row) = self.connection.next_row().await.map_err(|why| Stop::CopyFailed(followed.id, why))?
+                && let Some(row) = self.connection.next_row().await.map_err(|why| failed(followed, why))?
             {
                 bytes += size_of::<Row>() + row.bytes();
                 rows.push(row);
@@ -113,6 +118,14 @@ impl Snapshot {
             staging = Some(next);
         }
     }
+}
+
+fn failed(followed: &Followed, mut why: String) -> Stop {
+    const TERMINATED: &str = "57P01";
+    if why == CLOSED || sqlstate(&why) == Some(TERMINATED) {
+        why += ". The copy may have given way to a statement that waited for its lock, and will be tried again";
+    }
+    Stop::CopyFailed(followed.id, why)
 }
 
 /// The table as a copy must name it. The stream leaves out the rows of inheriting tables, so the copy must too. Both

@@ -38,26 +38,28 @@ impl SourceType {
                 "is an array of boxes there, which is written with semicolons; declare it as TEXT"
             }
             (_, Type::Text) => return None,
+            ("timestamptz", Type::Time) => "has a date there; declare it as TIMESTAMPTZ",
             ("money", _) => "is money there, whose text depends on the server's locale; declare it as TEXT",
-            ("timestamptz", Type::Timestamp | Type::Date | Type::Time) => {
-                "is an instant there, and would lose its time zone; declare it as TIMESTAMPTZ"
-            }
-            ("timestamp" | "date", Type::TimestampTz) => {
-                "has no time zone there, and would be taken for UTC; declare it as TIMESTAMP or DATE"
-            }
             _ => return None,
         })
     }
 
     /// How queries of a column of this type would differ from PostgreSQL's, although it has the same values.
     pub fn notice(&self, here: Type) -> Option<&'static str> {
-        match item(here) {
-            Type::Text if self.is_enum => Some(
+        match (self.base.as_str(), item(here)) {
+            (_, Type::Text) if self.is_enum => Some(
                 "is an enum in PostgreSQL. Here it is text, so <, >, min, max and ORDER BY go by its spelling, and not by \
                  the order of its labels",
             ),
-            Type::Text if self.base.ends_with(".citext") => {
+            (base, Type::Text) if base.ends_with(".citext") => {
                 Some("is a citext in PostgreSQL. Here it is text, so comparisons heed the case of its letters")
+            }
+            ("timestamptz", Type::Timestamp | Type::Date) => Some(
+                "is an instant in PostgreSQL. Here it has the time in UTC, and is sent without a zone, which a browser \
+                 takes for its own. A TIMESTAMPTZ would keep the zone",
+            ),
+            ("timestamp" | "date", Type::TimestampTz) => {
+                Some("has no time zone in PostgreSQL. Here it is an instant, and its values are taken to be in UTC")
             }
             _ => None,
         }
@@ -106,8 +108,7 @@ impl SourceType {
                     | ("float4" | "float8" | "int2" | "int4", Type::Float8)
                     | ("date", Type::Date)
                     | ("time", Type::Time)
-                    | ("timestamp" | "date", Type::Timestamp)
-                    | ("timestamptz", Type::TimestampTz)
+                    | ("timestamp" | "timestamptz" | "date", Type::Timestamp | Type::TimestampTz)
                     | ("interval", Type::Interval)
                     | ("jsonb", Type::Jsonb)
             ),

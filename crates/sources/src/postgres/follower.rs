@@ -96,20 +96,35 @@ impl Follower {
                 Stop::Entangled(table) => self.entangled = Some(table),
                 // The pause lets the status catch up with the refusal.
                 Stop::TableStopped => sleep(RETRY_INTERVAL).await,
-                Stop::Problem(why) => {
-                    // The stream can never get past a change that was made while there was no publication, or that has a
-                    // character which the server can't convert.
-                    self.problem = Some(match sqlstate(&why) {
-                        Some("42704") if why.starts_with("publication") => {
-                            self.slot.useless("its publication was dropped")
-                        }
-                        Some("22P05") => self.slot.useless(&format!("{why}. Correct that value")),
-                        _ => why,
-                    });
-                    self.report(&Inspection::new(), None);
-                    sleep(RETRY_INTERVAL).await;
-                }
+                Stop::Stuck(why) => self.be_stuck(why).await,
+                // The stream can never get past a change that was made while there was no publication, or that has a
+                // character which the server can't convert.
+                Stop::Problem(why) => match sqlstate(&why) {
+                    Some("42704") if why.starts_with("publication") => {
+                        self.be_stuck(self.slot.useless("its publication was dropped")).await;
+                    }
+                    Some("22P05") => self.be_stuck(self.slot.useless(&format!("{why}. Correct that value"))).await,
+                    _ => self.pause_for(why).await,
+                },
             }
+        }
+    }
+
+    async fn pause_for(&mut self, problem: String) {
+        self.problem = Some(problem);
+        self.report(&Inspection::new(), None);
+        sleep(RETRY_INTERVAL).await;
+    }
+
+    async fn be_stuck(&mut self, problem: String) {
+        self.pause_for(problem).await;
+        self.limit_log().await;
+    }
+
+    async fn limit_log(&self) {
+        let connection = Connection::open_for_sql(&self.context, &self.database.address);
+        if let Err(why) = async { self.slot.limit_log(&mut connection.await?).await }.await {
+            tracing::debug!(why, "can't limit the log that the slot keeps");
         }
     }
 
@@ -119,14 +134,19 @@ impl Follower {
     }
 
     /// An attempt may read and store a whole table or a huge transaction before its batch is refused. So none is made
-    /// while one of the tables is stopped. The slot keeps PostgreSQL's changes meanwhile.
+    /// while one of the tables is stopped. The slot keeps PostgreSQL's changes meanwhile, up to a limit.
     async fn wait_while_stopped(&self) {
         let tables: Vec<TableId> = self.database.tables.keys().copied().collect();
         if self.context.gateway.has_stopped_any(&tables) {
             self.report(&Inspection::new(), Some("one of them is stopped"));
         }
+        let mut limited_at = Instant::now();
         while self.context.gateway.has_stopped_any(&tables) {
             sleep(SLOT_POLL_INTERVAL).await;
+            if limited_at.elapsed() >= RETRY_INTERVAL {
+                self.limit_log().await;
+                limited_at = Instant::now();
+            }
         }
     }
 
@@ -394,13 +414,14 @@ impl Follower {
     }
 
     /// Fails if a table that was already copied can neither be followed nor held. None may advance without it.
-    fn refuse_to_leave_behind(&self, inspection: &Inspection, sealed: &Sealed) -> Result<(), String> {
+    fn refuse_to_leave_behind(&self, inspection: &Inspection, sealed: &Sealed) -> Result<(), Stop> {
         let waiting_for = |id: TableId| format!("they wait for \"{}\"", self.database.tables[&id].table.name);
         for (&id, upstream) in inspection.iter().filter(|(id, _)| sealed.has_rows(**id)) {
-            let upstream = upstream.as_ref().map_err(|refusal| format!("{}: {}", waiting_for(id), refusal.why))?;
+            let upstream =
+                upstream.as_ref().map_err(|refusal| Stop::Stuck(format!("{}: {}", waiting_for(id), refusal.why)))?;
             let needs_copy = !sealed.is_copy_of(id, upstream) || self.stale.contains(&id);
             if let Some(resting) = self.resting_with_rows(sealed).filter(|_| needs_copy) {
-                return Err(waiting_for(resting));
+                return Err(Stop::Stuck(waiting_for(resting)));
             }
         }
         Ok(())

@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 
 use super::connection::{Connection, literal};
 use super::fit::SourceType;
-use super::publication::{HAS_VIRTUAL_IDENTITY, IDENTITY_INDEX};
+use super::publication::{HAS_VIRTUAL_IDENTITY, IDENTITY_INDEX, SENDS_ALL_CHANGES};
 use super::slot::Slot;
 use super::values::without_padding;
 use super::{Database, Followed};
@@ -182,7 +182,7 @@ pub(super) async fn inspect(
              'has_virtual_identity', {HAS_VIRTUAL_IDENTITY},
              'key', ARRAY(SELECT attname FROM pg_attribute
                           WHERE attrelid = c.oid AND attnum = ANY ((i.indkey::int2[])[0:i.indnkeyatts - 1])),
-             'is_published', r.oid IS NOT NULL,
+             'is_published', r.oid IS NOT NULL AND {SENDS_ALL_CHANGES},
              'history', CASE WHEN attachment IS NOT NULL THEN concat_ws(':', c.oid, attachment, c.relfilenode)
                  ELSE concat_ws(':', c.oid, r.oid, r.xmin, p.xmin, coalesce(
                      (SELECT min(oid) FROM pg_constraint

@@ -18,6 +18,7 @@ mod connection;
 mod copy;
 mod fit;
 mod follower;
+mod guard;
 mod inspect;
 mod publication;
 mod sealed;
@@ -39,7 +40,7 @@ use tokio::time::{Instant, sleep};
 
 pub(super) use self::admit::admit;
 use self::connection::Connection;
-pub(super) use self::publication::Guard;
+pub(super) use self::guard::Guard;
 use self::slot::Slot;
 use super::{Context, Source};
 
@@ -90,6 +91,8 @@ enum Stop {
     TableStopped,
     /// The database can't be followed, for this reason.
     Problem(String),
+    /// The same, and it lasts until somebody mends it, while PostgreSQL's log grows.
+    Stuck(String),
 }
 
 impl From<String> for Stop {

@@ -1,23 +1,21 @@
 //! Keeps Freshet's publication from breaking the database's own writes.
 //!
 //! PostgreSQL refuses every `UPDATE` and `DELETE` of a published table whose replica identity it can't send. Such a table
-//! is never added. One that becomes so is taken out by a [`Guard`], which does not depend on the slot, on a copy or on the
-//! rest of the cluster.
+//! is never added. One that becomes so is taken out by the [`Guard`](super::Guard).
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
-use std::time::Duration;
+use std::collections::BTreeSet;
 
-use freshet_plan::{Catalog, PostgresDatabase};
-use tokio::time::sleep;
+use super::connection::{Connection, LOCK_NOT_AVAILABLE, sqlstate};
 
-use super::connection::Connection;
-use super::slot::Slot;
-use super::{Database, RETRY_INTERVAL};
-use crate::{Context, Source};
+/// A condition on a row of `pg_publication`.
+pub(super) const SENDS_ALL_CHANGES: &str = "(pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot)";
 
-/// After a change that costs a table its replica identity, its updates fail for up to this long.
-const GUARD_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a change of the members waits for a table's lock, in milliseconds. After one `deadlock_timeout`, PostgreSQL ends
+/// an autovacuum that is in the way, and ends this statement if another waits for it. Before two have passed, this must
+/// give up, or PostgreSQL would end that other one. `CREATE INDEX CONCURRENTLY` is such a statement.
+const LOCK_WAIT: &str = "(SELECT setting::int * 3 / 2 FROM pg_settings WHERE name = 'deadlock_timeout')";
+/// The same, while the table's updates fail.
+const URGENT_LOCK_WAIT: &str = "100";
 
 /// A condition on the row `c` of `pg_class`: its replica identity has a virtual generated column, which can't be sent.
 pub(super) const HAS_VIRTUAL_IDENTITY: &str =
@@ -45,15 +43,35 @@ pub(super) async fn publish(connection: &mut Connection, name: &str, tables: &BT
     }
     // The columns that a new member needs are published before it is added.
     publish_generated_columns(connection, name).await?;
-    let whole = members.iter().filter(|[_, filter]| filter.is_empty()).filter_map(|[oid, _]| oid.parse().ok());
-    if *tables != whole.collect() {
-        let oids: Vec<_> = tables.iter().map(u32::to_string).collect();
-        let query = format!("SELECT 'ONLY ' || oid::regclass FROM pg_class WHERE oid IN ({})", oids.join(", "));
-        let names = connection.rows::<1>(&query).await?.into_flattened();
-        connection.run(&format!("ALTER PUBLICATION {name} SET TABLE {}", names.join(", "))).await?;
+    let mut missing = tables.clone();
+    for [oid, filter] in &members {
+        if let Ok(oid) = oid.parse()
+            && !(filter.is_empty() && missing.remove(&oid))
+        {
+            change_member(connection, name, "DROP", oid, LOCK_WAIT).await?;
+        }
     }
-    let is_altered = "NOT (pubinsert AND pubupdate AND pubdelete AND pubtruncate) OR pubviaroot";
-    set_if(connection, name, is_altered, &options(connection)).await
+    for oid in missing {
+        change_member(connection, name, "ADD", oid, LOCK_WAIT).await?;
+    }
+    set_if(connection, name, &format!("NOT {SENDS_ALL_CHANGES}"), &options(connection)).await
+}
+
+/// Each table has a transaction of its own, so that none is locked while another is waited for.
+async fn change_member(
+    connection: &mut Connection,
+    name: &str,
+    verb: &str,
+    oid: u32,
+    wait: &str,
+) -> Result<(), String> {
+    for [table] in connection.rows(&format!("SELECT oid::regclass FROM pg_class WHERE oid = {oid}")).await? {
+        let change = format!(
+            "SELECT set_config('lock_timeout', {wait}::text, true); ALTER PUBLICATION {name} {verb} TABLE ONLY {table}"
+        );
+        connection.run(&change).await.map_err(|why| format!("{table} can't enter or leave the publication: {why}"))?;
+    }
+    Ok(())
 }
 
 const GENERATED_COLUMNS: &str = "publish_generated_columns = stored";
@@ -66,7 +84,7 @@ fn options(connection: &Connection) -> String {
 
 /// Since version 18, a generated column in a replica identity must be published. A publication lacks that if it was made
 /// by an earlier release of Freshet, or before the server was upgraded.
-async fn publish_generated_columns(connection: &mut Connection, name: &str) -> Result<(), String> {
+pub(super) async fn publish_generated_columns(connection: &mut Connection, name: &str) -> Result<(), String> {
     if !connection.sends_generated_columns() {
         return Ok(());
     }
@@ -83,7 +101,7 @@ async fn set_if(connection: &mut Connection, name: &str, condition: &str, option
 }
 
 /// Takes out each member that can't be updated while it is published, or that has such a partition.
-async fn release_broken_tables(connection: &mut Connection, name: &str) -> Result<(), String> {
+pub(super) async fn release_broken_tables(connection: &mut Connection, name: &str) -> Result<(), String> {
     // `pg_partition_tree` would lock the tables.
     let query = format!(
         "WITH RECURSIVE tree (member, oid) AS (
@@ -92,44 +110,20 @@ async fn release_broken_tables(connection: &mut Connection, name: &str) -> Resul
              UNION ALL
              SELECT member, inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid
              WHERE (SELECT relkind FROM pg_class WHERE oid = tree.oid) = 'p')
-         SELECT DISTINCT member::regclass FROM tree, LATERAL (SELECT * FROM pg_class WHERE oid = tree.oid OFFSET 0) c
+         SELECT DISTINCT member, member::regclass FROM tree, LATERAL (SELECT * FROM pg_class WHERE oid = tree.oid OFFSET 0) c
          WHERE c.relkind = 'r' AND c.relpersistence = 'p'
            AND ({HAS_VIRTUAL_IDENTITY} OR c.relreplident <> 'f' AND NOT EXISTS (SELECT FROM {IDENTITY_INDEX}))"
     );
-    for [table] in connection.rows(&query).await? {
-        connection.run(&format!("ALTER PUBLICATION {name} DROP TABLE ONLY {table}")).await?;
-        tracing::warn!(table, "no longer published, since PostgreSQL would refuse its updates");
+    for [oid, table] in connection.rows(&query).await? {
+        let oid = oid.parse().map_err(|_| format!("{oid} is not an OID"))?;
+        match change_member(connection, name, "DROP", oid, URGENT_LOCK_WAIT).await {
+            Ok(()) => tracing::warn!(table, "no longer published, since PostgreSQL would refuse its updates"),
+            // The lock may be held for hours, to build the next key's index. This needs none, but costs a copy of all tables.
+            Err(why) if sqlstate(&why) == Some(LOCK_NOT_AVAILABLE) => {
+                set_if(connection, name, "pubupdate OR pubdelete", "publish = 'insert, truncate'").await?;
+            }
+            Err(why) => return Err(why),
+        }
     }
     Ok(())
-}
-
-/// Watches the publication in one database. Every gateway does, so that any that is alive will do.
-#[derive(Clone, PartialEq)]
-pub(crate) struct Guard(PostgresDatabase);
-
-impl Source for Guard {
-    fn in_catalog(catalog: &Catalog) -> BTreeMap<u32, Guard> {
-        Database::in_catalog(catalog).into_iter().map(|(slot, database)| (slot, Guard(database.address))).collect()
-    }
-
-    async fn run(self, context: Context) {
-        let name = Slot::of(&context, &self.0).name;
-        loop {
-            // The follower reports a server that can't be reached. Another gateway may also have made a change first.
-            let Err(why) = self.watch(&context, &name).await;
-            tracing::debug!(why, "can't check the publication");
-            sleep(RETRY_INTERVAL).await;
-        }
-    }
-}
-
-impl Guard {
-    async fn watch(&self, context: &Context, name: &str) -> Result<Infallible, String> {
-        let mut connection = Connection::open_for_sql(context, &self.0).await?;
-        loop {
-            publish_generated_columns(&mut connection, name).await?;
-            release_broken_tables(&mut connection, name).await?;
-            sleep(GUARD_INTERVAL).await;
-        }
-    }
 }

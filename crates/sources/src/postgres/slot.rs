@@ -46,6 +46,26 @@ impl Slot {
         copy_mark(self.number, table)
     }
 
+    /// The `application_name` of the connections that copy tables.
+    pub fn copy_name(&self) -> String {
+        format!("{}_copy", self.name)
+    }
+
+    /// Skips to the end of the log, if the slot is further behind than `max_wal_size` and the server sets no limit of its
+    /// own. Its disk would fill otherwise. The follower later finds that changes were skipped, and copies all tables.
+    pub async fn limit_log(&self, connection: &mut Connection) -> Result<(), String> {
+        let skip = format!(
+            "SELECT pg_replication_slot_advance(slot_name, flushed) FROM pg_replication_slots, pg_current_wal_flush_lsn() flushed
+             WHERE slot_name = '{}' AND NOT active AND current_setting('max_slot_wal_keep_size') = '-1'
+               AND flushed - confirmed_flush_lsn > pg_size_bytes(current_setting('max_wal_size'))",
+            self.name
+        );
+        if !connection.rows::<0>(&skip).await?.is_empty() {
+            tracing::warn!(slot = self.name, "skipped changes so that PostgreSQL can discard its log");
+        }
+        Ok(())
+    }
+
     /// `None` if there is no such slot.
     pub async fn state(&self, connection: &mut Connection) -> Result<Option<State>, String> {
         let name = &self.name;

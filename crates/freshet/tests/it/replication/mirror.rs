@@ -64,6 +64,26 @@ async fn values_arrive_unaltered_whatever_the_settings() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_time_may_gain_or_lose_its_zone_and_is_then_in_utc() {
+    let postgres = Postgres::start();
+    let insert =
+        |id| format!("INSERT INTO t VALUES ({id}, '2024-02-03 04:05:06.000007+02', '2024-02-03 04:05', '2024-02-03')");
+    postgres.sql(&format!(
+        "ALTER DATABASE postgres SET TimeZone = 'Asia/Kolkata';
+         CREATE TABLE t (id INT PRIMARY KEY, a TIMESTAMPTZ, b TIMESTAMP, c DATE); {}",
+        insert(1)
+    ));
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let ddl = postgres.follow("t", "id INT PRIMARY KEY, a TIMESTAMP, b TIMESTAMPTZ, c TIMESTAMPTZ");
+    let reply = cluster.client().sql_json(&ddl, None).await.unwrap();
+    assert_eq!(reply.get().matches("in UTC").count(), 3, "{reply}");
+    postgres.sql(&insert(2));
+    let row = json!(["2024-02-03 02:05:06.000007", "2024-02-03 04:05:00+00", "2024-02-03 00:00:00+00"]);
+    until_rows(&cluster, "SELECT a::text, b::text, c::text FROM t", json!([row, row])).await;
+    until_no_problem(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn bytes_that_are_no_utf8_stop_a_table_only_until_they_are_corrected() {
     let postgres = Postgres::start();
     postgres.sql("CREATE DATABASE raw ENCODING SQL_ASCII TEMPLATE template0");
@@ -158,8 +178,7 @@ async fn a_table_that_can_not_be_followed_is_not_created() {
         (with("vv TEXT"), "no column \"vv\""),
         (with("v TEXT").replace("postgres@", "odd@"), "owner"),
         (with("v TEXT").replace("/postgres'", "/missing'"), "does not exist"),
-        (with("at TIMESTAMP"), "TIMESTAMPTZ"),
-        (with("day TIMESTAMPTZ"), "no time zone"),
+        (with("at TIME"), "TIMESTAMPTZ"),
         (with("price NUMERIC"), "money"),
         (with("list JSONB"), "array"),
     ] {

@@ -1,4 +1,4 @@
-//! Following a table must not break its updates in PostgreSQL.
+//! Following a table must not break its updates or its migrations in PostgreSQL, nor fill the disk there.
 
 use super::*;
 
@@ -63,4 +63,106 @@ async fn a_table_that_loses_its_replica_identity_leaves_the_publication_until_it
         postgres.sql(repair);
         postgres.until_equal(&cluster, "t", "id, v").await;
     }
+}
+
+/// A session that has run these statements in a transaction, which stays open until the session is dropped.
+fn open_transaction(postgres: &Postgres, sql: &str) -> std::process::Child {
+    let mut psql = postgres.client_program("psql");
+    let session = psql.args(["-qX", "-c", &format!("BEGIN; {sql}"), "-f", "-"]).stdin(Stdio::piped()).spawn().unwrap();
+    until_activity(postgres, "state = 'idle in transaction' AND application_name = 'psql'");
+    session
+}
+
+fn until_activity(postgres: &Postgres, condition: &str) {
+    let query = format!("SELECT pid FROM pg_stat_activity WHERE {condition}");
+    eventually(condition, || (!postgres.sql(&query).is_empty()).then_some(()));
+}
+
+/// That is the lock of `CREATE INDEX CONCURRENTLY` and of `VACUUM`.
+const BUILD_INDEX: &str = "LOCK t IN SHARE UPDATE EXCLUSIVE MODE";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_can_be_updated_while_the_index_of_its_next_key_is_built() {
+    let postgres = Postgres::start();
+    let (_directory, mut cluster) = cluster(|layout| layout).await;
+    for table in ["t", "other"] {
+        postgres.sql(&format!("CREATE TABLE {table} ({ID_AND_V}); INSERT INTO {table} VALUES (1, 'a'), (2, 'b')"));
+        cluster.client().sql(&postgres.follow(table, ID_AND_V)).await.unwrap();
+    }
+    cluster.kill("g1").unwrap();
+    postgres.sql("ALTER TABLE t DROP CONSTRAINT t_pkey");
+    let mut build = open_transaction(&postgres, BUILD_INDEX);
+    cluster.restart("g1").unwrap();
+    eventually("it can be updated", || is_updatable(&postgres, "t").then_some(()));
+    postgres.sql("UPDATE other SET v = 'unpublished'; DELETE FROM other WHERE id = 2");
+    build.wait().unwrap();
+    postgres.sql("ALTER TABLE t ADD PRIMARY KEY (id)");
+    for table in ["t", "other", "t", "other"] {
+        postgres.until_equal(&cluster, table, "id, v").await;
+        assert!(is_updatable(&postgres, table));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_table_ends_no_concurrent_index_build_in_a_deadlock() {
+    let postgres = Postgres::start();
+    postgres.sql(&format!("CREATE TABLE t ({ID_AND_V}); CREATE TABLE other ({ID_AND_V})"));
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql(&postgres.follow("other", ID_AND_V)).await.unwrap();
+    // The build waits for this writer first, and later for every snapshot that is older than its own.
+    let mut writer = open_transaction(&postgres, "INSERT INTO t VALUES (1, 'a')");
+    let mut build =
+        postgres.client_program("psql").args(["-qXc", "CREATE INDEX CONCURRENTLY ON t (v)"]).spawn().unwrap();
+    until_activity(&postgres, "query LIKE 'CREATE INDEX%' AND wait_event_type = 'Lock'");
+    let (client, ddl) = (cluster.client(), postgres.follow("t", ID_AND_V));
+    let created = tokio::spawn(async move { client.sql(&ddl).await.map(drop) });
+    until_activity(
+        &postgres,
+        "query LIKE '%ALTER PUBLICATION%' AND wait_event_type = 'Lock' AND now() - query_start > '1.1 s'",
+    );
+    writer.wait().unwrap();
+    assert!(build.wait().unwrap().success());
+    created.await.unwrap().unwrap();
+    postgres.sql("INSERT INTO t VALUES (2, 'b')");
+    until_no_problem(&cluster).await;
+    postgres.until_equal(&cluster, "t", "id, v").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_gives_way_to_a_statement_that_waits_for_its_lock() {
+    let postgres = Postgres::start();
+    postgres.sql(&format!(
+        "CREATE TABLE t ({ID_AND_V}); INSERT INTO t SELECT n, repeat('x', 100000) FROM generate_series(1, 3000) n"
+    ));
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    // The copy would take five minutes.
+    let ddl = postgres.follow("t", ID_AND_V).replace(&postgres.port, &slow_link(&postgres.port).await.to_string());
+    let client = cluster.client();
+    let created = tokio::spawn(async move { client.sql(&ddl).await.map(drop) });
+    until_activity(&postgres, "query LIKE 'SELECT \"id\"%'");
+    postgres.sql("SET lock_timeout = '60s'; TRUNCATE t; INSERT INTO t VALUES (1, 'a')");
+    created.await.unwrap().unwrap();
+    until_no_problem(&cluster).await;
+    postgres.until_equal(&cluster, "t", "id, v").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tables_that_wait_keep_only_so_much_of_the_log() {
+    let postgres = Postgres::start();
+    postgres.sql("ALTER SYSTEM SET max_wal_size = '32MB'");
+    postgres.sql(&format!("SELECT pg_reload_conf(); CREATE TABLE t ({ID_AND_V}); CREATE TABLE gone ({ID_AND_V})"));
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql(&(postgres.follow("t", ID_AND_V) + &postgres.follow("gone", ID_AND_V))).await.unwrap();
+    postgres.sql("DROP TABLE gone");
+    until_problem(&cluster, &["\"gone\"", "no such table"]).await;
+    let write = "INSERT INTO t SELECT count(*), 'a' FROM t; SELECT pg_switch_wal(); CHECKPOINT";
+    let start = postgres.sql("SELECT pg_current_wal_lsn()");
+    let is_released = format!("SELECT restart_lsn > '{start}' FROM pg_replication_slots");
+    eventually("the slot lets the log go", || {
+        postgres.sql(write);
+        std::thread::sleep(Duration::from_millis(500));
+        (postgres.sql(&is_released) == "t").then_some(())
+    });
+    cluster.client().sql("DROP TABLE gone").await.unwrap();
+    postgres.until_equal(&cluster, "t", "id, v").await;
 }
