@@ -22,7 +22,7 @@ pub use producer::{Ack, Batch, Format, Producer};
 pub use replica::{Breach, Replica, View};
 pub use reqwest::Url;
 pub use status::{
-    FailingView, PathStep, Placement, PoolStatus, Rebalance, SlowEpoch, Status, Stop, Usage, WorkerStatus,
+    FailingView, PathStep, Placement, PoolStatus, Rebalance, SlowEpoch, SourceLag, Status, Stop, Usage, WorkerStatus,
 };
 pub use subscription::Subscription;
 pub use token::Token;

@@ -10,14 +10,36 @@ use crate::{Epoch, Refusal};
 pub type Row = Vec<serde_json::Value>;
 
 /// One message of a subscription. It covers whole epochs of all the subscribed views. `lag_ms` is how long ago its
-/// epoch was sealed.
+/// epoch was sealed, and `source_lag_ms` how long ago the views' slowest source was last known to be read to its end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Message {
-    Snapshot { epoch: Epoch, lag_ms: u64, views: BTreeMap<String, Snapshot> },
-    Delta { after: Epoch, epoch: Epoch, lag_ms: u64, views: BTreeMap<String, Delta> },
-    Progress { epoch: Epoch, lag_ms: u64 },
-    End { epoch: Epoch, reason: String, error: Option<Refusal> },
+    Snapshot {
+        epoch: Epoch,
+        lag_ms: u64,
+        #[serde(default)]
+        source_lag_ms: u64,
+        views: BTreeMap<String, Snapshot>,
+    },
+    Delta {
+        after: Epoch,
+        epoch: Epoch,
+        lag_ms: u64,
+        #[serde(default)]
+        source_lag_ms: u64,
+        views: BTreeMap<String, Delta>,
+    },
+    Progress {
+        epoch: Epoch,
+        lag_ms: u64,
+        #[serde(default)]
+        source_lag_ms: u64,
+    },
+    End {
+        epoch: Epoch,
+        reason: String,
+        error: Option<Refusal>,
+    },
 }
 
 /// A message's type and epochs, without its rows.
@@ -66,6 +88,16 @@ impl Message {
             Message::Snapshot { lag_ms, .. } | Message::Delta { lag_ms, .. } | Message::Progress { lag_ms, .. } => {
                 Some(*lag_ms)
             }
+            Message::End { .. } => None,
+        }
+    }
+
+    /// It is 0 for views without a source, and counts from 1970 for a source that has never been read to its end.
+    pub fn source_lag_ms(&self) -> Option<u64> {
+        match self {
+            Message::Snapshot { source_lag_ms, .. }
+            | Message::Delta { source_lag_ms, .. }
+            | Message::Progress { source_lag_ms, .. } => Some(*source_lag_ms),
             Message::End { .. } => None,
         }
     }

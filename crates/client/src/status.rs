@@ -39,9 +39,17 @@ pub struct Status {
     pub slow_epochs: Vec<SlowEpoch>,
     /// The views and tables that the cluster has stopped.
     pub stops: Vec<Stop>,
+    pub sources: Vec<SourceLag>,
     /// The fields that this client has no name for.
     #[serde(flatten)]
     pub others: serde_json::Map<String, serde_json::Value>,
+}
+
+/// How long ago a table's source was last known to be read to its end.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SourceLag {
+    pub table: String,
+    pub source_lag_ms: u64,
 }
 
 /// One worker's entry in the status.

@@ -40,6 +40,9 @@ fn describe(status: &Status) -> Result<()> {
     if let Some(bottleneck) = &status.bottleneck {
         print(format_args!("bottleneck: {bottleneck}"))?;
     }
+    for source in status.sources.iter().filter(|source| source.source_lag_ms > 0) {
+        print(format_args!("source: {} is {}", source.table, crate::watch::source_lag(source.source_lag_ms)))?;
+    }
     for problem in &status.problems {
         print(format_args!("problem: {problem}"))?;
     }

@@ -6,13 +6,13 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use console::{Term, style};
 use freshet_client::{Message, Replica, Subscription, View};
-use serde_json::value::RawValue;
 use tokio::time::timeout;
 
 use crate::{gateways, process::print, table};
 
 /// A gateway sends some message every second. After this much silence, the rows no longer pass for live.
 const QUIET_MAX: Duration = Duration::from_secs(3);
+pub const SILENT: &str = "No gateway answers, so the rows are old. Trying again.";
 const ENDED: &str = "The subscription has ended, so the rows are old.";
 
 #[derive(clap::Args)]
@@ -46,21 +46,16 @@ pub async fn run(flags: Flags) -> Result<()> {
     }
     let terminal = Term::stdout();
     let mut replica = (terminal.is_term() && !flags.json && flags.after.is_none()).then(Replica::lenient);
-    let (quiet_max, mut panels) = (QUIET_MAX + flags.every.unwrap_or_default(), String::new());
+    let mut panels = String::new();
     loop {
-        // It is awaited again after the warning, since a new one would give up a connection that is being made.
-        let mut next = pin!(subscription.next_json());
-        let json = match timeout(quiet_max, &mut next).await {
-            Ok(json) => json,
-            Err(_) => {
-                let warning = "No gateway answers, so the rows are old. Trying again.";
-                match replica {
-                    Some(_) => redraw(&terminal, &stale(warning, &panels))?,
-                    None => eprintln!("warning: {warning}"),
-                }
-                next.await
+        let warn = || match replica {
+            Some(_) => redraw(&terminal, &stale(SILENT, &panels)),
+            None => {
+                eprintln!("warning: {SILENT}");
+                Ok(())
             }
         };
+        let json = or_warn(subscription.next_json(), flags.every, warn).await?;
         if replica.is_some() && json.is_err() {
             redraw(&terminal, &stale(ENDED, &panels))?;
         }
@@ -74,7 +69,7 @@ pub async fn run(flags: Flags) -> Result<()> {
                 let rows_each = (terminal.size().0 as usize / flags.views.len()).saturating_sub(6).max(1);
                 let each = replica.views().iter().map(|(name, view)| panel(name, view, rows_each, ascending));
                 panels = each.collect::<Vec<_>>().join("\n\n");
-                redraw(&terminal, &format!("{}\n\n{panels}", heading(&json)?))?;
+                redraw(&terminal, &format!("{}\n\n{panels}", heading(&message)))?;
             }
         }
         match message {
@@ -85,26 +80,37 @@ pub async fn run(flags: Flags) -> Result<()> {
     }
 }
 
-fn heading(message: &RawValue) -> Result<String> {
-    #[derive(serde::Deserialize)]
-    struct Age {
-        epoch: u64,
-        lag_ms: u64,
-        #[serde(default)]
-        source_lag_ms: u64,
+/// Waits for a subscription's next message, and warns once if that is overdue.
+pub async fn or_warn<T>(
+    next: impl Future<Output = T>,
+    every: Option<Duration>,
+    warn: impl FnOnce() -> Result<()>,
+) -> Result<T> {
+    // It is awaited again after the warning, since a new one would give up a connection that is being made.
+    let mut next = pin!(next);
+    if let Ok(message) = timeout(QUIET_MAX + every.unwrap_or_default(), &mut next).await {
+        return Ok(message);
     }
-    let Age { epoch, lag_ms, source_lag_ms } = serde_json::from_str(message.get())?;
-    let of_source = match source_lag_ms {
+    warn()?;
+    Ok(next.await)
+}
+
+fn heading(message: &Message) -> String {
+    let (epoch, lag_ms) = (message.epoch(), message.lag_ms().unwrap_or(0));
+    let of_source = match message.source_lag_ms().unwrap_or(0) {
         0 => String::new(),
-        // A source that has never been read to its end counts its lag from 1970.
-        1_000_000_000_000.. => ", and its source is still loading".to_owned(),
-        _ => format!(", and its source is {source_lag_ms} ms behind"),
+        ms => format!(", and its source is {}", source_lag(ms)),
     };
-    Ok(format!("epoch {epoch}, {lag_ms} ms behind{of_source}"))
+    format!("epoch {epoch}, {lag_ms} ms behind{of_source}")
+}
+
+/// A source that has never been read to its end counts its lag from 1970.
+pub fn source_lag(ms: u64) -> String {
+    if ms >= 1_000_000_000_000 { "still loading".to_owned() } else { format!("{ms} ms behind") }
 }
 
 /// The last panels, dimmed, under a warning.
-fn stale(warning: &str, panels: &str) -> String {
+pub fn stale(warning: &str, panels: &str) -> String {
     let panels = console::strip_ansi_codes(panels);
     let lines: String = panels.lines().map(|line| format!("\n{}", style(line).dim())).collect();
     format!("{}\n{lines}", style(warning).red().bold())

@@ -32,8 +32,8 @@ fn message(epoch: u64, old: &Model, new: &Model) -> Message {
         }
     }
     match epoch {
-        1 => Message::Snapshot { epoch, lag_ms: 0, views: snapshots },
-        _ => Message::Delta { after: epoch - 1, epoch, lag_ms: 0, views: deltas },
+        1 => Message::Snapshot { epoch, lag_ms: 0, source_lag_ms: 0, views: snapshots },
+        _ => Message::Delta { after: epoch - 1, epoch, lag_ms: 0, source_lag_ms: 0, views: deltas },
     }
 }
 
@@ -149,7 +149,9 @@ fn broken_streams_are_caught() {
     assert_eq!(stream(|messages| messages.insert(5, messages[5].clone())), [Gapless]);
     assert_eq!(stream(|messages| drop(messages.remove(0))), [Gapless]);
     assert_eq!(stream(|messages| drop(messages.pop())), [Delivered]);
-    let false_calm = |messages: &mut Vec<Received>| messages[19].message = Message::Progress { epoch: 20, lag_ms: 0 };
+    let false_calm = |messages: &mut Vec<Received>| {
+        messages[19].message = Message::Progress { epoch: 20, lag_ms: 0, source_lag_ms: 0 }
+    };
     assert_eq!(stream(false_calm), [Exact]);
     assert_eq!(stream(|messages| messages[5..].iter_mut().for_each(|received| received.at_ms += 3000)), [Fresh]);
 }

@@ -89,7 +89,10 @@ async fn poll_past(past: u64, mut reader: Reader, delivery: &Delivery, wait: Dur
         match message {
             Some(message) if message.epoch.0 > past => return reader.take(message).await,
             Some(message) => assert!(matches!(reader.take(message).await, Message::Delta { .. })),
-            None => reader.replica.apply(&Message::Progress { epoch: after.unwrap().0, lag_ms: 0 }).unwrap(),
+            None => reader
+                .replica
+                .apply(&Message::Progress { epoch: after.unwrap().0, lag_ms: 0, source_lag_ms: 0 })
+                .unwrap(),
         }
     }
 }

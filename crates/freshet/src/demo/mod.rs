@@ -21,7 +21,7 @@ use crate::{
     gateways::DEFAULT_ADDRESS,
     process::{print, stop_requested},
     table, up,
-    watch::{ascending, panel, redraw},
+    watch::{SILENT, ascending, or_warn, panel, redraw, stale},
 };
 
 /// One view on the board.
@@ -110,8 +110,10 @@ async fn show_board(client: &Client, status: watch::Receiver<Status>, postgres: 
     let mut subscription = Subscription::new(client.clone(), &BOARD.map(|panel| panel.view)).every(every);
     let (mut replica, console) = (Replica::default(), &client.gateways()[0]);
     let psql = up::psql_command(postgres);
+    let show = |frame: String| if terminal.is_term() { redraw(&terminal, &frame) } else { print(frame) };
+    let mut board = String::new();
     loop {
-        let message = subscription.next().await?;
+        let message = or_warn(subscription.next(), every, || show(stale(SILENT, &board))).await??;
         replica.apply(&message)?;
         let status = status.borrow().clone();
         let workers =
@@ -119,17 +121,17 @@ async fn show_board(client: &Client, status: watch::Receiver<Status>, postgres: 
         let panels = BOARD.map(|Panel { view, is_league, .. }| {
             panel(view, &replica.views()[view], PANEL_ROWS, if is_league { greatest_last_first } else { ascending })
         });
+        board = side_by_side(&panels, terminal.size().1.into());
         let frame = format!(
-            "{}: {} events through 1,200 views. Epoch {}, {} ms behind.\n{}: {}\nThe console is at {console} and Ctrl-C stops it all.\nFor SQL: {psql}\n{}",
+            "{}: {} events through 1,200 views. Epoch {}, {} ms behind.\n{}: {}\nThe console is at {console} and Ctrl-C stops it all.\nFor SQL: {psql}\n{board}",
             style("Tidewater").bold(),
             HumanCount(status.ingested_rows),
             message.epoch(),
             message.lag_ms().unwrap_or(0),
             status.state,
             workers.collect::<Vec<_>>().join(", "),
-            side_by_side(&panels, terminal.size().1.into()),
         );
-        if terminal.is_term() { redraw(&terminal, &frame)? } else { print(frame)? }
+        show(frame)?;
     }
 }
 

@@ -70,7 +70,14 @@ fn up_leaves_no_process_behind_however_it_ends() {
 #[cfg(target_os = "linux")]
 fn the_demo_shows_results_and_cleans_up() {
     let directory = tempfile::tempdir().unwrap();
-    let mut demo = start(directory.path(), &format!("demo --listen {}", free_address().unwrap()), "in_transit");
+    let address = free_address().unwrap();
+    let mut demo = start(directory.path(), &format!("demo --listen {address}"), "in_transit");
+    let status = status_once_available(&mut client_in(directory.path(), address, "status --json"));
+    let gateway = serde_json::from_str::<freshet_client::Status>(&status).unwrap().gateway_process_id;
+    succeeds(Command::new("sh").args(["-c", &format!("kill -STOP {gateway}")]));
+    let board = || fs::read_to_string(directory.path().join("demo")).unwrap();
+    eventually("the board is marked", || board().contains("the rows are old").then_some(()));
+    succeeds(Command::new("sh").args(["-c", &format!("kill -CONT {gateway}")]));
     demo.signal(Signal::INT);
     assert!(eventually("it exits", || demo.exit_status()).success());
     assert_eq!(nodes_in(directory.path()), 0);

@@ -11,7 +11,7 @@ async fn get(client: &Client, path: &str) -> Option<String> {
 /// That of a snapshot, if the gateway gives one.
 pub(super) async fn source_lag(client: &Client, interest: &str) -> Option<u64> {
     let reply: Value = get(client, &format!("/v1/fetch?{interest}")).await?.parse().ok()?;
-    reply["messages"][0]["source_lag_ms"].as_u64()
+    serde_json::from_value::<freshet_client::Message>(reply["messages"][0].clone()).ok()?.source_lag_ms()
 }
 
 pub(super) async fn until_lag(client: &Client, interest: &str, will_do: impl Fn(u64) -> bool) -> u64 {
@@ -50,6 +50,7 @@ async fn stalled_source_looks_fresh() {
         }
         assert_eq!(until_lag(&client, "views=w", |_| true).await, 0);
         assert_ne!(client.status().await.unwrap().state, "healthy");
+        assert!(succeeds(&mut freshet(&format!("status -g {}", client.gateways()[0]))).contains("source: t is "));
         assert!(get(&client, "/metrics").await.unwrap().contains("freshet_source_lag_seconds{table=\"t\"}"));
     };
     check(cluster.client_of("g1")).await;
