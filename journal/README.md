@@ -626,3 +626,23 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2420](2420-indirect-first-uses-of-a-parameter.md) Indirect first uses of a parameter
 - [2440](2440-a-review-of-four-small-changes.md) A review of four small changes
 - [2460](2460-a-review-of-the-last-changes-to-parameters.md) A review of the last changes to parameters
+- [2500](2500-a-one-way-import.md) Old stores are imported once, by name, and their state is kept as it is
+- [2510](2510-browsers-subscribe-over-websockets.md) Browsers subscribe over WebSockets, and say when their rows are old
+- [2520](2520-row-security-belongs-to-a-name.md) Row security belongs to a name
+- [2521](2521-an-index-that-begins-with-the-policy.md) A lookup goes through an index that begins with the policy's columns
+- [2522](2522-a-replacement-keeps-history-or-is-refused.md) A replacement keeps a view's history, or is refused
+- [2540](2540-how-a-field-finds-its-column.md) How a field finds its column
+- [2541](2541-numbers-as-timestamps.md) Numbers as timestamps
+- [2550](2550-debeziums-units-are-declared.md) Debezium's encodings come from the schema, and units from the declaration
+- [2551](2551-a-gap-may-hide-a-tombstone.md) A gap in a compacted topic is a problem only after a long absence
+- [2560](2560-a-sources-lag-is-a-time-and-an-epoch.md) A source's lag is a time and an epoch, and rides in the log
+- [2561](2561-a-mirror-is-exact-or-held.md) A mirror is exact or held, and never breaks its source
+- [2570](2570-infinite-times-are-two-midnights.md) The infinite times are two midnights
+- [2571](2571-a-correction-gets-a-new-name.md) A corrected function gets a new name
+- [2572](2572-a-view-keeps-its-time-zone.md) A view keeps its time zone
+- [2573](2573-one-type-for-a-parameter-or-a-refusal.md) One type for a parameter, or a refusal
+- [2580](2580-the-cluster-keeps-its-own-time.md) The cluster keeps its own time
+- [2581](2581-four-shared-types.md) The four types that the kernel, teams, steps and delivery share
+- [2600](2600-a-restored-cluster-hides-its-replay.md) A restored cluster tells no gateway of the epochs that it replays
+- [2601](2601-a-backup-holds-a-lease.md) A backup holds a lease, whose name is its claim
+- [2602](2602-a-node-proves-that-its-store-is-no-copy.md) A new process proves that it reads the leader's store
