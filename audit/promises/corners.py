@@ -303,6 +303,7 @@ def snapshots(run, rng):
         outcomes["unsure"] += 1
         try:
             ask(f"UPDATE counter SET n = {n + 1} WHERE id = 0")
+            ask("COMMIT")
         except Postgres.Refused as refusal:
             outcomes["unsure"] -= refusal.args[0] == "40001"
             raise
@@ -386,8 +387,8 @@ def migrations(run, rng):
     there = names()
     for n, status, fails, empties, reply in scripts:
         got = tuple(run.must(f"SELECT count(*) FROM {name} WHERE v = real '0.1'")["rows"][0][0] if name in there else None for name in (f"old{n}", f"new{n}"))
-        undone, done, kept = [(100, None)], [(None, 100)] * (not fails), [(0, 100)] * empties
-        right = {200: done, 400: undone, 409: kept + undone}.get(status, undone + done + kept)
+        undone, done = [(100, None)], [(None, 100)] * (not fails)
+        right = {200: done, 400: undone, 409: undone}.get(status, undone + done)
         run.check("P9 P50", got in right, f"script {n}, which fails: {fails}, got {status} {reply} and left {got} rows in its old and new tables")
     got = [n for n, in run.must("SELECT n FROM inbox ORDER BY n")["rows"]]
     run.check("P3 P5", got == taken, f"acknowledged and missing: {set(taken) - set(got)}; refused and there: {set(got) - set(taken)}")
