@@ -89,6 +89,9 @@ impl Connection {
         let mut failed = false;
         loop {
             let request = self.receive().await?;
+            if std::mem::take(&mut self.wire.has_news) {
+                self.session.note_arrival();
+            }
             let ends_exchange = matches!(request, Request::Query(_) | Request::Sync(_));
             let outcome = match request {
                 Request::Terminate(_) => return Ok(()),

@@ -60,6 +60,8 @@ pub struct Wire {
     /// The memory budget that holds the rows being sent. If the client stalls while that budget is short, it is
     /// disconnected.
     pub holding: Option<Budget>,
+    /// Whether bytes have arrived since this was last reset.
+    pub has_news: bool,
 }
 
 impl Wire {
@@ -70,6 +72,7 @@ impl Wire {
             inbound: BytesMut::new(),
             outbound: BytesMut::new(),
             holding: None,
+            has_news: false,
         }
     }
 
@@ -88,6 +91,12 @@ impl Wire {
         Ok(())
     }
 
+    async fn read(&mut self) -> io::Result<usize> {
+        let read = self.socket.read_buf(&mut self.inbound).await;
+        self.has_news = true;
+        read
+    }
+
     /// Receives the next request. Before it waits, it flushes all buffered replies. It is safe to cancel.
     pub async fn receive(&mut self, budget: &Budget) -> Result<Request> {
         let mut claim = budget.claim();
@@ -104,7 +113,7 @@ impl Wire {
             hold_text(&mut claim, self.inbound.len()).map_err(Fault::Fatal)?;
             self.flush().await?;
             self.inbound.reserve(PIECE_BYTES);
-            if self.socket.read_buf(&mut self.inbound).await.map_err(gone)? == 0 {
+            if self.read().await.map_err(gone)? == 0 {
                 return Err(Fault::Gone);
             }
         }
@@ -112,7 +121,7 @@ impl Wire {
 
     /// Whether the next request is a `Sync`, which may follow a `Flush`. If it `waits`, it waits for that to begin.
     pub async fn is_sync_next(&mut self, waits: bool) -> Result<bool> {
-        if waits && self.inbound.is_empty() && self.socket.read_buf(&mut self.inbound).await.map_err(gone)? == 0 {
+        if waits && self.inbound.is_empty() && self.read().await.map_err(gone)? == 0 {
             return Err(Fault::Gone);
         }
         Ok(matches!(self.inbound[..], [b'S', ..] | [b'H', 0, 0, 0, 4, b'S', ..]))
@@ -149,7 +158,7 @@ impl Wire {
     pub async fn hung_up(&mut self) {
         tokio::time::sleep(HALF_CLOSE_GRACE).await;
         while self.inbound.len() < PIECE_BYTES {
-            if !matches!(self.socket.read_buf(&mut self.inbound).await, Ok(1..)) {
+            if !matches!(self.read().await, Ok(1..)) {
                 return;
             }
         }

@@ -257,7 +257,7 @@ async fn what_would_lose_rows_or_names_no_pool_is_refused() {
         ("ALTER POOL adhoc SET (lag = '1 hour')", "unrecognized"),
         ("CREATE MATERIALIZED VIEW v WITH (pools = 'adhoc') AS SELECT 1", "unrecognized"),
         ("CREATE MATERIALIZED VIEW v WITH (pool = '') AS SELECT 1", "name of a pool"),
-        ("CREATE VIEW v WITH (pool = 'adhoc') AS SELECT 1", "materialized"),
+        ("CREATE VIEW v WITH (pool = 'adhoc') AS SELECT 1", "a plain view"),
         ("ALTER MATERIALIZED VIEW t SET (pool = 'adhoc')", "not a materialized view"),
     ] {
         let error = it.client.sql(sql).await.unwrap_err().to_string();

@@ -25,7 +25,9 @@ impl Scene {
         let worker = cluster.add_to_pool("adhoc").unwrap();
         cluster.settle().await.unwrap();
         let scene = Scene { _directory, client: cluster.client_of("g2"), cluster, worker };
-        scene.run(&format!("CREATE TABLE t (n INT); INSERT INTO t SELECT generate_series(1, 100); {ddl}")).await;
+        scene
+            .run(&format!("CREATE TABLE t (n INT); INSERT INTO t SELECT generate_series(1, 100); COMMIT; {ddl}"))
+            .await;
         scene
     }
 
@@ -325,7 +327,8 @@ async fn damaged_input_outlasts_view_that_shared_a_join_no_more() {
     let scene = Scene::new(
         "CREATE TABLE f (k INT, a INT, b INT, c INT); CREATE TABLE d (k INT, x INT); CREATE TABLE beat (n INT);
          CREATE MATERIALIZED VIEW narrow AS SELECT max(a * x) FROM f JOIN d USING (k);
-         INSERT INTO d SELECT k, 2 FROM generate_series(1, 100) k; INSERT INTO f SELECT k, 1, 1, 1 FROM generate_series(1, 100) k",
+         INSERT INTO d SELECT k, 2 FROM generate_series(1, 100) k; COMMIT;
+         INSERT INTO f SELECT k, 1, 1, 1 FROM generate_series(1, 100) k",
     )
     .await;
     damage_batches(&scene).await;

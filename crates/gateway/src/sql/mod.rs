@@ -163,6 +163,11 @@ impl Session {
     /// Runs one statement, as far as its first rows.
     pub async fn run(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Outcome> {
         self.check_not_failed(Some(statement))?;
+        // As in PostgreSQL, `statement_timeout` does not cut a commit short.
+        if let Some(control) = statement.control() {
+            self.grant.is_valid()?;
+            return self.control(control).await;
+        }
         if statement.is_ddl() {
             return self.run_ddl(std::slice::from_ref(statement)).await;
         }
@@ -200,8 +205,11 @@ impl Session {
 
     /// The catalog for the next statement. It must be `exact` for one that reads or writes rows.
     async fn schema(&mut self, running: &Running, exact: bool) -> Result<Schema> {
+        let is_open = !self.transaction.is_empty();
         let version = match &mut self.transaction.ddl {
             Some(ddl) => return ddl.schema(running).await,
+            // A check would cost each statement of a pipeline a write to the log.
+            None if exact && is_open => self.gateway.delivery.catalogs().leased().await?,
             None if exact => self.gateway.catalog_since(self.min_epoch).await?,
             None => self.gateway.delivery.catalogs().newest().await?,
         };
@@ -215,10 +223,6 @@ impl Session {
     }
 
     async fn run_unlimited(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Outcome> {
-        if let Some(control) = statement.control() {
-            self.grant.is_valid()?;
-            return self.control(control).await;
-        }
         if let Some(rows) = self.point_query(statement.sql(), parameters).await {
             return Ok(Outcome::Rows(rows.into()));
         }

@@ -35,7 +35,7 @@ impl Session {
         if is_needed {
             // An invalid query must still undo the request.
             self.rehearse(&schema, rest.iter().filter_map(query_of).cloned().collect()).await?;
-            self.within_timeout(async |session| session.commit_keeping_settings().await).await?;
+            self.commit_keeping_settings().await?;
         }
         Ok(())
     }
@@ -50,7 +50,7 @@ impl Session {
         if self.settings.is_in_transaction() || self.transaction.is_empty() {
             return Ok(());
         }
-        self.within_timeout(async |session| session.commit().await).await
+        self.commit().await
     }
 
     /// The request's queries still have the values of `SET LOCAL`.

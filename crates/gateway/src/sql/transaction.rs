@@ -40,8 +40,9 @@ pub(super) struct Transaction {
     /// Whether its next query must first learn the newest epoch. A query after a write sees all that was acknowledged
     /// before that write, as it does outside a transaction.
     pub needs_newest: bool,
-    /// Whether one of its writes has learned the newest epoch.
-    has_synced: bool,
+    /// Whether it has learned the newest epoch since its statements arrived. That takes a write to the log, which all
+    /// statements of a request or of a pipeline therefore share.
+    is_synced: bool,
 }
 
 /// How to take one change back.
@@ -248,17 +249,24 @@ impl Session {
         if self.transaction.ddl.is_none() {
             return Ok(());
         }
-        let now = self.gateway.delivery.catalogs().confirmed().await?;
+        let now = self.gateway.delivery.catalogs().leased().await?;
         sources(plan).into_iter().try_for_each(|(source, _)| match source {
             Source::Table(id) | Source::Late(id) => check_unaltered(id, &schema.stored.catalog, &now.catalog),
             Source::View(_) => Ok(()),
         })
     }
 
-    /// Makes later statements see every write that has been acknowledged.
+    /// Tells the session that more of its client's statements have arrived.
+    pub fn note_arrival(&mut self) {
+        self.transaction.is_synced = false;
+    }
+
+    /// Makes later statements see every write that was acknowledged before the running one was sent.
     pub(super) async fn sync(&mut self) -> Result<()> {
-        self.follow(self.gateway.newest_epoch().await?);
-        (self.transaction.needs_newest, self.transaction.has_synced) = (false, true);
+        if !self.transaction.is_synced {
+            self.follow(self.gateway.newest_epoch().await?);
+        }
+        (self.transaction.needs_newest, self.transaction.is_synced) = (false, true);
         Ok(())
     }
 
@@ -285,23 +293,17 @@ impl Session {
             return Ok(None);
         };
         let watched = Vec::from_iter(write.omitted.iter().copied().filter(|at| *at < stored_table.columns.len()));
-        let (keys, mut needs_newest) = (Arc::new(keys), !self.transaction.has_synced);
-        loop {
-            if read.is_none() && needs_newest {
-                self.sync().await?;
-            }
-            let at = (read.unwrap_or(self.min_epoch), read.and_then(|epoch| self.sealed_at(epoch)));
-            let stored = running.stored(&schema.stored, (id, keys.clone()), &watched, at).await?;
-            match stored.filled {
-                Some(column) if read.is_some() || needs_newest => return Err(would_erase(table, column)),
-                Some(_) => needs_newest = true,
-                None => {
-                    let is_exact = read.is_none_or(|epoch| stored.epochs == (epoch..=epoch));
-                    let epoch = read.unwrap_or(*stored.epochs.start());
-                    return Ok(Some(Expectations { epoch, digests: is_exact.then_some(stored.digests) }));
-                }
-            }
+        if read.is_none() {
+            self.sync().await?;
         }
+        let at = (read.unwrap_or(self.min_epoch), read.and_then(|epoch| self.sealed_at(epoch)));
+        let stored = running.stored(&schema.stored, (id, keys.into()), &watched, at).await?;
+        if let Some(column) = stored.filled {
+            return Err(would_erase(table, column));
+        }
+        let is_exact = read.is_none_or(|epoch| stored.epochs == (epoch..=epoch));
+        let epoch = read.unwrap_or(*stored.epochs.start());
+        Ok(Some(Expectations { epoch, digests: is_exact.then_some(stored.digests) }))
     }
 
     fn sealed_at(&self, epoch: Epoch) -> Option<Sealed> {

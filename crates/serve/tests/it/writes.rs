@@ -342,7 +342,8 @@ async fn cancelled_write_applies() {
     let mut refused = Vec::new();
     for n in 1..20 {
         // The first write has just ended an epoch, so the second waits in the coordinator for the next.
-        let script = format!("INSERT INTO marks VALUES (0); SET statement_timeout = {n}; INSERT INTO t VALUES ({n})");
+        let script =
+            format!("INSERT INTO marks VALUES (0); COMMIT; SET statement_timeout = {n}; INSERT INTO t VALUES ({n})");
         match run(&cluster, 0, &script).await {
             (200, _) => {}
             (503, reply) => assert_eq!(reply["error"]["code"], "statement_completion_unknown"),
