@@ -63,11 +63,13 @@ async fn resumed_view_loses_expired_rows_neither_of_before_its_stop_nor_of_durin
     scene.run("ALTER MATERIALIZED VIEW total RESUME").await;
     assert_eq!(scene.run("SELECT * FROM total, doubled").await, json!([[120, 240, 240]]));
 
-    // A resumed view can be stopped and resumed in turn. A request that fails later on does not take that back.
+    // A resumed view can be stopped and resumed in turn. A request that fails later on resumes nothing, and loses nothing.
     scene.stop_total().await;
     scene.run("DELETE FROM ports WHERE id = 2").await;
     scene.add_expired_moves(1).await;
     scene.ask("ALTER MATERIALIZED VIEW total RESUME; SELECT 1 / 0").await.unwrap_err();
+    assert_eq!(scene.ask("TABLE total").await.unwrap_err(), "view_failed");
+    scene.run("ALTER MATERIALIZED VIEW total RESUME").await;
     assert_eq!(scene.run("SELECT * FROM total, doubled").await, json!([[61, 61, 122]]));
 }
 
