@@ -42,6 +42,9 @@ One run each, with two workers and epochs of 100 ms on four shared cores. The ma
 | `executemany` of 10,000 `INSERT`s; of 1,000 `UPDATE`s | not run | 3.0 s; 7.7 s |
 | `COPY` of 500,000 keyed rows within `BEGIN` | 0.24 s | 1.8 s |
 
+With epochs of 1 ms, in six alternating runs on a busy machine, one `INSERT` of one row took 36 to 44 ms before and 35 to 49 ms after. One of 5,000 rows took 71 to 92 ms before and 78 to 119 ms after.
+The newer build had other changes too, and the cause is not known.
+
 A `COPY` within a transaction is encoded twice and has its keys indexed. Indexing only when the table is first read would save much of that, and was not tried.
 
 ## Wrong guesses
