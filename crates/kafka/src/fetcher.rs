@@ -226,7 +226,7 @@ impl Shared {
                     self.failures.lock().unwrap().remove(&partition);
                     // A broker that is behind this client does not know the end.
                     if fetched.end >= offset {
-                        self.ends.lock().unwrap().insert(partition, End { offset: fetched.end, as_of });
+                        self.ends.lock().unwrap().insert(partition, End { offset: fetched.written, as_of });
                     }
                     let is_at_end = if next > offset { next >= fetched.end } else { next == fetched.end };
                     if next > offset {

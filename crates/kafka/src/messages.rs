@@ -224,6 +224,8 @@ pub(crate) struct Wanted {
 pub(crate) struct Fetched {
     /// The offset before which all transactions have ended.
     pub end: u64,
+    /// The offset after all records. It is beyond `end` while a transaction is open, and committed records may lie between.
+    pub written: u64,
     /// The first offset and the producer of each transaction among the batches that was aborted.
     pub aborted: Vec<(i64, i64)>,
     /// The last of them may be cut short.
@@ -272,7 +274,9 @@ impl Fetched {
                 aborted.push((first, producer));
             }
             let (batches, end) = (answer.blob()?, if last_stable < 0 { high_watermark } else { last_stable });
-            Ok(success(error).and_then(|()| Ok(Fetched { end: offset(end)?, aborted, batches })))
+            Ok(success(error).and_then(|()| {
+                Ok(Fetched { end: offset(end)?, written: offset(high_watermark.max(end))?, aborted, batches })
+            }))
         })
     }
 }

@@ -65,7 +65,12 @@ fn old_message(offset: i64, format: u8, codec: u8, value: &[u8]) -> Vec<u8> {
 }
 
 fn unpacker(batches: Vec<u8>, aborted: &[(i64, i64)], from: u64) -> Unpacker {
-    Unpacker::new(Fetched { end: 0, aborted: aborted.to_vec(), batches: batches.into() }, from, None, BYTES_MAX)
+    Unpacker::new(
+        Fetched { end: 0, written: 0, aborted: aborted.to_vec(), batches: batches.into() },
+        from,
+        None,
+        BYTES_MAX,
+    )
 }
 
 fn unpack(batches: Vec<u8>, aborted: &[(i64, i64)], from: u64) -> Result<Vec<Item>> {

@@ -101,6 +101,31 @@ impl Use<'_> {
             _ => true,
         }
     }
+
+    /// See [`Reader::exact`].
+    fn exact_columns<'s>(self, root: &'s Schema, names: &NamesRef) -> Option<BTreeMap<&'s str, usize>> {
+        let Schema::Record(record) = root else {
+            let column = *self.table.key.as_ref()?.first()?;
+            return (self.is_key && is_exact(root, names)).then(|| [("", column)].into());
+        };
+        let matcher = if self.is_key { FieldNames::of_key(self.table) } else { FieldNames::new(self.table) };
+        let columns = matcher.columns(record.fields.iter().map(|field| field.name.as_str())).ok()?;
+        let exact = record.fields.iter().zip(columns).filter(|(field, _)| is_exact(&field.schema, names));
+        Some(exact.filter_map(|(field, column)| Some((field.name.as_str(), column?))).collect())
+    }
+}
+
+/// Whether the type has decimals or times, of which every digit counts.
+fn is_exact(schema: &Schema, names: &NamesRef) -> bool {
+    match schema {
+        Schema::Ref { name } => names.get(name).is_some_and(|named| matches!(named, Schema::Decimal(_))),
+        Schema::Union(union) => union.variants().iter().any(|branch| is_exact(branch, names)),
+        Schema::Array(array) => is_exact(&array.items, names),
+        Schema::Decimal(_) | Schema::BigDecimal | Schema::TimeMillis | Schema::TimeMicros => true,
+        Schema::TimestampMillis | Schema::TimestampMicros | Schema::TimestampNanos => true,
+        Schema::LocalTimestampMillis | Schema::LocalTimestampMicros | Schema::LocalTimestampNanos => true,
+        _ => false,
+    }
 }
 
 /// Reads the datums of one schema.
@@ -111,6 +136,8 @@ pub(super) struct Reader<'a> {
     pub hints: &'a Arc<Hints>,
     /// Without one, every field is read.
     purpose: Option<Use<'a>>,
+    /// The column of each of the record's fields that has decimals or times, or under `""` that of a key that is one.
+    exact: BTreeMap<&'a str, usize>,
 }
 
 impl<'a> Reader<'a> {
@@ -120,7 +147,11 @@ impl<'a> Reader<'a> {
             || ResolvedSchema::new_with_schemata(schema.parts.iter().collect()).map_err(|why| why.to_string());
         let datums = GenericDatumReader::builder(root).resolved_writer_schemata(resolve()?).build();
         let datums = datums.map_err(|why| why.to_string())?;
-        Ok(Reader { root, resolved: resolve()?, datums, hints: &schema.hints, purpose })
+        let resolved = resolve()?;
+        // Debezium's records are checked once their encodings are decoded.
+        let plain = purpose.filter(|it| it.envelope == Envelope::None && !schema.hints.is_flattened);
+        let exact = plain.and_then(|it| it.exact_columns(root, resolved.get_names())).unwrap_or_default();
+        Ok(Reader { root, resolved, datums, hints: &schema.hints, purpose, exact })
     }
 
     pub fn to_json(&self, whole: &[u8]) -> Result<Vec<u8>, String> {
@@ -134,8 +165,9 @@ impl<'a> Reader<'a> {
         }
         let is_debezium = self.hints.is_flattened || self.purpose.is_some_and(|it| it.envelope != Envelope::None);
         let (names, purpose) = (self.resolved.get_names(), self.purpose);
-        let mut writer = Writer { names, purpose, is_debezium, path: Vec::new(), out: Vec::new() };
+        let mut writer = Writer { names, purpose, exact: &self.exact, is_debezium, path: Vec::new(), out: Vec::new() };
         writer.value(value, self.root)?;
+        writer.check_exact("", 0)?;
         Ok(writer.out)
     }
 }
@@ -198,6 +230,7 @@ fn take_long(datum: &mut &[u8]) -> Option<i64> {
 struct Writer<'a> {
     names: &'a NamesRef<'a>,
     purpose: Option<Use<'a>>,
+    exact: &'a BTreeMap<&'a str, usize>,
     /// Debezium uses Avro's timestamps for those without a time zone, and has counts that stand for the infinities.
     is_debezium: bool,
     /// The names of the fields of records that the value is in.
@@ -284,7 +317,15 @@ impl<'a> Writer<'a> {
             outcome = Ok(());
         }
         self.path.pop();
-        outcome
+        outcome.and_then(|()| self.check_exact(&field.name, start))
+    }
+
+    /// Fails if this field of the whole record, whose value begins at `start`, would be rounded by its column.
+    fn check_exact(&self, field: &str, start: usize) -> Result<(), String> {
+        let (Some(Use { table, .. }), Some(column), []) = (self.purpose, self.exact.get(field), &self.path[..]) else {
+            return Ok(());
+        };
+        debezium::check_exact(table, *column, str::from_utf8(&self.out[start..]).expect("JSON is UTF-8"))
     }
 
     fn object<S>(

@@ -33,6 +33,9 @@ pub(super) struct Queue {
     /// watermark has none.
     pub times: Vec<Option<Timestamp>>,
     pub sealed: Position,
+    /// The last record with a value before `records`, by which tombstones are judged. It is not kept if it is large, and a
+    /// gateway that takes over knows it only if it is the last one that was sealed.
+    pub last_row: Option<Record>,
     /// The position after all that has been fetched.
     pub fetched: Position,
     /// Whether the client is fetching the partition. It is stopped while the queue has its share of the buffer.
@@ -86,6 +89,7 @@ impl Buffer {
             records: Vec::new(),
             times: Vec::new(),
             sealed: position,
+            last_row: None,
             fetched: position,
             is_fetching: false,
             is_at_end: false,
@@ -102,7 +106,11 @@ impl Buffer {
 
     /// The most bytes in one queue. In a merge every partition must have room, since the others may wait for it.
     fn share(&self) -> usize {
-        if self.merges { self.bytes_max / self.queues.len().max(1) } else { usize::MAX }
+        if self.merges { self.even_share() } else { usize::MAX }
+    }
+
+    fn even_share(&self) -> usize {
+        self.bytes_max / self.queues.len().max(1)
     }
 
     pub fn is_full(&self) -> bool {
@@ -111,11 +119,17 @@ impl Buffer {
 
     /// Takes a record from the client. Returns whether the client must now stop fetching the partition.
     pub fn push(&mut self, partition: i32, record: Record) -> Result<bool, Diverged> {
-        let share = self.share();
+        let (share, kept_bytes_max) = (self.share(), self.even_share());
         let Some(queue) = self.queues.get_mut(&partition).filter(|queue| queue.is_fetching) else { return Ok(false) };
         if record.offset < queue.fetched.offset {
             let differs = |last: Witness| last.offset == record.offset && last != Witness::of(&record);
-            return if queue.fetched.last.is_some_and(differs) { Err(Diverged) } else { Ok(false) };
+            if queue.fetched.last.is_some_and(differs) {
+                return Err(Diverged);
+            }
+            if record.offset < queue.sealed.offset {
+                queue.last_row = later_row(queue.last_row.take(), record, kept_bytes_max);
+            }
+            return Ok(false);
         }
         self.has_met_gap |= record.offset > queue.fetched.offset;
         (queue.fetched.offset, queue.is_at_end) = (record.offset + 1, false);
@@ -235,16 +249,24 @@ impl Buffer {
 
     /// Removes what a batch has sealed.
     pub fn advance(&mut self, cut: &[(i32, usize)]) {
+        let kept_bytes_max = self.even_share();
         for &(partition, count) in cut {
             let queue = self.queues.get_mut(&partition).expect("it was cut from this buffer");
             queue.sealed = queue.position_after(count);
-            let bytes: usize = queue.records.drain(..count).map(|record| record.size()).sum();
+            let bytes: usize = queue.records[..count].iter().map(Record::size).sum();
+            let sealed = queue.records.drain(..count);
+            queue.last_row = sealed.fold(queue.last_row.take(), |last, next| later_row(last, next, kept_bytes_max));
             queue.records.shrink_to(2 * queue.records.len());
             queue.times.drain(..count.min(queue.times.len()));
             queue.bytes -= bytes;
             self.bytes -= bytes;
         }
     }
+}
+
+/// What [`Queue::last_row`] is after one more record.
+fn later_row(last: Option<Record>, next: Record, bytes_max: usize) -> Option<Record> {
+    if next.value.is_none() { last } else { Some(next).filter(|next| next.size() <= bytes_max) }
 }
 
 #[cfg(test)]

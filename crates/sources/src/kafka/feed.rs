@@ -34,6 +34,8 @@ const TOPIC_ID: &str = "topic";
 const FIRST_PARTITIONS: &str = "partitions";
 /// The producer whose position is 1 once a batch has had a key in an unusual [spelling](super::spelling).
 const UNUSUAL_KEYS: &str = "spellings";
+/// The producer whose position is one more than the id that the table had when its source's table was last truncated.
+const SOURCE_TRUNCATED: &str = "truncated";
 /// The producers whose positions store an [`Absence`].
 const ABSENCE: [&str; 2] = ["complete", "doubt"];
 
@@ -103,7 +105,8 @@ impl Feed {
             let has_unusual_keys = self.topic.source.spelling.is_some() && self.patient_mark(UNUSUAL_KEYS).await > 0;
             let marks = [self.patient_mark(ABSENCE[0]).await, self.patient_mark(ABSENCE[1]).await];
             let absence = Absence::from_marks(marks, self.now_ms());
-            Reader::new(self.clone(), sequence, has_unusual_keys, absence).run().await?;
+            let has_truncated_rows = self.patient_mark(SOURCE_TRUNCATED).await == self.table_mark();
+            Reader::new(self.clone(), sequence, has_unusual_keys, has_truncated_rows, absence).run().await?;
             self.context.report(Vec::new());
             sequence = self.sequence().await;
             loop {
@@ -214,6 +217,16 @@ impl Feed {
     /// Has a batch record that the table may have keys in unusual spellings.
     pub fn note_unusual_keys(&self, upload: &mut Upload) {
         upload.batch.marks.push((self.producer(UNUSUAL_KEYS), 1));
+    }
+
+    /// Has a batch record that the table has rows which its source has truncated. `TRUNCATE` gives the table another id,
+    /// and so ends that.
+    pub fn note_truncated_rows(&self, upload: &mut Upload) {
+        upload.batch.marks.push((self.producer(SOURCE_TRUNCATED), self.table_mark()));
+    }
+
+    fn table_mark(&self) -> u64 {
+        u64::from(self.topic.id.0) + 1
     }
 
     /// Has a batch record when the table last had all of the topic, and whether it may have missed a tombstone.

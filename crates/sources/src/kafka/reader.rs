@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use freshet_kafka::{Bound, Cleanup, Fetcher, Item, Record};
+use freshet_kafka::{Bound, Cleanup, Fetcher, Item};
 use freshet_plan::Value;
 use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
@@ -19,9 +19,10 @@ use super::Topic;
 use super::avro::{ALLOCATION_BYTES_MAX, Schemas};
 use super::buffer::{Buffer, Diverged};
 use super::compaction::Absence;
+use super::debezium::TRUNCATED;
 use super::feed::{Feed, Finding, SURVEY_INTERVAL, truncation};
 use super::position::Progress;
-use super::records::{chunks, event_times};
+use super::records::{Stretch, chunks, event_times};
 use super::rejections::{Rejected, RejectionLog};
 use super::spelling::{self, KeyWrite};
 
@@ -43,6 +44,7 @@ struct Encoded {
     /// The keys whose spellings count.
     keys: Vec<KeyWrite>,
     rejected: Rejected,
+    has_truncation: bool,
 }
 
 /// Why a reader ends.
@@ -68,6 +70,8 @@ pub(super) struct Reader {
     records_max: usize,
     /// Whether the table may have a key in an unusual spelling, so that all keys must be compared with its own.
     has_unusual_keys: bool,
+    /// Whether the table keeps rows that its source has truncated.
+    has_truncated_rows: bool,
     /// The partitions that the last survey found unreadable, and why.
     unread: BTreeMap<i32, String>,
     /// Whether some of those may become readable, with records that a merge must wait for.
@@ -85,7 +89,13 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    pub fn new(feed: Arc<Feed>, sequence: u64, has_unusual_keys: bool, absence: Absence) -> Reader {
+    pub fn new(
+        feed: Arc<Feed>,
+        sequence: u64,
+        has_unusual_keys: bool,
+        has_truncated_rows: bool,
+        absence: Absence,
+    ) -> Reader {
         let buffer_bytes = feed.topic.buffer_bytes(&feed.context);
         Reader {
             fetcher: Fetcher::new(feed.client.clone(), buffer_bytes),
@@ -95,6 +105,7 @@ impl Reader {
             sequence,
             records_max: BATCH_RECORDS_MAX,
             has_unusual_keys,
+            has_truncated_rows,
             unread: BTreeMap::new(),
             has_unreachable: false,
             waiting_since: None,
@@ -179,7 +190,8 @@ impl Reader {
         let topic @ Topic { table, source, .. } = &self.feed.topic;
         let stale =
             |why| format!("table \"{}\" may have rows that topic \"{}\" has deleted: {why}", table.name, source.topic);
-        let problems = problems.iter().map(|why| topic.problem(why)).chain(self.absence.problem().map(stale));
+        let doubts = self.absence.problem().into_iter().chain(self.has_truncated_rows.then_some(TRUNCATED));
+        let problems = problems.iter().map(|why| topic.problem(why)).chain(doubts.map(stale));
         self.feed.context.report(problems.collect());
     }
 
@@ -299,8 +311,8 @@ impl Reader {
     async fn read_times(&mut self) -> Result<(), String> {
         let untimed = self.buffer.queues.iter().map(|(id, queue)| (*id, queue.times.len()..queue.records.len()));
         let untimed = untimed.filter(|(_, range)| !range.is_empty()).collect();
-        let read = |Feed { topic, context, .. }: &Feed, schemas: &Schemas, _, records: &[Record]| {
-            event_times((&topic.table, &topic.source), schemas, records, context.horizon())
+        let read = |Feed { topic, context, .. }: &Feed, schemas: &Schemas, stretch: Stretch| {
+            event_times((&topic.table, &topic.source), schemas, stretch, context.horizon())
         };
         for (partition, times) in self.decode(untimed, read).await? {
             self.buffer.queues.entry(partition).and_modify(|queue| queue.times.extend(times));
@@ -311,7 +323,8 @@ impl Reader {
     /// Makes the batch of a cut, with its rows and its bad records. If that grows to twice the size of the buffer, it is
     /// given up, and the next cut is smaller.
     async fn pack(&mut self, cut: &[(i32, usize)]) -> Result<Option<(Upload, Rejected)>, String> {
-        let Some(Encoded { mut writes, keys, mut rejected }) = self.encode(cut, Arc::default()).await? else {
+        let Some(Encoded { mut writes, keys, mut rejected, has_truncation }) = self.encode(cut, Arc::default()).await?
+        else {
             return Ok(None);
         };
         self.has_unusual_keys |= keys.iter().any(KeyWrite::is_unusual);
@@ -332,6 +345,10 @@ impl Reader {
         if self.has_unusual_keys {
             self.feed.note_unusual_keys(&mut upload);
         }
+        self.has_truncated_rows |= has_truncation;
+        if self.has_truncated_rows {
+            self.feed.note_truncated_rows(&mut upload);
+        }
         upload.writes = writes;
         Ok(Some((upload, rejected)))
     }
@@ -341,18 +358,19 @@ impl Reader {
         let records: usize = cut.iter().map(|(_, count)| count).sum();
         let bytes_max = if records > 1 { 2 * self.feed.topic.buffer_bytes(&self.feed.context) } else { usize::MAX };
         let bytes = Arc::new(AtomicUsize::new(0));
-        let pack = move |feed: &Feed, schemas: &Schemas, partition, records: &[Record]| {
+        let pack = move |feed: &Feed, schemas: &Schemas, stretch: Stretch| {
             let (context, Topic { source, id, table, errors, .. }) = (&feed.context, &feed.topic);
             let mut encoded = Encoded::default();
-            for chunk in chunks((table, source), schemas, partition, records, &conflicts) {
+            for chunk in chunks((table, source), schemas, stretch, &conflicts) {
                 let mut part = Upload::default();
                 for (operation, columns) in chunk.runs {
                     part.writes.push(context.pack(*id, table, operation, vec![columns]));
                 }
                 if let Some([_, Value::Int(offset), ..]) = chunk.errors.first().map(Vec::as_slice) {
-                    encoded
-                        .rejected
-                        .add(Rejected { count: chunk.errors.len(), example: Some((partition, *offset as u64)) });
+                    encoded.rejected.add(Rejected {
+                        count: chunk.errors.len(),
+                        example: Some((stretch.partition, *offset as u64)),
+                    });
                     let types: Vec<_> = errors.columns.iter().map(|column| column.ty).collect();
                     let rows: Vec<_> = chunk.errors.into_iter().map(|row| (row, 1)).collect();
                     let columns = Batch::from_values(&types, &rows).columns;
@@ -363,6 +381,7 @@ impl Reader {
                 }
                 encoded.writes.extend(part.writes);
                 encoded.keys.extend(chunk.keys);
+                encoded.has_truncation |= chunk.has_truncation;
             }
             Some(encoded)
         };
@@ -371,13 +390,14 @@ impl Reader {
         packed.sort_unstable_by_key(|(partition, _)| *partition);
         let mut whole = Encoded::default();
         for (_, part) in packed {
-            let Some(Encoded { writes, keys, rejected }) = part else {
+            let Some(Encoded { writes, keys, rejected, has_truncation }) = part else {
                 self.records_max = records / 2;
                 return Ok(None);
             };
             whole.writes.extend(writes);
             whole.keys.extend(keys);
             whole.rejected.add(rejected);
+            whole.has_truncation |= has_truncation;
         }
         Ok(Some(whole))
     }
@@ -386,13 +406,15 @@ impl Reader {
     async fn decode<T: Send + 'static>(
         &mut self,
         ranges: Vec<(i32, Range<usize>)>,
-        work: impl Fn(&Feed, &Schemas, i32, &[Record]) -> T + Clone + Send + 'static,
+        work: impl Fn(&Feed, &Schemas, Stretch) -> T + Clone + Send + 'static,
     ) -> Result<Vec<(i32, T)>, String> {
         let (feed, queues) = (&self.feed, &mut self.buffer.queues);
         // Each thread holds one chunk of records as text, and for Avro one record as the library represents it.
         let mut threads = feed.context.gateway.memory.ingest_buffer_bytes / (4 << 20);
         if let Some(registry) = &feed.registry {
-            let records = ranges.iter().flat_map(|(partition, range)| &queues[partition].records[range.clone()]);
+            let records = ranges.iter().flat_map(|(partition, range)| {
+                queues[partition].last_row.iter().chain(&queues[partition].records[range.clone()])
+            });
             registry.load_for(&feed.topic, &Vec::from_iter(records)).await?;
             threads = 4 * feed.context.gateway.memory.ingest_buffer_bytes / ALLOCATION_BYTES_MAX;
         }
@@ -400,15 +422,19 @@ impl Reader {
         let schemas = Arc::new(schemas.read_owned().await);
         let mut jobs = Vec::new();
         for (partition, range) in ranges {
-            let records = std::mem::take(&mut queues.get_mut(&partition).expect("it has a queue").records);
+            let queue = queues.get_mut(&partition).expect("it has a queue");
+            let (records, last_row) = (std::mem::take(&mut queue.records), queue.last_row.take());
             let (shared, schemas, work) = (feed.clone(), schemas.clone(), work.clone());
-            let job = move || Ok((partition, work(&shared, &schemas, partition, &records[range]), records));
+            let job = move || {
+                let stretch = Stretch { partition, records: &records[range], last_row: last_row.as_ref() };
+                Ok((partition, work(&shared, &schemas, stretch), (records, last_row)))
+            };
             jobs.push(feed.context.gateway.cores.run(job));
         }
         let done = stream::iter(jobs).buffer_unordered(threads.max(1)).try_collect::<Vec<_>>().await;
         let mut outcomes = Vec::new();
-        for (partition, outcome, records) in done.map_err(|error| error.to_string())? {
-            queues.entry(partition).and_modify(|queue| queue.records = records);
+        for (partition, outcome, lent) in done.map_err(|error| error.to_string())? {
+            queues.entry(partition).and_modify(|queue| (queue.records, queue.last_row) = lent);
             outcomes.push((partition, outcome));
         }
         Ok(outcomes)

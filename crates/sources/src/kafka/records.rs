@@ -17,6 +17,7 @@ use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
 
 use super::avro::Schemas;
+use super::debezium::TRUNCATED;
 use super::spelling::{CONFLICT, KeyWrite};
 use super::translate::{Line, Translator};
 use crate::shortened;
@@ -40,23 +41,39 @@ pub(super) struct Chunk<'a> {
     pub errors: Vec<Vec<Value>>,
     /// The runs' rows once more, if the table keeps the spellings of its keys.
     pub keys: Vec<KeyWrite>,
+    /// Whether one of the errors is Debezium's event for a truncation.
+    pub has_truncation: bool,
+}
+
+/// Consecutive records of a partition.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Stretch<'a> {
+    pub partition: i32,
+    pub records: &'a [Record],
+    /// The last record with a value that came before them, if it is known.
+    pub last_row: Option<&'a Record>,
+}
+
+impl<'a> Stretch<'a> {
+    /// The last record with a value before this offset.
+    fn row_before(self, offset: u64) -> Option<&'a Record> {
+        let earlier = &self.records[..self.records.partition_point(|record| record.offset < offset)];
+        earlier.iter().rfind(|record| record.value.is_some()).or(self.last_row)
+    }
 }
 
 /// Decodes a partition's records, one chunk at a time. The `conflicts` are sorted, and become errors.
 pub(super) fn chunks<'a>(
     (table, source): (&'a Table, &'a KafkaSource),
     schemas: &'a Schemas,
-    partition: i32,
-    mut records: &'a [Record],
+    mut rest: Stretch<'a>,
     conflicts: &'a [(i32, u64)],
 ) -> impl Iterator<Item = Chunk<'a>> {
     let mut translator = Translator::new(table, source, schemas);
-    let mut previous = None;
     std::iter::from_fn(move || {
-        let chunk =
-            (!records.is_empty()).then(|| first_chunk(&mut translator, partition, previous, records, conflicts))?;
-        previous = chunk.records.last();
-        records = &records[chunk.records.len()..];
+        let chunk = (!rest.records.is_empty()).then(|| first_chunk(&mut translator, rest, conflicts))?;
+        rest.last_row = rest.row_before(chunk.records.last()?.offset + 1);
+        rest.records = &rest.records[chunk.records.len()..];
         Some(chunk)
     })
 }
@@ -66,12 +83,12 @@ pub(super) fn chunks<'a>(
 pub(super) fn event_times(
     (table, source): (&Table, &KafkaSource),
     schemas: &Schemas,
-    records: &[Record],
+    stretch: Stretch,
     horizon: Timestamp,
 ) -> Vec<Option<Timestamp>> {
     let column = table.watermark.expect("only a table with a watermark has event times").column;
-    let mut times = Vec::with_capacity(records.len());
-    for Chunk { records, runs, errors, .. } in chunks((table, source), schemas, 0, records, &[]) {
+    let mut times = Vec::with_capacity(stretch.records.len());
+    for Chunk { records, runs, errors, .. } in chunks((table, source), schemas, stretch, &[]) {
         // Such a table has no key, so each good record is one row, and the rows are in the records' order.
         let mut rows = runs.iter().flat_map(|(_, columns)| columns[column].as_primitive::<TimestampMicrosecondType>());
         let bad: BTreeSet<_> = errors.iter().map(|row| &row[1]).collect();
@@ -86,28 +103,18 @@ pub(super) fn event_times(
 
 fn first_chunk<'a>(
     translator: &mut Translator<'a>,
-    partition: i32,
-    previous: Option<&Record>,
-    records: &'a [Record],
+    stretch @ Stretch { partition, records, mut last_row }: Stretch<'a>,
     conflicts: &[(i32, u64)],
 ) -> Chunk<'a> {
     let (table, is_debezium) = (translator.table, translator.source.envelope == Envelope::Debezium);
-    let mut errors = Vec::new();
-    let mut refuse = |record: &Record, why: String| {
-        // Debezium sends a delete event before each tombstone, which then adds nothing. But compaction removes that event.
-        let before = records[..records.partition_point(|other| other.offset < record.offset)].last().or(previous);
-        let is_redundant = is_debezium
-            && record.value.is_none()
-            && before.is_some_and(|before| before.key == record.key && before.offset + 1 == record.offset);
-        if !is_redundant {
-            errors.push(error_row(partition, record, shortened(&why)));
-        }
-    };
+    let mut refused = Vec::new();
+    let mut refuse = |record: &'a Record, why: String| refused.push((record, shortened(&why)));
     let mut groups: Vec<Group> = Vec::new();
     let (mut count, mut bytes) = (0, 0);
     while let Some(record) = records.get(count).filter(|_| bytes < CHUNK_BYTES) {
         let is_conflict = conflicts.binary_search(&(partition, record.offset)).is_ok();
-        let line = if is_conflict { Err(CONFLICT.to_owned()) } else { translator.line(record) };
+        let line = if is_conflict { Err(CONFLICT.to_owned()) } else { translator.line(record, last_row) };
+        last_row = if record.value.is_some() { Some(record) } else { last_row };
         count += 1;
         bytes += match &line {
             Ok((_, line)) => line.json.len() + table.columns.len() * VALUE_BYTES,
@@ -140,7 +147,16 @@ fn first_chunk<'a>(
             }
         }
     }
-    Chunk { records: &records[..count], runs: in_order(table, decoded), errors, keys }
+    let has_truncation = refused.iter().any(|(_, why)| why == TRUNCATED);
+    // Debezium sends a delete event before each tombstone, which then adds nothing. But compaction removes that event.
+    refused.retain(|(record, _)| {
+        let index = records.partition_point(|other| other.offset < record.offset);
+        let before = records[..index].last().or(stretch.last_row).filter(|_| is_debezium && record.value.is_none());
+        let before = before.filter(|it| it.value.is_some() && it.key == record.key && it.offset + 1 == record.offset);
+        !before.is_some_and(|before| matches!(translator.line(before, None), Ok((Operation::Delete, _)) | Err(_)))
+    });
+    let errors = refused.into_iter().map(|(record, why)| error_row(partition, record, why)).collect();
+    Chunk { records: &records[..count], runs: in_order(table, decoded), errors, keys, has_truncation }
 }
 
 /// Records that have the same operation, each as a line of NDJSON.
@@ -151,10 +167,10 @@ struct Group<'a> {
     columns: Vec<ArrayRef>,
 }
 
-impl Group<'_> {
+impl<'a> Group<'a> {
     /// Decodes the lines, and passes those that are not valid rows to `refuse`. Large or wide rows decode into several
     /// pieces, so this returns one group for each piece, in order.
-    fn decode(mut self, translator: &mut Translator, mut refuse: impl FnMut(&Record, String)) -> Vec<Self> {
+    fn decode(mut self, translator: &mut Translator, mut refuse: impl FnMut(&'a Record, String)) -> Vec<Self> {
         let table = translator.table;
         let read = |text: &[u8]| decode(Format::Ndjson, text, table, self.operation);
         let all = |lines: &[Line]| lines.iter().map(|line| &line.json[..]).collect::<Vec<_>>().concat();
@@ -232,6 +248,10 @@ mod tests {
     use super::super::spelling;
     use super::*;
 
+    fn all(records: &[Record]) -> Stretch<'_> {
+        Stretch { records, ..Stretch::default() }
+    }
+
     /// Decodes the records for a table with these columns, and returns each row's operation and first two values, in the
     /// order in which they are applied.
     fn applied(columns: &str, records: &[Record]) -> Vec<(Operation, Value, Value)> {
@@ -241,7 +261,7 @@ mod tests {
         let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
 
         let (mut rows, mut runs) = (Vec::new(), Vec::new());
-        for chunk in chunks((&catalog.tables[id], source), &Schemas::new(), 0, records, &[]) {
+        for chunk in chunks((&catalog.tables[id], source), &Schemas::new(), all(records), &[]) {
             assert_eq!(chunk.errors, Vec::<Vec<Value>>::new());
             runs.extend(chunk.runs);
         }
@@ -301,10 +321,11 @@ mod tests {
                 value: value.map(|value| value.to_owned().into()),
             };
             let records = Vec::from_iter(values.iter().map(record));
-            chunks((&catalog.tables[id], source), &Schemas::new(), 0, &records, &[]).flat_map(|it| it.errors).count()
+            chunks((&catalog.tables[id], source), &Schemas::new(), all(&records), &[]).flat_map(|it| it.errors).count()
         };
         assert_eq!(refused(&[(0, Some(insert)), (1, Some(delete)), (2, None)]), 0);
         assert_eq!([refused(&[(0, Some(insert)), (2, None)]), refused(&[(2, None)])], [1, 1]);
+        assert_eq!(refused(&[(0, Some(insert)), (1, None)]), 1);
     }
 
     /// How many of these events would replace the first one's row. Each is given by its record's key and its row.
@@ -320,7 +341,7 @@ mod tests {
         };
         let (records, schemas): (Vec<_>, _) = ((0..).zip(events).map(record).collect(), Schemas::new());
         let decode =
-            |conflicts| chunks((&catalog.tables[id], source), &schemas, 0, &records, conflicts).next().unwrap();
+            |conflicts| chunks((&catalog.tables[id], source), &schemas, all(&records), conflicts).next().unwrap();
         let Chunk { keys, errors, .. } = decode(&[]);
         assert!(errors.is_empty() && keys.iter().all(|write| write.key == keys[0].key), "{ty}: {errors:?}");
         let is_checked = keys.iter().any(KeyWrite::is_unusual);
@@ -389,7 +410,7 @@ mod tests {
         let record =
             |offset| Record { offset, value: Some(b"\0\0\0\0\x01\0\x80\x89\x7a\0".into()), ..Record::default() };
         let records: Vec<_> = (0..3).map(record).collect();
-        let chunks = chunks((&catalog.tables[id], source), &schemas, 0, &records, &[]);
+        let chunks = chunks((&catalog.tables[id], source), &schemas, all(&records), &[]);
         assert_eq!(chunks.map(|chunk| (chunk.records.len(), chunk.errors.len())).collect::<Vec<_>>(), [(1, 0); 3]);
     }
 

@@ -74,9 +74,11 @@ impl Registry {
     pub async fn load_for(&self, Topic { table, source, .. }: &Topic, records: &[&Record]) -> Result<(), String> {
         let of_value = |record: &Record| Some(SchemaId { number: unframe(record.value.as_ref()?)?.0, is_key: false });
         let of_key = |record: &&Record| Some(SchemaId { number: unframe_key(record.key.as_ref()?)?.0, is_key: true });
-        let needs_key = |record: &&&Record| record.value.is_none() || source.spelling.is_some();
+        // A tombstone is judged by the key of the row before it.
+        let needs_keys =
+            source.spelling.is_some() || records.iter().any(|it| it.value.is_none() && of_key(it).is_some());
         let mut ids = BTreeSet::from_iter(records.iter().filter_map(|record| of_value(record)));
-        ids.extend(records.iter().filter(needs_key).filter_map(of_key));
+        ids.extend(records.iter().filter(|_| needs_keys).filter_map(of_key));
         self.load(ids.clone()).await?;
 
         let names = FieldNames::of_key(table);

@@ -6,7 +6,7 @@ use freshet_protocol::work::Operation;
 use freshet_rows::value_at;
 
 use super::avro::{SchemaId, Schemas, WriterSchema};
-use super::records::chunks;
+use super::records::{Stretch, chunks};
 
 pub(super) struct Fed {
     catalog: Catalog,
@@ -45,7 +45,7 @@ impl Fed {
         };
         let (table, records) = (&self.catalog.tables[id], Vec::from_iter((0..).zip(records).map(record)));
         let mut lines = Vec::new();
-        for chunk in chunks((table, source), &self.schemas, 0, &records, &[]) {
+        for chunk in chunks((table, source), &self.schemas, Stretch { records: &records, ..Stretch::default() }, &[]) {
             for (operation, columns) in chunk.runs {
                 let sign = match operation {
                     Operation::Insert => '+',

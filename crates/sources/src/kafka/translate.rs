@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshet_formats::FieldNames;
+use freshet_formats::{FieldNames, Format, decode};
 use freshet_kafka::Record;
 use freshet_plan::{Envelope, KafkaSource, Table, Type, Value};
 use freshet_protocol::work::Operation;
@@ -34,6 +34,8 @@ pub(super) struct Translator<'a> {
     debezium: debezium::Reader<'a>,
     rows: Matcher<'a>,
     keys: Matcher<'a>,
+    /// The offset of the last row that has judged a tombstone, and whether its record's key was its own.
+    judge: Option<(u64, bool)>,
 }
 
 impl<'a> Translator<'a> {
@@ -51,11 +53,12 @@ impl<'a> Translator<'a> {
             debezium: debezium::Reader::new(table, source),
             rows: Matcher::new(FieldNames::new(table)),
             keys: Matcher::new(FieldNames::of_key(table)),
+            judge: None,
         }
     }
 
-    /// The record's operation, and its row.
-    pub fn line<'r>(&mut self, record: &'r Record) -> Result<(Operation, Line<'r>), String>
+    /// The record's operation, and its row. `last_row` is the last record before it that has a value.
+    pub fn line<'r>(&mut self, record: &'r Record, last_row: Option<&Record>) -> Result<(Operation, Line<'r>), String>
     where
         'a: 'r,
     {
@@ -65,7 +68,13 @@ impl<'a> Translator<'a> {
                 let change = self.debezium.value(&json, hints)?;
                 (Operation::Insert, (json, change))
             }
-            (None, Some(key)) if self.table.key.is_some() => (Operation::Delete, self.key(key)?),
+            (None, Some(key)) if self.table.key.is_some() => {
+                let (json, change) = self.key(key)?;
+                if change.as_ref().is_some_and(|change| change.is_bare_key) {
+                    last_row.map_or(Ok(()), |row| self.check_keyed_alike(row))?;
+                }
+                (Operation::Delete, (json, change))
+            }
             (None, Some(_)) => {
                 return Err("it is a tombstone, and only a table with a primary key takes deletes".to_owned());
             }
@@ -80,6 +89,37 @@ impl<'a> Translator<'a> {
             spelling = self.debezium.spelling(&change, &key.map(|(key, _)| key).unwrap_or_default())?;
         }
         Ok((change.operation, Line { record, json: one_line(&change.row)?, spelling }))
+    }
+
+    /// A key that is only a value does not say which column it is. So it may delete a row only if the topic's rows have the
+    /// table's key as their records' keys, and not, say, their customer's.
+    fn check_keyed_alike(&mut self, row: &Record) -> Result<(), String> {
+        let is_alike = match self.judge {
+            Some((offset, is_alike)) if offset == row.offset => is_alike,
+            _ => self.has_own_key(row).unwrap_or(true),
+        };
+        self.judge = Some((row.offset, is_alike));
+        is_alike.then_some(()).ok_or_else(|| {
+            format!(
+                "it is a tombstone, but the record at offset {} shows that the topic's keys are not the table's; give the \
+                 table the topic's key",
+                row.offset
+            )
+        })
+    }
+
+    /// Whether a record's key is that of its row. `None` unless both can be read.
+    fn has_own_key(&mut self, record: &Record) -> Option<bool> {
+        let (table, &column) = (self.table, self.table.key.as_ref()?.first()?);
+        let key = self.key(record.key.as_ref().filter(|key| !key.is_empty())?).ok()?.1?.row;
+        let row = self.line(record, None).ok()?.1.json;
+        let (of_key, of_row) = (object(&key)?, object(&row)?);
+        if self.keys.by_column(&of_key).ok()?.get(&column)?.1 == self.rows.by_column(&of_row).ok()?.get(&column)?.1 {
+            return Some(true);
+        }
+        let read =
+            |json: &[u8]| Some(decode(Format::Ndjson, json, table, Operation::Delete).ok()?.pop()?.remove(column));
+        Some(read(&row)? == read(&key)?)
     }
 
     /// Gives a row the key's columns that it has no fields for, from its record's key. ksqlDB and Kafka Streams leave
@@ -253,6 +293,51 @@ mod tests {
             ("timestamp", b"1799049600", "! seconds"),
         ] {
             check(Fed::new(&format!("userId {ty} PRIMARY KEY"), "").records(&[(key, None)]), &[expected]);
+        }
+    }
+
+    #[test]
+    fn tombstone_has_another_key_than_the_table() {
+        let uuid = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11";
+        for (ty, key, id, tombstone, expected) in [
+            ("int", "7", "1", "1", "! not the table's"),
+            ("int", "7", "1", r#"{"id": 1}"#, "- 1"),
+            ("int", "", "1", "1", "- 1"),
+            ("int", "1", r#""1""#, "2", "- 2"),
+            ("int", "shop", "1", "1", "- 1"),
+            ("text", "user-a", r#""a""#, "user-a", "! not the table's"),
+            ("text", "7", "7", "7", "- 7"),
+            ("uuid", &uuid.to_uppercase(), &format!("\"{uuid}\""), uuid, "- *"),
+        ] {
+            let row = format!(r#"{{"id": {id}, "city": "Oslo"}}"#);
+            let found = Fed::new(&format!("id {ty} PRIMARY KEY"), "").records(&[(key, Some(&row)), (tombstone, None)]);
+            check(found, &["+ *", expected]);
+        }
+    }
+
+    #[test]
+    fn plain_avro_is_rounded_to_its_column() {
+        // The first number of a decimal is its length, and the second is one byte: 1.02 or 1.10.
+        let decimal = r#"{"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 2}"#;
+        let list = format!(r#"["null", {{"type": "array", "items": {decimal}}}]"#);
+        for (column, ty, numbers, expected) in [
+            ("numeric(9, 1)", decimal, &[1, 51][..], "! rounded"),
+            ("numeric(9, 1)", decimal, &[1, 55], "+ 1.1"),
+            ("numeric(9, 2)", decimal, &[1, 51], "+ 1.02"),
+            ("int", decimal, &[1, 55], "! 1.1"),
+            ("numeric(9, 1)[]", &list, &[1, 1, 1, 51, 0], "! rounded"),
+            ("timestamptz(0)", MILLIS, &[1500], "! rounded"),
+            ("timestamptz(1)", MILLIS, &[1500], "+ 1970-01-01 00:00:01.5+00"),
+            ("date", MILLIS, &[1500], "! rounded or cut"),
+            ("date", MILLIS, &[86_400_000], "+ 1970-01-02"),
+        ] {
+            let table = Fed::avro(&format!("v {column}"), "", [&record("Row", &[("V", ty)]), INT]);
+            check(table.records(&[(&Vec::new(), Some(&avro(numbers)))]), &[expected]);
+        }
+        // A rounded tombstone would delete another row.
+        for key in [decimal, &record("Key", &[("v", decimal)])] {
+            let table = Fed::avro("v numeric(9, 1) PRIMARY KEY", "", [INT, key]);
+            check(table.records(&[(&avro(&[1, 55]), None), (&avro(&[1, 51]), None)]), &["- 1.1", "! rounded"]);
         }
     }
 

@@ -16,7 +16,7 @@ mod unit;
 use std::sync::{Arc, LazyLock};
 
 use freshet_formats::{FieldNames, check_nested_json};
-use freshet_plan::{Declared, Envelope, KafkaSource, Table, Type};
+use freshet_plan::{Column, Declared, Envelope, KafkaSource, Table, Type};
 use freshet_protocol::work::Operation;
 use memchr::memmem::Finder;
 use serde::Deserialize;
@@ -32,6 +32,10 @@ use super::fields::{Fields, Matcher, object};
 use super::spelling::{self, Spelling, USUAL};
 use crate::postgres::values;
 
+/// Why the event of a truncation is refused. It is in one partition, and has no order among the records of the others.
+pub(super) const TRUNCATED: &str = "the source's table was truncated, and this table still has its rows; TRUNCATE it, and \
+    have the connector take a new snapshot";
+
 const DELETED: &str = "__deleted";
 /// The fields by which a flattened record without a schema is known.
 const MARKS: [&str; 2] = [DELETED, "__op"];
@@ -43,6 +47,8 @@ pub(super) struct Change {
     pub operation: Operation,
     /// A JSON object that Freshet reads.
     pub row: Vec<u8>,
+    /// Whether it is from a record's key that is only a value, and names no column.
+    pub is_bare_key: bool,
     spelling: Spelling,
     /// Why the change is not certain unless the record's key has all of the table's.
     doubt: Option<&'static str>,
@@ -71,8 +77,9 @@ pub(super) struct Reader<'a> {
     rows: Matcher<'a>,
     old_rows: Matcher<'a>,
     keys: Matcher<'a>,
-    /// Whether a column takes this field, which then has no special meaning.
-    stores_payload: bool,
+    /// The column that takes a plain record's field `payload`.
+    payload_column: Option<usize>,
+    /// Whether a column takes [`DELETED`], which then has no special meaning.
     stores_deleted: bool,
     /// The last Kafka Connect schemas of a value and of a key, with their hints. Every record repeats its schema, so it is
     /// parsed only when it changes.
@@ -82,12 +89,12 @@ pub(super) struct Reader<'a> {
 impl<'a> Reader<'a> {
     pub fn new(table: &'a Table, source: &'a KafkaSource) -> Self {
         let rows = FieldNames::new(table);
-        let stores = |field| rows.columns([field]).is_ok_and(|columns| columns[0].is_some());
+        let column = |field| rows.columns([field]).ok().and_then(|columns| columns[0]);
         Reader {
             table,
             source,
-            stores_payload: source.envelope == Envelope::None && stores("payload"),
-            stores_deleted: stores(DELETED),
+            payload_column: column("payload").filter(|_| source.envelope == Envelope::None),
+            stores_deleted: column(DELETED).is_some(),
             rows: Matcher::new(rows),
             old_rows: Matcher::new(FieldNames::of_key(table)),
             keys: Matcher::new(FieldNames::of_key(table)),
@@ -131,11 +138,12 @@ impl<'a> Reader<'a> {
             }
             _ => return Err("its key is not a JSON object of the table's key columns".to_owned()),
         };
+        let is_bare_key = key.fields.is_none();
         if is_plain {
             let row = serde_json::to_vec(fields).expect("it was JSON");
-            return Ok(Some(Change { operation: Operation::Delete, row, spelling: None, doubt: None }));
+            return Ok(Some(Change { operation: Operation::Delete, row, is_bare_key, spelling: None, doubt: None }));
         }
-        self.row(fields, encodings, Connector::Any, true).map(Some)
+        Ok(Some(Change { is_bare_key, ..self.row(fields, encodings, Connector::Any, true)? }))
     }
 
     /// The spelling of a change's key, with the fields of the record's key that are not in the table's key.
@@ -158,9 +166,12 @@ impl<'a> Reader<'a> {
 
     fn payload<'j>(&mut self, json: &'j [u8], hints: Option<&Arc<Hints>>, is_key: bool) -> Payload<'j> {
         let fields = object(json);
-        let parts = fields.as_ref().filter(|fields| fields.len() == 2 && (is_key || !self.stores_payload));
+        let parts = fields.as_ref().filter(|fields| fields.len() == 2);
         let parts = parts.and_then(|fields| Some((fields.get("schema")?.get(), fields.get("payload")?.get())));
-        let Some((schema, payload)) = parts.filter(|(schema, _)| schema.starts_with(['{', 'n'])) else {
+        let is_wrapper = |(schema, payload): &(&str, &str)| {
+            schema.starts_with(['{', 'n']) && (is_key || self.payload_column.is_none_or(|at| self.is_row(payload, at)))
+        };
+        let Some((schema, payload)) = parts.filter(is_wrapper) else {
             return Payload { json, fields, hints: hints.cloned(), was_wrapped: false };
         };
         let last = &mut self.schemas[usize::from(is_key)];
@@ -169,6 +180,13 @@ impl<'a> Reader<'a> {
         }
         let json = payload.as_bytes();
         Payload { json, fields: object(json), hints: Some(last.1.clone()), was_wrapped: true }
+    }
+
+    /// Whether the JSON has fields for this column and for another, as the row of an outbox has for its `payload`.
+    fn is_row(&self, json: &str, column: usize) -> bool {
+        let fields = object(json.as_bytes()).unwrap_or_default();
+        let columns = self.rows.names.columns(fields.keys().map(String::as_str)).unwrap_or_default();
+        columns.contains(&Some(column)) && columns.iter().flatten().count() > 1
     }
 
     fn event(&mut self, event: &Payload) -> Result<Change, String> {
@@ -200,11 +218,7 @@ impl<'a> Reader<'a> {
                 change @ Change { operation: Operation::Insert, .. } => Ok(change),
                 _ => Err("a new row lacks a large value; set the table's REPLICA IDENTITY to FULL".to_owned()),
             },
-            Some(r#""t""#) => {
-                Err("the source's table was truncated, and this table still has its rows; empty it with \
-                                   DELETE, and have the connector take a new snapshot"
-                    .to_owned())
-            }
+            Some(r#""t""#) => Err(TRUNCATED.to_owned()),
             Some(other) => Err(format!("an event whose op is {other} can't be applied")),
             None => {
                 Err("it is not one of Debezium's events, since it has no \"op\"; if they are flattened, create the \
@@ -286,7 +300,7 @@ impl<'a> Reader<'a> {
             0 => Operation::Insert,
             _ => Operation::Update { kept },
         };
-        Ok(Change { operation, row: out, spelling, doubt })
+        Ok(Change { operation, row: out, is_bare_key: false, spelling, doubt })
     }
 
     /// The bits of [`Operation::Update`] that leave this column as it is.
@@ -300,6 +314,20 @@ impl<'a> Reader<'a> {
         }
         Ok(1 << column | 1 << spaces)
     }
+}
+
+/// Fails if the column would round or cut this value, which is a decimal or a time as Freshet reads it, or an array of them.
+pub(super) fn check_exact(table: &Table, column: usize, json: &str) -> Result<(), String> {
+    let (Column { name, ty }, declared) = (&table.columns[column], table.declared.get(&column));
+    let scalar = if let Type::Array(element) = ty { element.ty() } else { *ty };
+    let may_round = match scalar {
+        Type::Numeric { .. } | Type::Date => true,
+        _ => matches!(declared, Some(Declared::Places(..6))),
+    };
+    let destination =
+        Destination { ty: *ty, declared, is_key: false, timestamp_unit: None, binary: None, connector: Connector::Any };
+    let outcome = if may_round { destination.write(json, &Encoding::Plain, &mut Vec::new()) } else { Ok(()) };
+    outcome.map_err(|why| format!("column \"{name}\": {why}"))
 }
 
 /// Whether a value of a key is in the one spelling that is usual for all values that equal it. `None` if no two keys of

@@ -91,7 +91,7 @@ fn no_mismatch_of_value_and_column_panics() {
 
 #[test]
 fn debezium_timestamp_near_1970_has_wrong_unit() {
-    use freshet_plan::TimestampUnit::{Microseconds, Milliseconds};
+    use freshet_plan::TimestampUnit::{Microseconds, Milliseconds, Nanoseconds};
     let read = |count, places: Option<u8>, connector| match unit::encoding(
         count,
         (Type::Timestamp, places.map(Declared::Places).as_ref()),
@@ -100,6 +100,7 @@ fn debezium_timestamp_near_1970_has_wrong_unit() {
     ) {
         Ok(Encoding::Count(_, Milliseconds)) => Some(count * 1000),
         Ok(Encoding::Count(_, Microseconds)) => Some(count),
+        Ok(Encoding::Count(_, Nanoseconds)) => Some(count / 1000),
         other => other.ok().map(|other| panic!("{other:?}")),
     };
     // Each hour from 1950 to 1989, and a day of each month from the year 1 to 9999.
@@ -177,6 +178,7 @@ fn flattened_delete_keeps_row() {
         ("id INT PRIMARY KEY, name TEXT", &unchanged, "~ 1, NULL"),
         ("id INT PRIMARY KEY, name TEXT NOT NULL", &unchanged, "! unavailable"),
         ("id INT, name TEXT", &unchanged, "! unavailable"),
+        ("id INT, payload JSONB", r#"{"schema": {}, "payload": {"id": 1, "payload": "[2]"}}"#, "+ 1, [2]"),
         ("payload JSONB", r#"{"schema": {}, "payload": {"a": 1}}"#, r#"+ {"a": 1}"#),
     ] {
         check(Fed::new(columns, "").values(&[record]), &[expected]);

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use freshet_plan::TimestampUnit::{self, Microseconds, Milliseconds};
+use freshet_plan::TimestampUnit::{self, Microseconds, Milliseconds, Nanoseconds};
 use freshet_plan::{Declared, Type};
 use freshet_scalar::calendar::DAY;
 
@@ -89,6 +89,8 @@ fn timestamp(count: i64, declared: Option<TimestampUnit>, connector: Connector) 
         Some(Microseconds) if count < END => Ok(Microseconds),
         Some(unit) if !matches!(unit, Milliseconds | Microseconds) => Ok(unit),
         None if is_only_micros() => Ok(Microseconds),
+        // A record's key finds the row that its event has written.
+        None if count >= END && (connector.has_nanoseconds() || connector == Connector::Any) => Ok(Nanoseconds),
         _ => Err(
             "declare the column as TIMESTAMP(3) if it counts milliseconds, as TIMESTAMP(6) if microseconds, or without a \
                   precision and with the table's timestamp_unit",
