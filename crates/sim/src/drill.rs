@@ -4,8 +4,9 @@
 
 use std::time::Duration;
 
+use freshet_protocol::status::WorkerState;
 use futures::StreamExt;
-use futures::future::join;
+use futures::future::{join, join3};
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
@@ -19,8 +20,8 @@ const WARM_UP: Duration = Duration::from_secs(6);
 const FAULT_LASTS: Duration = Duration::from_secs(30);
 /// The fault's end is a change too.
 const AFTERMATH: Duration = Duration::from_secs(8);
-/// Time enough for it to be admitted and do that, but not for its move to begin.
-const JOINER_SAYS_HELLO: Duration = Duration::from_millis(150);
+/// Time enough for that, but not for its move to begin.
+const JOINER_SAYS_HELLO: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A batch that takes longer than this to be published is stale.
 const FRESH: Duration = Duration::from_secs(1);
@@ -144,9 +145,9 @@ impl Drill {
             Some(Complication::StuckJoiner) => {
                 world.add(Role::Worker);
                 sleep(JOINER_SAYS_HELLO).await;
-                let hosts = world.hosts(None).pop().into_iter().collect();
-                let ailment = Ailment { symptom: Symptom::Hanging, hosts, share: 1.0 };
-                join(ail(world, ailment, FAULT_LASTS), strike.inflict(world, dice)).await;
+                let joiner = world.hosts(None).pop().expect("it was just added");
+                let ailment = Ailment { symptom: Symptom::Hanging, hosts: [joiner].into(), share: 1.0 };
+                join3(ail(world, ailment, FAULT_LASTS), strike.inflict(world, dice), assert_stuck(world, joiner)).await;
             }
         }
     }
@@ -156,6 +157,14 @@ impl std::fmt::Display for Drill {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.pad(&format!("{:?}: {:?}", self.victim, self.fault))
     }
+}
+
+/// A joiner that the leader has never admitted, or whose move has ended, would make another drill of it.
+async fn assert_stuck(world: &World, joiner: Host) {
+    sleep(FRESH).await;
+    let status = world.status().expect("the leader is not struck");
+    let state = status.workers.iter().find(|worker| worker.name == world.name(joiner)).map(|worker| worker.state);
+    assert_eq!(state, Some(WorkerState::Joining), "the joiner is not stuck in its join");
 }
 
 /// Runs the seed's drill.
