@@ -162,7 +162,9 @@ impl LeaderLink {
         // Only an admitted node is told whether the leader may have been replaced.
         (self.heard, self.looking_since, self.doubtful) = (Instant::now(), None, true);
         match admission {
-            Admission::Wait => None,
+            Admission::Wait(trouble) => trouble.map(|trouble| {
+                LinkEvent::Refused(format!("the coordinator at {address} must first write a log entry, but {trouble}"))
+            }),
             Admission::Challenge(path) => {
                 let store = self.store.clone();
                 self.proving = async move { store.digest(&path).await }.boxed().fuse();

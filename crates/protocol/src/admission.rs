@@ -23,8 +23,8 @@ pub struct Witness {
 /// Until it has admitted a node, the leader sends it only these, and drops all its other messages.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Admission {
-    /// The entry for its challenge has yet to be written.
-    Wait,
+    /// The entry for its challenge has yet to be written. If the leader has trouble with the store, this says what.
+    Wait(Option<String>),
     /// The path of a log entry that was written after the node had connected.
     Challenge(String),
     /// The node's store lacks that entry.

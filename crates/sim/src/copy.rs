@@ -1,4 +1,5 @@
 //! Starts nodes on a copy of a running cluster's store. They have its secret and its addresses, and must get nothing from it.
+//! The proof that keeps them out needs a new log entry, which even a sound node may have to wait for.
 
 use std::time::Duration;
 
@@ -11,11 +12,12 @@ use futures::future::{join, join_all, pending};
 use tokio::time::{Instant, sleep};
 
 use crate::clients::probe;
+use crate::faults::ail;
 use crate::history::Recorder;
 use crate::model::{Memory, Model};
 use crate::scenario::Scenario;
 use crate::simulate;
-use crate::world::{Core, Dice, Host, Slowdown, TIME_OF_DAY, World};
+use crate::world::{Ailment, Core, Dice, Host, Role, Slowdown, Symptom, TIME_OF_DAY, World};
 
 const WARM_UP: Duration = Duration::from_secs(6);
 /// Long enough for a takeover of the copy, and for each node to try several times.
@@ -35,6 +37,27 @@ pub fn run_beside_a_copy(seed: u64) -> Result<(), String> {
         join_all((3..(WARM_UP + STAY).as_secs()).map(write_at)).await;
     };
     simulate(scenario, dice, visit, write).map(drop)
+}
+
+/// A gateway that starts while nothing can be written must name that cause, and must join once it has passed.
+pub fn join_while_the_store_takes_no_writes(seed: u64) -> Result<(), String> {
+    let mut dice = Dice::new(seed);
+    let scenario = Scenario::drill(&mut dice, None, WARM_UP + 2 * STAY);
+    let join_late = async |world: &World, _| {
+        sleep(WARM_UP).await;
+        let ailment = Ailment { symptom: Symptom::Full, hosts: world.hosts(None).into_iter().collect(), share: 1.0 };
+        let wait = async {
+            world.add(Role::Gateway);
+            let uplink = world.uplinks().pop().expect("it was just added");
+            sleep(STAY / 2).await;
+            let reason = uplink.cluster().refusal.clone().unwrap_or_default();
+            assert!(reason.contains("must first write a log entry, but the store"), "the gateway says {reason:?}");
+            sleep(STAY).await;
+            assert!(uplink.cluster().has_leader() && uplink.cluster().refusal.is_none(), "the gateway has not joined");
+        };
+        join(ail(world, ailment, STAY), wait).await;
+    };
+    simulate(scenario, dice, join_late, async |_, _| {}).map(drop)
 }
 
 async fn visit(world: &World, mut dice: Dice, has_coordinator: bool) {

@@ -32,7 +32,7 @@ use freshet_protocol::{Epoch, ViewId};
 use futures::future::{join, join_all};
 use tokio::sync::mpsc;
 
-pub use crate::copy::run_beside_a_copy;
+pub use crate::copy::{join_while_the_store_takes_no_writes, run_beside_a_copy};
 pub use crate::drill::{DRILLS, Drill, Stall, drill};
 use crate::scenario::Scenario;
 pub use crate::sql::Changed;

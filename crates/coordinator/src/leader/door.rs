@@ -63,7 +63,8 @@ impl Leader {
     /// Keeps the nodes that wait for a slow entry from dialing again, which would put them behind the next one.
     pub(super) fn ask_to_wait(&mut self) {
         let waiting = self.door.0.iter().filter(|(_, it)| matches!(it, Standing::Arrived | Standing::Queued));
-        self.outbox.extend(waiting.map(|(peer, _)| (peer.clone(), Message::Admission(Admission::Wait))));
+        let wait = || Message::Admission(Admission::Wait(self.store_trouble.clone()));
+        self.outbox.extend(waiting.map(|(peer, _)| (peer.clone(), wait())));
     }
 
     /// `entry` has become durable, and is the last of the ledger.

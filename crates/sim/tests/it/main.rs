@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::available_parallelism;
 
 use freshet_sim::{
-    DRILLS, Drill, for_each_seed, run, run_beside_a_copy, run_mixed, run_with_changes, run_with_pools,
-    run_with_runaways, run_with_skew, run_with_spilling, run_with_sql, run_with_stops,
+    DRILLS, Drill, for_each_seed, join_while_the_store_takes_no_writes, run, run_beside_a_copy, run_mixed,
+    run_with_changes, run_with_pools, run_with_runaways, run_with_skew, run_with_spilling, run_with_sql,
+    run_with_stops,
 };
 
 fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
@@ -74,6 +75,11 @@ fn every_promise_holds_when_all_is_combined_on_unequal_workers() {
 #[test]
 fn no_node_on_a_copy_of_the_store_joins_reads_or_deposes_the_original() {
     assert_all_pass(0..24, run_beside_a_copy);
+}
+
+#[test]
+fn a_gateway_that_waits_for_a_log_entry_names_the_store() {
+    assert_all_pass(0..8, join_while_the_store_takes_no_writes);
 }
 
 #[test]
