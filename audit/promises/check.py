@@ -18,11 +18,13 @@ HERE = Path(__file__).resolve().parent
 sys.dont_write_bytecode = True
 sys.path.append(str(HERE.parent / "cases"))
 
+import appearances  # noqa: F401 (it adds its scenarios)
 import hardships  # noqa: F401 (it adds its scenarios)
 import judge
 import record
 import recoveries  # noqa: F401 (it adds its scenarios, and those of edges.py and corners.py)
 import rig
+import transactions  # noqa: F401 (it adds its scenario)
 from scenarios import SCENARIOS
 
 
