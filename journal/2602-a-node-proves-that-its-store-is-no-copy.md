@@ -21,4 +21,4 @@ A wrong nonce only leads to the challenge. The leader tells waiting nodes to wai
 They are also all that keeps a whole cluster on a copy from using the original's replication slots and cached files, since it has the same id.
 
 **Price.** A new process joins one log entry and one read later, and not at all while the log can't be written. A replica that is kept up to date may pass the challenge.
-The simulator's joiner that gets stuck now has 150 ms in place of 100 ms to say hello, so that it is still admitted first.
+The simulator's joiner that gets stuck was given 150 ms in place of 100 ms to say hello. That was needless, and journal 2660 takes it back.
