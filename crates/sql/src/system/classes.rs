@@ -29,6 +29,7 @@ pub struct Class<'a> {
     pub name: String,
     pub kind: Kind<'a>,
     pub columns: Vec<Attribute<'a>>,
+    pub has_row_security: bool,
 }
 
 /// One column of a [`Class`].
@@ -64,12 +65,14 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
             Attribute { column, number, is_required: table.required.contains(&at), padded_to }
         };
         let (oid, columns) = (oid_of(Relation::Table(*id)), table.live_columns().zip(1..).map(attribute).collect());
-        let class = Class { oid, name: table.name.clone(), kind: Kind::Table, columns };
+        let has_row_security = catalog.is_protected(Relation::Table(*id));
+        let class = Class { oid, name: table.name.clone(), kind: Kind::Table, columns, has_row_security };
         let key = table.key.as_ref().map(|key| Class {
             oid: oid + 1,
             name: derived_name(&table.name, "", "pkey"),
             kind: Kind::Index { on: (oid, &table.name), is_primary: true },
             columns: class.columns_named(key.iter().map(|at| &table.columns[*at].name)),
+            has_row_security: false,
         });
         classes.push(class);
         classes.extend(key);
@@ -87,11 +90,12 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
                 Relation::View(id) => &catalog.views[&id].name,
             };
             let kind = Kind::Index { on: (on.oid, on_name), is_primary: false };
-            classes.push(Class { oid, name, kind, columns: on.columns_named(key.iter()) });
+            classes.push(Class { oid, name, kind, columns: on.columns_named(key.iter()), has_row_security: false });
         } else if is_visible(Relation::View(*id), &view.name) {
             let attribute = |(column, number)| Attribute { column, number, is_required: false, padded_to: None };
             let columns = freshet_plan::visible(&view.columns).iter().zip(1..).map(attribute).collect();
-            classes.push(Class { oid, name, kind: Kind::View(view), columns });
+            let has_row_security = catalog.is_protected(Relation::View(*id));
+            classes.push(Class { oid, name, kind: Kind::View(view), columns, has_row_security });
         }
     }
     classes

@@ -75,6 +75,7 @@ fn class(class: &Class, has_index: bool) -> Row {
         relam: access_method,
         relnatts: class.columns.len(),
         relhasindex: has_index,
+        relrowsecurity: class.has_row_security,
         relhasrules: class.rule_oid().is_some(),
     ]
 }
