@@ -3,6 +3,7 @@
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
 use freshet_rows::Codec;
 use freshet_rows::lookup::{Condition, NULL, Test, column_of, successor};
+use freshet_scalar::nested::{equals_any_of, listed_items};
 
 /// Adds the conjuncts that can be tested on bytes to `conditions`, and returns the conjunction of the others.
 pub fn split(predicate: &Expr, conditions: &mut Vec<Condition>) -> Option<Expr> {
@@ -24,6 +25,9 @@ pub fn impossible() -> Condition {
 
 /// One that passes exactly the rows for which the expression is true.
 fn condition(expr: &Expr) -> Option<Condition> {
+    if let Some((value, list)) = equals_any_of(expr) {
+        return among(value, &listed_items(list).ok()??);
+    }
     let (function, args) = match &expr.kind {
         ExprKind::Literal(value) => return (*value != Value::Bool(true)).then(impossible),
         ExprKind::Column(column) => return Some(one_of(*column, vec![boolean(true)])),
@@ -33,10 +37,7 @@ fn condition(expr: &Expr) -> Option<Condition> {
         (Function::Compare(comparison), [left, right]) => {
             compare(left, *comparison, right).or_else(|| compare(right, comparison.flipped(), left))
         }
-        (Function::In, [left, list @ ..]) => {
-            let values = list.iter().filter(|value| value.kind != ExprKind::Literal(Value::Null));
-            Some(one_of(column_of(left)?, values.map(constant).collect::<Option<_>>()?))
-        }
+        (Function::In, [left, list @ ..]) => among(left, list),
         (Function::IsNull, [arg]) => Some(one_of(column_of(arg)?, vec![NULL.to_vec()])),
         (Function::Not, [arg]) => match &arg.kind {
             ExprKind::Column(column) => Some(one_of(*column, vec![boolean(false)])),
@@ -56,6 +57,11 @@ fn condition(expr: &Expr) -> Option<Condition> {
         }
         _ => None,
     }
+}
+
+fn among(left: &Expr, list: &[Expr]) -> Option<Condition> {
+    let values = list.iter().filter(|value| value.kind != ExprKind::Literal(Value::Null));
+    Some(one_of(column_of(left)?, values.map(constant).collect::<Option<_>>()?))
 }
 
 fn compare(left: &Expr, comparison: Comparison, right: &Expr) -> Option<Condition> {

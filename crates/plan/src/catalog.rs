@@ -448,10 +448,15 @@ impl Catalog {
 
     /// Everything that a view reads, directly or not.
     pub fn sources_of(&self, view: ViewId) -> BTreeSet<Relation> {
-        let (mut found, mut unvisited) = (BTreeSet::new(), self.views[&view].reads.clone());
-        while let Some(source) = unvisited.pop() {
-            if let (true, Relation::View(view)) = (found.insert(source), source) {
-                unvisited.extend(&self.views[&view].reads);
+        self.relations_behind(self.views[&view].reads.iter().copied())
+    }
+
+    /// These relations, and all that they are computed from.
+    pub fn relations_behind(&self, relations: impl IntoIterator<Item = Relation>) -> BTreeSet<Relation> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(relations));
+        while let Some(relation) = unvisited.pop() {
+            if let (true, Relation::View(id)) = (found.insert(relation), relation) {
+                unvisited.extend(self.views.get(&id).into_iter().flat_map(|view| &view.reads));
             }
         }
         found
@@ -463,12 +468,7 @@ impl Catalog {
         if self.sources.is_empty() {
             return Vec::new();
         }
-        let mut read = BTreeSet::new();
-        for relation in relations {
-            if let (true, Relation::View(view)) = (read.insert(relation), relation) {
-                read.extend(self.sources_of(view));
-            }
-        }
+        let read = self.relations_behind(relations);
         let is_read = |table| read.contains(&table) || self.errors_table(table).is_some_and(|it| read.contains(&it));
         self.sources.keys().copied().filter(|id| is_read(Relation::Table(*id))).collect()
     }

@@ -65,18 +65,7 @@ impl Catalog {
     /// Whether the relation is protected, or is computed from one that is. Its error messages could then quote a
     /// row that the reader must not see.
     pub fn derives_from_protected(&self, relation: Relation) -> bool {
-        let (mut seen, mut unvisited) = (BTreeSet::new(), vec![relation]);
-        while let Some(relation) = unvisited.pop() {
-            if self.is_protected(relation) {
-                return true;
-            }
-            if let Relation::View(id) = relation
-                && let Some(view) = self.views.get(&id)
-            {
-                unvisited.extend(view.reads.iter().filter(|read| seen.insert(**read)));
-            }
-        }
-        false
+        !self.row_security.is_empty() && self.relations_behind([relation]).into_iter().any(|it| self.is_protected(it))
     }
 
     /// Brings [`RowSecurity::OfSources`] up to date for the names that are in use.

@@ -32,3 +32,8 @@ pub struct Rights {
     /// The most statements that the holder may run at once on one gateway. `None` means the default.
     pub max_queries: Option<u32>,
 }
+
+/// Whether one of these rights is for that name.
+pub fn covers(rights: &[String], name: &str) -> bool {
+    rights.iter().any(|right| right.strip_suffix('*').map_or(right == name, |prefix| name.starts_with(prefix)))
+}

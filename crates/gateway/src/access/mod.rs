@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, SystemTime};
 
 use freshet_delivery::Version;
-use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token, cut_name};
+use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token, covers, cut_name};
 use freshet_protocol::gateway::TOKEN_PREFIX;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Epoch, Timestamp, ViewId};
@@ -457,10 +457,6 @@ impl Grant {
         let Some(bearer) = self.limited().filter(|bearer| !allows(&bearer.rights)) else { return Ok(()) };
         Err(Error::new(Kind::Forbidden, "forbidden", format!("the token \"{}\" may not {what}", bearer.name)))
     }
-}
-
-fn covers(patterns: &[String], name: &str) -> bool {
-    patterns.iter().any(|pattern| pattern.strip_suffix('*').map_or(pattern == name, |prefix| name.starts_with(prefix)))
 }
 
 fn digest(secret: &str) -> Digest {

@@ -351,3 +351,17 @@ fn forget_unmentioned_epochs(catalog: &mut Catalog) {
     let mentioned: BTreeSet<_> = created.chain(dropped).collect();
     catalog.epochs.retain(|version, _| mentioned.contains(version));
 }
+
+/// Names each table or view that has come to show tokens no rows. It may have got row security without anybody asking.
+pub(super) fn row_security_notices(old: &Catalog, new: &Version) -> Vec<String> {
+    let is_shut = |catalog: &Catalog, it| catalog.is_protected(it) && !catalog.policies.contains_key(&it);
+    let is_newly_shut =
+        |name: &&String| new.find(name).is_some_and(|it| is_shut(&new.catalog, it) && !is_shut(old, it));
+    let notice = |name| {
+        format!(
+            "\"{name}\" has row security and no policy, so tokens see none of its rows. \
+             Use CREATE POLICY, or ALTER TABLE .. DISABLE ROW LEVEL SECURITY"
+        )
+    };
+    new.catalog.row_security.keys().filter(is_newly_shut).map(notice).collect()
+}

@@ -36,7 +36,8 @@ impl Retentions {
                         table.name
                     );
                     let hint = "If it may lose them, write WITH (history = 'discard') before AS. \
-                                To keep them, give the new query another name.";
+                                To keep them, give the new query another name. \
+                                If only the session's time zone has changed, give the view's own in WITH (timezone = ..).";
                     let error = Error::new(Kind::Invalid, Condition::NOT_IN_PREREQUISITE_STATE.code, message);
                     return Err(Error { sqlstate: "55000", ..error }.hint(hint));
                 }

@@ -279,14 +279,17 @@ impl Session {
         commit: Option<&mut Commit>,
     ) -> Result<()> {
         let gateway = self.gateway.clone();
-        let version = async || gateway.delivery.catalogs().newest().await.ok().map(|it| it.catalog.version);
+        let version = async || gateway.delivery.catalogs().newest().await.ok();
         self.notices.extend(gateway.admit_tables(running, &statements).await?);
         let before = version().await;
         self.is_in_doubt = true;
         let defined = gateway.define(running, statements, commit).await;
         self.is_in_doubt = false;
         self.follow(defined?);
-        self.changes += u64::from(before.is_none() || version().await != before);
+        let versions = before.zip(version().await);
+        self.changes +=
+            u64::from(versions.as_ref().is_none_or(|(old, new)| old.catalog.version != new.catalog.version));
+        self.notices.extend(versions.iter().flat_map(|(old, new)| define::row_security_notices(&old.catalog, new)));
         Ok(())
     }
 

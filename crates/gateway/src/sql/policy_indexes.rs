@@ -12,6 +12,7 @@ use freshet_protocol::{CatalogVersion, Epoch};
 use freshet_sql::PolicyIndexes;
 use tokio::time::{sleep, timeout};
 
+use super::pools::lacks_workers;
 use super::{Planner, Running};
 use crate::{Gateway, Grant, Result};
 
@@ -27,15 +28,36 @@ impl Gateway {
         timeout(REPLY_WAIT_MAX, index).await.ok()?.ok()?
     }
 
-    /// `None` if there was nothing to do in this version.
+    /// `None` if there was nothing to do in this version, and an epoch if it must be looked at again.
     async fn index_policies(&self, running: &Running, version: Arc<Version>) -> Result<Option<Epoch>> {
-        if version.catalog.policies.is_empty() && !version.catalog.views.values().any(|it| it.definition.is_automatic)
-            || running.compute(move || Ok(due(&version.catalog).is_none())).await?
-        {
+        if version.catalog.policies.is_empty() && !version.catalog.views.values().any(|it| it.definition.is_automatic) {
             return Ok(None);
         }
-        let change = |catalog: &mut Catalog| Ok(due(catalog).map(|due| due.apply(catalog)).transpose()?.is_some());
+        let gateway = self.clone();
+        let (due, has_postponed) = running.compute(move || Ok(gateway.due_indexes(&version.catalog))).await?;
+        if due.are_in_place() {
+            return Ok(has_postponed.then_some(Epoch(0)));
+        }
+        let gateway = self.clone();
+        let change = move |catalog: &mut Catalog| {
+            let (due, _) = gateway.due_indexes(catalog);
+            if due.are_in_place() { Ok(false) } else { Ok(due.apply(catalog).map(|()| true)?) }
+        };
         self.change_catalog(Planner::Statement { running, builds: true }, change).await.map(Some)
+    }
+
+    /// What can be done now, and whether more must wait for a pool. One that is busy or down thus holds up no other pool's
+    /// indexes, and no reply to DDL.
+    fn due_indexes(&self, catalog: &Catalog) -> (PolicyIndexes, bool) {
+        // A request that is staged must find the catalog as it left it.
+        let mut due = if catalog.pending.is_none() { PolicyIndexes::of(catalog) } else { PolicyIndexes::default() };
+        let cluster = self.uplink.cluster();
+        let (sealed, status) = (cluster.newest(), cluster.status());
+        let has_postponed = due.postpone(catalog, |pool| {
+            sealed.as_ref().is_some_and(|it| !it.building.contains_key(pool))
+                && status.is_some_and(|it| !lacks_workers(it, pool))
+        });
+        (due, has_postponed)
     }
 
     /// It never ends.
@@ -49,7 +71,8 @@ impl Gateway {
                 continue;
             }
             match async { self.index_policies(&self.start_statement(&Grant::default())?, version).await }.await {
-                Ok(_) => checked = newest,
+                Ok(None) => checked = newest,
+                Ok(Some(_)) => {}
                 Err(error) if error.message == complaint => {}
                 Err(error) => {
                     tracing::warn!("the indexes for row policies have not been made: {error}");
@@ -58,10 +81,4 @@ impl Gateway {
             }
         }
     }
-}
-
-/// A request that takes several versions of the catalog must find its own changes in them, so the indexes wait for its end.
-fn due(catalog: &Catalog) -> Option<PolicyIndexes> {
-    let is_settled = catalog.pending.is_none();
-    is_settled.then(|| PolicyIndexes::of(catalog)).filter(|indexes| !indexes.are_in_place())
 }

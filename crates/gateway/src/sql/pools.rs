@@ -31,6 +31,12 @@ const LIFT_WAIT_MAX: Duration = Duration::from_secs(40);
 /// After a move could not be ended.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
+/// Whether nothing can be built in the pool. The default pool takes work before it has a worker.
+pub(super) fn lacks_workers(status: &Status, pool: &str) -> bool {
+    let is_up = |worker: &WorkerStatus| *worker.pool == *pool && worker.state != WorkerState::Down;
+    pool != DEFAULT_POOL && !status.workers.iter().any(is_up)
+}
+
 /// Plans every pool's graph for the new catalog.
 pub(super) fn plan(
     old: &Catalog,
@@ -39,10 +45,7 @@ pub(super) fn plan(
     status: &Status,
     kept: &[Resumable],
 ) -> Result<(BuildChanges, Vec<PoolRules>)> {
-    let lacks_workers = |pool: &&Name| {
-        let is_up = |worker: &WorkerStatus| worker.pool == **pool && worker.state != WorkerState::Down;
-        ***pool != *DEFAULT_POOL && !status.workers.iter().any(is_up)
-    };
+    let lacks_workers = |pool: &&Name| lacks_workers(status, pool);
     let (named, inherited) = pools_of_new_views(old, new);
     if let Some(pool) = named.into_iter().chain(pools_with_new_settings(old, new)).find(lacks_workers) {
         if awaits_members(status, pool) {
@@ -80,7 +83,8 @@ fn refusal(catalog: &Catalog, reason: Unplannable) -> Error {
                 name(view),
                 catalog.tables[&table].name
             ),
-            "Name all of such a view's pools when you create it. CREATE OR REPLACE begins again from what is retained.",
+            "Name all of such a view's pools when you create it. \
+             CREATE OR REPLACE .. WITH (history = 'discard', pool = ..) begins again from what is retained.",
         ),
         Unplannable::SourceIsBehind { view, source, pool } => (
             format!(

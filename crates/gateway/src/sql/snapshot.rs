@@ -26,7 +26,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::schema::Schema;
 use super::select::{sources, stored_sources};
-use super::write::{relations_behind, tables_behind};
+use super::write::tables_behind;
 use super::{Rows, Running, Session};
 use crate::ingest::hash_key;
 use crate::{Error, Result};
@@ -178,7 +178,7 @@ impl Session {
         };
         let relations: Vec<Relation> =
             stored_sources(&select.plan, version).into_iter().map(|(source, _)| source.into()).collect();
-        let behind = relations_behind(&version.catalog, relations.iter().copied());
+        let behind = version.catalog.relations_behind(relations.iter().copied());
         if behind.iter().any(|it| kept.may_be_successor(*it, &version.catalog)) {
             return Err(out_of_date("replaced or truncated something that it reads"));
         }

@@ -194,23 +194,10 @@ impl Session {
     }
 }
 
-/// These relations, and all that they are computed from.
-pub(super) fn relations_behind(catalog: &Catalog, relations: impl Iterator<Item = Relation>) -> BTreeSet<Relation> {
-    let (mut seen, mut unvisited) = (BTreeSet::new(), Vec::from_iter(relations));
-    while let Some(relation) = unvisited.pop() {
-        if seen.insert(relation)
-            && let Relation::View(id) = relation
-        {
-            unvisited.extend(catalog.views.get(&id).into_iter().flat_map(|view| &view.reads));
-        }
-    }
-    seen
-}
-
 /// The tables that these relations are, or are computed from.
 pub(super) fn tables_behind(catalog: &Catalog, relations: impl Iterator<Item = Relation>) -> BTreeSet<TableId> {
     let table = |relation| if let Relation::Table(id) = relation { Some(id) } else { None };
-    relations_behind(catalog, relations).into_iter().filter_map(table).collect()
+    catalog.relations_behind(relations).into_iter().filter_map(table).collect()
 }
 
 fn relations_read(write: &Write) -> impl Iterator<Item = Relation> {

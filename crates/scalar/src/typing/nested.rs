@@ -232,6 +232,15 @@ pub fn quantified(value: Expr, op: &str, list: Expr, all: bool) -> Result<Expr> 
     if all { unary("not", any) } else { Ok(any) }
 }
 
+/// The value and the list, if [`quantified`] has made this of `value = ANY (list)`, and the items have the value's type.
+pub fn equals_any_of(expr: &Expr) -> Option<(&Expr, &Expr)> {
+    let ExprKind::Call(Function::Named(name), args) = &expr.kind else { return None };
+    let ("array any", [wrapped, op, list]) = (name.as_str(), &args[..]) else { return None };
+    let ExprKind::Call(Function::Named(wrapper), values) = &wrapped.kind else { return None };
+    let ("array", [value], Type::Array(element)) = (wrapper.as_str(), &values[..], list.ty) else { return None };
+    (*op == text("=") && value.ty == element.ty()).then_some((value, list))
+}
+
 /// Like [`quantified`], for a list of expressions that is known. The result is an `IN`, `AND` or `OR`, which the
 /// planner can analyze.
 pub fn quantified_over(value: Expr, op: &str, items: Vec<Expr>, all: bool) -> Result<Expr> {

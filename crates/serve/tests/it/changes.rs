@@ -192,6 +192,7 @@ async fn same_definition_loses_history() {
         &format!("CREATE OR REPLACE MATERIALIZED VIEW seen AS {LAST_PING}"),
         &format!("ALTER TABLE pings ADD speed INT; CREATE OR REPLACE MATERIALIZED VIEW seen AS {LAST_PING}"),
         "create or replace materialized view seen as select p.truck, count(*) from pings p join known k on k.id = p.truck group by 1",
+        &format!("SET timezone = 'Asia/Tokyo'; CREATE OR REPLACE MATERIALIZED VIEW seen AS {LAST_PING}"),
         "CREATE OR REPLACE MATERIALIZED VIEW fleet AS SELECT id FROM trucks; CREATE OR REPLACE VIEW known AS SELECT id FROM fleet",
         "CREATE INDEX ON seen (count); CREATE INDEX ON fleet (id); CREATE POLICY few ON seen USING (count = 1)",
         "ALTER TABLE pings DROP speed; ALTER TABLE trucks ADD name TEXT; ALTER TABLE trucks RENAME TO lorries",
@@ -207,6 +208,19 @@ async fn same_definition_loses_history() {
             "{statement}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_same_text_in_another_time_zone_is_another_query() {
+    let days = "AS SELECT at::date, count(*) FROM pings GROUP BY 1";
+    let table = "CREATE TABLE pings (at TIMESTAMPTZ) WITH (retention = '1 second')";
+    let cluster = Cluster::start(&format!("{table}; CREATE MATERIALIZED VIEW days {days}")).await;
+    cluster.sql("INSERT INTO pings VALUES ('2024-01-01 23:00Z')").await;
+    let replace = |with| format!("SET timezone = 'Asia/Tokyo'; CREATE OR REPLACE MATERIALIZED VIEW days {with} {days}");
+    let refusal = cluster.client(0).sql(&replace("")).await.unwrap_err().to_string();
+    assert!(refusal.contains("retention"), "{refusal}");
+    let epoch = cluster.sql(&replace("WITH (timezone = 'UTC')")).await;
+    assert_eq!(cluster.select("SELECT * FROM days", epoch).await, json!([["2024-01-01", 1]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

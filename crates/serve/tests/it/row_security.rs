@@ -161,6 +161,36 @@ async fn a_longer_name_is_protected_only_if_it_could_be_the_next_version() {
     scene.deploy(&["CREATE MATERIALIZED VIEW board2 AS SELECT id AS load, dispatcher FROM loads"]).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_next_version_is_protected_under_any_name() {
+    let scene = Scene::start().await;
+    let wide = "SELECT id, dispatcher, id % 3 AS bay FROM loads";
+    scene
+        .deploy(&[
+            &format!("CREATE MATERIALIZED VIEW desk_v1 AS {wide}; {}", POLICY.replace("board", "desk_v1")),
+            "DROP MATERIALIZED VIEW board CASCADE",
+            &format!("CREATE MATERIALIZED VIEW desk_v2 AS {wide}"),
+            "CREATE MATERIALIZED VIEW desk_green AS SELECT id, dispatcher AS who, bay FROM desk_v1",
+        ])
+        .await;
+    // A total is for everybody, and so is a view of other rows.
+    let total = "CREATE MATERIALIZED VIEW desk_total AS SELECT bay AS id, count(*) FROM desk_v1 GROUP BY 1";
+    assert_eq!(scene.sees_after(total, "desk_total").await, json!([[1], [2]]));
+    let other = "CREATE MATERIALIZED VIEW desk_rota AS SELECT 7 AS id, 'cy' AS dispatcher";
+    assert_eq!(scene.sees_after(other, "desk_rota").await, json!([[7]]));
+
+    let token = Token { name: "cy".into(), subscribe: vec!["*".into()], ..Token::default() };
+    scene.cluster.client(0).create_token(&token).await.unwrap();
+    // She can read the table itself until that has a policy.
+    for (before, name, is_protected) in [("", "open", false), (&*POLICY.replace("board", "loads"), "next", true)] {
+        let create = format!("{before}; CREATE MATERIALIZED VIEW {name} AS {wide}");
+        let (_, reply) = scene.cluster.post(0, "/v1/sql", "text/plain", create).await;
+        assert_eq!(reply["notices"].to_string().contains("row security and no policy"), is_protected, "{reply}");
+        let listed = format!("SELECT relrowsecurity FROM pg_class WHERE relname = '{name}'");
+        assert_eq!(scene.cluster.select(&listed, reply["epoch"].as_u64().unwrap()).await, json!([[is_protected]]));
+    }
+}
+
 async fn automatic_indexes(cluster: &Cluster) -> Vec<String> {
     let catalog = cluster.get(0, "/v1/catalog").await.1;
     let automatic = catalog["indexes"].as_array().unwrap().iter().filter(|index| index["automatic"] == true);
@@ -180,6 +210,11 @@ async fn lookups_under_a_policy_get_indexes_that_begin_with_its_columns() {
         ("CREATE INDEX ON board (bay)".to_owned(), &["[dispatcher,bay]", "[dispatcher,id]"][..]),
         (using("current_user = dispatcher AND id < 100"), &["[dispatcher]"]),
         (using("lower(dispatcher) = current_user"), &[]),
+        (
+            using("dispatcher = ANY (string_to_array(current_user || ',all,none', ',', 'none'))"),
+            &["[dispatcher,bay]", "[dispatcher,id]"],
+        ),
+        (using("dispatcher <> ALL (string_to_array('bob,' || current_user || '2', ','))"), &[]),
         (
             using("dispatcher IN (current_user, 'all') OR current_user = 'boss'"),
             &["[dispatcher,bay]", "[dispatcher,id]"],
@@ -219,5 +254,24 @@ async fn lookups_under_a_policy_get_indexes_that_begin_with_its_columns() {
     scene.cluster.sql("ALTER TABLE board DISABLE ROW LEVEL SECURITY").await;
     while !automatic_indexes(&scene.cluster).await.is_empty() {
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pool_that_stands_still_holds_up_no_other_pools_indexes() {
+    let cluster = Cluster::start("CREATE TABLE loads (id INT PRIMARY KEY, dispatcher TEXT)").await;
+    let relay = cluster.add_relayed_worker("other").await;
+    let pause = || tokio::time::sleep(std::time::Duration::from_millis(20));
+    while !cluster.get(0, "/v1/status").await.1["workers"].to_string().contains("other") {
+        pause().await;
+    }
+    cluster.sql("CREATE MATERIALIZED VIEW board WITH (pool = 'other') AS SELECT id AS n, dispatcher FROM loads").await;
+    relay.abort();
+    // One way or another, the pool can't finish this, and so can't begin the next.
+    let index = cluster.post(1, "/v1/sql", "text/plain", "CREATE INDEX ON board (n, dispatcher)");
+    _ = tokio::time::timeout(std::time::Duration::from_millis(500), index).await;
+    cluster.sql(&format!("{POLICY}; {}", POLICY.replace("board", "loads"))).await;
+    while !automatic_indexes(&cluster).await.contains(&"[dispatcher,id]".to_owned()) {
+        pause().await;
     }
 }

@@ -199,7 +199,7 @@ impl<'a> Definer<'a> {
             }
             self.catalog.sources.insert(id, source);
         }
-        self.secure_next_version(&table.name, &table.columns);
+        self.secure_next_version(&table.name, &table.columns, &[]);
         self.add_table(id, table);
         Ok(true)
     }
@@ -252,7 +252,7 @@ impl<'a> Definer<'a> {
             }
             _ => {
                 if create.materialized {
-                    self.secure_next_version(&view.name, &view.columns);
+                    self.secure_next_version(&view.name, &view.columns, &view.reads);
                 }
                 self.add_view(view);
             }

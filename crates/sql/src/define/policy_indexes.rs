@@ -3,10 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Catalog, Comparison, Expr, ExprKind, Function, Relation};
+use freshet_plan::{Catalog, Comparison, Expr, ExprKind, Function, Relation, assigned_pools};
 use freshet_protocol::ViewId;
 use freshet_protocol::results::Source;
 use freshet_rows::lookup::{IndexLayout, column_of};
+use freshet_scalar::nested::equals_any_of;
 
 use super::Definer;
 use crate::Result;
@@ -35,6 +36,16 @@ impl PolicyIndexes {
 
     pub fn are_in_place(&self) -> bool {
         self.missing.is_empty() && self.unneeded.is_empty()
+    }
+
+    /// Leaves out the missing ones that a pool would have to make which can't now. Tells whether there were any.
+    pub fn postpone(&mut self, catalog: &Catalog, is_ready: impl Fn(&str) -> bool) -> bool {
+        let count = self.missing.len();
+        self.missing.retain(|(relation, _)| {
+            let view = if let Relation::View(id) = relation { catalog.views[id].materialized.as_ref() } else { None };
+            assigned_pools(view.map_or(&[], |view| &view.pools)).iter().all(|pool| is_ready(pool))
+        });
+        self.missing.len() < count
     }
 
     /// Makes and drops them, in the catalog that they were found for.
@@ -117,6 +128,9 @@ fn equated(condition: &Expr, width: usize) -> Option<(usize, bool)> {
     let among = |left: &Expr, values: &[Expr]| {
         Some((column(left).filter(|_| !values.iter().any(|value| reads_row(value, width)))?, values.len() > 1))
     };
+    if let Some((value, list)) = equals_any_of(condition) {
+        return among(value, std::slice::from_ref(list)).map(|(column, _)| (column, true));
+    }
     let ExprKind::Call(function, args) = &condition.kind else { return among(condition, &[]) };
     match (function, &args[..]) {
         (Function::Compare(Comparison::Eq), [left, right]) => among(left, &args[1..]).or(among(right, &args[..1])),

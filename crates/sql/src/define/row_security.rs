@@ -1,7 +1,9 @@
 //! Which names have row security. Invariant: only `DISABLE ROW LEVEL SECURITY` turns it off, and a relation that has it
 //! keeps it under any new name. So no way of putting one relation in the place of another shows a token more rows.
 
-use freshet_plan::{Catalog, Column, Expr, Relation, RowSecurity, may_be_cut};
+use std::collections::BTreeSet;
+
+use freshet_plan::{Catalog, Column, Expr, Relation, RowSecurity, covers, may_be_cut};
 
 use super::Definer;
 use crate::bind::policy_for_any_reader;
@@ -45,27 +47,60 @@ impl Definer<'_> {
         }
     }
 
-    /// A deployment builds a relation's next version under a longer name, and then renames it. A token whose right is a
+    /// A deployment builds a relation's next version under another name, and then renames it. A token whose right is a
     /// prefix could read all rows under that name meanwhile, so such a table or materialized view starts with row security.
-    pub(super) fn secure_next_version(&mut self, name: &str, columns: &[Column]) {
+    /// A table `reads` nothing.
+    pub(super) fn secure_next_version(&mut self, name: &str, columns: &[Column], reads: &[Relation]) {
         let catalog = &*self.catalog;
+        let limited = catalog.tokens.values().filter(|it| !it.rights.admin).map(|it| &it.rights.subscribe[..]);
+        // Whoever has named it in a right meant that token to read it.
+        let readers = Vec::from_iter(limited.filter(|it| covers(it, name) && !it.iter().any(|right| right == name)));
         let is_copy_of = |secured: &str| {
-            let Some(original) = self.names.get(secured) else { return false };
-            let rights = catalog.tokens.values().flat_map(|token| &token.rights.subscribe);
-            let mut prefixes = rights.filter_map(|right| right.strip_suffix('*'));
-            prefixes.any(|prefix| secured.starts_with(prefix)) && could_succeed(catalog, *original, columns)
+            let Some(&original) = self.names.get(secured) else { return false };
+            let mut readers = readers.iter().filter(|rights| covers(rights, secured)).peekable();
+            readers.peek().is_some()
+                && (name.starts_with(secured) && could_succeed(catalog, original, columns)
+                    || resembles(catalog, original, columns, reads)
+                        && readers.any(|rights| !is_open(catalog, rights, reads)))
         };
-        let mut secured = catalog.row_security.keys();
-        if secured.any(|it| is_working_copy(name, it) || name.starts_with(it) && is_copy_of(it)) {
+        if catalog.row_security.keys().any(|it| is_working_copy(name, it) || is_copy_of(it)) {
             self.catalog.row_security.insert(name.to_owned(), RowSecurity::Enabled);
         }
     }
 }
 
+fn has_column(columns: &[Column], wanted: &Column) -> bool {
+    columns.iter().any(|column| column.name == wanted.name)
+}
+
+/// Whether a view has most of the relation's columns, and shares a source with it or reads it.
+fn resembles(catalog: &Catalog, relation: Relation, columns: &[Column], reads: &[Relation]) -> bool {
+    let old = catalog.describe(relation).1.iter().filter(|column| !column.name.is_empty());
+    let behind = |relations: &[Relation]| catalog.relations_behind(relations.iter().copied());
+    2 * old.clone().filter(|old| has_column(columns, old)).count() > old.count()
+        && !behind(&[relation]).is_disjoint(&behind(reads))
+}
+
+/// Whether these rights show all rows of these relations, so that no view of them has anything to reveal.
+fn is_open(catalog: &Catalog, rights: &[String], relations: &[Relation]) -> bool {
+    let (mut seen, mut unvisited) = (BTreeSet::new(), relations.to_vec());
+    while let Some(relation) = unvisited.pop() {
+        match relation {
+            _ if catalog.is_protected(relation) => return false,
+            Relation::View(id) if catalog.views[&id].materialized.is_none() => {
+                unvisited.extend(catalog.views[&id].reads.iter().filter(|read| seen.insert(**read)));
+            }
+            _ if !covers(rights, catalog.describe(relation).0) => return false,
+            _ => {}
+        }
+    }
+    true
+}
+
 /// Whether these columns include those that one of the relation's policies reads, or else all of its columns.
 fn could_succeed(catalog: &Catalog, relation: Relation, columns: &[Column]) -> bool {
     let old = catalog.describe(relation).1;
-    let is_kept = |old: &Column| old.name.is_empty() || columns.iter().any(|new| new.name == old.name);
+    let is_kept = |old: &Column| old.name.is_empty() || has_column(columns, old);
     let fits = |condition: Expr| {
         let read = Vec::from_iter(condition.columns().into_iter().filter_map(|at| old.get(at)));
         !read.is_empty() && read.into_iter().all(is_kept)
