@@ -79,6 +79,7 @@ pub(crate) struct Followers {
     admit: OnceLock<Weak<Admit>>,
     /// An epoch that has the first copy, for each table of which only the coordinator could tell that.
     copied_by: Mutex<BTreeMap<TableId, Epoch>>,
+    pub columns: crate::added_columns::CopiedColumns,
 }
 
 /// The tables that follow PostgreSQL, and are new or have gained columns.
@@ -200,7 +201,7 @@ impl Gateway {
             if let Some(epoch) = asked.into_iter().chain(self.uplink.cluster().first_caught_up(id)).min() {
                 least = least.max(epoch);
             } else if self.position(&copy_mark(source.database.slot, id)).await? == 0 {
-                return Err(not_copied(&catalog.tables[&id].name));
+                return Err(copy_incomplete(format!("the first copy of table \"{}\"", catalog.tables[&id].name)));
             } else {
                 let epoch = self.uplink.cluster().sealed_epoch().unwrap_or_default();
                 self.followers.copied_by.lock().unwrap().insert(id, epoch);
@@ -254,8 +255,8 @@ impl Gateway {
 }
 
 /// The name may be one that the reader has no right to read, but every token sees it in the status too.
-fn not_copied(table: &str) -> Error {
-    let message = format!("the first copy of table \"{table}\" from PostgreSQL is not complete");
+pub(crate) fn copy_incomplete(what: String) -> Error {
+    let message = format!("{what} from PostgreSQL is not complete");
     let error = Error::new(Kind::Invalid, "copy_incomplete", message);
     Error { sqlstate: "55000", ..error }
         .hint("Try again later. If something holds up the copy, the status names the problem.")

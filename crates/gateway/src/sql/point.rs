@@ -293,6 +293,7 @@ impl Session {
         lookup.conditions.extend(parts.conditions(columns, parameters)?);
         let find = async {
             let copied = gateway.copied_by(catalog, [(*source).into()]).await.ok()?;
+            let copied = copied.max(gateway.columns_copied_by(catalog, &select.plan).await.ok()?);
             let least = self.min_epoch.max(version.since).max(copied);
             let at = gateway.delivery.until_readable(std::slice::from_ref(route), least).await;
             // The reader chooses `min_epoch`, and that epoch may have policies that this catalog lacks.

@@ -154,7 +154,7 @@ impl Running {
         if pinned.as_ref().is_some_and(|pinned| pinned.epoch < copied) {
             return Err(Error::conflict("the transaction's snapshot is from before a table's first copy"));
         }
-        least = least.max(copied);
+        least = least.max(copied).max(gateway.columns_copied_by(&version.catalog, &select.plan).await?);
         loop {
             let readable = || {
                 let (newest, pinned) = (gateway.until_readable(&routes, least), pinned.clone());

@@ -20,6 +20,9 @@ const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
 /// The errors by which a server refuses the user or lacks the database. Any other error may pass.
 const REFUSALS: [&str; 4] = ["28000", "28P01", "3D000", "42501"];
 
+const ANY_STANDBY: &str = "PostgreSQL's synchronous_standby_names has a *, so it may take Freshet for its synchronous standby. \
+    Its commits would then wait for Freshet, and not for a standby. List the standbys by their names";
+
 /// Fails if one of these tables of a proposed catalog could not be followed.
 pub(crate) async fn admit(context: &Context, catalog: &Catalog, tables: &[TableId]) -> Admitted {
     let mut notices = Vec::new();
@@ -44,17 +47,17 @@ async fn ask(context: &Context, database: &Database) -> Result<Admitted, String>
         (Connection::open(context, &database.address).await?, Slot::of(context, &database.address));
     let query = format!(
         "SELECT current_setting('wal_level'), has_database_privilege(current_database(), 'CREATE')
-             OR EXISTS (SELECT FROM pg_publication WHERE pubname = '{}')",
+             OR EXISTS (SELECT FROM pg_publication WHERE pubname = '{}'), current_setting('synchronous_standby_names')",
         slot.name
     );
-    let [wal_level, may_publish] = connection.rows(&query).await?.pop().ok_or("it has no settings")?;
+    let [wal_level, may_publish, standbys] = connection.rows(&query).await?.pop().ok_or("it has no settings")?;
     let of_database = if wal_level != "logical" {
         Some(Refusal::new("55000", format!("its wal_level is {wal_level}, and must be logical")))
     } else {
         (may_publish != "t")
             .then(|| Refusal::new("42501", "the user needs CREATE on the database, to make a publication"))
     };
-    let mut notices = Vec::new();
+    let mut notices = Vec::from_iter(standbys.contains('*').then(|| ANY_STANDBY.to_owned()));
     for (id, upstream) in inspect(&mut connection, database, &slot).await? {
         let followed = &database.tables[&id];
         let upstream = of_database.clone().map_or(upstream, Err);

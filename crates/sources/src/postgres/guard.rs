@@ -44,8 +44,9 @@ impl Guard {
         let mut blocking = Vec::new();
         loop {
             publish_generated_columns(&mut connection, &slot.name).await?;
-            release_broken_tables(&mut connection, &slot.name).await?;
+            release_broken_tables(&mut connection).await?;
             blocking = end_blocking_copies(&mut connection, slot, &blocking).await?;
+            context.report(slot.abandoned_others(&mut connection).await?);
             sleep(GUARD_INTERVAL).await;
         }
     }

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::connection::{Connection, LOCK_NOT_AVAILABLE, sqlstate};
+use super::slot::NAME_PATTERN;
 
 /// A condition on a row of `pg_publication`.
 pub(super) const SENDS_ALL_CHANGES: &str = "(pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot)";
@@ -100,21 +101,23 @@ async fn set_if(connection: &mut Connection, name: &str, condition: &str, option
     connection.run(&format!("ALTER PUBLICATION {name} SET ({options})")).await
 }
 
-/// Takes out each member that can't be updated while it is published, or that has such a partition.
-pub(super) async fn release_broken_tables(connection: &mut Connection, name: &str) -> Result<(), String> {
+/// Takes out each member that can't be updated while it is published, or that has such a partition. That goes for the
+/// publications of all of this user's clusters, since one that was restored from a backup may be the only one left.
+pub(super) async fn release_broken_tables(connection: &mut Connection) -> Result<(), String> {
     // `pg_partition_tree` would lock the tables.
     let query = format!(
-        "WITH RECURSIVE tree (member, oid) AS (
-             SELECT prrelid, prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
-             WHERE pubname = '{name}'
+        "WITH RECURSIVE tree (pubname, member, oid) AS (
+             SELECT pubname, prrelid, prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+             WHERE pubname ~ '{NAME_PATTERN}' AND pg_has_role(pubowner, 'USAGE')
              UNION ALL
-             SELECT member, inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid
+             SELECT pubname, member, inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid
              WHERE (SELECT relkind FROM pg_class WHERE oid = tree.oid) = 'p')
-         SELECT DISTINCT member, member::regclass FROM tree, LATERAL (SELECT * FROM pg_class WHERE oid = tree.oid OFFSET 0) c
+         SELECT DISTINCT pubname, member, member::regclass
+         FROM tree, LATERAL (SELECT * FROM pg_class WHERE oid = tree.oid OFFSET 0) c
          WHERE c.relkind = 'r' AND c.relpersistence = 'p'
            AND ({HAS_VIRTUAL_IDENTITY} OR c.relreplident <> 'f' AND NOT EXISTS (SELECT FROM {IDENTITY_INDEX}))"
     );
-    for [oid, table] in connection.rows(&query).await? {
+    for [name, oid, table] in &connection.rows(&query).await? {
         let oid = oid.parse().map_err(|_| format!("{oid} is not an OID"))?;
         match change_member(connection, name, "DROP", oid, URGENT_LOCK_WAIT).await {
             Ok(()) => tracing::warn!(table, "no longer published, since PostgreSQL would refuse its updates"),

@@ -11,6 +11,9 @@ use super::connection::{Connection, lsn};
 use super::publication::publish;
 use crate::Context;
 
+/// A regular expression for the names of any cluster's slots and publications.
+pub(super) const NAME_PATTERN: &str = "^freshet_[0-9a-f]{16}_[0-9]+$";
+
 #[derive(Clone)]
 pub(super) struct Slot {
     /// The name contains the cluster's id, so a cluster that was restored from a backup creates a slot of its own, and
@@ -64,6 +67,24 @@ impl Slot {
             tracing::warn!(slot = self.name, "skipped changes so that PostgreSQL can discard its log");
         }
         Ok(())
+    }
+
+    /// A problem for each slot of another cluster that nobody reads, and that keeps more log than `max_wal_size`. It may be
+    /// that of the cluster which this one was restored from, and only the user knows whether that will come back.
+    pub async fn abandoned_others(&self, connection: &mut Connection) -> Result<Vec<String>, String> {
+        let query = format!(
+            "SELECT slot_name FROM pg_replication_slots
+             WHERE slot_name ~ '{NAME_PATTERN}' AND slot_name <> '{}' AND NOT active AND database = current_database()
+               AND pg_current_wal_flush_lsn() - restart_lsn > pg_size_bytes(current_setting('max_wal_size'))",
+            self.name
+        );
+        let problem = |[name]: [String; 1]| {
+            format!(
+                "another cluster's replication slot keeps PostgreSQL's log from shrinking: nobody reads {name}. If that \
+                 cluster is gone, run SELECT pg_drop_replication_slot('{name}'); DROP PUBLICATION {name} there"
+            )
+        };
+        Ok(connection.rows(&query).await?.into_iter().map(problem).collect())
     }
 
     /// `None` if there is no such slot.

@@ -213,6 +213,45 @@ async fn a_table_can_not_be_read_before_its_first_copy_is_complete() {
     until_rows(&cluster, "SELECT * FROM n", json!([[2]])).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_column_can_not_be_read_before_it_is_copied_and_the_others_can() {
+    let postgres = Postgres::start();
+    postgres.sql(&format!("CREATE TABLE t ({ID_AND_V}, price NUMERIC); INSERT INTO t VALUES (1, 'a', 'NaN')"));
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let client = cluster.client();
+    client.sql(&(postgres.follow("t", ID_AND_V) + "CREATE MATERIALIZED VIEW old AS SELECT * FROM t")).await.unwrap();
+    client.sql("CREATE INDEX ON t (v); ALTER TABLE t ADD price NUMERIC; CREATE TABLE other (n NUMERIC)").await.unwrap();
+    client.sql("CREATE MATERIALIZED VIEW total AS SELECT sum(price) FROM t").await.unwrap();
+    client.sql("CREATE MATERIALIZED VIEW above AS SELECT * FROM total").await.unwrap();
+    for read in [
+        "SELECT * FROM t WHERE id = 1",
+        "SELECT price FROM t WHERE v = 'a'",
+        "SELECT count(*) FROM t WHERE price IS NULL",
+        "SELECT id FROM t ORDER BY price LIMIT 1",
+        "SELECT string_agg(v, ',' ORDER BY price) FROM t",
+        "SELECT a.id FROM t a JOIN t b ON a.id = b.price",
+        "SELECT rank() OVER (ORDER BY price) FROM t",
+        "SELECT * FROM above",
+        "INSERT INTO other SELECT price FROM t",
+    ] {
+        assert!(refusal(&cluster, read).await.starts_with("copy_incomplete"), "{read}");
+    }
+    for read in [
+        "SELECT id FROM t WHERE id = 1",
+        "SELECT id FROM t WHERE v = 'a'",
+        "SELECT count(*) FROM t",
+        "SELECT id FROM t ORDER BY v LIMIT 1",
+        "SELECT a.id FROM t a JOIN t b USING (v)",
+        "SELECT id FROM t WHERE EXISTS (SELECT FROM t b WHERE b.v = t.v)",
+        "SELECT row_number() OVER (ORDER BY v) FROM t",
+        "SELECT id FROM old",
+    ] {
+        assert_eq!(json!(client.sql(read).await.expect(read).rows), json!([[1]]), "{read}");
+    }
+    postgres.sql("UPDATE t SET price = 7");
+    until_rows(&cluster, "SELECT price::int, sum::int FROM t, above", json!([[7, 7]])).await;
+}
+
 /// A slot would end the copy once the log had grown by `max_slot_wal_keep_size`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slow_copy_holds_no_slot_and_outlasts_the_servers_timeouts() {

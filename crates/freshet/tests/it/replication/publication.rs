@@ -166,3 +166,32 @@ async fn tables_that_wait_keep_only_so_much_of_the_log() {
     cluster.client().sql("DROP TABLE gone").await.unwrap();
     postgres.until_equal(&cluster, "t", "id, v").await;
 }
+
+/// That is how it is after a restore.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_another_cluster_has_left_breaks_no_update_and_is_named() {
+    let postgres = Postgres::start();
+    postgres.sql("ALTER SYSTEM SET max_wal_size = '32MB'");
+    postgres.sql(&format!("SELECT pg_reload_conf(); CREATE TABLE t ({ID_AND_V})"));
+    let ((_first, mut gone), (_second, cluster)) = tokio::join!(cluster(|layout| layout), cluster(|layout| layout));
+    gone.client().sql(&postgres.follow("t", ID_AND_V)).await.unwrap();
+    gone.kill("g1").unwrap();
+    let slot = postgres.sql("SELECT slot_name FROM pg_replication_slots");
+    cluster.client().sql(&postgres.follow("t", ID_AND_V)).await.unwrap();
+    (0..4).for_each(|id| _ = postgres.sql(&format!("INSERT INTO t VALUES ({id}, 'a'); SELECT pg_switch_wal()")));
+    until_problem(&cluster, &["another cluster", &slot]).await;
+    postgres.sql("ALTER TABLE t DROP CONSTRAINT t_pkey");
+    eventually("it can be updated", || is_updatable(&postgres, "t").then_some(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_takes_anybody_for_its_standby_gets_a_notice() {
+    let postgres = Postgres::start();
+    postgres.sql(&format!("CREATE TABLE t ({ID_AND_V})"));
+    postgres.sql("ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (*)'");
+    postgres.sql("ALTER SYSTEM SET synchronous_commit = local");
+    postgres.sql("SELECT pg_reload_conf()");
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let reply = cluster.client().sql_json(&postgres.follow("t", ID_AND_V), None).await.unwrap();
+    assert!(reply.get().contains("synchronous_standby_names"), "{reply}");
+}
