@@ -210,7 +210,7 @@ impl Node {
         };
         peers.iter().for_each(|peer| self.network.close(peer));
         let at = Instant::now();
-        memory.time = leader.timekeeper.time(at).map(|time| Reading { time, at });
+        memory.time = leader.timekeeper.times(at).map(|times| Reading { time: times.cluster, at });
         memory.ledger = memory.refutation.is_none().then(|| leader.into_ledger());
         memory.has_seen_growth = memory.ledger.is_some();
         error.iter().for_each(|error| memory.note(error));

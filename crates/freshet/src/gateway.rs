@@ -99,6 +99,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     // are being allocated and freed.
     crate::allocator::become_frugal_gateway_at(memory_bytes as u64 / 2)?;
     let options = Options {
+        clock: freshet_net::Clock::System,
         name: flags.node.name.into(),
         listen: address("--listen", &flags.node.listen)?,
         pg_listen: flags.pg_listen.map(|given| address("--pg-listen", &given)).transpose()?,

@@ -25,9 +25,9 @@ use crate::error::OUTCOME_UNKNOWN;
 use crate::turns::Turn;
 use crate::{Error, EventTimes, Gateway, Kind, Result};
 
-/// An event time further ahead than this is taken for a mistake, and does not move the watermark at all. A nearer
-/// one moves it only as far as the epoch's own time would.
-pub const FUTURE_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
+/// An event time further ahead than this is from a wrong clock, or from another time zone. A nearer one moves the
+/// watermark as far as the epoch's own time would.
+pub const FUTURE_MAX: Duration = Duration::from_secs(60);
 /// While a batch is decoded it may allocate this many times its room, beside its body.
 pub(crate) const WORKING_FACTOR: usize = 2;
 /// The code for a batch that was read for a table which has since been altered, truncated or made anew. Nothing was applied.
@@ -235,7 +235,11 @@ impl Admission {
                 let late_rows = self.gateway.count_late_rows(id, &times, epoch);
                 Ok(Acknowledgement { epoch, rows, late_rows, duplicate: false })
             }
-            Verdict::Duplicate(epoch) => Ok(Acknowledgement { epoch, rows, late_rows: 0, duplicate: true }),
+            Verdict::Duplicate(epoch) => {
+                let late_rows =
+                    self.destination.sequence.as_ref().map_or(0, |it| self.gateway.recount_late_rows(it, &times));
+                Ok(Acknowledgement { epoch, rows, late_rows, duplicate: true })
+            }
             Verdict::Gap { expected } => {
                 let message = format!("the batch skips ahead: the producer's next seq is {expected}");
                 Err(Error::new(Kind::OutOfSequence { expected }, "out_of_sequence", message))
@@ -339,7 +343,7 @@ fn grow(room: &mut Room, bytes: usize) -> Result<()> {
     })
 }
 
-/// Encodes slices for the store. Event times beyond `horizon` do not move the watermark.
+/// Encodes slices for the store. Event times beyond `horizon` are from the future, and hardly move the watermark.
 pub fn pack(
     id: TableId,
     table: &Table,

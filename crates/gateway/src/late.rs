@@ -4,10 +4,9 @@
 
 use std::time::Duration;
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Date32Type, TimestampMicrosecondType};
+use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
 use freshet_plan::{Catalog, LATE_SUFFIX, Relation, Table};
-use freshet_protocol::gateway::EventBounds;
+use freshet_protocol::gateway::{EventBounds, Sequence};
 use freshet_protocol::status::Diversion;
 use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_scalar::calendar::is_infinite;
@@ -16,7 +15,10 @@ use crate::Gateway;
 
 /// Diverted rows are a problem in the status for this long after the last.
 const RECENT: Duration = Duration::from_secs(600);
-const DAY_MICROS: i64 = 24 * 3600 * 1_000_000;
+/// A write whose times are all in the future counts as this old. That is more than any time zone is behind UTC.
+const TRAIL: Duration = Duration::from_secs(24 * 3600);
+/// But if they are further ahead than this, it does not count at all.
+const PLAUSIBLE_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// The event times of a write, kept until its epoch is known, since the epoch decides which of them are late.
 #[derive(Clone, Debug, Default)]
@@ -28,42 +30,47 @@ impl EventTimes {
         self.0.extend(table.watermark.map(|watermark| columns[watermark.column].clone()));
     }
 
-    /// The least, and the greatest that is finite and not beyond the horizon.
+    /// The least, and the time that the write counts as for the watermark.
+    ///
+    /// Times beyond the horizon are ignored if the write has others. If it has not, its table's senders may all write
+    /// local time, and a watermark that never moved would let their state grow for ever. So it trails the present.
     pub(crate) fn bounds(&self, horizon: Timestamp) -> EventBounds {
-        let (least, greatest): (Vec<_>, Vec<_>) = self.0.iter().map(|column| bounds(column, horizon)).unzip();
-        let newest = greatest.into_iter().flatten().max().filter(|time| !is_infinite(time.0));
-        EventBounds { oldest: least.into_iter().flatten().min(), newest }
+        let oldest = self.columns().filter_map(arrow::compute::min).min().map(Timestamp);
+        // Arrow's kernel serves the usual case, which is on the path of every event.
+        let greatest = self.columns().filter_map(arrow::compute::max).max().map(Timestamp);
+        let is_present = |time: &Timestamp| *time <= horizon && !is_infinite(time.0);
+        let is_plausible = |time: Timestamp| time > horizon && time <= horizon + PLAUSIBLE_MAX;
+        let newest = greatest
+            .filter(is_present)
+            .or_else(|| self.times().filter(is_present).max())
+            .or_else(|| self.times().any(is_plausible).then(|| horizon - TRAIL));
+        EventBounds { oldest, newest }
     }
 
     fn count_before(&self, watermark: Timestamp) -> u64 {
-        self.0.iter().flat_map(|column| times(column)).filter(|time| *time < watermark).count() as u64
+        self.times().filter(|time| *time < watermark).count() as u64
     }
-}
 
-/// The values of a column of dates or timestamps, without its NULLs.
-fn times(column: &dyn Array) -> Box<dyn Iterator<Item = Timestamp> + '_> {
-    if column.data_type() == &DataType::Date32 {
-        let days = column.as_primitive::<Date32Type>().iter().flatten();
-        Box::new(days.map(|day| Timestamp(i64::from(day).saturating_mul(DAY_MICROS))))
-    } else {
-        Box::new(column.as_primitive::<TimestampMicrosecondType>().iter().flatten().map(Timestamp))
+    fn columns(&self) -> impl Iterator<Item = &TimestampMicrosecondArray> {
+        self.0.iter().map(|column| column.as_primitive())
     }
-}
 
-/// As [`EventTimes::bounds`]. Arrow's kernels serve the usual case, which is on the path of every event.
-fn bounds(column: &dyn Array, horizon: Timestamp) -> (Option<Timestamp>, Option<Timestamp>) {
-    if let Some(micros) = column.as_primitive_opt::<TimestampMicrosecondType>()
-        && let Some(greatest) = arrow::compute::max(micros).map(Timestamp).filter(|greatest| *greatest <= horizon)
-    {
-        return (arrow::compute::min(micros).map(Timestamp), Some(greatest));
+    /// Without the NULLs.
+    fn times(&self) -> impl Iterator<Item = Timestamp> {
+        self.columns().flatten().flatten().map(Timestamp)
     }
-    (times(column).min(), times(column).filter(|time| *time <= horizon).max())
 }
 
 impl Gateway {
     /// How many of these were late. `epoch` is the one in which this gateway was just told that they were applied.
     pub fn count_late_rows(&self, table: TableId, times: &EventTimes, epoch: Epoch) -> u64 {
         let watermark = self.uplink.cluster().watermark_missed(table, epoch);
+        watermark.map_or(0, |watermark| times.count_before(watermark))
+    }
+
+    /// The same for a batch that this gateway was just told is a duplicate.
+    pub(crate) fn recount_late_rows(&self, sequence: &Sequence, times: &EventTimes) -> u64 {
+        let watermark = self.uplink.cluster().watermark_missed_by(sequence);
         watermark.map_or(0, |watermark| times.count_before(watermark))
     }
 }

@@ -76,6 +76,8 @@ pub struct Options {
     pub message_rate: NonZeroU32,
     /// The socket of the `freshet demo` that started this gateway, if one did.
     pub demo: Option<PathBuf>,
+    /// This machine's.
+    pub clock: Clock,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -126,11 +128,14 @@ impl Gateway {
         store: Store,
         network: Network,
     ) -> (Gateway, impl Future<Output = ()> + Send + use<>) {
-        let (name, access) = (
-            options.name.clone(),
-            access::Access::new(options.token.as_deref(), options.jwt.clone(), options.memory_bytes),
+        let name = options.name.clone();
+        let (uplink, linking) = freshet_uplink::connect(name.clone(), store, network, options.clock);
+        let access = access::Access::new(
+            options.token.as_deref(),
+            options.jwt.clone(),
+            options.memory_bytes,
+            uplink.clock().clone(),
         );
-        let (uplink, linking) = freshet_uplink::connect(name.clone(), store, network, Clock::System);
         let memory = limits::Memory::divide(options.memory_bytes);
         uplink.limit_buffers(memory.ingest_buffer_bytes);
         let (delivery, delivering) =

@@ -95,6 +95,7 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
     let mut tree = Tree::of(old);
     tree.replace("Extent", |extent| Ok(places.get(&extent).copied().unwrap_or(extent)))?;
     tree.edit("Ledger", |ledger| ledger.add("leaps", EMPTY))?;
+    tree.edit("Ledger", |ledger| ledger.add("late_batches", EMPTY))?;
     // A restore left only its own epoch among the recent ones, so the oldest of them is never before that.
     let shown_from = old.recent.front().map_or(0, |sealed| sealed.epoch.0);
     tree.edit("Ledger", |ledger| ledger.add("shown_from", Epoch(shown_from)))?;

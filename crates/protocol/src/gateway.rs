@@ -4,6 +4,7 @@
 //! sent again, since that keeps it from applying twice.
 
 use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +16,9 @@ use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// First on a connection, then a few times a second. It has what the gateway's own clock shows.
-    Hello(Name, Timestamp),
+    /// First on a connection, then a few times a second. It has what the gateway's own clock shows, and the cluster's time
+    /// as it has passed since a leader last told it.
+    Hello(Name, Timestamp, Option<Timestamp>),
     /// Batches whose rows are durable in a segment. Each gets a [`Notice::Verdicts`] entry, by its ticket.
     Offer(Vec<(Ticket, Batch)>),
     Alter(Ticket, CatalogChange),
@@ -165,6 +167,34 @@ pub struct Sequence {
     pub producer: Arc<str>,
     pub first: u64,
     pub last: u64,
+}
+
+/// A numbered batch that had late rows. It is remembered so that a producer who sends it again is told of them too.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LateBatch {
+    pub sequence: Sequence,
+    /// The one that those rows were behind.
+    pub watermark: Timestamp,
+}
+
+impl LateBatch {
+    /// So many are remembered, of all producers together.
+    const REMEMBERED_MAX: usize = 1024;
+
+    /// Adds newer batches to a list, and forgets the oldest.
+    pub fn remember(list: &mut VecDeque<LateBatch>, newer: &[LateBatch]) {
+        list.extend(newer.iter().cloned());
+        list.drain(..list.len().saturating_sub(Self::REMEMBERED_MAX));
+    }
+}
+
+/// The two times that a leader tells. They differ only while the cluster's time is coming back to the clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Times {
+    /// What `now()` is.
+    pub cluster: Timestamp,
+    /// What most of the nodes' clocks show. Unlike the other, it jumps and goes back with them.
+    pub calendar: Timestamp,
 }
 
 /// Begins the name of each producer of a token that is no administrator's. The token's name follows, and then `:` or `/`.
@@ -350,10 +380,12 @@ pub enum Notice {
     Problems(Name, Problems),
     /// The first notice on a connection. It does not change during a term.
     Numbering(crate::Numbering),
-    /// The cluster's time: on connecting, and with each status, once the leader knows it.
-    Time(Timestamp),
+    /// On connecting, and with each status, once the leader knows the cluster's time.
+    Time(Times),
     /// This epoch has late rows in these tables, each with its watermark. It comes before the epoch's verdicts.
     Late(Epoch, Vec<(TableId, Timestamp)>),
+    /// On connecting, all that the log remembers. Afterwards, those of each epoch, before its verdicts.
+    LateBatches(Vec<LateBatch>),
     /// On connecting, all that is known. Afterwards, whatever a gateway tells.
     CaughtUp(Vec<(TableId, CaughtUp)>),
 }

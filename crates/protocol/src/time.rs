@@ -10,7 +10,19 @@ pub struct Timestamp(pub i64);
 /// The most that one epoch adds to the age of earlier epochs' changes. Epochs are usually much closer together.
 const EPOCH_AGE_MAX: Duration = Duration::from_secs(2);
 
+/// Two clocks agree if they are this close. It covers a message's delay, and the pause at a change of leader.
+const TOLERANCE: Duration = Duration::from_secs(5);
+
 impl Timestamp {
+    pub fn distance(self, other: Timestamp) -> Duration {
+        self.since(other).max(other.since(self))
+    }
+
+    /// Whether two clocks that show these times are taken for alike.
+    pub fn agrees_with(self, other: Timestamp) -> bool {
+        self.distance(other) <= TOLERANCE
+    }
+
     /// How much older a view's changes have become since the epoch with the time `earlier`, which was `epochs` epochs ago.
     ///
     /// An epoch's time jumps when a leader takes over whose clock is ahead. That must not use up the time for which

@@ -127,7 +127,7 @@ impl Context {
         pack(id, table, operation, slices, self.horizon())
     }
 
-    /// Event times beyond this one do not move a watermark.
+    /// Event times beyond this one are from the future.
     fn horizon(&self) -> Timestamp {
         self.gateway.uplink.now() + FUTURE_MAX
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::gateway::{Problems, Sealed};
+use freshet_protocol::gateway::{LateBatch, Problems, Sealed, Sequence};
 use freshet_protocol::status::Status;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Numbering, Owners, PublicEpoch, TableId, Timestamp};
 use tokio::time::Instant;
@@ -27,6 +27,7 @@ pub struct Cluster {
     pub numbering: Numbering,
     /// Each recent [`Notice::Late`](freshet_protocol::gateway::Notice::Late).
     late: BTreeMap<Epoch, Vec<(TableId, Timestamp)>>,
+    pub(crate) late_batches: VecDeque<LateBatch>,
     /// When each of the last epochs became the newest one known.
     heard: VecDeque<(Instant, Epoch)>,
     status: Option<(Arc<Status>, Instant)>,
@@ -109,6 +110,11 @@ impl Cluster {
     /// The table's watermark in a recent epoch, if any of that epoch's rows were behind it.
     pub fn watermark_missed(&self, table: TableId, epoch: Epoch) -> Option<Timestamp> {
         self.late.get(&epoch)?.iter().find(|(late, _)| *late == table).map(|(_, watermark)| *watermark)
+    }
+
+    /// The watermark that a recent numbered batch was judged by, if any of its rows were behind it.
+    pub fn watermark_missed_by(&self, sequence: &Sequence) -> Option<Timestamp> {
+        self.late_batches.iter().rfind(|batch| batch.sequence == *sequence).map(|batch| batch.watermark)
     }
 
     pub(crate) fn add_late(&mut self, epoch: Epoch, tables: Vec<(TableId, Timestamp)>) {

@@ -44,11 +44,11 @@ pub use contents::{Contents, Unread};
 pub use retained::RetainedSlices;
 pub use room::Room;
 pub use segments::{UnstoredWrite, Upload};
+pub use time::ClusterClock;
 
 use node::Command;
 use questions::Audience;
 use requests::Unsent;
-use time::ClusterClock;
 
 /// Longer than a coordinator holds a batch back, so it passes only when the store or the leader hangs.
 const VERDICT_WAIT_MAX: Duration = Duration::from_secs(20);
@@ -123,6 +123,10 @@ impl Uplink {
     /// The time to compare an epoch's with.
     pub fn now(&self) -> Timestamp {
         self.clock.now()
+    }
+
+    pub fn clock(&self) -> &ClusterClock {
+        &self.clock
     }
 
     /// The latest that the coordinator has said. Holding it blocks the uplink.

@@ -155,6 +155,9 @@ impl Node {
             Notice::Numbering(numbering) => self.cluster.send_modify(|cluster| cluster.numbering = numbering),
             Notice::Time(time) => self.clock.heard(time),
             Notice::Late(epoch, tables) => self.cluster.send_modify(|cluster| cluster.add_late(epoch, tables)),
+            Notice::LateBatches(batches) => self.cluster.send_modify(|cluster| {
+                freshet_protocol::gateway::LateBatch::remember(&mut cluster.late_batches, &batches)
+            }),
             Notice::Sealed(epochs) => {
                 epochs.last().into_iter().for_each(|newest| self.clock.heard_of_epoch(newest.time));
                 self.cluster.send_modify(|cluster| cluster.add_sealed(epochs));
@@ -186,7 +189,7 @@ impl Node {
     }
 
     fn greet(&mut self) {
-        let hello = Request::Hello(self.name.clone(), self.clock.own.now());
+        let hello = Request::Hello(self.name.clone(), self.clock.own.now(), self.clock.kept());
         self.link.send(&mut self.network, Message::Request(hello));
     }
 

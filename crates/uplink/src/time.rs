@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshet_net::Clock;
 use freshet_protocol::Timestamp;
+use freshet_protocol::gateway::Times;
 use tokio::time::Instant;
 
 /// This machine's clock is wrong if it is further ahead of the leader's word than this. Up to here the leader's messages
@@ -16,9 +17,11 @@ const RATE_MIN: f64 = 0.9;
 /// The cluster's time, by the leader's last word and this machine's clock. It errs towards later, so that a lag never
 /// reads as less than it is.
 #[derive(Clone)]
-pub(crate) struct ClusterClock {
-    pub own: Clock,
+pub struct ClusterClock {
+    pub(crate) own: Clock,
     heard: Arc<Mutex<Option<Heard>>>,
+    /// What most clocks showed, and when the leader said so.
+    calendar: Arc<Mutex<Option<(Timestamp, Instant)>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -32,7 +35,7 @@ struct Heard {
 
 impl ClusterClock {
     pub fn new(own: Clock) -> ClusterClock {
-        ClusterClock { own, heard: Arc::default() }
+        ClusterClock { own, heard: Arc::default(), calendar: Arc::default() }
     }
 
     pub fn now(&self) -> Timestamp {
@@ -42,13 +45,29 @@ impl ClusterClock {
         if heard.is_present && own.since(told) > DELAY_MAX { told } else { own.max(told) }
     }
 
-    /// The leader has said that the cluster's time is this now.
-    pub fn heard(&self, time: Timestamp) {
-        self.note(time, true);
+    /// The date and time by which tokens expire. It is this machine's, unless most clocks of the cluster show another.
+    /// The cluster's own time would not do, since it can be minutes behind the clocks, or days ahead.
+    pub fn calendar(&self) -> Timestamp {
+        let own = self.own.now();
+        let Some((time, at)) = *self.calendar.lock().unwrap() else { return own };
+        let told = time + at.elapsed();
+        // Without a leader, this machine may have slept, so the later of the two is the safe one.
+        if own.agrees_with(told) || own > told && at.elapsed() > DELAY_MAX { own } else { told }
+    }
+
+    /// The cluster's time by the leader's last word, whatever this machine's clock has done since.
+    pub(crate) fn kept(&self) -> Option<Timestamp> {
+        self.heard.lock().unwrap().filter(|heard| heard.is_present).map(|heard| heard.time + heard.at.elapsed())
+    }
+
+    /// The leader has said that these are the times now.
+    pub(crate) fn heard(&self, Times { cluster, calendar }: Times) {
+        *self.calendar.lock().unwrap() = Some((calendar, Instant::now()));
+        self.note(cluster, true);
     }
 
     /// An epoch was sealed at this time, however long ago.
-    pub fn heard_of_epoch(&self, time: Timestamp) {
+    pub(crate) fn heard_of_epoch(&self, time: Timestamp) {
         self.note(time, false);
     }
 
@@ -64,6 +83,22 @@ impl ClusterClock {
 mod tests {
     use super::*;
 
+    fn both(time: Timestamp) -> Times {
+        Times { cluster: time, calendar: time }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_calendar_is_that_of_most_clocks_and_not_the_clusters_time() {
+        let day = |number: u64| Timestamp(0) + Duration::from_secs(86_400 * number);
+        for (own, cluster) in [(0, 1), (2, 1), (1, 0), (1, 2)] {
+            let clock = ClusterClock::new(Clock::Simulated { origin: day(own), at: Instant::now() });
+            clock.heard(Times { cluster: day(cluster), calendar: day(1) });
+            assert_eq!((clock.calendar(), clock.kept()), (day(1), Some(day(cluster))));
+            tokio::time::sleep(2 * DELAY_MAX).await;
+            assert_eq!(clock.calendar(), day(own.max(1)) + 2 * DELAY_MAX, "without a leader");
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn the_epoch_of_an_old_backup_is_old_before_the_leader_knows_the_time() {
         let (sealed, day) = (Timestamp(0), Duration::from_secs(86_400));
@@ -77,10 +112,10 @@ mod tests {
         let (sealed, stall) = (Timestamp(0) + Duration::from_secs(3600), Duration::from_secs(70));
         for origin in [Timestamp(0), sealed, sealed + Duration::from_secs(3600)] {
             let clock = ClusterClock::new(Clock::Simulated { origin, at: Instant::now() });
-            clock.heard(sealed);
+            clock.heard(both(sealed));
             tokio::time::sleep(stall).await;
             assert_eq!(clock.now().since(sealed), stall);
-            clock.heard(sealed + Duration::from_secs(1));
+            clock.heard(both(sealed + Duration::from_secs(1)));
             assert!(clock.now().since(sealed) >= stall.mul_f64(RATE_MIN), "a message that was held up");
         }
     }

@@ -29,8 +29,8 @@ impl Leader {
         self.gateway_heard = now;
         let sealed = self.ledger.sealed().epoch;
         match request {
-            Request::Hello(name, clock) => {
-                self.timekeeper.hear(now, Some(&name), clock);
+            Request::Hello(name, clock, kept) => {
+                self.timekeeper.hear_gateway(now, &name, clock, kept);
                 self.sealer.locks.hear_from(now, peer);
                 if self.gateways.insert(peer.clone()) {
                     tracing::info!(%name, "a gateway has connected");
@@ -90,9 +90,10 @@ impl Leader {
     fn welcome(&mut self, now: Instant, peer: &Peer) {
         self.notify([peer], &Notice::Numbering(self.ledger.numbering.clone()));
         self.notify([peer], &Notice::CaughtUp(self.sealer.caught_up.list(&self.ledger)));
-        if let Some(time) = self.timekeeper.time(now) {
+        if let Some(time) = self.timekeeper.times(now) {
             self.notify([peer], &Notice::Time(time));
         }
+        self.notify([peer], &Notice::LateBatches(self.ledger.late_batches.iter().cloned().collect()));
         self.notify([peer], &Notice::Sealed(self.ledger.known_epochs()));
         for pool in self.pools.keys().cloned().collect::<Vec<_>>() {
             self.announce_members(&pool, std::slice::from_ref(peer));
@@ -100,10 +101,11 @@ impl Leader {
         self.notify([peer], &Notice::Status(Arc::new(self.status(now))));
     }
 
-    pub(super) fn announce_epoch(&mut self, Seal { work, late, .. }: &Seal) {
+    pub(super) fn announce_epoch(&mut self, Seal { work, late, late_batches, .. }: &Seal) {
         if !late.is_empty() {
             let missed = work.watermarks.iter().filter(|(table, _)| late.iter().any(|(late, _)| late == table));
             self.notify_all(&Notice::Late(work.epoch, missed.copied().collect()));
+            self.notify_all(&Notice::LateBatches(late_batches.clone()));
         }
         self.notify_all(&Notice::Sealed(vec![self.ledger.sealed()]));
     }
@@ -136,7 +138,7 @@ impl Leader {
 
     pub(super) fn send_status(&mut self, now: Instant) {
         if !self.gateways.is_empty() {
-            self.timekeeper.time(now).into_iter().for_each(|time| self.notify_all(&Notice::Time(time)));
+            self.timekeeper.times(now).into_iter().for_each(|time| self.notify_all(&Notice::Time(time)));
             self.notify_all(&Notice::Status(Arc::new(self.status(now))));
         }
     }

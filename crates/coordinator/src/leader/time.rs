@@ -3,25 +3,25 @@
 //! That time never goes back, so following a clock that is ahead would empty windows and expire rows for good. It
 //! therefore passes as the leader's monotonic clock does, and the nodes' wall clocks only steer it:
 //!
-//! - It follows the median of those clocks, so a minority can't move it by more than [`TOLERANCE`].
+//! - It follows the median of those clocks, so a minority can't move it by more than a few seconds.
 //! - While it runs, it jumps only if no clock agrees with it any more, and only after a wait. So even the only clock of a
 //!   cluster on one machine can be wrong for a while. Such a jump is a [leap](freshet_protocol::Leap), which ages no row.
 //! - A leader that has not watched its predecessor can't know how long the cluster was down. It seals nothing until other clocks have told it.
+//!   A gateway that has outlived that predecessor does know, and is believed before any wall clock.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use freshet_protocol::gateway::Times;
 use freshet_protocol::{Name, Timestamp};
 use tokio::time::Instant;
 
-/// Two times agree if they are this close. It covers a message's delay, and the pause at a change of leader.
-const TOLERANCE: Duration = Duration::from_secs(5);
 /// While the cluster's time is ahead of the clocks, it passes at this rate, so that windows go on moving.
 const RATE_MIN: f64 = 0.9;
 /// A jump of all clocks is followed once it has lasted as long as it is large, or this long. A longer wait outlasts more
 /// mistakes, but leaves `now()` behind for longer after a machine has slept.
 const LEAP_WAIT_MAX: Duration = Duration::from_secs(300);
-/// After the first other node has spoken, a new leader waits this long for most of the workers.
+/// After the first other node has spoken, a new leader waits this long for a gateway and most of the workers.
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
 /// And this long for a third clock, if the only two do not agree. It then takes the earlier.
 const TIE_WAIT: Duration = Duration::from_secs(10);
@@ -57,18 +57,15 @@ pub struct Timekeeper {
     /// By the nodes' names, so that one which connects again does not count twice. The leader's own has none.
     clocks: BTreeMap<Option<Name>, NodeClock>,
     first_heard: Option<Instant>,
+    has_heard_gateway: bool,
+    /// The latest of the cluster's times that gateways have told since the last [`Timekeeper::advance`].
+    witnessed: Option<Reading>,
+    /// What most clocks showed then.
+    calendar: Option<Reading>,
     /// Since when the clocks have called for a leap.
     leap_due_since: Option<Instant>,
     /// The leaps that no epoch has recorded yet.
     pub unrecorded_leap: Duration,
-}
-
-fn distance(one: Timestamp, other: Timestamp) -> Duration {
-    one.since(other).max(other.since(one))
-}
-
-fn agree(one: Timestamp, other: Timestamp) -> bool {
-    distance(one, other) <= TOLERANCE
 }
 
 impl Timekeeper {
@@ -79,6 +76,9 @@ impl Timekeeper {
             is_settled: false,
             clocks: BTreeMap::new(),
             first_heard: None,
+            has_heard_gateway: false,
+            witnessed: None,
+            calendar: None,
             leap_due_since: None,
             unrecorded_leap: Duration::ZERO,
         }
@@ -96,9 +96,17 @@ impl Timekeeper {
         self.clocks.entry(node.cloned()).or_insert(NodeClock { reading, wrong_since: None }).reading = reading;
     }
 
-    /// The cluster's time as of the last [`Timekeeper::advance`], and what has passed since.
-    pub fn time(&self, now: Instant) -> Option<Timestamp> {
-        self.is_settled.then(|| self.cluster.project(now))
+    /// Notes a gateway's clock, and the cluster's time as it has kept that, if it has ever been told it.
+    pub fn hear_gateway(&mut self, now: Instant, name: &Name, clock: Timestamp, kept: Option<Timestamp>) {
+        self.hear(now, Some(name), clock);
+        self.has_heard_gateway = true;
+        self.witnessed = kept.max(self.witnessed.map(|it| it.project(now))).map(|time| Reading { time, at: now });
+    }
+
+    /// The times as of the last [`Timekeeper::advance`], and what has passed since.
+    pub fn times(&self, now: Instant) -> Option<Times> {
+        let calendar = self.calendar.filter(|_| self.is_settled)?.project(now);
+        Some(Times { cluster: self.cluster.project(now), calendar })
     }
 
     /// The cluster's time, unless it is not known yet. The leader's own clock must have been heard.
@@ -110,20 +118,29 @@ impl Timekeeper {
         let middle = (times.len() - 1) / 2;
         let median = *times.select_nth_unstable(middle).1;
         let own = self.clocks[&None].reading.project(now);
-        let wanted = if agree(own, median) { own } else { median };
+        let wanted = if own.agrees_with(median) { own } else { median };
+        self.calendar = Some(Reading { time: wanted, at: now });
+        if let Some(kept) = self.witnessed.take().map(|it| it.project(now)) {
+            // A standby that was paused has taken an old epoch for a new one.
+            let inherited = self.cluster.project(now);
+            let has_missed_time = kept > inherited && !kept.agrees_with(inherited) && kept.agrees_with(wanted);
+            if !self.is_settled || has_missed_time {
+                self.inherit(Reading { time: kept.max(self.cluster.time), at: now });
+            }
+        }
         let steady = self.cluster.project(now);
         let slowest = self.cluster.time + (now - self.cluster.at).mul_f64(RATE_MIN);
 
         let leap_due_since = self.leap_due_since.take().unwrap_or(now);
         let time = if !self.is_settled {
-            if !agree(own, steady) && !self.has_heard_enough(now, &times, median, workers) {
+            if !own.agrees_with(steady) && !self.has_heard_enough(now, &times, median, workers) {
                 return None;
             }
             self.is_settled = true;
             wanted.max(self.cluster.time)
-        } else if agree(wanted, steady) {
+        } else if wanted.agrees_with(steady) {
             wanted.max(slowest)
-        } else if times.iter().any(|time| agree(*time, steady) && !agree(*time, wanted)) {
+        } else if times.iter().any(|time| time.agrees_with(steady) && !time.agrees_with(wanted)) {
             steady
         } else if wanted < steady {
             slowest
@@ -136,7 +153,7 @@ impl Timekeeper {
         };
         self.cluster = Reading { time, at: now };
         for clock in self.clocks.values_mut() {
-            let is_wrong = !agree(clock.reading.project(now), time);
+            let is_wrong = !clock.reading.project(now).agrees_with(time);
             clock.wrong_since = is_wrong.then(|| clock.wrong_since.unwrap_or(now));
         }
         Some(time)
@@ -144,8 +161,8 @@ impl Timekeeper {
 
     fn has_heard_enough(&self, now: Instant, times: &[Timestamp], median: Timestamp, workers: usize) -> bool {
         let waited = self.first_heard.map_or(Duration::ZERO, |first| now - first);
-        let is_confirmed = times.iter().filter(|time| agree(**time, median)).count() >= 2;
-        let has_quorum = times.len() - 1 > workers / 2;
+        let is_confirmed = times.iter().filter(|time| time.agrees_with(median)).count() >= 2;
+        let has_quorum = self.has_heard_gateway && times.len() - 1 > workers / 2;
         is_confirmed && has_quorum || (is_confirmed || times.len() >= 3) && waited >= QUORUM_WAIT || waited >= TIE_WAIT
     }
 
@@ -153,14 +170,14 @@ impl Timekeeper {
     pub fn problem(&self, now: Instant) -> Option<String> {
         let is_wrong =
             |(_, clock): &(_, &NodeClock)| clock.wrong_since.is_some_and(|since| now - since >= REPORT_AFTER);
-        let (wrong, time): (Vec<_>, _) = (self.clocks.iter().filter(is_wrong).collect(), self.time(now)?);
+        let (wrong, time): (Vec<_>, _) = (self.clocks.iter().filter(is_wrong).collect(), self.times(now)?.cluster);
         let describe = |(node, clock): &(&Option<Name>, &NodeClock)| {
             let shown = clock.reading.project(now);
             let direction = if shown > time { "ahead" } else { "behind" };
             format!(
                 "{} is {:.0} s {direction}",
                 node.as_deref().unwrap_or("the leader"),
-                distance(shown, time).as_secs_f64()
+                shown.distance(time).as_secs_f64()
             )
         };
         let named = wrong.iter().take(NAMES_MAX).map(describe).reduce(|all, next| format!("{all}, {next}"))?;
@@ -186,7 +203,7 @@ mod tests {
     const DAY: i64 = 86_400;
     const START: i64 = 1_800_000_000;
 
-    /// A leader and some other nodes, each of which tells its clock ten times a second.
+    /// A leader, a gateway that has just started, and some workers, each of which tells its clock ten times a second.
     struct Cluster {
         keeper: Timekeeper,
         began: Instant,
@@ -209,13 +226,23 @@ mod tests {
                 let before = self.keeper.cluster.time;
                 for (node, error) in errors.iter().enumerate() {
                     let name: Option<Name> = (node > 0).then(|| format!("n{node}").into());
-                    self.keeper.hear(now, name.as_ref(), Timestamp(truth.0 + error * 1_000_000));
+                    let clock = Timestamp(truth.0 + error * 1_000_000);
+                    match &name {
+                        Some(gateway) if node == 1 => self.keeper.hear_gateway(now, gateway, clock, None),
+                        _ => self.keeper.hear(now, name.as_ref(), clock),
+                    }
                 }
                 let time = self.keeper.advance(now, 3);
                 assert!(time.is_none_or(|time| time >= before), "time goes back");
                 ahead = time.map(|time| (time.0 - truth.0 + 500_000).div_euclid(1_000_000));
             }
             ahead
+        }
+
+        /// Before the first run, from one that has kept the right time though its clock is so many seconds ahead.
+        fn hear_gateway(&mut self, error: i64) {
+            let [clock, kept] = [START + error, START].map(|seconds| Timestamp(seconds * 1_000_000));
+            self.keeper.hear_gateway(self.began, &"n3".into(), clock, Some(kept));
         }
 
         fn problem(&self) -> String {
@@ -266,6 +293,30 @@ mod tests {
         assert_eq!(cluster.run(5, &[0, -DAY]), None, "one of the two is wrong");
         assert_eq!(cluster.run(1, &[0, -DAY, 0]), Some(0));
         assert_eq!(cluster.keeper.unrecorded_leap, Duration::ZERO);
+    }
+
+    #[test]
+    fn a_leader_that_starts_while_all_clocks_are_ahead_believes_a_gateway_that_has_kept_the_time() {
+        let mut cluster = Cluster::after_downtime(2);
+        cluster.keeper.hear(cluster.began, None, Timestamp((START + DAY) * 1_000_000));
+        for worker in ["n1", "n2"] {
+            cluster.keeper.hear(cluster.began, Some(&worker.into()), Timestamp((START + DAY) * 1_000_000));
+        }
+        assert_eq!(cluster.keeper.advance(cluster.began, 2), None, "the workers were quicker than the gateway");
+        cluster.hear_gateway(DAY);
+        assert_eq!(cluster.run(60, &[DAY; 4]), Some(0));
+        assert_eq!(
+            cluster.keeper.times(cluster.began + cluster.elapsed).unwrap().calendar.0,
+            (START + DAY + 60) * 1_000_000
+        );
+    }
+
+    #[test]
+    fn a_standby_that_was_paused_learns_the_time_from_a_gateway() {
+        let mut cluster = Cluster::after_downtime(200);
+        cluster.keeper.inherit(cluster.keeper.cluster);
+        cluster.hear_gateway(0);
+        assert_eq!((cluster.run(1, &[0; 3]), cluster.keeper.unrecorded_leap), (Some(0), Duration::ZERO));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_exchange::Routing;
 use freshet_protocol::control::{Identity, Topology};
-use freshet_protocol::gateway::{PoolRules, Sequence, TableRules, WriterId};
+use freshet_protocol::gateway::{LateBatch, PoolRules, Sequence, TableRules, WriterId};
 use freshet_protocol::kept::{InputAfter, KeptId};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
@@ -110,6 +110,8 @@ pub struct Seal {
     pub newest: Vec<(TableId, Timestamp)>,
     /// The tables in which it has late rows, each with the number of batches that brought some.
     pub late: Vec<(TableId, u64)>,
+    /// Those of these batches that are numbered.
+    pub late_batches: Vec<LateBatch>,
     /// The tables that it writes.
     pub written: Vec<(TableId, LastWrite)>,
     /// If it changes the catalog.

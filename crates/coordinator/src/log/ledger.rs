@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::gateway::{PoolRules, Sealed, TableRules};
+use freshet_protocol::gateway::{LateBatch, PoolRules, Sealed, TableRules};
 use freshet_protocol::status::{Coverage, Diversion};
 use freshet_protocol::work::{BuildStep, Operation, Work};
 use freshet_protocol::{Epoch, Generation, Leap, Name, Numbering, TableId, Term, Timestamp};
@@ -49,6 +49,8 @@ pub struct Ledger {
     pub numbered_from: Option<Timestamp>,
     /// As [`Work::leaps`], of the newest epoch.
     pub leaps: Arc<[Leap]>,
+    /// The most recent.
+    pub late_batches: VecDeque<LateBatch>,
     pub recent: VecDeque<Sealed>,
     /// The newest epoch of the backup that the cluster was last restored from, or 0. The epochs before it have been
     /// renumbered beyond all that the original acknowledged, although they lack some of that. So they are never shown.
@@ -189,7 +191,8 @@ impl Ledger {
     }
 
     fn seal(&mut self, seal: &Seal) {
-        let Seal { work, sequences, newest, late, written, tables, pools, builds, resuming, window } = seal;
+        let Seal { work, sequences, newest, late, late_batches, written, tables, pools, builds, resuming, window } =
+            seal;
         self.window = *window;
         self.leaps.clone_from(&work.leaps);
         assert_eq!(work.epoch, self.sealed().epoch.next(), "epochs are sealed in order");
@@ -220,6 +223,7 @@ impl Ledger {
                 _ => self.ingested_rows += rows,
             }
         }
+        LateBatch::remember(&mut self.late_batches, late_batches);
         for &(table, batches) in late {
             self.tables.entry(table).and_modify(|table| table.note_diverted(batches, work.time));
         }

@@ -93,6 +93,7 @@ impl Writer {
         let (work, tables) = (Arc::new(work), Some(vec![rules]));
         Seal {
             late: Vec::new(),
+            late_batches: Vec::new(),
             work,
             sequences,
             newest,

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::{
-    Batch, BuildChange, CatalogChange, Keys, Sequence, TableRules, Ticket, Verdict, Write, WriterId,
+    Batch, BuildChange, CatalogChange, Keys, LateBatch, Sequence, TableRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::work::{Batches, Input, Work};
 use freshet_protocol::{CatalogRef, Epoch, Leap, ObjectKey, Peer, TableId, Timestamp};
@@ -107,6 +107,7 @@ struct Intake {
     sequences: BTreeMap<Arc<str>, Sequence>,
     newest: BTreeMap<TableId, Timestamp>,
     late: BTreeMap<TableId, u64>,
+    late_batches: Vec<LateBatch>,
 }
 
 /// How many more rows of each table an epoch takes.
@@ -280,6 +281,7 @@ impl Sealer {
             // A sender whose clock is ahead thus makes no row late that one with a right clock would not.
             newest: intake.newest.into_iter().map(|(table, newest)| (table, newest.min(time))).collect(),
             late: intake.late.into_iter().collect(),
+            late_batches: intake.late_batches,
             written: self.writes.of_epoch(epoch),
             tables,
             pools,
@@ -486,14 +488,19 @@ impl Intake {
 
     fn push(&mut self, Batch { sequence, writes, marks, .. }: Batch, ledger: &Ledger) {
         for write in writes {
-            self.write(write, ledger);
+            self.write(write, sequence.as_ref(), ledger);
         }
         let marks =
             marks.into_iter().map(|(producer, position)| Sequence { producer, first: position, last: position });
         self.sequences.extend(marks.chain(sequence).map(|sequence| (sequence.producer.clone(), sequence)));
     }
 
-    fn write(&mut self, Write { table, operation, slices, event_times, .. }: Write, ledger: &Ledger) {
+    fn write(
+        &mut self,
+        Write { table, operation, slices, event_times, .. }: Write,
+        sequence: Option<&Sequence>,
+        ledger: &Ledger,
+    ) {
         let watermark = ledger.tables.get(&table).and_then(|table| table.watermark());
         self.batches.add(table, slices.iter().map(|slice| u64::from(slice.rows)).sum());
         for slice in slices {
@@ -501,7 +508,9 @@ impl Intake {
             self.rows += u64::from(slice.rows);
             self.bytes += u64::from(slice.bytes);
         }
-        if event_times.oldest.zip(watermark).is_some_and(|(oldest, watermark)| oldest < watermark) {
+        if let Some((_, watermark)) = event_times.oldest.zip(watermark).filter(|(oldest, watermark)| oldest < watermark)
+        {
+            self.late_batches.extend(sequence.cloned().map(|sequence| LateBatch { sequence, watermark }));
             *self.late.entry(table).or_default() += 1;
         }
         if let Some(time) = event_times.newest {

@@ -5,8 +5,9 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, RwLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
+use freshet_protocol::Timestamp;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Header, Validation};
@@ -23,7 +24,7 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(60);
 const RELOAD_GAP_MIN: Duration = Duration::from_secs(1);
 const FETCH_WAIT_MAX: Duration = Duration::from_secs(5);
 /// For `nbf`, since the provider's clock may be ahead. `exp` gets none.
-const CLOCK_SKEW_SECONDS: u64 = 30;
+const CLOCK_SKEW: Duration = Duration::from_secs(30);
 /// A reader's claims are held for as long as she is connected.
 const TOKEN_BYTES_MAX: usize = 16 * 1024;
 /// Of the tokens that are remembered as valid. When they reach it, all are forgotten.
@@ -47,7 +48,7 @@ pub(super) struct Claims {
     pub role: String,
     /// Empty if it has no `sub`.
     pub subject: String,
-    pub expires: SystemTime,
+    pub expires: Timestamp,
     /// All of its claims, as they were signed.
     pub json: Box<str>,
     pub row_filters: RowFilters,
@@ -185,7 +186,7 @@ impl Verifier {
         Ok(serde_json::from_slice::<Document>(&bytes)?.keys.into_iter().filter_map(Key::parse).collect())
     }
 
-    pub async fn verify(&self, token: &str) -> Result<Arc<Claims>> {
+    pub async fn verify(&self, token: &str, now: Timestamp) -> Result<Arc<Claims>> {
         let current = || self.keys.read().expect("its holders do not panic").clone();
         if let Some(claims) = current().recall(token) {
             return Ok(claims);
@@ -203,26 +204,23 @@ impl Verifier {
         for Key { key, .. } in set.keys.iter().filter(|key| key.may_have_signed(&header)) {
             match jsonwebtoken::decode::<Box<RawValue>>(token, key, &validation).map_err(|error| error.into_kind()) {
                 Ok(decoded) => {
-                    let claims = Arc::new(Claims::parse(decoded.claims.get())?);
+                    let claims = Arc::new(Claims::parse(decoded.claims.get(), now)?);
                     set.remember(token, claims.clone());
                     return Ok(claims);
                 }
                 Err(ErrorKind::MissingRequiredClaim(claim)) => return Err(refusal(format!("it has no \"{claim}\""))),
                 Err(ErrorKind::InvalidIssuer) => return Err(refusal("it is from another issuer")),
                 Err(ErrorKind::InvalidAudience) => return Err(refusal("it is for another audience")),
-                Err(ErrorKind::ImmatureSignature) => return Err(refusal("it is not valid yet")),
                 Err(_) => {}
             }
         }
         Err(refusal("none of the keys has signed it"))
     }
 
-    /// Of all but `exp`, which a [`Grant`](super::Grant) checks at each use.
+    /// Of all but the times, which the library would compare with this machine's clock. A [`Grant`](super::Grant) checks `exp` at each use.
     fn validation(&self, algorithm: Algorithm) -> Validation {
         let mut validation = Validation::new(algorithm);
-        validation.leeway = CLOCK_SKEW_SECONDS;
         validation.validate_exp = false;
-        validation.validate_nbf = true;
         validation.set_audience(&[&self.options.audience]);
         validation.required_spec_claims.insert("aud".to_owned());
         if let Some(issuer) = &self.options.issuer {
@@ -234,19 +232,23 @@ impl Verifier {
 }
 
 impl Claims {
-    fn parse(json: &str) -> Result<Claims> {
+    fn parse(json: &str, now: Timestamp) -> Result<Claims> {
         #[derive(Deserialize)]
         struct Known {
             role: Option<String>,
             sub: Option<serde_json::Value>,
             exp: f64,
+            nbf: Option<f64>,
         }
-        let Known { role, sub, exp } = serde_json::from_str(json).map_err(refusal)?;
-        let expires = Duration::try_from_secs_f64(exp).ok().and_then(|since| SystemTime::UNIX_EPOCH.checked_add(since));
+        let Known { role, sub, exp, nbf } = serde_json::from_str(json).map_err(refusal)?;
+        let time = |seconds| Duration::try_from_secs_f64(seconds).ok().map(|since| Timestamp(0) + since);
+        if nbf.is_some_and(|nbf| time(nbf.max(0.0)).is_none_or(|begins| begins > now + CLOCK_SKEW)) {
+            return Err(refusal("it is not valid yet"));
+        }
         Ok(Claims {
             role: role.ok_or_else(|| refusal("it has no \"role\""))?,
             subject: sub.map(|subject| subject.to_string()).unwrap_or_default(),
-            expires: expires.ok_or_else(|| refusal("its \"exp\" is not a time"))?,
+            expires: time(exp).ok_or_else(|| refusal("its \"exp\" is not a time"))?,
             json: json.into(),
             row_filters: RowFilters::default(),
         })

@@ -10,13 +10,14 @@ mod jwt;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use freshet_delivery::Version;
 use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token, covers, cut_name};
 use freshet_protocol::gateway::TOKEN_PREFIX;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Epoch, Timestamp, ViewId};
+use freshet_uplink::ClusterClock;
 use sha2::{Digest as _, Sha256};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -49,6 +50,7 @@ type Digest = [u8; 32];
 
 pub(crate) struct Access {
     root: Option<Digest>,
+    clock: ClusterClock,
     jwt: Option<Verifier>,
     /// The most HTTP requests of one subject that may wait for their replies.
     requests_max: usize,
@@ -59,7 +61,8 @@ pub(crate) struct Access {
 struct Bearer {
     name: String,
     rights: Rights,
-    expires: Option<SystemTime>,
+    expires: Option<Timestamp>,
+    clock: ClusterClock,
     created: CatalogVersion,
     revoked: CancellationToken,
     requests_max: usize,
@@ -170,9 +173,9 @@ impl Bearer {
 }
 
 impl Access {
-    pub fn new(root: Option<&str>, jwt: Option<JwtOptions>, memory_bytes: usize) -> Access {
+    pub fn new(root: Option<&str>, jwt: Option<JwtOptions>, memory_bytes: usize, clock: ClusterClock) -> Access {
         let requests_max = memory_bytes / MEMORY_PER_REQUEST;
-        Access { root: root.map(digest), jwt: jwt.map(Verifier::new), requests_max, tokens: Mutex::default() }
+        Access { root: root.map(digest), clock, jwt: jwt.map(Verifier::new), requests_max, tokens: Mutex::default() }
     }
 
     /// Why the keys for JWTs can't be read.
@@ -190,7 +193,8 @@ impl Access {
                     Bearer {
                         name: name.clone(),
                         rights: rights.clone(),
-                        expires: expires.map(|time| SystemTime::UNIX_EPOCH + time.since(Timestamp(0))),
+                        expires: *expires,
+                        clock: self.clock.clone(),
                         created: *created,
                         revoked: Default::default(),
                         requests_max: self.requests_max,
@@ -218,7 +222,7 @@ impl Gateway {
         let given =
             given.ok_or_else(|| Error::new(Kind::Unauthorized, "unauthorized", "this gateway needs a token"))?;
         if let (Some(verifier), Some(token)) = (&self.access.jwt, secret.filter(|secret| secret.contains('.'))) {
-            return self.authenticate_claims(verifier.verify(token).await?).await;
+            return self.authenticate_claims(verifier.verify(token, self.access.clock.calendar()).await?).await;
         }
         let mut bearer = None;
         if secret.is_some_and(|secret| secret.starts_with(SECRET_PREFIX)) {
@@ -267,10 +271,12 @@ impl Gateway {
             return Err(Error::new(Kind::Invalid, "invalid_name", message));
         }
         let secret = format!("{SECRET_PREFIX}{:032x}", rand::random::<u128>());
-        let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let now = self.access.clock.calendar();
+        // All clocks may be ahead for a while, and a deleted token would not come back with them.
+        let surely_past = now.min(self.uplink.now());
         let (digest, expires) = (digest(&secret), lifetime.map(|lifetime| now + lifetime));
         let create = move |catalog: &mut freshet_plan::Catalog| {
-            catalog.tokens.retain(|_, token| token.expires.is_none_or(|expires| expires > now));
+            catalog.tokens.retain(|_, token| token.expires.is_none_or(|expires| expires > surely_past));
             if catalog.tokens.len() >= TOKENS_MAX {
                 return Err(Error::new(Kind::Invalid, "program_limit_exceeded", "there are too many tokens"));
             }
@@ -410,8 +416,9 @@ impl Grant {
 
     /// Until the token or the JWT expires, if either does.
     fn time_left(&self) -> Option<Duration> {
-        let ends = self.bearer.as_ref()?.expires.into_iter().chain(self.claims.as_ref().map(|claims| claims.expires));
-        Some(ends.min()?.duration_since(SystemTime::now()).unwrap_or_default())
+        let bearer = self.bearer.as_ref()?;
+        let ends = bearer.expires.into_iter().chain(self.claims.as_ref().map(|claims| claims.expires));
+        Some(ends.min()?.since(bearer.clock.calendar()))
     }
 
     /// Fails once the token has been revoked or has expired.
@@ -465,6 +472,8 @@ fn digest(secret: &str) -> Digest {
 
 #[cfg(test)]
 mod tests {
+    use freshet_net::Clock;
+
     use super::*;
 
     #[test]
@@ -473,7 +482,7 @@ mod tests {
             Token { digest: digest("role"), rights: Rights::default(), expires: None, created: CatalogVersion(1) };
         let catalog =
             Catalog { version: CatalogVersion(1), tokens: [("role".into(), token)].into(), ..Catalog::default() };
-        let access = Access::new(None, None, 4 * MEMORY_PER_REQUEST);
+        let access = Access::new(None, None, 4 * MEMORY_PER_REQUEST, ClusterClock::new(Clock::System));
         let mut version = Version::default();
         version.catalog = catalog;
         let bearer = access.find(&version, Some(&digest("role"))).unwrap();
@@ -495,7 +504,9 @@ mod tests {
         let mut version = Version::default();
         version.catalog =
             Catalog { version: CatalogVersion(1), tokens: [("role".into(), token)].into(), ..Catalog::default() };
-        let bearer = Access::new(None, None, 1 << 30).find(&version, Some(&digest("role"))).unwrap();
+        let bearer = Access::new(None, None, 1 << 30, ClusterClock::new(Clock::System))
+            .find(&version, Some(&digest("role")))
+            .unwrap();
         let quota = bearer.quota("a");
         let _connection = quota.connections.clone().try_acquire_owned().unwrap();
         let grant = Grant { bearer: Some(bearer), seat: Some(Seat { quota, _connection }.into()), claims: None };

@@ -1,6 +1,6 @@
 //! A request's token, and `/v1/tokens`.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
@@ -11,7 +11,6 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use freshet_plan::Rights;
-use freshet_protocol::Timestamp;
 use serde_json::{Map, Value, json};
 
 use super::body::Upload;
@@ -102,7 +101,7 @@ pub(super) async fn create(
 
 pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> {
     let version = gateway.delivery.catalogs().certain().await?;
-    let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let now = gateway.uplink.clock().calendar();
     let tokens = version.catalog.tokens.iter().map(|(name, token)| Description {
         name: name.clone(),
         rights: token.rights.clone(),

@@ -41,6 +41,73 @@ async fn a_sender_whose_clock_is_ahead_makes_no_row_late() {
     assert_eq!(cluster.select("SELECT * FROM recent", receipt["epoch"].as_u64().unwrap()).await, json!([[3]]));
 }
 
+/// As with a backlog, or with senders who write the local time of a zone that is behind UTC.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_from_the_future_makes_no_row_of_some_hours_ago_late() {
+    let cluster = Cluster::start(PINGS).await;
+    for hours in [&[-100, 24][..], &[-99], &[-8], &[24], &[-8]] {
+        assert_eq!(ping(&cluster, hours).await.get("late_rows"), None, "{hours:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_watermark_trails_senders_that_are_all_ahead() {
+    let cluster = Cluster::start(PINGS).await;
+    ping(&cluster, &[9]).await;
+    assert_eq!(ping(&cluster, &[-23, -25]).await["late_rows"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_that_is_sent_again_is_told_of_its_late_rows_by_any_gateway() {
+    let mut cluster = Cluster::start(PINGS).await;
+    let send = async |cluster: &Cluster, gateway, seq: u64, times: &[&str]| {
+        let body: String = times.iter().map(|time| format!("{{\"at\": \"2025-01-01 {time}\"}}\n")).collect();
+        let path = format!("/v1/tables/pings/rows?producer=p&seq={seq}");
+        let receipt = cluster.post(gateway, &path, "application/x-ndjson", body).await.1;
+        (receipt["late_rows"].as_u64(), receipt["duplicate"] == true)
+    };
+    let batches = [(&["10:00"][..], None), (&["08:00", "10:00"], Some(1)), (&["12:00", "07:00", "07:30"], Some(2))];
+    for (seq, (times, late)) in (1..).zip(batches) {
+        assert_eq!(send(&cluster, 0, seq, times).await, (late, false));
+    }
+    let new = cluster.add_gateway(|_| {}).await;
+    connected(&cluster, new).await;
+    for gateway in [1, new] {
+        for (seq, (times, late)) in (1..).zip(batches) {
+            assert_eq!(send(&cluster, gateway, seq, times).await, (late, true));
+        }
+    }
+}
+
+async fn connected(cluster: &Cluster, gateway: usize) {
+    while cluster.client(gateway).status().await.unwrap().state != "healthy" {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_with_a_wrong_clock_neither_prolongs_nor_deletes_tokens() {
+    let mut cluster = Cluster::start(PINGS).await;
+    let (now, at) = (Clock::System.now(), tokio::time::Instant::now());
+    for origin in [now - 24 * HOUR, now + 24 * HOUR] {
+        let gateway = cluster.add_gateway(|options| options.clock = Clock::Simulated { origin, at }).await;
+        connected(&cluster, gateway).await;
+    }
+    let mut tokens = Vec::new();
+    for (gateway, expires_in) in [(0, 3600), (2, 3600), (3, 3600), (3, 1), (2, 1), (0, 1)] {
+        let body = json!({"name": format!("t{}", tokens.len()), "subscribe": ["*"], "expires_in": expires_in});
+        let reply = cluster.post(gateway, "/v1/tokens", "application/json", body.to_string()).await.1;
+        tokens.push((reply["token"].as_str().unwrap().to_owned(), if expires_in == 1 { 401 } else { 200 }));
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    for (number, (token, status)) in tokens.iter().enumerate() {
+        for gateway in [0, 2, 3] {
+            let request = cluster.http.post(cluster.url(gateway, "/v1/sql")).bearer_auth(token).body("SELECT 1");
+            assert_eq!(request.send().await.unwrap().status(), *status, "token {number} on gateway {gateway}");
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn late_rows_are_reported_to_their_sender_in_the_status_and_in_the_metrics() {
     let cluster = Cluster::start(PINGS).await;

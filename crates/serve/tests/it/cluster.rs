@@ -166,6 +166,7 @@ pub fn options(listen: SocketAddr) -> Options {
         replans: true,
         delivery_threads,
         demo: None,
+        clock: Clock::System,
     }
 }
 

@@ -78,8 +78,8 @@ pub(super) fn chunks<'a>(
     })
 }
 
-/// Each record's value in the table's watermark column. It is `None` if the record can't move the watermark: if it is
-/// bad, or if that value is NULL, infinite or beyond the `horizon`.
+/// Each record's value in the table's watermark column. It is `None` if the record need not wait for other partitions:
+/// if it is bad, or if that value is NULL, infinite or beyond the `horizon`.
 pub(super) fn event_times(
     (table, source): (&Table, &KafkaSource),
     schemas: &Schemas,
