@@ -24,6 +24,24 @@ pub struct Flags {
     gateways: gateways::Flags,
 }
 
+/// What a reply says beside its rows.
+#[derive(Default, serde::Deserialize)]
+#[serde(default)]
+struct Remarks {
+    late_rows: u64,
+}
+
+impl Remarks {
+    fn report(self) {
+        if self.late_rows > 0 {
+            eprintln!(
+                "warning: {} of the written rows came behind a watermark. A late row is in its table's NAME_late, and in no view of that table",
+                self.late_rows
+            );
+        }
+    }
+}
+
 pub async fn run(flags: Flags) -> Result<()> {
     let statements = match (flags.statements, flags.file) {
         (Some(statements), _) => statements,
@@ -37,6 +55,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     if flags.json {
         return print(reply);
     }
+    serde_json::from_str::<Remarks>(reply.get())?.report();
     let reply = Rows::for_display(&reply)?;
     if reply.columns.is_empty() {
         print(format_args!("done at epoch {}", reply.epoch))

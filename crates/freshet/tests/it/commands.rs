@@ -27,6 +27,20 @@ fn client_in(directory: &Path, gateway: SocketAddr, arguments: &str) -> std::pro
 }
 
 #[test]
+fn an_insert_warns_of_its_late_rows() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_up, address) = up(directory.path());
+    let warnings = |statement: &str| {
+        let output = client_in(directory.path(), address, "sql").arg(statement).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert_eq!(warnings("CREATE TABLE t (at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 hour')"), "");
+    assert_eq!(warnings("INSERT INTO t VALUES ('2025-01-03')"), "");
+    assert!(warnings("INSERT INTO t VALUES ('2025-01-01'), ('2025-01-02')").starts_with("warning: 2 of the written"));
+}
+
+#[test]
 fn a_first_session() {
     let directory = tempfile::tempdir().unwrap();
     let (_up, address) = up(directory.path());
