@@ -1,5 +1,7 @@
 # 2580: The cluster keeps its own time
 
+[2620](2620-a-review-of-the-import-and-the-clocks.md) changes what a row from the future does, and what a duplicate is told.
+
 ## The problem
 
 An epoch's time was the leader's wall clock, or the previous epoch's time if that was later. One second of a clock that was a day ahead therefore emptied
