@@ -54,6 +54,8 @@ fn main() {
     let camel_case = ndjson.replace("_at", "At").replace("_id", "Id").replace("_kph", "Kph").replace("_c", "C");
     assert_eq!(read(Format::Ndjson, camel_case.as_bytes()), expected);
     time("camelCase JSON", || drop(black_box(read(Format::Ndjson, camel_case.as_bytes()))));
+    let sparse = camel_case.replace(r#", "cargo": "dry""#, "").replace('}', r#", "unit": {"make": "x", "age": 3}}"#);
+    time("sparse, nested", || drop(black_box(read(Format::Ndjson, sparse.as_bytes()))));
     for (format, body) in
         [(Format::Ndjson, ndjson.into()), (Format::Csv, csv.into()), (Format::Arrow, arrow.into_inner().unwrap())]
     {

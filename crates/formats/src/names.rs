@@ -4,6 +4,8 @@
 //! or else only in how its words are joined, unless another field has that column's exact name. Where this would be a
 //! guess, the record is refused, so that a value which is plainly meant for a column is never dropped in silence.
 
+use std::sync::Mutex;
+
 use foldhash::HashMap;
 use freshet_plan::{Table, cut_name};
 
@@ -11,6 +13,10 @@ use crate::RowError;
 
 /// How far down in a field that is no column we look for one that is meant for a column.
 pub(crate) const NESTED_LEVELS: usize = 2;
+
+/// How many names that are not exact are remembered with their matches, and how long each may be.
+const REMEMBERED_MAX: usize = 4096;
+const REMEMBERED_BYTES_MAX: usize = 128;
 
 /// How closely a field's name resembles a column's, the closest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,12 +39,27 @@ pub(crate) struct Match {
     rival: Option<usize>,
 }
 
+impl Match {
+    /// Whether the field gets its column in any record that has no other field for it.
+    #[inline]
+    pub fn is_plain(&self) -> bool {
+        self.likeness < Likeness::Letters && self.rival.is_none()
+    }
+
+    /// Whether the field may well mean something else than its column.
+    pub fn is_faint(&self) -> bool {
+        self.likeness == Likeness::Letters
+    }
+}
+
 /// Finds a table's columns by the names of fields.
 pub struct FieldNames<'a> {
     table: &'a Table,
     by_name: HashMap<&'a str, usize>,
     /// By [`letters`]. It is built when the first name is not exact.
     by_letters: std::sync::OnceLock<HashMap<String, Vec<usize>>>,
+    /// Rows that leave out some fields have the others in ever new places, where they are looked up again.
+    remembered: Mutex<HashMap<String, Option<Match>>>,
     /// A delete reads only the key, so it does not matter which fields the other columns would get.
     is_key_only: bool,
 }
@@ -47,7 +68,7 @@ impl<'a> FieldNames<'a> {
     /// For records that are whole rows.
     pub fn new(table: &'a Table) -> Self {
         let by_name = table.live_columns().map(|(at, column)| (&*column.name, at)).collect();
-        Self { table, by_name, by_letters: Default::default(), is_key_only: false }
+        Self { table, by_name, by_letters: Default::default(), remembered: Default::default(), is_key_only: false }
     }
 
     /// For records of which only the table's key is read.
@@ -57,9 +78,19 @@ impl<'a> FieldNames<'a> {
 
     /// The column of each of a record's fields, or `None` for a field that is for no column.
     pub fn columns<'n>(&self, fields: impl IntoIterator<Item = &'n str>) -> Result<Vec<Option<usize>>, RowError> {
+        self.columns_beside(fields, |_| false)
+    }
+
+    /// As [`Self::columns`], where some columns have a value even without a field.
+    pub(crate) fn columns_beside<'n>(
+        &self,
+        fields: impl IntoIterator<Item = &'n str>,
+        has_default: impl Fn(usize) -> bool,
+    ) -> Result<Vec<Option<usize>>, RowError> {
         let (mut columns, mut matches) = (Vec::new(), Vec::new());
         for field in fields {
-            matches.extend(self.find(field).map(|found| (columns.len(), field, found)));
+            let found = self.find(field).filter(|found| !(found.is_faint() && has_default(found.column)));
+            matches.extend(found.map(|found| (columns.len(), field, found)));
             columns.push(None);
         }
         matches.sort_by_key(|(_, _, found)| found.likeness);
@@ -76,8 +107,8 @@ impl<'a> FieldNames<'a> {
     /// record has no field for. That is `city` or `address_city` for `{"address": {"city": "Oslo"}}`.
     pub fn check_nested(&self, outer: &str, inner: &str, has_field: impl Fn(usize) -> bool) -> Result<(), RowError> {
         let (outer, inner) = (cut_name(outer), cut_name(inner));
-        let found = [inner, &format!("{outer}_{inner}")].map(|name| self.find(name));
-        let is_lost = |found: &Match| found.likeness < Likeness::Letters && !has_field(found.column);
+        let found = [inner, &[outer, "_", inner].concat()].map(|name| self.find(name));
+        let is_lost = |found: &Match| !found.is_faint() && !has_field(found.column);
         let Some(found) = found.into_iter().flatten().find(is_lost) else { return Ok(()) };
         let reason = format!(
             "it has no field, but \"{outer}\" holds \"{inner}\", and nested fields are not read; \
@@ -109,9 +140,21 @@ impl<'a> FieldNames<'a> {
         let is_exact = |column: &&usize| self.table.takes_field(**column, field);
         let found = match self.by_name.get(cut_name(field)).filter(is_exact) {
             Some(&column) => Match { column, likeness: Likeness::Exact, rival: None },
-            None => self.find_alike(field)?,
+            None => self.recall_alike(field)?,
         };
         (self.is_read(found.column) || found.rival.is_some_and(|rival| self.is_read(rival))).then_some(found)
+    }
+
+    fn recall_alike(&self, field: &str) -> Option<Match> {
+        let mut remembered = self.remembered.lock().expect("no lookup panics");
+        if let Some(found) = remembered.get(field) {
+            return *found;
+        }
+        let found = self.find_alike(field);
+        if remembered.len() < REMEMBERED_MAX && field.len() <= REMEMBERED_BYTES_MAX {
+            remembered.insert(field.to_owned(), found);
+        }
+        found
     }
 
     fn find_alike(&self, field: &str) -> Option<Match> {

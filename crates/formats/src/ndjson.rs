@@ -6,6 +6,9 @@
 //! nearly always the same as in the previous row. Comparing them with that row's lead then replaces parsing the comma,
 //! the spaces and the key, and looking the key up. Only flat objects are scanned here. Escapes and nested values are
 //! left to `serde_json`. Journal page 0071 has the measurements.
+//!
+//! A field such as `deviceId` gives way to one with the exact name, which may come later in the row and hardly ever does.
+//! So it is read at once. Only after a row has failed in that way, which is then read again, do such fields wait.
 
 use std::borrow::Cow;
 
@@ -53,11 +56,18 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
         }
     };
     let (mut leads, mut waiting, mut start) = (Vec::new(), Vec::new(), 0);
+    let mut is_eager = true;
     for end in memchr::memchr_iter(b'\n', body).chain([body.len()]) {
         let line = text[start..end].trim_ascii();
         start = end + 1;
         if !line.is_empty() {
-            read_row(Scanner { rest: line }, &mut leads, &mut waiting, target)?;
+            while let Err(error) = read_row(Scanner { rest: line }, is_eager, &mut leads, &mut waiting, target) {
+                if !std::mem::take(&mut is_eager) {
+                    return Err(error);
+                }
+                waiting.clear();
+                target.restart_row();
+            }
             target.end_row()?;
         }
     }
@@ -66,6 +76,7 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
 
 fn read_row<'a>(
     mut scanner: Scanner<'a>,
+    is_eager: bool,
     leads: &mut Vec<Lead<'a>>,
     waiting: &mut Vec<Waiting<'a>>,
     target: &mut Target,
@@ -94,9 +105,16 @@ fn read_row<'a>(
         };
         fields += 1;
         names_a_column |= lead.found.is_some();
-        if let Some(Match { column, likeness: Likeness::Exact, .. }) = lead.found {
-            read_value(&mut scanner, column, Likeness::Exact, target)?;
-            continue;
+        match lead.found {
+            Some(found) if found.likeness == Likeness::Exact || is_eager && found.is_plain() => {
+                read_value(&mut scanner, found.column, target)?;
+                continue;
+            }
+            // To judge it, we must know which of the other fields are exact.
+            Some(found) if is_eager && !found.is_faint() => {
+                return Err(target.error(0, Some(found.column), "its field could be for another column"));
+            }
+            _ => {}
         }
         let rest = scanner.rest.trim_ascii_start();
         scanner.value().map_err(|reason| target.error(0, None, reason))?;
@@ -117,7 +135,7 @@ fn read_row<'a>(
 }
 
 #[inline(always)]
-fn read_value(scanner: &mut Scanner, column: usize, likeness: Likeness, target: &mut Target) -> Result<(), RowError> {
+fn read_value(scanner: &mut Scanner, column: usize, target: &mut Target) -> Result<(), RowError> {
     if let Some((value, length)) = short_integer(scanner.rest.as_bytes())
         && target.set_integer(column, value)
     {
@@ -130,10 +148,7 @@ fn read_value(scanner: &mut Scanner, column: usize, likeness: Likeness, target: 
             target.set_json(column, &start[..start.len() - scanner.rest.len()])
         }
         Some(text) => target.set(column, &text),
-        None => {
-            target.note_field(column, likeness);
-            Ok(())
-        }
+        None => target.set_null(column),
     }
 }
 
@@ -144,13 +159,16 @@ fn settle(waiting: &mut Vec<Waiting>, target: &mut Target) -> Result<(), RowErro
     let mut lacks_a_field = None;
     for Waiting { lead, rest } in waiting.drain(..) {
         if let Some(found) = lead.found {
+            if found.is_faint() && target.default(found.column).is_some() {
+                continue;
+            }
             let decided = target.names.decide(|| lead.key(), found, |column| target.field_of(column));
             if decided.map_err(|error| target.in_row(error))? {
                 target.note_field(found.column, found.likeness);
-                read_value(&mut Scanner { rest }, found.column, found.likeness, target)?;
+                read_value(&mut Scanner { rest }, found.column, target)?;
             }
         } else if *lacks_a_field.get_or_insert_with(|| target.lacks_a_field()) {
-            let has_field = |column| target.field_of(column).is_some();
+            let has_field = |column| target.is_supplied(column);
             check_nested_json(&target.names, lead.key(), rest, &has_field).map_err(|error| target.in_row(error))?;
         }
     }

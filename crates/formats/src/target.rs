@@ -102,7 +102,7 @@ impl<'a> Target<'a> {
     /// Maps each field of a header or a schema to its column, or to `None` if it is for no column.
     pub fn columns<'n>(&mut self, fields: impl Iterator<Item = &'n str>) -> Result<Vec<Option<usize>>, RowError> {
         let fields = Vec::from_iter(fields);
-        let columns = self.names.columns(fields.iter().copied())?;
+        let columns = self.names.columns_beside(fields.iter().copied(), |column| self.default(column).is_some())?;
         if columns.iter().all(Option::is_none) {
             let nearest = self.names.nearest(fields.first().unwrap_or(&""));
             return Err(RowError::batch(format!("the header names none of the columns; {nearest}")));
@@ -166,9 +166,27 @@ impl<'a> Target<'a> {
         if row > self.rows { Some(likeness) } else { (filled > self.rows).then_some(Likeness::Exact) }
     }
 
-    /// Whether the current row has no field for some column that is read.
+    /// Whether the current row has a field or a default for the column.
+    pub fn is_supplied(&self, column: usize) -> bool {
+        self.field_of(column).is_some() || self.default(column).is_some()
+    }
+
+    /// Whether the current row has neither for some column that is read.
     pub fn lacks_a_field(&self) -> bool {
-        self.table.live_columns().any(|(column, _)| self.field_of(column).is_none() && self.names.is_read(column))
+        self.table.live_columns().any(|(column, _)| !self.is_supplied(column) && self.names.is_read(column))
+    }
+
+    /// Forgets what has been set in the current row. A builder can't take a value back, so this ends the piece.
+    #[cold]
+    pub fn restart_row(&mut self) {
+        if self.open_rows > 0 {
+            self.close_piece();
+        }
+        for slot in &mut self.slots {
+            slot.builder.finish();
+            slot.filled = slot.filled.min(self.rows);
+            slot.noted.0 = slot.noted.0.min(self.rows);
+        }
     }
 
     /// Gives an error the number of the current row.
@@ -216,6 +234,21 @@ impl<'a> Target<'a> {
             #[inline(always)]
             |builder| builder.push(text),
         )
+    }
+
+    /// Sets a column of the current row to NULL, so that a second field for it is noticed.
+    #[inline]
+    pub fn set_null(&mut self, column: usize) -> Result<(), RowError> {
+        self.fill(column, |builder| {
+            builder.push_null();
+            Ok(())
+        })?;
+        if self.required[column] { Err(self.error(0, Some(column), NULL_REFUSED)) } else { Ok(()) }
+    }
+
+    /// Whether the empty string is a value of the column's type.
+    pub fn takes_empty(&self, column: usize) -> bool {
+        matches!(self.table.columns[column].ty, Type::Text | Type::Bytea)
     }
 
     /// Whether the column must be set by [`Self::set_json`] from a JSON value that begins with this byte.
@@ -315,7 +348,10 @@ impl<'a> Target<'a> {
         let runs = std::mem::take(&mut self.runs);
         let finish = |(column, slot): (usize, &mut Slot)| {
             let parts: Vec<_> = runs.iter().map(|run| run[column].as_ref()).collect();
-            if parts.is_empty() { slot.builder.finish() } else { concat(&parts).expect("a batch fits an array") }
+            match parts.is_empty() {
+                true => slot.builder.finish().slice(0, self.open_rows),
+                false => concat(&parts).expect("a batch fits an array"),
+            }
         };
         let given: Vec<ArrayRef> = self.slots.iter_mut().enumerate().map(finish).collect();
         let piece = given.iter().cloned().enumerate().map(|(column, values)| {

@@ -6,11 +6,11 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, make_array, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{cast, is_null, take};
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit,
+    DataType, Date32Type, Decimal128Type, Field, Fields, IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit,
     TimestampMicrosecondType, TimestampNanosecondType,
 };
 use arrow::error::ArrowError;
@@ -24,17 +24,37 @@ use crate::builder::Builder;
 use crate::target::Target;
 use crate::{DECODED_BYTES_MAX, RowError};
 
-pub(super) fn is_readable(ty: &DataType) -> bool {
+/// Refuses a field that we can't read, or whose stored values only encode those that its writer meant.
+pub(super) fn check_readable(field: &Field) -> Result<(), String> {
+    if field.extension_type_name() == Some("pandas.period") {
+        return Err("a pandas Period is stored as a bare count; convert it with to_timestamp() or astype(str)".into());
+    }
+    check_type(field.data_type())
+}
+
+fn check_type(ty: &DataType) -> Result<(), String> {
     match ty {
-        DataType::Dictionary(_, values) => !matches!(**values, DataType::Dictionary(..)) && is_readable(values),
-        DataType::FixedSizeBinary(width) => *width > 0,
+        DataType::Dictionary(_, values) if !matches!(**values, DataType::Dictionary(..)) => check_type(values),
         DataType::List(item)
         | DataType::LargeList(item)
         | DataType::FixedSizeList(item, _)
-        | DataType::Map(item, _) => is_readable(item.data_type()),
-        DataType::Struct(fields) => fields.iter().all(|field| is_readable(field.data_type())),
-        _ => ty.is_primitive() || ty.is_string() || is_binary(ty) || matches!(ty, DataType::Null | DataType::Boolean),
+        | DataType::Map(item, _) => check_readable(item),
+        DataType::Struct(fields) if is_variant(fields) => Err("can't read a VARIANT; cast it to JSON first".into()),
+        DataType::Struct(fields) => fields.iter().try_for_each(|field| check_readable(field)),
+        DataType::Null | DataType::Boolean | DataType::FixedSizeBinary(1..) => Ok(()),
+        DataType::Binary | DataType::LargeBinary | DataType::BinaryView => Ok(()),
+        _ if ty.is_primitive() || ty.is_string() => Ok(()),
+        _ => Err(format!("can't read Arrow's {ty}")),
     }
+}
+
+/// Parquet's `VARIANT` is known by its fields, since not all writers mark it.
+fn is_variant(fields: &Fields) -> bool {
+    let has_bytes = |name| fields.find(name).is_some_and(|(_, field)| is_binary(field.data_type()));
+    let is_shredded = fields.find("typed_value").is_some();
+    has_bytes("metadata")
+        && fields.len() > 1
+        && fields.len() == 1 + usize::from(has_bytes("value")) + usize::from(is_shredded)
 }
 
 fn is_binary(ty: &DataType) -> bool {
@@ -44,6 +64,7 @@ fn is_binary(ty: &DataType) -> bool {
 pub(super) fn convert(array: ArrayRef, column: usize, ty: Type, target: &mut Target) -> Result<ArrayRef, RowError> {
     target.reserve(expansion(&array))?;
     let array = plain(array, ty).map_err(malformed)?;
+    let array = super::zones::apply(array, ty).map_err(|reason| target.error(0, Some(column), reason))?;
     if array.logical_null_count() == array.len() {
         return Ok(new_null_array(&data_type(ty), array.len()));
     }
@@ -113,18 +134,15 @@ fn copied_bytes(array: &dyn Array) -> usize {
     of_children.saturating_add(array.len().saturating_mul(VALUE_BYTES))
 }
 
-/// Expands a dictionary array, and removes a timestamp's time zone. That changes no value, since Arrow's zoned
-/// timestamps already count from UTC. One that is to become text is given in UTC, so that it still names its instant.
+/// Expands a dictionary array. A narrow float that is to become an integer is widened, since its shortest text may be
+/// that of another integer.
 fn plain(array: ArrayRef, ty: Type) -> Result<ArrayRef, ArrowError> {
     match (array.as_any_dictionary_opt(), array.data_type()) {
         (_, DataType::Dictionary(..)) if array.null_count() == array.len() => {
             Ok(new_null_array(&DataType::Null, array.len()))
         }
         (Some(dictionary), _) => plain(take(dictionary.values(), dictionary.keys(), None)?, ty),
-        (_, DataType::Timestamp(unit, Some(_))) => {
-            let zone = (ty == Type::Text).then(|| "+00:00".into());
-            array.to_data().into_builder().data_type(DataType::Timestamp(*unit, zone)).build().map(make_array)
-        }
+        (_, DataType::Float16 | DataType::Float32) if data_type(ty).is_integer() => cast(&array, &DataType::Float64),
         _ => Ok(array),
     }
 }

@@ -7,6 +7,7 @@ mod convert;
 mod infinities;
 mod leaves;
 mod nested;
+mod zones;
 
 use std::collections::{HashMap, HashSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -91,20 +92,16 @@ pub(crate) struct Fields {
 impl Fields {
     pub fn new(schema: &Schema, target: &mut Target) -> Result<Self, RowError> {
         let columns = target.columns(schema.fields().iter().map(|field| field.name().as_str()))?;
-        let has_field: HashSet<_> = columns.iter().flatten().collect();
+        let with_field: HashSet<_> = columns.iter().flatten().collect();
+        let is_supplied = |column| with_field.contains(&column) || target.default(column).is_some();
         for (field, _) in schema.fields().iter().zip(&columns).filter(|(_, column)| column.is_none()) {
-            check_nested(field.name(), field, NESTED_LEVELS, &target.names, &|column| has_field.contains(&column))?;
+            check_nested(field.name(), field, NESTED_LEVELS, &target.names, &is_supplied)?;
         }
         let (positions, columns): (Vec<_>, Vec<_>) =
             columns.into_iter().enumerate().filter_map(|(field, column)| Some((field, column?))).unzip();
         for (&field, &column) in positions.iter().zip(&columns) {
-            let ty = schema.field(field).data_type();
-            if !convert::is_readable(ty) {
-                return Err(RowError {
-                    row: None,
-                    ..target.error(0, Some(column), format!("can't read Arrow's {ty}"))
-                });
-            }
+            convert::check_readable(schema.field(field))
+                .map_err(|reason| RowError { row: None, ..target.error(0, Some(column), reason) })?;
         }
         Ok(Self { positions, columns })
     }

@@ -212,3 +212,45 @@ fn an_instant_keeps_its_zone_as_text() {
     let instants = TimestampSecondArray::from(vec![1_799_049_600]).with_timezone("Europe/Oslo");
     assert_eq!(read_as(Type::Text, instants), r#"[1,"2027-01-04T08:00:00Z"]"#);
 }
+
+#[test]
+fn a_narrow_float_is_never_taken_for_another_integer() {
+    assert!(read_as(Type::Int4, Float32Array::from(vec![2_f32.powi(31)])).contains("out of range"));
+    assert_eq!(read_as(Type::Int4, Float32Array::from(vec![2_f32.powi(30)])), "[1,1073741824]");
+}
+
+#[test]
+fn a_zoned_timestamp_has_the_day_and_the_time_of_its_zone() {
+    let midnight = |zone| TimestampMillisecondArray::from(vec![Some(1_798_988_400_000), None]).with_timezone(zone);
+    for zone in ["Asia/Tokyo", "+09:00"] {
+        assert_eq!(read_as(Type::Date, midnight(zone)), r#"[1,"2027-01-04"][2,null]"#);
+        assert_eq!(read_as(Type::Time, midnight(zone)), r#"[1,"00:00:00"][2,null]"#);
+        assert_eq!(read_as(Type::TimestampTz, midnight(zone)), r#"[1,"2027-01-03T15:00:00Z"][2,null]"#);
+    }
+    assert_eq!(read_as(Type::Date, midnight("UTC")), r#"[1,"2027-01-03"][2,null]"#);
+    assert!(read_as(Type::Date, midnight("Nowhere")).contains("not recognized"));
+    for zone in ["UTC", "+09:00"] {
+        let infinite = TimestampMicrosecondArray::from(vec![i64::MAX]).with_timezone(zone);
+        assert_eq!(read_as(Type::Date, infinite), r#"[1,"infinity"]"#);
+    }
+}
+
+#[test]
+fn a_date_is_no_time_of_day() {
+    assert!(read_as(Type::Time, Date32Array::from(vec![20_822])).contains("invalid input"));
+    assert!(read_as(Type::Time, Int32Array::from(vec![10_101_010])).contains("invalid input"));
+}
+
+#[test]
+fn an_encoding_is_not_stored_as_its_value() {
+    let bytes = || Arc::new(BinaryArray::from(vec![&[1_u8, 0, 0][..]])) as ArrayRef;
+    let of = |names: &[&str]| StructArray::try_from(Vec::from_iter(names.iter().map(|name| (*name, bytes())))).unwrap();
+    assert!(read_as(Type::Jsonb, of(&["metadata", "value"])).contains("VARIANT"));
+    assert!(read_as(Type::Jsonb, of(&["metadata", "value", "typed_value"])).contains("VARIANT"));
+    assert!(read_as(Type::Jsonb, of(&["metadata", "value", "other"])).starts_with("[1,{"));
+
+    let name = std::collections::HashMap::from([("ARROW:extension:name".to_owned(), "pandas.period".to_owned())]);
+    let period = arrow::datatypes::Field::new("month", arrow::datatypes::DataType::Int64, true).with_metadata(name);
+    let months = StructArray::from(vec![(Arc::new(period), Arc::new(Int64Array::from(vec![684])) as ArrayRef)]);
+    assert!(read_as(Type::Text, months).contains("Period"));
+}

@@ -15,8 +15,11 @@ fn read(format: Format, columns: &[&str], operation: Operation, body: &[u8]) -> 
     match decode(format, body, &table, operation) {
         Err(error) => return error.to_string(),
         Ok(pieces) => {
-            let rows = JsonRows::new(&pieces[0], &vec![Type::Int8; table.columns.len()]);
-            (0..pieces[0][0].len()).for_each(|row| rows.write_row(row, &mut json));
+            for piece in pieces {
+                assert!(piece.iter().all(|column| column.len() == piece[0].len()));
+                let rows = JsonRows::new(&piece, &vec![Type::Int8; table.columns.len()]);
+                (0..piece[0].len()).for_each(|row| rows.write_row(row, &mut json));
+            }
         }
     }
     String::from_utf8(json).unwrap()
@@ -89,6 +92,34 @@ fn a_delete_finds_its_key_by_the_same_rule() {
 fn each_json_row_is_matched_by_itself() {
     let body = [r#"{"id":1,"V":2}"#, r#"{"id":2,"V":2,"v":3}"#, r#"{"id":3,"V":null}"#, r#"{"id":4,"\u0056":5}"#];
     assert_eq!(read(Ndjson, &["v"], Operation::Insert, body.join("\n").as_bytes()), "[1,2][2,3][3,null][4,5]");
+}
+
+#[test]
+fn a_later_field_of_a_json_row_overrules_an_earlier_one() {
+    for (row, expected) in [
+        (r#"{"id":2,"V":"no number","v":3}"#, "[1,1][2,3][3,4]"),
+        (r#"{"id":2,"V":null,"v":3}"#, "[1,1][2,3][3,4]"),
+        (r#"{"id":2,"V":2,"v":null}"#, "[1,1][2,null][3,4]"),
+        (r#"{"ID":null,"id":2}"#, "[1,1][2,null][3,4]"),
+        (r#"{"id":2,"v":2,"v":null}"#, r#"row 2, column "v": it is given twice"#),
+    ] {
+        let body = format!("{{\"id\":1,\"V\":1}}\n{row}\n{{\"id\":3,\"V\":4}}");
+        assert_eq!(read(Ndjson, &["v"], Operation::Insert, body.as_bytes()), expected, "{row}");
+    }
+}
+
+#[test]
+fn a_column_with_a_default_is_not_sought_in_other_fields() {
+    let meta = Arc::new(StructArray::try_from(vec![("v", number(2))]).unwrap());
+    let nested = columnar(vec![("id", number(1)), ("meta", meta)]);
+    let nested = nested.into_iter().chain([(Ndjson, br#"{"id": 1, "meta": {"v": 2}}"#.into())]);
+    for (format, body) in nested.chain(bodies(&["id", "_v"])) {
+        let (defaults, mut found) = ([("v".to_owned(), "7".to_owned())], None);
+        let mut take = |piece: Vec<ArrayRef>| found = Some(freshet_rows::value_at(&piece[1], 0));
+        decode_with_defaults(format, &body, &defaults, &crate::table(Type::Int8), Operation::Insert, &mut take)
+            .unwrap();
+        assert_eq!(found, Some(Value::Int(7)), "{format:?}");
+    }
 }
 
 #[test]

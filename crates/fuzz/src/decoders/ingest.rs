@@ -8,7 +8,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use arrow::ipc::CompressionType;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
-use freshet_formats::{Format, JsonRows, write_value};
+use freshet_formats::{Format, JsonRows, decode_with_defaults, write_value};
 use freshet_plan::{Column, Table, TimestampUnit, Type, Value};
 use freshet_protocol::work::Operation;
 use freshet_rows::{array_of, decode_slice, encode_slice};
@@ -111,7 +111,17 @@ impl Sample {
         }
         let operation = if rng.random_bool(0.1) { Operation::Delete } else { Operation::Insert };
         let (body, check) = (damaged(body, rng), |held| if held > ROOM_BYTES { Err(()) } else { Ok(()) });
-        let decode = || freshet_formats::decode(format, &body, &self.table, operation);
+        let mut default = || {
+            let text = damaged(*SAMPLES.choose(rng).unwrap().1.choose(rng).unwrap(), rng);
+            let name = damaged(&*self.table.columns.choose(rng).unwrap().name, rng);
+            rng.random_bool(0.1).then(|| [name, text].map(|it| String::from_utf8_lossy(&it).into_owned()).into())
+        };
+        let defaults = Vec::from_iter([default(), default()].into_iter().flatten());
+        let decode = || {
+            let mut pieces = Vec::new();
+            let mut take = |piece| pieces.push(piece);
+            decode_with_defaults(format, &body, &defaults, &self.table, operation, &mut take).map(|_| pieces)
+        };
         let (outcome, peak) = peak_bytes(|| freshet_limits::supervise(check, decode));
         assert!(peak <= PEAK_BYTES_MAX, "{} bytes took {peak}, and the supervisor did not stop them", body.len());
         let Ok(Ok(pieces)) = outcome else { return false };

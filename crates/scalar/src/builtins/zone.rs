@@ -99,7 +99,8 @@ impl Zone {
         self.0.iana_name().filter(|name| name.eq_ignore_ascii_case(&self.1)).unwrap_or(&self.1)
     }
 
-    fn to_local(&self, at: i64) -> Result<i64> {
+    /// What the zone's clocks show at an instant.
+    pub fn to_local(&self, at: i64) -> Result<i64> {
         if_finite(at, || calendar::timestamp(at + self.offset_at(at)?))
     }
 

@@ -35,7 +35,7 @@ pub fn timestamptz(text: &str) -> Result<i64> {
 pub(super) enum Syntax {
     Current,
     /// That of the casts in the plans of format 2, which must keep their results. It lacks the infinities, `AM` and `PM`
-    /// and a zone right after a date, and it rounds a fraction by its first nine digits.
+    /// and a zone right after a date, it rounds a fraction by its first nine digits, and it takes a date alone as a time.
     Released,
 }
 
@@ -51,7 +51,12 @@ impl Syntax {
         let mut cursor = Cursor(text.trim_ascii().as_bytes(), self);
         match cursor.clock().filter(|_| cursor.zone().is_some()) {
             Some(clock) => clock.micros().ok_or_else(|| field_overflow(text)),
-            None => Ok(moment(text, Type::Time, self)?.time),
+            None => {
+                let time = moment(text, Type::Time, self)?.time;
+                // A date alone, or a number that looks like one, is no midnight.
+                let has_clock = self == Syntax::Released || text.contains(':');
+                if has_clock { Ok(time) } else { Err(invalid(text, Type::Time)) }
+            }
         }
     }
 
