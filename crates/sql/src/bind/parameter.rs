@@ -3,8 +3,9 @@
 //! A parameter has the type that it came with, or else the one that its first use gives it. Clients are careless about
 //! types, so where that type does not fit, the value is read as a quoted literal.
 
-use freshet_plan::{Expr, Function, Type, Value};
+use freshet_plan::{Element, Expr, Function, Type, Value};
 use freshet_scalar as scalar;
+use freshet_scalar::text::{JsonText, from_json};
 use sqlparser::ast::{self, Spanned};
 use sqlparser::tokenizer::Span;
 
@@ -31,6 +32,9 @@ impl Binder<'_> {
     pub(super) fn expr_near(&mut self, written: &ast::Expr, ty: Type) -> Result<Expr> {
         let expr = self.expr(written)?;
         self.infer(written, ty);
+        if let (Type::Array(_), Some(array)) = (ty, self.json_array(written)) {
+            return Ok(array);
+        }
         // A number that a client has read from a `real` equals it again only as a `real`.
         let may_convert = self.later_use(written).is_some() || !matches!(ty, Type::Text | Type::Float4);
         let fits = || may_convert && scalar::assign(Expr::column(0, expr.ty), ty).is_ok();
@@ -51,8 +55,19 @@ impl Binder<'_> {
                 true => Expr::call(Function::Cast, vec![arg], Type::Text),
                 false => arg,
             });
+            let with_arrays = || {
+                let arrays = Vec::from_iter(written.iter().map(|written| self.json_array(written)));
+                arrays.iter().flatten().next()?;
+                let call =
+                    build(arrays.iter().zip(&args).map(|(it, arg)| it.as_ref().unwrap_or(arg).clone()).collect());
+                // As a `jsonb`, the text of an empty array would be an object.
+                let fits = |(array, arg): (&Option<_>, &Expr)| array.is_none() || matches!(arg.ty, Type::Array(_));
+                call.ok()
+                    .filter(|it| exprs::args(it).len() == args.len() && arrays.iter().zip(exprs::args(it)).all(fits))
+            };
             build(as_declared.collect())
-                .or_else(|_| build(pairs().map(|(written, arg)| self.quoted(written).unwrap_or(arg)).collect()))?
+                .or_else(|_| build(pairs().map(|(written, arg)| self.quoted(written).unwrap_or(arg)).collect()))
+                .or_else(|error| with_arrays().ok_or(error))?
         } else {
             build(args)?
         };
@@ -93,6 +108,15 @@ impl Binder<'_> {
         };
         let (Parameter::Literal(value) | Parameter::Unknown(Some(value))) = given.get(index)? else { return None };
         Some(text(self.context.marked(index, written.span(), value).as_ref().unwrap_or(value)))
+    }
+
+    /// The expression as the quoted literal of an array, if it is a parameter whose value is a JSON array.
+    fn json_array(&self, written: &ast::Expr) -> Option<Expr> {
+        let Parameters::Given(given) = &self.parameters else { return None };
+        let Parameter::Unknown(Some(value)) = given.get(parameter_index(written)?)? else { return None };
+        let json = JsonText::new(Some(value).filter(|value| value.starts_with('['))?).ok()?;
+        let ty = Type::Array(Element::Text);
+        Some(text(&scalar::print(&from_json(json, ty).ok()?, ty)))
     }
 
     /// The parameter in the type that an earlier use has given it, if the expression is one and that matters.
