@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import functools
 import http.client
 import itertools
 import json
+import logging
 import random
 import re
 import threading
@@ -27,6 +29,9 @@ FIRST_MESSAGE_SECONDS_MAX = 10
 RENEWALS_MAX = 3
 # All the subscribers of a gateway lose it together, and should not come back together.
 RECONNECT_SPREAD_SECONDS = 0.8
+
+_LOG = logging.getLogger("freshet")
+_LATE = "behind the watermark, and are only in the table of late rows"
 
 
 class Error(Exception):
@@ -69,6 +74,8 @@ class Client:
             try:
                 parameters = {"min_epoch": min_epoch, "params": query.params}
                 reply = self._post("sql", parameters, query.text.encode(), "text/plain", None)
+                if late := reply.get("late_rows"):
+                    _LOG.warning("%d of the rows were %s", late, _LATE)
                 return _named(reply["columns"], reply["rows"])
             except Unavailable as error:
                 if error.code != "connection_refused" or not untried:
@@ -203,6 +210,10 @@ class Producer:
                 try:
                     ack = self._client._post(path, query, body, "application/x-ndjson", ACK_WAIT_SECONDS)
                     self.seq, self._in_doubt = self.seq + 1, None
+                    if "warning" in ack:
+                        _warn_once(table, ack["warning"])
+                    if "late_rows" in ack:
+                        _warn_once(table, f"some rows were {_LATE}")
                     return ack
                 except Unavailable as error:
                     time.sleep(error.pause_seconds)
@@ -265,6 +276,11 @@ class Live:
         self.source_lag_ms, self._heard_at = message.get("source_lag_ms", 0), time.time()
 
 
+@functools.lru_cache(maxsize=256)
+def _warn_once(table: str, warning: str) -> None:
+    _LOG.warning("%s: %s", table, warning)
+
+
 def _epoch_after(message: dict, held: int) -> int:
     """A snapshot's epoch may be lower than the one that is held, if it is from a restored cluster."""
     return message["epoch"] if message["type"] == "snapshot" else max(held, message["epoch"])
@@ -295,8 +311,24 @@ def _dumps(value: object) -> str:
     return _MARKED.sub(r"\1", json.dumps(value, default=_marked))
 
 
-def _marked(value: object) -> str:
-    return f"{_MARK}{value}" if isinstance(value, Decimal) and value.is_finite() else _text(value)
+def _marked(value: object) -> object:
+    """What is sent for a value that `json` does not know. NumPy's and pandas' are recognized without importing them."""
+    if isinstance(value, Decimal) and value.is_finite():
+        return f"{_MARK}{value}"
+    if isinstance(value, Mapping):
+        return dict(value)
+    if isinstance(value, (set, frozenset)):
+        return list(value)
+    if type(value).__name__ in ("NAType", "NaTType"):
+        return None
+    kind = getattr(getattr(value, "dtype", None), "kind", None)
+    if kind and isinstance(value, Iterable) and getattr(value, "ndim", 1) > 0:
+        return list(value)
+    if kind == "b":
+        return bool(value)
+    if kind in ("i", "u", "f"):
+        return Decimal(str(value))
+    return None if kind in ("m", "M") and str(value) == "NaT" else _text(value)
 
 
 def _text(value) -> str:
@@ -306,12 +338,10 @@ def _text(value) -> str:
 
 def _parameter(value) -> str:
     """As JSON. A number or a boolean stays one, and anything else is read like a quoted literal."""
-    if isinstance(value, (dict, list)):
-        value = _dumps(value)
-    elif isinstance(value, (float, Decimal)):
+    if isinstance(value, (float, Decimal)):
         number = Decimal(str(value))
         return str(number) if number.is_finite() else f'"{number}"'
-    return json.dumps(value, default=_text)
+    return _dumps(value)
 
 
 def _named(columns, rows):

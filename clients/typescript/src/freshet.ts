@@ -13,6 +13,9 @@ const UNREAD_MESSAGES_MAX = 32;
 const RENEWALS_MAX = 3;
 /** All the subscribers of a gateway lose it together, and should not come back together. */
 const RECONNECT_SPREAD_MS = 800;
+/** How many warnings a producer remembers, so as not to repeat them. */
+const WARNINGS_MAX = 256;
+const LATE = "behind the watermark, and are only in the table of late rows";
 
 /** A function is called before every request, so it should keep its token until that is about to expire. */
 export type Token = string | (() => string | Promise<string>);
@@ -130,7 +133,8 @@ export class Client {
     const path = `sql?${new URLSearchParams({ min_epoch: `${minEpoch}`, params })}`;
     for (let untried = this.#gateways.urls.length - 1; ; untried--) {
       try {
-        const { columns, rows } = await this.#gateways.json<Snapshot>(path, { body: text });
+        const { columns, rows, late_rows } = await this.#gateways.json<Snapshot & { late_rows?: number }>(path, { body: text });
+        if (late_rows) console.warn(`freshet: ${late_rows} of the rows were ${LATE}`);
         return named(columns, rows);
       } catch (error) {
         if (!(error instanceof Unavailable && error.code === "connection_refused" && untried > 0)) throw error;
@@ -224,6 +228,7 @@ export class Producer {
   #turn: Promise<unknown> = Promise.resolve();
   /** The batch that may have used up `seq`. Another in its place would be taken for a duplicate, and lost. */
   #inDoubt: string | null = null;
+  readonly #warnings = new Set<string>();
 
   constructor(
     private readonly gateways: Gateways,
@@ -238,10 +243,20 @@ export class Producer {
     const query = new URLSearchParams({ producer: this.name, ...(options.delete && { op: "delete" }) });
     const ack = this.#turn.then(async () => {
       if (unfit.size > 0) await this.#checkIgnored(table, unfit);
-      return this.#persist(`tables/${encodeURIComponent(table)}/rows?${query}`, body);
+      const stored = await this.#persist(`tables/${encodeURIComponent(table)}/rows?${query}`, body);
+      if (stored.warning) this.#warnOnce(`${table}: ${stored.warning}`);
+      if (stored.late_rows) this.#warnOnce(`${table}: some rows were ${LATE}`);
+      return stored;
     });
     this.#turn = ack.catch(() => {});
     return ack;
+  }
+
+  #warnOnce(warning: string): void {
+    if (this.#warnings.has(warning)) return;
+    if (this.#warnings.size === WARNINGS_MAX) this.#warnings.clear();
+    this.#warnings.add(warning);
+    console.warn(`freshet: ${warning}`);
   }
 
   /** Throws the error of one of these fields, unless the table is known to have a column for none of them. */

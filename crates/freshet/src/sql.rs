@@ -29,10 +29,12 @@ pub struct Flags {
 #[serde(default)]
 struct Remarks {
     late_rows: u64,
+    notices: Vec<String>,
 }
 
 impl Remarks {
     fn report(self) {
+        self.notices.iter().for_each(|notice| eprintln!("notice: {notice}"));
         if self.late_rows > 0 {
             eprintln!(
                 "warning: {} of the written rows came behind a watermark. A late row is in its table's NAME_late, and in no view of that table",

@@ -136,6 +136,43 @@ assert seen == ["Bearer secret", None], seen"#;
 
 /// Also `typescript_empty_list_hides_rows`, `typescript_stores_json_of_bytes`, `typescript_misses_foreign_bytes`,
 /// `typescript_stores_blob_as_braces`, `typescript_send_throws`, `typescript_refuses_ignored_field` and
+#[tokio::test]
+async fn python_sends_the_values_of_data_frames_and_lists_as_arrays() {
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let mut python = Command::new("python3");
+    python.arg(in_repository("crates/freshet/tests/it/scripts/frames.py"));
+    succeeds(python.env("PYTHONPATH", in_repository("clients/python")).arg(cluster.client().gateways()[0].as_str()));
+}
+
+#[tokio::test]
+async fn every_client_tells_of_late_rows_and_of_warnings() {
+    let (built, (_directory, cluster)) = (tempfile::tempdir().unwrap(), cluster(|layout| layout).await);
+    compile(built.path());
+    let (client, late) = (cluster.client(), "INSERT INTO t VALUES ('2020-01-01')");
+    let gateway = client.gateways()[0].to_string();
+    client.sql("CREATE TABLE t (at TIMESTAMP, v INT, WATERMARK FOR at AS at - INTERVAL '1 s')").await.unwrap();
+    client.sql("INSERT INTO t VALUES ('2021-01-01')").await.unwrap();
+    let said = |command: &mut Command| String::from_utf8(command.output().unwrap().stderr).unwrap();
+    let of_statement = "1 of the rows were behind the watermark";
+    assert!(said(freshet(&format!("sql -g {gateway}")).arg(late)).contains("1 of the written rows"));
+
+    let (mut python, mut node, rows) =
+        (Command::new("python3"), Command::new("node"), r#"[{"at": "2020-01-01", "w": 1}]"#);
+    python.env("PYTHONPATH", in_repository("clients/python")).arg("-c").arg(format!(
+        r#"import freshet; c = freshet.Client(["{gateway}"]); p = c.producer()
+p.send("t", {rows}); p.send("t", {rows}); c.sql("{late}")"#
+    ));
+    node.current_dir(built.path()).args(["--input-type=module", "-e"]).arg(format!(
+        r#"import {{ Client }} from "./freshet.js"; const c = new Client(["{gateway}"]), p = c.producer();
+await p.send("t", {rows}); await p.send("t", {rows}); await c.sql("{late}");"#
+    ));
+    for said in [said(&mut python), said(&mut node)] {
+        for warning in [of_statement, "t: some rows were behind", r#"t: no field was found for "v""#] {
+            assert_eq!(said.matches(warning).count(), 1, "{said}");
+        }
+    }
+}
+
 /// `typescript_drops_sign_of_zero`.
 #[tokio::test]
 async fn typescript_rounds_json_integers() {

@@ -67,6 +67,7 @@ async fn a_lake_table_is_not_loaded_as_plain_files() {
         ("Delta", "_delta_log/00000000000000000000.json"),
         ("Hudi", ".hoodie/hoodie.properties"),
         ("Iceberg", "metadata/v1.metadata.json"),
+        ("Paimon", "schema/schema-0"),
         ("Spark", "_spark_metadata/0"),
     ] {
         let files = [(log, &b"{}"[..]), ("data/0.csv", b"id\n1\n")];
@@ -83,7 +84,12 @@ async fn a_lake_table_is_not_loaded_as_plain_files() {
             assert!(succeeds(&mut ingest(&format!("{lake}/t/data/0.csv"))).starts_with("1 row"));
         }
     }
-    until_rows(&cluster, "SELECT count(*) FROM t", json!([[8]])).await;
+    for (name, mark) in [("marked", "base_1/_orc_acid_version"), ("deleted", "delete_delta_2_2/0.csv")] {
+        let hive = directory.path().join(name);
+        write(&hive, &[(mark, b"id\n1\n"), ("base_1/0.csv", b"id\n1\n")]);
+        assert!(fails(&mut ingest(&hive.display().to_string())).contains("Hive"));
+    }
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[10]])).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -65,8 +65,10 @@ function answer(reply, sql, ms) {
   const when = h("span.faint", `epoch ${grouped(reply.epoch)}, ${duration(ms)}`);
   const created = [...sql.matchAll(/create\s+materialized\s+view\s+(?:if\s+not\s+exists\s+)?(\w+)/gi)].at(-1)?.[1];
   const watch = created && h("p", h("a", { href: viewLink(created.toLowerCase()) }, `Watch ${created} change`));
-  if (reply.columns.length === 0) return card("Done", when, watch);
+  const late = reply.late_rows && `${grouped(reply.late_rows)} of the rows were behind the watermark, and are only in the table of late rows.`;
+  const remarks = [late, ...(reply.notices ?? [])].filter(Boolean).map((remark) => h("p", remark));
+  if (reply.columns.length === 0) return card("Done", when, ...remarks, watch);
   const kind = reply.columns[0].name === "QUERY PLAN" ? "text" : "";
   const rows = h(`div.scroll.tall.${kind}`, table(reply, { limit: RESULT_ROWS }));
-  return card(howMany(reply.rows.length, RESULT_ROWS), when, rows, watch);
+  return card(howMany(reply.rows.length, RESULT_ROWS), when, ...remarks, rows, watch);
 }
