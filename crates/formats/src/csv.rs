@@ -1,4 +1,4 @@
-//! Reads CSV with a header, as in RFC 4180. An empty field is NULL, but a quoted one is an empty string in a text.
+//! Reads CSV with a header, as in RFC 4180. An empty field is NULL, but a quoted empty field is an empty string.
 //! General CSV libraries don't report that difference, which is why this reader is our own.
 
 use std::borrow::Cow;
@@ -45,10 +45,7 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
         }
         for (position, &column) in columns.iter().enumerate() {
             let field = reader.field().map_err(|reason| target.error(0, column, reason))?;
-            // Some writers quote every field, even one that is NULL.
-            if let (Some(column), Some(text)) = (column, &field.text)
-                && (!text.is_empty() || target.takes_empty(column))
-            {
+            if let (Some(column), Some(text)) = (column, &field.text) {
                 target.set(column, text)?;
             }
             match (field.ends_row, columns.get(position + 1)) {

@@ -246,11 +246,6 @@ impl<'a> Target<'a> {
         if self.required[column] { Err(self.error(0, Some(column), NULL_REFUSED)) } else { Ok(()) }
     }
 
-    /// Whether the empty string is a value of the column's type.
-    pub fn takes_empty(&self, column: usize) -> bool {
-        matches!(self.table.columns[column].ty, Type::Text | Type::Bytea)
-    }
-
     /// Whether the column must be set by [`Self::set_json`] from a JSON value that begins with this byte.
     #[inline]
     pub fn reads_as_json(&self, column: usize, first: u8) -> bool {

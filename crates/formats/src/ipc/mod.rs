@@ -7,6 +7,7 @@ mod convert;
 mod infinities;
 mod leaves;
 mod nested;
+pub(crate) mod pandas;
 mod zones;
 
 use std::collections::{HashMap, HashSet};
@@ -96,6 +97,12 @@ impl Fields {
         let is_supplied = |column| with_field.contains(&column) || target.default(column).is_some();
         for (field, _) in schema.fields().iter().zip(&columns).filter(|(_, column)| column.is_none()) {
             check_nested(field.name(), field, NESTED_LEVELS, &target.names, &is_supplied)?;
+        }
+        let index = pandas::unsaved_index(schema).and_then(|name| target.names.find(&name));
+        if let Some(index) = index.filter(|index| !index.is_faint() && !is_supplied(index.column)) {
+            let reason = "it was the index of a pandas data frame, whose values were not saved; \
+                          call reset_index() first, or save it with index=True";
+            return Err(RowError { row: None, ..target.error(0, Some(index.column), reason) });
         }
         let (positions, columns): (Vec<_>, Vec<_>) =
             columns.into_iter().enumerate().filter_map(|(field, column)| Some((field, column?))).unzip();

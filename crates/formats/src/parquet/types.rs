@@ -60,7 +60,8 @@ impl ParquetTypes {
             let file = FileMetaData::new(file.version(), file.num_rows(), None, None, schema.into(), None);
             metadata = ParquetMetaData::new(file, metadata.row_groups().to_vec()).into();
         }
-        let options = ArrowReaderOptions::new().with_schema(Schema::new(fields).into());
+        let schema = crate::ipc::pandas::with_index_of(Schema::new(fields), loaded.schema());
+        let options = ArrowReaderOptions::new().with_schema(schema.into());
         Ok(ParquetTypes { metadata: ArrowReaderMetadata::try_new(metadata, options)?, as_bytes })
     }
 

@@ -245,10 +245,3 @@ fn a_varchar_loses_only_the_spaces_beyond_its_length() {
     let values = [0, 1].map(|row| freshet_rows::value_at(&pieces[0][1], row));
     assert_eq!(values, ["é ", "abc "].map(|text| freshet_plan::Value::Text(text.into())));
 }
-
-#[test]
-fn a_quoted_empty_field_is_null_unless_it_can_be_a_value() {
-    for (ty, expected) in [(MONEY, "[1,null]"), (Type::Date, "[1,null]"), (Type::Text, r#"[1,""]"#)] {
-        assert_eq!(read(freshet_formats::Format::Csv, ty, "\"id\",\"v\"\n\"1\",\"\"\n"), expected);
-    }
-}

@@ -6,7 +6,7 @@ use ::parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use ::parquet::arrow::async_reader::{ParquetRecordBatchStream, ParquetRecordBatchStreamBuilder};
 use ::parquet::file::FOOTER_SIZE;
 use anyhow::{Context, Result};
-use arrow::{array::RecordBatch, ipc::writer::StreamWriter};
+use arrow::{array::RecordBatch, datatypes::Schema, ipc::writer::StreamWriter};
 use freshet_formats::{Format, ParquetExtent, ParquetTypes, check_head};
 use futures::TryStreamExt;
 use tokio::io::{AsyncReadExt, AsyncSeekExt};
@@ -54,9 +54,17 @@ impl Cutter {
 
     pub async fn next_batch(&mut self) -> Result<Option<Vec<u8>>> {
         let Some(first) = self.next_rows().await? else { return Ok(None) };
-        let mut writer = StreamWriter::try_new(Vec::new(), &first.schema())?;
+        // The gateway needs the metadata to tell whether the fields hold what their writer meant.
+        let file = self.types.metadata.schema();
+        let fields = first.schema_ref().fields().iter().zip(file.fields());
+        let fields = fields.map(|(field, own)| field.as_ref().clone().with_metadata(own.metadata().clone()));
+        let schema = Schema::new_with_metadata(Vec::from_iter(fields), file.metadata().clone());
+        let mut writer = StreamWriter::try_new(Vec::new(), &schema)?;
+        // It does not count, since a load is resumed by the numbers of its batches, which an earlier release may have cut.
+        let metadata_bytes =
+            writer.get_ref().len() - StreamWriter::try_new(Vec::new(), &first.schema())?.get_ref().len();
         writer.write(&first)?;
-        while writer.get_ref().len() < BATCH_BYTES
+        while writer.get_ref().len() < BATCH_BYTES + metadata_bytes
             && let Some(rows) = self.next_rows().await?
         {
             writer.write(&rows)?;
@@ -72,7 +80,6 @@ impl Cutter {
         let positions = 0..rows.num_columns();
         let rows = self.types.finish(rows, positions)?;
         self.sent_rows += rows.num_rows() as u64;
-        // The schema's metadata is left out. It can be large, and no gateway reads it.
         let columns = rows.schema_ref().fields().iter().zip(rows.columns());
         Ok(Some(RecordBatch::try_from_iter_with_nullable(columns.map(|(field, it)| (field.name(), it.clone(), true)))?))
     }

@@ -109,3 +109,34 @@ async fn a_table_gets_its_timestamp_unit_when_it_is_made_or_later() {
     let rows = json!([[1, "2027-01-04T08:00:00.000001Z"], [2, "2027-01-04T08:00:00Z"]]);
     until_rows(&cluster, "SELECT * FROM t ORDER BY id", rows).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_pandas_keeps_only_in_a_schema_is_not_dropped() {
+    use arrow::datatypes::{DataType, Field, Schema};
+
+    let (directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql("CREATE TABLE t (id INT, v INT)").await.unwrap();
+    let gateway = cluster.client().gateways()[0].clone();
+    let entry = |key: &str, value: &str| std::collections::HashMap::from([(key.to_owned(), value.to_owned())]);
+    for (index, extension, refusal) in [
+        (r#"{"kind": "range", "name": "id", "start": 1, "stop": 2, "step": 1}"#, "other", Some("index=True")),
+        (r#"{"kind": "range", "name": null}"#, "pandas.period", Some("Period")),
+        (r#"{"kind": "range", "name": "line"}"#, "other", None),
+        (r#""v""#, "other", None),
+    ] {
+        let field = Field::new("v", DataType::Int64, true).with_metadata(entry("ARROW:extension:name", extension));
+        let schema =
+            Schema::new(vec![field]).with_metadata(entry("pandas", &format!(r#"{{"index_columns": [{index}]}}"#)));
+        let values = std::sync::Arc::new(arrow::array::Int64Array::from(vec![684]));
+        let batch = arrow::array::RecordBatch::try_new(schema.into(), vec![values]).unwrap();
+        let mut writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+        writer.write(&batch).unwrap();
+        let path = directory.path().join("frame.parquet");
+        std::fs::write(&path, writer.into_inner().unwrap()).unwrap();
+        let mut ingest = freshet(&format!("ingest t {} --gateway {gateway}", path.display()));
+        match refusal {
+            Some(cause) => assert!(fails(&mut ingest).contains(cause)),
+            None => assert!(succeeds(&mut ingest).starts_with("1 row")),
+        }
+    }
+}
