@@ -116,7 +116,7 @@ impl Binder<'_> {
         let Parameter::Unknown(Some(value)) = given.get(parameter_index(written)?)? else { return None };
         let json = JsonText::new(Some(value).filter(|value| value.starts_with('['))?).ok()?;
         let ty = Type::Array(Element::Text);
-        Some(text(&scalar::print(&from_json(json, ty).ok()?, ty)))
+        Some(text(scalar::print(&from_json(json, ty).ok()?, ty)))
     }
 
     /// The parameter in the type that an earlier use has given it, if the expression is one and that matters.
