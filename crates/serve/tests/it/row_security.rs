@@ -258,18 +258,20 @@ async fn lookups_under_a_policy_get_indexes_that_begin_with_its_columns() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_pool_that_stands_still_holds_up_no_other_pools_indexes() {
+async fn a_pool_that_is_down_holds_up_no_other_pools_indexes() {
     let cluster = Cluster::start("CREATE TABLE loads (id INT PRIMARY KEY, dispatcher TEXT)").await;
-    let relay = cluster.add_relayed_worker("other").await;
+    let machine = tokio::runtime::Runtime::new().unwrap();
+    drop(tokio::task::block_in_place(|| machine.block_on(async { Some(cluster.add_relayed_worker("other").await) })));
     let pause = || tokio::time::sleep(std::time::Duration::from_millis(20));
     while !cluster.get(0, "/v1/status").await.1["workers"].to_string().contains("other") {
         pause().await;
     }
     cluster.sql("CREATE MATERIALIZED VIEW board WITH (pool = 'other') AS SELECT id AS n, dispatcher FROM loads").await;
-    relay.abort();
-    // One way or another, the pool can't finish this, and so can't begin the next.
-    let index = cluster.post(1, "/v1/sql", "text/plain", "CREATE INDEX ON board (n, dispatcher)");
-    _ = tokio::time::timeout(std::time::Duration::from_millis(500), index).await;
+    machine.shutdown_background();
+    let is_up = |worker: &Value| worker["pool"] == "other" && worker["state"] != "down";
+    while cluster.get(0, "/v1/status").await.1["workers"].as_array().unwrap().iter().any(is_up) {
+        pause().await;
+    }
     cluster.sql(&format!("{POLICY}; {}", POLICY.replace("board", "loads"))).await;
     while !automatic_indexes(&cluster).await.contains(&"[dispatcher,id]".to_owned()) {
         pause().await;
