@@ -9,6 +9,7 @@ mod csv;
 mod doubts;
 mod epoch;
 mod error;
+mod finite;
 mod ipc;
 mod json;
 mod names;
@@ -18,6 +19,7 @@ mod target;
 mod unreadable;
 
 use arrow::array::ArrayRef;
+pub use finite::check_finite;
 use freshet_plan::Table;
 use freshet_protocol::work::Operation;
 pub use freshet_scalar::type_name;

@@ -12,6 +12,7 @@ use freshet_rows::data_type;
 
 use crate::builder::Builder;
 use crate::doubts::Doubts;
+use crate::finite::{self, check_finite, must_be_finite, names_infinity};
 use crate::names::{FieldNames, Likeness};
 use crate::{DECODED_BYTES_MAX, Format, PIECE_ROWS_MAX, RowError};
 
@@ -55,6 +56,7 @@ struct Slot {
     /// The number of the last row for which [`Target::note_field`] was called, and what it was given.
     noted: (usize, Likeness),
     is_in_header: bool,
+    must_be_finite: bool,
 }
 
 impl<'a> Target<'a> {
@@ -80,6 +82,7 @@ impl<'a> Target<'a> {
             filled: 0,
             noted: (0, Likeness::Exact),
             is_in_header: false,
+            must_be_finite: must_be_finite(table, column.ty),
         };
         Ok(Self {
             table,
@@ -228,9 +231,9 @@ impl<'a> Target<'a> {
     /// Sets a column of the current row. One that is never set is NULL.
     #[inline(always)]
     pub fn set(&mut self, column: usize, text: &str) -> Result<(), RowError> {
-        self.open_text_bytes += text.len();
         self.fill(
             column,
+            text,
             #[inline(always)]
             |builder| builder.push(text),
         )
@@ -239,7 +242,7 @@ impl<'a> Target<'a> {
     /// Sets a column of the current row to NULL, so that a second field for it is noticed.
     #[inline]
     pub fn set_null(&mut self, column: usize) -> Result<(), RowError> {
-        self.fill(column, |builder| {
+        self.fill(column, "", |builder| {
             builder.push_null();
             Ok(())
         })?;
@@ -257,17 +260,21 @@ impl<'a> Target<'a> {
         // JSON expands when it is encoded. For example, a one-digit number takes nine bytes in an array of floats or in
         // `jsonb`.
         self.reserve(4 * json.len())?;
-        self.open_text_bytes += json.len();
-        self.fill(column, |builder| builder.push_json(json))
+        self.fill(column, json, |builder| builder.push_json(json))
     }
 
     #[inline(always)]
     fn fill(
         &mut self,
         column: usize,
+        text: &str,
         push: impl FnOnce(&mut Builder) -> freshet_scalar::Result<()>,
     ) -> Result<(), RowError> {
+        self.open_text_bytes += text.len();
         let slot = &mut self.slots[column];
+        if slot.must_be_finite && names_infinity(text) {
+            return Err(self.error(0, Some(column), finite::reason(self.table)));
+        }
         if std::mem::replace(&mut slot.filled, self.rows + 1) > self.rows {
             return Err(self.error(0, Some(column), "it is given twice"));
         }
@@ -325,6 +332,8 @@ impl<'a> Target<'a> {
         if let Some((row, column)) = refused.filter_map(first_null).min() {
             return Err(self.error(row, Some(column), NULL_REFUSED));
         }
+        check_finite(self.table, &columns)
+            .map_err(|error| RowError { row: error.row.map(|row| self.rows + row), ..error })?;
         self.runs.push(columns);
         self.advance(rows);
         Ok(())

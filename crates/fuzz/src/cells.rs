@@ -36,6 +36,10 @@ pub(crate) fn canonical(cell: &str, ty: Type) -> String {
         }
         Type::Float4 | Type::Float8 if cell == "-0" => "0".to_owned(),
         Type::TimestampTz if let Ok(time) = freshet_scalar::parse(cell, ty) => freshet_scalar::print(&time, ty),
+        // An offset of over 16 hours can be read back only as the name of a zone.
+        Type::TimestampTz if let Ok(time) = freshet_scalar::parse(&cell.replace('+', " UTC-"), ty) => {
+            freshet_scalar::print(&time, ty)
+        }
         Type::Interval => text::interval(cell).map_or(cell.to_owned(), |interval| format!("{} us", interval.span())),
         _ => cell.to_owned(),
     }

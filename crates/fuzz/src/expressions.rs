@@ -133,6 +133,10 @@ fn compare(call: &Call, session: &mut Session, tally: &mut Tally) -> Option<Stri
         (Err(ours), Ok((Some(value), ty))) if is_beyond_our_limits(&ours, &value, &ty) => "results beyond our limits",
         // PostgreSQL 15 computes with the integer that stands for an infinity.
         (Err(_), Ok(_)) if call.sql.contains("age(") && call.sql.contains("infinity") => "results beyond our limits",
+        // A constant zone is checked at once. PostgreSQL does not look at it for an infinite time.
+        (Err(ours), Ok(_)) if ours.message.ends_with("not recognized") && call.sql.contains("infinity") => {
+            "zones refused at once"
+        }
         (ours, theirs) => return Some(format!("{ours:?}, not {theirs:?}")),
     };
     tally.add(outcome, 1);

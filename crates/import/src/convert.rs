@@ -47,6 +47,7 @@ pub fn admit(newest: &old::catalog::Catalog) -> Result<()> {
 pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     let mut tree = Tree::of(old);
     tree.edit("Table", |table| table.add("timestamp_unit", NONE))?;
+    tree.edit("Alterations", |alterations| alterations.add("finite_for", EMPTY_MAP))?;
     tree.edit("Catalog", |catalog| catalog.add("row_security", EMPTY_MAP))?;
     tree.edit("Definition", |definition| definition.add("is_automatic", false))?;
     tree.edit("KafkaSource", |source| {
@@ -77,6 +78,7 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
 
     let mut catalog: Catalog = tree.into_type()?;
     enable_row_security(&mut catalog);
+    crate::finite_times::require(&mut catalog);
     Ok(catalog)
 }
 

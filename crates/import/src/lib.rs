@@ -9,6 +9,7 @@
 //! - `rewrite` converts a ledger together with all that it refers to.
 
 mod convert;
+mod finite_times;
 mod read;
 mod rewrite;
 mod tree;

@@ -119,6 +119,9 @@ pub struct Alterations {
     /// For each added column, in order, the number that it took from [`Catalog::next_id`]. That dates it relative to
     /// the views.
     pub added: Vec<u32>,
+    /// The names of the imported views whose plans are right only while this table's times are finite, each under its
+    /// [`Catalog::origin`]. The table refuses infinite times until they are gone.
+    pub finite_for: BTreeMap<ViewId, String>,
 }
 
 impl Table {
@@ -418,6 +421,17 @@ impl Catalog {
             Relation::Table(id) => self.tables.contains_key(id),
             Relation::View(id) => self.views.contains_key(id),
         });
+    }
+
+    /// Removes the views that are gone from [`Alterations::finite_for`], and gives the others their current names.
+    pub fn note_views_of_finite_times(&mut self) {
+        if self.tables.values().all(|table| table.alterations.finite_for.is_empty()) {
+            return;
+        }
+        let names = BTreeMap::from_iter(self.views.iter().map(|(id, view)| (self.origin(*id), view.name.clone())));
+        for Alterations { finite_for, .. } in self.tables.values_mut().map(|table| &mut table.alterations) {
+            *finite_for = finite_for.keys().filter_map(|origin| Some((*origin, names.get(origin)?.clone()))).collect();
+        }
     }
 
     /// The name and the columns of a table or view that exists.

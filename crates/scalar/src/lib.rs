@@ -29,5 +29,5 @@ pub use site::Site;
 pub use text::{family_name, parse, parse_in, print, print_in, type_name};
 pub use typing::{
     assign, binary, case, cast, cast_to_numeric, coerce, common_type, comparable, despite_clock_changes, in_list,
-    in_time_zone, is_in_utc, nested, number, resolve, unary, unify, unify_to_compare, watching_literals,
+    in_time_zone, nested, number, resolve, unary, unify, unify_to_compare, watching_literals, zoned_series,
 };

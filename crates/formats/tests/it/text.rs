@@ -245,3 +245,19 @@ fn a_varchar_loses_only_the_spaces_beyond_its_length() {
     let values = [0, 1].map(|row| freshet_rows::value_at(&pieces[0][1], row));
     assert_eq!(values, ["é ", "abc "].map(|text| freshet_plan::Value::Text(text.into())));
 }
+
+#[test]
+fn a_table_of_an_imported_view_refuses_infinite_times() {
+    let dates = Type::Array(freshet_plan::Element::Date);
+    for (ty, finite, infinite) in [(Type::Timestamp, "2027-01-04", "-Infinity"), (dates, "{2027-01-04}", "{infinity}")]
+    {
+        let mut table = table(ty);
+        let body = format!("id,v\n1,{finite}\n2,\n3,{infinite}\n");
+        let rows = |table: &_| decode(Csv, body.as_bytes(), table, Operation::Insert);
+        let columns = rows(&table).unwrap().remove(0);
+        table.alterations.finite_for.insert(freshet_protocol::ViewId(1), "old".into());
+        for error in [rows(&table).unwrap_err(), freshet_formats::check_finite(&table, &columns).unwrap_err()] {
+            assert!(error.row == Some(3) && error.reason.contains("\"old\""), "{error}");
+        }
+    }
+}

@@ -311,6 +311,7 @@ fn draft(
         return Err(Error::new(Kind::Unavailable, LACKS_KEPT, "the state of a stopped view has not been found"));
     }
     new.note_redefinitions(&old.catalog);
+    new.note_views_of_finite_times();
     new.epochs.insert(old.catalog.version, old.since);
     forget_unmentioned_epochs(&mut new);
     let (changes, pools) = super::pools::plan(&old.catalog, &mut new, sealed, status, kept)?;

@@ -182,7 +182,13 @@ impl Session {
                 batches.push(batch);
             }
         }
-        batches.iter().try_for_each(|batch| check_required(table, write.operation, batch))?;
+        for batch in &batches {
+            check_required(table, write.operation, batch)?;
+            freshet_formats::check_finite(table, &batch.columns).map_err(|error| Error {
+                sqlstate: "22008",
+                ..Error::new(Kind::Invalid, "datetime_field_overflow", error.reason)
+            })?;
+        }
         if write.repeated_keys != RepeatedKeys::LastWins {
             let (table, rule) = (table.clone(), write.repeated_keys.clone());
             batches = running.compute(move || check_distinct(&table, &rule, &batches).map(|()| batches)).await?;

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 
-use freshet_plan::{Type, Value, ZoneName};
+use freshet_plan::{Element, Type, Value, ZoneName};
 use freshet_rows::array::{self, List};
 
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
@@ -11,7 +11,7 @@ use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use super::{Builtin, Field};
 use crate::calendar::{self, DAY, SECOND, if_finite};
 use crate::error::quoted;
-use crate::eval::kernel::{Any, Float8, Interval, Parsed, Timestamp, VarNumeric, Word};
+use crate::eval::kernel::{Any, AnyArray, Float8, Interval, Parsed, Timestamp, VarNumeric, Word};
 use crate::eval::output::InZone;
 use crate::{BigDecimal, Code, Error, Result, parse_in, print_in};
 
@@ -24,6 +24,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "extract in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> VarNumeric =
         field.of_timestamp(zone.to_local_for(field, at)?)?.map(BigDecimal::from);
     partial "date part in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Float8 = field.as_float(zone.to_local_for(field, at)?)?;
+    partial "series in zone"(start: Timestamp, stop: Timestamp, step: Interval, zone: Parsed<Zone>) -> AnyArray = zone.series(start, stop, step)?;
     partial "cast in zone"(value: Any, zone: Parsed<Zone>) -> Any = InZone(value, zone);
 };
 
@@ -115,6 +116,23 @@ impl Zone {
             at = self.to_utc(crate::Interval { months, days, micros: 0 }.after(self.to_local(at)?)?)?;
         }
         if_finite(at, || calendar::timestamp(at.saturating_add(micros)))
+    }
+
+    /// The values of `generate_series`, as an array. Each is the one before it plus the step.
+    fn series(&self, start: i64, stop: i64, step: crate::Interval) -> Result<Vec<u8>> {
+        const VALUES_MAX: usize = 100_000;
+        Code::InvalidParameter.unless(step.span() != 0, "step size cannot equal zero")?;
+        let (mut values, mut next) = (Vec::new(), start);
+        while if step.span() > 0 { next <= stop } else { next >= stop } {
+            freshet_limits::interruption_point();
+            if values.len() == VALUES_MAX {
+                let message = format!("a series by the days of a time zone can have at most {VALUES_MAX} values");
+                return Err(Code::InvalidParameter.error(message));
+            }
+            values.push(Value::Int(next));
+            next = self.add(next, step)?;
+        }
+        Ok(array::of_values(Element::TimestampTz, values))
     }
 
     /// Casts to or from a `timestamptz`, or an array of them.

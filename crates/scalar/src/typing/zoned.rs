@@ -30,6 +30,14 @@ pub fn in_time_zone<T>(zone: &Zone, work: impl FnOnce() -> T) -> T {
     work()
 }
 
+/// An array of the values of `generate_series`, if the session's zone decides how long its steps are.
+pub fn zoned_series([start, stop, step]: [&Expr; 3]) -> Option<Expr> {
+    (start.ty == Type::TimestampTz && !is_in_utc() && !is_hours(step)).then(|| {
+        let args = vec![start.clone(), stop.clone(), step.clone(), zone_argument()];
+        Expr::call(Function::Named("series in zone".to_owned()), args, Type::Array(Element::TimestampTz))
+    })
+}
+
 /// Whether expressions are being typed in UTC.
 pub fn is_in_utc() -> bool {
     SESSION_ZONE.with_borrow(Option::is_none)

@@ -36,6 +36,10 @@ enum Shape {
 }
 
 impl RowSource {
+    pub fn of_items(array: Expr) -> Self {
+        Self { array, shape: Shape::Item }
+    }
+
     /// The columns of an item's row, each with its name if it has one of its own.
     pub fn columns(&self, item: Expr) -> Result<Vec<(Option<&'static str>, Expr)>> {
         Ok(match self.shape {
@@ -86,7 +90,7 @@ impl Binder<'_> {
                 let is_array = matches!(array.ty, Type::Array(_));
                 Condition::UNDEFINED_FUNCTION
                     .unless(is_array, "unnest takes an array, and jsonb_array_elements takes JSON")?;
-                return Ok(Some(RowSource { array, shape: Shape::Item }));
+                return Ok(Some(RowSource::of_items(array)));
             }
             ("string_to_table" | "regexp_split_to_table", _) => (name.replace("_table", "_array"), Shape::Item),
             ("generate_subscripts" | "json_object_keys" | "jsonb_object_keys", _) => {

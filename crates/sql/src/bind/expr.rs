@@ -267,7 +267,7 @@ impl Binder<'_> {
         }
         let fields = row_fields(written);
         check(fields.len())?;
-        fields.into_iter().zip(other).map(|(field, other)| self.expr_near(field, other.ty)).collect()
+        fields.into_iter().zip(other).map(|(field, other)| self.expr_compared(field, other)).collect()
     }
 
     fn between(&mut self, value: &ast::Expr, low: &ast::Expr, high: &ast::Expr) -> Result<Expr> {

@@ -184,13 +184,20 @@ impl Binder<'_> {
         let (mut open, mut trials) = (doubtful(sql, &self.parameters), 0);
         while !open.is_empty() {
             trials += 1;
-            if let Some(trial) = self.trial(syntax, &open, true) {
+            let (trial, outcome) = self.trial(syntax, &open, true);
+            if outcome.is_ok() {
                 let mut parameters = trial.by_parameter().into_iter();
                 parameters.find(|uses| !self.settle_by_first(uses) && trials < TRIALS_MAX);
                 open = parameters.map(|uses| uses[0].index).collect();
                 continue;
             }
-            let Some(trial) = self.trial(syntax, &open, false) else { break };
+            if outcome.is_err_and(|error| error.condition == Condition::UNDEFINED_FUNCTION)
+                && trials < TRIALS_MAX
+                && self.type_failed_use(&trial)
+            {
+                continue;
+            }
+            let (trial, Ok(())) = self.trial(syntax, &open, false) else { break };
             let (agreed, disputed): (Vec<_>, Vec<_>) = trial.uses.iter().partition(|all| self.readings(all).len() <= 1);
             if let ([], [all, ..]) = (&agreed[..], &disputed[..]) {
                 return Err(ambiguous(all.index, &self.readings(all)));
@@ -203,8 +210,26 @@ impl Binder<'_> {
         Ok(open)
     }
 
-    /// Binds the statement with these parameters on trial. Returns `None` if that fails.
-    fn trial(&self, syntax: &Syntax, indexes: &BTreeSet<usize>, tells_uses_apart: bool) -> Option<Trial> {
+    /// Some uses make no sense by themselves. In `at >= $1 AND at < $1 + interval '1 day'` the second would be an interval,
+    /// so it can't be the first in PostgreSQL either. This gives the last use of a failed trial that has no type, or another
+    /// than an earlier one, the type of that one for the next trials. Returns whether there was such a use.
+    fn type_failed_use(&mut self, failed: &Trial) -> bool {
+        let retyped = failed.uses.iter().rev().find_map(|it| {
+            let (ty, _) = failed
+                .uses
+                .iter()
+                .filter(|other| other.index == it.index)
+                .find_map(|other| self.readings(other).first().copied())?;
+            let key = (it.index, Some(it.span));
+            let differs = it.taken.is_empty() || self.readings(it).first().is_some_and(|(own, _)| *own != ty);
+            (differs && !self.parameter_types.contains_key(&key)).then_some((key, ty))
+        });
+        self.parameter_types.extend(retyped);
+        retyped.is_some()
+    }
+
+    /// Binds the statement with these parameters on trial. If that fails, the trial has the uses up to the failure.
+    fn trial(&self, syntax: &Syntax, indexes: &BTreeSet<usize>, tells_uses_apart: bool) -> (Trial, Result<()>) {
         // The trial must neither change a setting nor run a recursion.
         let environment = self.context.environment.map(|it| Environment {
             settings: it.settings.clone(),
@@ -224,19 +249,18 @@ impl Binder<'_> {
             let value = noted.borrow_mut().note(literal, Taken::Converted(of_any_size(ty)))?;
             Some(scalar::cast(text(value), ty).ok().filter(|_| has_values).unwrap_or(null(ty)))
         };
-        let is_bound = scalar::watching_literals(Rc::new(watcher), || match syntax {
-            Syntax::Query(query) | Syntax::ExplainQuery(query) => binder.query(query).is_ok_and(|query| {
+        let outcome = scalar::watching_literals(Rc::new(watcher), || match syntax {
+            Syntax::Query(query) | Syntax::ExplainQuery(query) => binder.query(query).map(|query| {
                 for taken in [Taken::Last, Taken::As(None)] {
                     query.outputs.iter().for_each(|output| context.note_taken(output, taken));
                 }
-                true
             }),
-            Syntax::Insert(insert) => binder.insert(insert).is_ok(),
-            Syntax::Update(update) => binder.update(update).is_ok(),
-            Syntax::Delete(delete) => binder.delete(delete).is_ok(),
-            _ => true,
+            Syntax::Insert(insert) => binder.insert(insert).map(drop),
+            Syntax::Update(update) => binder.update(update).map(drop),
+            Syntax::Delete(delete) => binder.delete(delete).map(drop),
+            _ => Ok(()),
         });
-        is_bound.then(|| trial.take())
+        (trial.take(), outcome)
     }
 
     /// The parameter's value, unless the statement is only being described.

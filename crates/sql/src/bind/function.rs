@@ -12,6 +12,7 @@ use super::expr::row_fields;
 use super::first_use::Taken;
 use super::literal::{cast, named_type};
 use super::names::trim_function;
+use super::table_function::Series;
 use super::{Binder, Clause};
 use crate::error::refuse;
 use crate::rel::Var;
@@ -182,10 +183,10 @@ impl Binder<'_> {
             }
             (_, [arg]) if let Some(ty) = named_type(name) => Ok(scalar::cast(self.expr(arg)?, ty)?),
             ("grouping", args @ [_, ..]) => self.grouping(args),
-            ("generate_series", args) => {
-                let series = self.series(args)?;
-                self.output_series(series)
-            }
+            ("generate_series", args) => match self.series(args)? {
+                Series::Stepped(var, series) => self.output_series((var, series)),
+                Series::Listed(source) => self.output_rows(name, &source),
+            },
             (_, args) if let Some(source) = self.row_source(name, args)? => self.output_rows(name, &source),
             _ if VOLATILE.contains(&name) => Err(Error::unsupported(format_args!("the volatile function {name}"))
                 .hint(

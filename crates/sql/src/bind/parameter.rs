@@ -41,6 +41,19 @@ impl Binder<'_> {
         Ok(self.quoted(written).filter(|_| !fits()).unwrap_or(expr))
     }
 
+    /// As [`Self::expr_near`], for what is compared with `other`. A number stays one beside a quoted number, which has no
+    /// type to give it.
+    pub(super) fn expr_compared(&mut self, written: &ast::Expr, other: &Expr) -> Result<Expr> {
+        if let (Some(index), Parameters::Given(given)) = (parameter_index(written), &self.parameters)
+            && let (Some(Parameter::Literal(value)), Some(Value::Text(quoted))) =
+                (given.get(index), exprs::as_literal(other))
+            && let (Ok(number), Ok(_)) = (scalar::number(value), scalar::number(quoted))
+        {
+            return Ok(scalar::cast_to_numeric(number)?);
+        }
+        self.expr_near(written, other.ty)
+    }
+
     /// Builds a call, and infers the types of any parameters among its arguments from the resolved function.
     pub(super) fn with_parameters(
         &mut self,

@@ -46,6 +46,14 @@ impl<'a> Call<'a> {
     }
 }
 
+/// A call of `generate_series`.
+pub enum Series {
+    /// Its column and its operator.
+    Stepped(Var, Op),
+    /// The operator knows no time zones, so a series by the days of one is computed as an array.
+    Listed(RowSource),
+}
+
 /// The order in which a series yields its values.
 pub fn series_order(var: Var, series: &Op) -> Result<Vec<SortKey>> {
     let Op::Series { step, .. } = series else { unreachable!("it is a series") };
@@ -118,8 +126,7 @@ impl Binder<'_> {
         Ok(query)
     }
 
-    /// The operator for `generate_series(args)`, and its column.
-    pub(super) fn series(&mut self, args: &[&ast::Expr]) -> Result<(Var, Op)> {
+    pub(super) fn series(&mut self, args: &[&ast::Expr]) -> Result<Series> {
         let mut args = args.iter().map(|arg| self.expr(arg)).collect::<Result<Vec<_>>>()?;
         let wrong = || {
             Condition::UNDEFINED_FUNCTION
@@ -142,16 +149,17 @@ impl Binder<'_> {
         let [start, stop, step] = args.try_into().map_err(|_| wrong())?;
         let (start, stop, step) =
             (scalar::coerce(start, ty)?, scalar::coerce(stop, ty)?, scalar::coerce(step, step_type)?);
-        let moves_by_days = !matches!(as_literal(&step), Some(Value::Interval { months: 0, days: 0, .. }));
-        if ty == Type::TimestampTz && moves_by_days && !scalar::is_in_utc() {
-            return Err(Error::unsupported("a series of timestamptz by days or months, in another time zone than UTC")
-                .hint("Cast its bounds to timestamp."));
-        }
-        Ok((self.context.var(ty), Op::Series { start, stop, step }))
+        Ok(match scalar::zoned_series([&start, &stop, &step]) {
+            Some(array) => Series::Listed(RowSource::of_items(array)),
+            None => Series::Stepped(self.context.var(ty), Op::Series { start, stop, step }),
+        })
     }
 
     fn series_rows(&mut self, args: &[&ast::Expr], column: String) -> Result<Query> {
-        let (var, series) = self.series(args)?;
+        let (var, series) = match self.series(args)? {
+            Series::Stepped(var, series) => (var, series),
+            Series::Listed(source) => return self.rows_of(&[source], &column),
+        };
         let Op::Series { start, step, .. } = &series else { unreachable!("it is a series") };
         let mut ordinality = null(Type::Int8);
         if let Type::Int4 | Type::Int8 = var.ty {

@@ -321,6 +321,7 @@ fn parameter_takes_type_of_later_use() {
         ("SELECT coalesce(u, $1), $1::text FROM t", uuid, &uuid.to_uppercase()),
         ("SELECT id = ANY ($1), concat($1) FROM t", "{05}", "{5}"),
         ("SELECT id / $1 FROM t GROUP BY id / $1", "05", "5"),
+        ("SELECT $1::text FROM (SELECT at >= $1 AND at < $1 + interval '1 day' FROM t) s", "2027-1-4", "2027-01-04"),
     ] {
         assert!(plan(sql, one).expect(sql) == plan(sql, other).expect(sql), "{sql}");
     }
@@ -330,6 +331,12 @@ fn parameter_takes_type_of_later_use() {
         ("SELECT date_part($1, at), date_trunc($1, at) FROM t GROUP BY date_part($1, at), 2", "day"),
         ("SELECT DISTINCT ON (t = $1) c = $1 AND t = $1 FROM t ORDER BY t = $1", "a"),
         ("SELECT DISTINCT ON (t = $1::bpchar) c = $1::bpchar FROM t ORDER BY t = $1::bpchar", "a "),
+        ("SELECT id FROM t WHERE at >= $1 AND at < $1 + interval '1 day'", "2027-01-04"),
+        (
+            "SELECT id FROM t WHERE at <> $1 AND at BETWEEN $1 - interval '1 day' AND $1 + interval '1 day'",
+            "2027-01-04",
+        ),
+        ("SELECT id FROM t WHERE id = ANY ($1) OR cardinality($1) = 0", "{5}"),
         ("SELECT $1::regclass, $1::regclass::oid", "t"),
     ] {
         plan(sql, value).expect(sql);
@@ -345,5 +352,16 @@ fn parameter_takes_type_of_later_use() {
     ] {
         let error = plan(sql, value).expect_err(sql);
         assert!(error.condition.sqlstate == "42P08" && format!("{error:?}").contains(cast), "{error:?}");
+    }
+}
+
+#[test]
+fn number_parameter_beside_a_quoted_number() {
+    let plan = |sql: &str, given: &[Parameter]| bind(&Catalog::default(), &parse(sql).unwrap()[0], given).expect(sql);
+    for (sql, number) in
+        [("SELECT $1 > '9.25'", "10.5"), ("SELECT $1 BETWEEN '9' AND '11'", "10"), ("SELECT '5' = $1", "5.0")]
+    {
+        let (sql, given) = (format!("{sql} AS it"), [Parameter::Literal(number.to_owned())]);
+        assert!(plan(&sql, &given) == plan("SELECT true AS it", &[]), "{sql}");
     }
 }

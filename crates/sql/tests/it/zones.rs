@@ -18,6 +18,17 @@ fn session_zone_arithmetic() {
     environment.settings.borrow_mut().start_with("timezone", "Europe/Oslo").unwrap();
     let cases = [
         ("SELECT zoned - plain FROM t WHERE id = 1", "00:00:00"),
+        (
+            "SELECT string_agg(day::text, ',') FROM generate_series(DATE '2027-03-28', '2027-03-29', '1 day') day",
+            "2027-03-28 00:00:00+01,2027-03-29 00:00:00+02",
+        ),
+        // The clocks skip 02:30 on the 28th, and each value is computed from the one before it.
+        (
+            "SELECT max(at)::text FROM (SELECT generate_series(zoned - INTERVAL '9:30', '2027-03-30', '1 day') at FROM t WHERE id = 1) s",
+            "2027-03-29 03:30:00+02",
+        ),
+        ("SELECT count(*) FROM t, generate_series(zoned, '2027-01-28', '-1 month')", "5"),
+        ("SELECT age(TIMESTAMPTZ '2027-10-31 01:10Z', '2027-10-31 00:50Z')", "-00:40:00"),
         ("SELECT now() - localtimestamp", "00:00:00"),
         ("SELECT age(plain, zoned) FROM t WHERE id = 2", "00:00:00"),
         ("SELECT date_bin('1 day', zoned, TIMESTAMP '2027-01-01')::text FROM t WHERE id = 1", "2027-03-27 00:00:00+01"),
@@ -42,11 +53,25 @@ fn session_zone_arithmetic() {
 /// A day before now falls by an hour twice around a change of the clocks, so rows come back into the window.
 #[test]
 fn moving_bounds_follow_the_clocks_of_their_zone() {
+    follow_the_clocks("");
+}
+
+/// A local time comes twice, so a watermark that has passed it once must not close its group.
+#[test]
+fn watermarks_follow_the_clocks_of_their_zone() {
+    follow_the_clocks(", WATERMARK FOR zoned AS zoned - INTERVAL '1 minute'");
+}
+
+fn follow_the_clocks(watermark: &str) {
     let (mut local, environment) = (Local::new(2, 0), Environment::default());
     environment.settings.borrow_mut().start_with("timezone", "Europe/Oslo").unwrap();
     let conditions = [
         "zoned > now() - INTERVAL '1 day'",
         "zoned >= current_date",
+        "zoned::date = current_date",
+        "zoned - INTERVAL '1 day' IN (SELECT zoned FROM t)",
+        "zoned::timestamp IN (SELECT zoned::timestamp FROM t GROUP BY 1 HAVING count(*) > 1)",
+        "date_trunc('day', zoned) IN (SELECT date_trunc('day', zoned) FROM t GROUP BY 1 HAVING count(*) > 72)",
         "zoned::date = current_date - 1",
         "zoned >= date_trunc('day', now())",
         "plain > localtimestamp - INTERVAL '30 minutes'",
@@ -55,8 +80,10 @@ fn moving_bounds_follow_the_clocks_of_their_zone() {
     let queries = conditions.map(|condition| format!("SELECT count(*) FROM t WHERE {condition}"));
     let views = queries.iter().enumerate().map(|(at, query)| format!("CREATE MATERIALIZED VIEW v{at} AS {query};"));
     let copy = "CREATE MATERIALIZED VIEW copy AS SELECT * FROM t";
-    let ddl =
-        parse(&format!("CREATE TABLE t (zoned TIMESTAMPTZ, plain TIMESTAMP); {} {copy}", String::from_iter(views)));
+    let ddl = parse(&format!(
+        "CREATE TABLE t (zoned TIMESTAMPTZ, plain TIMESTAMP{watermark}); {} {copy}",
+        String::from_iter(views)
+    ));
     let zone = environment.settings.borrow().zone_name();
     let ddl = Vec::from_iter(ddl.unwrap().into_iter().map(|statement| statement.in_time_zone(zone.clone())));
     local.alter(|catalog| freshet_sql::define(catalog, &ddl)).unwrap();
@@ -83,5 +110,19 @@ fn moving_bounds_follow_the_clocks_of_their_zone() {
                 assert_eq!(local.run_once(&select.plan).unwrap(), [standing], "{query} at {:?}", local.time());
             }
         }
+    }
+}
+
+#[test]
+fn a_table_takes_infinite_times_once_its_imported_view_is_gone() {
+    let mut catalog = freshet_plan::Catalog::default();
+    let ddl = "CREATE TABLE t (a DATE, b DATE); CREATE MATERIALIZED VIEW v AS SELECT b - a FROM t";
+    freshet_sql::define(&mut catalog, &parse(ddl).unwrap()).unwrap();
+    let view = *catalog.views.keys().next().unwrap();
+    catalog.tables.values_mut().next().unwrap().alterations.finite_for.insert(view, "v".into());
+    for (ddl, names) in [("ALTER MATERIALIZED VIEW v RENAME TO w", &["w"][..]), ("DROP MATERIALIZED VIEW w", &[])] {
+        freshet_sql::define(&mut catalog, &parse(ddl).unwrap()).unwrap();
+        catalog.note_views_of_finite_times();
+        assert_eq!(Vec::from_iter(catalog.tables.values().flat_map(|it| it.alterations.finite_for.values())), names);
     }
 }

@@ -5,8 +5,16 @@ use rand::prelude::*;
 use crate::queries::scenario::{Scenario, Step, View};
 
 /// A scenario starts at midnight UTC on 1 January. After 40 minutes, the clocks of the third zone go forward and those
-/// of the fourth go back. In the last one, midnight comes after 45 minutes.
-const ZONES: &[&str] = &["UTC", "America/New_York", "AAA-2BBB,J1/2:40,J200", "AAA-2BBB,J200,J1/3:40", "AAA0:45"];
+/// of the fourth go back. In the fifth, midnight comes after 45 minutes. The last falls back across the start of
+/// 2 January after 30 minutes.
+const ZONES: &[&str] = &[
+    "UTC",
+    "America/New_York",
+    "AAA-2BBB,J1/2:40,J200",
+    "AAA-2BBB,J200,J1/3:40",
+    "AAA0:45",
+    "AAA-23:10BBB-23:50,J200,J2/0:20",
+];
 
 pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
     let mut scenario = [super::scenario, super::idioms, super::dashboards::scenario][seed as usize % 3](seed);
