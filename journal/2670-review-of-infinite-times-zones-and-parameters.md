@@ -48,5 +48,6 @@ The fuzzer found an older wrong answer. A number in `params` was compared with a
 
 ## The fuzzer
 
-On new seeds, `times`, `queries`, `idioms`, `dashboards`, `truncations` and `stops` compared 42,039 standing queries with no finding. `expressions` and `sessions` each stopped at ten findings.
+On new seeds, `times`, `queries`, `idioms`, `dashboards`, `truncations` and `stops` compared 42,039 standing queries with no finding. With the new zone, `times` reported one instant whose offset of 23 hours it could not read back. Once it could, that seed and the others gave 3,823 queries with no finding.
+`expressions` and `sessions` each stopped at ten findings.
 Three were that parameter. The others were listed differences, or of their kind: a NULL beside a constant that fails, an unknown zone beside an infinite time, a number beyond our limits, and a `BETWEEN` that NaN decides before its other bound fails.
