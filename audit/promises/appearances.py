@@ -42,8 +42,12 @@ def ways_to_read(cluster, view, via="g1", token=None):
             rows = link.rows(text)
             if text.startswith("SELECT"):
                 return list(rows)
-            snapshot = itertools.takewhile(lambda row: row[1] != "progress", itertools.dropwhile(lambda row: row[1] != "snapshot", rows))
-            return [row[3:] for row in snapshot if row[1] == "insert"]
+            snapshot = []
+            for _, kind, _, *row in itertools.dropwhile(lambda row: row[1] != "snapshot", rows):
+                if kind == "progress":
+                    return snapshot
+                snapshot += [row] * (kind == "insert")
+            raise Postgres.Refused("the subscription ended before its snapshot was whole")
 
     def subscribed():
         return next(message for message in cluster.subscribe({"views": view}, via=via, token=token, timeout=3) if message["type"] != "progress")["views"][view]["rows"]
