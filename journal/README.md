@@ -631,6 +631,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2520](2520-row-security-belongs-to-a-name.md) Row security belongs to a name
 - [2521](2521-an-index-that-begins-with-the-policy.md) A lookup goes through an index that begins with the policy's columns
 - [2522](2522-a-replacement-keeps-history-or-is-refused.md) A replacement keeps a view's history, or is refused
+- [2530](2530-a-transaction-is-one-batch.md) A transaction is one batch, and its DDL waits for the commit
+- [2531](2531-a-partial-insert-erases-nothing.md) An INSERT may leave out only columns that have no value
 - [2540](2540-how-a-field-finds-its-column.md) How a field finds its column
 - [2541](2541-numbers-as-timestamps.md) Numbers as timestamps
 - [2550](2550-debeziums-units-are-declared.md) Debezium's encodings come from the schema, and units from the declaration
@@ -646,3 +648,10 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2600](2600-a-restored-cluster-hides-its-replay.md) A restored cluster tells no gateway of the epochs that it replays
 - [2601](2601-a-backup-holds-a-lease.md) A backup holds a lease, whose name is its claim
 - [2602](2602-a-node-proves-that-its-store-is-no-copy.md) A new process proves that it reads the leader's store
+- [2610](2610-review-of-row-security.md) A review of row security and of replacements
+- [2620](2620-a-review-of-the-import-and-the-clocks.md) A review of the import and of the clocks
+- [2630](2630-a-review-of-the-kafka-source.md) A review of the Kafka source
+- [2640](2640-freshet-gives-way-to-the-database-that-it-follows.md) Freshet gives way to the database that it follows
+- [2650](2650-review-of-formats.md) A review of how values are read
+- [2660](2660-a-review-of-restores-and-the-ninth-check.md) A review of restores, and the ninth check of the promises
+- [2670](2670-review-of-infinite-times-zones-and-parameters.md) A review of infinite times, zones and parameters
