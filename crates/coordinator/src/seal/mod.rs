@@ -76,7 +76,8 @@ pub struct Sealer {
     oldest: Option<Instant>,
     /// Offers that skip ahead of their producer's next batch.
     early: Vec<Offer>,
-    changes: VecDeque<(Asker, CatalogChange)>,
+    /// Each with the time since which its batch has waited for room.
+    changes: VecDeque<(Asker, CatalogChange, Option<Instant>)>,
     writes: Writes,
     names: Names,
     refusals: Refusals,
@@ -174,7 +175,7 @@ impl Sealer {
     }
 
     pub fn alter(&mut self, asker: Asker, change: CatalogChange) {
-        self.changes.push_back((asker, change));
+        self.changes.push_back((asker, change, None));
     }
 
     /// An epoch after which nobody but this writer has written these keys of these tables.
@@ -218,7 +219,7 @@ impl Sealer {
             self.offers.iter().any(|offer| offer.since < asked && conflicts::covers(lock, &offer.batch))
         }));
         let (epoch, open) = (before.epoch.next(), before.epoch.0 - admission.computed().max(self.replica_computed).0);
-        let mut change = self.next_change(ledger, epoch);
+        let mut change = self.next_change(now, ledger, admission);
         let room = admission.room(now);
         let has_memory = admission.short_of_memory.is_none();
         let resuming = if room > 0 && has_memory { ledger.tables_to_feed() } else { Vec::new() };
@@ -288,10 +289,21 @@ impl Sealer {
         })
     }
 
-    /// Backpressure never holds one back: a DROP may be the cure.
-    fn next_change(&mut self, ledger: &Ledger, epoch: Epoch) -> Option<CatalogChange> {
-        loop {
-            let (asker, change) = self.changes.pop_front()?;
+    /// Backpressure never holds back DDL alone: a DROP may be the cure. With rows it waits like any batch, and others pass it.
+    fn next_change(&mut self, now: Instant, ledger: &Ledger, admission: &Admission) -> Option<CatalogChange> {
+        let epoch = ledger.sealed().epoch.next();
+        for _ in 0..self.changes.len() {
+            let (asker, change, waiting) = self.changes.pop_front()?;
+            let has_room = change.batch.as_ref().filter(|batch| !batch.writes.is_empty()).is_none_or(|batch| {
+                admission.room(now) > 0 && admission.has_memory_for(batch) && TableRooms::new(admission).admit(batch)
+            });
+            if !has_room {
+                match waiting.unwrap_or(now) {
+                    since if now - since > OFFER_WAIT_MAX => self.verdicts.push((asker, Verdict::Overloaded)),
+                    since => self.changes.push_back((asker, change, Some(since))),
+                }
+                continue;
+            }
             let crosses_build = change.builds.by_pool.iter().any(|(pool, change)| match change {
                 BuildChange::Keep => false,
                 BuildChange::Start { resumed, .. } => {
@@ -313,6 +325,7 @@ impl Sealer {
             }
             self.verdicts.push((asker, Verdict::Conflict));
         }
+        None
     }
 
     /// Why the batch that comes with a change of the catalog can't be applied. It ends the batch's own locks.

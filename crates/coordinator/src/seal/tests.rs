@@ -204,6 +204,28 @@ fn a_change_of_the_catalog_and_its_batch_apply_together_or_not_at_all() {
 }
 
 #[test]
+fn rows_that_come_with_ddl_wait_for_room_and_ddl_alone_passes_them() {
+    let mut bench = Bench::with_table();
+    let extent = Extent { object: ObjectKey { kind: Kind::Catalog, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
+    let (base, tables) = (bench.ledger.sealed().catalog.version, vec![bench.ledger.tables[&TABLE].rules]);
+    for (ticket, batch) in [(1, Some(Bench::batch(Keys::Any, None))), (2, None)] {
+        let (tables, pools, builds) = (tables.clone(), Vec::new(), BuildChanges::default());
+        bench.sealer.alter((GATEWAY, ticket), CatalogChange { base, extent, tables, pools, builds, batch });
+    }
+    for (wait, ticket, verdict) in
+        [(Duration::ZERO, 2, Verdict::Applied(Epoch(2))), (OFFER_WAIT_MAX * 2, 1, Verdict::Overloaded)]
+    {
+        bench.now += wait;
+        let mut admission = Admission::new(bench.now, bench.ledger.sealed().epoch, 0);
+        admission.short_of_memory = Some("w".into());
+        let seal = bench.sealer.seal(bench.now, (Timestamp(0), Duration::ZERO), &bench.ledger, &admission).unwrap();
+        assert!(seal.work.inputs.is_empty());
+        assert_eq!(std::mem::take(&mut bench.sealer.verdicts), [((GATEWAY, ticket), verdict)]);
+        bench.apply(seal);
+    }
+}
+
+#[test]
 fn a_lock_holds_back_only_its_keys_and_the_batches_that_waited_go_before_the_next_lock() {
     let mut bench = Bench::with_table();
     bench.lock(10, key(7));

@@ -3,10 +3,12 @@
 //! The rows are in a log, so that `ROLLBACK TO` is a truncation. For a keyed table, only each key's last record counts.
 //! That record also says what the key's stored row was when the transaction first depended on it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use arrow::array::BooleanArray;
+use foldhash::fast::RandomState;
 use freshet_delivery::Version;
 use freshet_limits::Claim;
 use freshet_live::common_lookup;
@@ -16,12 +18,14 @@ use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId};
 use freshet_rows::lookup::IndexLayout;
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, varint};
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 
 use super::select::sources;
 use crate::ingest::encode_keys;
 
-/// What a key takes in [`TableWrites::latest`] beside its own bytes, with the spare room of the map and the allocator.
-const KEY_OVERHEAD_BYTES: usize = 64;
+/// What a key takes in [`TableWrites::latest`], with the table's spare room.
+const KEY_BYTES: usize = 40;
 
 /// What the stored row of a key must be for the transaction to commit.
 #[derive(Clone, Copy, PartialEq)]
@@ -77,9 +81,11 @@ pub(super) struct TableWrites {
     /// The earliest epoch at which an [`Expected`] row was read.
     pub read: Option<Epoch>,
     log: Vec<u8>,
-    /// Where each key's last record begins.
-    latest: HashMap<Box<[u8]>, usize>,
-    key_bytes: usize,
+    /// Each key's hash, and where its last record begins.
+    latest: HashTable<(u64, usize)>,
+    hasher: RandomState,
+    /// Whether some key has several records.
+    has_overwritten: bool,
     /// It covers [`TableWrites::bytes`].
     pub memory: Claim,
 }
@@ -89,17 +95,32 @@ impl Clone for TableWrites {
     fn clone(&self) -> Self {
         let (mut memory, version) = (self.memory.budget().claim(), self.version.clone());
         memory.force(self.bytes());
-        TableWrites { version, log: self.log.clone(), latest: self.latest.clone(), memory, ..*self }
+        TableWrites {
+            version,
+            log: self.log.clone(),
+            latest: self.latest.clone(),
+            hasher: self.hasher.clone(),
+            memory,
+            ..*self
+        }
     }
 }
 
 impl TableWrites {
     pub fn new(version: Arc<Version>, memory: Claim) -> TableWrites {
-        TableWrites { version, read: None, log: Vec::new(), latest: HashMap::new(), key_bytes: 0, memory }
+        TableWrites {
+            version,
+            read: None,
+            log: Vec::new(),
+            latest: HashTable::new(),
+            hasher: RandomState::default(),
+            has_overwritten: false,
+            memory,
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        self.log.len() + self.key_bytes
+        self.log.len() + self.latest.len() * KEY_BYTES
     }
 
     /// A position for [`TableWrites::truncate`].
@@ -108,42 +129,57 @@ impl TableWrites {
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
-        self.latest.contains_key(key)
+        self.position(key).is_some()
     }
 
     /// A key that was written before keeps what was expected of it then.
     pub fn push(&mut self, mut record: Record) {
-        if let Some(earlier) = self.get(record.key) {
-            record.expected = earlier.expected;
+        if let Some(earlier) = self.index(record.key, self.log.len()) {
+            record.expected = record_at(&self.log, earlier).expected;
         }
-        self.index(record.key, self.log.len());
         record.write(&mut self.log);
     }
 
-    fn index(&mut self, key: &[u8], position: usize) {
-        if !key.is_empty() && self.latest.insert(key.into(), position).is_none() {
-            self.key_bytes += key.len() + KEY_OVERHEAD_BYTES;
+    /// Returns where the key's last record began until now.
+    fn index(&mut self, key: &[u8], position: usize) -> Option<usize> {
+        if key.is_empty() {
+            return None;
+        }
+        let hash = self.hasher.hash_one(key);
+        match self.latest.entry(hash, is_entry_of(&self.log, hash, key), |entry| entry.0) {
+            Entry::Occupied(mut entry) => {
+                self.has_overwritten = true;
+                Some(std::mem::replace(&mut entry.get_mut().1, position))
+            }
+            Entry::Vacant(entry) => {
+                entry.insert((hash, position));
+                None
+            }
         }
     }
 
     /// Takes back what was written from this position on.
     pub fn truncate(&mut self, end: usize) {
-        let mut log = std::mem::take(&mut self.log);
-        log.truncate(end);
-        log.shrink_to_fit();
-        (self.latest, self.key_bytes) = Default::default();
-        records(&log).for_each(|(position, record)| self.index(record.key, position));
-        self.log = log;
+        let log = std::mem::take(&mut self.log);
+        (self.latest, self.has_overwritten) = Default::default();
+        records(&log[..end]).for_each(|(_, record)| self.push(record));
         self.memory.force(self.bytes());
     }
 
+    fn position(&self, key: &[u8]) -> Option<usize> {
+        let hash = self.hasher.hash_one(key);
+        self.latest.find(hash, is_entry_of(&self.log, hash, key)).map(|entry| entry.1)
+    }
+
     fn get(&self, key: &[u8]) -> Option<Record<'_>> {
-        Record::take(&mut &self.log[*self.latest.get(key)?..])
+        self.position(key).map(|position| record_at(&self.log, position))
     }
 
     /// The records that count, in the order in which they were written.
     pub fn outcome(&self) -> impl Iterator<Item = Record<'_>> {
-        let counts = |(position, record): &(usize, Record)| self.latest.get(record.key).is_none_or(|it| it == position);
+        let counts = |(position, record): &(usize, Record)| {
+            !self.has_overwritten || self.position(record.key) == Some(*position)
+        };
         records(&self.log).filter(counts).map(|(_, record)| record)
     }
 
@@ -156,6 +192,14 @@ impl TableWrites {
     pub fn rows_of<'a>(&self, keys: impl Iterator<Item = &'a [u8]>, types: &[Type]) -> impl Iterator<Item = Batch> {
         decode(keys.filter_map(|key| self.get(key)).filter(|record| !record.is_delete), types)
     }
+}
+
+fn record_at(log: &[u8], position: usize) -> Record<'_> {
+    Record::take(&mut &log[position..]).expect("a record begins there")
+}
+
+fn is_entry_of(log: &[u8], hash: u64, key: &[u8]) -> impl Fn(&(u64, usize)) -> bool {
+    move |entry| entry.0 == hash && record_at(log, entry.1).key == key
 }
 
 fn records(log: &[u8]) -> impl Iterator<Item = (usize, Record<'_>)> {

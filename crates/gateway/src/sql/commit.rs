@@ -4,7 +4,11 @@
 //! The coordinator refuses the batch if one of its keys may have been written since the transaction read it. It knows keys
 //! only by hashes, and not at all for a large batch or after a change of leader. So a refusal is checked against the rows
 //! themselves. If they are as the transaction saw them, the batch is offered again under locks. Otherwise it is 40001.
+//!
+//! A transaction that copies rows and then drops or truncates their table depends on all of that table's keys. A write by
+//! anybody else in between would be in neither the copy nor the original.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use super::buffer::{Expected, TableWrites};
 use super::locks::LockGuard;
+use super::schema::Scope;
 use super::select::patiently;
 use super::stored::{KeySet, types_of};
 use super::write::{CONFLICT_TIME_MAX, WRITE_BYTES_MAX};
@@ -37,6 +42,7 @@ pub(super) struct Commit {
     /// Names it in a [`freshet_plan::PendingSwap`], which no other gateway may then apply.
     pub runner: RunnerId,
     parts: Vec<Part>,
+    discarded: Vec<Discarded>,
     upload: Upload,
     /// The rows that it depends on are known to have been as expected at this epoch.
     read: Option<Epoch>,
@@ -58,6 +64,13 @@ struct Part {
     times: EventTimes,
 }
 
+/// A table that the transaction has read for a write, and of which its DDL discards rows or a column.
+struct Discarded {
+    id: TableId,
+    name: String,
+    read: Epoch,
+}
+
 impl Session {
     /// Ends the transaction, which is rolled back if this fails or is dropped.
     pub(super) async fn commit(&mut self) -> Result<()> {
@@ -76,17 +89,34 @@ impl Session {
                 Some(Part { id, table: catalog.tables.get(&id)?.clone(), writes, times: EventTimes::default() })
             };
             let parts: Vec<_> = transaction.tables.into_iter().filter_map(part).collect();
-            let ddl = transaction.ddl.map(|ddl| ddl.statements().cloned().collect());
-            self.apply(running, ddl, parts).await?;
+            let discarded = |(id, read)| {
+                let schema = own.as_ref().filter(|schema| schema.stored.catalog.tables.contains_key(&id))?;
+                schema.discards(id).then(|| Discarded {
+                    id,
+                    name: schema.stored.catalog.tables[&id].name.clone(),
+                    read,
+                })
+            };
+            let discarded = transaction.sources.into_iter().filter_map(discarded).collect();
+            let ddl = transaction.ddl.zip(own.as_ref());
+            let ddl = ddl.map(|(ddl, schema)| (ddl.statements().cloned().collect(), Scope::of(&ddl, schema).into()));
+            self.apply(running, ddl, parts, discarded).await?;
         }
         settings.apply(&Control::Commit)?;
         self.settings = settings;
         Ok(())
     }
 
-    async fn apply(&mut self, running: Running, ddl: Option<Arc<[Statement]>>, mut parts: Vec<Part>) -> Result<()> {
-        if let (Some(ddl), []) = (&ddl, &parts[..]) {
-            return self.define_now(&running, ddl.clone(), None).await;
+    async fn apply(
+        &mut self,
+        running: Running,
+        ddl: Option<(Arc<[Statement]>, Arc<Scope>)>,
+        mut parts: Vec<Part>,
+        discarded: Vec<Discarded>,
+    ) -> Result<()> {
+        if parts.is_empty() && discarded.is_empty() {
+            let Some((ddl, scope)) = ddl else { return Ok(()) };
+            return self.define_now(&running, ddl, Some(scope), None).await;
         }
         let uplink = self.gateway.uplink.clone();
         let horizon = uplink.now() + FUTURE_MAX;
@@ -99,8 +129,9 @@ impl Session {
         let mut commit = Commit {
             running: running.clone(),
             runner: rand::random(),
-            read: parts.iter().filter_map(|part| part.writes.read).min(),
+            read: parts.iter().filter_map(|part| part.writes.read).chain(discarded.iter().map(|it| it.read)).min(),
             parts,
+            discarded,
             upload,
             first_conflict: None,
             lock: self.lock.take(),
@@ -109,7 +140,7 @@ impl Session {
             refusal: None,
         };
         self.contested = commit.checked_keys();
-        if let Some(ddl) = ddl {
+        if let Some((ddl, scope)) = ddl {
             let runner = commit.runner;
             let heartbeat = async {
                 loop {
@@ -120,7 +151,7 @@ impl Session {
             let defined = tokio::select! {
                 biased;
                 never = heartbeat => match never as Infallible {},
-                defined = self.define_now(&running, ddl, Some(&mut commit)) => defined,
+                defined = self.define_now(&running, ddl, Some(scope), Some(&mut commit)) => defined,
             };
             defined.map_err(|error| match commit.refusal.take() {
                 Some(refusal) => refusal,
@@ -234,12 +265,16 @@ impl Commit {
         for keys in &mut batch.keys {
             keys.table = counterpart(keys.table)?.0;
         }
+        let all_keys = |table: &Discarded| WrittenKeys { table: table.id, keys: Keys::Any, is_checked: true };
+        batch.keys.extend(self.discarded.iter().map(all_keys));
         Ok(batch)
     }
 
     fn checked_keys(&self) -> Vec<(TableId, Keys)> {
         let checked = self.upload.batch.keys.iter().filter(|written| written.is_checked);
-        checked.map(|written| (written.table, written.keys.clone())).collect()
+        let mut keys = BTreeMap::from_iter(checked.map(|written| (written.table, written.keys.clone())));
+        keys.extend(self.discarded.iter().map(|table| (table.id, Keys::Any)));
+        keys.into_iter().collect()
     }
 
     /// What the next offer depends on. After a conflict, it fails unless the stored rows are as expected.
@@ -261,6 +296,16 @@ impl Commit {
 
     /// Fails unless the stored rows are as expected. Each was so at some time from the returned epoch on.
     async fn compare(&self, least: Epoch) -> Result<Epoch> {
+        let (uplink, writer) = (&self.running.gateway().uplink, self.upload.batch.writer.unwrap_or_default());
+        for Discarded { id, name, read } in &self.discarded {
+            let last = uplink.last_write_of_others(vec![(*id, Keys::Any)], writer).await;
+            if last.map_err(|_| Error::unavailable("no coordinator answered, and nothing was applied"))? > *read {
+                let why =
+                    format!("others have written to \"{name}\" after it was read, and its DDL would discard that");
+                return Err(conflict(&why)
+                    .hint("Nothing was applied. Run the transaction again once the table's writers have paused."));
+            }
+        }
         for Part { id, table, writes, .. } in self.parts.iter().filter(|part| part.writes.read.is_some()) {
             let own = writes.clone();
             let list = move || {

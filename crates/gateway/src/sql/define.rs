@@ -19,6 +19,7 @@ use super::Running;
 use super::commit::Commit;
 use super::history::{LACKS_RETENTIONS, Retentions};
 use super::replan::Hindrance;
+use super::schema::Scope;
 use crate::{Error, Gateway, Kind, Result};
 
 /// Each conflict means that somebody else's change went through, so only a storm of DDL uses these up.
@@ -84,6 +85,7 @@ impl Gateway {
         &self,
         running: &Running,
         statements: Arc<[Statement]>,
+        scope: Option<Arc<Scope>>,
         mut commit: Option<&mut Commit>,
     ) -> Result<Epoch> {
         let builds = statements.iter().any(|statement| {
@@ -98,7 +100,10 @@ impl Gateway {
         let change = move |catalog: &mut Catalog| {
             let began = Instant::now();
             let stops = gateway.stopped(catalog).into_stops();
+            let in_scope = scope.as_ref().map_or(Ok(()), |scope| scope.check(catalog));
             let defined = freshet_sql::define_request(catalog, &statements, &stops)?;
+            // Only now, since `define_request` may say to wait for another request's swap.
+            in_scope?;
             answers.check(catalog, &defined.history_at_stake, began)?;
             let mut found = BTreeSet::new();
             if builds && !defined.has_changed {

@@ -48,7 +48,7 @@ use fair::Permits;
 use locks::LockGuard;
 use rights::{permit, refuse_blind_insert};
 pub use rows::Rows;
-use schema::Schema;
+use schema::{Schema, Scope};
 use snapshot::KeptSnapshot;
 pub(crate) use threads::{Running, Shares, StatementThreads};
 use transaction::Transaction;
@@ -182,7 +182,7 @@ impl Session {
         let (running, zone) = (self.start()?, self.settings.zone_name());
         let statements = statements.iter().map(|statement| statement.clone().in_time_zone(zone.clone())).collect();
         let define = async |session: &mut Session| match session.is_alone() {
-            true => session.define_now(&running, statements, None).await,
+            true => session.define_now(&running, statements, None, None).await,
             false => session.define_later(&running, statements).await,
         };
         self.within_timeout(define).await.map(|()| self.done(0))
@@ -276,6 +276,7 @@ impl Session {
         &mut self,
         running: &Running,
         statements: Arc<[Statement]>,
+        scope: Option<Arc<Scope>>,
         commit: Option<&mut Commit>,
     ) -> Result<()> {
         let gateway = self.gateway.clone();
@@ -283,7 +284,7 @@ impl Session {
         self.notices.extend(gateway.admit_tables(running, &statements).await?);
         let before = version().await;
         self.is_in_doubt = true;
-        let defined = gateway.define(running, statements, commit).await;
+        let defined = gateway.define(running, statements, scope, commit).await;
         self.is_in_doubt = false;
         self.follow(defined?);
         let versions = before.zip(version().await);

@@ -4,14 +4,16 @@
 //! by the commit. Until then the workers know nothing of it: a new table has only the transaction's own rows, and a query
 //! of a new materialized view runs that view's plan.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_delivery::Version;
 use freshet_plan::{Catalog, Op, Plan, Relation};
-use freshet_protocol::ViewId;
+use freshet_protocol::{CatalogVersion, TableId, ViewId};
 use freshet_sql::Statement;
 
 use super::Running;
+use super::commit::conflict;
 use crate::Result;
 
 /// What one statement is bound to.
@@ -38,6 +40,13 @@ impl Schema {
 
     pub fn is_stored(&self, view: ViewId) -> bool {
         self.stored.catalog.views.contains_key(&view)
+    }
+
+    /// Whether the transaction has dropped or truncated this stored table, or has dropped one of its columns.
+    pub fn discards(&self, id: TableId) -> bool {
+        self.catalog().tables.get(&id).is_none_or(|table| {
+            self.stored.catalog.tables[&id].live_columns().any(|(at, _)| table.columns[at].name.is_empty())
+        })
     }
 
     /// Rewrites a plan so that it reads no view that only the transaction has.
@@ -107,6 +116,45 @@ impl Ddl {
         let makes_views = self.statements().any(|statement| statement.tag() == "CREATE MATERIALIZED VIEW");
         Ok(Schema { stored: self.base.clone(), own: self.catalog.clone(), makes_views })
     }
+}
+
+/// The relations that a transaction's DDL has affected in its own catalog. The commit binds that DDL's names again, and
+/// must not reach any others by them.
+pub(super) struct Scope {
+    base: CatalogVersion,
+    runs: Vec<Arc<[Statement]>>,
+    affected: BTreeSet<Relation>,
+}
+
+impl Scope {
+    pub fn of(ddl: &Ddl, schema: &Schema) -> Scope {
+        let base = &schema.stored.catalog;
+        let affected = affected(base, schema.catalog()).map(|(relation, _)| relation).collect();
+        Scope { base: base.version, runs: ddl.runs.clone(), affected }
+    }
+
+    /// `draft` is the newest catalog, with the number of its successor.
+    pub fn check(&self, draft: &Catalog) -> Result<()> {
+        if draft.version == self.base.next() {
+            return Ok(());
+        }
+        let after = define(draft.clone(), &self.runs)?;
+        let Some((_, name)) = affected(draft, &after).find(|(it, _)| !self.affected.contains(it)) else {
+            return Ok(());
+        };
+        Err(conflict(&format!("others have made, renamed or replaced \"{name}\", which its DDL would now change")))
+    }
+}
+
+/// The tables that are gone or altered, and the views that are gone or renamed, each with its old name. A view is given
+/// by its origin, which a replan keeps.
+fn affected<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = (Relation, &'a String)> {
+    let tables = before.tables.iter().filter(|(id, table)| after.tables.get(id) != Some(table));
+    let views = before.views.iter().filter(|(id, view)| {
+        !view.definition.is_automatic && after.views.get(id).is_none_or(|it| it.name != view.name)
+    });
+    let views = views.map(|(id, view)| (Relation::View(before.origin(*id)), &view.name));
+    tables.map(|(id, table)| (Relation::Table(*id), &table.name)).chain(views)
 }
 
 fn define(mut catalog: Catalog, runs: &[Arc<[Statement]>]) -> Result<Arc<Catalog>> {

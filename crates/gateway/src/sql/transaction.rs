@@ -21,7 +21,7 @@ use super::commit::altered;
 use super::schema::{Ddl, Schema};
 use super::select::sources;
 use super::stored::{KeySet, keys_of, types_of, would_erase};
-use super::write::reads_its_target;
+use super::write::{reads_its_target, relations_read, tables_behind};
 use super::{Outcome, Running, Session};
 use crate::ingest::{check_target, encode_keys};
 use crate::{Error, Kind, Result};
@@ -34,6 +34,8 @@ pub(super) struct Transaction {
     /// One for each change that [`freshet_sql::Settings::changes`] counts.
     steps: Vec<Step>,
     pub tables: BTreeMap<TableId, Arc<TableWrites>>,
+    /// The stored tables that its writes were computed from, each with the epoch of the first such read.
+    pub sources: BTreeMap<TableId, Epoch>,
     pub ddl: Option<Ddl>,
     /// After an error within `BEGIN`, it can only be rolled back.
     pub is_failed: bool,
@@ -49,6 +51,8 @@ pub(super) struct Transaction {
 enum Step {
     /// With the end of the table's writes before it.
     Write(TableId, usize),
+    /// A table has joined [`Transaction::sources`].
+    Source(TableId),
     Ddl,
 }
 
@@ -74,6 +78,7 @@ impl Transaction {
         for step in self.steps.drain(changes..).rev() {
             match step {
                 Step::Write(table, end) => _ = ends.insert(table, end),
+                Step::Source(table) => _ = self.sources.remove(&table),
                 Step::Ddl => self.ddl.as_mut().expect("it has this DDL").pop(),
             }
         }
@@ -198,6 +203,12 @@ impl Session {
             self.sync().await?;
         }
         let rows = self.compute(running, schema, (&write, given), self.min_epoch).await?;
+        for source in tables_behind(schema.catalog(), relations_read(&write)) {
+            if schema.stored.catalog.tables.contains_key(&source) && !self.transaction.sources.contains_key(&source) {
+                self.transaction.sources.insert(source, rows.epoch);
+                self.note(Step::Source(source));
+            }
+        }
         if rows.batches.iter().all(Batch::is_empty) {
             return Ok(0);
         }

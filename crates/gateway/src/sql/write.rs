@@ -206,7 +206,7 @@ pub(super) fn tables_behind(catalog: &Catalog, relations: impl Iterator<Item = R
     catalog.relations_behind(relations).into_iter().filter_map(table).collect()
 }
 
-fn relations_read(write: &Write) -> impl Iterator<Item = Relation> {
+pub(super) fn relations_read(write: &Write) -> impl Iterator<Item = Relation> {
     sources(&write.plan).into_iter().map(|(source, _)| source.into())
 }
 

@@ -108,6 +108,8 @@ async fn transactions_apply_whole_or_not_at_all() {
         "lost_connection",
         "ddl",
         "conflicts",
+        "copy_and_discard",
+        "ddl_keeps_to_what_it_saw",
         "cursors_and_late_rows",
         "bounded",
         "against_a_model",

@@ -44,6 +44,52 @@ def copy_in(db, table, data):
         stream.write(data)
 
 
+def copy_and_discard():
+    """A row that arrives between the copy and the commit would be in neither table."""
+    db, other = connect(ACCOUNTS), connect()
+    db.execute("CREATE TABLE empty (n INT); CREATE TABLE archive (n INT); CREATE TABLE wide (n INT PRIMARY KEY, old INT)")
+    rebuild = "ALTER TABLE log RENAME TO l; CREATE TABLE log (n BIGINT); INSERT INTO log TABLE l; DROP TABLE l"
+    for table, script in [
+        ("log", rebuild),
+        ("empty", "INSERT INTO archive TABLE empty; TRUNCATE empty"),
+        ("t", "INSERT INTO archive TABLE total; TRUNCATE t"),
+        ("wide", "ALTER TABLE wide ADD new BIGINT; UPDATE wide SET new = old; ALTER TABLE wide DROP old"),
+    ]:
+        db.execute(f"BEGIN; {script}")
+        other.execute(f"INSERT INTO {table} VALUES ({'8, 8' if table in ('t', 'wide') else 8})")
+        assert f'"{table}"' in str(refused(errors.SerializationFailure, db.execute, "COMMIT"))
+        db.execute(f"BEGIN; {script}")
+        other.execute("CREATE TABLE unrelated (n INT); INSERT INTO barrier VALUES (1); DROP TABLE unrelated")
+        db.execute("COMMIT")
+    assert [newest(db, f"TABLE {it}") for it in ["log", "archive", "wide"]] == [[(7,), (8,)], [(108,), (8,)], [(8, 8)]]
+    # A copy that was taken back does not count, and nor does one of a table that stays.
+    db.execute("BEGIN; SAVEPOINT s; INSERT INTO archive TABLE log; ROLLBACK TO s; TRUNCATE log")
+    db.execute("INSERT INTO log TABLE empty")
+    other.execute("INSERT INTO log VALUES (9); INSERT INTO empty VALUES (9)")
+    db.execute("COMMIT")
+    assert newest(db, "TABLE log") == []
+
+
+def ddl_keeps_to_what_it_saw():
+    db, other = connect("CREATE TABLE a (n INT, m INT); CREATE TABLE b (n INT, m INT); CREATE TABLE c (n INT)"), connect()
+    swap = "ALTER TABLE a RENAME TO x; ALTER TABLE b RENAME TO a; ALTER TABLE x RENAME TO b"
+    for own, others in [
+        ("DROP TABLE a", swap),
+        ("TRUNCATE a; INSERT INTO c VALUES (1)", swap),
+        ("ALTER TABLE a DROP m", swap),
+        ("DROP TABLE IF EXISTS d", "CREATE TABLE d (n INT)"),
+        ("DROP TABLE c CASCADE", "CREATE VIEW v AS TABLE c"),
+    ]:
+        db.execute(f"BEGIN; {own}")
+        other.execute(others)
+        refused(errors.SerializationFailure, db.execute, "COMMIT")
+    assert db.execute("SELECT a.m, b.m FROM a, b, d, v").fetchall() == []
+    db.execute("BEGIN; DROP TABLE c CASCADE")
+    other.execute(swap)
+    db.execute("COMMIT")
+    refused(errors.UndefinedTable, db.execute, "TABLE v")
+
+
 def failed_transaction_commits_half():
     db = connect(ACCOUNTS)
     db.execute("BEGIN")
