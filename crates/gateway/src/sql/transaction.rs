@@ -217,15 +217,6 @@ impl Session {
             None => None,
         };
 
-        let (of_table, batches) = (table.clone(), rows.batches.clone());
-        let encode = move || {
-            let codec = Codec::rows(&types_of(&of_table));
-            let keys = |batch: &Batch| of_table.key.as_ref().map(|_| encode_keys(&of_table, &batch.columns));
-            Ok(Vec::from_iter(batches.iter().map(|it| (keys(it), codec.encode(&it.columns, it.len())))))
-        };
-        let encoded = running.compute(encode).await?;
-        drop(rows);
-
         // From here on a failure leaves some of the rows behind, for the rollback that must follow it.
         let blank = || TableWrites::new(schema.stored.clone(), running.claim()).into();
         let end = self.transaction.tables.entry(id).or_insert_with(blank).end();
@@ -235,7 +226,10 @@ impl Session {
         let writes = Arc::make_mut(self.transaction.tables.get_mut(&id).expect("it was just added"));
         let held_elsewhere = held - writes.bytes();
         writes.read = writes.read.into_iter().chain(expectations.as_ref().map(|it| it.epoch)).min();
-        for (keys, rows) in encoded {
+        let codec = Codec::rows(&types_of(table));
+        for batch in rows.into_batches() {
+            let keys = table.key.as_ref().map(|_| encode_keys(table, &batch.columns));
+            let rows = codec.encode(&batch.columns, batch.len());
             for (at, row) in rows.iter().enumerate() {
                 let key = keys.as_ref().map_or(&[][..], |keys| keys.get(at));
                 let expected = expectations.as_ref().map_or(Expected::Anything, |it| it.of(key));

@@ -42,7 +42,19 @@ pub(super) struct Computed {
     bytes: usize,
     /// The epoch that they were computed from.
     pub epoch: Epoch,
-    _memory: Claim,
+    memory: Claim,
+}
+
+impl Computed {
+    /// Gives back each batch's share of the memory as it hands that batch out.
+    pub fn into_batches(self) -> impl Iterator<Item = Batch> {
+        let Computed { batches, mut memory, .. } = self;
+        let mut left: usize = batches.iter().map(Batch::bytes).sum();
+        batches.into_iter().inspect(move |batch| {
+            left -= batch.bytes();
+            memory.force(left.min(memory.bytes()));
+        })
+    }
 }
 
 impl Session {
@@ -196,7 +208,7 @@ impl Session {
                 .iter_mut()
                 .for_each(|batch| batch.columns.truncate(schema.catalog().tables[&write.table].columns.len()));
         }
-        Ok(Computed { batches, bytes, epoch, _memory: memory })
+        Ok(Computed { batches, bytes, epoch, memory })
     }
 }
 

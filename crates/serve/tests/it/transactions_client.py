@@ -233,6 +233,11 @@ def bounded():
     db.execute("BEGIN; INSERT INTO log VALUES (1); SAVEPOINT s")
     megabyte = "INSERT INTO wide SELECT repeat('x', 1024) FROM generate_series(1, 1024)"
     assert "32 MiB" in str(refused(errors.ProgramLimitExceeded, db.execute, f"{megabyte};" * 40))
+    # One statement may use the whole bound, and is told of it rather than to try again.
+    db.execute("ROLLBACK TO s")
+    copy_in(db, "wide", ("x" * 1023 + "\n") * 30 * 1024)
+    db.execute("ROLLBACK TO s")
+    assert "32 MiB" in str(refused(errors.ProgramLimitExceeded, copy_in, db, "wide", ("x" * 1023 + "\n") * 42 * 1024))
     db.execute(f"ROLLBACK TO s; {megabyte}; COMMIT")
     assert (newest(db, "SELECT count(*) FROM wide"), newest(db, "TABLE log")) == ([(1024,)], [(1,), (7,)])
 
