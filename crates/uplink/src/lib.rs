@@ -179,7 +179,16 @@ impl Uplink {
 
     /// Stores a part of a batch that is too large to hold. It has no effect until a batch names the returned writes.
     pub async fn stage(&self, writes: Vec<UnstoredWrite>) -> Vec<Write> {
-        let born = Epoch(self.until(Cluster::sealed_epoch).await.0 + ObjectKey::STAGED_EPOCHS);
+        self.store_ahead(writes, ObjectKey::STAGED_EPOCHS).await
+    }
+
+    /// Stores writes that are offered at once. Unlike staged ones, they can be collected as soon as they have expired.
+    pub async fn store_writes(&self, writes: Vec<UnstoredWrite>) -> Vec<Write> {
+        self.store_ahead(writes, 0).await
+    }
+
+    async fn store_ahead(&self, writes: Vec<UnstoredWrite>, epochs: u64) -> Vec<Write> {
+        let born = Epoch(self.until(Cluster::sealed_epoch).await.0 + epochs);
         let mut segment = self.store.object(Kind::Segment, born);
         let batch = Upload { writes, ..Upload::default() }.place(&mut segment);
         if segment.size() > 0 {
@@ -188,7 +197,7 @@ impl Uplink {
         batch.writes
     }
 
-    /// Stores a catalog, and makes it the successor of `base` unless that has one. The batch must have been staged.
+    /// Stores a catalog, and makes it the successor of `base` unless that has one. The batch must have been stored.
     pub async fn alter(
         &self,
         base: CatalogVersion,

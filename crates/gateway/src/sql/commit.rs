@@ -123,7 +123,7 @@ impl Session {
         let (parts, mut upload) =
             running.compute(move || Ok(encode(&mut parts, horizon)).map(|it| (parts, it))).await?;
         upload.batch.writer = Some(self.writer);
-        if ddl.is_some() || upload.bytes() > WRITE_BYTES_MAX {
+        if upload.bytes() > WRITE_BYTES_MAX {
             upload.batch.writes = patiently("the store", uplink.stage(std::mem::take(&mut upload.writes))).await?;
         }
         let mut commit = Commit {
@@ -161,7 +161,8 @@ impl Session {
             if commit.applied.is_none() {
                 // The DDL had nothing to change.
                 let newest = self.gateway.delivery.catalogs().certain().await?;
-                commit.upload.batch = commit.batch_for(&newest.catalog, &newest.catalog)?;
+                commit.upload.batch =
+                    commit.batch_for(commit.upload.batch.clone(), &newest.catalog, &newest.catalog)?;
             }
         }
         while commit.applied.is_none() {
@@ -214,7 +215,11 @@ impl Commit {
         if staged(new).is_some() || staged(old).is_some_and(is_given_up) {
             return Ok(None);
         }
-        let batch = match self.batch_for(old, new) {
+        // The rows are stored only now, since a backfill may take longer than the store keeps rows that no epoch has.
+        let mut batch = self.upload.batch.clone();
+        let stored = self.running.gateway().uplink.store_writes(self.upload.writes.clone());
+        batch.writes.extend(patiently("the store", stored).await?);
+        let batch = match self.batch_for(batch, old, new) {
             Ok(batch) => self.validate().await.map(|read| Batch { read, ..batch }),
             refused => refused,
         };
@@ -246,8 +251,7 @@ impl Commit {
     }
 
     /// The batch, with the ids and versions that its tables have once the DDL has turned the `old` catalog into the `new`.
-    fn batch_for(&self, old: &Catalog, new: &Catalog) -> Result<Batch> {
-        let mut batch = self.upload.batch.clone();
+    fn batch_for(&self, mut batch: Batch, old: &Catalog, new: &Catalog) -> Result<Batch> {
         let is_made = |id: &TableId| !old.tables.contains_key(id) || old.is_staged(Relation::Table(*id));
         let counterpart = |id: TableId| {
             let Part { table, writes, .. } = self.parts.iter().find(|part| part.id == id).expect("it was encoded");

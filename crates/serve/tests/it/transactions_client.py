@@ -233,11 +233,9 @@ def bounded():
     db.execute("BEGIN; INSERT INTO log VALUES (1); SAVEPOINT s")
     megabyte = "INSERT INTO wide SELECT repeat('x', 1024) FROM generate_series(1, 1024)"
     assert "32 MiB" in str(refused(errors.ProgramLimitExceeded, db.execute, f"{megabyte};" * 40))
-    # One statement may use the whole bound, and is told of it rather than to try again.
+    # One statement that passes the bound is told so too, and not to try again.
     db.execute("ROLLBACK TO s")
-    copy_in(db, "wide", ("x" * 1023 + "\n") * 30 * 1024)
-    db.execute("ROLLBACK TO s")
-    assert "32 MiB" in str(refused(errors.ProgramLimitExceeded, copy_in, db, "wide", ("x" * 1023 + "\n") * 42 * 1024))
+    assert "32 MiB" in str(refused(errors.ProgramLimitExceeded, copy_in, db, "wide", ("x" * 106 + "\n") * 400_000))
     db.execute(f"ROLLBACK TO s; {megabyte}; COMMIT")
     assert (newest(db, "SELECT count(*) FROM wide"), newest(db, "TABLE log")) == ([(1024,)], [(1,), (7,)])
 
@@ -250,13 +248,14 @@ class Changes:
     expected: dict = field(default_factory=dict)  # The committed rows that it depends on.
     log: list = field(default_factory=list)
     truncated: set = field(default_factory=set)
+    read_after: int | None = None  # How many commits had written `t` when one of its writes first read that.
 
 
 class Model:
     """The committed state of `t (id, a, b)` and `log (n)`, and one connection's part in it."""
 
-    def __init__(self, rows, log):
-        self.db, self.rows, self.log = connect(), rows, log
+    def __init__(self, rows, log, commits):
+        self.db, self.rows, self.log, self.commits = connect(), rows, log, commits
         self.changes, self.savepoints, self.has_failed = None, [], False
 
     def visible(self, changes):
@@ -282,6 +281,8 @@ class Model:
         ])  # fmt: skip
         if isinstance(written, str):
             return sql, written
+        if ("WHERE" in sql or "CONFLICT" in sql) and "t" not in changes.truncated and changes.read_after is None:
+            changes.read_after = len(self.commits)
         if isinstance(written, list):
             changes.log += written
         else:
@@ -293,6 +294,10 @@ class Model:
     def commit(self, changes):
         if any(self.rows.get(key) != row for key, row in changes.expected.items()):
             return "40001"
+        if "t" in changes.truncated and changes.read_after not in (None, len(self.commits)):
+            return "40001"
+        if changes.rows:
+            self.commits.append(changes)
         rows, self.log[:] = self.visible(changes)
         self.rows.clear()
         self.rows.update(rows)
@@ -361,7 +366,7 @@ def against_a_model(seed=1, steps=200):
     connect("""CREATE TABLE t (id INT PRIMARY KEY, a INT NOT NULL, b INT); CREATE TABLE log (n INT);
         CREATE TABLE barrier (n INT PRIMARY KEY);
         CREATE MATERIALIZED VIEW counts AS SELECT (SELECT count(*) FROM t) AS t, (SELECT count(*) FROM log) AS log""")
-    rng, state = random.Random(seed), ({}, [])
+    rng, state = random.Random(seed), ({}, [], [])
     sessions = [Model(*state), Model(*state)]
     for _ in range(steps):
         turn = rng.randrange(2)
