@@ -2,8 +2,11 @@
 
 use ::parquet::arrow::ARROW_SCHEMA_META_KEY;
 use ::parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use ::parquet::errors::ParquetError;
 use ::parquet::file::FOOTER_SIZE;
-use ::parquet::file::metadata::ParquetMetaDataReader;
+use ::parquet::file::metadata::{FileMetaData, ParquetMetaDataReader};
+use arrow::datatypes::Schema;
+use arrow::ipc::convert::try_fb_to_schema;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_rows::varint;
 
@@ -43,15 +46,23 @@ pub(super) fn read(file: &[u8]) -> Result<(ArrowReaderMetadata, ParquetExtent), 
         .unwrap_or(fields as usize * (footer.len() + fields as usize * size_of::<String>()));
     freshet_limits::before_allocating(SCHEMA_FACTOR * footer.len() + paths);
     let metadata = ParquetMetaDataReader::decode_metadata(footer).map_err(malformed)?;
-    // Keep the Arrow schema that many files have in their footer, because nothing else gives a duration's unit.
-    let entries = metadata.file_metadata().key_value_metadata().into_iter().flatten();
-    for text in entries.filter(|entry| entry.key == ARROW_SCHEMA_META_KEY).filter_map(|entry| entry.value.as_ref()) {
-        let bytes = BASE64_STANDARD.decode(text).map_err(malformed)?;
-        let header = if bytes.len() > 8 && bytes.starts_with(&[0xff; 4]) { &bytes[8..] } else { &bytes };
-        read_header(header).ok_or_else(|| malformed("its Arrow schema is corrupt"))?;
-    }
+    // The library reads the Arrow schema without limits, so it is checked first.
+    arrow_schema(metadata.file_metadata()).map_err(malformed)?;
     let extent = ParquetExtent::new(&metadata, (file.len() - footer.len() - FOOTER_SIZE) as u64);
     Ok((ArrowReaderMetadata::try_new(metadata.into(), ArrowReaderOptions::new()).map_err(malformed)?, extent))
+}
+
+/// The Arrow schema that many files have in their footer. Nothing else gives a duration's unit or a timestamp's zone.
+pub(super) fn arrow_schema(file: &FileMetaData) -> Result<Option<Schema>, ParquetError> {
+    let corrupt = || ParquetError::General("its Arrow schema is corrupt".to_owned());
+    let (entries, mut last) = (file.key_value_metadata().into_iter().flatten(), None);
+    for text in entries.filter(|entry| entry.key == ARROW_SCHEMA_META_KEY).filter_map(|entry| entry.value.as_ref()) {
+        let bytes = BASE64_STANDARD.decode(text).map_err(|_| corrupt())?;
+        let header = if bytes.len() > 8 && bytes.starts_with(&[0xff; 4]) { &bytes[8..] } else { &bytes };
+        let schema = read_header(header).and_then(|message| message.header_as_schema()).ok_or_else(corrupt)?;
+        last = Some(try_fb_to_schema(schema)?);
+    }
+    Ok(last)
 }
 
 fn find(file: &[u8]) -> Option<&[u8]> {

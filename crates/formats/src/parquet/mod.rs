@@ -70,7 +70,9 @@ fn read_rows(file: Bytes, target: &mut Target) -> Result<(), RowError> {
     let reader = ParquetRecordBatchReader::try_new_with_row_groups(&levels.map_err(malformed)?, &file, step_rows, None);
     let mut rows = 0;
     for batch in reader.map_err(malformed)? {
-        let batch = batch.and_then(|batch| types.finish(batch, fields.positions.iter().copied())).map_err(malformed)?;
+        let positions = || fields.positions.iter().copied();
+        let batch = batch.and_then(|batch| types.restore_zones(types.finish(batch, positions())?, positions()));
+        let batch = batch.map_err(malformed)?;
         target.reserve_rows(batch.num_rows())?;
         fields.append(&batch, target)?;
         rows += batch.num_rows() as u64;

@@ -1,12 +1,12 @@
-//! Reads two of Parquet's types that the `parquet` crate would alter in silence.
+//! Reads three of Parquet's types that the `parquet` crate would alter in silence.
 //!
 //! It reads `INT96` as nanoseconds in 64 bits, which wrap around outside the years 1677 to 2262, or else cuts it to
-//! microseconds. Of an `INTERVAL` it drops the months, and takes the milliseconds for signed.
+//! microseconds. Of an `INTERVAL` it drops the months, and takes the milliseconds for signed. And it puts a timestamp
+//! in UTC if the file's writer has changed its unit, as pyarrow does with seconds.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ::parquet::arrow::ARROW_SCHEMA_META_KEY;
 use ::parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use ::parquet::basic::{ConvertedType, Type as Physical};
 use ::parquet::errors::Result;
@@ -20,16 +20,20 @@ use arrow::datatypes::{DataType, FieldRef, Fields, IntervalMonthDayNano, Interva
 use arrow::error::ArrowError;
 use freshet_scalar::calendar;
 
-/// The size of a value of either type.
+use super::footer::arrow_schema;
+
+/// The size of an `INT96` or an `INTERVAL`.
 const VALUE_BYTES: i32 = 12;
 const JULIAN_DAY_OF_1970: i64 = 2_440_588;
 
 /// How to read one Parquet file so that every value is kept.
 pub struct ParquetTypes {
-    /// To read the file with. Its rows must then pass through [`ParquetTypes::finish`].
+    /// To read the file with. Its rows must then pass through [`ParquetTypes::finish`] and [`ParquetTypes::restore_zones`].
     pub metadata: ArrowReaderMetadata,
     /// The true types of the leaf columns that are read as bytes, by their positions.
     as_bytes: BTreeMap<usize, DataType>,
+    /// Likewise of those that are read without their zones.
+    zoned: BTreeMap<usize, DataType>,
 }
 
 impl ParquetTypes {
@@ -37,9 +41,10 @@ impl ParquetTypes {
     pub fn new(loaded: &ArrowReaderMetadata, adjust: fn(&DataType) -> &DataType) -> Result<ParquetTypes> {
         let (file, leaves) = (loaded.metadata().file_metadata(), loaded.parquet_schema().columns());
         // Arrow's own writer records which part of an interval it has used, and may write negative ones.
-        let is_from_arrow =
-            file.key_value_metadata().is_some_and(|it| it.iter().any(|it| it.key == ARROW_SCHEMA_META_KEY));
-        let mut as_bytes = BTreeMap::new();
+        let written = arrow_schema(file)?;
+        let is_from_arrow = written.is_some();
+        let mut zones = written.as_ref().map(zones).unwrap_or_default();
+        let (mut as_bytes, mut zoned) = (BTreeMap::new(), BTreeMap::new());
         let fields = map_leaves(loaded.schema().fields(), |leaf, ty| {
             let own = match (leaves.get(leaf).map(|it| (it.physical_type(), it.converted_type())), adjust(ty)) {
                 (Some((_, ConvertedType::INTERVAL)), _) if !is_from_arrow => {
@@ -49,7 +54,14 @@ impl ParquetTypes {
                     DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
                 }
                 (Some((Physical::INT96, _)), _) => DataType::Timestamp(TimeUnit::Microsecond, None),
-                (_, other) => return other.clone(),
+                (_, other) => {
+                    if let DataType::Timestamp(unit, read) = other
+                        && let Some(zone) = zones.remove(&leaf).filter(|zone| Some(zone) != read.as_ref())
+                    {
+                        zoned.insert(leaf, DataType::Timestamp(*unit, Some(zone)));
+                    }
+                    return other.clone();
+                }
             };
             as_bytes.insert(leaf, own);
             DataType::FixedSizeBinary(VALUE_BYTES)
@@ -62,7 +74,7 @@ impl ParquetTypes {
         }
         let schema = crate::ipc::pandas::with_index_of(Schema::new(fields), loaded.schema());
         let options = ArrowReaderOptions::new().with_schema(schema.into());
-        Ok(ParquetTypes { metadata: ArrowReaderMetadata::try_new(metadata, options)?, as_bytes })
+        Ok(ParquetTypes { metadata: ArrowReaderMetadata::try_new(metadata, options)?, as_bytes, zoned })
     }
 
     /// Turns those bytes into intervals and timestamps. `positions` are those that the batch's columns have in the file.
@@ -74,14 +86,47 @@ impl ParquetTypes {
         if self.as_bytes.is_empty() {
             return Ok(batch);
         }
-        let fields =
-            map_leaves(self.metadata.schema().fields(), |leaf, ty| self.as_bytes.get(&leaf).unwrap_or(ty).clone());
+        self.retype(batch, positions, |leaf| self.as_bytes.get(&leaf))
+    }
+
+    /// Gives the timestamps of a finished batch the zones that their writer gave them.
+    pub fn restore_zones(
+        &self,
+        batch: RecordBatch,
+        positions: impl Iterator<Item = usize>,
+    ) -> Result<RecordBatch, ArrowError> {
+        if self.zoned.is_empty() {
+            return Ok(batch);
+        }
+        self.retype(batch, positions, |leaf| self.zoned.get(&leaf).or(self.as_bytes.get(&leaf)))
+    }
+
+    fn retype<'a>(
+        &self,
+        batch: RecordBatch,
+        positions: impl Iterator<Item = usize>,
+        true_type: impl Fn(usize) -> Option<&'a DataType>,
+    ) -> Result<RecordBatch, ArrowError> {
+        let fields = map_leaves(self.metadata.schema().fields(), |leaf, ty| true_type(leaf).unwrap_or(ty).clone());
         let schema = Schema::new(positions.map(|position| fields[position].clone()).collect::<Fields>());
         let columns = batch.columns().iter().zip(schema.fields());
         let columns = columns.map(|(column, field)| decode_leaves(column.to_data(), field.data_type()).map(make_array));
         let columns = columns.collect::<Result<_, _>>()?;
         RecordBatch::try_new(schema.into(), columns)
     }
+}
+
+/// The zones of the leaves that have one, by their positions.
+fn zones(schema: &Schema) -> BTreeMap<usize, Arc<str>> {
+    let mut zones = BTreeMap::new();
+    map_leaves(schema.fields(), |leaf, ty| {
+        let values = if let DataType::Dictionary(_, values) = ty { values } else { ty };
+        if let DataType::Timestamp(_, Some(zone)) = values {
+            zones.insert(leaf, zone.clone());
+        }
+        ty.clone()
+    });
+    zones
 }
 
 /// The fields with another type for each leaf. Leaves are numbered depth first, as a Parquet file's columns are.
@@ -126,7 +171,7 @@ fn with_bytes(ty: &TypePtr, is_from_arrow: bool) -> Result<TypePtr> {
     })
 }
 
-/// `wanted` is the array's own type, but with intervals or timestamps in place of some leaves of bytes.
+/// `wanted` is the array's own type, but with intervals or timestamps in place of some leaves of bytes, or with other zones.
 fn decode_leaves(array: ArrayData, wanted: &DataType) -> Result<ArrayData, ArrowError> {
     let children = match wanted {
         _ if array.data_type() == wanted => return Ok(array),
@@ -136,6 +181,7 @@ fn decode_leaves(array: ArrayData, wanted: &DataType) -> Result<ArrayData, Arrow
         | DataType::LargeListView(child)
         | DataType::Map(child, _) => std::slice::from_ref(child),
         DataType::Struct(fields) => fields,
+        DataType::Timestamp(..) if array.data_type().is_temporal() => &[],
         DataType::Timestamp(..) => {
             let decode = |bytes: &[u8]| {
                 let nanos = i64::from_le_bytes(bytes.as_chunks().0[0]);

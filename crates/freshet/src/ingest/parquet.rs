@@ -54,20 +54,23 @@ impl Cutter {
 
     pub async fn next_batch(&mut self) -> Result<Option<Vec<u8>>> {
         let Some(first) = self.next_rows().await? else { return Ok(None) };
+        let bare_schema_bytes = StreamWriter::try_new(Vec::new(), &first.schema())?.get_ref().len();
+        let zoned = |types: &ParquetTypes, rows| types.restore_zones(rows, 0..types.metadata.schema().fields().len());
+        let first = zoned(&self.types, first)?;
         // The gateway needs the metadata to tell whether the fields hold what their writer meant.
         let file = self.types.metadata.schema();
         let fields = first.schema_ref().fields().iter().zip(file.fields());
         let fields = fields.map(|(field, own)| field.as_ref().clone().with_metadata(own.metadata().clone()));
         let schema = Schema::new_with_metadata(Vec::from_iter(fields), file.metadata().clone());
         let mut writer = StreamWriter::try_new(Vec::new(), &schema)?;
-        // It does not count, since a load is resumed by the numbers of its batches, which an earlier release may have cut.
-        let metadata_bytes =
-            writer.get_ref().len() - StreamWriter::try_new(Vec::new(), &first.schema())?.get_ref().len();
+        // Neither it nor the restored zones count, since a load is resumed by the numbers of its batches, which an earlier
+        // release may have cut.
+        let end = BATCH_BYTES + writer.get_ref().len() - bare_schema_bytes;
         writer.write(&first)?;
-        while writer.get_ref().len() < BATCH_BYTES + metadata_bytes
+        while writer.get_ref().len() < end
             && let Some(rows) = self.next_rows().await?
         {
-            writer.write(&rows)?;
+            writer.write(&zoned(&self.types, rows)?)?;
         }
         Ok(Some(writer.into_inner()?))
     }

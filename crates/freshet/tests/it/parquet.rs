@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, DurationMillisecondArray, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray,
+    ArrayRef, DurationMillisecondArray, Int64Array, ListArray, RecordBatch, StringArray, TimestampMillisecondArray,
 };
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use freshet_client::{Batch, Format, Producer};
 use object_store::{ObjectStoreExt, aws::AmazonS3Builder};
+use parquet::arrow::{add_encoded_arrow_schema_to_metadata, arrow_writer::ArrowWriterOptions};
 use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
 use serde_json::json;
 
@@ -99,4 +102,41 @@ async fn ingest_skips_part_of_a_file() {
     assert!(succeeds(&mut ingest("empty.csv", b"id,note\n")).starts_with("no new rows"));
     assert!(succeeds(&mut ingest("empty.parquet", &file(0..0, "a"))).starts_with("no new rows"));
     until_rows(&cluster, "SELECT count(*) FROM t", json!([[0]])).await;
+}
+
+/// As pyarrow writes seconds: the file has milliseconds, and its Arrow schema has the unit and the zone that were given.
+fn file_with_changed_unit() -> Vec<u8> {
+    const MIDNIGHT_IN_TOKYO: i64 = 1_798_988_400_000;
+    let midnight: ArrayRef = Arc::new(TimestampMillisecondArray::from(vec![MIDNIGHT_IN_TOKYO]).with_timezone("UTC"));
+    let item = Field::new_list_field(midnight.data_type().clone(), true);
+    let days = ListArray::new(item.into(), OffsetBuffer::from_lengths([1]), midnight.clone(), None);
+    let zoned = |zone: &str| DataType::Timestamp(TimeUnit::Second, Some(zone.into()));
+    let columns: [(_, _, ArrayRef); 5] = [
+        ("extra", zoned("America/Lima"), midnight.clone()),
+        ("days", DataType::new_list(zoned("Asia/Tokyo"), true), Arc::new(days)),
+        ("day", zoned("Asia/Tokyo"), midnight.clone()),
+        ("hour", DataType::Dictionary(DataType::Int32.into(), zoned("+05:30").into()), midnight.clone()),
+        ("at", zoned("Asia/Tokyo"), midnight),
+    ];
+    let given = Schema::new(Vec::from_iter(columns.iter().map(|(name, ty, _)| Field::new(*name, ty.clone(), false))));
+    let batch = RecordBatch::try_from_iter(columns.map(|(name, _, values)| (name, values))).unwrap();
+    let mut properties = WriterProperties::default();
+    add_encoded_arrow_schema_to_metadata(&given, &mut properties);
+    let options = ArrowWriterOptions::new().with_properties(properties).with_skip_arrow_metadata(true);
+    let mut writer = ArrowWriter::try_new_with_options(Vec::new(), batch.schema(), options).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timestamp_keeps_its_zone_although_its_writer_changed_its_unit() {
+    let (directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql("CREATE TABLE t (days DATE[], day DATE, hour TIME, at TIMESTAMPTZ)").await.unwrap();
+    let batch = Batch::new("t", Format::Parquet, file_with_changed_unit());
+    Producer::new(cluster.client(), "p").send(&batch).await.unwrap();
+    let path = directory.path().join("seconds.parquet");
+    std::fs::write(&path, file_with_changed_unit()).unwrap();
+    succeeds(&mut freshet(&format!("ingest t {} --gateway {}", path.display(), cluster.client().gateways()[0])));
+    let row = json!([["2027-01-04"], "2027-01-04", "20:30:00", "2027-01-03T15:00:00Z"]);
+    until_rows(&cluster, "SELECT * FROM t", json!([row, row])).await;
 }
