@@ -1,6 +1,6 @@
 //! One epoch may change a view by more than a gateway can hold.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use freshet_client::{Batch, Client, Epoch, Format, Message, Producer, Replica, Subscription};
 use freshet_launch::{Cluster, Layout};
@@ -409,16 +409,27 @@ async fn only_a_few_connections_that_have_sent_large_bodies_are_kept_alive() {
     let (_directory, cluster) = cluster(small_gateway).await;
     let body = format!("SELECT 1{}", " ".repeat(300_000));
     let request = format!("POST /v1/sql HTTP/1.1\r\nhost: g\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    // On a slow machine the first ones reach the limit on idle time, and rightly make room for others.
+    let is_open = |(socket, began): &mut (std::net::TcpStream, Instant)| {
+        let rest = std::io::copy(socket, &mut std::io::sink());
+        let is_open = rest.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock);
+        assert!(is_open || began.elapsed() >= Duration::from_secs(75), "one that was kept alive is closed");
+        is_open
+    };
     let mut kept_alive = Vec::new();
-    for _ in 0..200 {
+    for number in 0..200 {
+        let began = Instant::now();
         let (mut socket, mut reply) = (send_raw(&cluster, &request).await, String::new());
         while !reply.contains("\r\n\r\n") {
             reply.push(socket.read_u8().await.unwrap().into());
         }
         assert!(reply.starts_with("HTTP/1.1 200"), "{reply}");
-        kept_alive.extend((!reply.contains("connection: close")).then_some(socket));
+        let is_kept = !reply.contains("connection: close");
+        kept_alive.extend(is_kept.then(|| (socket.into_std().unwrap(), began)));
+        kept_alive.retain_mut(is_open);
+        assert!(is_kept || number >= 128, "only {number} are kept alive");
+        assert!(kept_alive.len() <= 128, "too many are kept alive at once");
     }
-    assert_eq!(kept_alive.len(), 128);
 }
 
 fn assert_kept_to_memory(cluster: &mut Cluster, gateway: &str) {

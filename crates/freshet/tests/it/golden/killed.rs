@@ -13,11 +13,13 @@ use freshet_import::{ImportError, Upgrade};
 use freshet_launch::Layout;
 use freshet_protocol::version;
 use freshet_store::Block;
-use futures::future::join_all;
+use futures::future::try_join_all;
 use object_store::ObjectStoreExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
 
 use super::{FOLDER, steps, unpack};
 use crate::s3::S3;
@@ -188,7 +190,9 @@ async fn interrupt_after(writes: usize) -> (bool, bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upgrade_can_be_interrupted_after_every_write() {
-    let outcomes = join_all((1..=6).map(interrupt_after)).await;
+    // Each has a thread, since it blocks on files and commands, and the others' requests would time out meanwhile.
+    let start = |writes| spawn_blocking(move || Handle::current().block_on(interrupt_after(writes)));
+    let outcomes = try_join_all((1..=6).map(start)).await.unwrap();
     assert_eq!((outcomes[0], outcomes[5]), ((false, false), (true, true)), "the writes are not all covered");
 }
 

@@ -86,8 +86,8 @@ pub async fn follow(unpacked: &Path, adjust: impl FnOnce(Layout) -> Layout) {
     let steps: Vec<Step> = serde_json::from_slice(&fs::read(unpacked.join("steps.json")).unwrap()).unwrap();
     // The cluster dials the sources' fixed addresses, so it runs only while this test has them.
     let mut sources = Sources::reserve_if(unpacked.join("postgres").exists()).await;
-    let (_logs, cluster) = cluster(adjust).await;
-    let epoch = cluster.client().status().await.unwrap().sealed_epoch;
+    let (_logs, mut cluster) = cluster(adjust).await;
+    let epoch = cluster.settle().await.unwrap().sealed_epoch;
     let mut it = Visitor { cluster, http: reqwest::Client::new(), epoch };
     for step in steps {
         match step {
