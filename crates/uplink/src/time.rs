@@ -13,6 +13,8 @@ use tokio::time::Instant;
 const DELAY_MAX: Duration = Duration::from_secs(30);
 /// The cluster's time passes at least at this rate. So a message that seems to say otherwise has been held up.
 const RATE_MIN: f64 = 0.9;
+/// A jump of the calendar that this machine's clock has not made is believed once the leader has kept to it for this long.
+const DOUBT: Duration = Duration::from_secs(2);
 
 /// The cluster's time, by the leader's last word and this machine's clock. It errs towards later, so that a lag never
 /// reads as less than it is.
@@ -20,8 +22,29 @@ const RATE_MIN: f64 = 0.9;
 pub struct ClusterClock {
     pub(crate) own: Clock,
     heard: Arc<Mutex<Option<Heard>>>,
-    /// What most clocks showed, and when the leader said so.
-    calendar: Arc<Mutex<Option<(Timestamp, Instant)>>>,
+    calendar: Arc<Mutex<Calendar>>,
+}
+
+/// What most clocks showed, and when the leader said so.
+#[derive(Default)]
+struct Calendar {
+    believed: Option<(Timestamp, Instant)>,
+    /// A word that fits neither that nor this machine's clock. It may have been held up, as while this process was paused,
+    /// or be from a new leader that has heard only its own clock.
+    doubted: Option<(Timestamp, Instant)>,
+}
+
+impl Calendar {
+    fn hear(&mut self, told: Timestamp, own: Timestamp) {
+        let fits = |(time, at): &(Timestamp, Instant)| told.agrees_with(*time + at.elapsed());
+        let word = (told, Instant::now());
+        let first_told = self.doubted.take().filter(fits).unwrap_or(word);
+        if told.agrees_with(own) || self.believed.as_ref().is_none_or(fits) || first_told.1.elapsed() >= DOUBT {
+            self.believed = Some(word);
+        } else {
+            self.doubted = Some(first_told);
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -49,7 +72,7 @@ impl ClusterClock {
     /// The cluster's own time would not do, since it can be minutes behind the clocks, or days ahead.
     pub fn calendar(&self) -> Timestamp {
         let own = self.own.now();
-        let Some((time, at)) = *self.calendar.lock().unwrap() else { return own };
+        let Some((time, at)) = self.calendar.lock().unwrap().believed else { return own };
         let told = time + at.elapsed();
         // Without a leader, this machine may have slept, so the later of the two is the safe one.
         if own.agrees_with(told) || own > told && at.elapsed() > DELAY_MAX { own } else { told }
@@ -62,7 +85,7 @@ impl ClusterClock {
 
     /// The leader has said that these are the times now.
     pub(crate) fn heard(&self, Times { cluster, calendar }: Times) {
-        *self.calendar.lock().unwrap() = Some((calendar, Instant::now()));
+        self.calendar.lock().unwrap().hear(calendar, self.own.now());
         self.note(cluster, true);
     }
 
@@ -97,6 +120,23 @@ mod tests {
             tokio::time::sleep(2 * DELAY_MAX).await;
             assert_eq!(clock.calendar(), day(own.max(1)) + 2 * DELAY_MAX, "without a leader");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_calendar_follows_no_word_that_was_held_up_but_one_that_lasts() {
+        let (start, pause) = (Timestamp(0), Duration::from_secs(600));
+        let clock = ClusterClock::new(Clock::Simulated { origin: start, at: Instant::now() });
+        clock.heard(both(start));
+        tokio::time::sleep(pause).await;
+        for second in 1..20 {
+            clock.heard(both(start + Duration::from_secs(second)));
+            assert_eq!(clock.calendar(), start + pause, "an expired token would be valid again");
+        }
+        clock.heard(both(start + 2 * pause));
+        assert_eq!(clock.calendar(), start + pause, "a valid token would be refused");
+        tokio::time::sleep(DOUBT).await;
+        clock.heard(both(start + 2 * pause + DOUBT));
+        assert_eq!(clock.calendar(), start + 2 * pause + DOUBT);
     }
 
     #[tokio::test(start_paused = true)]

@@ -45,6 +45,8 @@ const QUERIES_DEFAULT: u32 = 64;
 const MEMORY_PER_REQUEST: usize = 64 << 10;
 /// So many of a subject's PostgreSQL connections may take one of the spare seats.
 const FIRST_SEATS: usize = 4;
+/// How often an open stream looks whether the clocks have been set past its token's expiry.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 type Digest = [u8; 32];
 
@@ -399,8 +401,8 @@ impl Grant {
     /// Resolves when the token is revoked or expires, which may be never.
     pub async fn revoked(&self) {
         let Some(bearer) = &self.bearer else { return std::future::pending().await };
-        // The timer's clock is not the calendar's, and may ring early.
-        while let Some(left) = self.time_left() {
+        // The timer's clock is not the calendar's, and may ring early or late.
+        while let Some(left) = self.time_left().map(|left| left.min(EXPIRY_CHECK_INTERVAL)) {
             if left.is_zero() || Box::pin(tokio::time::timeout(left, bearer.revoked.cancelled())).await.is_ok() {
                 return;
             }

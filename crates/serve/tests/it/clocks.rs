@@ -109,6 +109,23 @@ async fn a_gateway_with_a_wrong_clock_neither_prolongs_nor_deletes_tokens() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_subscription_ends_when_the_clocks_are_set_past_its_tokens_expiry() {
+    let mut cluster = Cluster::start(PINGS).await;
+    let body = json!({"name": "t", "subscribe": ["*"], "expires_in": 3600});
+    let reply = cluster.post(0, "/v1/tokens", "application/json", body.to_string()).await.1;
+    let request = cluster.http.get(cluster.url(0, "/v1/subscribe?views=recent"));
+    let mut stream = request.bearer_auth(reply["token"].as_str().unwrap()).send().await.unwrap();
+    assert!(stream.status() == 200 && stream.chunk().await.unwrap().is_some());
+    let later = Clock::Simulated { origin: Clock::System.now() + 2 * HOUR, at: tokio::time::Instant::now() };
+    // They outvote the five nodes that the cluster has.
+    for _ in 0..6 {
+        cluster.add_gateway(|options| options.clock = later).await;
+    }
+    let rest = tokio::time::timeout(Duration::from_secs(60), stream.text()).await.expect("it ends").unwrap();
+    assert!(rest.contains("unauthorized"), "{rest}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn late_rows_are_reported_to_their_sender_in_the_status_and_in_the_metrics() {
     let cluster = Cluster::start(PINGS).await;
     ping(&cluster, &[0]).await;
