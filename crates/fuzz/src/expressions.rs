@@ -134,7 +134,11 @@ fn compare(call: &Call, session: &mut Session, tally: &mut Tally) -> Option<Stri
         // PostgreSQL 15 computes with the integer that stands for an infinity.
         (Err(_), Ok(_)) if call.sql.contains("age(") && call.sql.contains("infinity") => "results beyond our limits",
         // A constant zone is checked at once. PostgreSQL does not look at it for an infinite time.
-        (Err(ours), Ok(_)) if ours.message.ends_with("not recognized") && call.sql.contains("infinity") => {
+        (Err(ours), Ok(_))
+            if ours.message.starts_with("time zone")
+                && ours.message.ends_with("not recognized")
+                && call.sql.contains("infinity") =>
+        {
             "zones refused at once"
         }
         (ours, theirs) => return Some(format!("{ours:?}, not {theirs:?}")),

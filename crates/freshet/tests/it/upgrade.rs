@@ -44,6 +44,8 @@ async fn a_cluster_is_replaced_node_by_node() {
     it.keeps_up(&screen).await;
     assert_eq!(screen.snapshots(), 1);
     // The status rightly reports the late rows that each round sends to this table.
+    let problems = it.client.status().await.unwrap().problems;
+    assert!(problems.iter().all(|problem| problem.starts_with("moves_late has got rows")), "{problems:?}");
     it.sql("DROP TABLE moves CASCADE").await;
     until("the late rows to be forgotten", async || {
         !it.client.status().await.unwrap().problems.concat().contains("moves_late")
