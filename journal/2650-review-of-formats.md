@@ -47,4 +47,4 @@ In `decode_speed`, on a busy machine, such a row took 263 ns and a well-named on
   lacks a column just after `ADD COLUMN`.
 - `{"id": 1, "owner": {"name": "x"}}` is still refused if the column `name` has no field. An envelope with its own `id` looks the same, and there the value would be lost.
 - A text may hold NUL, which PostgreSQL refuses. A `timestamp` ignores the offset in a text, as in PostgreSQL, but takes a zoned Arrow value in UTC.
-- Where a Parquet writer changes a timestamp's unit, as pyarrow does with seconds, the `parquet` crate drops the zone, so a `date` still gets the day in UTC.
+- Where a Parquet writer changes a timestamp's unit, as pyarrow does with seconds, the `parquet` crate drops the zone, so a `date` still gets the day in UTC. [2690](2690-the-last-check.md) mends that.
