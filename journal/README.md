@@ -655,4 +655,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2650](2650-review-of-formats.md) A review of how values are read
 - [2660](2660-a-review-of-restores-and-the-ninth-check.md) A review of restores, and the ninth check of the promises
 - [2670](2670-review-of-infinite-times-zones-and-parameters.md) A review of infinite times, zones and parameters
+- [2680](2680-a-review-of-transactions.md) A review of transactions
 - [2690](2690-the-last-check.md) The last check: Parquet's zones, two slow tests, and what the reviewers changed
