@@ -645,6 +645,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2573](2573-one-type-for-a-parameter-or-a-refusal.md) One type for a parameter, or a refusal
 - [2580](2580-the-cluster-keeps-its-own-time.md) The cluster keeps its own time
 - [2581](2581-four-shared-types.md) The four types that the kernel, teams, steps and delivery share
+- [2582](2582-the-tenth-check.md) The tenth check, and a full store that stays full
 - [2600](2600-a-restored-cluster-hides-its-replay.md) A restored cluster tells no gateway of the epochs that it replays
 - [2601](2601-a-backup-holds-a-lease.md) A backup holds a lease, whose name is its claim
 - [2602](2602-a-node-proves-that-its-store-is-no-copy.md) A new process proves that it reads the leader's store
