@@ -24,7 +24,7 @@ impl Lane {
         let nodes = seed.nodes.iter().map(|(from, to)| (*from, *to)).chain(views).chain(relations);
         // The views may have been dropped, or stopped again.
         for (from, to) in nodes.filter(|(_, to)| self.circuit.find(*to).is_some()) {
-            self.state.copy_node(&mut former, *vnode, from, to, epoch);
+            self.state.copy_node(&mut former, *vnode, from, to, epoch.into());
         }
         if *vnode == HOME {
             let successor = |node| seed.nodes.get(&node).copied().filter(|node| self.circuit.runs(*node));

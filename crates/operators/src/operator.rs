@@ -3,10 +3,12 @@
 //! - What an epoch emits, netted, is a function of the netted input so far: not of how batches are cut, of the order of
 //!   rows or records, or of which vnodes share a worker. A row and its retraction may both come in one epoch, in either
 //!   order, and may both be emitted. The exception is a [`freshet_plan::Ranking`], of which only the first rows are.
+//! - A large epoch runs as several [steps](freshet_protocol::step). To an operator each is like a small epoch, but that they
+//!   have the same number, time and watermarks.
 //! - Whatever must outlive a call lives in [`Context::tables`]. An operator is made anew in each generation.
 //! - A node is called only when it has input, or as its [`Wake`] says.
 
-use freshet_protocol::{Epoch, Timestamp};
+use freshet_protocol::{Epoch, Timestamp, Vnode};
 use freshet_rows::Batch;
 use freshet_scalar::Error;
 use freshet_state::Tables;
@@ -39,6 +41,21 @@ pub trait Emit: Errors {
     /// few thousand rows, so that the epoch can be interrupted.
     fn work(&mut self, _outputs: &[u32]) -> Result<(), OverBudget> {
         Ok(())
+    }
+
+    /// Whether this step has room for more of a receiving half's output. If not, it should [`Emit::defer`] the rest of its
+    /// work. That is only ever asked of one that [can be divided](Operator::division).
+    fn has_fuel(&self) -> bool {
+        true
+    }
+
+    /// Keeps these parts, end to end, as a record that the receiving half gets in a later step of this epoch. The vnode must
+    /// be owned here, and not be the shared one. The record is saved and moved with it.
+    ///
+    /// The operator may stop anywhere, since the operators that read it wait until it has finished. Until then the vnode
+    /// gets only what was deferred, all of it at once and in the same order.
+    fn defer(&mut self, _vnode: Vnode, _parts: &[&[u8]]) {
+        unreachable!("nothing is deferred while there is fuel")
     }
 
     /// A join says which stored rows it has read for its next batch of pairs. Reading each row about once, as for an edit
@@ -130,11 +147,16 @@ pub trait Operator: Send {
         false
     }
 
-    /// The receiving half: all of an epoch's records for the vnodes owned here, in no defined order.
+    /// The receiving half: a step's records for the vnodes owned here, in no defined order.
     ///
     /// It is also called without records: in the node's first epoch, in a generation's first epoch, when the graph has
     /// changed, and as [`Operator::wake`] says.
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget>;
+
+    /// How its records may be spread over steps. It must not change over the node's life.
+    fn division(&self) -> Division {
+        Division::None
+    }
 
     /// What it has stored of one input, if it is a join.
     fn stored_input<'a>(&'a self, _input: usize, _tables: Tables<'a>) -> Option<StoredInput<'a>> {
@@ -154,6 +176,17 @@ pub trait Operator: Send {
     fn watermark(&self, _output: u32, _column: usize, _inputs: &Watermarks) -> Option<i64> {
         None
     }
+}
+
+/// How far the records that were sent in one step may be held back, and received in later ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Division {
+    /// Not at all, as when they refer to something that the sending half holds in memory, or to how vnodes are placed. Then
+    /// no operator before this one can defer work either, so only the division of the input bounds them all.
+    None,
+    /// The records of different vnodes may come in different steps, even of different generations. Those of the shared
+    /// vnode come first.
+    ByVnode,
 }
 
 /// When a receiving half is called although it has no records.

@@ -1,67 +1,103 @@
 //! Divides an epoch into steps of bounded work, so that no epoch has to fit in memory or be computed in one go.
 //!
 //! - A step runs through all stages, as a whole epoch does. Most epochs have one.
-//! - Only an epoch's last step is published, so no reader sees a part of an epoch.
+//! - A large input is read in *parts*. A part takes one step, and more *rounds* for as long as an operator has work left.
+//! - Only an epoch's end is published, so no reader sees a part of an epoch.
 //! - State is journaled, saved and undone by step. So a checkpoint may lie within an epoch, and whatever an operator has yet
 //!   to do must then be in its tables, under the vnodes that the work belongs to.
-//! - Which input a step reads follows from the log alone, by [`input_of`]. How many steps the operators need beyond those
-//!   depends on placement, so two generations or two twins agree on the ends of epochs, and on nothing in between.
+//! - How an epoch is divided depends on the members. Two generations agree on the ends of epochs, and on nothing in between.
 
-use std::ops::Range;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
-use crate::work::Slice;
 
-/// One step of one epoch. Steps are ordered as they run.
+/// One step of one epoch, or the state after it. Steps are ordered as they run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Step {
     pub epoch: Epoch,
-    /// Counts from 0 within the epoch.
-    pub index: u32,
+    /// How many of the epoch's inputs have been read with this step's part, or [`Step::ALL_INPUT`] if that is the last.
+    pub read: u32,
+    /// Counts the steps of one part from 0.
+    pub round: u32,
 }
 
 impl Step {
+    pub const ALL_INPUT: u32 = u32::MAX;
+
+    /// The first step of an epoch whose input is not divided.
     pub fn first_of(epoch: Epoch) -> Step {
-        Step { epoch, index: 0 }
+        Step { epoch, read: Step::ALL_INPUT, round: 0 }
     }
 
-    /// No step has this name, but all of the epoch's are at most this, and all later ones are greater. It names the state
+    /// No step has this name, but all of the epoch's are less than this, and all later ones are greater. It names the state
     /// at that epoch, however many steps it took.
-    pub fn end_of(epoch: Epoch) -> Step {
-        Step { epoch, index: u32::MAX }
+    pub const fn end_of(epoch: Epoch) -> Step {
+        Step { epoch, read: Step::ALL_INPUT, round: u32::MAX }
     }
 
-    /// The step after this one, given what all members have said of this one.
+    pub fn is_end(self) -> bool {
+        self == Step::end_of(self.epoch)
+    }
+
+    pub fn is_of_last_part(self) -> bool {
+        self.read == Step::ALL_INPUT
+    }
+
+    /// The newest epoch that the state after this step holds in full.
+    pub fn whole_epoch(self) -> Epoch {
+        if self.is_end() { self.epoch } else { Epoch(self.epoch.0 - 1) }
+    }
+
     #[must_use]
-    pub fn next(self, remaining: Remaining) -> Step {
-        match remaining {
-            Remaining::Nothing => Step::first_of(self.epoch.next()),
-            Remaining::More => {
-                assert!(self.index < u32::MAX - 1, "epoch {} has too many steps", self.epoch);
-                Step { index: self.index + 1, ..self }
-            }
+    pub fn next_round(self) -> Step {
+        assert!(self.round < u32::MAX - 1, "epoch {} has too many steps", self.epoch);
+        Step { round: self.round + 1, ..self }
+    }
+}
+
+/// Where a step is expected, an epoch stands for its end.
+impl From<Epoch> for Step {
+    fn from(epoch: Epoch) -> Step {
+        Step::end_of(epoch)
+    }
+}
+
+impl Default for Step {
+    fn default() -> Step {
+        Step::end_of(Epoch(0))
+    }
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Step { epoch, .. } if self.is_end() => write!(f, "{epoch}"),
+            Step { epoch, read: Step::ALL_INPUT, round } => write!(f, "{epoch}/all/{round}"),
+            Step { epoch, read, round } => write!(f, "{epoch}/{read}/{round}"),
         }
     }
 }
 
-/// Whether an epoch needs another step. Each barrier carries the greatest that its sender knows of.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Whether any operator has work left, for which the part needs another round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Remaining {
     #[default]
     Nothing,
     More,
 }
 
-/// How much more one step may read or emit. Whoever runs out keeps a cursor, and answers [`Remaining::More`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// How much more one thread may read or emit in one stage of a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fuel {
     pub rows: u64,
     pub bytes: u64,
 }
 
 impl Fuel {
+    pub const UNLIMITED: Fuel = Fuel { rows: u64::MAX, bytes: u64::MAX };
+
     /// Work is charged after it is done, so a step always gets on, even with a row that is larger than all its fuel.
     pub fn burn(&mut self, rows: u64, bytes: u64) {
         (self.rows, self.bytes) = (self.rows.saturating_sub(rows), self.bytes.saturating_sub(bytes));
@@ -72,43 +108,15 @@ impl Fuel {
     }
 }
 
-/// For each of an epoch's first steps, the positions of the slices that it reads. Each range takes one `fuel`, and passes
-/// it by less than one slice. The fuel must come from the log, so that a successor divides the epoch alike.
-pub fn input_of(slices: &[Slice], fuel: Fuel) -> impl Iterator<Item = Range<usize>> {
-    assert!(!fuel.is_empty(), "a step without fuel would read nothing");
-    let mut end = 0;
-    std::iter::from_fn(move || {
-        let (start, mut left) = (end, fuel);
-        while let Some(slice) = slices.get(end).filter(|_| !left.is_empty()) {
-            left.burn(slice.rows.into(), slice.bytes.into());
-            end += 1;
-        }
-        (start < end).then_some(start..end)
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Extent, Kind, ObjectKey};
 
     #[test]
     fn an_epochs_end_lies_between_its_steps_and_the_next_epochs() {
-        let second = Step::first_of(Epoch(7)).next(Remaining::Nothing.max(Remaining::More));
-        let following = second.next(Remaining::Nothing);
-        assert_eq!((second.epoch, following), (Epoch(7), Step::first_of(Epoch(8))));
-        assert!(
-            [Step::end_of(Epoch(6)), Step::first_of(Epoch(7)), second, Step::end_of(Epoch(7)), following].is_sorted()
-        );
-    }
-
-    #[test]
-    fn each_slice_is_read_once_and_a_step_ends_by_rows_or_by_bytes() {
-        let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
-        let sizes = [(6, 1), (6, 1), (1, 5000), (1, 1), (1, 999), (1, 1)];
-        let slices = sizes.map(|(rows, bytes)| Slice { extent, rows, bytes });
-        let fuel = Fuel { rows: 10, bytes: 1000 };
-        assert_eq!(Vec::from_iter(input_of(&slices, fuel)), [0..2, 2..3, 3..5, 5..6]);
-        assert_eq!(input_of(&[], fuel).count(), 0);
+        let (first, last) = (Step { epoch: Epoch(7), read: 3, round: 0 }, Step::first_of(Epoch(7)));
+        let steps = [Epoch(6).into(), first, first.next_round(), last, last.next_round(), Epoch(7).into()];
+        assert!(steps.is_sorted() && steps[5] < Step { epoch: Epoch(8), ..first });
+        assert_eq!(steps.map(|step| step.whole_epoch().0), [6, 6, 6, 6, 6, 7]);
     }
 }

@@ -6,7 +6,7 @@ use crate::index::Index;
 use crate::key::Key;
 use crate::record::Record;
 
-/// Key bytes to rows with signed counts, open for one epoch. Adding a row is a sequential write and no probe.
+/// Key bytes to rows with signed counts, open for one step. Adding a row is a sequential write and no probe.
 ///
 /// It is an [`Index`] whose shards put off filing their changes for as long as they are seldom read.
 pub struct Bag<'a>(pub(crate) Index<'a>);
@@ -19,9 +19,9 @@ impl Bag<'_> {
 
     #[inline]
     pub fn add(&mut self, key: Key, row: &[u8], count: i64) {
-        let Index { table, vnodes, epoch } = &mut self.0;
+        let Index { table, vnodes, step } = &mut self.0;
         table.change(vnodes, key.vnode, |shard, journal, _| {
-            journal.write(*epoch, key.vnode, Record::Add { key: key.bytes, row, count }, None);
+            journal.write(*step, key.vnode, Record::Add { key: key.bytes, row, count }, None);
             shard.defer(key, row, count);
         });
     }

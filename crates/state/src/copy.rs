@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_plan::NodeId;
-use freshet_protocol::{Epoch, Vnode};
+use freshet_protocol::Vnode;
+use freshet_protocol::step::Step;
 
 use crate::disk::Disk;
 use crate::record::Malformed;
@@ -20,11 +21,11 @@ impl State {
         Ok(aside)
     }
 
-    /// Adds what the node `from` of another state has in a vnode to the node `to`, as a change of this epoch.
-    pub fn copy_node(&mut self, other: &mut State, vnode: Vnode, from: NodeId, to: NodeId, epoch: Epoch) {
+    /// Adds what the node `from` of another state has in a vnode to the node `to`, as a change of this step.
+    pub fn copy_node(&mut self, other: &mut State, vnode: Vnode, from: NodeId, to: NodeId, step: Step) {
         let Some(node) = other.nodes.get(&from) else { return };
         let names: Vec<_> = node.tables().map(|table| table.name).collect();
-        let (from, to) = (other.tables(from, epoch), self.tables(to, epoch));
+        let (from, to) = (other.tables(from, step), self.tables(to, step));
         for name in names {
             let slot = name.slot();
             match name.kind() {

@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound::{self, Included, Unbounded};
 
-use freshet_protocol::{Epoch, Vnode};
+use freshet_protocol::Vnode;
+use freshet_protocol::step::Step;
 
 use crate::backlog::Backlog;
 use crate::disk::{Stored, StoredKey};
@@ -18,13 +19,13 @@ use crate::sorted::scan::Item;
 use crate::table::Vnodes;
 use crate::tree::Tree;
 
-/// Key bytes to rows with signed counts, in byte order, open for one epoch. A row whose count is zero is not there.
+/// Key bytes to rows with signed counts, in byte order, open for one step. A row whose count is zero is not there.
 ///
 /// A key with few rows is one entry, as in a map. One with millions is a B-tree.
 pub struct Index<'a> {
     pub(crate) table: OpenTable<'a>,
     pub(crate) vnodes: &'a Vnodes,
-    pub(crate) epoch: Epoch,
+    pub(crate) step: Step,
 }
 
 /// The rows of one key.
@@ -98,9 +99,9 @@ impl<'a> Index<'a> {
 
     #[inline]
     fn add_resident(&mut self, key: Key, row: &[u8], count: i64) -> i64 {
-        let epoch = self.epoch;
+        let step = self.step;
         self.table.change(self.vnodes, key.vnode, |shard, journal, scratch| {
-            journal.write(epoch, key.vnode, Record::Add { key: key.bytes, row, count }, None);
+            journal.write(step, key.vnode, Record::Add { key: key.bytes, row, count }, None);
             shard.add(key, row, count, scratch)
         })
     }
@@ -110,7 +111,7 @@ impl<'a> Index<'a> {
     /// Such rows are swept away some time later, at a cost in proportion to the index's growth and with no journal
     /// records. Until then, and again after a checkpoint is loaded, they may be there with any count: ignore them.
     pub fn expire_below(&mut self, bound: &[u8]) {
-        self.table.expire_below(self.epoch, bound);
+        self.table.expire_below(self.step.epoch, bound);
     }
 
     /// The owned vnodes that have any key, in order. [`Vnode::SHARED`] counts as owned.
@@ -191,26 +192,26 @@ impl<'a> Index<'a> {
         }
     }
 
-    /// Visits each change that was made after an epoch, oldest first: the key, the row, and what was added to its count.
-    pub fn changes_after<'s>(&'s self, epoch: Epoch, mut visit: impl FnMut(Vnode, &'s [u8], &'s [u8], i64)) {
-        for change in self.table.journal.after(epoch) {
+    /// Visits each change that was made after a step, oldest first: the key, the row, and what was added to its count.
+    pub fn changes_after<'s>(&'s self, step: impl Into<Step>, mut visit: impl FnMut(Vnode, &'s [u8], &'s [u8], i64)) {
+        for change in self.table.journal.after(step.into()) {
             if let Record::Add { key, row, count } = change.inverse {
                 visit(change.vnode, key, row, count.wrapping_neg());
             }
         }
     }
 
-    /// Visits the keys, rows and counts that the `wanted` vnodes had at the end of an epoch, in no particular order.
-    /// It reads the later epochs' journal once, so ask for many vnodes at a time. It leaves the cache as it is.
+    /// Visits the keys, rows and counts that the `wanted` vnodes had after a step, in no particular order.
+    /// It reads the later steps' journal once, so ask for many vnodes at a time. It leaves the cache as it is.
     pub fn scan_at(
         &self,
-        epoch: Epoch,
+        step: impl Into<Step>,
         wanted: impl Fn(Vnode) -> bool,
         mut visit: impl FnMut(Vnode, &[u8], &[u8], i64),
     ) {
         // What has to be added to the rows that are scanned. Each is taken when its row comes by.
         let mut pending = BTreeMap::<_, Cell<i64>>::new();
-        for change in self.table.journal.after(epoch).filter(|change| wanted(change.vnode)) {
+        for change in self.table.journal.after(step.into()).filter(|change| wanted(change.vnode)) {
             if let Record::Add { key, row, count } = change.inverse {
                 pending.entry((change.vnode, key, row)).or_default().update(|sum| sum.wrapping_add(count));
             }

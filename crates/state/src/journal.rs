@@ -1,20 +1,21 @@
-//! What each epoch did to one table, with enough to take it back.
+//! What each step did to one table, with enough to take it back.
 //!
-//! Tables of different stages are at different epochs at one time, but each table sees its own epochs in order.
+//! Tables of different stages are at different steps at one time, but each table sees its own steps in order.
 
 use std::collections::VecDeque;
 
-use freshet_protocol::{Epoch, Vnode};
+use freshet_protocol::Vnode;
+use freshet_protocol::step::Step;
 
 use crate::record::{Reader, Record, write_bytes};
 
-/// An epoch's changes go on in a new buffer once they have passed this size, so that growing it never copies much.
+/// A step's changes go on in a new buffer once they have passed this size, so that growing it never copies much.
 const BUFFER_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(crate) struct Journal {
     /// Only those that changed something, oldest first. A large one has several entries.
-    epochs: VecDeque<(Epoch, Vec<u8>)>,
+    steps: VecDeque<(Step, Vec<u8>)>,
 }
 
 pub(crate) struct Change<'a> {
@@ -28,11 +29,11 @@ pub(crate) struct Change<'a> {
 impl Journal {
     /// `old` is the value that a map's key had before.
     #[inline]
-    pub fn write(&mut self, epoch: Epoch, vnode: Vnode, record: Record, old: Option<&[u8]>) {
-        if self.epochs.back().is_none_or(|(last, bytes)| *last != epoch || bytes.len() >= BUFFER_BYTES) {
-            self.begin(epoch);
+    pub fn write(&mut self, step: Step, vnode: Vnode, record: Record, old: Option<&[u8]>) {
+        if self.steps.back().is_none_or(|(last, bytes)| *last != step || bytes.len() >= BUFFER_BYTES) {
+            self.begin(step);
         }
-        let (_, out) = self.epochs.back_mut().expect("the epoch has begun");
+        let (_, out) = self.steps.back_mut().expect("the step has begun");
         out.extend_from_slice(&vnode.0.to_le_bytes());
         record.write(out);
         if let Record::Set { .. } = record {
@@ -42,41 +43,41 @@ impl Journal {
     }
 
     #[cold]
-    fn begin(&mut self, epoch: Epoch) {
+    fn begin(&mut self, step: Step) {
         let mut expected = 0;
-        if let Some((last, bytes)) = self.epochs.back() {
-            assert!(*last <= epoch, "a table changed in epoch {epoch} after {last}");
+        if let Some((last, bytes)) = self.steps.back() {
+            assert!(*last <= step, "a table changed in step {step} after {last}");
             expected = bytes.len() + bytes.len() / 8;
         }
-        self.epochs.push_back((epoch, Vec::with_capacity(expected)));
+        self.steps.push_back((step, Vec::with_capacity(expected)));
     }
 
-    /// The changes of the epochs in `(after, upto]`, oldest first.
-    pub fn between(&self, after: Epoch, upto: Epoch) -> impl Iterator<Item = Change<'_>> {
-        let epochs = self.epochs.iter().filter(move |(epoch, _)| after < *epoch && *epoch <= upto);
-        epochs.flat_map(|(_, bytes)| changes(bytes))
+    /// The changes of the steps in `(after, upto]`, oldest first.
+    pub fn between(&self, after: Step, upto: Step) -> impl Iterator<Item = Change<'_>> {
+        let steps = self.steps.iter().filter(move |(step, _)| after < *step && *step <= upto);
+        steps.flat_map(|(_, bytes)| changes(bytes))
     }
 
-    /// How much was written in the epochs of `(after, upto]`.
-    pub fn bytes_between(&self, after: Epoch, upto: Epoch) -> usize {
-        self.epochs.iter().filter(|(epoch, _)| after < *epoch && *epoch <= upto).map(|(_, bytes)| bytes.len()).sum()
+    /// How much was written in the steps of `(after, upto]`.
+    pub fn bytes_between(&self, after: Step, upto: Step) -> usize {
+        self.steps.iter().filter(|(step, _)| after < *step && *step <= upto).map(|(_, bytes)| bytes.len()).sum()
     }
 
-    pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = Change<'_>> {
-        self.epochs_after(epoch).flatten()
+    pub fn after(&self, step: Step) -> impl Iterator<Item = Change<'_>> {
+        self.steps_after(step).flatten()
     }
 
-    pub fn epochs_after(&self, after: Epoch) -> impl DoubleEndedIterator<Item = impl Iterator<Item = Change<'_>>> {
-        self.epochs.iter().filter(move |(epoch, _)| after < *epoch).map(|(_, bytes)| changes(bytes))
+    pub fn steps_after(&self, after: Step) -> impl DoubleEndedIterator<Item = impl Iterator<Item = Change<'_>>> {
+        self.steps.iter().filter(move |(step, _)| after < *step).map(|(_, bytes)| changes(bytes))
     }
 
-    /// Keeps only what it takes to step back to `epoch`.
-    pub fn forget(&mut self, epoch: Epoch) {
-        while self.epochs.pop_front_if(|(oldest, _)| *oldest <= epoch).is_some() {}
+    /// Keeps only what it takes to step back to `step`.
+    pub fn forget(&mut self, step: Step) {
+        while self.steps.pop_front_if(|(oldest, _)| *oldest <= step).is_some() {}
     }
 
     pub fn footprint(&self) -> usize {
-        self.epochs.iter().map(|(_, bytes)| bytes.capacity()).sum()
+        self.steps.iter().map(|(_, bytes)| bytes.capacity()).sum()
     }
 }
 

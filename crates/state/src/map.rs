@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use freshet_protocol::{Epoch, Vnode};
+use freshet_protocol::Vnode;
+use freshet_protocol::step::Step;
 
 use crate::disk::Stored;
 use crate::key::Key;
@@ -10,11 +11,11 @@ use crate::record::{Reader, Record, write_bytes};
 use crate::shared::OpenTable;
 use crate::table::Vnodes;
 
-/// Key bytes to value bytes, open for one epoch. An entry costs about 16 bytes more than its key and value.
+/// Key bytes to value bytes, open for one step. An entry costs about 16 bytes more than its key and value.
 pub struct Map<'a> {
     pub(crate) table: OpenTable<'a>,
     pub(crate) vnodes: &'a Vnodes,
-    pub(crate) epoch: Epoch,
+    pub(crate) step: Step,
 }
 
 /// What [`Map::update`] is to do.
@@ -70,7 +71,7 @@ impl<'a> Map<'a> {
     /// Reads and changes a key in one probe. `decide` gets its value, and an empty buffer for a new one.
     #[inline]
     pub fn update(&mut self, key: Key, decide: impl FnOnce(Option<&[u8]>, &mut Vec<u8>) -> Update) {
-        let (epoch, name, disk) = (self.epoch, self.table.name, &self.vnodes.disk);
+        let (step, name, disk) = (self.step, self.table.name, &self.vnodes.disk);
         let is_stored = self.table.is_stored(key.vnode);
         let stored = if is_stored { self.stored(key) } else { None };
         self.table.change(self.vnodes, key.vnode, |shard, journal, buffer| {
@@ -85,7 +86,7 @@ impl<'a> Map<'a> {
             if value == old {
                 return;
             }
-            journal.write(epoch, key.vnode, Record::Set { key: key.bytes, value }, old);
+            journal.write(step, key.vnode, Record::Set { key: key.bytes, value }, old);
             shard.entries.set(key, found, value);
             if let Some(stored) = stored {
                 let superseded = (key.bytes.len() + stored.len() + 2) as u64;
@@ -158,13 +159,13 @@ impl<'a> Map<'a> {
         });
     }
 
-    /// Visits each change that was made after an epoch, oldest first: the key, its value before, and its value after.
+    /// Visits each change that was made after a step, oldest first: the key, its value before, and its value after.
     pub fn changes_after<'s>(
         &'s self,
-        epoch: Epoch,
+        step: impl Into<Step>,
         mut visit: impl FnMut(Vnode, &'s [u8], Option<&'s [u8]>, Option<&'s [u8]>),
     ) {
-        for change in self.table.journal.after(epoch) {
+        for change in self.table.journal.after(step.into()) {
             if let (Record::Set { key, value: old }, Some(Record::Set { value: new, .. })) =
                 (change.inverse, Record::read(&mut Reader(change.forward)))
             {
@@ -173,11 +174,16 @@ impl<'a> Map<'a> {
         }
     }
 
-    /// Visits the keys and values that the `wanted` vnodes had at the end of an epoch, in no particular order.
-    /// It reads the later epochs' journal once, so ask for many vnodes at a time.
-    pub fn scan_at(&self, epoch: Epoch, wanted: impl Fn(Vnode) -> bool, mut visit: impl FnMut(Vnode, &[u8], &[u8])) {
+    /// Visits the keys and values that the `wanted` vnodes had after a step, in no particular order.
+    /// It reads the later steps' journal once, so ask for many vnodes at a time.
+    pub fn scan_at(
+        &self,
+        step: impl Into<Step>,
+        wanted: impl Fn(Vnode) -> bool,
+        mut visit: impl FnMut(Vnode, &[u8], &[u8]),
+    ) {
         let mut past = BTreeMap::new();
-        for change in self.table.journal.after(epoch).filter(|change| wanted(change.vnode)) {
+        for change in self.table.journal.after(step.into()).filter(|change| wanted(change.vnode)) {
             if let Record::Set { key, value } = change.inverse {
                 past.entry((change.vnode, key)).or_insert(value);
             }

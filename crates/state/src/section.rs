@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use freshet_plan::NodeId;
-use freshet_protocol::{Epoch, VNODES, Vnode};
+use freshet_protocol::step::Step;
+use freshet_protocol::{VNODES, Vnode};
 
 use crate::backlog::Backlog;
 use crate::disk::Disk;
@@ -45,8 +46,8 @@ impl Section {
 impl State {
     /// Describes the owned vnodes, [`Vnode::SHARED`] among them, as of `upto`: those in `whole` in full, and the others
     /// by what changed after `after`. A vnode with nothing to say is left out.
-    pub fn save(&self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
-        let [sections, _] = self.describe(after, upto, whole, &[], &BTreeSet::new());
+    pub fn save(&self, after: impl Into<Step>, upto: impl Into<Step>, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
+        let [sections, _] = self.describe(after.into(), upto.into(), whole, &[], &BTreeSet::new());
         sections.into_iter().map(|(vnode, section)| (vnode, section.into())).collect()
     }
 
@@ -54,8 +55,8 @@ impl State {
     /// in sections of its own, which are returned second.
     pub(crate) fn describe(
         &self,
-        after: Epoch,
-        upto: Epoch,
+        after: Step,
+        upto: Step,
         whole: &[Vnode],
         flushed: &[Vnode],
         large: &BTreeSet<TableName>,

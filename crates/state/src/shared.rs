@@ -91,7 +91,8 @@ impl SharedTable {
         self.0.is_wanted.store(false, Relaxed);
         drop(turn);
         let table = table.ok()?;
-        let is_quick = !table.has_spilled() && table.journal.bytes_between(epoch, Epoch(u64::MAX)) <= JOURNAL_BYTES_MAX;
+        let is_quick = !table.has_spilled()
+            && table.journal.bytes_between(epoch.into(), Epoch(u64::MAX).into()) <= JOURNAL_BYTES_MAX;
         is_quick.then_some(ResidentTable(table))
     }
 }
@@ -115,7 +116,7 @@ impl ResidentTable<'_> {
 
     /// Visits each change that was made after an epoch: the key, a value or row, and what was added to its count.
     pub fn changes_after<'s>(&'s self, epoch: Epoch, mut visit: impl FnMut(&'s [u8], &'s [u8], i64)) {
-        for change in self.0.journal.after(epoch) {
+        for change in self.0.journal.after(epoch.into()) {
             match (change.inverse, Record::read(&mut Reader(change.forward))) {
                 (Record::Add { key, row, count }, _) => visit(key, row, count.wrapping_neg()),
                 (Record::Set { key, value: old }, Some(Record::Set { value: new, .. })) => {

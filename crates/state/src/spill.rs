@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use freshet_plan::NodeId;
 use freshet_protocol::runs::{Capture, RunJob, RunReader};
-use freshet_protocol::{Epoch, VNODES, Vnode};
+use freshet_protocol::step::Step;
+use freshet_protocol::{VNODES, Vnode};
 
 use crate::compaction::FULL_DISK_GARBAGE_PERCENT;
 use crate::disk::Disk;
@@ -215,13 +216,13 @@ impl State {
     /// Nothing leaves memory before [`State::adopt`], so the checkpoint may be abandoned.
     pub fn save_and_flush(
         &self,
-        after: Epoch,
-        upto: Epoch,
+        after: impl Into<Step>,
+        upto: impl Into<Step>,
         whole: &[Vnode],
         other_bytes: u64,
         only_if_urgent: bool,
     ) -> Capture {
-        let survey = self.survey(other_bytes);
+        let (after, upto, survey) = (after.into(), upto.into(), self.survey(other_bytes));
         let can_wait = only_if_urgent && survey.pinned_bytes <= self.share(URGENT_PERCENT);
         let (flushed, tables) = match self.plan_flush(&survey) {
             _ if can_wait => (Vec::new(), &survey.large_tables),
@@ -255,7 +256,8 @@ impl State {
 
     /// Takes over the runs of a checkpoint that no restart can undo. Each is given as the section of its
     /// [`freshet_protocol::runs::RunChange`]. The journals must still reach back to the checkpoint.
-    pub fn adopt<'a>(&mut self, checkpoint: Epoch, changes: impl Iterator<Item = (Vnode, &'a [u8])>) {
+    pub fn adopt<'a>(&mut self, checkpoint: impl Into<Step>, changes: impl Iterator<Item = (Vnode, &'a [u8])>) {
+        let checkpoint = checkpoint.into();
         let mut flushed: BTreeMap<TableName, Vec<Vnode>> = BTreeMap::new();
         for (vnode, section) in changes {
             let edit = RunEdit::read(&mut Reader(section)).expect("a job of this state wrote it");

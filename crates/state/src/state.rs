@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use freshet_plan::NodeId;
-use freshet_protocol::{Epoch, VNODES, Vnode};
+use freshet_protocol::step::Step;
+use freshet_protocol::{VNODES, Vnode};
 
 use crate::shared::{OpenTable, OwnedTable, SharedTable};
 use crate::table::{Kind, Table, TableName, Vnodes};
@@ -35,8 +36,8 @@ pub(crate) struct Node {
     tables: [[OnceCell<OwnedTable>; SLOTS as usize]; Kind::ALL.len()],
     /// A bit for each of those that was ever opened. Every survey of the memory visits all nodes, and most have one table.
     opened: Cell<u64>,
-    /// The first epoch without it. Its tables stay for as long as an earlier one can be returned to.
-    pub dropped: Option<Epoch>,
+    /// The first step without it. Its tables stay for as long as an earlier one can be returned to.
+    pub dropped: Option<Step>,
 }
 
 impl Node {
@@ -72,7 +73,7 @@ impl Node {
     }
 }
 
-/// One node's tables. What is changed through them is journaled under one epoch.
+/// One node's tables. What is changed through them is journaled under one step.
 ///
 /// Any number may be open at once, but each only once. Each kind of table has slots of its own.
 #[derive(Clone, Copy)]
@@ -80,7 +81,7 @@ pub struct Tables<'a> {
     id: NodeId,
     node: &'a Node,
     vnodes: &'a Vnodes,
-    epoch: Epoch,
+    step: Step,
 }
 
 impl<'a> Tables<'a> {
@@ -89,15 +90,15 @@ impl<'a> Tables<'a> {
     }
 
     pub fn map(&self, slot: u8) -> Map<'a> {
-        Map { table: self.open(Kind::Map, slot), vnodes: self.vnodes, epoch: self.epoch }
+        Map { table: self.open(Kind::Map, slot), vnodes: self.vnodes, step: self.step }
     }
 
     pub fn index(&self, slot: u8) -> Index<'a> {
-        Index { table: self.open(Kind::Index, slot), vnodes: self.vnodes, epoch: self.epoch }
+        Index { table: self.open(Kind::Index, slot), vnodes: self.vnodes, step: self.step }
     }
 
     pub fn bag(&self, slot: u8) -> Bag<'a> {
-        Bag(Index { table: self.open(Kind::Bag, slot), vnodes: self.vnodes, epoch: self.epoch })
+        Bag(Index { table: self.open(Kind::Bag, slot), vnodes: self.vnodes, step: self.step })
     }
 
     /// A handle by which other threads can read a map.
@@ -122,16 +123,16 @@ impl<'a> Tables<'a> {
 }
 
 impl State {
-    /// A table must see its epochs in order if it is changed in them. For reading alone the epoch is irrelevant.
-    pub fn tables(&mut self, node: NodeId, epoch: Epoch) -> Tables<'_> {
+    /// A table must see its steps in order if it is changed in them. For reading alone the step is irrelevant.
+    pub fn tables(&mut self, node: NodeId, step: impl Into<Step>) -> Tables<'_> {
         self.vnodes.disk.trim();
-        Tables { id: node, node: self.nodes.entry(node).or_default(), vnodes: &self.vnodes, epoch }
+        Tables { id: node, node: self.nodes.entry(node).or_default(), vnodes: &self.vnodes, step: step.into() }
     }
 
     /// Steps back to `checkpoint` and empties all vnodes but those in `keep`, be it [`Vnode::SHARED`]. Those that are
     /// kept but not `owned` are preloaded: they can be loaded, but no scan or save sees them.
-    pub fn restart(&mut self, checkpoint: Epoch, keep: &[Vnode], owned: impl Fn(Vnode) -> bool) {
-        let kept = flags(keep);
+    pub fn restart(&mut self, checkpoint: impl Into<Step>, keep: &[Vnode], owned: impl Fn(Vnode) -> bool) {
+        let (checkpoint, kept) = (checkpoint.into(), flags(keep));
         Vnode::all().for_each(|vnode| self.vnodes.owned[vnode.index()] = owned(vnode));
         for node in self.nodes.values_mut() {
             // Even an older mark may be wrong by now: the node may have been born since, in epochs not run here.
@@ -151,13 +152,14 @@ impl State {
         self.account(vnode, None, &runs);
     }
 
-    /// From `epoch` on, only the `live` nodes exist. The others' memory is freed once that can't be undone.
+    /// From `step` on, only the `live` nodes exist. The others' memory is freed once that can't be undone.
     ///
     /// Older sections may bring a dropped node back, so this is due in a generation's first epoch too.
-    pub fn retain_nodes(&mut self, epoch: Epoch, live: impl Fn(NodeId) -> bool) {
+    pub fn retain_nodes(&mut self, step: impl Into<Step>, live: impl Fn(NodeId) -> bool) {
+        let step = step.into();
         for (id, node) in &mut self.nodes {
             // A node that was undone to before its first epoch is not live for a while, and then is again.
-            node.dropped = if live(*id) { None } else { node.dropped.or(Some(epoch)) };
+            node.dropped = if live(*id) { None } else { node.dropped.or(Some(step)) };
         }
     }
 
@@ -168,7 +170,8 @@ impl State {
     }
 
     /// No restart, save or scan will refer to an epoch before this one.
-    pub fn forget(&mut self, before: Epoch) {
+    pub fn forget(&mut self, before: impl Into<Step>) {
+        let before = before.into();
         let gone = self.nodes.iter().filter(|(_, node)| node.dropped.is_some_and(|dropped| dropped <= before));
         let gone: Vec<_> = gone.map(|(id, _)| *id).collect();
         gone.into_iter().for_each(|node| self.discard_node(node));

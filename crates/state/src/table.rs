@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_plan::NodeId;
+use freshet_protocol::step::Step;
 use freshet_protocol::{Epoch, VNODES, Vnode};
 
 use crate::disk::{Disk, SMALL_BYTES_MAX, Stored};
@@ -267,7 +268,7 @@ impl Table {
 
     /// The newest run of each of these vnodes holds what its shard held at the checkpoint. Moves that from the shards
     /// to the cache, so that they keep only the changes since.
-    pub fn drop_flushed(&mut self, vnodes: &Vnodes, checkpoint: Epoch, flushed: &[Vnode]) {
+    pub fn drop_flushed(&mut self, vnodes: &Vnodes, checkpoint: Step, flushed: &[Vnode]) {
         let (journal, is_flushed) = (std::mem::take(&mut self.journal), flags(flushed));
         let later: Vec<Change> = journal.after(checkpoint).filter(|change| is_flushed[change.vnode.index()]).collect();
         // Nothing of a bag is cached, so its shards need not be brought back to the checkpoint.
@@ -287,10 +288,10 @@ impl Table {
         self.journal = journal;
     }
 
-    /// Steps back to `epoch`, which becomes the start of its history.
-    pub fn undo(&mut self, vnodes: &Vnodes, epoch: Epoch) {
+    /// Goes back to `step`, which becomes the start of its history.
+    pub fn undo(&mut self, vnodes: &Vnodes, step: Step) {
         let journal = std::mem::take(&mut self.journal);
-        for changes in journal.epochs_after(epoch).rev() {
+        for changes in journal.steps_after(step).rev() {
             let changes: Vec<_> = changes.collect();
             for changes in changes.rchunks(PREFETCH_KEYS) {
                 let keys: Vec<_> = changes.iter().map(|change| Key::new(change.vnode, change.inverse.key())).collect();
@@ -303,9 +304,9 @@ impl Table {
                 }
             }
         }
-        self.expiry.bounds.retain(|(since, _)| *since <= epoch);
+        self.expiry.bounds.retain(|(since, _)| *since <= step.whole_epoch());
         // A table that has been emptied may be filled from any checkpoint, as when a pool is opened again.
-        self.expiry.settled.take_if(|(since, _)| *since > epoch);
+        self.expiry.settled.take_if(|(since, _)| *since > step.whole_epoch());
     }
 
     pub fn expire_below(&mut self, epoch: Epoch, bound: &[u8]) {
@@ -319,10 +320,10 @@ impl Table {
         self.expiry.settled.as_ref().map(|(_, bound)| &**bound)
     }
 
-    /// Nothing will step back before `epoch`, so rows that had expired by then can go without a trace in the journal.
-    pub fn forget(&mut self, vnodes: &Vnodes, epoch: Epoch) {
-        self.journal.forget(epoch);
-        let settled = self.expiry.bounds.partition_point(|(since, _)| *since <= epoch);
+    /// Nothing will go back before `step`, so rows that had expired by then can go without a trace in the journal.
+    pub fn forget(&mut self, vnodes: &Vnodes, step: Step) {
+        self.journal.forget(step);
+        let settled = self.expiry.bounds.partition_point(|(since, _)| *since <= step.whole_epoch());
         let Some((since, bound)) = self.expiry.bounds.drain(..settled).next_back() else { return };
         let added = self.size().saturating_sub(self.expiry.size);
         let [least, most] = [SWEEP_STEPS_MAX, SWEEP_STEPS_MIN].map(|steps| self.size().div_ceil(steps));

@@ -1,7 +1,7 @@
 //! A store against a list of rows, through appends, rollbacks and moves.
 
 use freshet_plan::{Type, Value};
-use freshet_protocol::step::{Remaining, Step};
+use freshet_protocol::step::Step;
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::{Batch, array_of};
 use freshet_rowstore::{Changes, KeyId, RowId, RowStore};
@@ -65,8 +65,11 @@ fn every_key_has_its_rows_at_every_step_since_the_checkpoint() {
                     steps = vec![earlier];
                 }
                 _ => {
-                    let step =
-                        steps[steps.len() - 1].next(if rng.random() { Remaining::More } else { Remaining::Nothing });
+                    let step = if rng.random() {
+                        steps[steps.len() - 1].next_round()
+                    } else {
+                        Step::first_of(steps[steps.len() - 1].epoch.next())
+                    };
                     let count = rng.random_range(0..6);
                     let mut row = || {
                         let values = TYPES.map(|_| value(rng.random_range(0..VALUES))).into();
