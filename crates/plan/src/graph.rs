@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use freshet_protocol::ViewId;
 use serde::{Deserialize, Serialize};
 
+use crate::kernel::{Dimension, Facts, Kernel};
 use crate::star::{DimensionIndex, FactIndex, StarJoin};
 use crate::{Aggregate, AggregateCall, AggregateFunction, Expr, Op, SortKey, TopN, Type, Value};
 
@@ -123,6 +124,12 @@ pub enum Task {
     /// The source of a backfill. It yields its one input's existing rows a step at a time, as if they arrived only now.
     /// The input is an [`Op::Table`], an [`Op::Late`] or an older view's sink.
     Gate,
+    /// Places a kernel's facts in shards.
+    Facts(Facts),
+    /// Stores a dimension, and keeps the shards' copies of its rows up to date.
+    Dimension(Dimension),
+    /// Joins facts to all of their dimensions.
+    Kernel(Kernel),
 }
 
 impl Task {
@@ -135,9 +142,9 @@ impl Task {
     ///
     /// The exception is a [`DimensionIndex`] that several stars share. Each star's input affects only that star's
     /// output, whose one reader also reads the star's rows directly. So the views of one star do not depend on another
-    /// star.
+    /// star. The same holds for a [`Dimension`] that several kernels share.
     pub fn depends_on(&self, input: usize) -> bool {
-        input == 0 || !matches!(self, Self::DimensionIndex(_))
+        input == 0 || !matches!(self, Self::DimensionIndex(_) | Self::Dimension(_))
     }
 
     /// A one-word name for the operator, as profiles show it.
@@ -159,6 +166,9 @@ impl Task {
             Self::StarJoin(_) => "StarJoin",
             Self::Sink(_) => "Sink",
             Self::Gate => "Gate",
+            Self::Facts(_) => "Facts",
+            Self::Dimension(_) => "Dimension",
+            Self::Kernel(_) => "Kernel",
         }
     }
 }

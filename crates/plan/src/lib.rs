@@ -8,6 +8,7 @@ mod catalog;
 mod depth;
 mod expr;
 mod graph;
+pub mod kernel;
 mod op;
 mod plans;
 mod policy;

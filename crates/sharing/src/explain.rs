@@ -78,7 +78,9 @@ impl Explainer<'_> {
             Task::StarRows => ("New and replayed facts".to_owned(), None),
             Task::FactIndex(index) if index.key.is_empty() => ("Facts by time, for a sliding window".to_owned(), None),
             Task::FactIndex(index) => (format!("Facts by key {:?}", index.key), None),
-            Task::DimensionIndex(_) => ("Dimension by key".to_owned(), None),
+            Task::DimensionIndex(_) | Task::Dimension(_) => ("Dimension by key".to_owned(), None),
+            Task::Facts(_) => ("Facts".to_owned(), None),
+            Task::Kernel(kernel) => (format!("Kernel of {} lookups", kernel.lookups.len()), None),
             Task::Gate => unreachable!("only a build has gates"),
             Task::Select(members) => {
                 let Selection { columns, filter: conjuncts, .. } = &members[stream.output as usize];
