@@ -40,6 +40,10 @@ pub struct Input {
     pub append_only: bool,
     /// It always has exactly one row, computed from `now()`.
     pub is_clock: bool,
+    /// It is a kernel, whose rows each concern only some of its reader's outputs. The batches then have one more column for
+    /// each output, from this position on. That is a boolean for each row, or a column of the type `Null` if no row concerns
+    /// the output. A column that no concerned output reads may be of that type too.
+    pub concerns: Option<usize>,
 }
 
 pub enum Built {
@@ -64,8 +68,8 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Op(Op::Union) | Task::StarRows => stateless(simple::Union),
         Task::Op(Op::Unnest(array)) => stateless(unnest::Unnest::new(array)),
         Task::Op(Op::Series { start, stop, step }) => stateless(series::Series::new(start, stop, step)),
-        Task::Select(members) => stateless(select::Select::new(members)),
-        Task::Partials(members) => stateless(aggregate::Partials::new(members)),
+        Task::Select(members) => stateless(select::Select::new(members, inputs[0].concerns)),
+        Task::Partials(members) => stateless(aggregate::Partials::new(members, inputs[0].concerns)),
         Task::Totals(totals) if totals.is_distinct() => stateful(aggregate::Distinct::new(totals)),
         Task::Totals(totals) => stateful(aggregate::Totals::new(totals)),
         Task::FactIndex(index) => stateful(star::FactIndex::new(index, inputs, &node.outputs[0])),

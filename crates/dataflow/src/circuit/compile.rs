@@ -171,6 +171,7 @@ impl Compiler<'_> {
                     types: self.types(*port).to_vec(),
                     append_only: self.circuit.runs(stream.node) && self.is_append_only(*stream),
                     is_clock: self.is_clock(*stream),
+                    concerns: None,
                 });
                 let known: Vec<_> = known.collect();
                 let (role, stage, append_only) = match freshet_operators::build(node, &known) {

@@ -53,18 +53,24 @@ pub(super) struct Call {
 }
 
 impl Partials {
-    pub fn new(partials: &[Partial]) -> Self {
+    pub fn new(partials: &[Partial], concerns: Option<usize>) -> Self {
         let families = cells::families(partials);
         let mut others: BTreeSet<u32> = (0..partials.len() as u32).collect();
         families.iter().flatten().for_each(|output| _ = others.remove(output));
-        let mut cohorts: Vec<Cohort> = families.into_iter().map(|family| Cohort::new(partials, family, true)).collect();
-        cohorts.extend((!others.is_empty()).then(|| Cohort::new(partials, others, false)));
+        let mut cohorts: Vec<Cohort> =
+            families.into_iter().map(|family| Cohort::new(partials, family, true, concerns)).collect();
+        cohorts.extend((!others.is_empty()).then(|| Cohort::new(partials, others, false, concerns)));
         Self { cohorts, grouper: Grouper::default(), scratch: Scratch::default() }
     }
 }
 
 impl Cohort {
-    fn new(partials: &[Partial], outputs: impl IntoIterator<Item = u32>, is_family: bool) -> Self {
+    fn new(
+        partials: &[Partial],
+        outputs: impl IntoIterator<Item = u32>,
+        is_family: bool,
+        concerns: Option<usize>,
+    ) -> Self {
         let (mut terms, mut members, mut wants) = (Terms::default(), IndexMap::new(), Vec::new());
         for output in outputs {
             let Partial { filter, aggregate, append_only, is_distinct } = &partials[output as usize];
@@ -84,17 +90,18 @@ impl Cohort {
         let calls =
             members.keys().filter(|_| !is_family).flat_map(|output| &partials[*output as usize].aggregate.calls);
         let tests: Vec<_> = calls.flat_map(|call| call.filter.iter().chain(indicated(call))).collect();
-        Self { selector: Selector::new(&wants, &tests, terms), members, is_family }
+        Self { selector: Selector::new(&wants, &tests, terms, concerns), members, is_family }
     }
 
     fn flush(&mut self, grouper: &mut Grouper, scratch: &mut Scratch, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let Some(batch) = self.selector.take() else { return Ok(()) };
         let chunk = self.selector.chunk(&batch);
-        if self.is_family {
+        let is_family = self.is_family && self.selector.concerns_all(&chunk);
+        if is_family {
             self.selector.prepare_classes(&chunk, out)?;
             out.work(&self.members.keys().copied().collect::<Vec<_>>())?;
         }
-        let typical = self.members.values().next().filter(|_| self.is_family);
+        let typical = self.members.values().next().filter(|_| is_family);
         let condensed = typical.and_then(|member| cells::condense(&chunk, &self.selector, member, grouper));
         let (chunk, prepared) = condensed.unwrap_or((chunk, Prepared::default()));
         let matcher = self.selector.matcher(&chunk);

@@ -66,7 +66,7 @@ pub(super) struct Compiled {
 
 pub struct Chunk<'a> {
     terms: &'a [Compiled],
-    inputs: &'a [ArrayRef],
+    pub(super) inputs: &'a [ArrayRef],
     /// The rows of the inputs that it has, unless it has all.
     rows: Option<UInt32Array>,
     counts: ScalarBuffer<i64>,

@@ -138,6 +138,9 @@ impl Filters {
     }
 }
 
+/// Some of a filter's members, and the rows that concern them, unless all do.
+type Concerned<'a> = (&'a [u32], Option<&'a BooleanBuffer>);
+
 /// The filters at work on one chunk.
 pub struct Matcher<'a> {
     filters: &'a Filters,
@@ -152,8 +155,14 @@ impl<'a> Matcher<'a> {
         Self { filters, chunk, classes, bitmaps: vec![OnceCell::new(); filters.conditions.len()] }
     }
 
-    /// Makes `rows` those that pass, in no particular order.
-    pub(super) fn find(&self, filter: &Filter, rows: &mut Vec<u32>, errors: &mut dyn Errors) {
+    /// Makes `rows` those that pass and concern these members, in no particular order.
+    pub(super) fn find(
+        &self,
+        filter: &Filter,
+        (members, within): Concerned,
+        rows: &mut Vec<u32>,
+        errors: &mut dyn Errors,
+    ) {
         rows.clear();
         // Most readers of a star join are not concerned by most of its replayed rows, and must pay nothing for them.
         let concerned = filter.conditions.iter().find_map(|&id| match self.filters.conditions[id] {
@@ -165,7 +174,7 @@ impl<'a> Matcher<'a> {
             return;
         }
         if filter.fallible.iter().any(|term| self.chunk.column(*term).fails()) {
-            return self.find_carefully(filter, rows, errors);
+            return self.find_carefully(filter, (members, within), rows, errors);
         }
         let indexed = filter.conditions.iter().filter_map(|&id| {
             let (sorted, set) = self.sorted(id)?;
@@ -176,6 +185,12 @@ impl<'a> Matcher<'a> {
             Some((count, first, sorted, set)) if count * SPARSENESS_MIN < self.chunk.len() => {
                 sorted.rows(set).for_each(|slice| rows.extend_from_slice(slice));
                 filter.conditions.iter().filter(|id| **id != first).for_each(|id| self.narrow(*id, rows));
+                within.inspect(|within| retain(rows, |row| within.value(row)));
+            }
+            _ if let Some(within) = within => {
+                let mut passing = within.clone();
+                filter.conditions.iter().for_each(|condition| passing &= self.bitmap(*condition));
+                list_set_bits(&passing, rows);
             }
             _ if let Some((_, _, runs)) = concerned.filter(|_| filter.conditions.len() == 1) => {
                 runs.for_each(|run| rows.extend(run));
@@ -219,9 +234,16 @@ impl<'a> Matcher<'a> {
         }
     }
 
-    fn find_carefully(&self, filter: &Filter, rows: &mut Vec<u32>, errors: &mut dyn Errors) {
+    fn find_carefully(
+        &self,
+        filter: &Filter,
+        (members, within): Concerned,
+        rows: &mut Vec<u32>,
+        errors: &mut dyn Errors,
+    ) {
         let conjuncts: Vec<_> = filter.conjuncts.iter().map(|term| self.chunk.column(*term)).collect();
         rows.extend(0..self.chunk.len() as u32);
+        within.inspect(|within| retain(rows, |row| within.value(row)));
         for conjunct in &conjuncts {
             let truth = conjunct.array().as_boolean();
             retain(
@@ -235,7 +257,7 @@ impl<'a> Matcher<'a> {
         rows.retain(|row| {
             let Some(failure) = conjuncts.iter().find_map(|conjunct| conjunct.failure(*row)) else { return true };
             let count = self.chunk.counts()[failure.row];
-            filter.members.iter().for_each(|member| errors.error(Some(*member), &failure.error, count));
+            members.iter().for_each(|member| errors.error(Some(*member), &failure.error, count));
             false
         });
     }

@@ -34,16 +34,18 @@ pub struct Select {
 }
 
 impl Select {
-    pub fn new<'a>(members: &'a [Selection]) -> Self {
+    pub fn new<'a>(members: &'a [Selection], concerns: Option<usize>) -> Self {
         let mut terms = Terms::default();
         let wants = |(member, output): (&'a Selection, u32)| {
             let terms = member.columns.iter().map(|expr| terms.add(expr)).collect();
             Wants { output, filter: &member.filter, lenient: member.lenient, terms }
         };
         let wants: Vec<Wants> = members.iter().zip(0..).map(wants).collect();
-        let selector = Selector::new(&wants, &[], terms);
+        let selector = Selector::new(&wants, &[], terms, concerns);
         let rearranged = match members {
-            [only] if only.filter.is_empty() => only.columns.iter().map(Expr::as_column).collect(),
+            [only] if only.filter.is_empty() && concerns.is_none() => {
+                only.columns.iter().map(Expr::as_column).collect()
+            }
             _ => None,
         };
         Self {
