@@ -373,6 +373,9 @@ impl Engine for Dataflow {
                 Reply::Samples(samples)
             }
             Question::Keep { .. } => Reply::Kept,
+            &Question::Backlog { id, epoch, asked } => {
+                Reply::Backlog(crate::backlog::answer(&mut self.lanes, id, epoch, asked))
+            }
             &Question::KeepChanges { view, epoch } => answer::keep_changes(&mut self.lanes, view, epoch),
             Question::Profile { .. } => Reply::Profile(meter::profile(&self.lanes)),
         })

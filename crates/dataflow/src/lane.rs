@@ -20,6 +20,7 @@ use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, ObjectKey, TableId, Timestamp, ViewId, ViewSet, Vnode};
 use freshet_state::{Memory, State, Unreadable};
 
+use crate::backlog::Backlogs;
 use crate::blame::{self, CreditedReader, Limits, Probe};
 use crate::circuit::{Circuit, TOO_MANY_ROWS, broken, bug, narrowed};
 use crate::history::History;
@@ -59,7 +60,7 @@ pub struct Lane {
     budget: u64,
     layout: Option<Layout>,
     /// For each vnode, [`Vnode::SHARED`] too.
-    owned: Vec<bool>,
+    pub owned: Vec<bool>,
     /// For each rank, the first of its vnodes that would be this lane's.
     first_vnodes: Arc<[Option<Vnode>]>,
     flights: BTreeMap<Epoch, Flight>,
@@ -143,11 +144,14 @@ impl Lane {
             if self.circuit.narrowings != narrowed {
                 narrowed::write(&mut self.state, work.epoch, &self.circuit.narrowings);
             }
-            let is_live = |node| [ledger::NODE, narrowed::NODE].contains(&node) || self.circuit.find(node).is_some();
-            self.state.retain_nodes(work.epoch, is_live);
+            self.circuit.backlogs.replace(Backlogs::start(&self.circuit, &mut self.state, work, &self.owned));
+            self.drop_unused_state(work.epoch);
             self.circuit.start(&mut self.state, work.epoch)?;
             self.payload_bytes = vec![0; self.circuit.depth() + 1];
             self.measure();
+        }
+        if self.circuit.backlogs.get_mut().release() {
+            self.drop_unused_state(work.epoch);
         }
         self.history.note_time(work.epoch, work.time);
         let previous = self.previous.replace(Previous { time: work.time, watermarks: work.watermarks.clone() });
@@ -155,8 +159,8 @@ impl Lane {
         let before = previous.as_ref().map(|previous| previous.time);
         let follows_time = self.circuit.follows_time()
             || self.circuit.expiring.iter().any(|(_, retention)| retention.is_due(before, work.time, &work.leaps));
-        // No member knows whether another one's disk is full.
-        let may_purge = !self.circuit.purges.is_empty();
+        // No member knows whether another one's disk is full, or whether it has a backlog to work on.
+        let may_purge = !self.circuit.purges.is_empty() || !self.circuit.backlogs.get_mut().is_empty();
         if work.quiet && work.build.is_none() && !first && !watermarks_moved && !follows_time && !may_purge {
             return Ok(false);
         }
@@ -170,6 +174,12 @@ impl Lane {
         }
         self.flights.insert(work.epoch, flight);
         Ok(true)
+    }
+
+    fn drop_unused_state(&mut self, epoch: Epoch) {
+        let backlogs = self.circuit.backlogs.borrow();
+        let is_live = |node| [ledger::NODE, narrowed::NODE].contains(&node) || self.circuit.find(node).is_some();
+        self.state.retain_nodes(epoch, |node| is_live(node) || backlogs.needs(node));
     }
 
     /// What is stopped under this catalog: views, their readers, a replan, and each [`ViewId::narrowing`].

@@ -9,6 +9,7 @@
 
 mod answer;
 mod attribution;
+mod backlog;
 mod bag;
 mod blame;
 mod circuit;

@@ -49,6 +49,7 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     tree.edit("Table", |table| table.add("timestamp_unit", NONE))?;
     tree.edit("Alterations", |alterations| alterations.add("finite_for", EMPTY_MAP))?;
     tree.edit("Catalog", |catalog| catalog.add("row_security", EMPTY_MAP))?;
+    tree.edit("Catalog", |catalog| catalog.add("sinks", freshet_plan::Sinks::default()))?;
     tree.edit("Definition", |definition| definition.add("is_automatic", false))?;
     tree.edit("KafkaSource", |source| {
         let is_debezium: bool = source.take("debezium")?.into_type()?;

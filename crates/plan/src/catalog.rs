@@ -61,6 +61,7 @@ pub struct Catalog {
     /// The names that have row security, whether or not anything has them now.
     pub row_security: BTreeMap<String, RowSecurity>,
     pub pools: Pools,
+    pub sinks: crate::Sinks,
     /// The table statistics with which the views were last planned.
     pub statistics: Statistics,
     /// The outcome of the last attempt to plan the views again with new statistics.

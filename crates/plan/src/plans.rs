@@ -98,6 +98,7 @@ impl Catalog {
         let Plans { mut by_pool, next_node } = std::mem::take(&mut self.plans);
         let PoolPlan { mut graph, build } = by_pool.remove(pool).unwrap_or_default();
         graph.next = next_node;
+        self.sinks.by_name.retain(|_, sink| *sink.pool == *pool);
         let (mut elsewhere, mut replicated) = (BTreeSet::new(), BTreeSet::new());
         self.views.retain(|id, view| {
             let is_here = match self.pools.replicas.get_mut(id) {

@@ -4,6 +4,7 @@
 //! crates build, and can be simulated, without Arrow.
 
 mod admission;
+pub mod backlog;
 pub mod control;
 pub mod cursor;
 pub mod engine;

@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::backlog::{BacklogId, BacklogQuestion, BacklogReply};
 use crate::samples::Samples;
 use crate::{Epoch, Generation, Rank, TableId, ViewId, ViewSet, Vnode};
 
@@ -42,6 +43,8 @@ pub enum Question {
     Keep { epoch: Epoch },
     /// Has one view's changes in one epoch kept for some seconds more, whatever their age and size.
     KeepChanges { view: ViewId, epoch: Epoch },
+    /// About the changes that a sink has yet to send.
+    Backlog { id: BacklogId, epoch: Epoch, asked: BacklogQuestion },
 }
 
 /// A gateway takes a page of up to this size as it comes. It wants to be told first of a larger one, as of a very wide row.
@@ -53,7 +56,7 @@ impl Question {
         match *self {
             Question::Changes { upto, .. } | Question::ChangesPage { upto, .. } => upto,
             Question::Samples { epoch } | Question::Profile { epoch } | Question::Keep { epoch } => epoch,
-            Question::KeepChanges { epoch, .. } => epoch,
+            Question::KeepChanges { epoch, .. } | Question::Backlog { epoch, .. } => epoch,
             Question::Contents { epoch, .. } | Question::SmallViews { epoch, .. } | Question::Lookups { epoch, .. } => {
                 epoch
             }
@@ -144,6 +147,7 @@ pub enum Reply {
     Samples(Samples),
     Profile(Vec<OperatorProfile>),
     Kept,
+    Backlog(BacklogReply),
     /// That is no longer retained. Ask about a later epoch.
     TooOld,
     /// This worker has left that generation. Ask the members of the next.
@@ -186,6 +190,7 @@ impl Reply {
                 Shortfall::Nothing
             }
             Reply::ChangesPage { .. } | Reply::Samples(_) | Reply::Profile(_) | Reply::Kept => Shortfall::Nothing,
+            Reply::Backlog(_) => Shortfall::Nothing,
             Reply::TooOld | Reply::Superseded => Shortfall::TooOld,
         }
     }

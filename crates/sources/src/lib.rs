@@ -25,6 +25,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::kafka::avro_to_json;
+pub use self::postgres::connect as connect_to_postgres;
 
 /// How often the catalog is checked for sources to start or stop.
 const CATALOG_INTERVAL: Duration = Duration::from_millis(100);
@@ -69,8 +70,7 @@ async fn supervise<S: Source>(gateway: &Gateway, secrets: &Option<PathBuf>) {
         running.retain(|number, (source, task)| wanted.get(number) == Some(source) && !task.is_finished());
         for (number, source) in &wanted {
             running.entry(*number).or_insert_with(|| {
-                let problems = gateway.source_problems.add();
-                let context = Context { gateway: gateway.clone(), secrets: secrets.clone(), problems };
+                let context = Context::new(gateway, secrets);
                 (source.clone(), AbortOnDropHandle::new(tokio::spawn(source.clone().run(context))))
             });
         }
@@ -88,17 +88,22 @@ fn shortened(problem: &str) -> String {
     format!("{}...{}", &problem[..from], &problem[to..])
 }
 
-/// What a gateway gives a source.
+/// What a gateway gives a source or a sink.
 #[derive(Clone)]
-struct Context {
-    gateway: Gateway,
+pub struct Context {
+    pub gateway: Gateway,
     secrets: Option<PathBuf>,
     problems: Arc<Mutex<Vec<String>>>,
 }
 
 impl Context {
+    /// Its problems are in the status for as long as it, or a clone of it, is held.
+    pub fn new(gateway: &Gateway, secrets: &Option<PathBuf>) -> Context {
+        Context { gateway: gateway.clone(), secrets: secrets.clone(), problems: gateway.source_problems.add() }
+    }
+
     /// Replaces the source's problems in the status, and logs those that are new.
-    fn report(&self, problems: Vec<String>) {
+    pub fn report(&self, problems: Vec<String>) {
         let problems = Vec::from_iter(problems.iter().map(|problem| shortened(problem)));
         let mut known = self.problems.lock().unwrap();
         for problem in problems.iter().filter(|problem| !known.contains(problem)) {
@@ -115,7 +120,7 @@ impl Context {
     }
 
     /// Reads a password or key from the secrets folder. It is read again each time, so changing it needs no restart.
-    async fn secret(&self, name: &str) -> Result<String, String> {
+    pub async fn secret(&self, name: &str) -> Result<String, String> {
         let missing = |why: &dyn std::fmt::Display| format!("this gateway has no secret \"{name}\": {why}");
         let folder = self.secrets.as_ref().ok_or_else(|| missing(&"start it with --secrets"))?;
         let secret = tokio::fs::read_to_string(folder.join(name)).await.map_err(|error| missing(&error))?;

@@ -108,6 +108,7 @@ pub struct Circuit {
     pub entrances: BTreeMap<TableId, Entrance>,
     pub gates: Vec<usize>,
     pub sinks: BTreeMap<ViewId, usize>,
+    pub backlogs: RefCell<crate::backlog::Backlogs>,
     /// The graph's nodes that run, each after its inputs.
     pub order: Vec<NodeId>,
     /// Worked out when the first error needs them.

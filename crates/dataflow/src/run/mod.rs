@@ -155,6 +155,7 @@ impl<'a> Run<'a> {
                 purge.advance(&circuit.vertices[purge.vertex], state, epoch, run.owned, reading);
             });
         }
+        circuit.backlogs.borrow_mut().maintain(state, epoch, stage);
         if stage == 0 {
             self.flight.unflushed.append(&mut circuit.unsent.borrow_mut());
         }
@@ -164,7 +165,9 @@ impl<'a> Run<'a> {
 
         if stage == circuit.depth() {
             // Only sinks and tables run in this stage, and they raise no errors.
-            return Ledger::open(state, epoch).close_epoch(circuit, self.flight, &errors);
+            Ledger::open(state, epoch).close_epoch(circuit, self.flight, &errors)?;
+            circuit.backlogs.borrow().note_gaps(state, (epoch, self.flight.time));
+            return Ok(());
         }
         self.check_batches()?;
         let raised = std::mem::take(&mut self.flight.raised);
@@ -245,6 +248,9 @@ impl<'a> Run<'a> {
                 let changes = bag.receive(tables, records);
                 if let Some(view) = this.history.filter(|_| epoch > bag.silent_until) {
                     history.record(view, epoch, &changes);
+                }
+                if let Some(view) = this.view {
+                    self.circuit.backlogs.borrow_mut().record(state, view, (epoch, time), &changes);
                 }
                 Ok(())
             }

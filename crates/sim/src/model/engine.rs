@@ -432,6 +432,7 @@ impl Engine for Model {
             | Question::Samples { .. }
             | Question::Keep { .. }
             | Question::KeepChanges { .. }
+            | Question::Backlog { .. }
             | Question::Profile { .. } => {
                 unreachable!("no simulated client asks that")
             }

@@ -41,6 +41,14 @@ const SESSION_SETTINGS: &str = "SET DateStyle = 'ISO'; SET IntervalStyle = 'post
 pub(super) const LOCK_NOT_AVAILABLE: &str = "55P03";
 pub(super) const CLOSED: &str = "it has closed the connection";
 
+/// Opens a socket to the database, with TLS as its `sslmode` asks.
+pub async fn connect(database: &PostgresDatabase) -> Result<Box<dyn Socket>, Failure> {
+    let socket = TcpStream::connect((&*database.host, database.port)).await?;
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
+    secure(socket, database).await
+}
+
 pub(super) struct Connection {
     socket: Box<dyn Socket>,
     input: BytesMut,
@@ -91,11 +99,7 @@ impl Connection {
             None => None,
         };
         let connect = async {
-            let socket = TcpStream::connect((&*database.host, database.port)).await?;
-            socket.set_nodelay(true)?;
-            SockRef::from(&socket)
-                .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
-            let socket = secure(socket, database).await?;
+            let socket = connect(database).await?;
             let room_bytes = context.gateway.memory.source_message_bytes;
             let mut connection =
                 Connection { socket, input: BytesMut::new(), output: BytesMut::new(), room_bytes, version: 0 };

@@ -40,6 +40,7 @@ use tokio::time::{Instant, sleep};
 
 pub(super) use self::admit::admit;
 use self::connection::Connection;
+pub use self::connection::connect;
 pub(super) use self::guard::Guard;
 use self::slot::Slot;
 use super::{Context, Source};

@@ -1,0 +1,257 @@
+//! Keeps the changes that sinks have yet to send.
+//!
+//! A backlog is ordinary state in the vnodes of its view's rows, so it is saved, undone, spilled and moved with them.
+//!
+//! Invariant: in each vnode, all entries that a backlog ever had add up to the rows of the view that it follows, less
+//! the rows at its start if it began without a snapshot. When it *switches* to another view, the old view's rows are kept
+//! as they were, and each vnode gets an entry with the difference. A snapshot is a switch from no view. Differences are
+//! worked out for a few vnodes in each epoch, so no size of view delays one. The pace does not affect their contents.
+
+mod queue;
+mod read;
+
+use freshet_plan::{NodeId, SinkStart};
+use freshet_protocol::backlog::BacklogId;
+use freshet_protocol::results::Source;
+use freshet_protocol::work::Work;
+use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
+use freshet_rows::Changes;
+use freshet_state::{Key, State};
+use serde::{Deserialize, Serialize};
+
+use self::queue::{Head, Kind, Queues};
+pub use self::read::answer;
+use crate::answer::scan;
+use crate::bag::Change;
+use crate::circuit::{Circuit, stored_node};
+use crate::ledger::{HOME, Ledger, decode, encode};
+
+/// What one thread may compare for one backlog in one epoch. It takes a few milliseconds.
+const COMPARED_BYTES_MAX: usize = 1 << 20;
+/// What it may delete, beyond twice what the epoch has added.
+const DELETED_BYTES_MAX: usize = 4 << 20;
+/// Each vnode or entry counts as so many bytes more than it has.
+const ENTRY_BYTES: usize = 1024;
+/// The slot of the [`Following`], after those of the [`Queues`].
+const FOLLOWING_SLOT: u8 = 3;
+
+/// No view or table has a backlog's number, so their nodes are free for it.
+fn node_of_rows(id: BacklogId) -> NodeId {
+    stored_node(Source::View(ViewId(id.0)))
+}
+
+/// Its one queue, in [`HOME`], has an entry for each epoch in which a gap began (`[1]`) or ended (`[0]`). It is a node of
+/// its own because it is written in another stage.
+fn node_of_gaps(id: BacklogId) -> NodeId {
+    stored_node(Source::Table(TableId(id.0)))
+}
+
+/// Whose changes a backlog gets. It is in [`Vnode::SHARED`], and equal on all threads of all workers.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Following {
+    began: Epoch,
+    is_lost: bool,
+    /// The node with the view's rows. They are kept even if the view is stopped or dropped.
+    rows: Option<NodeId>,
+    is_running: bool,
+    /// The last one, unless it was a start without a snapshot.
+    switch: Option<Switch>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Switch {
+    epoch: Epoch,
+    time: Timestamp,
+    former_rows: Option<NodeId>,
+}
+
+impl Following {
+    fn read(state: &mut State, id: BacklogId, epoch: Epoch) -> Option<Following> {
+        state.tables(node_of_rows(id), epoch).map(FOLLOWING_SLOT).get(Key::new(Vnode::SHARED, &[0])).map(decode)
+    }
+
+    /// The switch whose difference a vnode still lacks.
+    fn due_in(&self, head: &Head) -> Option<Switch> {
+        self.switch.filter(|switch| head.compared < switch.epoch)
+    }
+}
+
+/// One thread's work on the backlogs, for as long as its circuit lasts.
+#[derive(Default)]
+pub struct Backlogs {
+    all: Vec<Backlog>,
+    owned: Vec<Vnode>,
+}
+
+struct Backlog {
+    id: BacklogId,
+    view: ViewId,
+    /// The stage of the view's rows. Only in that do the rows and the backlog stand at the same epoch.
+    stage: usize,
+    following: Following,
+    /// The owned vnodes before this position have their differences.
+    compared: usize,
+    /// As a gateway last said.
+    sent: Epoch,
+    /// The position of the owned vnode to delete from next, and how many of them may still have entries up to `sent`.
+    deleting: usize,
+    undeleted: usize,
+    added_bytes: usize,
+    needs_former_rows: bool,
+}
+
+impl Backlogs {
+    /// Begins new backlogs, and switches those whose views have been replaced. All earlier epochs have finished.
+    pub fn start(circuit: &Circuit, state: &mut State, work: &Work, owned: &[bool]) -> Backlogs {
+        let (epoch, owned) = (work.epoch, Vec::from_iter(Vnode::all().filter(|vnode| owned[vnode.index()])));
+        let mut all = Vec::new();
+        for (run, followed) in circuit.catalog.sinks.followed() {
+            let (id, view) = (followed.backlog, followed.view);
+            let stored = Following::read(state, id, epoch);
+            let is_lost = (work.catalog.version, work.catalog.since) != (run.version, epoch);
+            let following = stored.unwrap_or(Following { began: epoch, is_lost, ..Following::default() });
+            let is_born = Ledger::open(state, epoch).birth(view).is_some();
+            let vertex = circuit.sinks.get(&view).map(|vertex| &circuit.vertices[*vertex]);
+            // A view that needs no backfill is born with this epoch, which no new circuit follows.
+            let vertex = vertex.filter(|_| (is_born || work.build.is_none()) && !following.is_lost);
+            let mut backlog = Backlog {
+                id,
+                view,
+                stage: vertex.map_or(0, |vertex| vertex.stage),
+                following,
+                compared: 0,
+                sent: Epoch(0),
+                deleting: 0,
+                undeleted: 0,
+                added_bytes: 0,
+                needs_former_rows: true,
+            };
+            match vertex.map(|vertex| vertex.node) {
+                Some(rows) if following.rows != Some(rows) => {
+                    backlog.compare(state, epoch, &owned, usize::MAX);
+                    let switch = Switch { epoch, time: work.time, former_rows: following.rows };
+                    let has_difference = following.rows.is_some() || run.start != SinkStart::Now;
+                    backlog.following.switch = has_difference.then_some(switch);
+                    (backlog.following.rows, backlog.compared) = (Some(rows), 0);
+                }
+                // The rows have changed while other workers computed the view.
+                Some(_) if !following.is_running => backlog.following.is_lost = true,
+                _ => {}
+            }
+            backlog.following.is_running = vertex.is_some() && !backlog.following.is_lost;
+            if stored != Some(backlog.following) {
+                let mut slot = state.tables(node_of_rows(id), epoch).map(FOLLOWING_SLOT);
+                slot.put(Key::new(Vnode::SHARED, &[0]), &encode(&backlog.following));
+            }
+            all.push(backlog);
+        }
+        Backlogs { all, owned }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    /// Whether a node's state must be kept.
+    pub fn needs(&self, node: NodeId) -> bool {
+        self.all.iter().any(|backlog| {
+            let Following { rows, switch, .. } = backlog.following;
+            let former_rows = switch.filter(|_| backlog.needs_former_rows).and_then(|switch| switch.former_rows);
+            [Some(node_of_rows(backlog.id)), Some(node_of_gaps(backlog.id)), rows, former_rows].contains(&Some(node))
+        })
+    }
+
+    /// Lets go of the rows of replaced views whose differences have been sent, and tells whether there were any. It is
+    /// not enough that this thread has compared its vnodes, since it may have preloaded others.
+    pub fn release(&mut self) -> bool {
+        let mut has_released = false;
+        for backlog in self.all.iter_mut().filter(|backlog| backlog.needs_former_rows) {
+            backlog.needs_former_rows = backlog.following.switch.is_some_and(|switch| switch.epoch > backlog.sent);
+            has_released |= !backlog.needs_former_rows;
+        }
+        has_released
+    }
+
+    /// Appends changes of a view, which are sorted by vnode.
+    pub fn record(&mut self, state: &mut State, view: ViewId, at: (Epoch, Timestamp), changes: &[Change]) {
+        for backlog in self.all.iter_mut().filter(|backlog| backlog.view == view && backlog.following.is_running) {
+            let mut queues = Queues::open(state.tables(node_of_rows(backlog.id), at.0));
+            for changes in changes.chunk_by(|a, b| a.0 == b.0) {
+                let mut rows = Changes::with_capacity(changes.iter().map(|(_, row, _)| row.len() + 3).sum());
+                for (_, row, count) in changes {
+                    rows.push(row, *count);
+                }
+                queues.push(changes[0].0, Kind::Changes, at, rows.as_bytes());
+                backlog.added_bytes += ENTRY_BYTES + rows.as_bytes().len();
+            }
+        }
+    }
+
+    /// Does a bounded amount of comparing and deleting, once the operators of a stage have run.
+    pub fn maintain(&mut self, state: &mut State, epoch: Epoch, stage: usize) {
+        for backlog in self.all.iter_mut().filter(|backlog| backlog.stage == stage) {
+            backlog.compare(state, epoch, &self.owned, COMPARED_BYTES_MAX);
+            backlog.delete(state, epoch, &self.owned);
+        }
+    }
+
+    /// Notes which views have no answer at an epoch, once its errors are known.
+    pub fn note_gaps(&self, state: &mut State, at: (Epoch, Timestamp)) {
+        for backlog in self.all.iter().filter(|_| self.owned.first() == Some(&HOME)) {
+            let entries = Ledger::open(state, at.0).timelines.between(backlog.view, at.0, at.0);
+            let is_in_error = entries.into_iter().flatten().any(|entry| entry.cause.is_some());
+            let flag = [u8::from(is_in_error || !backlog.following.is_running)];
+            let tables = state.tables(node_of_gaps(backlog.id), at.0);
+            let mut newest = tables.map(FOLLOWING_SLOT);
+            if newest.get(Key::new(HOME, &[0])).unwrap_or(&[0]) != flag {
+                newest.put(Key::new(HOME, &[0]), &flag);
+                Queues::open(tables).push(HOME, Kind::Changes, at, &flag);
+            }
+            Queues::open(tables).delete(HOME, backlog.sent, |_| true);
+        }
+    }
+}
+
+impl Backlog {
+    /// Works out the differences of some more vnodes, until that has read `bytes_max`.
+    fn compare(&mut self, state: &mut State, epoch: Epoch, owned: &[Vnode], bytes_max: usize) {
+        let (Some(switch), node, mut bytes) = (self.following.switch, node_of_rows(self.id), 0) else { return };
+        while let Some(&vnode) = owned.get(self.compared).filter(|_| bytes < bytes_max) {
+            self.compared += 1;
+            let mut head = Queues::open(state.tables(node, epoch)).head(vnode);
+            if self.following.due_in(&head).is_none() {
+                continue;
+            }
+            let [present, former] = [self.following.rows, switch.former_rows].map(|node| {
+                let mut rows = Changes::default();
+                if let Some(node) = node {
+                    scan(state, node, Source::View(self.view), epoch, vnode..Vnode(vnode.0 + 1), &mut rows);
+                }
+                rows
+            });
+            let mut queues = Queues::open(state.tables(node, epoch));
+            let since = queues.after(vnode, &head, Kind::Changes, Epoch(switch.epoch.0 - 1));
+            let since = since.flat_map(|(number, _)| Changes::read(queues.rows(vnode, Kind::Changes, number)));
+            let taken_back = since.chain(former.iter()).map(|(row, count)| (row, count.wrapping_neg()));
+            let difference = Changes::net(present.iter().chain(taken_back).inspect(|(row, _)| bytes += row.len()));
+            bytes += ENTRY_BYTES;
+            head.compared = switch.epoch;
+            queues.set_head(vnode, &head);
+            if !difference.is_empty() {
+                queues.push(vnode, Kind::Differences, (switch.epoch, switch.time), difference.as_bytes());
+            }
+        }
+    }
+
+    fn delete(&mut self, state: &mut State, epoch: Epoch, owned: &[Vnode]) {
+        let mut room = DELETED_BYTES_MAX + 2 * std::mem::take(&mut self.added_bytes);
+        let mut take_room = |bytes: usize| {
+            room = room.saturating_sub(ENTRY_BYTES + bytes);
+            room > 0
+        };
+        let mut queues = Queues::open(state.tables(node_of_rows(self.id), epoch));
+        while self.undeleted > 0 && queues.delete(owned[self.deleting], self.sent, &mut take_room) {
+            (self.deleting, self.undeleted) = ((self.deleting + 1) % owned.len(), self.undeleted - 1);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! The stored form of a backlog: for each vnode, queues of entries in the order of their epochs.
+
+use freshet_protocol::{Epoch, Timestamp, Vnode};
+use freshet_state::{Key, Map, Tables};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{decode, encode};
+
+/// A vnode has one queue of each kind.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    /// What the view's operator has reported.
+    Changes,
+    /// A snapshot, or how a view differs from its predecessor. It is worked out some epochs after the one that it is for.
+    Differences,
+}
+
+pub const KINDS: [Kind; 2] = [Kind::Changes, Kind::Differences];
+
+/// What is known of one vnode's queues.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Head {
+    ends: [Ends; 2],
+    /// The newest epoch of which an entry has been deleted.
+    pub deleted: Epoch,
+    /// The newest epoch whose difference has been worked out.
+    pub compared: Epoch,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Ends {
+    /// The queue has the entries with the numbers `first .. next`.
+    first: u64,
+    next: u64,
+    /// Of all entries that it ever had.
+    bytes: u64,
+}
+
+/// It is stored apart from its entry's rows, so that a search reads little.
+#[derive(Serialize, Deserialize)]
+pub struct Label {
+    pub epoch: Epoch,
+    pub time: Timestamp,
+    /// The entry's bytes are `start .. end` of all that the queue ever had.
+    start: u64,
+    end: u64,
+}
+
+pub struct Queues<'a> {
+    heads: Map<'a>,
+    labels: Map<'a>,
+    rows: Map<'a>,
+}
+
+fn name(kind: Kind, number: u64) -> [u8; 8] {
+    (number << 1 | kind as u64).to_be_bytes()
+}
+
+impl<'a> Queues<'a> {
+    pub fn open(tables: Tables<'a>) -> Self {
+        Queues { heads: tables.map(0), labels: tables.map(1), rows: tables.map(2) }
+    }
+
+    pub fn head(&self, vnode: Vnode) -> Head {
+        self.heads.get(Key::new(vnode, &vnode.0.to_be_bytes())).map(decode).unwrap_or_default()
+    }
+
+    pub fn set_head(&mut self, vnode: Vnode, head: &Head) {
+        self.heads.put(Key::new(vnode, &vnode.0.to_be_bytes()), &encode(head));
+    }
+
+    pub fn push(&mut self, vnode: Vnode, kind: Kind, (epoch, time): (Epoch, Timestamp), rows: &[u8]) {
+        let mut head = self.head(vnode);
+        let ends = &mut head.ends[kind as usize];
+        let label = Label { epoch, time, start: ends.bytes, end: ends.bytes + rows.len() as u64 };
+        self.labels.put(Key::new(vnode, &name(kind, ends.next)), &encode(&label));
+        self.rows.put(Key::new(vnode, &name(kind, ends.next)), rows);
+        (ends.next, ends.bytes) = (ends.next + 1, label.end);
+        self.set_head(vnode, &head);
+    }
+
+    fn label(&self, vnode: Vnode, kind: Kind, number: u64) -> Label {
+        decode(self.labels.get(Key::new(vnode, &name(kind, number))).expect("a queue has no holes"))
+    }
+
+    pub fn rows(&self, vnode: Vnode, kind: Kind, number: u64) -> &[u8] {
+        self.rows.get(Key::new(vnode, &name(kind, number))).expect("a queue has no holes")
+    }
+
+    /// The numbers and labels of the entries that follow an epoch.
+    pub fn after(&self, vnode: Vnode, head: &Head, kind: Kind, after: Epoch) -> impl Iterator<Item = (u64, Label)> {
+        let Ends { first, next, .. } = head.ends[kind as usize];
+        // An exponential search, since what is read is nearly always at the front.
+        let (mut low, mut high) = (first, next);
+        while low < high {
+            let probe = (low + (low - first)).min(low.midpoint(high));
+            if self.label(vnode, kind, probe).epoch <= after { low = probe + 1 } else { high = probe }
+        }
+        (low..next).map(move |number| (number, self.label(vnode, kind, number)))
+    }
+
+    /// Deletes a vnode's entries up to an epoch, for as long as `may_go_on` accepts their sizes. Tells whether all are gone.
+    pub fn delete(&mut self, vnode: Vnode, upto: Epoch, mut may_go_on: impl FnMut(usize) -> bool) -> bool {
+        let (mut head, mut has_changed, mut has_room) = (self.head(vnode), false, true);
+        for kind in KINDS {
+            let ends = &mut head.ends[kind as usize];
+            while has_room && ends.first < ends.next {
+                let label = self.label(vnode, kind, ends.first);
+                if label.epoch > upto {
+                    break;
+                }
+                self.labels.remove(Key::new(vnode, &name(kind, ends.first)));
+                self.rows.remove(Key::new(vnode, &name(kind, ends.first)));
+                (ends.first, head.deleted, has_changed) = (ends.first + 1, head.deleted.max(label.epoch), true);
+                has_room = may_go_on((label.end - label.start) as usize);
+            }
+        }
+        if has_changed {
+            self.set_head(vnode, &head);
+        }
+        has_room
+    }
+}
+
+impl Head {
+    /// The size of an entry and of all that follow it.
+    pub fn bytes_from(&self, kind: Kind, label: &Label) -> u64 {
+        self.ends[kind as usize].bytes - label.start
+    }
+}

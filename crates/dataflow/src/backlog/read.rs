@@ -1,0 +1,152 @@
+//! Answers gateways' questions about a backlog.
+
+use freshet_protocol::backlog::{BacklogId, BacklogPage, BacklogQuestion, BacklogReply, Gap, Survey};
+use freshet_protocol::{Epoch, Vnode};
+use freshet_rows::Changes;
+
+use super::queue::{KINDS, Kind, Queues};
+use super::{Backlogs, Following, node_of_gaps, node_of_rows};
+use crate::lane::Lane;
+use crate::ledger::HOME;
+
+/// Once a backlog is partly on disk, each vnode and each entry counts as so many more bytes of a page. Epochs wait for
+/// a page, so this bounds its reads of the disk.
+const DISK_READ_BYTES: u64 = 4096;
+/// A vnode's changes are netted on the way whenever they have doubled, and are at least this large.
+const UNNETTED_BYTES_MIN: usize = 1 << 20;
+
+pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: BacklogQuestion) -> BacklogReply {
+    let is_wanted = lanes[0].catalog.sinks.followed().any(|(_, view)| view.backlog == id);
+    let following = match Following::read(&mut lanes[0].state, id, epoch).filter(|_| is_wanted) {
+        None => return BacklogReply::NotReady,
+        Some(following) if following.is_lost => return BacklogReply::Lost,
+        Some(following) => following,
+    };
+    let (BacklogQuestion::Survey { after, .. } | BacklogQuestion::Page { after, .. }) = question;
+    for lane in lanes.iter_mut() {
+        let Backlogs { all, owned } = lane.circuit.backlogs.get_mut();
+        let Some(backlog) = all.iter_mut().find(|backlog| backlog.id == id) else { continue };
+        if after < backlog.sent {
+            return BacklogReply::Sent;
+        }
+        if let BacklogQuestion::Survey { sent, .. } = question
+            && sent > backlog.sent
+        {
+            (backlog.sent, backlog.undeleted) = (sent, owned.len());
+        }
+    }
+    let reply = match question {
+        BacklogQuestion::Survey { .. } => {
+            let gaps = gaps(&mut lanes[0], id, epoch, after);
+            gaps.and_then(|gaps| Reader::open(lanes, id, epoch, following, after).survey(gaps))
+                .map(BacklogReply::Survey)
+        }
+        BacklogQuestion::Page { upto, from, bytes_max, .. } => {
+            Reader::open(lanes, id, epoch, following, after).page(upto, from, bytes_max)
+        }
+    };
+    reply.unwrap_or(BacklogReply::Sent)
+}
+
+/// The gaps that begin or end after an epoch. `None` if some have been deleted.
+fn gaps(lane: &mut Lane, id: BacklogId, epoch: Epoch, after: Epoch) -> Option<Vec<Gap>> {
+    let mut gaps = Vec::<Gap>::new();
+    if !lane.owned[HOME.index()] {
+        return Some(gaps);
+    }
+    let queues = Queues::open(lane.state.tables(node_of_gaps(id), epoch));
+    let head = Some(queues.head(HOME)).filter(|head| head.deleted <= after)?;
+    for (number, label) in queues.after(HOME, &head, Kind::Changes, after).take(2 * Survey::GAPS_MAX) {
+        match queues.rows(HOME, Kind::Changes, number) {
+            [0] => {
+                let start = gaps.pop().map_or(after, |gap| gap.start);
+                gaps.push(Gap { start, end: Some(label.epoch) });
+            }
+            _ => gaps.push(Gap { start: label.epoch, end: None }),
+        }
+    }
+    Some(gaps)
+}
+
+/// Reads what follows `after` in all of a worker's vnodes. Its methods give `None` if some of that has been deleted.
+struct Reader<'a> {
+    /// For each thread: its queues, and which vnodes it owns.
+    lanes: Vec<(Queues<'a>, &'a [bool])>,
+    following: Following,
+    after: Epoch,
+    read_bytes: u64,
+}
+
+impl<'a> Reader<'a> {
+    fn open(lanes: &'a mut [Lane], id: BacklogId, epoch: Epoch, following: Following, after: Epoch) -> Self {
+        let mut reader = Reader { lanes: Vec::new(), following, after, read_bytes: 0 };
+        for lane in lanes {
+            let tables = lane.state.tables(node_of_rows(id), epoch);
+            if tables.have_spilled() {
+                reader.read_bytes = DISK_READ_BYTES;
+            }
+            reader.lanes.push((Queues::open(tables), &lane.owned));
+        }
+        reader
+    }
+
+    fn vnodes(&self, from: Vnode) -> impl Iterator<Item = (Vnode, &Queues<'a>)> {
+        let queues_of = |vnode: Vnode| Some((vnode, &self.lanes.iter().find(|(_, owned)| owned[vnode.index()])?.0));
+        Vnode::all().skip(from.index()).filter_map(queues_of)
+    }
+
+    fn survey(&self, gaps: Vec<Gap>) -> Option<Survey> {
+        let mut survey = Survey { began: self.following.began, gaps, ..Survey::default() };
+        for (vnode, queues) in self.vnodes(Vnode(0)) {
+            let head = Some(queues.head(vnode)).filter(|head| head.deleted <= self.after)?;
+            let due = self.following.due_in(&head).filter(|switch| switch.epoch > self.after);
+            survey.add(Survey { oldest: due.map(|switch| (switch.epoch, switch.time)), ..Survey::default() });
+            for kind in KINDS {
+                if let Some((_, label)) = queues.after(vnode, &head, kind, self.after).next() {
+                    let (oldest, bytes) = (Some((label.epoch, label.time)), head.bytes_from(kind, &label));
+                    survey.add(Survey { oldest, bytes, ..Survey::default() });
+                }
+            }
+        }
+        Some(survey)
+    }
+
+    fn page(&self, upto: Epoch, from: Vnode, bytes_max: u64) -> Option<BacklogReply> {
+        let (mut page, mut bytes) = (BacklogPage::default(), 0);
+        for (vnode, queues) in self.vnodes(from) {
+            if bytes > bytes_max {
+                page.next = Some(vnode);
+                break;
+            }
+            let head = Some(queues.head(vnode)).filter(|head| head.deleted <= self.after)?;
+            let mut note_later = |epoch| page.later = Some(page.later.map_or(epoch, |later: Epoch| later.min(epoch)));
+            match self.following.due_in(&head) {
+                Some(switch) if switch.epoch > upto => note_later(switch.epoch),
+                Some(switch) if switch.epoch > self.after => return Some(BacklogReply::NotReady),
+                _ => {}
+            }
+            let (mut rows, mut netted_bytes) = (Changes::default(), 0);
+            for kind in KINDS {
+                for (number, label) in queues.after(vnode, &head, kind, self.after) {
+                    if label.epoch > upto {
+                        note_later(label.epoch);
+                        break;
+                    }
+                    let entry = queues.rows(vnode, kind, number);
+                    for (row, count) in Changes::read(entry) {
+                        rows.push(row, count);
+                    }
+                    bytes += entry.len() as u64 + self.read_bytes;
+                    if rows.as_bytes().len() > UNNETTED_BYTES_MIN.max(2 * netted_bytes) {
+                        rows = rows.consolidate();
+                        netted_bytes = rows.as_bytes().len();
+                    }
+                }
+            }
+            bytes += self.read_bytes;
+            let rows = rows.consolidate();
+            page.vnodes.extend((!rows.is_empty()).then(|| (vnode, rows.into_bytes())));
+        }
+        Some(BacklogReply::Page(page))
+    }
+}

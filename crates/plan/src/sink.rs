@@ -1,0 +1,181 @@
+//! Sinks: the other systems to which gateways send the changes of materialized views.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_protocol::backlog::BacklogId;
+use freshet_protocol::{CatalogVersion, Name, ViewId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Column, PostgresDatabase, SchemaRegistry};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sinks {
+    pub by_name: BTreeMap<String, Sink>,
+    /// The id of the cluster that may run them. A restored cluster has another.
+    pub cluster: u64,
+}
+
+impl Sinks {
+    /// Makes the sinks this cluster's, and halts them if they were another's. Tells whether it has halted any.
+    pub fn adopt(&mut self, cluster: u64) -> bool {
+        let were_foreign = std::mem::replace(&mut self.cluster, cluster) != cluster;
+        for sink in self.by_name.values_mut().filter(|_| were_foreign) {
+            sink.run = Err(SinkHalt::Restored);
+        }
+        were_foreign && !self.by_name.is_empty()
+    }
+
+    /// Each view that a sink follows now, with the sink's run. Its backlog must stay with the workers that compute it.
+    pub fn followed(&self) -> impl Iterator<Item = (&SinkRun, &SinkView)> {
+        let running = self.by_name.values().filter_map(|sink| Some((sink.run.as_ref().ok()?, &sink.views)));
+        running.flat_map(|(run, views)| views.iter().map(move |view| (run, view)))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sink {
+    pub views: Vec<SinkView>,
+    /// The pool whose workers keep the backlogs. It computes all of the views.
+    pub pool: Name,
+    /// As they were written. `settings` follows from them.
+    pub options: BTreeMap<String, String>,
+    pub settings: SinkSettings,
+    /// A paused sink sends nothing, and its backlogs grow.
+    pub is_paused: bool,
+    /// A halted sink has no backlogs.
+    pub run: Result<SinkRun, SinkHalt>,
+}
+
+/// One of the materialized views that a sink sends.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SinkView {
+    /// The sink follows this name, as a subscriber does.
+    pub name: String,
+    /// The view that the name means now. All that it ever means have the same columns and key.
+    pub view: ViewId,
+    pub columns: Vec<Column>,
+    pub key: Option<Vec<usize>>,
+    /// Each run has a new one.
+    pub backlog: BacklogId,
+}
+
+/// An unbroken sequence of changes. A sink begins one when it is created, and when it is resumed without its backlogs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SinkRun {
+    /// No other run of any of the cluster's sinks has it, and later runs have greater ones.
+    pub number: u32,
+    /// It begins with the first epoch of this version.
+    pub version: CatalogVersion,
+    pub start: SinkStart,
+}
+
+/// What a run does about the rows that its views have when it begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SinkStart {
+    /// It sends only later changes.
+    Now,
+    Snapshot,
+    /// It sends a snapshot, and deletes all other rows from the destination.
+    Rewrite,
+}
+
+/// Why a sink can't go on from where it was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SinkHalt {
+    Restored,
+    MaxBacklog,
+    BacklogLost,
+}
+
+impl SinkHalt {
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::Restored => "the cluster was restored from a backup",
+            Self::MaxBacklog => "its oldest unsent change was older than max_backlog",
+            Self::BacklogLost => "its pool has begun again without its state",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SinkSettings {
+    pub destination: SinkDestination,
+    /// Whether a row is sent only when its key enters the view.
+    pub only_inserts: bool,
+    pub max_backlog: Duration,
+    /// The least time between two commits, while the sink keeps up.
+    pub commit_interval: Duration,
+}
+
+impl SinkSettings {
+    /// Whether the destination holds one row for each key, as opposed to a list of events.
+    pub fn is_keyed(&self) -> bool {
+        match &self.destination {
+            SinkDestination::Postgres(_) => !self.only_inserts,
+            SinkDestination::Kafka(kafka) => kafka.envelope == SinkEnvelope::Upsert,
+            SinkDestination::Webhook(_) | SinkDestination::Parquet(_) => false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SinkDestination {
+    Webhook(WebhookSink),
+    Postgres(PostgresSink),
+    Kafka(KafkaSink),
+    Parquet(ParquetSink),
+}
+
+impl SinkDestination {
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Webhook(_) => "webhook",
+            Self::Postgres(_) => "postgres",
+            Self::Kafka(_) => "kafka",
+            Self::Parquet(_) => "parquet",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WebhookSink {
+    pub url: String,
+    /// The name of the gateways' secret with which requests are signed.
+    pub signing_secret: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PostgresSink {
+    pub database: PostgresDatabase,
+    /// Each view goes to the table of its name in this schema.
+    pub schema: String,
+}
+
+/// The fields are as in [`crate::KafkaSource`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KafkaSink {
+    pub topic: String,
+    pub settings: BTreeMap<String, String>,
+    pub secrets: BTreeMap<String, String>,
+    pub registry: Option<SchemaRegistry>,
+    pub envelope: SinkEnvelope,
+}
+
+/// What the value of a Kafka record is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SinkEnvelope {
+    /// The key's new row, or null.
+    Upsert,
+    /// The rows before and after the change.
+    Debezium,
+    /// A row that has come or gone.
+    None,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ParquetSink {
+    /// Without one, `prefix` is a directory that all gateways share.
+    pub bucket: Option<String>,
+    pub prefix: String,
+}

@@ -1,0 +1,81 @@
+//! How a gateway reads a sink's *backlog*: the changes of one view that have yet to reach the sink's destination.
+//!
+//! A backlog is state of the workers. Only epochs that are in a checkpoint are read, so what has been sent is never
+//! computed again. A read names vnodes and no worker, so any generation can continue it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Timestamp, Vnode};
+
+/// Backlogs are numbered together with tables and views.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BacklogId(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum BacklogQuestion {
+    /// Asks for a [`Survey`] of the epochs that follow `after`. The log has recorded that those up to `sent` have
+    /// arrived, so the workers may delete them.
+    Survey { after: Epoch, sent: Epoch },
+    /// Asks for about `bytes_max` of the net change in `after + 1 ..= upto`, as whole vnodes from `from` upwards.
+    Page { after: Epoch, upto: Epoch, from: Vnode, bytes_max: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum BacklogReply {
+    Survey(Survey),
+    Page(BacklogPage),
+    /// The backlog has not begun, or has been dropped, or the snapshot that was asked for is still being copied.
+    NotReady,
+    /// Another gateway has sent these epochs, and they are deleted.
+    Sent,
+    /// The pool has begun again without its state, so changes are missing.
+    Lost,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Survey {
+    /// The backlog's first epoch.
+    pub began: Epoch,
+    /// The first epoch that may have changes, and its time.
+    pub oldest: Option<(Epoch, Timestamp)>,
+    pub bytes: u64,
+    /// In order, and at most [`Survey::GAPS_MAX`] for one backlog. Only one worker knows them.
+    pub gaps: Vec<Gap>,
+}
+
+impl Survey {
+    pub const GAPS_MAX: usize = 1000;
+
+    /// Adds what another thread or worker has found, or the survey of another backlog.
+    pub fn add(&mut self, other: Survey) {
+        self.began = self.began.max(other.began);
+        self.oldest = self.oldest.into_iter().chain(other.oldest).min();
+        self.bytes += other.bytes;
+        self.gaps.extend(other.gaps);
+    }
+}
+
+/// The epochs `start .. end`, at which the view had no answer: it was in error, stopped or not yet backfilled. Their
+/// changes count only when they are netted with those of `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gap {
+    pub start: Epoch,
+    pub end: Option<Epoch>,
+}
+
+impl Gap {
+    pub fn contains(&self, epoch: Epoch) -> bool {
+        self.start <= epoch && self.end.is_none_or(|end| epoch < end)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BacklogPage {
+    /// Ascending. Each has net changes in the order of their bytes, as `freshet_rows::Changes`.
+    pub vnodes: Vec<(Vnode, Bytes)>,
+    /// Where the following page starts.
+    pub next: Option<Vnode>,
+    /// The first epoch after `upto` in which one of the page's vnodes may have changes.
+    pub later: Option<Epoch>,
+}
