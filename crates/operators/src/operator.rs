@@ -74,6 +74,10 @@ pub trait Emit: Errors {
 
     /// So many of the rows that a star join is about to emit are old facts, which it joins again for an edit.
     fn replaying(&mut self, _rows: usize) {}
+
+    /// A receiving half has read this much of its state, beside the rows that it emits. Work in proportion to that is never
+    /// held against its views.
+    fn has_read(&mut self, _rows: usize, _bytes: usize) {}
 }
 
 /// The stored rows that a join has read.

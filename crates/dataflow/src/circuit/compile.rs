@@ -171,10 +171,12 @@ impl Compiler<'_> {
                     types: self.types(*port).to_vec(),
                     append_only: self.circuit.runs(stream.node) && self.is_append_only(*stream),
                     is_clock: self.is_clock(*stream),
-                    concerns: None,
+                    concerns: freshet_kernel::first_concern(self.graph, id, *stream),
                 });
                 let known: Vec<_> = known.collect();
-                let (role, stage, append_only) = match freshet_operators::build(node, &known) {
+                let of_kernel = freshet_kernel::build(self.graph, id, &known, &|stream| self.read.contains(&stream));
+                let built = of_kernel.unwrap_or_else(|| freshet_operators::build(node, &known));
+                let (role, stage, append_only) = match built {
                     Built::Stateless(transform) => {
                         (Role::Stateless(transform), stage.unwrap_or(0), known.iter().all(|input| input.append_only))
                     }

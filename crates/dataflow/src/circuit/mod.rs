@@ -162,6 +162,8 @@ pub enum Kind {
     /// It may serve stars that have nothing else in common.
     DimensionIndex,
     StarJoin,
+    /// Its state is under the node of its first input.
+    Kernel,
     Other,
 }
 
@@ -170,7 +172,8 @@ impl Kind {
         match task {
             Task::Op(Op::Join(_)) => Kind::Join,
             Task::FactIndex(_) => Kind::FactIndex,
-            Task::DimensionIndex(_) => Kind::DimensionIndex,
+            Task::DimensionIndex(_) | Task::Dimension(_) => Kind::DimensionIndex,
+            Task::Kernel(_) => Kind::Kernel,
             Task::StarJoin(_) => Kind::StarJoin,
             _ => Kind::Other,
         }

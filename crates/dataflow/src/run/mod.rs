@@ -212,7 +212,8 @@ impl<'a> Run<'a> {
         known: &mut watermarks::Known,
     ) -> Result<(), OverBudget> {
         let (this, epoch, time) = (&self.circuit.vertices[vertex], self.flight.epoch, self.flight.time);
-        let tables = state.tables(this.node, epoch);
+        let holder = if this.kind == Kind::Kernel { &self.circuit.vertices[this.inputs[0].vertex] } else { this };
+        let tables = state.tables(holder.node, epoch);
         if tables.have_spilled() {
             // The keys of one vnode share the indexes and often the blocks of its sorted runs, so they are read together.
             records.sort_by_key(|record| record.vnode);
@@ -471,6 +472,14 @@ impl Emit for Emitter<'_, '_> {
 
     fn replaying(&mut self, rows: usize) {
         self.replayed_rows += rows;
+        if self.run.circuit.vertices[self.vertex].kind == Kind::Kernel {
+            // Each fact is retracted and added.
+            self.run.circuit.samples.borrow_mut().replayed_rows += rows as u64 / 2;
+        }
+    }
+
+    fn has_read(&mut self, rows: usize, bytes: usize) {
+        self.run.earning(rows, bytes, |_| {});
     }
 
     fn work(&mut self, outputs: &[u32]) -> Result<(), OverBudget> {

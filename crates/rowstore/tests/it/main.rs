@@ -1,88 +1,101 @@
-//! A store against a list of rows, through appends, rollbacks and moves.
+//! Each layout against a plain model of it.
 
-use freshet_plan::{Type, Value};
-use freshet_protocol::step::Step;
+use std::collections::BTreeMap;
+
+use freshet_plan::NodeId;
 use freshet_protocol::{Epoch, Vnode};
-use freshet_rows::{Batch, array_of};
-use freshet_rowstore::{Changes, KeyId, RowId, RowStore};
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use freshet_rowstore::{Block, Pages, Postings, Presence, Ranges, RowId, StoredRow};
+use freshet_state::{Key, State};
+use rand::prelude::*;
 
-const TYPES: [Type; 2] = [Type::Int8, Type::Date];
-const VALUES: i64 = 5;
+const NODE: NodeId = NodeId(0);
+const VNODE: Vnode = Vnode(7);
 
-type Row = ((Vec<Value>, i64), Vnode, Epoch);
-
-fn value(number: i64) -> Value {
-    if number == 0 { Value::Null } else { Value::Int(number) }
-}
-
-fn changes_of(rows: &[Row]) -> Changes {
-    let batch = Batch::from_values(&TYPES, &Vec::from_iter(rows.iter().map(|row| row.0.clone())));
-    Changes { batch, vnodes: rows.iter().map(|row| row.1).collect(), arrivals: rows.iter().map(|row| row.2).collect() }
-}
-
-/// By vnode, and within one in the order given.
-fn by_vnode(rows: impl Iterator<Item = Row>) -> Vec<Row> {
-    let mut rows: Vec<Row> = rows.collect();
-    rows.sort_by_key(|row| row.1);
-    rows
-}
-
-/// Each value of each key has the model's rows as of this step.
-fn check(store: &mut RowStore, model: &[(Step, Row)], at: Step) {
-    for (key, number) in (0..TYPES.len()).flat_map(|key| (0..VALUES).map(move |number| (key, number))) {
-        let slot = store.slots(KeyId(key), &[array_of(TYPES[key], [&value(number)])], 1)[0];
-        let mut ids: Vec<RowId> = store.rows_of(KeyId(key), slot).filter(|row| *row < store.end_at(at)).collect();
-        ids.reverse();
-        let Changes { batch, vnodes, arrivals } = store.read(&ids, &[0, 1]);
-        let found = batch.to_values().into_iter().zip(vnodes).zip(arrivals).map(|((row, vnode), at)| (row, vnode, at));
-        let expected = model.iter().filter(|(step, row)| *step <= at && row.0.0[key] == value(number));
-        assert_eq!(by_vnode(found), by_vnode(expected.map(|(_, row)| row.clone())));
+#[test]
+fn appended_rows_are_found_by_their_ids_until_their_epoch_is_undone() {
+    let (mut rng, mut state) = (SmallRng::seed_from_u64(0), State::default());
+    let (mut model, mut blocks) = (Vec::new(), 0);
+    for (epoch, (len, width)) in (1..).map(Epoch).zip([(1, 0), (20_000, 30), (300, 9000), (50, 30)]) {
+        let bytes: Vec<Vec<u8>> = (0..len).map(|_| vec![rng.random(); rng.random_range(0..=width)]).collect();
+        let rows: Vec<_> = bytes.iter().map(|bytes| StoredRow { bytes, count: rng.random_range(1..3) }).collect();
+        let (mut pages, mut rest) = (Pages(state.tables(NODE, epoch).map(0)), &rows[..]);
+        while !rest.is_empty() {
+            let mut block = Vec::new();
+            let written = rest.split_off(..Block::write(blocks, rest, &mut block)).unwrap();
+            pages.append(VNODE, Block::read(&block));
+            let stored = pages.rows(VNODE, &pages.of_block(VNODE, blocks));
+            assert!(stored.iter().map(|(_, row)| row).eq(written));
+            assert!(Block::read(&block).rows().eq(stored.iter().copied()));
+            model.extend(stored.iter().map(|(id, row)| (epoch, *id, row.bytes.to_vec(), row.count)));
+            blocks += 1;
+        }
     }
+
+    state.restart(Epoch(3), &[VNODE], |_| true);
+    model.retain(|(epoch, ..)| *epoch <= Epoch(3));
+    let pages = Pages(state.tables(NODE, Epoch(4)).map(0));
+    assert_eq!(pages.all(VNODE, true).iter().map(|block| pages.rows(VNODE, block).len()).sum::<usize>(), model.len());
+    model.retain(|_| rng.random_bool(0.2));
+    let read = pages.read(&Vec::from_iter(model.iter().map(|(_, id, ..)| (VNODE, *id))));
+    assert!(read.into_iter().eq(model.iter().map(|(.., bytes, count)| StoredRow { bytes, count: *count })));
 }
 
 #[test]
-fn every_key_has_its_rows_at_every_step_since_the_checkpoint() {
-    for seed in 0..100 {
-        let (mut rng, mut store) = (SmallRng::seed_from_u64(seed), RowStore::new(TYPES.into(), vec![vec![0], vec![1]]));
-        let (mut model, mut steps) = (Vec::<(Step, Row)>::new(), vec![Step::first_of(Epoch(1))]);
-        for _ in 0..40 {
-            let earlier = steps[rng.random_range(0..steps.len())];
-            match rng.random_range(0..8) {
-                0 => {
-                    store.undo(earlier);
-                    steps.retain(|step| *step <= earlier);
-                }
-                1 => {
-                    // The odd vnodes leave, and come back from a checkpoint in two parts.
-                    let leaves = |vnode: Vnode| vnode.0 % 2 == 1;
-                    let saved = [store.changes(None, steps[0], leaves), store.changes(Some(steps[0]), earlier, leaves)];
-                    store.retain(earlier, |vnode| !leaves(vnode));
-                    for changes in saved {
-                        store.append(earlier, changes);
-                    }
-                    steps = vec![earlier];
-                }
-                _ => {
-                    let step = if rng.random() {
-                        steps[steps.len() - 1].next_round()
-                    } else {
-                        Step::first_of(steps[steps.len() - 1].epoch.next())
-                    };
-                    let count = rng.random_range(0..6);
-                    let mut row = || {
-                        let values = TYPES.map(|_| value(rng.random_range(0..VALUES))).into();
-                        ((values, if rng.random() { 1 } else { -1 }), Vnode(rng.random_range(0..4)), step.epoch)
-                    };
-                    let rows: Vec<Row> = (0..count).map(|_| row()).collect();
-                    store.append(step, changes_of(&rows));
-                    model.extend(rows.into_iter().map(|row| (step, row)));
-                    steps.push(step);
-                }
-            }
-            model.retain(|(step, _)| Some(step) <= steps.last());
-            check(&mut store, &model, steps[rng.random_range(0..steps.len())]);
+fn rows_whose_hashes_collide_keep_their_ids_and_leave_nothing_behind() {
+    let (mut rng, mut state) = (SmallRng::seed_from_u64(1), State::default());
+    let (mut pages, mut model) = (Pages(state.tables(NODE, Epoch(1)).map(0)), BTreeMap::<u8, (RowId, i64)>::new());
+    for _ in 0..20_000 {
+        let row = rng.random::<u8>();
+        let before = model.remove(&row);
+        let count = before.filter(|_| rng.random()).map_or(1, |(_, count)| -count);
+        let (id, presence) = pages.add(VNODE, u32::from(row % 3) * 32, StoredRow { bytes: &[row], count }).unwrap();
+        assert!(before.is_none_or(|(known, _)| known == id) && model.values().all(|(other, _)| *other != id));
+        let after = before.map_or(0, |(_, count)| count) + count;
+        let expected = [Presence::Came, Presence::Stayed, Presence::Went];
+        assert_eq!(presence, expected[usize::from(before.is_some()) + usize::from(after == 0)]);
+        if after != 0 {
+            assert_eq!(pages.read(&[(VNODE, id)]), [StoredRow { bytes: &[row], count: after }]);
+            model.insert(row, (id, after));
         }
+    }
+    assert_eq!(pages.rows(VNODE, &pages.all(VNODE, false).concat()).len(), model.len());
+
+    let lone = |count| StoredRow { bytes: b"lone", count };
+    assert!(pages.add(Vnode(8), 0, lone(i64::MAX)).is_some());
+    assert_eq!(pages.add(Vnode(8), 0, lone(1)), None);
+    assert!(pages.add(Vnode(8), 0, lone(-i64::MAX)).is_some());
+    assert_eq!(pages.0.vnodes(), [VNODE]);
+}
+
+#[test]
+fn postings_and_ranges_find_exactly_the_rows_that_were_added_and_not_removed() {
+    let (mut rng, mut state) = (SmallRng::seed_from_u64(2), State::default());
+    let (tables, key) = (state.tables(NODE, Epoch(1)), Key::new(VNODE, b"key"));
+    let (mut postings, mut ranges) = (Postings::new(tables.index(0)), Ranges(tables.index(1)));
+    let any_number = |rng: &mut SmallRng| rng.random::<u64>() >> rng.random_range(0..64);
+    let (mut model, mut id) = (Vec::new(), 0);
+    for round in 0..50 {
+        let mut rows = Vec::new();
+        for _ in 0..rng.random_range(1..300) {
+            id += rng.random_range(1..2 << round);
+            rows.push((any_number(&mut rng), RowId(id)));
+        }
+        let ids: Vec<RowId> = rows.iter().map(|(_, id)| *id).collect();
+        for sign in [1, -1].into_iter().take(1 + round % 2) {
+            postings.add(key, &ids, sign);
+            ranges.add(key, &mut rows, sign);
+        }
+        model.extend(rows.into_iter().filter(|_| round % 2 == 0));
+    }
+    model.sort_by_key(|(_, id)| *id);
+    for _ in 0..200 {
+        let (first, range) = (model.choose(&mut rng).unwrap().1, any_number(&mut rng)..=any_number(&mut rng));
+        let (mut later, mut within) = (Vec::new(), Vec::new());
+        postings.visit(key, first, |id| later.push(id));
+        ranges.visit(key, std::slice::from_ref(&range), |id, _| within.push(id));
+        later.sort();
+        within.sort();
+        assert!(later.into_iter().eq(model.iter().map(|row| row.1).filter(|id| *id >= first)));
+        assert!(within.into_iter().eq(model.iter().filter(|row| range.contains(&row.0)).map(|row| row.1)));
     }
 }

@@ -1,0 +1,364 @@
+//! Puts each fact into a shard, and requests the dimension rows that it refers to.
+//!
+//! A fact that may be retracted has one of a fixed set of shards, by its identity. One that is only appended may be anywhere.
+//! Those go to a thread by the lookup that has the most keys, so that few shards copy each row of the largest dimension.
+//! A thread then fills one shard after another.
+
+use arrow::array::ArrayRef;
+use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, Wake, counts};
+use freshet_plan::{Type, Value};
+use freshet_protocol::{VNODES, Vnode};
+use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec, Rows, array_of, key_hash, varint, vnode_of};
+use freshet_rowstore::{BLOCK_ROWS_MAX, Block, Pages, StoredRow};
+use freshet_state::{Key, Map, Tables};
+
+use crate::columns::{decode, take_batch};
+use crate::keys::KeyProgram;
+use crate::message::{Audience, FactChange, Messages, Request, tag};
+use crate::registry::register;
+use crate::shape::Shape;
+use crate::shards::slot;
+
+/// A thread goes on to another shard once its appended facts take this much. A larger shard would need fewer copies of
+/// dimension rows, but a shard is moved and recovered as a whole.
+const SHARD_BYTES: u64 = 16 << 20;
+/// How many shards there are for facts that may be retracted. State depends on it.
+const HASHED_SHARDS: u64 = 256;
+
+pub struct Facts {
+    shape: Shape,
+    keys: Vec<KeyProgram>,
+    /// The columns that tell facts apart, unless they are only appended.
+    identity: Option<Vec<usize>>,
+    expiry: Option<Expiry>,
+    /// For each path, how many distinct keys its batches have had lately.
+    spread: Vec<u64>,
+    batches: u64,
+    /// For each path, its number in the state. It is known from the first call on.
+    numbers: Option<Vec<u64>>,
+    open: Option<Vnode>,
+}
+
+struct Expiry {
+    term: KeyProgram,
+    bounds: Vec<KeyProgram>,
+}
+
+/// How far a shard has been filled with appended facts.
+#[derive(Default)]
+struct Fill {
+    blocks: u64,
+    /// Of the facts that it still has.
+    bytes: u64,
+}
+
+impl Fill {
+    fn of(fills: &Map, shard: Vnode) -> Self {
+        let read = |mut bytes| Some(Self { blocks: varint::take(&mut bytes)?, bytes: varint::take(&mut bytes)? });
+        fills.get(Key::new(shard, &[])).and_then(read).unwrap_or_default()
+    }
+
+    fn store(&self, fills: &mut Map, shard: Vnode) {
+        let mut bytes = Vec::new();
+        [self.blocks, self.bytes].into_iter().for_each(|number| varint::put(&mut bytes, number));
+        fills.put(Key::new(shard, &[]), &bytes);
+    }
+}
+
+/// About what facts take, with their entries in the indexes.
+fn weight(rows: &[StoredRow]) -> u64 {
+    rows.iter().map(|row| row.bytes.len() as u64 + 8).sum()
+}
+
+/// What some facts mean for their shards' references.
+#[derive(Clone, Copy)]
+enum References {
+    /// A fact is as many references as its count says.
+    OfEachFact,
+    /// They are one block, which is so many references to each of its keys.
+    OfBlock(i64),
+    ForGood,
+}
+
+impl Facts {
+    pub fn new(plan: &freshet_plan::kernel::Facts, shape: Shape, append_only: bool) -> Self {
+        let program = |expr| KeyProgram::new(std::slice::from_ref(expr));
+        let expiry = plan.expiry.as_ref().filter(|_| append_only);
+        Self {
+            keys: shape.key_programs(),
+            identity: (!append_only).then(|| plan.identity.clone()),
+            expiry: expiry
+                .map(|it| Expiry { term: program(&it.term), bounds: it.bounds.iter().map(program).collect() }),
+            spread: vec![0; shape.paths.len()],
+            batches: 0,
+            numbers: None,
+            open: None,
+            shape,
+        }
+    }
+
+    /// Those of facts that are added.
+    fn references(&self) -> References {
+        match (&self.identity, &self.expiry) {
+            (Some(_), _) => References::OfEachFact,
+            (None, Some(_)) => References::OfBlock(1),
+            (None, None) => References::ForGood,
+        }
+    }
+
+    fn send_changes(&self, identity: &[usize], batch: &Batch, rows: &Rows, outbox: &mut Outbox) {
+        let types: Vec<Type> = identity.iter().map(|column| self.shape.fact_types[*column]).collect();
+        let columns: Vec<ArrayRef> = identity.iter().map(|column| batch.columns[*column].clone()).collect();
+        let (identities, mut record) = (Codec::rows(&types).encode(&columns, batch.len()), Vec::new());
+        let first = u64::from(outbox.own_vnode(&[]).0);
+        for ((identity, bytes), &count) in identities.iter().zip(rows.iter()).zip(&batch.counts) {
+            let hash = key_hash(identity);
+            let shard = Vnode(((first + (hash >> 32) * (VNODES as u64 / HASHED_SHARDS)) % VNODES as u64) as u16);
+            record.clear();
+            FactChange { shard, hash: hash as u32, row: StoredRow { bytes, count } }.write(&mut record);
+            outbox.send(shard, &[&record]);
+        }
+    }
+
+    fn send_appended(&mut self, batch: &Batch, rows: &Rows, outbox: &mut Outbox) {
+        let mut vnodes = vec![outbox.local_vnode(); batch.len()];
+        let keyed = self.shape.roots().filter(|path| self.shape.paths[*path].window.is_none());
+        if self.batches.is_multiple_of(16) {
+            for path in keyed.clone() {
+                let distinct = self.keys[path].distinct(&batch.columns, &vnodes).valid().count();
+                self.spread[path] = self.spread[path] - self.spread[path] / 16 + distinct as u64;
+            }
+        }
+        self.batches += 1;
+        if let Some(path) = keyed.max_by_key(|path| self.spread[*path]) {
+            let distinct = self.keys[path].distinct(&batch.columns, &vnodes);
+            let (mut sizes, mut targets) = (vec![0; distinct.shards.len()], distinct.shards.clone());
+            distinct.of_row.iter().for_each(|key| sizes[*key as usize] += 1);
+            // The facts of a hot key stay where they are.
+            let size_max = 3 + batch.len() / (8 * outbox.workers());
+            let cold = distinct.valid().filter(|(at, ..)| sizes[*at] <= size_max);
+            cold.for_each(|(at, _, key)| targets[at] = vnode_of(key));
+            vnodes = distinct.of_row.iter().map(|key| targets[*key as usize]).collect();
+        }
+        let mut head = Vec::new();
+        for ((vnode, row), count) in vnodes.into_iter().zip(rows.iter()).zip(&batch.counts) {
+            head.clear();
+            varint::put_signed(&mut head, *count);
+            outbox.send(vnode, &[&head, row]);
+        }
+    }
+
+    /// Tells the dimensions of these paths what some facts refer to. `shards` has that of each fact.
+    fn request(
+        &self,
+        tables: Tables,
+        paths: impl Iterator<Item = usize> + Clone,
+        (shards, rows): (&[Vnode], &[StoredRow]),
+        references: References,
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
+        let is_wanted = |column| paths.clone().any(|path| self.keys[path].columns.contains(&column));
+        let columns = decode(&self.shape.fact_types, rows.iter().map(|row| row.bytes).collect(), is_wanted);
+        for path in paths.clone() {
+            let distinct = self.keys[path].distinct(&columns, shards);
+            let mut of_key = vec![None; distinct.shards.len()];
+            match references {
+                References::OfEachFact => {
+                    for (key, row) in distinct.of_row.iter().zip(rows) {
+                        let sum = &mut of_key[*key as usize];
+                        *sum = Some(counts::add(sum.unwrap_or(0), row.count)).filter(|sum| *sum != 0);
+                    }
+                }
+                References::OfBlock(count) => of_key.fill(Some(count)),
+                References::ForGood => {
+                    // The kernel may be some epochs behind. A key is then requested again, which does no harm.
+                    let number = self.numbers.as_ref().expect("the paths are registered")[path];
+                    let (copies, stored) = (tables.map(slot::COPIES), distinct.stored(number));
+                    let keys = stored.hashed();
+                    let keys = keys.chunks(copies.prefetch_keys()).inspect(|keys| copies.prefetch(keys)).flatten();
+                    for ((at, ..), key) in distinct.valid().zip(keys) {
+                        of_key[at] = copies.get(*key).is_none().then_some(Request::FOR_GOOD);
+                    }
+                }
+            }
+            let mut messages = Messages::new(0, Audience::Dimension(path));
+            for (at, shard, key) in distinct.valid() {
+                of_key[at].map_or(Ok(()), |references| messages.request(Request { shard, key, references }, out))?;
+            }
+            messages.flush(out)?;
+        }
+        Ok(())
+    }
+
+    /// Requests the rows of new paths for the facts that are stored. The plan changes only once all epochs have finished.
+    fn adapt(&mut self, tables: Tables, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let registration = register(tables.map(slot::FACTS_REGISTRY), &self.shape.ids());
+        self.numbers = Some(registration.numbers);
+        let new = self.shape.roots().filter(|path| registration.is_new[*path]);
+        let pages = Pages(tables.map(slot::PAGES));
+        for shard in new.clone().next().map(|_| pages.0.vnodes()).unwrap_or_default() {
+            for part in pages.all(shard, self.identity.is_none()) {
+                let rows: Vec<StoredRow> = pages.rows(shard, &part).into_iter().map(|(_, row)| row).collect();
+                out.has_read(rows.len(), weight(&rows) as usize);
+                self.request(tables, new.clone(), (&vec![shard; rows.len()], &rows), self.references(), out)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn receive_changes(&self, tables: Tables, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let mut changes: Vec<FactChange> = records.iter().flat_map(|it| FactChange::read(it.vnode, it.bytes)).collect();
+        changes.sort_unstable();
+        changes.dedup_by(|next, kept| {
+            let is_same = (next.shard, next.hash, next.row.bytes) == (kept.shard, kept.hash, kept.row.bytes);
+            kept.row.count = counts::add(kept.row.count, if is_same { next.row.count } else { 0 });
+            is_same
+        });
+        changes.retain(|change| change.row.count != 0);
+        for versions in changes.chunk_by_mut(|a, b| (a.shard, a.hash) == (b.shard, b.hash)) {
+            versions.sort_unstable_by_key(|change| change.row.count);
+        }
+
+        let (mut rest, mut messages) = (&changes[..], Messages::new(0, Audience::Kernel));
+        while !rest.is_empty() {
+            let changes = take_batch(&mut rest, BLOCK_ROWS_MAX, BATCH_BYTES_MAX, |change| change.row.bytes.len());
+            let (shards, rows): (Vec<_>, Vec<_>) = changes.iter().map(|change| (change.shard, change.row)).unzip();
+            self.request(tables, self.shape.roots(), (&shards, &rows), References::OfEachFact, out)?;
+            for changes in changes.chunk_by(|a, b| a.shard == b.shard) {
+                messages.add(changes[0].shard, out, |bytes| {
+                    bytes.push(tag::CHANGES);
+                    changes.iter().for_each(|change| change.write(bytes));
+                })?;
+            }
+        }
+        messages.flush(out)
+    }
+
+    /// The fullest shard that has room. If none has, all get as much room again.
+    fn choose_shard(&self, tables: Tables, fills: &Map) -> Vnode {
+        // Each kernel prefers other vnodes, so that a lost worker's shards have many heirs.
+        let salt = self.shape.paths.first().map_or(0, |path| path.id as u64);
+        let rank = |shard: &Vnode| {
+            let bytes = Fill::of(fills, *shard).bytes;
+            (bytes / SHARD_BYTES, std::cmp::Reverse(bytes), key_hash(&(salt ^ u64::from(shard.0)).to_le_bytes()))
+        };
+        Vnode::all().filter(|vnode| tables.owns(*vnode)).min_by_key(rank).expect("records came for an owned vnode")
+    }
+
+    fn append(&mut self, context: &Context, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (tables, horizon) = (context.tables, self.horizon(context));
+        let mut rows = Vec::with_capacity(records.len());
+        for &Record { mut bytes, .. } in records {
+            rows.push(StoredRow { count: varint::take_signed(&mut bytes).expect("a fact has a count"), bytes });
+        }
+        // Facts that expire are sorted, so that each block holds those that do so at about the same time.
+        let mut terms = Vec::new();
+        if let Some(Expiry { term, .. }) = &self.expiry {
+            let (mut timed, mut rest) = (Vec::with_capacity(rows.len()), &rows[..]);
+            while !rest.is_empty() {
+                let rows = take_batch(&mut rest, BLOCK_ROWS_MAX, BATCH_BYTES_MAX, |row| row.bytes.len());
+                let bytes = rows.iter().map(|row| row.bytes).collect();
+                let keys =
+                    term.each(&decode(&self.shape.fact_types, bytes, |it| term.columns.contains(&it)), rows.len());
+                timed.extend(rows.iter().enumerate().filter_map(|(at, row)| Some((keys.ordinal(at)?, *row))));
+            }
+            timed.retain(|(term, _)| *term >= horizon);
+            timed.sort_unstable_by_key(|(term, _)| *term);
+            (terms, rows) = timed.into_iter().unzip();
+        }
+
+        let (mut fills, mut messages, mut start) = (tables.map(slot::FILLS), Messages::new(0, Audience::Kernel), 0);
+        while start < rows.len() {
+            let shard = self.open.unwrap_or_else(|| self.choose_shard(tables, &fills));
+            let (before, mut len) = (Fill::of(&fills, shard), 0);
+            messages.add(shard, out, |bytes| {
+                bytes.push(tag::BLOCK);
+                len = Block::write(before.blocks, &rows[start..], bytes);
+            })?;
+            let block = &rows[start..start + len];
+            start += len;
+            self.request(tables, self.shape.roots(), (&vec![shard; len], block), self.references(), out)?;
+            if let Some(last) = terms.get(start - 1) {
+                let entry = [last.to_be_bytes(), before.blocks.to_be_bytes()];
+                tables.index(slot::EXPIRING).append(Key::new(shard, &[]), entry.as_flattened(), 1);
+            }
+            let after = Fill { blocks: before.blocks + 1, bytes: before.bytes + weight(block) };
+            after.store(&mut fills, shard);
+            self.open = Some(shard).filter(|_| after.bytes / SHARD_BYTES == before.bytes / SHARD_BYTES);
+        }
+        messages.flush(out)
+    }
+
+    /// The facts whose terms have lesser ordinals have expired.
+    fn horizon(&self, context: &Context) -> u64 {
+        let Some(Expiry { bounds, .. }) = &self.expiry else { return 0 };
+        let now = [array_of(Type::TimestampTz, [&Value::Int(context.time.0)])];
+        bounds.iter().map(|bound| bound.each(&now, 1).ordinal(0).unwrap_or(0)).min().unwrap_or(0)
+    }
+
+    fn forget_expired(&self, context: &Context, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (tables, horizon) = (context.tables, self.horizon(context).to_be_bytes());
+        let (mut expiring, mut fills) = (tables.index(slot::EXPIRING), tables.map(slot::FILLS));
+        let (pages, mut messages) = (Pages(tables.map(slot::PAGES)), Messages::new(0, Audience::Kernel));
+        for shard in expiring.vnodes() {
+            let key = Key::new(shard, &[]);
+            let due = expiring.rows(key).iter().map(|(entry, _)| entry).take_while(|entry| entry[..8] < horizon[..]);
+            for entry in due.map(<[u8]>::to_vec).collect::<Vec<_>>() {
+                let block = u64::from_be_bytes(*entry.last_chunk().expect("an entry ends with its block"));
+                let rows = pages.rows(shard, &pages.of_block(shard, block));
+                let rows: Vec<StoredRow> = rows.into_iter().map(|(_, row)| row).collect();
+                if rows.is_empty() {
+                    // The kernel has not come to the epoch that stores it.
+                    continue;
+                }
+                out.has_read(rows.len(), weight(&rows) as usize);
+                let facts = (&vec![shard; rows.len()][..], &rows[..]);
+                self.request(tables, self.shape.roots(), facts, References::OfBlock(-1), out)?;
+                messages.add(shard, out, |bytes| {
+                    bytes.push(tag::FORGET);
+                    varint::put(bytes, block);
+                })?;
+                expiring.discard(key, &entry, 1);
+                let fill = Fill::of(&fills, shard);
+                Fill { bytes: fill.bytes - weight(&rows), ..fill }.store(&mut fills, shard);
+            }
+        }
+        messages.flush(out)
+    }
+}
+
+impl Operator for Facts {
+    fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
+        let rows = Codec::rows(&self.shape.fact_types).encode(&batch.columns, batch.len());
+        match &self.identity {
+            Some(identity) => self.send_changes(identity, batch, &rows, outbox),
+            None => self.send_appended(batch, &rows, outbox),
+        }
+    }
+
+    fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        if self.numbers.is_none() {
+            self.adapt(context.tables, out)?;
+        }
+        if self.identity.is_some() {
+            return self.receive_changes(context.tables, records, out);
+        }
+        if self.expiry.is_some() {
+            self.forget_expired(context, out)?;
+        }
+        self.append(context, records, out)
+    }
+
+    fn division(&self) -> Division {
+        Division::ByVnode
+    }
+
+    fn wake(&self) -> Wake {
+        if self.expiry.is_some() { Wake::EveryEpoch } else { Wake::OnInput }
+    }
+
+    /// This is how its kernel learns what kind of facts it gets.
+    fn is_append_only(&self) -> bool {
+        self.identity.is_none()
+    }
+}

@@ -1,0 +1,260 @@
+//! Takes a thread's shards through an epoch, in the order of the messages' [`tag`]s.
+
+use arrow::array::{ArrayRef, UInt32Array};
+use arrow::compute::take;
+use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, counts};
+use freshet_plan::{Graph, NodeId, Stream};
+use freshet_protocol::Vnode;
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, varint};
+use freshet_rowstore::{Block, Presence, RowId, StoredRow};
+
+use crate::columns::{decode, take_batch};
+use crate::join::Chunk;
+use crate::keys::KeyProgram;
+use crate::message::{Audience, FactChange, Update, tag};
+use crate::readers::ReaderSets;
+use crate::registry::{Registration, register};
+use crate::shape::Shape;
+use crate::shards::{Shards, slot};
+use crate::watch::Interests;
+
+/// The edits of several shards are replayed together while their facts take less than this. That bounds the list of facts.
+const REPLAYED_BYTES_MAX: u64 = 32 << 20;
+/// So many edits of one path are compared and replayed together.
+const EDITS_MAX: usize = 4 * BATCH_ROWS_MAX;
+/// Changes of retractable facts are joined together up to about this size.
+const CHANGED_BYTES_MAX: usize = 1 << 20;
+
+pub struct Kernel {
+    plan: Plan,
+    /// For each path, its number in the state. It is known from the first call on.
+    numbers: Option<Vec<u64>>,
+}
+
+/// All that a kernel knows without its state.
+pub struct Plan {
+    pub shape: Shape,
+    pub interests: Interests,
+    /// For each path its key, and its term if it is a window.
+    pub keys: Vec<KeyProgram>,
+    pub terms: Vec<Option<KeyProgram>>,
+    append_only: bool,
+}
+
+impl Plan {
+    /// Decodes what the indexes of these paths need, and what any reader does if the facts are to be joined.
+    fn decode(&self, rows: &[StoredRow], paths: &[usize], are_joined: bool) -> Vec<ArrayRef> {
+        let is_wanted = |column: usize| {
+            let mut indexed = paths.iter().map(|path| self.terms[*path].as_ref().unwrap_or(&self.keys[*path]));
+            indexed.any(|key| key.columns.contains(&column))
+                || are_joined && self.interests.facts.columns[column].overlaps(&self.interests.running)
+        };
+        decode(&self.shape.fact_types, rows.iter().map(|row| row.bytes).collect(), is_wanted)
+    }
+}
+
+impl Kernel {
+    pub fn new(graph: &Graph, id: NodeId, append_only: bool, is_read: &dyn Fn(Stream) -> bool) -> Self {
+        let shape = Shape::of(graph, id);
+        let term = |term| KeyProgram::new(std::slice::from_ref(term));
+        let terms = shape.paths.iter().map(|path| path.window.as_ref().map(term)).collect();
+        let (interests, keys) = (Interests::new(graph, id, &shape, is_read), shape.key_programs());
+        Self { plan: Plan { shape, interests, keys, terms, append_only }, numbers: None }
+    }
+}
+
+/// Messages are worked on in this order, and those that agree in it together.
+fn phase(record: &Record) -> (u8, usize) {
+    match record.bytes[0] {
+        tag @ (tag::LOAD | tag::CURSOR | tag::EDIT | tag::DROP) => (tag, Update::path(record.bytes)),
+        tag => (tag, 0),
+    }
+}
+
+fn updates<'a>(records: &[Record<'a>]) -> Vec<Update<'a>> {
+    records.iter().map(|record| Update::read(record.vnode, record.bytes)).collect()
+}
+
+impl Shards<'_> {
+    /// Brings the state into line with the plan. The copies of new paths come as messages.
+    fn adapt(&mut self, registration: &Registration, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        if !registration.retired.is_empty() {
+            self.retire(&registration.retired, out)?;
+        }
+        let new: Vec<usize> = self.plan.shape.roots().filter(|path| registration.is_new[*path]).collect();
+        for shard in new.first().map(|_| self.pages.0.vnodes()).unwrap_or_default() {
+            for pages in self.pages.all(shard, self.plan.append_only) {
+                self.index_stored(&new, shard, &pages, 1, out)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the facts of some pages to the indexes of these paths, or removes those of a block if `sign` is -1.
+    fn index_stored(
+        &mut self,
+        paths: &[usize],
+        shard: Vnode,
+        pages: &[u64],
+        sign: i64,
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
+        let (ids, rows): (Vec<RowId>, Vec<StoredRow>) = self.pages.rows(shard, pages).into_iter().unzip();
+        out.has_read(rows.len(), rows.iter().map(|row| row.bytes.len()).sum());
+        let columns = self.plan.decode(&rows, paths, false);
+        for &path in paths {
+            if self.plan.append_only {
+                self.index_block(path, shard, &ids, &columns, sign);
+            } else {
+                self.index_changes(path, &Vec::from_iter(ids.iter().map(|id| (shard, *id, Presence::Came))), &columns);
+            }
+        }
+        out.work(&[])
+    }
+
+    /// Begins to follow rows if `sign` is 1, and stops if it is -1. No fact reaches them at that moment.
+    fn follow(&mut self, path: usize, copies: &[Update], sign: i64) {
+        let (own, keys) = (&self.plan.shape.paths[path], &self.plan.keys);
+        let is_key = |column| own.children.iter().any(|child| keys[*child].columns.contains(&column));
+        self.link(path, copies, &decode(&own.types, copies.iter().map(|copy| copy.row).collect(), is_key), &[sign]);
+        self.set_copies(path, copies, sign > 0);
+    }
+
+    fn append(&mut self, shard: Vnode, block: Block, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (ids, rows): (Vec<RowId>, Vec<StoredRow>) = block.rows().unzip();
+        let roots: Vec<usize> = self.plan.shape.roots().collect();
+        let columns = self.plan.decode(&rows, &roots, true);
+        self.pages.append(shard, block);
+        roots.iter().for_each(|path| self.index_block(*path, shard, &ids, &columns, 1));
+        let (shards, concerns) = (&vec![shard; rows.len()], &vec![0; rows.len()]);
+        let sets = &ReaderSets::repeat(&self.plan.interests.running, 1);
+        self.join(&Chunk { shards, rows: &rows, concerns, sets, columns: Some(&columns) }, None, out)
+    }
+
+    fn change(&mut self, changes: &[FactChange], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (shards, rows): (Vec<Vnode>, Vec<StoredRow>) = changes.iter().map(|it| (it.shard, it.row)).unzip();
+        let (roots, interests) = (Vec::from_iter(self.plan.shape.roots()), &self.plan.interests);
+        let (columns, mut stored) = (self.plan.decode(&rows, &roots, true), Vec::with_capacity(changes.len()));
+        for changes in changes.chunks(self.pages.0.prefetch_keys()) {
+            self.pages.prefetch(changes.iter().map(|change| (change.shard, change.hash)));
+            for &FactChange { shard, hash, row } in changes {
+                let (id, presence) = self.pages.add(shard, hash, row).unwrap_or_else(|| counts::overflow());
+                stored.push((shard, id, presence));
+            }
+        }
+        roots.iter().for_each(|path| self.index_changes(*path, &stored, &columns));
+
+        // A retraction and an addition that make an update concern only the readers that can tell them apart.
+        let is_update = |old: &u32| {
+            let [old, new] = [changes[*old as usize], changes[*old as usize + 1]];
+            (old.shard, old.hash) == (new.shard, new.hash) && new.row.count > 0 && old.row.count == -new.row.count
+        };
+        let old: Vec<u32> = (0..changes.len() as u32 - 1).filter(is_update).collect();
+        let both = UInt32Array::from_iter_values(old.iter().copied().chain(old.iter().map(|row| row + 1)));
+        let versions: Vec<_> = columns.iter().map(|column| take(column, &both, None).expect("fewer rows")).collect();
+        let (mut sets, mut concerns) =
+            (interests.facts.concerned(&versions, old.len()), vec![old.len() as u32; rows.len()]);
+        sets.push(&interests.running);
+        old.iter().zip(0..).for_each(|(row, set)| concerns[*row as usize..][..2].fill(set));
+        let chunk = Chunk { shards: &shards, rows: &rows, concerns: &concerns, sets: &sets, columns: Some(&columns) };
+        self.join(&chunk, None, out)
+    }
+
+    /// No reader wants the block's facts any more, so they go without a word.
+    fn forget(&mut self, shard: Vnode, block: u64, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let pages = self.pages.of_block(shard, block);
+        self.index_stored(&Vec::from_iter(self.plan.shape.roots()), shard, &pages, -1, out)?;
+        self.pages.remove(shard, &pages);
+        Ok(())
+    }
+
+    /// Applies some of these edits of one path, and returns how many are done or deferred.
+    ///
+    /// If the fuel runs out within a shard, its edits that were begun become one message, with the cursor.
+    fn edit_some(
+        &mut self,
+        path: usize,
+        records: &[Record],
+        from: RowId,
+        out: &mut dyn Emit,
+    ) -> Result<usize, OverBudget> {
+        let Some((shard, next)) = self.edit(path, &updates(records), from, out)? else { return Ok(records.len()) };
+        let mut begun = Vec::new();
+        varint::put(&mut begun, next.0);
+        records.iter().filter(|it| it.vnode == shard).for_each(|record| varint::put_bytes(&mut begun, record.bytes));
+        out.defer(shard, &[&Update::head(tag::CURSOR, path), &begun]);
+        Ok(records.partition_point(|record| record.vnode <= shard))
+    }
+
+    /// Works on some of the first of these messages, which are all of one phase. Returns how many.
+    fn work(&mut self, mut records: &[Record], out: &mut dyn Emit) -> Result<usize, OverBudget> {
+        let (Record { vnode: shard, bytes }, size) = (records[0], |record: &Record| record.bytes.len());
+        match phase(&records[0]) {
+            (tag @ (tag::LOAD | tag::DROP), path) => {
+                let records = take_batch(&mut records, BATCH_ROWS_MAX, BATCH_BYTES_MAX, size);
+                self.follow(path, &updates(records), if tag == tag::LOAD { 1 } else { -1 });
+                Ok(records.len())
+            }
+            (tag::CURSOR, path) => {
+                let mut rest = &bytes[Update::HEAD_BYTES..];
+                let from = RowId(varint::take(&mut rest).expect("a cursor has an id"));
+                let begun = std::iter::from_fn(|| Some(Record { vnode: shard, bytes: varint::take_bytes(&mut rest)? }));
+                self.edit_some(path, &begun.collect::<Vec<_>>(), from, out).map(|_| 1)
+            }
+            (tag::EDIT, path) => {
+                let records = take_batch(&mut records, EDITS_MAX, BATCH_BYTES_MAX, size);
+                let (mut len, mut fact_bytes) = (0, 0);
+                for of_shard in records.chunk_by(|a, b| a.vnode == b.vnode) {
+                    if fact_bytes < REPLAYED_BYTES_MAX {
+                        fact_bytes += self.pages.0.size(of_shard[0].vnode);
+                        len += of_shard.len();
+                    }
+                }
+                self.edit_some(path, &records[..len], RowId(0), out)
+            }
+            (tag::BLOCK, _) => self.append(shard, Block::read(&bytes[1..]), out).map(|()| 1),
+            (tag::CHANGES, _) => {
+                let records = take_batch(&mut records, usize::MAX, CHANGED_BYTES_MAX, size);
+                let changes = records.iter().flat_map(|record| FactChange::read(record.vnode, &record.bytes[1..]));
+                self.change(&changes.collect::<Vec<_>>(), out).map(|()| records.len())
+            }
+            (tag::FORGET, _) => {
+                self.forget(shard, varint::take(&mut &bytes[1..]).expect("it names a block"), out).map(|()| 1)
+            }
+            (other, _) => unreachable!("no message has the tag {other}"),
+        }
+    }
+}
+
+impl Operator for Kernel {
+    fn push(&mut self, _input: usize, messages: &Batch, outbox: &mut Outbox) {
+        Audience::Kernel.forward(messages, &[], outbox);
+    }
+
+    fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        if self.numbers.is_none() {
+            let registration = register(context.tables.map(slot::REGISTRY), &self.plan.shape.ids());
+            Shards::open(&self.plan, &registration.numbers, context.tables).adapt(&registration, out)?;
+            self.numbers = Some(registration.numbers);
+        }
+        let mut shards = Shards::open(&self.plan, self.numbers.as_deref().unwrap_or_default(), context.tables);
+        records.sort_by_cached_key(|record| {
+            let (tag, path) = phase(record);
+            u64::from(tag) << 32 | (path as u64) << 16 | u64::from(record.vnode.0)
+        });
+        let mut has_fuel = true;
+        for mut rest in records.chunk_by(|a, b| phase(a) == phase(b)) {
+            while has_fuel && !rest.is_empty() {
+                rest = &rest[shards.work(rest, out)?..];
+                out.work(&[])?;
+                has_fuel = out.has_fuel();
+            }
+            rest.iter().for_each(|record| out.defer(record.vnode, &[record.bytes]));
+        }
+        Ok(())
+    }
+
+    fn division(&self) -> Division {
+        Division::ByVnode
+    }
+}

@@ -1,0 +1,149 @@
+//! Computes the keys of rows, so that each is requested, indexed or looked up once for all its rows.
+
+use std::collections::BTreeSet;
+use std::hash::Hash;
+
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
+use arrow::buffer::NullBuffer;
+use arrow::compute::take;
+use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use freshet_plan::Expr;
+use freshet_protocol::Vnode;
+use freshet_rows::{Codec, Distinct, Rows, varint};
+use freshet_scalar::Program;
+use freshet_state::Key;
+
+use crate::columns::unread;
+
+pub struct KeyProgram {
+    programs: Vec<Program>,
+    codec: Codec,
+    /// The columns that it reads.
+    pub columns: BTreeSet<usize>,
+}
+
+/// Encoded keys.
+pub struct Keys {
+    encoded: Rows,
+    valid: Option<NullBuffer>,
+}
+
+/// The distinct pairs of a shard and a key that some rows have.
+pub struct DistinctKeys {
+    /// For each row, the number of its pair.
+    pub of_row: Vec<u32>,
+    /// For each pair, its shard and its key.
+    pub shards: Vec<Vnode>,
+    pub keys: Keys,
+}
+
+impl KeyProgram {
+    pub fn new(key: &[Expr]) -> Self {
+        Self {
+            programs: key.iter().map(Program::compile).collect(),
+            codec: Codec::keys(&Vec::from_iter(key.iter().map(|expr| expr.ty))),
+            columns: key.iter().flat_map(Expr::columns).collect(),
+        }
+    }
+
+    fn evaluate(&self, columns: &[ArrayRef], len: usize) -> Vec<ArrayRef> {
+        self.programs.iter().map(|program| program.evaluate(columns, len).0).collect()
+    }
+
+    fn encode(&self, key: &[ArrayRef], len: usize) -> Keys {
+        let valid = key.iter().fold(None, |all, column| NullBuffer::union(all.as_ref(), column.nulls()));
+        Keys { encoded: self.codec.encode(key, len), valid }
+    }
+
+    /// The key of each row.
+    pub fn each(&self, columns: &[ArrayRef], len: usize) -> Keys {
+        self.encode(&self.evaluate(columns, len), len)
+    }
+
+    /// `shards` has that of each row.
+    pub fn distinct(&self, columns: &[ArrayRef], shards: &[Vnode]) -> DistinctKeys {
+        fn by<K: Copy + Eq + Hash>(column: &dyn Array, key: impl Fn(usize) -> K) -> Distinct {
+            Distinct::by(column, usize::MAX, key).expect("there is no limit")
+        }
+        let key = self.evaluate(columns, shards.len());
+        let Distinct { codes, examples } = match &key[..] {
+            [] => by(&unread(shards.len()), |row| shards[row]),
+            [only] if *only.data_type() == DataType::Int32 => {
+                let values = only.as_primitive::<Int32Type>().values();
+                by(only, |row| i64::from(values[row]) << 16 | i64::from(shards[row].0))
+            }
+            [only] if *only.data_type() == DataType::Int64 => {
+                let values = only.as_primitive::<Int64Type>().values();
+                by(only, |row| (values[row], shards[row]))
+            }
+            [first, ..] => {
+                let encoded = self.codec.encode(&key, shards.len());
+                by(first, |row| (encoded.get(row), shards[row]))
+            }
+        };
+        let shards = examples.iter().map(|row| shards[*row as usize]).collect();
+        let examples = UInt32Array::from(examples);
+        let key: Vec<_> = key.iter().map(|column| take(column, &examples, None).expect("fewer rows")).collect();
+        DistinctKeys { of_row: codes, shards, keys: self.encode(&key, examples.len()) }
+    }
+}
+
+impl Keys {
+    /// `None` for a key with a NULL, which matches nothing.
+    #[inline]
+    pub fn get(&self, at: usize) -> Option<&[u8]> {
+        self.valid.as_ref().is_none_or(|valid| valid.is_valid(at)).then(|| self.encoded.get(at))
+    }
+
+    /// A number that does not fall as the key rises. It tells all times apart, and most other numbers.
+    #[inline]
+    pub fn ordinal(&self, at: usize) -> Option<u64> {
+        let (key, mut first) = (self.get(at)?, [0; 8]);
+        let len = key.len().min(first.len());
+        first[..len].copy_from_slice(&key[..len]);
+        Some(u64::from_be_bytes(first))
+    }
+}
+
+impl DistinctKeys {
+    /// The pairs whose key has no NULL, each with its number.
+    pub fn valid(&self) -> impl Iterator<Item = (usize, Vnode, &[u8])> {
+        self.shards.iter().enumerate().filter_map(|(at, shard)| Some((at, *shard, self.keys.get(at)?)))
+    }
+
+    /// The keys under which a path with this number stores something for the [valid](Self::valid) pairs.
+    pub fn stored(&self, number: u64) -> StoredKeys {
+        StoredKeys::new(number, self.valid().map(|(_, shard, key)| (shard, key)))
+    }
+}
+
+/// Keys of a shard's tables. Each is the number of a path, and then a key of that path's dimension.
+pub struct StoredKeys {
+    bytes: Vec<u8>,
+    ends: Vec<(Vnode, usize)>,
+}
+
+impl StoredKeys {
+    pub fn new<'a>(number: u64, keys: impl IntoIterator<Item = (Vnode, &'a [u8])>) -> Self {
+        let mut bytes = Vec::new();
+        let write = |(shard, key)| {
+            varint::put(&mut bytes, number);
+            bytes.extend_from_slice(key);
+            (shard, bytes.len())
+        };
+        let ends = keys.into_iter().map(write).collect();
+        Self { bytes, ends }
+    }
+
+    pub fn hashed(&self) -> Vec<Key<'_>> {
+        let mut start = 0;
+        let key =
+            |&(shard, end): &(Vnode, usize)| Key::new(shard, &self.bytes[std::mem::replace(&mut start, end)..end]);
+        self.ends.iter().map(key).collect()
+    }
+}
+
+/// Whether these bytes begin with one of the numbers.
+pub fn begins_with(mut bytes: &[u8], numbers: &[u64]) -> bool {
+    varint::take(&mut bytes).is_some_and(|number| numbers.contains(&number))
+}

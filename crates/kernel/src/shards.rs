@@ -1,0 +1,181 @@
+//! The tables of a kernel's shards: the facts, the copies of dimension rows, and the indexes that lead from a copy back to
+//! its facts.
+
+use arrow::array::ArrayRef;
+use freshet_operators::{Emit, OverBudget};
+use freshet_protocol::Vnode;
+use freshet_rowstore::{Pages, Postings, Presence, Ranges, RowId};
+use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Tables};
+
+use crate::kernel::Plan;
+use crate::keys::{StoredKeys, begins_with};
+use crate::message::Update;
+
+/// The kernel and its facts share one node's tables. Each table is written by only one of the two, so it sees its epochs in
+/// order.
+pub mod slot {
+    // The kernel's maps.
+    pub const PAGES: u8 = 0;
+    pub const COPIES: u8 = 1;
+    pub const REGISTRY: u8 = 2;
+    // Those of the facts.
+    pub const FACTS_REGISTRY: u8 = 3;
+    pub const FILLS: u8 = 4;
+
+    // The kernel's indexes.
+    pub const POSTINGS: u8 = 0;
+    pub const RANGES: u8 = 1;
+    pub const REFERRERS: u8 = 2;
+    /// That of the facts. It lists a shard's blocks by their latest terms.
+    pub const EXPIRING: u8 = 3;
+}
+
+/// All but the pages have [`StoredKeys`].
+pub struct Shards<'a> {
+    pub plan: &'a Plan,
+    /// For each path, its number in the keys.
+    pub numbers: &'a [u64],
+    pub pages: Pages<'a>,
+    /// A copy is empty if the dimension has no such row.
+    pub copies: Map<'a>,
+    /// For a path of one lookup, the facts with each key.
+    pub postings: Postings<'a>,
+    /// For a window, the facts by the ordinals of their terms.
+    pub ranges: Ranges<'a>,
+    /// For a longer path, the keys of the parent's copies that refer to each key.
+    pub referrers: Index<'a>,
+}
+
+impl<'a> Shards<'a> {
+    pub fn open(plan: &'a Plan, numbers: &'a [u64], tables: Tables<'a>) -> Self {
+        Self {
+            plan,
+            numbers,
+            pages: Pages(tables.map(slot::PAGES)),
+            copies: tables.map(slot::COPIES),
+            postings: Postings::new(tables.index(slot::POSTINGS)),
+            ranges: Ranges(tables.index(slot::RANGES)),
+            referrers: tables.index(slot::REFERRERS),
+        }
+    }
+
+    /// The copies under these keys.
+    pub fn copies_of(&self, keys: &[Key]) -> impl Iterator<Item = &[u8]> {
+        let keys = keys.chunks(self.copies.prefetch_keys()).inspect(|keys| self.copies.prefetch(keys)).flatten();
+        keys.map(|key| self.copies.get(*key).expect("a shard follows every key that it refers to"))
+    }
+
+    /// Stores copies, or removes them.
+    pub fn set_copies(&mut self, path: usize, updates: &[Update], are_kept: bool) {
+        let stored = StoredKeys::new(self.numbers[path], updates.iter().map(|update| (update.shard, update.key)));
+        let len = self.copies.prefetch_keys();
+        for (keys, updates) in stored.hashed().chunks(len).zip(updates.chunks(len)) {
+            self.copies.prefetch(keys);
+            for (key, update) in keys.iter().zip(updates) {
+                if are_kept { self.copies.put(*key, update.row) } else { self.copies.remove(*key) }
+            }
+        }
+    }
+
+    /// Notes what copies refer to. The columns have one version of all these copies for each of the `signs`, which tells
+    /// whether that version comes or goes.
+    pub fn link(&mut self, path: usize, copies: &[Update], columns: &[ArrayRef], signs: &[i64]) {
+        let len = copies.len();
+        for &child in &self.plan.shape.paths[path].children {
+            let (keys, mut links) = (self.plan.keys[child].each(columns, signs.len() * len), Vec::new());
+            for (at, copy) in copies.iter().enumerate() {
+                if signs.len() == 1 || keys.get(at) != keys.get(len + at) {
+                    let link = |(version, sign): (usize, &i64)| Some((copy, keys.get(version * len + at)?, *sign));
+                    links.extend(signs.iter().enumerate().filter_map(link));
+                }
+            }
+            let stored = StoredKeys::new(self.numbers[child], links.iter().map(|(copy, key, _)| (copy.shard, *key)));
+            for (keys, links) in stored.hashed().chunks(PREFETCH_KEYS).zip(links.chunks(PREFETCH_KEYS)) {
+                self.referrers.prefetch_for_append(keys);
+                keys.iter().zip(links).for_each(|(key, (copy, _, sign))| self.referrers.append(*key, copy.key, *sign));
+            }
+        }
+    }
+
+    /// Adds one block of appended facts to a path's index if `sign` is 1, and removes it if that is -1.
+    pub fn index_block(&mut self, path: usize, shard: Vnode, ids: &[RowId], columns: &[ArrayRef], sign: i64) {
+        if let Some(term) = &self.plan.terms[path] {
+            let (terms, key) = (term.each(columns, ids.len()), StoredKeys::new(self.numbers[path], [(shard, &[][..])]));
+            let rows = ids.iter().enumerate().filter_map(|(at, id)| Some((terms.ordinal(at)?, *id)));
+            return self.ranges.add(key.hashed()[0], &mut rows.collect::<Vec<_>>(), sign);
+        }
+        // A counting sort by key, after which `ends` has the end of each key's ids.
+        let distinct = self.plan.keys[path].distinct(columns, &vec![shard; ids.len()]);
+        let (mut ends, mut sorted) = (vec![0; distinct.shards.len() + 1], vec![RowId(0); ids.len()]);
+        distinct.of_row.iter().for_each(|key| ends[*key as usize + 1] += 1);
+        (1..ends.len()).for_each(|key| ends[key] += ends[key - 1]);
+        for (key, id) in distinct.of_row.iter().zip(ids) {
+            sorted[ends[*key as usize]] = *id;
+            ends[*key as usize] += 1;
+        }
+        let (stored, mut valid) = (distinct.stored(self.numbers[path]), distinct.valid());
+        for keys in stored.hashed().chunks(PREFETCH_KEYS) {
+            self.postings.index.prefetch_for_append(keys);
+            for (key, (at, ..)) in keys.iter().zip(&mut valid) {
+                let start = at.checked_sub(1).map_or(0, |before| ends[before]);
+                self.postings.add(*key, &sorted[start..ends[at]], sign);
+            }
+        }
+    }
+
+    /// Brings a path's index up to date with facts that have come or gone one by one.
+    pub fn index_changes(&mut self, path: usize, facts: &[(Vnode, RowId, Presence)], columns: &[ArrayRef]) {
+        let term = self.plan.terms[path].as_ref();
+        let (keys, mut changes) = (term.unwrap_or(&self.plan.keys[path]).each(columns, facts.len()), Vec::new());
+        for (at, &(shard, id, presence)) in facts.iter().enumerate().filter(|(at, _)| keys.get(*at).is_some()) {
+            // An update mostly keeps both its id and its key.
+            let is_undone =
+                |last: &mut usize| facts[*last] == (shard, id, Presence::Went) && keys.get(*last) == keys.get(at);
+            if presence == Presence::Went || presence == Presence::Came && changes.pop_if(is_undone).is_none() {
+                changes.push(at);
+            }
+        }
+        let key = |at: &usize| (facts[*at].0, keys.get(*at).filter(|_| term.is_none()).unwrap_or_default());
+        let stored = StoredKeys::new(self.numbers[path], changes.iter().map(key));
+        for (stored, changes) in stored.hashed().chunks(PREFETCH_KEYS).zip(changes.chunks(PREFETCH_KEYS)) {
+            self.postings.index.prefetch_for_append(stored);
+            for (key, &at) in stored.iter().zip(changes) {
+                let (id, sign) = (facts[at].1, if facts[at].2 == Presence::Came { 1 } else { -1 });
+                match term.and_then(|_| keys.ordinal(at)) {
+                    Some(ordinal) => self.ranges.add(*key, &mut [(ordinal, id)], sign),
+                    None => self.postings.add(*key, &[id], sign),
+                }
+            }
+        }
+    }
+
+    /// Removes all that is stored for the paths with these numbers.
+    pub fn retire(&mut self, numbers: &[u64], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        for shard in self.copies.vnodes() {
+            let mut keys = Vec::new();
+            self.copies.for_each(shard, |key, _| keys.extend(begins_with(key, numbers).then(|| key.to_vec())));
+            keys.iter().for_each(|key| self.copies.remove(Key::new(shard, key)));
+            out.has_read(keys.len(), self.copies.size(shard) as usize);
+        }
+        let mut indexes = [&mut self.postings.index, &mut self.ranges.0, &mut self.referrers].into_iter();
+        indexes.try_for_each(|index| purge(index, out, |key, _| begins_with(key, numbers)))
+    }
+}
+
+/// Removes the entries of an index that are unwanted, by their key and their row.
+pub fn purge(
+    index: &mut Index,
+    out: &mut dyn Emit,
+    is_unwanted: impl Fn(&[u8], &[u8]) -> bool,
+) -> Result<(), OverBudget> {
+    for vnode in index.vnodes() {
+        let mut unwanted = Vec::new();
+        index.for_each_term(vnode, u64::MAX, |key, row, count| {
+            unwanted.extend(is_unwanted(key.bytes(), row).then(|| (key.bytes().to_vec(), row.to_vec(), count)));
+        });
+        out.has_read(unwanted.len(), index.size(vnode) as usize);
+        unwanted.iter().for_each(|(key, row, count)| index.discard(Key::new(vnode, key), row, *count));
+        out.work(&[])?;
+    }
+    Ok(())
+}

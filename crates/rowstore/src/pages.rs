@@ -1,0 +1,225 @@
+//! Rows in pages of a few dozen, each of which is one entry of a map.
+//!
+//! A page is a header with the length and the count of each row, and then the rows. A vnode's rows are either all appended,
+//! in [`Block`]s, or all filed by a hash, so that they can be found again and removed.
+
+use freshet_protocol::Vnode;
+use freshet_rows::{BATCH_BYTES_MAX, varint};
+use freshet_state::{Key, Map, Update};
+
+use crate::{RowId, Sortable};
+
+/// An id is the number of a page, and then so many bits for the row's place in it.
+const ROW_BITS: u32 = 5;
+const PAGE_ROWS_MAX: usize = 1 << ROW_BITS;
+/// An appended page ends once it has this size, since it is read from disk as a whole.
+const PAGE_BYTES: usize = 4096;
+/// The number of an appended page is that of its block, and then so many bits for its place in that.
+const PAGE_BITS: u32 = 8;
+pub const BLOCK_ROWS_MAX: usize = PAGE_ROWS_MAX << PAGE_BITS;
+
+/// So many copies of a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StoredRow<'a> {
+    pub bytes: &'a [u8],
+    pub count: i64,
+}
+
+/// What a change has done to a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    Came,
+    Stayed,
+    Went,
+}
+
+/// The rows of one page.
+#[derive(Default)]
+struct Page<'a> {
+    header: &'a [u8],
+    rows: &'a [u8],
+}
+
+impl<'a> Page<'a> {
+    #[inline]
+    fn read(mut bytes: &'a [u8]) -> Self {
+        Self { header: varint::take_bytes(&mut bytes).expect("a page has a header"), rows: bytes }
+    }
+
+    fn write(rows: &[StoredRow], out: &mut Vec<u8>) {
+        let start = out.len();
+        out.push(0);
+        for row in rows {
+            varint::put(out, (row.bytes.len() as u64) << 1 | u64::from(row.count != 1));
+            if row.count != 1 {
+                varint::put_signed(out, row.count);
+            }
+        }
+        varint::close_bytes(out, start);
+        rows.iter().for_each(|row| out.extend_from_slice(row.bytes));
+    }
+
+    fn with_ids(self, page: u64) -> impl Iterator<Item = (RowId, StoredRow<'a>)> {
+        (page << ROW_BITS..).map(RowId).zip(self).filter(|(_, row)| row.count != 0)
+    }
+}
+
+impl<'a> Iterator for Page<'a> {
+    type Item = StoredRow<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<StoredRow<'a>> {
+        let head = varint::take(&mut self.header)?;
+        let count = if head & 1 == 0 { 1 } else { varint::take_signed(&mut self.header)? };
+        Some(StoredRow { bytes: self.rows.split_off(..(head >> 1) as usize)?, count })
+    }
+}
+
+/// Rows that are appended together, and may be removed together, in the form in which they are stored.
+#[derive(Clone, Copy)]
+pub struct Block<'a> {
+    number: u64,
+    pages: &'a [u8],
+}
+
+impl<'a> Block<'a> {
+    /// Writes as many of the first rows as fit into a block, and returns how many those are.
+    pub fn write(number: u64, rows: &[StoredRow], out: &mut Vec<u8>) -> usize {
+        varint::put(out, number);
+        let (mut rest, mut page, end) = (rows, Vec::new(), out.len() + BATCH_BYTES_MAX);
+        for _ in 0..1 << PAGE_BITS {
+            let mut bytes = 0;
+            let fits = |row: &&StoredRow| {
+                bytes += row.bytes.len();
+                bytes - row.bytes.len() < PAGE_BYTES
+            };
+            let len = rest.iter().take(PAGE_ROWS_MAX).take_while(fits).count();
+            if len == 0 || out.len() >= end {
+                break;
+            }
+            page.clear();
+            Page::write(&rest[..len], &mut page);
+            varint::put_bytes(out, &page);
+            rest = &rest[len..];
+        }
+        rows.len() - rest.len()
+    }
+
+    /// The block that [`Block::write`] has written.
+    pub fn read(mut bytes: &'a [u8]) -> Self {
+        Self { number: varint::take(&mut bytes).expect("a block has a number"), pages: bytes }
+    }
+
+    fn pages(mut self) -> impl Iterator<Item = (u64, &'a [u8])> {
+        (self.number << PAGE_BITS..).zip(std::iter::from_fn(move || varint::take_bytes(&mut self.pages)))
+    }
+
+    pub fn rows(self) -> impl Iterator<Item = (RowId, StoredRow<'a>)> {
+        self.pages().flat_map(|(number, page)| Page::read(page).with_ids(number))
+    }
+}
+
+/// A map that holds pages.
+pub struct Pages<'a>(pub Map<'a>);
+
+impl Pages<'_> {
+    /// The vnode must have no block of this number.
+    pub fn append(&mut self, vnode: Vnode, block: Block) {
+        block.pages().for_each(|(number, page)| self.0.put(Key::new(vnode, Sortable::new(number).bytes()), page));
+    }
+
+    /// The numbers of a block's pages. There are none if it is not here.
+    pub fn of_block(&self, vnode: Vnode, block: u64) -> Vec<u64> {
+        let is_here = |number: &u64| self.0.get(Key::new(vnode, Sortable::new(*number).bytes())).is_some();
+        (block << PAGE_BITS..(block + 1) << PAGE_BITS).take_while(is_here).collect()
+    }
+
+    /// The numbers of all of a vnode's pages: by block if they were appended, and else in parts of a like size.
+    pub fn all(&self, vnode: Vnode, were_appended: bool) -> Vec<Vec<u64>> {
+        let mut numbers = Vec::new();
+        self.0.for_each(vnode, |mut key, _| numbers.push(Sortable::take(&mut key)));
+        numbers.sort_unstable();
+        if were_appended {
+            return numbers.chunk_by(|a, b| a >> PAGE_BITS == b >> PAGE_BITS).map(<[u64]>::to_vec).collect();
+        }
+        let page_bytes = self.0.size(vnode) as usize / numbers.len().max(1);
+        numbers.chunks((BATCH_BYTES_MAX / page_bytes.max(1)).clamp(1, BLOCK_ROWS_MAX)).map(<[u64]>::to_vec).collect()
+    }
+
+    /// All rows of these pages.
+    pub fn rows(&self, vnode: Vnode, pages: &[u64]) -> Vec<(RowId, StoredRow<'_>)> {
+        let fetched = self.fetch(pages.iter().map(|number| (vnode, *number)));
+        pages.iter().zip(fetched).flat_map(|(number, page)| Page::read(page).with_ids(*number)).collect()
+    }
+
+    pub fn remove(&mut self, vnode: Vnode, pages: &[u64]) {
+        pages.iter().for_each(|number| self.0.remove(Key::new(vnode, Sortable::new(*number).bytes())));
+    }
+
+    fn fetch(&self, pages: impl Iterator<Item = (Vnode, u64)>) -> Vec<&[u8]> {
+        let names: Vec<_> = pages.map(|(vnode, number)| (vnode, Sortable::new(number))).collect();
+        let keys: Vec<Key> = names.iter().map(|(vnode, name)| Key::new(*vnode, name.bytes())).collect();
+        let keys = keys.chunks(self.0.prefetch_keys()).inspect(|keys| self.0.prefetch(keys)).flatten();
+        keys.map(|key| self.0.get(*key).expect("an id names a stored row")).collect()
+    }
+
+    /// The rows with these ids, which must ascend within each vnode.
+    pub fn read(&self, ids: &[(Vnode, RowId)]) -> Vec<StoredRow<'_>> {
+        let page_of = |(vnode, id): &(Vnode, RowId)| (*vnode, id.0 >> ROW_BITS);
+        let by_page = || ids.chunk_by(|a, b| page_of(a) == page_of(b));
+        let mut rows = Vec::with_capacity(ids.len());
+        for (ids, page) in by_page().zip(self.fetch(by_page().map(|ids| page_of(&ids[0])))) {
+            let (mut page, mut next) = (Page::read(page), 0);
+            for (_, id) in ids {
+                let place = id.0 as usize % PAGE_ROWS_MAX;
+                rows.push(page.nth(place - next).expect("an id names a stored row"));
+                next = place + 1;
+            }
+        }
+        rows
+    }
+
+    /// Announces calls of [`Pages::add`] with these hashes.
+    pub fn prefetch(&self, hashes: impl Iterator<Item = (Vnode, u32)>) {
+        let names: Vec<_> = hashes.map(|(vnode, hash)| (vnode, Sortable::new(u64::from(hash >> ROW_BITS)))).collect();
+        self.0.prefetch(&Vec::from_iter(names.iter().map(|(vnode, name)| Key::new(*vnode, name.bytes()))));
+    }
+
+    /// Adds copies of a row, or removes them. A row must always come with the same hash. If it takes the place of another
+    /// with that hash, it gets that one's id. The result is `None` if the row's count does not fit.
+    pub fn add(&mut self, vnode: Vnode, hash: u32, change: StoredRow) -> Option<(RowId, Presence)> {
+        // A full page keeps its vacant places, and so tells a search to go on in the next one.
+        let (mut number, mut vacancy) = (u64::from(hash >> ROW_BITS), None);
+        let (id, old_count) = 'search: loop {
+            let page = self.0.get(Key::new(vnode, Sortable::new(number).bytes())).map(Page::read);
+            let mut id = number << ROW_BITS;
+            for row in page.unwrap_or_default() {
+                if row.count == 0 {
+                    vacancy.get_or_insert(id);
+                } else if row.bytes == change.bytes {
+                    break 'search (id, row.count);
+                }
+                id += 1;
+            }
+            if id >> ROW_BITS == number {
+                break (vacancy.unwrap_or(id), 0);
+            }
+            number += 1;
+        };
+        let (count, place) = (old_count.checked_add(change.count)?, id as usize % PAGE_ROWS_MAX);
+        self.0.update(Key::new(vnode, Sortable::new(id >> ROW_BITS).bytes()), |page, out| {
+            let mut rows: Vec<StoredRow> = page.map(Page::read).unwrap_or_default().collect();
+            rows.resize(rows.len().max(place + 1), change);
+            rows[place] = StoredRow { bytes: if count == 0 { &[] } else { change.bytes }, count };
+            while rows.len() < PAGE_ROWS_MAX && rows.pop_if(|row| row.count == 0).is_some() {}
+            Page::write(&rows, out);
+            if rows.is_empty() { Update::Remove } else { Update::Put }
+        });
+        let presence = match (old_count != 0, count != 0) {
+            (false, true) => Presence::Came,
+            (true, false) => Presence::Went,
+            _ => Presence::Stayed,
+        };
+        Some((RowId(id), presence))
+    }
+}
