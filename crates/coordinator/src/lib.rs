@@ -20,7 +20,7 @@ mod trace;
 pub use config::Config;
 pub use freshet_exchange::Routing;
 pub use log::{
-    BackupError, Copied, Entry, Imported, Ledger, PATIENCE, back_up, extend_backup, restore, restore_found,
-    unless_failing,
+    BackupError, Copied, Entry, Imported, Ledger, PATIENCE, ReplicaState, back_up, extend_backup, restore,
+    restore_found, unless_failing,
 };
 pub use node::run;

@@ -92,7 +92,7 @@ fn leave_out_largest(logged: &mut Vec<Logged>, bytes_max: u64) -> Vec<ChangeSize
     logged.extract_if(.., |changes| left_out.contains(&changes.view)).map(size).collect()
 }
 
-/// Those of the views whose changes in `after + 1 ..= upto` this pool can't give, each with the reason.
+/// Those of the views whose changes in `after + 1 ..= upto` this team can't give, each with the reason.
 fn absent_views(lane: &mut Lane, views: &ViewSet, after: Epoch, upto: Epoch) -> BTreeMap<ViewId, Failure> {
     let stopped = lane.stopped.keys().copied().filter(|view| views.contains(*view));
     let absent = views.difference(&lane.views).chain(stopped).filter_map(|view| absence(lane, view));
@@ -105,8 +105,8 @@ fn absent_views(lane: &mut Lane, views: &ViewSet, after: Epoch, upto: Epoch) -> 
     absent
 }
 
-/// A pool knows the changes of a view that has moved for exactly the epochs in which it computed it. So it is with a view
-/// that another pool may have built sooner.
+/// A team knows the changes of a view that has moved for exactly the epochs in which it computed it. So it is with a view
+/// that another team may have built sooner.
 fn account_for_moves(
     lane: &mut Lane,
     views: &ViewSet,

@@ -19,7 +19,7 @@ use freshet_protocol::samples::Samples;
 use freshet_protocol::stop::Trial;
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
-use freshet_protocol::{DEFAULT_POOL, Epoch, Name, ObjectKey, Stage, Vnode};
+use freshet_protocol::{Epoch, ObjectKey, Stage, TeamId, Vnode};
 use freshet_state::Unreadable;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -44,8 +44,8 @@ const HISTORY_SHARE: u64 = 5;
 const HISTORY_BYTES_MIN: u64 = 1 << 20;
 
 pub struct Dataflow {
-    /// The pool of workers whose part of the catalog it computes.
-    worker_pool: Name,
+    /// The team whose part of the catalog it computes.
+    team: TeamId,
     catalog: LeanCatalog,
     lanes: Vec<Lane>,
     /// A thread for each lane but the first.
@@ -66,7 +66,7 @@ impl Dataflow {
         let pool = ThreadPoolBuilder::new().num_threads(threads - 1).stack_size(STACK_BYTES);
         let pool = (threads > 1).then(|| pool.thread_name(|_| "lane".into()).build().expect("threads can be started"));
         Self {
-            worker_pool: DEFAULT_POOL.into(),
+            team: TeamId::default(),
             catalog: LeanCatalog::default(),
             lanes: (0..threads).map(|_| Lane::new(memory_budget / threads as u64)).collect(),
             pool,
@@ -84,10 +84,10 @@ impl Dataflow {
         Self { is_swapping, ..self }
     }
 
-    /// Has it compute this pool's views in place of the default pool's.
+    /// Has it compute this team's views in place of the default team's.
     #[must_use]
-    pub fn in_pool(self, worker_pool: Name) -> Self {
-        Self { worker_pool, ..self }
+    pub fn in_team(self, team: TeamId) -> Self {
+        Self { team, ..self }
     }
 
     /// Lets state that would take the engine past `budget` bytes go to sorted runs, which it reads through `reader`.
@@ -257,21 +257,21 @@ impl Engine for Dataflow {
     }
 
     fn set_catalog(&mut self, catalog: Bytes) -> Result<(), Halt> {
-        self.catalog.set(catalog, &self.worker_pool)?;
+        self.catalog.set(catalog, &self.team)?;
         self.share_catalog();
         Ok(())
     }
 
     fn trim(&self, work: &mut Work, catalog: &[u8]) {
         if let Ok(catalog) = Catalog::decode(catalog) {
-            let catalog = catalog.into_pool(&self.worker_pool);
+            let catalog = catalog.into_team(&self.team);
             crate::circuit::trim(work, &catalog, &self.lanes[0].left_out(&catalog));
         }
     }
 
     fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Next, Halt> {
         assert_eq!(work.all_inputs().count(), slices.len(), "one slice an input");
-        if self.catalog.follow(work.built, &self.worker_pool)? {
+        if self.catalog.follow(work.built, &self.team)? {
             self.share_catalog();
         }
         let inputs = work.all_inputs().zip(slices).enumerate();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_operators::OverBudget;
 use freshet_operators::counts::CountOverflow;
-use freshet_plan::PoolCatalog;
+use freshet_plan::TeamCatalog;
 use freshet_protocol::engine::{Halt, Layout, Next};
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
@@ -40,7 +40,7 @@ const NO_HISTORY: [u8; 4] = [0; 4];
 pub struct Lane {
     pub state: State,
     pub history: History,
-    pub catalog: Arc<PoolCatalog>,
+    pub catalog: Arc<TeamCatalog>,
     /// The names under which the changes of the catalog's views and tables can be asked for.
     pub views: ViewSet,
     pub circuit: Circuit,
@@ -106,7 +106,7 @@ impl Lane {
         (self.layout, self.owned) = (Some(layout), owned);
     }
 
-    pub fn set_catalog(&mut self, catalog: Arc<PoolCatalog>) {
+    pub fn set_catalog(&mut self, catalog: Arc<TeamCatalog>) {
         if let Some(layout) = &self.layout {
             self.stopped = catalog.stopped_views(&layout.stopped, &layout.stopped_tables);
         }
@@ -183,7 +183,7 @@ impl Lane {
     }
 
     /// What is stopped under this catalog: views, their readers, a replan, and each [`ViewId::narrowing`].
-    pub fn left_out(&self, catalog: &PoolCatalog) -> BTreeSet<ViewId> {
+    pub fn left_out(&self, catalog: &TeamCatalog) -> BTreeSet<ViewId> {
         let Some(layout) = &self.layout else { return BTreeSet::new() };
         let stops = layout.stopped.iter().filter(|stop| layout.stopped_since.holds(stop.view, catalog.version));
         let stops: Vec<Failure> = stops.cloned().collect();

@@ -5,23 +5,23 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_plan::Catalog;
-use freshet_plan::{Graph, Op, Plan, PoolCatalog};
-use freshet_protocol::CatalogVersion;
+use freshet_plan::{Graph, Op, Plan, TeamCatalog};
 use freshet_protocol::engine::Halt;
+use freshet_protocol::{CatalogVersion, TeamId};
 
 #[derive(Default)]
 pub struct LeanCatalog {
     encoded: Bytes,
     /// The last [`freshet_protocol::work::Work::built`].
     built: CatalogVersion,
-    pub decoded: Arc<PoolCatalog>,
+    pub decoded: Arc<TeamCatalog>,
 }
 
 impl LeanCatalog {
     /// Each generation begins with a catalog, mostly the same one. That is not held twice.
-    pub fn set(&mut self, encoded: Bytes, pool: &str) -> Result<(), Halt> {
+    pub fn set(&mut self, encoded: Bytes, team: &TeamId) -> Result<(), Halt> {
         if encoded.is_empty() || encoded != self.encoded {
-            self.decoded = decode(&encoded, pool, self.built)?;
+            self.decoded = decode(&encoded, team, self.built)?;
             self.encoded = encoded;
         }
         Ok(())
@@ -29,20 +29,20 @@ impl LeanCatalog {
 
     /// Lets go of the backfill's graph if that has ended, or brings it back if a recovery has undone its end. Says whether it
     /// did either.
-    pub fn follow(&mut self, built: CatalogVersion, pool: &str) -> Result<bool, Halt> {
+    pub fn follow(&mut self, built: CatalogVersion, team: &TeamId) -> Result<bool, Halt> {
         let is_running = |built| self.decoded.build.as_ref().is_some_and(|build| build.version > built);
         let has_changed = is_running(built) != is_running(self.built);
         if has_changed {
-            self.decoded = decode(&self.encoded, pool, built)?;
+            self.decoded = decode(&self.encoded, team, built)?;
         }
         self.built = built;
         Ok(has_changed)
     }
 }
 
-fn decode(encoded: &[u8], pool: &str, built: CatalogVersion) -> Result<Arc<PoolCatalog>, Halt> {
+fn decode(encoded: &[u8], team: &TeamId, built: CatalogVersion) -> Result<Arc<TeamCatalog>, Halt> {
     let catalog = Catalog::decode(encoded).map_err(|error| Halt::Malformed(format!("the catalog: {error}")))?;
-    let mut catalog = catalog.into_pool(pool);
+    let mut catalog = catalog.into_team(team);
     for view in catalog.views.values_mut() {
         view.sql = String::new();
         if let Some(materialized) = &mut view.materialized {
@@ -58,7 +58,7 @@ fn decode(encoded: &[u8], pool: &str, built: CatalogVersion) -> Result<Arc<PoolC
 #[cfg(test)]
 mod tests {
     use freshet_plan::{Build, NodeId};
-    use freshet_protocol::DEFAULT_POOL;
+    use freshet_protocol::DEFAULT_TEAM;
 
     use super::*;
 
@@ -66,14 +66,14 @@ mod tests {
     fn small_worker_falls_behind_for_no_graph_of_an_ended_backfill() {
         let graph = Graph { next: NodeId(9), ..Graph::default() };
         let build = Build { version: CatalogVersion(2), graph: graph.clone(), seeds: Vec::new() };
-        let encoded = Bytes::from(PoolCatalog { build: Some(build), ..PoolCatalog::default() }.into_cluster().encode());
+        let encoded = Bytes::from(TeamCatalog { build: Some(build), ..TeamCatalog::default() }.into_cluster().encode());
         let mut catalog = LeanCatalog::default();
         // A recovery goes back to before the end of the backfill.
         for (built, has_changed, is_kept) in [(1, false, true), (2, true, false), (2, false, false), (1, true, true)] {
-            catalog.set(encoded.clone(), DEFAULT_POOL).unwrap();
+            catalog.set(encoded.clone(), &DEFAULT_TEAM).unwrap();
             let earlier = Arc::clone(&catalog.decoded);
-            assert_eq!(catalog.follow(CatalogVersion(built), DEFAULT_POOL).unwrap(), has_changed);
-            catalog.set(encoded.clone(), DEFAULT_POOL).unwrap();
+            assert_eq!(catalog.follow(CatalogVersion(built), &DEFAULT_TEAM).unwrap(), has_changed);
+            catalog.set(encoded.clone(), &DEFAULT_TEAM).unwrap();
             assert_eq!(Arc::ptr_eq(&earlier, &catalog.decoded), !has_changed);
             assert_eq!(catalog.decoded.build.as_ref().unwrap().graph == graph, is_kept);
         }

@@ -36,7 +36,7 @@ pub fn is_long_ago((epoch, time): (Epoch, Timestamp), (present, now): (Epoch, Ti
     now.since(time) > REMEMBERED_TIME_MIN && present.0.saturating_sub(epoch.0) > REMEMBERED_EPOCHS_MIN
 }
 
-/// A span of epochs in which a view was exact in this pool.
+/// A span of epochs in which a view was exact in this team.
 #[derive(Serialize, Deserialize)]
 struct Stay {
     birth: Epoch,
@@ -52,7 +52,7 @@ pub struct Ledger<'a> {
     pub timelines: Timelines<'a>,
     pub sums: Sums<'a>,
     lapsed: Map<'a>,
-    /// For each view that has moved to another pool, its latest [`Stay`]s here.
+    /// For each view that has moved to another team, its latest [`Stay`]s here.
     stays: Map<'a>,
 }
 
@@ -69,7 +69,7 @@ impl<'a> Ledger<'a> {
         self.births.get(Key::new(Vnode::SHARED, postcard::to_slice(&view, key).expect("it fits"))).map(decode)
     }
 
-    /// Whether the view was exact here in all of `after ..= upto`, although it may have moved to another pool since.
+    /// Whether the view was exact here in all of `after ..= upto`, although it may have moved to another team since.
     /// `upto` has finished.
     pub fn was_exact(&self, view: ViewId, after: Epoch, upto: Epoch) -> bool {
         self.birth(view).is_some_and(|birth| birth <= after)
@@ -113,7 +113,7 @@ impl<'a> Ledger<'a> {
         circuit.left_out.iter().for_each(|node| self.lapsed.put(Key::new(Vnode::SHARED, &encode(node)), &[]));
     }
 
-    /// Forgets the views and nodes that were dropped or stopped. Of a view that has moved to another pool it keeps what
+    /// Forgets the views and nodes that were dropped or stopped. Of a view that has moved to another team it keeps what
     /// is needed to resume a subscription from before the move.
     fn retain_running(&mut self, circuit: &Circuit, flight: &Flight) {
         let elsewhere = &circuit.catalog.elsewhere;

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshet_plan::{Column, Node, Op, Plan, PoolCatalog, Table, Task, Type, View};
+use freshet_plan::{Column, Node, Op, Plan, Table, Task, TeamCatalog, Type, View};
 use freshet_protocol::engine::{Halt, Layout, Next};
 use freshet_protocol::results::{Source, ViewError};
 use freshet_protocol::work::Work;
@@ -41,7 +41,7 @@ impl OneShot {
         Self::start(catalog, tables, plan, now)
     }
 
-    fn start(catalog: PoolCatalog, tables: BTreeMap<Source, TableId>, plan: &Plan, now: Timestamp) -> Self {
+    fn start(catalog: TeamCatalog, tables: BTreeMap<Source, TableId>, plan: &Plan, now: Timestamp) -> Self {
         let layout = Layout {
             me: Rank(0),
             members: 1,
@@ -183,9 +183,9 @@ impl Incremental {
     }
 }
 
-fn catalog_of(plan: &Plan) -> (PoolCatalog, BTreeMap<Source, TableId>) {
+fn catalog_of(plan: &Plan) -> (TeamCatalog, BTreeMap<Source, TableId>) {
     let (graph, result) = freshet_sharing::lower(plan);
-    let (mut catalog, mut tables) = (PoolCatalog { graph, ..PoolCatalog::default() }, BTreeMap::new());
+    let (mut catalog, mut tables) = (TeamCatalog { graph, ..TeamCatalog::default() }, BTreeMap::new());
     for node in catalog.graph.nodes.values_mut() {
         let source = match node.task {
             Task::Op(Op::Table(table)) => Source::Table(table),

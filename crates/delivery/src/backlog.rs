@@ -1,4 +1,4 @@
-//! Brings a ring up to its pool's feed after the workers have left its view out of a round.
+//! Brings a ring up to its team's feed after the workers have left its view out of a round.
 //!
 //! The view's subscribers wait meanwhile, at the last whole epoch, and all other views go on. Changes for which there is
 //! no room now are left with the workers. An epoch that could never fit is skipped, and those who needed it get a snapshot.
@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use freshet_limits::Claim;
 use freshet_protocol::results::Failure;
-use freshet_protocol::{Epoch, Name};
+use freshet_protocol::{Epoch, TeamId};
 use freshet_uplink::Uplink;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -20,9 +20,9 @@ use crate::ring::Run;
 /// Several epochs are read together only if they take at most one in so many of the budget's bytes.
 const STEP_SHARE: usize = 8;
 
-/// One pool's task of catching one view up. The view's state lists the pool for as long as this exists.
+/// One team's task of catching one view up. The view's state lists the team for as long as this exists.
 pub(crate) struct Backlog {
-    pool: Name,
+    team: TeamId,
     channel: Arc<Channel>,
 }
 
@@ -35,29 +35,29 @@ enum Step {
     /// The workers no longer have the oldest of the changes.
     Forgotten,
     Failed(Failure),
-    /// The workers have changed under the read, or another pool was quicker.
+    /// The workers have changed under the read, or another team was quicker.
     Interrupted,
 }
 
 impl Backlog {
-    /// `catching_up` is that of the channel's state. `None` if the pool is already at it.
-    pub fn begin(pool: &Name, channel: &Arc<Channel>, catching_up: &mut Vec<Name>) -> Option<Backlog> {
-        if catching_up.contains(pool) {
+    /// `catching_up` is that of the channel's state. `None` if the team is already at it.
+    pub fn begin(team: &TeamId, channel: &Arc<Channel>, catching_up: &mut Vec<TeamId>) -> Option<Backlog> {
+        if catching_up.contains(team) {
             return None;
         }
-        catching_up.push(pool.clone());
-        Some(Backlog { pool: pool.clone(), channel: channel.clone() })
+        catching_up.push(team.clone());
+        Some(Backlog { team: team.clone(), channel: channel.clone() })
     }
 
-    /// Ends when the ring has reached the pool's newest published epoch, or needs this pool no more. It must be polled
-    /// by the task of the pool's feed, so that no round is published between its last look and its end.
+    /// Ends when the ring has reached the team's newest published epoch, or needs this team no more. It must be polled
+    /// by the task of the team's feed, so that no round is published between its last look and its end.
     pub async fn catch_up(self, shared: &Shared, uplink: &Uplink, turns: &Semaphore) {
         while let Some((after, upto)) = self.missing(shared) {
             let step = async {
                 let _turn = turns.acquire().await;
                 self.read(shared, uplink, after, upto).await
             };
-            // A pool that has stalled must not keep its claim on memory once another has served these epochs.
+            // A team that has stalled must not keep its claim on memory once another has served these epochs.
             let step = tokio::select! {
                 biased;
                 step = step => step,
@@ -77,11 +77,11 @@ impl Backlog {
                     state.ring.lose(Epoch(epoch.0 - 1));
                 }
                 Step::Forgotten if is_new(upto) => state.ring.skip_to(upto),
-                // The view came to this pool after the ring's head. Subscribers recall the gap from the pool before.
+                // The view came to this team after the ring's head. Subscribers recall the gap from the team before.
                 Step::Failed(failure) if failure.is_elsewhere() && state.catching_up.len() == 1 && is_new(upto) => {
                     state.ring.skip_to(upto);
                 }
-                Step::Failed(failure) => return shared.drop_server(&mut state, &self.pool, failure),
+                Step::Failed(failure) => return shared.drop_server(&mut state, &self.team, failure),
                 Step::Read(..) | Step::NoRoom(_) | Step::Forgotten | Step::Interrupted => continue,
             }
             // So large a change may have made a view fit that had no room for its snapshot.
@@ -96,12 +96,12 @@ impl Backlog {
         }
     }
 
-    /// The ring's head and the pool's newest published epoch, if this pool has anything to add.
+    /// The ring's head and the team's newest published epoch, if this team has anything to add.
     fn missing(&self, shared: &Shared) -> Option<(Epoch, Epoch)> {
-        let upto = shared.visible.borrow().of(&self.pool)?.epoch;
+        let upto = shared.visible.borrow().of(&self.team)?.epoch;
         let is_watched = shared.channels.contains(&self.channel);
         let state = self.channel.state();
-        let is_served = state.route.server(&self.pool).is_some() && state.ring.end().is_none();
+        let is_served = state.route.server(&self.team).is_some() && state.ring.end().is_none();
         (is_watched && is_served && state.ring.head() < upto).then(|| (state.ring.head(), upto))
     }
 
@@ -134,6 +134,6 @@ impl Backlog {
 
 impl Drop for Backlog {
     fn drop(&mut self) {
-        self.channel.state().catching_up.retain(|pool| *pool != self.pool);
+        self.channel.state().catching_up.retain(|team| *team != self.team);
     }
 }

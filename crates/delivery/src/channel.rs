@@ -8,7 +8,7 @@ use freshet_limits::{Budget, Claim};
 use freshet_plan::{Column, Element, Type};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Failure;
-use freshet_protocol::{CatalogVersion, Epoch, Name, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, TeamId, ViewId};
 use freshet_rows::Codec;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
@@ -133,12 +133,12 @@ pub(crate) struct Channel {
 }
 
 pub(crate) struct State {
-    /// The pools that serve the view, without those in which it is known to be stopped.
+    /// The teams that serve the view, without those in which it is known to be stopped.
     pub route: Route,
     /// The newest epoch that any of them has published and that the ring reaches. A view that has ended needs no ring.
     pub shown: Sealed,
-    /// The pools that are reading changes which their feeds' rounds have left out. Each has a [`crate::backlog::Backlog`].
-    pub catching_up: Vec<Name>,
+    /// The teams that are reading changes which their feeds' rounds have left out. Each has a [`crate::backlog::Backlog`].
+    pub catching_up: Vec<TeamId>,
     /// When they have recently added to the ring, each time with the head that it had before.
     pub late_additions: VecDeque<(Instant, Epoch)>,
     pub ring: Ring,

@@ -156,7 +156,7 @@ impl Deferred {
 
     async fn read(&self) -> Result<(Bytes, Claim), Unloaded> {
         let Keeper { epoch, route, .. } = &self.remote.keeper;
-        let uplink = self.shared.uplink.among(route.pools());
+        let uplink = self.shared.uplink.among(route.teams());
         loop {
             self.claim(self.remote.bytes.load(Relaxed))?;
             let survey = Survey::take(&uplink, self.channel.id, Epoch(epoch.0 - 1), *epoch).await;

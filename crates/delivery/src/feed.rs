@@ -1,4 +1,4 @@
-//! Pulls the changes of the watched views from the workers of one pool, and publishes them an epoch at a time.
+//! Pulls the changes of the watched views from the workers of one team, and publishes them an epoch at a time.
 //!
 //! The question for the next epoch is already with the workers while they compute it, so its changes take one trip to
 //! get here. A gateway that has fallen behind asks for several epochs at once. The loop also runs with nothing watched,
@@ -6,7 +6,7 @@
 //!
 //! A round's answers are bounded in bytes. A view whose changes do not fit falls behind alone, until `backlog` has read them.
 //!
-//! A view in several pools has one ring. The feed that has an epoch first adds it, and the others compare.
+//! A view in several teams has one ring. The feed that has an epoch first adds it, and the others compare.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, Source};
-use freshet_protocol::{CatalogVersion, Epoch, Name, ViewId, ViewSet};
+use freshet_protocol::{CatalogVersion, Epoch, TeamId, ViewId, ViewSet};
 use freshet_uplink::{Cluster, Uplink};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -30,7 +30,7 @@ use crate::{Route, Shared, Version, changes, lock};
 const ROUND_EPOCHS_MAX: u64 = 32;
 /// A round's answers take at most one in so many of the budget's bytes.
 const ROUND_SHARE: usize = 8;
-/// How many views' backlogs are read from one pool at a time. Each takes two or more questions to every worker.
+/// How many views' backlogs are read from one team at a time. Each takes two or more questions to every worker.
 const BACKLOGS_READ_MAX: usize = 8;
 /// A ring serves the readers that are a little behind. The workers keep a minute's changes for all others.
 const RING_AGE_MAX: Duration = Duration::from_secs(15);
@@ -100,9 +100,9 @@ impl Shared {
         }
         let (channel, used) = channels.entry(id).or_insert_with(|| {
             let route = Route::of(&routed_by.catalog, source);
-            self.note_use_of_pools(&route);
+            self.note_use_of_teams(&route);
             let visible = self.visible.borrow();
-            let unbuilt = if route.is_default_pool() { visible.default.clone() } else { self.nothing.clone() };
+            let unbuilt = if route.is_default_team() { visible.default.clone() } else { self.nothing.clone() };
             let shown = route.readable(&visible).unwrap_or(unbuilt);
             let (name, columns) = version.catalog.describe(source.into());
             let view = version.catalog.views.get(&id);
@@ -126,14 +126,14 @@ impl Shared {
             let route = Route::of(catalog, source);
             let mut state = channel.state();
             if !catalog.views.contains_key(id) {
-                // Its pools would say so too, but they may be far behind or without workers.
-                if !state.route.is_default_pool() {
+                // Its teams would say so too, but they may be far behind or without workers.
+                if !state.route.is_default_team() {
                     state.ring.fail(Failure::dropped(*id));
                     self.recall.reroute();
                 }
             } else if route != Route::of(&watched.routed_by.catalog, source) {
-                self.note_use_of_pools(&route);
-                self.note_use_of_pools(&state.route);
+                self.note_use_of_teams(&route);
+                self.note_use_of_teams(&state.route);
                 state.route = route;
                 self.recall.reroute();
             }
@@ -142,35 +142,35 @@ impl Shared {
         watched.routed_by = version.clone();
     }
 
-    /// A pool will say no more of a view.
-    pub fn note_stopped(&self, pool: &str, failure: Failure) {
+    /// A team will say no more of a view.
+    pub fn note_stopped(&self, team: &TeamId, failure: Failure) {
         if let Some((channel, _)) = lock(&self.channels.0).channels.get(&failure.view) {
-            self.drop_server(&mut channel.state(), pool, failure);
+            self.drop_server(&mut channel.state(), team, failure);
         }
     }
 
-    /// The view ends unless another pool serves it. If the failure says that it is elsewhere, the catalog will tell where.
-    pub fn drop_server(&self, state: &mut State, pool: &str, failure: Failure) {
-        if state.route.server(pool).is_none() || failure.is_elsewhere() {
+    /// The view ends unless another team serves it. If the failure says that it is elsewhere, the catalog will tell where.
+    pub fn drop_server(&self, state: &mut State, team: &TeamId, failure: Failure) {
+        if state.route.server(team).is_none() || failure.is_elsewhere() {
             return;
         }
-        match state.route.without(pool) {
+        match state.route.without(team) {
             Some(route) => state.route = route,
             None => state.ring.fail(failure),
         }
         self.recall.reroute();
     }
 
-    fn note_use_of_pools(&self, route: &Route) {
-        if !route.is_default_pool() {
-            self.visible.send_if_modified(|visible| !std::mem::replace(&mut visible.uses_pools, true));
+    fn note_use_of_teams(&self, route: &Route) {
+        if !route.is_default_team() {
+            self.visible.send_if_modified(|visible| !std::mem::replace(&mut visible.uses_teams, true));
         }
     }
 }
 
-/// What one pool has said of the epochs after `after`, up to `sealed`.
+/// What one team has said of the epochs after `after`, up to `sealed`.
 struct Round<'a> {
-    pool: &'a Name,
+    team: &'a TeamId,
     after: Epoch,
     sealed: Sealed,
     asked: ViewSet,
@@ -179,16 +179,16 @@ struct Round<'a> {
     backlogs: Vec<Backlog>,
 }
 
-pub(crate) async fn run(shared: &Shared, pool: &Name) {
-    let (uplink, mut history) = (shared.uplink.among([pool.clone()]), History::default());
+pub(crate) async fn run(shared: &Shared, team: &TeamId) {
+    let (uplink, mut history) = (shared.uplink.among([team.clone()]), History::default());
     let turns = Semaphore::new(BACKLOGS_READ_MAX);
     // Holds each watched view at most once.
     let mut backlogs = FuturesUnordered::new();
     // A restored cluster replays epochs that no gateway is told of, so the first round waits for the oldest known one.
     let oldest_known = |cluster: &Cluster| cluster.at_or_after(Epoch(0)).map_or(Epoch(0), |oldest| oldest.epoch);
-    let mut done = uplink.until(|cluster| Some(cluster.computed_epoch(pool)?.max(oldest_known(cluster)))).await;
+    let mut done = uplink.until(|cluster| Some(cluster.computed_epoch(team)?.max(oldest_known(cluster)))).await;
     loop {
-        let mut next = std::pin::pin!(next_round(shared, &uplink, pool, &mut done));
+        let mut next = std::pin::pin!(next_round(shared, &uplink, team, &mut done));
         let mut round = loop {
             tokio::select! {
                 biased;
@@ -201,42 +201,42 @@ pub(crate) async fn run(shared: &Shared, pool: &Name) {
     }
 }
 
-/// Asks for the epochs after the pool's newest published one. `done` is the newest that all its workers have finished.
-async fn next_round<'a>(shared: &Shared, uplink: &Uplink, pool: &'a Name, done: &mut Epoch) -> Round<'a> {
-    let visible = shared.visible.borrow().of(pool).unwrap_or(shared.nothing.clone());
-    let views = if visible.epoch == Epoch(0) { ViewSet::default() } else { askable(shared, pool, &visible) };
+/// Asks for the epochs after the team's newest published one. `done` is the newest that all its workers have finished.
+async fn next_round<'a>(shared: &Shared, uplink: &Uplink, team: &'a TeamId, done: &mut Epoch) -> Round<'a> {
+    let visible = shared.visible.borrow().of(team).unwrap_or(shared.nothing.clone());
+    let views = if visible.epoch == Epoch(0) { ViewSet::default() } else { askable(shared, team, &visible) };
     let reach = if views.is_empty() { *done } else { Epoch(visible.epoch.0 + ROUND_EPOCHS_MAX).min(*done) };
     let upto = reach.max(visible.epoch.next());
     let after = if views.is_empty() { Epoch(upto.0 - 1) } else { visible.epoch };
-    let bytes_max = shared.answer_bytes_max(std::slice::from_ref(pool), ROUND_SHARE);
+    let bytes_max = shared.answer_bytes_max(std::slice::from_ref(team), ROUND_SHARE);
     let runs;
     (runs, *done) = changes::ask(uplink, views.clone(), after, upto, bytes_max).await;
     let sealed = uplink.until(|cluster| cluster.at_or_after(upto)).await;
     match runs {
-        Some(runs) if sealed.epoch == upto => Round { pool, after, sealed, asked: views, runs, backlogs: Vec::new() },
+        Some(runs) if sealed.epoch == upto => Round { team, after, sealed, asked: views, runs, backlogs: Vec::new() },
         // We were away for longer than the cluster remembers. Each subscriber recalls what it can of the gap.
         _ => {
-            tracing::warn!(%pool, %after, "fell behind the changes that the workers retain");
+            tracing::warn!(%team, %after, "fell behind the changes that the workers retain");
             let sealed = uplink.until(|cluster| cluster.at_or_after(*done)).await;
             let after = Epoch(sealed.epoch.0 - 1);
             (_, *done) = changes::ask(uplink, ViewSet::default(), after, sealed.epoch, 0).await;
-            Round { pool, after, sealed, asked: ViewSet::default(), runs: BTreeMap::new(), backlogs: Vec::new() }
+            Round { team, after, sealed, asked: ViewSet::default(), runs: BTreeMap::new(), backlogs: Vec::new() }
         }
     }
 }
 
-/// The watched views that every worker of the pool knows of and that have not ended.
-fn askable(shared: &Shared, pool: &str, visible: &Sealed) -> ViewSet {
+/// The watched views that every worker of the team knows of and that have not ended.
+fn askable(shared: &Shared, team: &TeamId, visible: &Sealed) -> ViewSet {
     let watched = lock(&shared.channels.0);
     let live = |channel: &Channel| {
         let state = channel.state();
-        let is_known = state.route.server(pool).is_some_and(|server| server.since <= visible.catalog.version);
+        let is_known = state.route.server(team).is_some_and(|server| server.since <= visible.catalog.version);
         is_known && state.ring.end().is_none()
     };
     watched.channels.iter().filter(|(_, (channel, _))| live(channel)).map(|(id, _)| *id).collect()
 }
 
-/// Brings the pool's rings to the epoch and only then shows it, all under the lock that a new channel needs.
+/// Brings the team's rings to the epoch and only then shows it, all under the lock that a new channel needs.
 fn publish(shared: &Shared, round: &mut Round, history: &mut History) {
     let (now, sealed) = (Instant::now(), round.sealed.clone());
     let (old, recent) = history.push(sealed.epoch, now);
@@ -281,12 +281,12 @@ fn publish(shared: &Shared, round: &mut Round, history: &mut History) {
         now < *used + LINGER
     });
     shared.visible.send_modify(|visible| {
-        visible.publish(round.pool, sealed);
-        visible.uses_pools |= is_any_behind;
+        visible.publish(round.team, sealed);
+        visible.uses_teams |= is_any_behind;
     });
 }
 
-/// A pool has given other changes of a view than the pool that was first.
+/// A team has given other changes of a view than the team that was first.
 struct Disagreement;
 
 /// Adds what is new in a round to a view's ring, and compares the rest with what is there.
@@ -296,11 +296,11 @@ fn extend_ring(
     state: &mut State,
     round: &mut Round,
 ) -> Result<(), Disagreement> {
-    let Some(server) = state.route.server(round.pool).filter(|_| state.ring.end().is_none()) else { return Ok(()) };
+    let Some(server) = state.route.server(round.team).filter(|_| state.ring.end().is_none()) else { return Ok(()) };
     let (after, upto) = (round.after, round.sealed.epoch);
     if !round.asked.contains(channel.id) {
-        // A pool that is still building a view which others have served all along has nothing to show of it.
-        let takes_part = server.since == channel.created || server.since <= round.sealed.ready_in(round.pool);
+        // A team that is still building a view which others have served all along has nothing to show of it.
+        let takes_part = server.since == channel.created || server.since <= round.sealed.ready_in(round.team);
         if takes_part && state.ring.head() < upto {
             state.ring.skip_to(upto);
         }
@@ -308,12 +308,12 @@ fn extend_ring(
     }
     let mut run = round.runs.remove(&channel.id).unwrap_or_default();
     if let Some(failure) = run.failure.take() {
-        shared.drop_server(state, round.pool, failure);
+        shared.drop_server(state, round.team, failure);
         return Ok(());
     }
     if run.is_left_out || state.ring.head() < after && !state.catching_up.is_empty() {
         if state.ring.head() < upto {
-            round.backlogs.extend(Backlog::begin(round.pool, channel, &mut state.catching_up));
+            round.backlogs.extend(Backlog::begin(round.team, channel, &mut state.catching_up));
         }
         return Ok(());
     }
@@ -327,9 +327,9 @@ fn extend_ring(
     if agrees { Ok(()) } else { Err(Disagreement) }
 }
 
-fn report_disagreement(channel: &Channel, Round { pool, after, sealed, .. }: &Round) -> String {
+fn report_disagreement(channel: &Channel, Round { team, after, sealed, .. }: &Round) -> String {
     let report = format!(
-        "the pools of view \"{}\" disagree: {pool} has other changes after epoch {after}, up to {}, than were served. \
+        "the pools of view \"{}\" disagree: {team} has other changes after epoch {after}, up to {}, than were served. \
          This is a bug, and subscribers may hold wrong rows. Create the view again",
         channel.shape.name, sealed.epoch
     );

@@ -56,7 +56,7 @@ impl Keeper {
     fn asking(uplink: &Uplink, route: Route, question: Question, idle_max: Duration) -> Keeper {
         let epoch = question.epoch();
         let status = Arc::new(Mutex::new(Status { keeping: Keeping::Unknown, wanted_at: Instant::now() }));
-        let (uplink, shared, (changed, changes)) = (uplink.among(route.pools()), status.clone(), watch::channel(()));
+        let (uplink, shared, (changed, changes)) = (uplink.among(route.teams()), status.clone(), watch::channel(()));
         let task = tokio::spawn(async move {
             let set = |keeping| {
                 if std::mem::replace(&mut lock(&shared).keeping, keeping) != keeping {

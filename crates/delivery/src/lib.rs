@@ -30,13 +30,13 @@ mod message;
 mod origin;
 mod pacer;
 mod polls;
-mod pools;
 mod recall;
 mod relay;
 mod ring;
 mod snapshot;
 mod subscribe;
 mod subscription;
+mod teams;
 mod wide_rows;
 
 use std::num::NonZeroU32;
@@ -46,7 +46,8 @@ use std::time::Duration;
 
 use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Timestamp};
+use freshet_protocol::team::Replica;
+use freshet_protocol::{DEFAULT_TEAM, Epoch, TeamId, Timestamp};
 use freshet_uplink::Uplink;
 use tokio::sync::watch;
 
@@ -56,11 +57,11 @@ pub use deferred::Deferred;
 pub use delta::{Delta, DeltaRows};
 pub use live::{Definition, LivePlan, PLAN_BYTES_FREE, Planner, UnfitQuery};
 pub use message::{Body, InError, Json, Message, Reason};
-pub use pools::Route;
 pub use relay::CutShort;
 pub use snapshot::Snapshot;
 pub use subscribe::{Interest, Refusal};
 pub use subscription::Subscription;
+pub use teams::Route;
 pub use wide_rows::{WideRow, WideRows};
 
 #[derive(Clone)]
@@ -74,8 +75,8 @@ struct Shared {
     relay_turns: relay::Turns,
     live: live::LiveQueries,
     room_waits: polls::RoomWaits,
-    visible: watch::Sender<pools::Visible>,
-    /// Stands for a pool's newest published epoch before its first: epoch 0, as of when this gateway started.
+    visible: watch::Sender<teams::Visible>,
+    /// Stands for a team's newest published epoch before its first: epoch 0, as of when this gateway started.
     nothing: Sealed,
     pacer: pacer::Pacer,
     subscribers: AtomicUsize,
@@ -90,7 +91,7 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
     let nothing = Sealed { epoch: Epoch(0), time: uplink.now(), ..Sealed::default() };
     let (recall, wants) = recall::Recall::new();
     let visible =
-        pools::Visible { default: nothing.clone(), others: Default::default(), uses_pools: false, publications: 0 };
+        teams::Visible { default: nothing.clone(), others: Default::default(), uses_teams: false, publications: 0 };
     let shared = Arc::new(Shared {
         catalogs: Catalogs::new(uplink.clone()),
         uplink,
@@ -108,9 +109,9 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
     let delivery = Delivery(shared.clone());
     (delivery, async move {
         futures::join!(
-            pools::run_feeds(&shared),
-            pools::follow_catalog(&shared),
-            pools::end_orphans(&shared),
+            teams::run_feeds(&shared),
+            teams::follow_catalog(&shared),
+            teams::end_orphans(&shared),
             shared.pacer.run(shared.visible.subscribe(), message_rate),
             shared.live.sweep(&shared),
             shared.room_waits.sweep(),
@@ -125,14 +126,14 @@ impl Delivery {
         &self.0.catalogs
     }
 
-    /// The default pool's newest published epoch. Before the first it is epoch 0, as of when this gateway started.
+    /// The default team's newest published epoch. Before the first it is epoch 0, as of when this gateway started.
     pub fn visible(&self) -> Sealed {
         self.0.visible()
     }
 
-    /// Waits until the default pool's newest published epoch is one that will do.
+    /// Waits until the default team's newest published epoch is one that will do.
     pub async fn until_visible(&self, will_do: impl FnMut(&Sealed) -> bool) -> Sealed {
-        self.until_visible_in(DEFAULT_POOL, will_do).await
+        self.until_visible_in(&DEFAULT_TEAM, will_do).await
     }
 
     pub fn subscribers(&self) -> usize {
@@ -160,7 +161,7 @@ impl Shared {
     }
 
     /// Waits until there is something to pick. `pick` must not lock a channel, since those who hold one may publish.
-    async fn until<T>(&self, mut pick: impl FnMut(&pools::Visible) -> Option<T>) -> T {
+    async fn until<T>(&self, mut pick: impl FnMut(&teams::Visible) -> Option<T>) -> T {
         let mut visible = self.visible.subscribe();
         loop {
             if let Some(picked) = pick(&visible.borrow_and_update()) {
@@ -170,11 +171,12 @@ impl Shared {
         }
     }
 
-    /// What each worker of these pools may send in answer to a question for changes. All together may take one in `parts`
+    /// What each worker of these teams may send in answer to a question for changes. All together may take one in `parts`
     /// of the budget's bytes, as far as they are free.
-    fn answer_bytes_max(&self, pools: &[Name], parts: usize) -> u64 {
+    fn answer_bytes_max(&self, teams: &[TeamId], parts: usize) -> u64 {
         let (cluster, memory) = (self.uplink.cluster(), &self.memory.main);
-        let workers = pools.iter().filter_map(|pool| Some(cluster.placements.get(pool)?.names.len())).sum();
+        let workers =
+            teams.iter().filter_map(|team| Some(cluster.placements.get(&Replica::of(team))?.names.len())).sum();
         let free = memory.capacity().saturating_sub(memory.claimed());
         changes::share_of_worker(free.min(memory.capacity() / parts), workers)
     }

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::lock;
-use crate::pools::Visible;
+use crate::teams::Visible;
 
 /// Subscribers need turns in a stall too, to send `progress` on. A crowd that can't be served this often at the given
 /// rate is served faster.

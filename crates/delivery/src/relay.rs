@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_limits::Claim;
 use freshet_protocol::results::Source;
-use freshet_protocol::{Epoch, Name};
+use freshet_protocol::{Epoch, TeamId};
 use freshet_rows::Changes;
 use freshet_uplink::Contents;
 use tokio::sync::watch;
@@ -19,7 +19,7 @@ use crate::delta::Filter;
 use crate::keeper::{Keeper, Keeping};
 use crate::{Shape, Shared, lock};
 
-/// After this long, a read that has had no answer holds up only the other reads from its own pools.
+/// After this long, a read that has had no answer holds up only the other reads from its own teams.
 const TURN_MAX: Duration = Duration::from_secs(1);
 /// A client that has stalled must not have her epoch kept for good.
 const STALL_MAX: Duration = Duration::from_secs(600);
@@ -38,14 +38,14 @@ type Turn = tokio::sync::Mutex<()>;
 #[derive(Default)]
 pub(crate) struct Turns {
     of_gateway: Turn,
-    of_pools: Mutex<BTreeMap<Vec<Name>, Arc<Turn>>>,
+    of_teams: Mutex<BTreeMap<Vec<TeamId>, Arc<Turn>>>,
 }
 
 impl Turns {
     /// Waits for a turn and then for `room`, and runs `read`, which must claim what it gets.
-    async fn take<T>(&self, pools: Vec<Name>, room: impl Future, read: impl Future<Output = T>) -> T {
-        let of_pools = lock(&self.of_pools).entry(pools).or_default().clone();
-        let (_turn_of_pools, turn_of_gateway) = (of_pools.lock().await, self.of_gateway.lock().await);
+    async fn take<T>(&self, teams: Vec<TeamId>, room: impl Future, read: impl Future<Output = T>) -> T {
+        let of_teams = lock(&self.of_teams).entry(teams).or_default().clone();
+        let (_turn_of_teams, turn_of_gateway) = (of_teams.lock().await, self.of_gateway.lock().await);
         room.await;
         let mut read = pin!(read);
         if let Ok(outcome) = timeout(TURN_MAX, &mut read).await {
@@ -94,7 +94,7 @@ pub(crate) struct Relay {
 impl Relay {
     pub fn open(shared: &Arc<Shared>, channel: &Channel, epoch: Epoch, filter: &Filter) -> Relay {
         let route = channel.state().route.clone();
-        let contents = shared.uplink.among(route.pools()).contents(Source::View(channel.id), epoch);
+        let contents = shared.uplink.among(route.teams()).contents(Source::View(channel.id), epoch);
         Relay {
             shared: shared.clone(),
             contents: contents.up_to(shared.memory.page_bytes_max()),
@@ -120,7 +120,7 @@ impl Relay {
             while is_large && probe.resize_patiently(1).await.is_err() {}
             while !shared.memory.grow_for_view(&mut probe, 1).await {}
         };
-        let read = shared.relay_turns.take(keeper.route.pools().collect(), room, async {
+        let read = shared.relay_turns.take(keeper.route.teams().collect(), room, async {
             let pages = contents.next().await.map_err(|_| CutShort)?.unwrap_or_default();
             memory.force(pages.iter().map(Bytes::len).sum());
             contents.note_claimed();
@@ -148,9 +148,9 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn dead_pool_blocks_relays() {
+    async fn dead_team_blocks_relays() {
         let turns = Turns::default();
-        let read = |pool: &str| turns.take(vec![pool.into()], ready(()), ready(()));
+        let read = |pool| turns.take(vec![TeamId::first(pool)], ready(()), ready(()));
         let others = async {
             assert!(read("healthy").now_or_never().is_none());
             timeout(2 * TURN_MAX, read("healthy")).await.unwrap();
@@ -158,7 +158,7 @@ mod tests {
         };
         tokio::select! {
             biased;
-            () = turns.take(vec!["dead".into()], ready(()), pending()) => {}
+            () = turns.take(vec![TeamId::first("dead")], ready(()), pending()) => {}
             () = others => {}
         }
     }

@@ -58,7 +58,7 @@ pub(crate) struct Ring {
     /// No reader can start from an epoch before this one.
     oldest: Epoch,
     end: Option<End>,
-    /// Two pools have given different changes while the view was in error, so they kept different rows of it. Changes from
+    /// Two teams have given different changes while the view was in error, so they kept different rows of it. Changes from
     /// before and after an error then do not add up, and no reader is taken across one.
     errors_are_barriers: bool,
 }
@@ -265,7 +265,7 @@ mod tests {
     }
 
     #[test]
-    fn a_second_pool_adds_what_is_new_and_must_agree_on_the_rest() {
+    fn a_second_team_adds_what_is_new_and_must_agree_on_the_rest() {
         type Rows<'a> = &'a [(&'a [u8], i64)];
         let run = |epochs: &[(u64, Rows)]| {
             let encode = |&(epoch, rows): &(u64, Rows)| {
@@ -287,7 +287,7 @@ mod tests {
     }
 
     #[test]
-    fn no_reader_crosses_an_error_in_which_two_pools_kept_different_rows() {
+    fn no_reader_crosses_an_error_in_which_two_teams_kept_different_rows() {
         let error = Arc::new(ViewError { code: "x".into(), message: "x".into(), expression: None });
         // The view fails in epoch 11, which takes a row out of it. If it heals, that row comes back in epoch 13.
         let run = |row: &[u8], heals: bool| {

@@ -345,16 +345,16 @@ impl Subscription {
     fn shown(&self) -> Sealed {
         let (default, foremost) = {
             let visible = self.shared.visible.borrow();
-            if !visible.uses_pools {
+            if !visible.uses_teams {
                 return visible.default.clone();
             }
-            let pools = visible.others.values().chain([&visible.default]);
+            let teams = visible.others.values().chain([&visible.default]);
             (
                 visible.default.clone(),
-                pools.cloned().max_by_key(|sealed| sealed.epoch).unwrap_or(visible.default.clone()),
+                teams.cloned().max_by_key(|sealed| sealed.epoch).unwrap_or(visible.default.clone()),
             )
         };
-        // A view that has ended keeps the pace of any pool, so that its subscribers come to its end.
+        // A view that has ended keeps the pace of any team, so that its subscribers come to its end.
         let each = self.followed.iter().map(|followed| {
             let state = followed.channel.state();
             if state.ring.end().is_some() { foremost.clone() } else { state.shown.clone() }
@@ -446,7 +446,7 @@ impl Subscription {
     /// Whether all that it reads was built, and defined as it is now, at an epoch.
     fn exists_at(&self, sealed: &Sealed) -> bool {
         let defined_in = self.origin.as_ref().map_or(CatalogVersion(0), |origin| origin.defined_in);
-        // The view may have moved since, so the pools that built it need not be on its route.
+        // The view may have moved since, so the teams that built it need not be on its route.
         let is_built = |it: &Channel| sealed.has_built(it.created) || it.state().route.is_built_at(sealed);
         sealed.catalog.version >= defined_in && self.followed.iter().all(|followed| is_built(&followed.channel))
     }
@@ -671,7 +671,7 @@ impl Subscription {
                 continue;
             }
             let base = match state.base.as_ref().map(|(base, _)| base.clone()) {
-                // It is newer than the epoch just looked at, or another view's pool is behind. It is kept until then.
+                // It is newer than the epoch just looked at, or another view's team is behind. It is kept until then.
                 Some(Ok(base)) if base.epoch > visible.epoch => {
                     state.base = Some((Ok(base.clone()), Instant::now()));
                     drop(state);

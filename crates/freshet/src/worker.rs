@@ -10,7 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use freshet_dataflow::Dataflow;
-use freshet_protocol::Name;
+use freshet_protocol::team::Replica;
+use freshet_protocol::{Name, TeamId};
 use freshet_store::Store;
 use freshet_worker::{ComputeThread, Config, DiskCache, Exit};
 use tokio::runtime::Handle;
@@ -77,14 +78,14 @@ pub async fn run(flags: Flags) -> Result<()> {
     // What an epoch makes must end up on the disk, and the machine has other work too.
     let overdraft = cache_bytes.min(freshet_net::machine_memory().saturating_sub(memory) / 2);
     let mut engine = Dataflow::new(threads.into(), memory)
-        .in_pool(flags.pool.clone())
+        .in_team(TeamId::first(&flags.pool))
         .supervised(flags.view_cpu_limit, overdraft)
         .swapping_if(freshet_allocator::Swap::is_in_use);
     engine.spill_beyond(flags.spill_beyond.map_or(memory, |size| size.as_u64()), cache.clone());
     let compute = ComputeThread::spawn(engine, Some(cache.clone()))?;
     tracing::info!(%address, threads, memory = %ByteSize(memory), "looking for the leader");
     let config = Config {
-        pool: flags.pool,
+        replica: Replica::first(&flags.pool),
         cache: Some(cache),
         ..Config::new(flags.node.name.into(), address, threads, memory)
     };

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use freshet_plan::Catalog;
-use freshet_protocol::status::{ClusterState, PoolStatus, Timings, Usage, WorkerState, WorkerStatus};
+use freshet_protocol::status::{ClusterState, TeamStatus, Timings, Usage, WorkerState, WorkerStatus};
 use prometheus::core::Collector;
 use prometheus::{CounterVec, GaugeVec, Histogram, HistogramOpts, Opts, Registry, TextEncoder};
 
@@ -40,7 +40,7 @@ impl Gateway {
         page.add(self.lags.0.clone());
         page.cluster(&status);
         page.workers(&status.cluster.workers);
-        page.pools(&status.cluster.pools);
+        page.pools(&status.pools);
         page.processes(&status);
         catalog.inspect(|catalog| page.views(&status, catalog));
         catalog.filter(|_| !status.cluster.coordinator.is_empty()).inspect(|it| page.diversions(&status, it));
@@ -82,7 +82,7 @@ impl Page {
         let lags = status.sources.iter().map(|source| ([&source.table], seconds(source.source_lag_ms)));
         self.family("source_lag_seconds", "Time since the table's source was last read to its end.", ["table"], lags);
         self.one("backlog_rows", "Rows acknowledged but not yet computed.", cluster.backlog_rows as f64);
-        let needed = cluster.pools.iter().map(|pool| ([&*pool.name], f64::from(pool.workers_needed)));
+        let needed = status.pools.iter().map(|pool| ([pool.name.as_str()], f64::from(pool.workers_needed)));
         self.family("workers_needed", "How many workers the pool's load needs, to be 60% busy.", ["pool"], needed);
         let interval = seconds(cluster.epoch_interval_ms.into());
         self.one("epoch_interval_seconds", "The time between two epochs that is aimed for now.", interval);
@@ -113,9 +113,9 @@ impl Page {
         each("worker_stored_bytes", "What its last checkpoint takes in the store.", |it| it.stored_bytes as f64);
     }
 
-    fn pools(&self, pools: &[PoolStatus]) {
-        let each = |name, help, value: fn(&PoolStatus) -> f64| {
-            self.family(name, help, ["pool"], pools.iter().map(|pool| ([&*pool.name], value(pool))));
+    fn pools(&self, pools: &[TeamStatus]) {
+        let each = |name, help, value: fn(&TeamStatus) -> f64| {
+            self.family(name, help, ["pool"], pools.iter().map(|pool| ([pool.name.as_str()], value(pool))));
         };
         each("pool_healthy", "1 if the pool is healthy.", |pool| (pool.state == ClusterState::Healthy).into());
         each("pool_lag_seconds", "Age of the pool's newest results on this gateway.", |pool| seconds(pool.lag_ms));

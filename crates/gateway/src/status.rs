@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_protocol::status::{self, ClusterState, Usage};
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, PublicEpoch};
+use freshet_protocol::{CatalogVersion, Epoch, Name, PublicEpoch};
 
 use crate::Gateway;
 use crate::sources::SourceLag;
@@ -21,6 +21,8 @@ pub struct Status {
     /// Its epochs have their public numbers.
     #[serde(flatten)]
     pub cluster: status::Status,
+    /// Each pool, as the sum of its teams.
+    pub pools: Vec<status::TeamStatus>,
     /// The names of the views and tables that are stopped.
     pub stopped_views: Vec<String>,
     /// The same, each with its reason.
@@ -92,7 +94,7 @@ impl Gateway {
         let mut cluster = heard.as_deref().cloned().unwrap_or_default();
         cluster.sealed_epoch = cluster.sealed_epoch.max(sealed);
         if self.uplink.cluster().is_leader_overdue() {
-            let states = cluster.pools.iter_mut().map(|pool| &mut pool.state).chain([&mut cluster.state]);
+            let states = cluster.teams.iter_mut().map(|team| &mut team.state).chain([&mut cluster.state]);
             states.filter(|state| **state == ClusterState::Healthy).for_each(|state| *state = ClusterState::Recovering);
         }
         if !has_leader {
@@ -135,17 +137,17 @@ impl Gateway {
         cluster.problems.extend(cluster.diversions.iter().filter_map(diverted));
         let stops = stopped.list(&version.catalog, |epoch| self.uplink.public(epoch));
         cluster.problems.extend(self.delivery.disagreements());
-        for pool in &mut cluster.pools {
-            if let Some(visible) = self.delivery.visible_in(&pool.name) {
-                pool.visible_epoch = visible.epoch;
-                pool.lag_ms = self.uplink.now().since(visible.time).as_millis() as u64;
+        for team in &mut cluster.teams {
+            if let Some(visible) = self.delivery.visible_in(&team.name) {
+                team.visible_epoch = visible.epoch;
+                team.lag_ms = self.uplink.now().since(visible.time).as_millis() as u64;
             }
-            if *pool.name == *DEFAULT_POOL || !has_leader {
-                pool.state = cluster.state;
-            } else if pool.state == ClusterState::Healthy && pool.visible_epoch == Epoch(0) {
-                pool.state = ClusterState::Starting;
-            } else if pool.state == ClusterState::Healthy && is_behind(pool.visible_epoch) {
-                pool.state = ClusterState::Overloaded;
+            if team.name.is_default() || !has_leader {
+                team.state = cluster.state;
+            } else if team.state == ClusterState::Healthy && team.visible_epoch == Epoch(0) {
+                team.state = ClusterState::Starting;
+            } else if team.state == ClusterState::Healthy && is_behind(team.visible_epoch) {
+                team.state = ClusterState::Overloaded;
             }
         }
         let sources = self.source_lags(&version.catalog, visible.epoch);
@@ -156,6 +158,7 @@ impl Gateway {
         cluster.problems.extend(trouble.map(|error| format!("gateway {} can't use the store: {error}", self.name)));
         cluster.epochs_mut().for_each(|epoch| epoch.0 = self.uplink.public(*epoch).0);
         Status {
+            pools: cluster.teams.clone(),
             cluster,
             stopped_views: stops.iter().map(|stop| stop.name.clone()).collect(),
             stops,

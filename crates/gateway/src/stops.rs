@@ -7,9 +7,9 @@ use freshet_delivery::Route;
 use freshet_plan::{Catalog, Purpose, Stops};
 use freshet_protocol::kept::Kept;
 use freshet_protocol::results::{Failure, Source};
-use freshet_protocol::status::{ClusterState, PoolStatus, Status, WorkerState, WorkerStatus};
+use freshet_protocol::status::{ClusterState, Status, TeamStatus, WorkerState, WorkerStatus};
 use freshet_protocol::stop::{DROPPED, StoppedTable, TABLE_STOPPED};
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, PublicEpoch, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, PublicEpoch, TableId, TeamId, ViewId};
 use freshet_sharing::Resumable;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,9 +17,9 @@ use crate::{Error, Gateway, Kind, Result};
 
 /// How long `ALTER TABLE .. RESUME` waits for its table to catch up. The table goes on doing so afterwards.
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(120);
-/// How often a query that waits for its pools checks whether they have stopped what it reads.
+/// How often a query that waits for its teams checks whether they have stopped what it reads.
 const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// A query waits this long for a pool to come to the epoch at which its view has left.
+/// A query waits this long for a team to come to the epoch at which its view has left.
 const DEPARTURE_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A stopped view or table, as the status shows it.
@@ -44,76 +44,77 @@ pub struct Keeps {
     pub tables: Vec<String>,
 }
 
-/// What is stopped, as far as one catalog has it. Each pool stops views and tables for itself.
+/// What is stopped, as far as one catalog has it. Each team stops views and tables for itself.
 pub(crate) struct Stopped {
-    /// The views that every pool which should serve them has stopped.
+    /// The views that every team which should serve them has stopped.
     pub views: BTreeMap<ViewId, Failure>,
-    /// The tables that any pool has stopped.
+    /// The tables that any team has stopped.
     tables: BTreeMap<TableId, StoppedTable>,
-    /// Those of them that still take batches and answer queries, each with a pool without backpressure that has stopped it.
-    served_tables: BTreeMap<TableId, Name>,
-    /// For each pool, the views that it should compute and does not, whether it serves them or only reads them.
-    in_pools: BTreeMap<Name, BTreeMap<ViewId, Failure>>,
-    /// The pools that have no running worker.
-    unavailable: BTreeSet<Name>,
+    /// Those of them that still take batches and answer queries, each with a team without backpressure that has stopped it.
+    served_tables: BTreeMap<TableId, TeamId>,
+    /// For each team, the views that it should compute and does not, whether it serves them or only reads them.
+    in_teams: BTreeMap<TeamId, BTreeMap<ViewId, Failure>>,
+    /// The teams that have no running worker.
+    unavailable: BTreeSet<TeamId>,
     kept: Vec<Kept>,
 }
 
 impl Stopped {
     pub fn of(status: &Status, catalog: &Catalog) -> Stopped {
         let tables = table_stops(status).filter(|stop| catalog.tables.contains_key(&stop.table));
-        let in_pools = status.pools.iter().flat_map(|pool| stops_in(pool).map(move |stop| (stop.table, pool)));
+        let in_teams = status.teams.iter().flat_map(|team| stops_in(team).map(move |stop| (stop.table, team)));
         let is_served = |table: &TableId| {
-            !in_pools.clone().any(|(it, pool)| {
-                it == *table && (pool.backpressure || *pool.name == *DEFAULT_POOL || pool.full_tables.contains(table))
+            !in_teams.clone().any(|(it, team)| {
+                it == *table
+                    && (team.backpressure || team.name.is_in_default_pool() || team.full_tables.contains(table))
             })
         };
-        let served = in_pools.clone().filter(|(table, _)| catalog.tables.contains_key(table) && is_served(table));
-        let unavailable = status.pools.iter().filter(|pool| pool.state == ClusterState::Unavailable);
+        let served = in_teams.clone().filter(|(table, _)| catalog.tables.contains_key(table) && is_served(table));
+        let unavailable = status.teams.iter().filter(|team| team.state == ClusterState::Unavailable);
         let mut stopped = Stopped {
             views: BTreeMap::new(),
             tables: tables.map(|stop| (stop.table, stop.clone())).collect(),
-            served_tables: served.map(|(table, pool)| (table, pool.name.clone())).collect(),
-            in_pools: status.pools.iter().map(|pool| (pool.name.clone(), catalog.stopped_in(pool))).collect(),
-            unavailable: unavailable.map(|pool| pool.name.clone()).collect(),
+            served_tables: served.map(|(table, team)| (table, team.name.clone())).collect(),
+            in_teams: status.teams.iter().map(|team| (team.name.clone(), catalog.stopped_in(team))).collect(),
+            unavailable: unavailable.map(|team| team.name.clone()).collect(),
             kept: status.kept.clone(),
         };
-        let in_any_pool = stopped.in_pools.values().flatten();
-        let unserved = in_any_pool.filter(|(view, _)| stopped.pools_serving(catalog, **view).is_empty());
+        let in_any_team = stopped.in_teams.values().flatten();
+        let unserved = in_any_team.filter(|(view, _)| stopped.teams_serving(catalog, **view).is_empty());
         stopped.views = unserved.map(|(view, failure)| (*view, failure.clone())).collect();
         stopped
     }
 
-    /// Whether this pool has stopped the view, or something that the view reads.
-    pub fn is_in_pool(&self, view: ViewId, pool: &str) -> bool {
-        self.in_pools.get(pool).is_some_and(|stopped| stopped.contains_key(&view))
+    /// Whether this team has stopped the view, or something that the view reads.
+    pub fn is_in_team(&self, view: ViewId, team: &TeamId) -> bool {
+        self.in_teams.get(team).is_some_and(|stopped| stopped.contains_key(&view))
     }
 
-    /// The pools that serve a view, and have not stopped it.
-    fn pools_serving(&self, catalog: &Catalog, view: ViewId) -> Vec<Name> {
-        let pools = catalog.serving_replicas(view).into_iter().map(|replica| replica.pool);
-        pools.filter(|pool| !self.is_in_pool(view, pool)).collect()
+    /// The teams that serve a view, and have not stopped it.
+    fn teams_serving(&self, catalog: &Catalog, view: ViewId) -> Vec<TeamId> {
+        let teams = catalog.serving_replicas(view).into_iter().map(|replica| replica.team);
+        teams.filter(|team| !self.is_in_team(view, team)).collect()
     }
 
-    /// Names the tables and views that some pool has stopped, and that are served all the same.
+    /// Names the tables and views that some team has stopped, and that are served all the same.
     pub fn problems(&self, catalog: &Catalog) -> Vec<String> {
-        let in_any_pool: BTreeSet<ViewId> = self.in_pools.values().flat_map(BTreeMap::keys).copied().collect();
-        let tables = self.served_tables.iter().map(|(table, pool)| {
-            let (name, code) = (&catalog.tables[table].name, &self.tables[table].code);
+        let in_any_team: BTreeSet<ViewId> = self.in_teams.values().flat_map(BTreeMap::keys).copied().collect();
+        let tables = self.served_tables.iter().map(|(table, team)| {
+            let (name, code, pool) = (&catalog.tables[table].name, &self.tables[table].code, team.pool());
             format!(
                 "the pool \"{pool}\" has stopped its copy of the table \"{name}\" ({code}), until ALTER TABLE .. RESUME"
             )
         });
-        tables.chain(in_any_pool.into_iter().filter_map(|view| self.describe_partial_stop(catalog, view))).collect()
+        tables.chain(in_any_team.into_iter().filter_map(|view| self.describe_partial_stop(catalog, view))).collect()
     }
 
-    /// `None` unless one of the pools that a view names has stopped it, and another has not.
+    /// `None` unless one of the teams that a view names has stopped it, and another has not.
     fn describe_partial_stop(&self, catalog: &Catalog, view: ViewId) -> Option<String> {
         let replicas = catalog.replicas(view);
         let mut named = replicas.iter().filter(|replica| replica.purpose == Purpose::Serving);
-        let pool = &named.find(|replica| self.is_in_pool(view, &replica.pool))?.pool;
-        let (name, others) = (&catalog.views[&view].name, self.pools_serving(catalog, view));
-        let other = others.first()?;
+        let pool = named.find(|replica| self.is_in_team(view, &replica.team))?.team.pool();
+        let (name, others) = (&catalog.views[&view].name, self.teams_serving(catalog, view));
+        let other = others.iter().map(TeamId::pool).find(|other| *other != pool)?;
         if others.iter().all(|other| self.unavailable.contains(other)) {
             Some(format!("the pool \"{pool}\" has stopped \"{name}\", and its other pool \"{other}\" is unavailable"))
         } else {
@@ -150,22 +151,22 @@ impl Stopped {
     /// As the planner of DDL takes it.
     pub fn into_stops(self) -> Stops {
         let mut stops = Stops { tables: self.tables.into_keys().collect(), views: BTreeMap::new() };
-        for (pool, views) in self.in_pools {
+        for (team, views) in self.in_teams {
             for (view, failure) in views {
-                stops.views.entry(view).or_default().insert(pool.clone(), failure);
+                stops.views.entry(view).or_default().insert(team.pool().into(), failure);
             }
         }
         stops
     }
 }
 
-/// The stops of tables that are in force in any pool, but for those that only keep a dropped table out of a replay.
+/// The stops of tables that are in force in any team, but for those that only keep a dropped table out of a replay.
 fn table_stops(status: &Status) -> impl Iterator<Item = &StoppedTable> + Clone {
-    status.pools.iter().flat_map(stops_in)
+    status.teams.iter().flat_map(stops_in)
 }
 
-fn stops_in(pool: &PoolStatus) -> impl Iterator<Item = &StoppedTable> + Clone {
-    pool.table_stops.iter().filter(|stop| stop.is_stopped() && stop.code != DROPPED)
+fn stops_in(team: &TeamStatus) -> impl Iterator<Item = &StoppedTable> + Clone {
+    team.table_stops.iter().filter(|stop| stop.is_stopped() && stop.code != DROPPED)
 }
 
 impl Error {
@@ -195,7 +196,7 @@ impl Gateway {
         let mut resumables = Vec::new();
         for kept in all {
             let catalog = match &kept.state {
-                Some(state) => Some(self.delivery.catalogs().read(state.catalog).await?.catalog.into_pool(&state.pool)),
+                Some(state) => Some(self.delivery.catalogs().read(state.catalog).await?.catalog.into_team(&state.team)),
                 None => None,
             };
             resumables.push(Resumable { kept, catalog });
@@ -203,16 +204,16 @@ impl Gateway {
         Ok(resumables)
     }
 
-    /// Whether a pool that holds producers back has stopped one of these tables, by the coordinator's last word.
+    /// Whether a team that holds producers back has stopped one of these tables, by the coordinator's last word.
     pub fn has_stopped_any(&self, tables: &[TableId]) -> bool {
         let cluster = self.uplink.cluster();
-        let pools = cluster.status().into_iter().flat_map(|status| &status.pools).filter(|pool| pool.backpressure);
-        pools.flat_map(|pool| &pool.table_stops).any(|stop| stop.is_stopped() && tables.contains(&stop.table))
+        let teams = cluster.status().into_iter().flat_map(|status| &status.teams).filter(|team| team.backpressure);
+        teams.flat_map(|team| &team.table_stops).any(|stop| stop.is_stopped() && tables.contains(&stop.table))
     }
 
-    /// Waits until one of these sources is a stopped view. Its pool's workers would say so, but it may have none.
+    /// Waits until one of these sources is a stopped view. Its team's workers would say so, but it may have none.
     ///
-    /// Nor can a pool that is dead or stuck say that a view has left it. That error has the statement bound again.
+    /// Nor can a team that is dead or stuck say that a view has left it. That error has the statement bound again.
     pub(crate) async fn until_stopped(&self, catalog: &Catalog, sources: &[Source]) -> Error {
         let mut departures = vec![None; sources.len()];
         loop {
@@ -236,13 +237,14 @@ impl Gateway {
         }
     }
 
-    /// Whether these pools have no workers, or none of them has computed the `awaited` epoch.
+    /// Whether these teams have no workers, or none of them has computed the `awaited` epoch.
     fn are_silent(&self, route: &Route, awaited: Option<Epoch>) -> bool {
-        let serves =
-            |worker: &WorkerStatus| worker.state != WorkerState::Down && route.pools().any(|pool| pool == worker.pool);
+        let serves = |worker: &WorkerStatus| {
+            worker.state != WorkerState::Down && route.teams().any(|team| *team.pool() == *worker.pool)
+        };
         let cluster = self.uplink.cluster();
         cluster.status().is_some_and(|status| !status.workers.iter().any(serves))
-            || route.pools().all(|pool| cluster.computed_epoch(&pool) < awaited)
+            || route.teams().all(|team| cluster.computed_epoch(&team) < awaited)
     }
 
     /// Waits until the tables that have just been resumed have caught up. Gives an epoch at which they can be read.
@@ -275,7 +277,7 @@ mod tests {
 
     use super::*;
 
-    /// A catalog, and the status of its pools `default` and `adhoc`.
+    /// A catalog, and the status of its teams `default` and `adhoc`.
     struct Scene {
         catalog: Catalog,
         status: Status,
@@ -285,21 +287,24 @@ mod tests {
         fn new(sql: &str) -> Scene {
             let mut catalog = Catalog { version: CatalogVersion(1), ..Catalog::default() };
             freshet_sql::define(&mut catalog, &freshet_sql::parse(sql).unwrap()).unwrap();
-            freshet_sharing::update_pools(&Catalog::default(), &mut catalog, |_| false, |_| Vec::new(), &[]).unwrap();
-            let pool =
-                |name: &str| PoolStatus { name: name.into(), state: ClusterState::Healthy, ..Default::default() };
-            Scene { catalog, status: Status { pools: ["default", "adhoc"].map(pool).into(), ..Status::default() } }
+            freshet_sharing::update_teams(&Catalog::default(), &mut catalog, |_| false, |_| Vec::new(), &[]).unwrap();
+            let team = |name: &str| TeamStatus {
+                name: TeamId::first(name),
+                state: ClusterState::Healthy,
+                ..Default::default()
+            };
+            Scene { catalog, status: Status { teams: ["default", "adhoc"].map(team).into(), ..Status::default() } }
         }
 
-        fn pool(&mut self, name: &str) -> &mut PoolStatus {
-            self.status.pools.iter_mut().find(|pool| *pool.name == *name).unwrap()
+        fn team(&mut self, name: &str) -> &mut TeamStatus {
+            self.status.teams.iter_mut().find(|team| team.name.pool() == name).unwrap()
         }
 
-        fn stop(&mut self, pool: &str, name: &str, code: &str) {
+        fn stop(&mut self, team: &str, name: &str, code: &str) {
             let (code, version) = (code.to_owned(), self.catalog.version);
             match self.catalog.find(name).unwrap() {
-                Relation::View(view) => self.pool(pool).view_stops.push(Failure::stopped(view, &code, "")),
-                Relation::Table(table) => self.pool(pool).table_stops.push(StoppedTable {
+                Relation::View(view) => self.team(team).view_stops.push(Failure::stopped(view, &code, "")),
+                Relation::Table(table) => self.team(team).table_stops.push(StoppedTable {
                     table,
                     code,
                     message: String::new(),
@@ -342,13 +347,13 @@ mod tests {
     }
 
     #[test]
-    fn resume_of_running_view_loses_nothing_as_a_table_is_stopped_only_in_one_pool() {
+    fn resume_of_running_view_loses_nothing_as_a_table_is_stopped_only_in_one_team() {
         for (backpressure, listed) in [(true, &["t", "there"][..]), (false, &["there"])] {
             let mut scene = Scene::new(VIEWS);
-            scene.pool("adhoc").backpressure = backpressure;
+            scene.team("adhoc").backpressure = backpressure;
             scene.stop("adhoc", "t", "out_of_memory");
             assert_eq!(scene.listed(), listed);
-            scene.pool("adhoc").table_stops[0].resumed = Some(CatalogVersion(2));
+            scene.team("adhoc").table_stops[0].resumed = Some(CatalogVersion(2));
             assert_eq!(scene.listed(), ["there"]);
             assert_eq!((scene.resumes("here"), scene.resumes("there")), (Ok(false), Ok(true)));
             assert!(scene.resumes("twice").unwrap_err().contains("another pool still serves"));
@@ -368,38 +373,38 @@ mod tests {
     }
 
     #[test]
-    fn a_table_is_listed_as_stopped_once_a_pool_can_hold_no_more_of_its_batches() {
+    fn a_table_is_listed_as_stopped_once_a_team_can_hold_no_more_of_its_batches() {
         let mut scene = Scene::new(VIEWS);
         scene.stop("adhoc", "t", "out_of_memory");
-        let pool = scene.pool("adhoc");
-        pool.full_tables.push(pool.table_stops[0].table);
+        let team = scene.team("adhoc");
+        team.full_tables.push(team.table_stops[0].table);
         assert_eq!(scene.listed(), ["t", "there"]);
     }
 
     #[test]
-    fn another_pool_is_said_to_serve_a_view_only_if_it_does() {
+    fn another_team_is_said_to_serve_a_view_only_if_it_does() {
         let mut scene = Scene::new(VIEWS);
         scene.stop("default", "twice", "out_of_memory");
         assert!(scene.stopped().problems(&scene.catalog).concat().contains("another pool still serves"));
-        scene.pool("adhoc").state = ClusterState::Unavailable;
+        scene.team("adhoc").state = ClusterState::Unavailable;
         assert!(scene.stopped().problems(&scene.catalog).concat().contains("\"adhoc\" is unavailable"));
         scene.stop("adhoc", "t", "out_of_memory");
         let problems = scene.stopped().problems(&scene.catalog);
         assert!(matches!(&problems[..], [only] if only.contains("its copy of the table")), "{problems:?}");
         assert_eq!(scene.listed(), ["there", "twice"]);
-        scene.pool("adhoc").backpressure = true;
+        scene.team("adhoc").backpressure = true;
         assert_eq!(scene.stopped().problems(&scene.catalog), [""; 0]);
         assert_eq!(scene.listed(), ["t", "there", "twice"]);
     }
 
     #[test]
-    fn resume_cascade_stops_a_view_everywhere_only_if_some_pool_has_stopped_it() {
+    fn resume_cascade_stops_a_view_everywhere_only_if_some_team_has_stopped_it() {
         let reader = "CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT * FROM here";
-        for (pool, listed) in
+        for (team, listed) in
             [(None, &[][..]), (Some("default"), &["here", "reader"]), (Some("adhoc"), &["here", "reader"])]
         {
             let mut scene = Scene::new(&format!("{VIEWS}; {reader}"));
-            pool.inspect(|pool| scene.stop(pool, "here", "out_of_memory"));
+            team.inspect(|team| scene.stop(team, "here", "out_of_memory"));
             let statements = freshet_sql::parse("ALTER MATERIALIZED VIEW here RESUME CASCADE").unwrap();
             let stops = scene.stopped().into_stops();
             let defined = freshet_sql::define_request(&mut scene.catalog, &statements, &stops).unwrap();
@@ -409,7 +414,7 @@ mod tests {
     }
 
     #[test]
-    fn stopped_view_passes_for_served_no_more_where_another_pool_only_reads_it() {
+    fn stopped_view_passes_for_served_no_more_where_another_team_only_reads_it() {
         let reader = "CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT * FROM here";
         let mut scene = Scene::new(&format!("{VIEWS}; {reader}"));
         scene.stop("default", "here", "out_of_memory");

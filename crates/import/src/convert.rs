@@ -14,12 +14,13 @@
 
 use std::collections::BTreeMap;
 
-use freshet_coordinator::Ledger;
+use freshet_coordinator::{Ledger, ReplicaState};
 use freshet_format2 as old;
-use freshet_plan::{Catalog, Envelope, Plans, PoolPlan, Relation, RowSecurity, ZoneName};
+use freshet_plan::{Catalog, Envelope, Plans, Relation, RowSecurity, TeamPlan, ZoneName};
 use freshet_protocol::index::Index;
+use freshet_protocol::team::Replica;
 use freshet_protocol::work::Page;
-use freshet_protocol::{DEFAULT_POOL, Epoch, Extent, Name, TableId};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Extent, Name, TableId, TeamId};
 use freshet_store::Identity;
 
 use crate::ImportError;
@@ -67,15 +68,18 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     tree.edit("PendingSwap", |pending| pending.add("runner", NONE))?;
 
     // The default pool's plan has joined those of the others.
-    let mut by_pool = BTreeMap::<Name, PoolPlan>::new();
-    tree.edit("Pools", |pools| pools.take("dataflows")?.into_type().map(|others| by_pool = others))?;
+    let mut by_team = BTreeMap::<TeamId, TeamPlan>::new();
+    tree.edit("Pools", |pools| pools.take("dataflows")?.into_type().map(|others| by_team = others))?;
     tree.edit("Catalog", |catalog| {
         let default =
-            PoolPlan { graph: catalog.take("graph")?.into_type()?, build: catalog.take("build")?.into_type()? };
+            TeamPlan { graph: catalog.take("graph")?.into_type()?, build: catalog.take("build")?.into_type()? };
         let next_node = default.graph.next;
-        by_pool.insert(DEFAULT_POOL.into(), default);
-        catalog.add("plans", Plans { by_pool: std::mem::take(&mut by_pool), next_node })
+        by_team.insert(TeamId::default(), default);
+        catalog.add("plans", Plans { by_team: std::mem::take(&mut by_team), next_node })
     })?;
+
+    // A pool was one team, which has the pool's name.
+    tree.edit("Replica", |replica| replica.rename("pool", "team"))?;
 
     let mut catalog: Catalog = tree.into_type()?;
     enable_row_security(&mut catalog);
@@ -109,7 +113,24 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
         let id: TableId = rules.get("id")?;
         rules.add("holds_errors", errors.contains(&Relation::Table(id)))
     })?;
+    pools_to_teams(&mut tree)?;
     tree.into_type()
+}
+
+/// Each pool of a ledger becomes the one replica of that pool's first team.
+fn pools_to_teams(tree: &mut Tree) -> Result<()> {
+    let replica = |pool: Name| Replica::first(&pool);
+    tree.edit("KeptState", |kept| kept.rename("pool", "team"))?;
+    tree.edit("Identity", |worker| {
+        let pool = worker.take("pool")?.into_type()?;
+        worker.add("replica", replica(pool))
+    })?;
+    tree.edit("Ledger", |ledger| {
+        let mut pools: BTreeMap<Name, ReplicaState> = ledger.take("other_pools")?.into_type()?;
+        pools.insert(DEFAULT_POOL.into(), ledger.take("default_pool")?.into_type()?);
+        ledger.rename("pool_rules", "team_rules")?;
+        ledger.add("replicas", BTreeMap::from_iter(pools.into_iter().map(|(pool, state)| (replica(pool), state))))
+    })
 }
 
 pub fn page(old: &old::epochs::Page) -> Result<Page> {

@@ -72,6 +72,13 @@ impl Fields<'_> {
         Tree(self.0[self.position(field)?].1.clone()).into_type()
     }
 
+    /// Gives a field another name.
+    pub fn rename(&mut self, from: &str, to: &'static str) -> Result {
+        let value = self.take(from)?.0;
+        self.0.push((to.into(), value));
+        Ok(())
+    }
+
     /// Removes a field.
     pub fn take(&mut self, field: &str) -> Result<Tree> {
         Ok(Tree(self.0.remove(self.position(field)?).1))

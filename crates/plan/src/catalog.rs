@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::results::{Failure, Source};
-use freshet_protocol::status::PoolStatus;
+use freshet_protocol::status::TeamStatus;
 use freshet_protocol::stop::{DROPPED, StoppedTable};
 use freshet_protocol::version::{self, Unreadable};
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
@@ -513,17 +513,17 @@ impl Catalog {
         found
     }
 
-    /// Like [`PoolCatalog::stopped_views`](crate::PoolCatalog::stopped_views), from the status of any pool.
-    pub fn stopped_in(&self, pool: &PoolStatus) -> BTreeMap<ViewId, Failure> {
+    /// Like [`TeamCatalog::stopped_views`](crate::TeamCatalog::stopped_views), from the status of any team.
+    pub fn stopped_in(&self, team: &TeamStatus) -> BTreeMap<ViewId, Failure> {
         // A dropped table is marked as stopped so that a replay skips it. That must not stop its readers in a catalog
         // which is older than the status, and so still has the table.
-        let tables: Vec<_> = pool.table_stops.iter().filter(|stop| stop.code != DROPPED).cloned().collect();
-        self.stopped_among(&pool.view_stops, &tables, |id| {
-            self.replicas(id).iter().find(|replica| replica.pool == pool.name).map(|replica| replica.since)
+        let tables: Vec<_> = team.table_stops.iter().filter(|stop| stop.code != DROPPED).cloned().collect();
+        self.stopped_among(&team.view_stops, &tables, |id| {
+            self.replicas(id).iter().find(|replica| replica.team == team.name).map(|replica| replica.since)
         })
     }
 
-    /// `computed_since` gives the version from which the pool computes a view, or `None` if it does not compute it.
+    /// `computed_since` gives the version from which the team computes a view, or `None` if it does not compute it.
     pub(crate) fn stopped_among(
         &self,
         views: &[Failure],

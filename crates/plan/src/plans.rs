@@ -1,7 +1,7 @@
-//! How each pool computes its views: the part of the catalog that the planner derives from the definitions.
+//! How each team computes its views: the part of the catalog that the planner derives from the definitions.
 //!
-//! Every pool has a plan of its own, and the default pool's is like any other. A [`PoolCatalog`] is the catalog as one
-//! pool sees it, so that the planner and the workers deal with one set of views and one graph, and know nothing of pools.
+//! Every team has a plan of its own, and the default team's is like any other. A [`TeamCatalog`] is the catalog as one
+//! team sees it, so that the planner and the workers deal with one set of views and one graph, and know nothing of teams.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
@@ -9,41 +9,45 @@ use std::ops::{Deref, DerefMut};
 use freshet_protocol::kept::KeptId;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::stop::StoppedTable;
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Name, TableId, Timestamp, ViewId};
+use freshet_protocol::{CatalogVersion, DEFAULT_TEAM, TableId, TeamId, Timestamp, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Graph, NodeId, Op, Task};
 
-/// The plans of all pools.
+/// The plans of all teams.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plans {
-    /// A pool that is not listed computes nothing.
-    pub by_pool: BTreeMap<Name, PoolPlan>,
-    /// The next node gets this id. Ids are unique across all pools, and are never used again.
+    /// A team that is not listed computes nothing.
+    pub by_team: BTreeMap<TeamId, TeamPlan>,
+    /// The next node gets this id. Ids are unique across all teams, and are never used again.
     pub next_node: NodeId,
 }
 
-/// The stored form of [`PoolCatalog::graph`] and [`PoolCatalog::build`].
+/// The stored form of [`TeamCatalog::graph`] and [`TeamCatalog::build`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct PoolPlan {
+pub struct TeamPlan {
     pub graph: Graph,
     pub build: Option<Build>,
 }
 
-/// The catalog as one pool sees it.
+/// The catalog as one team sees it.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct PoolCatalog {
-    /// It has no plans, and of the materialized views only those that the pool computes. Each of those appears to have
-    /// been created when the pool got it.
+pub struct TeamCatalog {
+    /// It has no plans, and of the materialized views only those that the team computes. Each of those appears to have
+    /// been created when the team got it.
     pub definitions: Catalog,
-    /// The pool's dataflow, as it runs once the newest backfill has ended.
+    /// The team's dataflow, as it runs once the newest backfill has ended.
     pub graph: Graph,
-    /// The pool's newest backfill, which may have ended already.
+    /// The team's newest backfill, which may have ended already.
     pub build: Option<Build>,
-    /// The views that only other pools compute.
+    /// The views that only other teams compute.
     pub elsewhere: BTreeSet<ViewId>,
-    /// The views that several pools compute.
+    /// The views that several teams compute.
     pub replicated: BTreeSet<ViewId>,
+    /// The tables whose input the team is not sent. It keeps no state of those that are keyed.
+    pub ignored: BTreeSet<TableId>,
+    /// The tables whose late rows another team of its pool counts.
+    pub uncounted: BTreeSet<TableId>,
 }
 
 /// A backfill: the period in which new operators are fed the rows that arrived before they existed.
@@ -51,7 +55,7 @@ pub struct PoolCatalog {
 pub struct Build {
     pub version: CatalogVersion,
     /// The dataflow to run until the backfill ends: the older views as they were, and the new ones on nodes of their
-    /// own. At the end, each node that is also in [`PoolCatalog::graph`] keeps its state, although its inputs may be
+    /// own. At the end, each node that is also in [`TeamCatalog::graph`] keeps its state, although its inputs may be
     /// switched to older nodes that by then have the same contents. All other nodes are dropped.
     pub graph: Graph,
     pub seeds: Vec<Seed>,
@@ -82,66 +86,66 @@ impl Build {
 }
 
 impl Plans {
-    /// The version that started the newest backfill of any pool.
+    /// The version that started the newest backfill of any team.
     pub fn newest_build(&self) -> Option<CatalogVersion> {
-        self.by_pool.values().flat_map(|plan| &plan.build).map(|build| build.version).max()
+        self.by_team.values().flat_map(|plan| &plan.build).map(|build| build.version).max()
     }
 
-    /// The newest backfill of a pool, which may have ended.
-    pub fn build_in(&self, pool: &str) -> Option<&Build> {
-        self.by_pool.get(pool)?.build.as_ref()
+    /// The newest backfill of a team, which may have ended.
+    pub fn build_in(&self, team: &TeamId) -> Option<&Build> {
+        self.by_team.get(team)?.build.as_ref()
     }
 }
 
 impl Catalog {
-    pub fn into_pool(mut self, pool: &str) -> PoolCatalog {
-        let Plans { mut by_pool, next_node } = std::mem::take(&mut self.plans);
-        let PoolPlan { mut graph, build } = by_pool.remove(pool).unwrap_or_default();
+    pub fn into_team(mut self, team: &TeamId) -> TeamCatalog {
+        let Plans { mut by_team, next_node } = std::mem::take(&mut self.plans);
+        let TeamPlan { mut graph, build } = by_team.remove(team).unwrap_or_default();
         graph.next = next_node;
-        self.sinks.by_name.retain(|_, sink| *sink.pool == *pool);
+        self.sinks.by_name.retain(|_, sink| TeamId::first(&sink.pool) == *team);
         let (mut elsewhere, mut replicated) = (BTreeSet::new(), BTreeSet::new());
         self.views.retain(|id, view| {
             let is_here = match self.pools.replicas.get_mut(id) {
                 Some(replicas) => {
                     replicated.extend((replicas.len() > 1).then_some(*id));
-                    replicas.retain(|replica| *replica.pool == *pool);
+                    replicas.retain(|replica| replica.team == *team);
                     view.created = replicas.first().map_or(view.created, |replica| replica.since);
                     !replicas.is_empty()
                 }
-                None => pool == DEFAULT_POOL || view.materialized.is_none(),
+                None => team.is_default() || view.materialized.is_none(),
             };
             if !is_here {
                 elsewhere.insert(*id);
             }
             is_here
         });
-        PoolCatalog { definitions: self, graph, build, elsewhere, replicated }
+        TeamCatalog { definitions: self, graph, build, elsewhere, replicated, ..TeamCatalog::default() }
     }
 
-    /// The catalog as the first of the pools that serve a view sees it.
-    pub fn as_computed(&self, view: ViewId) -> PoolCatalog {
-        self.clone().into_pool(self.serving_replicas(view).first().map_or(DEFAULT_POOL, |replica| &replica.pool))
+    /// The catalog as the first of the teams that serve a view sees it.
+    pub fn as_computed(&self, view: ViewId) -> TeamCatalog {
+        self.clone().into_team(self.serving_replicas(view).first().map_or(&DEFAULT_TEAM, |replica| &replica.team))
     }
 }
 
-impl PoolCatalog {
+impl TeamCatalog {
     /// These definitions, before anything has been planned for them.
-    pub fn unplanned(definitions: Catalog) -> PoolCatalog {
-        PoolCatalog { definitions, ..PoolCatalog::default() }
+    pub fn unplanned(definitions: Catalog) -> TeamCatalog {
+        TeamCatalog { definitions, ..TeamCatalog::default() }
     }
 
-    /// The catalog of a cluster that has only this pool, as its default one.
+    /// The catalog of a cluster that has only this team, as its default one.
     pub fn into_cluster(self) -> Catalog {
-        let (next_node, plan) = (self.graph.next, PoolPlan { graph: self.graph, build: self.build });
-        Catalog { plans: Plans { by_pool: [(DEFAULT_POOL.into(), plan)].into(), next_node }, ..self.definitions }
+        let (next_node, plan) = (self.graph.next, TeamPlan { graph: self.graph, build: self.build });
+        Catalog { plans: Plans { by_team: [(TeamId::default(), plan)].into(), next_node }, ..self.definitions }
     }
 
-    /// The id under which the pool stores a view's rows.
+    /// The id under which the team stores a view's rows.
     pub fn stored_as(&self, view: ViewId) -> ViewId {
         self.pools.replicas.get(&view).and_then(|replicas| replicas.first()).map_or(view, |replica| replica.stored_as)
     }
 
-    /// The views that are stopped, each with the reason: the views that the pool has stopped, the views that have
+    /// The views that are stopped, each with the reason: the views that the team has stopped, the views that have
     /// missed input of a stopped table, and all readers of either.
     pub fn stopped_views(&self, views: &[Failure], tables: &[StoppedTable]) -> BTreeMap<ViewId, Failure> {
         self.stopped_among(views, tables, |id| {
@@ -150,7 +154,7 @@ impl PoolCatalog {
     }
 }
 
-impl Deref for PoolCatalog {
+impl Deref for TeamCatalog {
     type Target = Catalog;
 
     fn deref(&self) -> &Catalog {
@@ -158,7 +162,7 @@ impl Deref for PoolCatalog {
     }
 }
 
-impl DerefMut for PoolCatalog {
+impl DerefMut for TeamCatalog {
     fn deref_mut(&mut self) -> &mut Catalog {
         &mut self.definitions
     }

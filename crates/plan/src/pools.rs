@@ -1,10 +1,10 @@
-//! Which pools compute which views.
+//! Which teams of which pools compute which views.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use freshet_protocol::gateway::PoolSettings;
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Name, ViewId};
+use freshet_protocol::{CatalogVersion, Name, TeamId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Move};
@@ -14,34 +14,34 @@ use crate::{Catalog, Move};
 pub struct Pools {
     /// What `ALTER POOL` has set.
     pub settings: BTreeMap<Name, PoolSettings>,
-    /// The pools that compute each materialized view. A view that is not listed has been only in the default pool since
+    /// The teams that compute each materialized view. A view that is not listed has been only in the default team since
     /// its creation. The planner derives this from [`crate::Materialized::pools`] when it builds the graphs.
     pub replicas: BTreeMap<ViewId, Vec<Replica>>,
     /// The views that have a [`Purpose::Leaving`] replica.
     pub moves: BTreeMap<ViewId, Move>,
 }
 
-/// One pool's computation of one view.
+/// One team's computation of one view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Replica {
-    pub pool: Name,
-    /// The version whose backfill added the view to the pool.
+    pub team: TeamId,
+    /// The version whose backfill added the view to the team.
     pub since: CatalogVersion,
-    /// The id under which the pool stores the view's rows. It is the view's own id, unless the pool got the view after
-    /// its creation. In that case the pool's checkpoints may still hold stale rows under the view's id, so a fresh id
+    /// The id under which the team stores the view's rows. It is the view's own id, unless the team got the view after
+    /// its creation. In that case the team's checkpoints may still hold stale rows under the view's id, so a fresh id
     /// is used.
     pub stored_as: ViewId,
     pub purpose: Purpose,
 }
 
-/// Why a pool computes a view.
+/// Why a team computes a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// The view is assigned to the pool.
+    /// The view is assigned to the team.
     Serving,
-    /// The view has been moved, and the pool serves it until the new pools have taken over.
+    /// The view has been moved, and the team serves it until the new teams have taken over.
     Leaving,
-    /// Other views of the pool read the view. Gateways do not ask this pool for it.
+    /// Other views of the team read the view. Gateways do not ask this team for it.
     Input,
 }
 
@@ -69,8 +69,8 @@ impl Catalog {
 }
 
 impl Replica {
-    /// The replica of a view that has been only in the default pool since its creation.
+    /// The replica of a view that has been only in the default team since its creation.
     pub fn original(view: ViewId, created: CatalogVersion) -> Replica {
-        Replica { pool: DEFAULT_POOL.into(), since: created, stored_as: view, purpose: Purpose::Serving }
+        Replica { team: TeamId::default(), since: created, stored_as: view, purpose: Purpose::Serving }
     }
 }

@@ -120,7 +120,7 @@ impl Catalog {
         let indexes: Vec<ViewId> = self.indexes(Relation::View(view)).map(|(index, _)| index).collect();
         for id in indexes.into_iter().chain([view]) {
             if let Some(replicas) = self.pools.replicas.get_mut(&id) {
-                replicas.retain(|replica| kept.contains(&replica.pool));
+                replicas.retain(|replica| kept.contains(replica.team.pool()));
             }
         }
         if let Some(materialized) = self.views.get_mut(&view).and_then(|view| view.materialized.as_mut()) {

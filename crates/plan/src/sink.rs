@@ -36,7 +36,7 @@ impl Sinks {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sink {
     pub views: Vec<SinkView>,
-    /// The pool whose workers keep the backlogs. It computes all of the views.
+    /// The pool whose first team keeps the backlogs. That team computes all of the views.
     pub pool: Name,
     /// As they were written. `settings` follows from them.
     pub options: BTreeMap<String, String>,

@@ -11,6 +11,7 @@ use crate::results::Failure;
 use crate::status::FailingView;
 use crate::status::Usage;
 use crate::stop::{Culprit, StoppedTable, Suspect, Trial};
+use crate::team::Replica;
 use crate::trace::{Span, VnodeLoad};
 use crate::work::Work;
 use crate::{
@@ -36,7 +37,8 @@ pub enum Report {
 pub struct Identity {
     pub name: Name,
     pub address: Address,
-    pub pool: Name,
+    /// What it works for. A process that serves several has an identity for each, and all of them have its name.
+    pub replica: Replica,
     /// Tells this process from earlier ones of the same name.
     pub incarnation: u64,
     pub threads: u16,
@@ -201,8 +203,8 @@ pub struct Pace {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
-    /// The number of the log entry that opened your pool. If it was another before, the pool has started afresh from
-    /// the default pool's checkpoint, and you must drop all that you hold, preloaded vnodes too.
+    /// The number of the log entry that opened your replica. If it was another before, the replica has started afresh from
+    /// another's checkpoint, and you must drop all that you hold, preloaded vnodes too.
     Enroll(u64),
     /// Be a member of this generation. If it is the current one, only the checkpoint is news.
     Start(Box<Assignment>),
@@ -230,6 +232,8 @@ pub enum Order {
     Exit,
     /// What you have written since the last checkpoint may not be in the store. Start afresh, as a new incarnation.
     Restart,
+    /// Work for exactly these replicas too, each under an identity of its own. Only a pool's first team says this.
+    Serve(Vec<Replica>),
     /// A sign of life. A leader that has not been able to write lately is not `sure` that it still leads.
     Tick {
         sure: bool,

@@ -11,8 +11,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::status::Status;
+use crate::team::Replica;
 use crate::work::{Operation, PastEpoch, Slice};
-use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, TableId, Timestamp, ViewSet};
+use crate::{
+    Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, TableId, TeamId, Timestamp, ViewSet,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -214,17 +217,18 @@ pub struct CatalogChange {
     /// Every table of the new version.
     pub tables: Vec<TableRules>,
     pub builds: BuildChanges,
-    /// Every pool that has views or settings in the new version. One that has views must be open, or the verdict is
+    /// Every team that has views or settings in the new version. One that has views must be open, or the verdict is
     /// `Conflict`.
-    pub pools: Vec<PoolRules>,
+    pub teams: Vec<TeamRules>,
     /// The writes of its transaction, to tables as the new version has them. Both apply in one epoch, or neither does.
     pub batch: Option<Batch>,
 }
 
-/// What the coordinator must know of a pool's part of the catalog.
+/// What the coordinator must know of a team's part of the catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PoolRules {
-    pub name: Name,
+pub struct TeamRules {
+    pub name: TeamId,
+    /// Those of its pool.
     pub settings: PoolSettings,
     /// The views that it computes.
     pub views: ViewSet,
@@ -264,7 +268,7 @@ impl Default for PoolSettings {
 pub enum BuildChange {
     /// A build that is running goes on.
     Keep,
-    /// There are new views, which read these tables, directly or through older views. A pool runs one build at a time:
+    /// There are new views, which read these tables, directly or through older views. A team runs one build at a time:
     /// while it has another, the verdict is `Conflict`.
     Start {
         /// The append-only tables whose retained inputs are to be fed again.
@@ -280,19 +284,19 @@ pub enum BuildChange {
     Reduce,
 }
 
-/// Each pool has a build of its own, so that one which stalls holds up no other.
+/// Each team has a build of its own, so that one which stalls holds up no other.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BuildChanges {
-    /// It is [`BuildChange::Keep`] for a pool that is not listed.
-    pub by_pool: BTreeMap<Name, BuildChange>,
+    /// It is [`BuildChange::Keep`] for a team that is not listed.
+    pub by_team: BTreeMap<TeamId, BuildChange>,
     /// The builds that start here end in the same epoch, so that they can be cancelled as a whole until then.
     pub end_together: bool,
 }
 
 impl BuildChanges {
-    /// The pools in which a build starts.
-    pub fn starting(&self) -> impl Iterator<Item = &Name> {
-        self.by_pool.iter().filter(|(_, change)| matches!(change, BuildChange::Start { .. })).map(|(pool, _)| pool)
+    /// The teams in which a build starts.
+    pub fn starting(&self) -> impl Iterator<Item = &TeamId> {
+        self.by_team.iter().filter(|(_, change)| matches!(change, BuildChange::Start { .. })).map(|(team, _)| team)
     }
 }
 
@@ -360,9 +364,9 @@ pub enum Notice {
     Retained(Ticket, Option<Arc<Retained>>),
     /// Consecutive sealed epochs. The first of these on a connection goes back a few minutes, and may be empty.
     Sealed(Vec<Sealed>),
-    /// Whom to ask for a pool's results: on connecting, and for each new generation.
+    /// Whom to ask for a replica's results: on connecting, and for each new generation.
     Members {
-        pool: Name,
+        replica: Replica,
         generation: Generation,
         addresses: Vec<Address>,
     },
@@ -370,7 +374,7 @@ pub enum Notice {
     Status(Arc<Status>),
     /// The owner of each vnode, as an index into `names`, since `epoch`: on connecting, and for each new generation.
     Placement {
-        pool: Name,
+        replica: Replica,
         generation: Generation,
         epoch: Epoch,
         names: Vec<Name>,
@@ -403,17 +407,17 @@ pub struct Sealed {
     pub epoch: Epoch,
     pub time: Timestamp,
     pub catalog: CatalogRef,
-    /// The pools whose build goes on after this epoch, each with the version that started it.
-    pub building: BTreeMap<Name, CatalogVersion>,
+    /// The teams whose build goes on after this epoch, each with the version that started it.
+    pub building: BTreeMap<TeamId, CatalogVersion>,
 }
 
 impl Sealed {
-    /// The pool's views of catalog versions up to this one are exact at this epoch; later ones are still being built.
-    pub fn ready_in(&self, pool: &str) -> CatalogVersion {
-        self.building.get(pool).map_or(self.catalog.version, |build| CatalogVersion(build.0 - 1))
+    /// The team's views of catalog versions up to this one are exact at this epoch; later ones are still being built.
+    pub fn ready_in(&self, team: &TeamId) -> CatalogVersion {
+        self.building.get(team).map_or(self.catalog.version, |build| CatalogVersion(build.0 - 1))
     }
 
-    /// Whether the views of this version are exact at this epoch, in all their pools.
+    /// Whether the views of this version are exact at this epoch, in all their teams.
     pub fn has_built(&self, version: CatalogVersion) -> bool {
         version <= self.catalog.version && self.building.values().all(|build| *build != version)
     }

@@ -39,8 +39,8 @@ number! {
     Term(u64)
 }
 number! {
-    /// A span during which members and placement stay fixed. Each starts from a checkpoint. All pools draw on one
-    /// counter, so a generation also says which pool is meant.
+    /// A span during which members and placement stay fixed. Each starts from a checkpoint. All teams draw on one
+    /// counter, so a generation also says which team is meant.
     Generation(u64)
 }
 number! {
@@ -145,7 +145,7 @@ impl Rank {
 /// A node's `--name`.
 pub type Name = Arc<str>;
 
-/// The pool of a worker or a view that names none. It always exists, and it is the one that answers for keyed tables.
+/// The pool of a worker or a view that names none. It always exists.
 pub const DEFAULT_POOL: &str = "default";
 
 /// A `HOST:PORT` that peers dial.

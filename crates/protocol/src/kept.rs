@@ -1,6 +1,6 @@
 //! What the cluster keeps of a stopped view that its tables could not give back.
 //!
-//! A view is *forgetful* if it reads a table with a retention. At all times, either a pool's checkpoint has such a view, or
+//! A view is *forgetful* if it reads a table with a retention. At all times, either a team's checkpoint has such a view, or
 //! the log has a [`Kept`] for it: the last checkpoint that had it, and the input since. `RESUME` copies the view's state out
 //! of that checkpoint, and then feeds it what it has missed.
 
@@ -9,15 +9,15 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Sources;
-use crate::{CatalogRef, CatalogVersion, Epoch, Name, TableId, Timestamp, ViewId};
+use crate::{CatalogRef, CatalogVersion, Epoch, TableId, TeamId, Timestamp, ViewId};
 
-/// What the coordinator must know of a forgetful view, to tell whether a pool's checkpoint has it.
+/// What the coordinator must know of a forgetful view, to tell whether a team's checkpoint has it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Forgetful {
     pub view: ViewId,
     /// The id that it was created with. Each `RESUME` gives it another.
     pub origin: ViewId,
-    /// The version from which the pool computes it.
+    /// The version from which the team computes it.
     pub since: CatalogVersion,
     /// Whether the catalog itself has it stopped.
     pub is_left_stopped: bool,
@@ -47,7 +47,7 @@ pub struct Kept {
 /// The checkpoint of a [`Kept`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeptState {
-    pub pool: Name,
+    pub team: TeamId,
     pub epoch: Epoch,
     pub catalog: CatalogRef,
     /// As [`crate::work::Work::ready`] of that epoch.

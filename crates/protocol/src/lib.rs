@@ -32,6 +32,7 @@ pub use admission::{Admission, Witness};
 pub use ids::*;
 pub use numbering::{Numbering, RESTORE_LEAP_MIN};
 pub use objects::*;
+pub use team::{DEFAULT_TEAM, TeamId};
 pub use time::*;
 pub use view_set::ViewSet;
 

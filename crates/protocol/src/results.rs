@@ -172,7 +172,7 @@ pub enum Shortfall {
     TooOld,
     /// A view is stopped or dropped.
     Failed,
-    /// The pool does not compute a view, or did not yet.
+    /// The team does not compute a view, or did not yet.
     Elsewhere,
 }
 
@@ -180,7 +180,7 @@ pub enum Shortfall {
 const SMALL_VIEWS_BYTES_MAX: usize = 1 << 20;
 
 impl Reply {
-    /// What it lacks of what was asked for. Another pool that computes the same views may do better.
+    /// What it lacks of what was asked for. Another team that computes the same views may do better.
     pub fn shortfall(&self) -> Shortfall {
         let of = |failure: &Failure| if failure.is_elsewhere() { Shortfall::Elsewhere } else { Shortfall::Failed };
         match self {
@@ -284,7 +284,7 @@ pub struct Failure {
 
 impl Failure {
     const ELSEWHERE: &str = "view_in_other_pool";
-    /// A pool's answer for a view that exists, and that it does not compute. No client sees it.
+    /// A team's answer for a view that exists, and that it does not compute. No client sees it.
     pub fn elsewhere(view: ViewId) -> Failure {
         Failure::stopped(view, Failure::ELSEWHERE, "the view is in another pool")
     }

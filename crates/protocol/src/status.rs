@@ -6,7 +6,7 @@ use crate::results::{Failure, ViewError};
 use crate::stop::StoppedTable;
 use crate::trace::SlowEpoch;
 use crate::version::Format;
-use crate::{CatalogVersion, Epoch, Name, TableId, ViewId};
+use crate::{CatalogVersion, Epoch, Name, TableId, TeamId, ViewId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -22,7 +22,7 @@ pub struct Status {
     pub ingested_rows: u64,
     /// Rows that are acknowledged but not yet computed.
     pub backlog_rows: u64,
-    /// As [`PoolStatus::workers_needed`].
+    /// As [`TeamStatus::workers_needed`].
     pub workers_needed: u32,
     /// The time between two epochs that is aimed for now. It grows by itself while that relieves busy workers.
     pub epoch_interval_ms: u32,
@@ -33,8 +33,8 @@ pub struct Status {
     pub coordinator_usage: Usage,
     /// Of all pools.
     pub workers: Vec<WorkerStatus>,
-    /// Every open pool. The other fields describe the default pool, as far as they differ between pools.
-    pub pools: Vec<PoolStatus>,
+    /// Every open team. The other fields describe the default team, as far as they differ between teams.
+    pub teams: Vec<TeamStatus>,
     /// The latest, oldest first.
     pub rebalances: Vec<Rebalance>,
     pub build: Option<BuildStatus>,
@@ -51,18 +51,18 @@ pub struct Status {
     pub view_costs: Vec<(ViewId, f32)>,
     /// The views that lately missed the cache the most, in blocks read from disk a second.
     pub view_misses: Vec<(ViewId, f32)>,
-    /// Each pool's slowest epochs of the last quarter of an hour under this leader, the slowest first.
+    /// Each team's slowest epochs of the last quarter of an hour under this leader, the slowest first.
     pub slow_epochs: Vec<SlowEpoch>,
 }
 
 impl Status {
     /// Every epoch that it names.
     pub fn epochs_mut(&mut self) -> impl Iterator<Item = &mut Epoch> {
-        let of_pools = self
-            .pools
+        let of_teams = self
+            .teams
             .iter_mut()
-            .flat_map(|pool| [&mut pool.visible_epoch, &mut pool.computed_epoch, &mut pool.checkpoint_epoch]);
-        of_pools
+            .flat_map(|team| [&mut team.visible_epoch, &mut team.computed_epoch, &mut team.checkpoint_epoch]);
+        of_teams
             .chain([&mut self.sealed_epoch, &mut self.computed_epoch, &mut self.checkpoint_epoch])
             .chain(self.rebalances.iter_mut().map(|rebalance| &mut rebalance.epoch))
             .chain(self.coverage.iter_mut().map(|coverage| &mut coverage.since))
@@ -81,31 +81,31 @@ pub struct Diversion {
     pub last: crate::Timestamp,
 }
 
-/// How far one pool has come.
+/// How far one team has come.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct PoolStatus {
-    pub name: Name,
+pub struct TeamStatus {
+    pub name: TeamId,
     pub state: ClusterState,
     /// The newest epoch whose results a gateway has, and how long ago that was sealed. The gateway fills them in.
     pub visible_epoch: Epoch,
     pub lag_ms: u64,
-    /// The newest epoch that every worker of the pool has finished.
+    /// The newest epoch that every worker of the team has finished.
     pub computed_epoch: Epoch,
     pub checkpoint_epoch: Epoch,
-    /// Rows that are acknowledged, and that the pool has not computed yet.
+    /// Rows that are acknowledged, and that the team has not computed yet.
     pub backlog_rows: u64,
     /// How many workers like the present ones its load needs, to be 60% busy.
     pub workers_needed: u32,
     /// Whether it holds producers back when it falls behind.
     pub backpressure: bool,
-    /// The views that this pool has stopped. Those that read them here are stopped too, but only the catalog can tell
-    /// which those are. Another pool may still compute any of them.
+    /// The views that this team has stopped. Those that read them here are stopped too, but only the catalog can tell
+    /// which those are. Another team may still compute any of them.
     pub view_stops: Vec<Failure>,
-    /// The tables that this pool has stopped, also those that it has resumed since.
+    /// The tables that this team has stopped, also those that it has resumed since.
     pub table_stops: Vec<StoppedTable>,
     /// Those of them for which it can hold no more batches, so that they are refused even without backpressure.
     pub full_tables: Vec<crate::TableId>,
-    /// The latest, oldest first. Those of the default pool are in [`Status::rebalances`] instead.
+    /// The latest, oldest first. Those of the default team are in [`Status::rebalances`] instead.
     pub rebalances: Vec<Rebalance>,
 }
 

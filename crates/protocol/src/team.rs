@@ -1,142 +1,107 @@
-//! Divides a pool's views among teams, which follow one log and are otherwise independent.
+//! Names the teams among which a pool's views are divided. All teams follow one log, and are otherwise independent.
 //!
 //! A pool is a set of workers that a user names. A team is what runs on some of them: one dataflow with its own 4,096
 //! vnodes, generations, barriers, checkpoints and recovery. The cluster makes teams by itself, and only ever by splitting
 //! and merging, so no view is backfilled for it and a view over a retention loses nothing.
 //!
-//! - Each of a pool's views is served by exactly one team. Other teams may compute it too, for views that read it.
-//! - A team runs once, or twice as twins. Twins have one plan and the same results at every epoch, and each is a [`Replica`]
-//!   with members of its own.
-//! - A new team starts from its parent's checkpoint, and drops the nodes that it does not need.
+//! - Every pool has a *first team*, which keeps all keyed tables and has the views that belong to no other.
+//! - Each of a pool's views is served by one team, or by two while it moves. Others may compute it for views that read it.
 
-use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Name, TableId, ViewId, ViewSet};
+use crate::{DEFAULT_POOL, Name};
 
-/// Unique across all pools, and never reused.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TeamId(pub u32);
+/// A first team has its pool's name, and any other has a number after that, as in `default/3`. No number is used twice.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct TeamId(Name);
+
+/// The default pool's first team. It always exists, and it is the one that answers for keyed tables.
+pub static DEFAULT_TEAM: LazyLock<TeamId> = LazyLock::new(|| TeamId::first(DEFAULT_POOL));
+
+impl TeamId {
+    /// No pool's name has it.
+    const SEPARATOR: char = '/';
+
+    pub fn first(pool: &str) -> TeamId {
+        TeamId(pool.into())
+    }
+
+    pub fn numbered(pool: &str, number: u32) -> TeamId {
+        TeamId(format!("{pool}{}{number}", Self::SEPARATOR).into())
+    }
+
+    pub fn pool(&self) -> &str {
+        self.0.split_once(Self::SEPARATOR).map_or(&self.0, |(pool, _)| pool)
+    }
+
+    pub fn is_first(&self) -> bool {
+        !self.0.contains(Self::SEPARATOR)
+    }
+
+    /// The first team of its pool.
+    pub fn first_of_pool(&self) -> TeamId {
+        TeamId::first(self.pool())
+    }
+
+    /// Whether it is the [`DEFAULT_TEAM`].
+    pub fn is_default(&self) -> bool {
+        *self.0 == *DEFAULT_POOL
+    }
+
+    pub fn is_in_default_pool(&self) -> bool {
+        self.pool() == DEFAULT_POOL
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl Default for TeamId {
+    fn default() -> TeamId {
+        DEFAULT_TEAM.clone()
+    }
+}
+
+impl fmt::Display for TeamId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
 
 /// One running copy of a team. Members, generations, checkpoints and progress belong to a replica, and plans to its team.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Replica {
     pub team: TeamId,
     pub twin: Twin,
 }
 
-/// Neither twin is a standby for the other. When a team goes back to running once, either may be the one that stays.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// Tells two replicas of one team apart. They would have one plan, and the same results at every epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Twin {
+    #[default]
     A,
     B,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Team {
-    pub pool: Name,
-    /// The views that gateways ask it for.
-    pub views: ViewSet,
-    pub origin: Origin,
-}
+impl Replica {
+    /// The replica of a team that runs once, as all do so far.
+    pub fn of(team: &TeamId) -> Replica {
+        Replica { team: team.clone(), twin: Twin::A }
+    }
 
-/// Why a team exists, as the status shows it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Origin {
-    /// Every pool has one such team, which gets the views that belong to no other.
-    Pool,
-    /// Its views read this table of facts. It began from its parent's checkpoint at this epoch.
-    Facts { table: TableId, parent: TeamId, checkpoint: Epoch },
-    /// Its views held up their parent's epochs. It may fall behind, and holds no producer back.
-    Fork { parent: TeamId, checkpoint: Epoch },
-}
-
-impl Origin {
-    pub fn parent(self) -> Option<TeamId> {
-        match self {
-            Origin::Pool => None,
-            Origin::Facts { parent, .. } | Origin::Fork { parent, .. } => Some(parent),
-        }
+    /// That of a pool's first team.
+    pub fn first(pool: &str) -> Replica {
+        Replica::of(&TeamId::first(pool))
     }
 }
 
-/// The teams of all pools. The log records each change, so a wrong one is our bug, and panics.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Teams {
-    teams: BTreeMap<TeamId, Team>,
-    next: TeamId,
-}
-
-impl Teams {
-    pub fn iter(&self) -> impl Iterator<Item = (TeamId, &Team)> {
-        self.teams.iter().map(|(id, team)| (*id, team))
-    }
-
-    /// The team that serves a view in a pool.
-    pub fn serving(&self, pool: &str, view: ViewId) -> Option<TeamId> {
-        self.iter().find(|(_, team)| *team.pool == *pool && team.views.contains(view)).map(|(id, _)| id)
-    }
-
-    /// Gives a new pool its first team.
-    pub fn open(&mut self, pool: Name, views: ViewSet) -> TeamId {
-        assert!(self.teams.values().all(|team| team.pool != pool), "the pool {pool} is open already");
-        self.add(Team { pool, views, origin: Origin::Pool })
-    }
-
-    /// Moves some views of the origin's parent to a new team.
-    pub fn split(&mut self, views: ViewSet, origin: Origin) -> TeamId {
-        let parent = self.team(origin.parent().expect("a team is split off another"));
-        assert!(views.difference(&parent.views).next().is_none(), "a team can give away only its own views");
-        parent.views = parent.views.difference(&views).collect();
-        let pool = parent.pool.clone();
-        self.add(Team { pool, views, origin })
-    }
-
-    /// Gives a team's views back to its parent, which also adopts the teams that were split off it.
-    pub fn merge(&mut self, id: TeamId) {
-        let team = self.teams.remove(&id).expect("the team exists");
-        let parent = team.origin.parent().expect("a pool's first team stays");
-        let views = &mut self.team(parent).views;
-        *views = views.iter().chain(team.views.iter()).collect();
-        for other in self.teams.values_mut() {
-            if let Origin::Facts { parent: theirs, .. } | Origin::Fork { parent: theirs, .. } = &mut other.origin
-                && *theirs == id
-            {
-                *theirs = parent;
-            }
-        }
-    }
-
-    fn team(&mut self, id: TeamId) -> &mut Team {
-        self.teams.get_mut(&id).expect("the team exists")
-    }
-
-    fn add(&mut self, team: Team) -> TeamId {
-        let id = self.next;
-        self.next.0 += 1;
-        self.teams.insert(id, team);
-        id
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_view_has_one_team_in_its_pool_through_splits_and_merges() {
-        let (mut teams, checkpoint) = (Teams::default(), Epoch(9));
-        let views = |ids: std::ops::Range<u32>| ids.map(ViewId).collect::<ViewSet>();
-        let serving = |teams: &Teams| [0, 1, 2].map(|view| teams.serving("main", ViewId(view)).unwrap());
-        let (first, other) = (teams.open("main".into(), views(0..3)), teams.open("side".into(), views(2..3)));
-        let facts = teams.split(views(1..3), Origin::Facts { table: TableId(7), parent: first, checkpoint });
-        let fork = teams.split(views(2..3), Origin::Fork { parent: facts, checkpoint });
-        assert_eq!(serving(&teams), [first, facts, fork]);
-        teams.merge(facts);
-        assert_eq!(serving(&teams), [first, first, fork]);
-        teams.merge(fork);
-        assert_eq!((serving(&teams), teams.serving("side", ViewId(2))), ([first; 3], Some(other)));
-        assert_eq!(teams.iter().count(), 2);
+impl fmt::Display for Replica {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{}", self.team, if self.twin == Twin::B { "+" } else { "" })
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Name, Stage, Timestamp, Vnode};
+use crate::{Epoch, Name, Stage, TeamId, Timestamp, Vnode};
 
 /// The operator that took the most time in one stage on one worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +63,7 @@ pub struct VnodeLoad {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SlowEpoch {
     pub pool: Name,
+    pub team: TeamId,
     pub epoch: Epoch,
     pub sealed_at: Timestamp,
     pub rows: u64,

@@ -149,7 +149,7 @@ pub struct Work {
     pub reader_rows: Option<u16>,
     /// No worker has any input in this epoch.
     pub quiet: bool,
-    /// Present in every epoch from a build's first to its last, if need be with nothing to feed. Each pool has its own, so the
+    /// Present in every epoch from a build's first to its last, if need be with nothing to feed. Each team has its own, so the
     /// log keeps it apart.
     pub build: Option<BuildStep>,
     /// The newest catalog version whose build, if it had one, ended before this epoch. While a build runs, this is the

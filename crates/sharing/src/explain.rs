@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{Catalog, Expr, Graph, NodeId, Op, Partial, PoolCatalog, Selection, Stream, Task};
+use freshet_plan::{Catalog, Expr, Graph, NodeId, Op, Partial, Selection, Stream, Task, TeamCatalog};
 use freshet_protocol::ViewId;
 use freshet_protocol::results::OperatorProfile;
 
@@ -12,13 +12,13 @@ use crate::draft::is_concern;
 pub type Describe = fn(&Catalog, &Op, usize) -> String;
 
 /// One line for each operator, with its inputs indented below it.
-pub fn explain(catalog: &PoolCatalog, view: ViewId, describe: Describe) -> String {
+pub fn explain(catalog: &TeamCatalog, view: ViewId, describe: Describe) -> String {
     explain_with(catalog, view, describe, &BTreeMap::new())
 }
 
 /// As [`explain`], with the figures of each operator that has a profile. Those of a shared operator are for all its views.
 pub fn explain_with(
-    catalog: &PoolCatalog,
+    catalog: &TeamCatalog,
     view: ViewId,
     describe: Describe,
     profiles: &BTreeMap<NodeId, OperatorProfile>,
@@ -48,7 +48,7 @@ fn views_by_node(graph: &Graph) -> BTreeMap<NodeId, usize> {
 }
 
 struct Explainer<'a> {
-    catalog: &'a PoolCatalog,
+    catalog: &'a TeamCatalog,
     describe: Describe,
     profiles: &'a BTreeMap<NodeId, OperatorProfile>,
     /// A node is taken out when it is shown, and its inputs are not shown a second time.

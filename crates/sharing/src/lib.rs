@@ -32,7 +32,7 @@ mod update;
 use freshet_plan::{Catalog, Graph, NodeId, Plan, Stream};
 
 pub use explain::{Describe, explain, explain_with};
-pub use pools::{Unplannable, update_pools};
+pub use pools::{Unplannable, update_teams};
 pub use resume::{Resumable, lacks_kept, source_behind_reader};
 pub use update::{plans, update, update_resuming};
 

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 
-use freshet_plan::{Expr, Function, Graph, JoinKind, NodeId, Op, PoolCatalog, Stream, Task, Type};
+use freshet_plan::{Expr, Function, Graph, JoinKind, NodeId, Op, Stream, Task, TeamCatalog, Type};
 use freshet_protocol::ViewId;
 use freshet_scalar::can_fail;
 use serde::{Deserialize, Serialize};
@@ -113,10 +113,10 @@ pub fn conditions_by_input(
 
 /// A copy of the catalog in which no view can come to share a narrowed join. `None` if there is no such join.
 pub(crate) fn without_narrowed(
-    catalog: &PoolCatalog,
+    catalog: &TeamCatalog,
     is_building: bool,
     stopped: &BTreeSet<ViewId>,
-) -> Option<PoolCatalog> {
+) -> Option<TeamCatalog> {
     let build = catalog.build.as_ref().filter(|_| is_building).map(|build| &build.graph);
     let narrowed = narrowings(&catalog.graph, build, stopped, &BTreeSet::new());
     if narrowed.is_empty() {

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Catalog, Graph, NodeId, Op, Plan, PoolCatalog, Relation, Seed, Task};
+use freshet_plan::{Catalog, Graph, NodeId, Op, Plan, Relation, Seed, Task, TeamCatalog};
 use freshet_protocol::kept::{InputAfter, Kept, Resumed};
 use freshet_protocol::results::Source;
 use freshet_protocol::{Timestamp, ViewId};
@@ -16,10 +16,10 @@ use crate::circuit::{Circuit, Edge, Part, Via, prune, split};
 use crate::crowds::Crowds;
 use crate::update::{draft_of, forgets};
 
-/// A [`Kept`], with the catalog of its checkpoint as that pool saw it.
+/// A [`Kept`], with the catalog of its checkpoint as that team saw it.
 pub struct Resumable {
     pub kept: Kept,
-    pub catalog: Option<PoolCatalog>,
+    pub catalog: Option<TeamCatalog>,
 }
 
 /// The forgetful views that `RESUME` has started again since `old`.
@@ -43,7 +43,7 @@ pub fn lacks_kept(old: &Catalog, new: &Catalog, resumables: &[Resumable]) -> boo
 /// A resumed view, and a view that it reads and that the same build would take through rows which it has already seen.
 ///
 /// The kept state has let go of the rows behind its inputs' watermarks, so those must not change again. They would if the
-/// source began from nothing, or from an older checkpoint. The catalogs are as one pool sees them.
+/// source began from nothing, or from an older checkpoint. The catalogs are as one team sees them.
 pub fn source_behind_reader(old: &Catalog, new: &Catalog, resumables: &[Resumable]) -> Option<(ViewId, ViewId)> {
     let kept_epoch = |view| {
         let resumable = resumables.iter().find(|it| it.kept.views.contains_key(&new.origin(view)))?;
@@ -92,7 +92,7 @@ pub(crate) fn groups<'a>(old: &Catalog, new: &Catalog, resumables: &'a [Resumabl
 
 /// Where a [`Group`] is added.
 pub(crate) struct Site<'a> {
-    pub catalog: &'a PoolCatalog,
+    pub catalog: &'a TeamCatalog,
     /// The circuits for after the build and during it. Both have every view's sink, the group's still without an input.
     pub circuit: &'a mut Circuit,
     pub scaffolding: &'a mut Circuit,
@@ -102,7 +102,7 @@ pub(crate) struct Site<'a> {
 }
 
 impl Group<'_> {
-    fn kept_catalog(&self) -> Option<&PoolCatalog> {
+    fn kept_catalog(&self) -> Option<&TeamCatalog> {
         self.resumable?.catalog.as_ref()
     }
 
@@ -114,7 +114,7 @@ impl Group<'_> {
 
     /// The nodes that the views had, or a new plan if they had none yet. It reads views only through [`Op::View`] leaves.
     /// The map gives the present id of each view whose sink is in it.
-    fn former_circuit(&self, catalog: &PoolCatalog) -> (Circuit, BTreeMap<ViewId, ViewId>) {
+    fn former_circuit(&self, catalog: &TeamCatalog) -> (Circuit, BTreeMap<ViewId, ViewId>) {
         let (mut circuit, views): (Circuit, BTreeMap<_, _>) = match self.resumable.zip(self.kept_graph()) {
             Some((Resumable { kept, .. }, graph)) => {
                 (split(graph), self.views.iter().map(|id| (kept.views[&catalog.origin(*id)], *id)).collect())

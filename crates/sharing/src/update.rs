@@ -12,7 +12,7 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use freshet_plan::{Build, Catalog, Fingerprint, Graph, NodeId, Op, Plan, PoolCatalog, Seed, Task};
+use freshet_plan::{Build, Catalog, Fingerprint, Graph, NodeId, Op, Plan, Seed, Task, TeamCatalog};
 use freshet_protocol::ViewId;
 use freshet_protocol::gateway::BuildChange;
 use freshet_protocol::kept::Resumed;
@@ -30,26 +30,26 @@ use crate::sources::{Sources, fingerprint};
 use crate::star::Star;
 
 /// As [`update_resuming`] where nothing is kept.
-pub fn update(old: &PoolCatalog, new: &mut PoolCatalog, old_build_running: bool, stopped: &[ViewId]) -> BuildChange {
+pub fn update(old: &TeamCatalog, new: &mut TeamCatalog, old_build_running: bool, stopped: &[ViewId]) -> BuildChange {
     update_resuming(old, new, old_build_running, stopped, &[])
 }
 
 /// Sets `graph` and `build` for the views of `new`. The workers have no state of `stopped` views, so nobody shares it.
 /// Resumed views go on from what is `kept` of them.
 pub fn update_resuming(
-    old: &PoolCatalog,
-    new: &mut PoolCatalog,
+    old: &TeamCatalog,
+    new: &mut TeamCatalog,
     old_build_running: bool,
     stopped: &[ViewId],
     kept: &[Resumable],
 ) -> BuildChange {
-    update_pool(old, new, old_build_running, stopped, kept, true)
+    update_team(old, new, old_build_running, stopped, kept, true)
 }
 
-/// As [`update_resuming`]. `may_replan` tells whether the other pools allow a replan to begin.
-pub(crate) fn update_pool(
-    old: &PoolCatalog,
-    new: &mut PoolCatalog,
+/// As [`update_resuming`]. `may_replan` tells whether the other teams allow a replan to begin.
+pub(crate) fn update_team(
+    old: &TeamCatalog,
+    new: &mut TeamCatalog,
     old_build_running: bool,
     stopped: &[ViewId],
     kept: &[Resumable],

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::Kind;
-use freshet_protocol::status::{ClusterState, PoolStatus, Status, WorkerState};
+use freshet_protocol::status::{ClusterState, Status, TeamStatus, WorkerState};
 use futures::FutureExt;
 use futures::future::FusedFuture;
 use tokio::time::{Instant, sleep};
@@ -73,12 +73,12 @@ fn examine(world: &World, clients_are_done: bool) -> Result<Arc<Status>, String>
     let is_following = |gateway: &Host| {
         (0..pools).all(|pool| history.published.get(&(*gateway, pool)).is_some_and(|epoch| is_fresh(epoch.0)))
     };
-    let is_well = |pool: &&PoolStatus| pool.state == ClusterState::Healthy && pool.backlog_rows == 0;
+    let is_well = |pool: &&TeamStatus| pool.state == ClusterState::Healthy && pool.backlog_rows == 0;
     let active = status.workers.iter().filter(|worker| worker.state == WorkerState::Active && worker.vnodes > 0);
     let dialable = world.hosts(Some(Role::Worker)).len() - world.scenario.undialable_workers;
     let demands = [
         (status.state == ClusterState::Healthy, "it is not healthy"),
-        (status.pools.iter().filter(is_well).count() == pools, "a pool is not healthy"),
+        (status.teams.iter().filter(is_well).count() == pools, "a pool is not healthy"),
         (clients_are_done, "batches are not acknowledged"),
         (is_fresh(status.computed_epoch.0) && status.backlog_rows == 0, "epochs are not computed"),
         (world.hosts(Some(Role::Gateway)).iter().all(is_following), "a gateway is stale"),

@@ -60,7 +60,7 @@ pub struct Seen {
     /// What all pools have in common, without any inputs.
     pub work: Work,
     /// The same as each pool ran it, with its build step.
-    pub by_pool: BTreeMap<usize, Work>,
+    pub by_team: BTreeMap<usize, Work>,
     /// By position.
     pub inputs: BTreeMap<u64, (Input, Part)>,
     /// The old inputs that each pool's build step fed.
@@ -88,14 +88,14 @@ impl History {
         let common = Work { build: None, built: work.catalog.version, quiet: false, ..bare.clone() };
         let fresh = || Seen {
             work: common.clone(),
-            by_pool: BTreeMap::new(),
+            by_team: BTreeMap::new(),
             inputs: BTreeMap::new(),
             replayed: BTreeMap::new(),
         };
         let seen = self.epochs.entry(work.epoch).or_insert_with(fresh);
-        assert_eq!(*seen.by_pool.entry(pool).or_insert_with(|| bare.clone()), bare, "an epoch was decided twice");
+        assert_eq!(*seen.by_team.entry(pool).or_insert_with(|| bare.clone()), bare, "an epoch was decided twice");
         assert_eq!(seen.work, common, "two pools were given different epochs");
-        let mut alike = seen.by_pool.values().filter(|other| other.build.is_none() && bare.build.is_none());
+        let mut alike = seen.by_team.values().filter(|other| other.build.is_none() && bare.build.is_none());
         assert!(alike.all(|other| *other == bare), "two pools were given different epochs");
         for (index, (&input, slice)) in work.all_inputs().zip(slices).enumerate() {
             let part = (slice.batch, slice.part);
@@ -116,7 +116,7 @@ impl History {
         if epoch == Epoch(0) {
             return Some(CatalogVersion(0));
         }
-        self.epochs.get(&epoch)?.by_pool.get(&pool).map(Work::ready)
+        self.epochs.get(&epoch)?.by_team.get(&pool).map(Work::ready)
     }
 
     pub fn saw_catalog(&mut self, version: CatalogVersion, catalog: &Catalog) {

@@ -43,7 +43,7 @@ impl<'a> Judge<'a> {
         assert!(history.epochs.keys().map(|epoch| epoch.0).take(end.0 as usize).eq(1..=end.0), "an epoch was skipped");
         for (&epoch, seen) in history.epochs.range(..=end) {
             assert!(
-                seen.inputs.is_empty() || seen.by_pool.values().all(|work| !work.quiet),
+                seen.inputs.is_empty() || seen.by_team.values().all(|work| !work.quiet),
                 "epoch {epoch} has input but is called quiet"
             );
             let mut position = 0;
@@ -109,7 +109,7 @@ impl<'a> Judge<'a> {
 
     /// Checks the view's builds, and returns the first epoch of its table that it covers.
     fn covered_from(&self, view: View) -> Epoch {
-        let works = self.history.epochs.values().flat_map(|seen| &seen.by_pool);
+        let works = self.history.epochs.values().flat_map(|seen| &seen.by_team);
         let is_last = |work: &Work| work.build.as_ref().is_some_and(|step| step.version == view.created && step.last);
         let firsts: Vec<_> =
             works.filter(|(_, work)| is_last(work)).filter_map(|(pool, _)| self.covered_in(*pool, view)).collect();
@@ -120,7 +120,7 @@ impl<'a> Judge<'a> {
     /// `None` if the pool has skipped some of the build, as it does when it begins again with its views stopped.
     fn covered_in(&self, pool: usize, view: View) -> Option<Epoch> {
         let epochs = self.history.epochs.values();
-        let steps = epochs.filter_map(|seen| Some((seen, seen.by_pool.get(&pool)?.build.as_ref()?)));
+        let steps = epochs.filter_map(|seen| Some((seen, seen.by_team.get(&pool)?.build.as_ref()?)));
         let steps: Vec<_> = steps.filter(|(_, step)| step.version == view.created).collect();
         let (start, end) = (&steps[0].0.work, &steps[steps.len() - 1].0.work);
         let is_whole = start.catalog.version == view.created

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use freshet_exchange::{Budget, Routing};
 use freshet_protocol::gateway::PoolSettings;
-use freshet_protocol::{DEFAULT_POOL, Name};
+use freshet_protocol::team::Replica;
+use freshet_protocol::{Name, TeamId};
 
 use crate::faults::Fault;
 use crate::model::{Key, MEMORY_BUDGET};
@@ -15,8 +16,8 @@ pub struct Scenario {
     pub coordinators: usize,
     pub workers: usize,
     pub gateways: usize,
-    /// The first is the default pool. Workers join them in turn.
-    pub pools: Vec<(Name, PoolSettings)>,
+    /// Each pool's first team. The default pool comes first. Workers join them in turn.
+    pub pools: Vec<(TeamId, PoolSettings)>,
     pub threads_max: u16,
     /// Each worker's machine has one of these memory budgets.
     pub memory_budgets: Vec<u64>,
@@ -79,7 +80,7 @@ impl Scenario {
             coordinators: dice.within(1..=3),
             workers,
             gateways: dice.within(1..=3),
-            pools: vec![(DEFAULT_POOL.into(), PoolSettings::default())],
+            pools: vec![(TeamId::default(), PoolSettings::default())],
             threads_max: dice.pick(&[1, 1, 4]),
             memory_budgets: vec![MEMORY_BUDGET],
             ballast_bytes: 0,
@@ -126,7 +127,7 @@ impl Scenario {
         for name in ["east", "west"].into_iter().take(dice.within(1..=2).min(workers - 1)) {
             // The short one is less than a fault may last.
             let max_lag = Duration::from_secs(dice.pick(&[4, 3600, 3600]));
-            scenario.pools.push((name.into(), PoolSettings { backpressure: dice.chance(0.2), max_lag }));
+            scenario.pools.push((TeamId::first(name), PoolSettings { backpressure: dice.chance(0.2), max_lag }));
         }
         scenario
     }
@@ -180,8 +181,8 @@ impl Scenario {
 
     pub fn worker(&self, name: Name, pool: usize, threads: u16, memory_budget: u64) -> freshet_worker::Config {
         let usual = freshet_worker::Config::new(name.clone(), name, threads, memory_budget);
-        let pool = self.pools[pool].0.clone();
-        freshet_worker::Config { pool, exchange: self.exchange, chain_links_max: self.chain_links_max, ..usual }
+        let replica = Replica::of(&self.pools[pool].0);
+        freshet_worker::Config { replica, exchange: self.exchange, chain_links_max: self.chain_links_max, ..usual }
     }
 
     pub fn coordinator(&self, name: Name) -> freshet_coordinator::Config {

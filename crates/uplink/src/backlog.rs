@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_protocol::backlog::{BacklogId, BacklogPage, BacklogQuestion, BacklogReply, Survey};
 use freshet_protocol::results::{Question, Reply};
-use freshet_protocol::{Epoch, Name, Vnode};
+use freshet_protocol::team::Replica;
+use freshet_protocol::{Epoch, Name, TeamId, Vnode};
 
 use crate::Uplink;
 
@@ -27,7 +28,7 @@ pub enum BacklogError {
 /// The backlogs of one sink's views.
 pub struct Backlogs {
     uplink: Uplink,
-    pool: Name,
+    team: TeamId,
     ids: Vec<BacklogId>,
 }
 
@@ -59,13 +60,14 @@ impl Outstanding {
 
 impl Backlogs {
     pub fn new(uplink: &Uplink, pool: Name, ids: Vec<BacklogId>) -> Backlogs {
-        Backlogs { uplink: uplink.among([pool.clone()]), pool, ids }
+        let team = TeamId::first(&pool);
+        Backlogs { uplink: uplink.among([team.clone()]), team, ids }
     }
 
     /// The epoch of the pool's newest checkpoint, once the coordinator has told it.
     pub async fn checkpoint(&self) -> Epoch {
         let of_pool = |cluster: &crate::Cluster| {
-            Some(cluster.status()?.pools.iter().find(|pool| pool.name == self.pool)?.checkpoint_epoch)
+            Some(cluster.status()?.teams.iter().find(|team| team.name == self.team)?.checkpoint_epoch)
         };
         self.uplink.until(of_pool).await
     }
@@ -132,8 +134,9 @@ impl SpanReader<'_> {
     /// The next vnodes that have changes, as in [`BacklogPage::vnodes`]. Their rows do not depend on who has read them.
     pub async fn next(&mut self) -> Result<Option<Vec<(Vnode, Bytes)>>, BacklogError> {
         let (Some(from), Span { after, upto }) = (self.from, self.span) else { return Ok(None) };
-        let Backlogs { uplink, pool, .. } = self.backlogs;
-        let members = uplink.cluster().placements.get(pool).map_or(1, |placement| placement.names.len().max(1));
+        let Backlogs { uplink, team, .. } = self.backlogs;
+        let members =
+            uplink.cluster().placements.get(&Replica::of(team)).map_or(1, |placement| placement.names.len().max(1));
         let bytes_max = (PAGE_BYTES / members as u64).max(WORKER_PAGE_BYTES_MIN);
         let mut all = BacklogPage { later: self.later, ..BacklogPage::default() };
         for reply in self.backlogs.ask(self.id, upto, BacklogQuestion::Page { after, upto, from, bytes_max }).await? {

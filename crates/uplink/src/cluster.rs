@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::{LateBatch, Problems, Sealed, Sequence};
 use freshet_protocol::status::Status;
-use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Numbering, Owners, PublicEpoch, TableId, Timestamp};
+use freshet_protocol::team::Replica;
+use freshet_protocol::{Epoch, Name, Numbering, Owners, PublicEpoch, TableId, TeamId, Timestamp};
 use tokio::time::Instant;
 
 use crate::caught_up::History;
 
-/// So many are kept before those that any pool has yet to compute. They outlast the deltas that workers retain.
+/// So many are kept before those that any team has yet to compute. They outlast the deltas that workers retain.
 const SEALED_EPOCHS_MAX: usize = 16_384;
 /// A leader speaks several times a second, so after this its last status says nothing about the present.
 const STATUS_AGE_MAX: Duration = Duration::from_millis(2500);
@@ -33,8 +34,8 @@ pub struct Cluster {
     status: Option<(Arc<Status>, Instant)>,
     /// Why the last leader that was tried has not admitted this gateway.
     pub refusal: Option<String>,
-    /// Of each pool that has had members.
-    pub placements: BTreeMap<Name, Arc<Placement>>,
+    /// Of each replica that has had members.
+    pub placements: BTreeMap<Replica, Arc<Placement>>,
     /// The problems of each other gateway, and when it told them.
     problems: BTreeMap<Name, (Problems, Instant)>,
     pub(crate) caught_up: History,
@@ -140,13 +141,9 @@ impl Cluster {
         self.status.as_ref().map(|(status, _)| status)
     }
 
-    /// The newest epoch that every worker of a pool is said to have finished. `None` if no such pool is known.
-    pub fn computed_epoch(&self, pool: &str) -> Option<Epoch> {
-        let status = self.status()?;
-        if pool == DEFAULT_POOL {
-            return Some(status.computed_epoch);
-        }
-        status.pools.iter().find(|status| *status.name == *pool).map(|status| status.computed_epoch)
+    /// The newest epoch that every worker of a team is said to have finished. `None` if no such team is known.
+    pub fn computed_epoch(&self, team: &TeamId) -> Option<Epoch> {
+        self.status()?.teams.iter().find(|status| status.name == *team).map(|status| status.computed_epoch)
     }
 
     pub fn has_leader(&self) -> bool {
@@ -162,9 +159,9 @@ impl Cluster {
         self.sealed.extend(epochs.into_iter().map(|sealed| (sealed.epoch, sealed)));
         self.heard.extend(self.newest().map(|newest| (Instant::now(), newest.epoch)));
         self.heard.drain(..self.heard.len().saturating_sub(SEALED_EPOCHS_MAX));
-        // Until the first status, it is not known how far the pools lag.
+        // Until the first status, it is not known how far the teams lag.
         let Some(status) = self.status() else { return };
-        let hindmost = status.pools.iter().map(|pool| pool.computed_epoch).fold(status.computed_epoch, Epoch::min);
+        let hindmost = status.teams.iter().map(|team| team.computed_epoch).fold(status.computed_epoch, Epoch::min);
         let oldest = Epoch(hindmost.0.saturating_sub(SEALED_EPOCHS_MAX as u64));
         while self.sealed.len() > SEALED_EPOCHS_MAX
             && let Some(first) = self.sealed.first_entry().filter(|first| *first.key() < oldest)
@@ -180,7 +177,7 @@ impl Cluster {
 
 #[cfg(test)]
 mod tests {
-    use freshet_protocol::status::PoolStatus;
+    use freshet_protocol::status::TeamStatus;
 
     use super::*;
 
@@ -207,7 +204,7 @@ mod tests {
     }
 
     #[test]
-    fn epochs_are_kept_until_every_pool_has_computed_them() {
+    fn epochs_are_kept_until_every_team_has_computed_them() {
         let (mut cluster, last) = (Cluster::default(), 3 * SEALED_EPOCHS_MAX as u64);
         let sealed = |epoch| Sealed {
             epoch: Epoch(epoch),
@@ -216,8 +213,8 @@ mod tests {
             building: Default::default(),
         };
         for (computed, oldest) in [(7, 1), (last, last - SEALED_EPOCHS_MAX as u64)] {
-            let pools = vec![PoolStatus { computed_epoch: Epoch(computed), ..PoolStatus::default() }];
-            cluster.set_status(Status { computed_epoch: Epoch(last), pools, ..Status::default() }.into());
+            let teams = vec![TeamStatus { computed_epoch: Epoch(computed), ..TeamStatus::default() }];
+            cluster.set_status(Status { computed_epoch: Epoch(last), teams, ..Status::default() }.into());
             cluster.add_sealed((1..=last).map(sealed).collect());
             assert_eq!(cluster.at_or_after(Epoch(0)).unwrap().epoch, Epoch(oldest));
         }

@@ -26,12 +26,13 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{
-    Batch, BuildChanges, CatalogChange, CaughtUp, Keys, Lock, LockId, PoolRules, Problems, Request, RunnerId,
-    TableRules, Ticket, Verdict, Write, WriterId,
+    Batch, BuildChanges, CatalogChange, CaughtUp, Keys, Lock, LockId, Problems, Request, RunnerId, TableRules,
+    TeamRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
+use freshet_protocol::team::Replica;
 use freshet_protocol::{
-    CatalogVersion, DEFAULT_POOL, Epoch, Generation, Kind, Name, ObjectKey, Rank, TableId, Timestamp, Vnode,
+    CatalogVersion, Epoch, Generation, Kind, Name, ObjectKey, Rank, TableId, TeamId, Timestamp, Vnode,
 };
 use freshet_store::{Block, Store};
 use futures::StreamExt;
@@ -55,10 +56,10 @@ use requests::Unsent;
 /// Longer than a coordinator holds a batch back, so it passes only when the store or the leader hangs.
 const VERDICT_WAIT_MAX: Duration = Duration::from_secs(20);
 
-/// A paged read stays with the pool that gave its first pages. If another pool could serve it, it waits only this long.
+/// A paged read stays with the team that gave its first pages. If another team could serve it, it waits only this long.
 const REPLICA_WAIT_MAX: Duration = Duration::from_secs(5);
 
-/// When one pool no longer has an epoch, the others get this long to do better.
+/// When one team no longer has an epoch, the others get this long to do better.
 const TOO_OLD_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Sources are asked for their ends about once a second. One that was at its end this recently has no lag.
@@ -91,7 +92,7 @@ pub struct Uplink {
     store: Store,
     clock: ClusterClock,
     /// Whom its questions go to.
-    pools: Arc<[Name]>,
+    teams: Arc<[TeamId]>,
     /// See [`Contents`].
     large_page_turn: Arc<tokio::sync::Mutex<()>>,
 }
@@ -102,7 +103,7 @@ pub fn connect(name: Name, store: Store, network: Network, clock: Clock) -> (Upl
     let (publisher, cluster) = watch::channel(Cluster::default());
     let clock = ClusterClock::new(clock);
     let node = node::Node::new(name, store.clone(), network, clock.clone(), publisher);
-    let pools = [DEFAULT_POOL.into()].into();
+    let teams = [TeamId::default()].into();
     (
         Uplink {
             commands,
@@ -110,7 +111,7 @@ pub fn connect(name: Name, store: Store, network: Network, clock: Clock) -> (Upl
             buffers: room::Buffers::default(),
             store,
             clock,
-            pools,
+            teams,
             large_page_turn: Arc::default(),
         },
         node.run(inbox),
@@ -206,7 +207,7 @@ impl Uplink {
         catalog: Block,
         tables: Vec<TableRules>,
         builds: BuildChanges,
-        pools: Vec<PoolRules>,
+        teams: Vec<TeamRules>,
         batch: Option<Batch>,
     ) -> Result<Verdict, Unanswered> {
         let stored = async {
@@ -216,7 +217,7 @@ impl Uplink {
             extent
         };
         let extent = timeout(VERDICT_WAIT_MAX, stored).await.map_err(|_| Unanswered::Unknown)?;
-        self.request(move |ticket| Request::Alter(ticket, CatalogChange { base, extent, tables, builds, pools, batch }))
+        self.request(move |ticket| Request::Alter(ticket, CatalogChange { base, extent, tables, builds, teams, batch }))
             .await
     }
 
@@ -281,16 +282,16 @@ impl Uplink {
         }
     }
 
-    /// A handle whose questions go to these pools, in place of the default pool. Each of them must be able to answer.
-    pub fn among(&self, pools: impl IntoIterator<Item = Name>) -> Uplink {
-        let pools: Arc<[Name]> = pools.into_iter().collect();
-        assert!(!pools.is_empty(), "a question needs a pool");
-        Uplink { pools, ..self.clone() }
+    /// A handle whose questions go to these teams, in place of the default team. Each of them must be able to answer.
+    pub fn among(&self, teams: impl IntoIterator<Item = TeamId>) -> Uplink {
+        let teams: Arc<[TeamId]> = teams.into_iter().collect();
+        assert!(!teams.is_empty(), "a question needs a pool");
+        Uplink { teams, ..self.clone() }
     }
 
-    /// Asks every worker of a pool, for as long as it takes, through any fault. No answer is `Superseded`.
+    /// Asks every worker of a team, for as long as it takes, through any fault. No answer is `Superseded`.
     ///
-    /// Of several pools, the first whose answers lack nothing counts, or else the one that falls least short.
+    /// Of several teams, the first whose answers lack nothing counts, or else the one that falls least short.
     pub async fn ask(&self, question: Question) -> Answers {
         self.ask_audience(question, Audience::Everyone).await
     }
@@ -302,11 +303,11 @@ impl Uplink {
     }
 
     async fn ask_audience(&self, question: Question, audience: Audience) -> Answers {
-        let ask = |pool: &Name| self.inquire(pool, question.clone(), audience.clone());
-        let mut asked: FuturesUnordered<_> = self.pools.iter().map(ask).collect();
+        let ask = |team: &TeamId| self.inquire(team, question.clone(), audience.clone());
+        let mut asked: FuturesUnordered<_> = self.teams.iter().map(ask).collect();
         let mut lacking = Vec::new();
         loop {
-            // The caller can do without what is too old, so that is not worth waiting for a pool that may be dead.
+            // The caller can do without what is too old, so that is not worth waiting for a team that may be dead.
             let is_too_old = lacking.iter().any(|(shortfall, _)| *shortfall == Shortfall::TooOld);
             let next = match is_too_old {
                 true => timeout(TOO_OLD_WAIT_MAX, asked.next()).await.ok().flatten(),
@@ -324,10 +325,10 @@ impl Uplink {
 
     /// Asks one member. `None` if its generation ends first.
     pub async fn ask_member(&self, generation: Generation, rank: Rank, question: Question) -> Option<Answer> {
-        // Only the pool that is in this generation takes the question.
+        // Only the team that is in this generation takes the question.
         let asked =
-            self.pools.iter().map(|pool| self.inquire(pool, question.clone(), Audience::Member(generation, rank)));
-        let patience = if self.pools.len() > 1 { REPLICA_WAIT_MAX } else { Duration::MAX };
+            self.teams.iter().map(|team| self.inquire(team, question.clone(), Audience::Member(generation, rank)));
+        let patience = if self.teams.len() > 1 { REPLICA_WAIT_MAX } else { Duration::MAX };
         timeout(patience, select_ok(asked)).await.ok()?.ok()?.0.answers.pop()
     }
 
@@ -336,9 +337,9 @@ impl Uplink {
         Contents::new(self.clone(), source, epoch)
     }
 
-    fn inquire(&self, pool: &Name, question: Question, audience: Audience) -> oneshot::Receiver<Answers> {
+    fn inquire(&self, team: &TeamId, question: Question, audience: Audience) -> oneshot::Receiver<Answers> {
         let (reply, answers) = oneshot::channel();
-        self.command(Command::Ask(pool.clone(), question, audience, reply));
+        self.command(Command::Ask(Replica::of(team), question, audience, reply));
         answers
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use freshet_net::{Event, LeaderLink, LinkEvent, Network};
 use freshet_protocol::gateway::{Notice, Problems, Request};
 use freshet_protocol::results::{Answer, Question};
+use freshet_protocol::team::Replica;
 use freshet_protocol::{Address, Epoch, Message, Name, Peer};
 use freshet_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -26,7 +27,7 @@ pub(crate) enum Command {
     /// A request that has no answer, and may be lost.
     Tell(Request),
     ShareProblems(Problems),
-    Ask(Name, Question, Audience, oneshot::Sender<Answers>),
+    Ask(Replica, Question, Audience, oneshot::Sender<Answers>),
 }
 
 pub(crate) struct Node {
@@ -39,8 +40,8 @@ pub(crate) struct Node {
     cluster: watch::Sender<Cluster>,
     segments: Segments,
     requests: Requests,
-    /// By pool.
-    questions: BTreeMap<Name, Questions>,
+    /// By replica.
+    questions: BTreeMap<Replica, Questions>,
 }
 
 impl Node {
@@ -102,13 +103,15 @@ impl Node {
             Command::ShareProblems(problems) => {
                 self.link.send(&mut self.network, Message::Request(Request::Problems(self.name.clone(), problems)));
             }
-            Command::Ask(pool, question, audience, reply) => self.questions_of(pool).ask(question, audience, reply),
+            Command::Ask(replica, question, audience, reply) => {
+                self.questions_of(replica).ask(question, audience, reply)
+            }
         }
     }
 
-    fn questions_of(&mut self, pool: Name) -> &mut Questions {
+    fn questions_of(&mut self, replica: Replica) -> &mut Questions {
         let ordinal = self.questions.len();
-        self.questions.entry(pool).or_insert_with(|| Questions::of_pool(ordinal))
+        self.questions.entry(replica).or_insert_with(|| Questions::of_replica(ordinal))
     }
 
     fn hear(&mut self, event: LinkEvent) {
@@ -162,8 +165,8 @@ impl Node {
                 epochs.last().into_iter().for_each(|newest| self.clock.heard_of_epoch(newest.time));
                 self.cluster.send_modify(|cluster| cluster.add_sealed(epochs));
             }
-            Notice::Members { pool, generation, addresses } => {
-                self.questions_of(pool).set_members(generation, addresses)
+            Notice::Members { replica, generation, addresses } => {
+                self.questions_of(replica).set_members(generation, addresses)
             }
             Notice::Status(status) => {
                 if !std::mem::replace(&mut self.greeted, true) {
@@ -180,10 +183,10 @@ impl Node {
                 tables.into_iter().for_each(|(table, told)| cluster.caught_up.add(table, told));
                 false
             })),
-            Notice::Placement { pool, generation, epoch, names, owners } => {
-                self.questions_of(pool.clone()).set_owners(generation, owners.clone());
+            Notice::Placement { replica, generation, epoch, names, owners } => {
+                self.questions_of(replica.clone()).set_owners(generation, owners.clone());
                 let placement = Placement { epoch, names, owners }.into();
-                self.cluster.send_modify(|cluster| drop(cluster.placements.insert(pool, placement)));
+                self.cluster.send_modify(|cluster| drop(cluster.placements.insert(replica, placement)));
             }
         }
     }
@@ -199,8 +202,8 @@ impl Node {
         if self.born().is_none() {
             self.segments.expire(now);
         }
-        for (pool, questions) in &mut self.questions {
-            questions.tick(self.cluster.borrow().computed_epoch(pool).unwrap_or_default(), now);
+        for (replica, questions) in &mut self.questions {
+            questions.tick(self.cluster.borrow().computed_epoch(&replica.team).unwrap_or_default(), now);
         }
     }
 

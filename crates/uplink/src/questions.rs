@@ -1,4 +1,4 @@
-//! Collects one pool's answers to questions. A pure state machine.
+//! Collects one team's answers to questions. A pure state machine.
 //!
 //! Asking is harmless, so every mishap has one cure, which is to ask again: one member after a closed connection or
 //! `Superseded`, and all of them, under a new id, in a new generation. An answer that is overdue although its epoch
@@ -65,9 +65,9 @@ pub(crate) struct Questions {
 }
 
 impl Questions {
-    /// For the pool that a gateway has come to know as this one in order. No two pools' inquiries share an id, so an
-    /// answer can't be mistaken even if a worker's address has passed from one pool to another.
-    pub fn of_pool(ordinal: usize) -> Questions {
+    /// For the team that a gateway has come to know as this one in order. No two teams' inquiries share an id, so an
+    /// answer can't be mistaken even if a worker's address has passed from one team to another.
+    pub fn of_replica(ordinal: usize) -> Questions {
         Questions { last_id: (ordinal as u64) << 48, ..Questions::default() }
     }
 

@@ -34,7 +34,8 @@ mod vitals;
 
 use std::sync::Arc;
 
-use freshet_protocol::{Address, DEFAULT_POOL, Name};
+use freshet_protocol::team::Replica;
+use freshet_protocol::{Address, Name};
 
 pub use cache::{DiskCache, cache_folder_name};
 pub use compute::{Compute, Job};
@@ -46,8 +47,8 @@ pub struct Config {
     pub name: Name,
     /// What peers and gateways dial.
     pub address: Address,
-    /// The pool that it works for.
-    pub pool: Name,
+    /// What it works for.
+    pub replica: Replica,
     pub threads: u16,
     pub memory_budget: u64,
     pub exchange: freshet_exchange::Budget,
@@ -66,7 +67,7 @@ impl Config {
         Config {
             name,
             address,
-            pool: DEFAULT_POOL.into(),
+            replica: Replica::default(),
             threads,
             memory_budget,
             exchange: Default::default(),

@@ -65,7 +65,7 @@ pub(crate) struct Worker {
     /// The newest that we were a member of, or were told to sit out.
     pub generation: Generation,
     /// As in the last [`freshet_protocol::control::Order::Enroll`].
-    pub pool_opened: Option<u64>,
+    pub replica_opened: Option<u64>,
     pub member: Option<Member>,
     pub early: VecDeque<Envelope>,
     pub holdings: Holdings,
@@ -222,10 +222,10 @@ fn poll_store(
 
 impl Worker {
     pub(crate) fn new(config: Config, store: Store, network: Network, compute: Box<dyn Compute>) -> Worker {
-        let Config { name, address, pool, threads, memory_budget, .. } = config.clone();
+        let Config { name, address, replica, threads, memory_budget, .. } = config.clone();
         let now = Instant::now();
         Worker {
-            identity: Identity { name, address, pool, incarnation: store.nonce(), threads, memory_budget },
+            identity: Identity { name, address, replica, incarnation: store.nonce(), threads, memory_budget },
             config,
             store,
             network,
@@ -237,7 +237,7 @@ impl Worker {
             housekeeping: Housekeeping::new(now),
             chores: [Chore::empty_engine()].into(),
             generation: Generation(0),
-            pool_opened: None,
+            replica_opened: None,
             member: None,
             early: VecDeque::new(),
             holdings: Holdings::default(),

@@ -15,7 +15,7 @@ impl Worker {
     pub(crate) fn obey(&mut self, order: Order) {
         match (order, &mut self.member) {
             (Order::Enroll(opened), _) => {
-                if self.pool_opened.replace(opened).is_some_and(|before| before != opened) {
+                if self.replica_opened.replace(opened).is_some_and(|before| before != opened) {
                     self.rest();
                 }
             }
@@ -46,7 +46,7 @@ impl Worker {
             (Order::Spill(parts), _) => self.spill_ordered = Some((Instant::now(), parts)),
             (Order::Exit, _) => self.exit = true,
             (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),
-            (Order::Rest | Order::Run(_) | Order::Save(_), _) => {}
+            (Order::Rest | Order::Run(_) | Order::Save(_) | Order::Serve(_), _) => {}
         }
     }
 

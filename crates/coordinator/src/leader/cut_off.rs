@@ -5,22 +5,21 @@
 
 use std::time::Duration;
 
-use freshet_protocol::DEFAULT_POOL;
 use tokio::time::Instant;
 
 use super::Leader;
-use super::workers::Pool;
+use super::workers::Crew;
 use crate::log::Reach;
 
 /// Long enough for a standby to take over.
 const YIELD_FOR: Duration = Duration::from_millis(2200);
-/// A leader that serves other pools is silent only for this long, and for the time of so many entries of its own. That is
+/// A leader that serves other teams is silent only for this long, and for the time of so many entries of its own. That is
 /// enough for a standby with as good a way to the store.
 const BRIEF_YIELD_FOR: Duration = Duration::from_millis(400);
 const BRIEF_YIELD_ENTRIES: u32 = 4;
 /// If none did, or it was no better, the leader carries on for this long before it asks again.
 const YIELD_INTERVAL: Duration = Duration::from_secs(8);
-/// A leader that serves other pools holds them up by yielding, so it waits this many times longer after each attempt
+/// A leader that serves other teams holds them up by yielding, so it waits this many times longer after each attempt
 /// in one outage, up to the limit. If another coordinator has tried, it waits that long at once.
 const SERVING_BACKOFF: u32 = 4;
 const SERVING_YIELD_INTERVAL: Duration = Duration::from_secs(300);
@@ -73,18 +72,18 @@ impl CutOff {
 impl Leader {
     pub(super) fn respond_to_isolation(&mut self, now: Instant) -> Response {
         let any_gateway = self.ledger.ingested_rows == 0 || now - self.gateway_heard <= YIELD_FOR;
-        let steering = &self.default_pool().steering;
-        if any_gateway && !steering.is_cut_off(now, &self.ledger.pool(DEFAULT_POOL)) {
+        let steering = &self.default_crew().steering;
+        if any_gateway && !steering.is_cut_off(now, &self.ledger.default_replica()) {
             self.cut_off.offered = None;
             return Response::CarryOn;
         }
         let workers = steering.roster.in_touch(now);
-        let is_served = |pool: &Pool| {
-            *pool.name != *DEFAULT_POOL
-                && self.ledger.has_views(&pool.name)
-                && !pool.steering.is_recovering(now, &self.ledger.pool(&pool.name))
+        let is_served = |crew: &Crew| {
+            !crew.id.team.is_default()
+                && self.ledger.has_views(&crew.id.team)
+                && !crew.steering.is_recovering(now, &self.ledger.replica(&crew.id))
         };
-        let serves_others = any_gateway && self.pools.values().any(is_served);
+        let serves_others = any_gateway && self.crews.values().any(is_served);
         self.cut_off.respond(now, Reach { any_gateway, workers }, serves_others)
     }
 }
@@ -111,7 +110,7 @@ mod tests {
     }
 
     #[test]
-    fn silent_worker_stalls_other_pools() {
+    fn silent_worker_stalls_other_crews() {
         // The milliseconds of each silence, in a minute of outage.
         let silences = |predecessor, serves_others| {
             let began = Instant::now();

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use freshet_protocol::control::Order;
 use freshet_protocol::gateway::{Notice, Request, Verdict};
-use freshet_protocol::{Epoch, Message, Name, Peer};
+use freshet_protocol::team::Replica;
+use freshet_protocol::{Epoch, Message, Peer};
 use tokio::time::Instant;
 
 use super::Leader;
-use super::workers::Pool;
+use super::workers::Crew;
 use crate::log::Seal;
 use crate::seal::Asker;
 
@@ -66,7 +67,7 @@ impl Leader {
             }
             Request::Drain(ticket, name) => {
                 let mut running = false;
-                for roster in self.pools.values_mut().map(|pool| &mut pool.steering.roster) {
+                for roster in self.crews.values_mut().map(|crew| &mut crew.steering.roster) {
                     let connected = roster.get(&name).filter(|known| known.peer.is_some());
                     running |= connected.is_some();
                     self.drains.extend(connected.map(|known| known.identity.incarnation));
@@ -95,8 +96,8 @@ impl Leader {
         }
         self.notify([peer], &Notice::LateBatches(self.ledger.late_batches.iter().cloned().collect()));
         self.notify([peer], &Notice::Sealed(self.ledger.known_epochs()));
-        for pool in self.pools.keys().cloned().collect::<Vec<_>>() {
-            self.announce_members(&pool, std::slice::from_ref(peer));
+        for crew in self.crews.keys().cloned().collect::<Vec<_>>() {
+            self.announce_members(&crew, std::slice::from_ref(peer));
         }
         self.notify([peer], &Notice::Status(Arc::new(self.status(now))));
     }
@@ -110,24 +111,24 @@ impl Leader {
         self.notify_all(&Notice::Sealed(vec![self.ledger.sealed()]));
     }
 
-    /// Whether any of the pool's members has called this leader. Until then they may be the workers of another cluster, of
+    /// Whether any of the team's members has called this leader. Until then they may be the workers of another cluster, of
     /// whose store ours is a copy, and gateways must not read from them.
-    pub(super) fn has_met_member(&self, pool: &Name) -> bool {
-        let Some(Pool { steering, .. }) = self.pools.get(pool) else { return false };
-        self.ledger.pool(pool).members.workers.iter().any(|worker| steering.roster.process(worker).is_some())
+    pub(super) fn has_met_member(&self, replica: &Replica) -> bool {
+        let Some(Crew { steering, .. }) = self.crews.get(replica) else { return false };
+        self.ledger.replica(replica).members.workers.iter().any(|worker| steering.roster.process(worker).is_some())
     }
 
-    pub(super) fn announce_members(&mut self, pool: &Name, gateways: &[Peer]) {
-        if !self.has_met_member(pool) {
+    pub(super) fn announce_members(&mut self, replica: &Replica, gateways: &[Peer]) {
+        if !self.has_met_member(replica) {
             return;
         }
-        let members = Arc::clone(self.ledger.pool(pool).members);
+        let members = Arc::clone(self.ledger.replica(replica).members);
         let (names, addresses) = members.workers.iter().map(|it| (it.name.clone(), it.address.clone())).unzip();
-        self.notify(gateways, &Notice::Members { pool: pool.clone(), generation: members.generation, addresses });
+        self.notify(gateways, &Notice::Members { replica: replica.clone(), generation: members.generation, addresses });
         self.notify(
             gateways,
             &Notice::Placement {
-                pool: pool.clone(),
+                replica: replica.clone(),
                 generation: members.generation,
                 epoch: members.start.next(),
                 names,
@@ -155,12 +156,12 @@ impl Leader {
     /// were answered at once, they would fill the whole backlog that was sized by the past. This way, those who wait for
     /// their answers keep two epochs in flight, which is enough to keep the workers busy.
     pub(super) fn acknowledge(&mut self, now: Instant) {
-        // The backlog of a pool that is catching up after a failure says nothing of its pace.
+        // The backlog of a team that is catching up after a failure says nothing of its pace.
         let is_recovering =
-            |pool: &Pool| pool.steering.catch_up.as_ref().is_some_and(|it| it.after_failure && !it.is_for_trial);
-        let holds_up = |pool: &Pool, epoch| !is_recovering(pool) && pool.admission.has_flood_before(epoch);
+            |crew: &Crew| crew.steering.catch_up.as_ref().is_some_and(|it| it.after_failure && !it.is_for_trial);
+        let holds_up = |crew: &Crew, epoch| !is_recovering(crew) && crew.admission.has_flood_before(epoch);
         while let Some(Withheld { epoch, since, .. }) = self.withheld.front()
-            && (now - *since >= WITHHELD_MAX || !self.pacing_pools(now).any(|pool| holds_up(pool, *epoch)))
+            && (now - *since >= WITHHELD_MAX || !self.pacing_crews(now).any(|crew| holds_up(crew, *epoch)))
         {
             let due = self.withheld.pop_front().expect("it was just looked at");
             self.send_verdicts(due.verdicts);

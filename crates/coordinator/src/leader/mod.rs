@@ -6,10 +6,10 @@
 mod cut_off;
 mod door;
 mod gateways;
-mod pools;
 mod runners;
 mod sizing;
 mod status;
+mod teams;
 mod time;
 mod workers;
 
@@ -18,7 +18,8 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::Verdict;
 use freshet_protocol::status::{Timings, Usage};
-use freshet_protocol::{DEFAULT_POOL, Extent, Message, Name, Peer, Term, Timestamp};
+use freshet_protocol::team::Replica;
+use freshet_protocol::{Extent, Message, Peer, Term, Timestamp};
 use tokio::time::Instant;
 
 use crate::Config;
@@ -27,7 +28,7 @@ use crate::seal::{Asker, Sealer};
 use cut_off::{CutOff, Response};
 pub use time::Reading;
 use time::Timekeeper;
-use workers::Pool;
+use workers::Crew;
 
 pub const TICK: Duration = Duration::from_millis(10);
 /// An entry is written at least this often, which is how a standby knows that it is not needed.
@@ -48,10 +49,10 @@ pub struct Leader {
     ledger: Ledger,
     sealer: Sealer,
     pub timekeeper: Timekeeper,
-    /// One for each pool that is open in the ledger.
-    pools: BTreeMap<Name, Pool>,
-    /// The pools that a worker has called for, and that the next entry is to open.
-    unopened: BTreeSet<Name>,
+    /// One for each replica that is open in the ledger.
+    crews: BTreeMap<Replica, Crew>,
+    /// The teams that a worker has called for, and that the next entry is to open.
+    unopened: BTreeSet<Replica>,
     pub door: door::Door,
     gateways: BTreeSet<Peer>,
     /// When any of them was last heard from.
@@ -91,14 +92,13 @@ fn note(longest_ms: &mut u32, took: Duration) {
 impl Leader {
     /// The ledger's last entry is this term's first.
     pub fn new(config: Config, now: Instant, ledger: Ledger, nonce: u64) -> Leader {
-        let names = std::iter::once(DEFAULT_POOL.into()).chain(ledger.other_pools.keys().cloned());
-        let pool = |name: Name| (name.clone(), Pool::new(name.clone(), &config, now, ledger.term, &ledger.pool(&name)));
+        let crews = ledger.replicas().map(|it| (it.id.clone(), Crew::new(&config, now, ledger.term, &it))).collect();
         Leader {
             term: ledger.term,
             nonce,
             sealer: Sealer::new(&config, now),
             timekeeper: Timekeeper::new(now, ledger.sealed().time),
-            pools: names.map(pool).collect(),
+            crews,
             unopened: BTreeSet::new(),
             cut_off: CutOff::new(now, ledger.yielded),
             ledger,
@@ -154,7 +154,7 @@ impl Leader {
             }
             // The connection was made only for this answer. On any other, it is our own knock at our own address.
             Message::Knock(incarnation) if matches!(peer, Peer::Dialed(_)) => {
-                self.pools.values_mut().for_each(|pool| pool.steering.roster.note_reached(now, incarnation));
+                self.crews.values_mut().for_each(|crew| crew.steering.roster.note_reached(now, incarnation));
                 false
             }
             _ => false,
@@ -162,8 +162,8 @@ impl Leader {
     }
 
     pub fn closed(&mut self, peer: &Peer) {
-        for pool in self.pools.values_mut() {
-            pool.steering.roster.closed(peer);
+        for crew in self.crews.values_mut() {
+            crew.steering.roster.closed(peer);
         }
         self.gateways.remove(peer);
         self.door.forget(peer);
@@ -171,7 +171,7 @@ impl Leader {
     }
 
     pub fn take_messages(&mut self) -> Vec<(Peer, Message)> {
-        let orders = self.pools.values_mut().flat_map(|pool| pool.steering.roster.outbox.drain(..));
+        let orders = self.crews.values_mut().flat_map(|crew| crew.steering.roster.outbox.drain(..));
         self.outbox.extend(orders.map(|(peer, order)| (peer, Message::Order(self.term, order))));
         std::mem::take(&mut self.outbox)
     }
@@ -196,12 +196,12 @@ impl Leader {
     pub fn tick(&mut self, now: Instant) -> bool {
         let gap = now - std::mem::replace(&mut self.ticked, now);
         if gap > FROZEN {
-            for pool in self.pools.values_mut() {
-                pool.steering.roster.excuse(now, gap);
+            for crew in self.crews.values_mut() {
+                crew.steering.roster.excuse(now, gap);
             }
             self.gateway_heard = now;
         }
-        for identity in self.pools.values_mut().flat_map(|pool| pool.steering.roster.due_for_knock(now)) {
+        for identity in self.crews.values_mut().flat_map(|crew| crew.steering.roster.due_for_knock(now)) {
             // An earlier attempt may have left a connection that leads nowhere.
             let peer = Peer::Dialed(identity.address);
             self.hang_ups.push(peer.clone());
@@ -210,17 +210,17 @@ impl Leader {
         self.observe(now);
         self.acknowledge(now);
         note(&mut self.timings.admission_ms, self.sealer.waited(now));
-        note(&mut self.timings.compute_ms, self.pools[DEFAULT_POOL].admission.backlog_age(now));
+        note(&mut self.timings.compute_ms, self.crews[&Replica::default()].admission.backlog_age(now));
         let due = now - self.bulletin >= BULLETIN_INTERVAL;
         if due {
             self.bulletin = now;
             let sure = self.is_sure(now);
-            for pool in self.pools.values_mut() {
-                pool.steering.roster.forget_departed(now, self.ledger.pool(&pool.name).members);
-                pool.steering.roster.tick_all(now, sure);
-                pool.steering.roster.remind_to_drain(|incarnation| self.ledger.drained_workers.contains(&incarnation));
+            for crew in self.crews.values_mut() {
+                crew.steering.roster.forget_departed(now, self.ledger.replica(&crew.id).members);
+                crew.steering.roster.tick_all(now, sure);
+                crew.steering.roster.remind_to_drain(|incarnation| self.ledger.drained_workers.contains(&incarnation));
                 if now - self.committed > DISMISS_AFTER {
-                    pool.steering.roster.dismiss(self.ledger.pool(&pool.name).members, true);
+                    crew.steering.roster.dismiss(self.ledger.replica(&crew.id).members, true);
                 }
             }
             self.send_status(now);
@@ -233,7 +233,7 @@ impl Leader {
     /// Called after a tick, while no entry is in flight. `clock` is what this machine's clock shows.
     pub fn propose(&mut self, now: Instant, clock: Timestamp) -> Option<Entry> {
         self.timekeeper.hear(now, None, clock);
-        let time = self.timekeeper.advance(now, self.ledger.pools().map(|pool| pool.members.workers.len()).sum());
+        let time = self.timekeeper.advance(now, self.ledger.replicas().map(|crew| crew.members.workers.len()).sum());
         match self.respond_to_isolation(now) {
             Response::CarryOn => {}
             Response::Yield(reach) => return Some(self.entry(now, vec![Record::Yielding(reach)])),
@@ -243,14 +243,14 @@ impl Leader {
         let page = self.page.take().filter(|page| self.ledger.is_next_page(page));
         records
             .extend(page.filter(|page| !self.sealer.is_too_old(page.extent.object, &self.ledger)).map(Record::Paged));
-        let strictest = &self.pools[&self.strictest_pool(now).name].admission;
+        let strictest = &self.crews[&self.strictest_crew(now).id].admission;
         let leap = self.timekeeper.unrecorded_leap;
         let seal = time.and_then(|time| self.sealer.seal(now, (time, leap), &self.ledger, strictest));
         if seal.is_some() {
             self.timekeeper.unrecorded_leap = Duration::ZERO;
         }
-        records.extend(self.steer_pools(now, seal.as_ref()));
-        // First, so that a pool that this entry opens finds the epoch in the ledger, and is not told of it twice.
+        records.extend(self.steer_crews(now, seal.as_ref()));
+        // First, so that a team that this entry opens finds the epoch in the ledger, and is not told of it twice.
         records.splice(0..0, seal.map(Record::Seal));
         let is_awaited = !self.sealer.verdicts.is_empty() || self.door.wants_entry();
         if records.is_empty() && !is_awaited && now - self.proposed < ENTRY_INTERVAL_MAX {
@@ -285,10 +285,10 @@ impl Leader {
                 Record::Seal(seal) => {
                     let _span = tracing::info_span!("seal", epoch = %seal.work.epoch).entered();
                     tracing::debug!(inputs = seal.work.inputs.len(), "sealed");
-                    for pool in self.pools.values_mut().filter(|pool| self.ledger.is_open(&pool.name)) {
-                        let work = self.ledger.pool(&pool.name).work(seal.work.epoch);
-                        pool.admission.sealed(now, &work);
-                        pool.tracer.sealed(now, self.proposed, &work);
+                    for crew in self.crews.values_mut().filter(|crew| self.ledger.is_open(&crew.id)) {
+                        let work = self.ledger.replica(&crew.id).work(seal.work.epoch);
+                        crew.admission.sealed(now, &work);
+                        crew.tracer.sealed(now, self.proposed, &work);
                     }
                     if seal.builds.values().any(|(step, _)| step.last) {
                         // So that whoever finds the new views ready can also learn what they cover.
@@ -299,7 +299,7 @@ impl Leader {
                         self.withhold(now, seal.work.epoch);
                     }
                 }
-                Record::Pool(name, record) => self.pool_committed(now, name, record),
+                Record::Replica(name, record) => self.crew_committed(now, name, record),
                 Record::Paged(_)
                 | Record::Yielding(_)
                 | Record::Interrupted
@@ -308,8 +308,8 @@ impl Leader {
                 | Record::Drain(_) => {}
             }
         }
-        for pool in self.pools.values_mut() {
-            pool.dispatch(&self.ledger.pool(&pool.name));
+        for crew in self.crews.values_mut() {
+            crew.dispatch(&self.ledger.replica(&crew.id));
         }
         self.acknowledge(now);
         let promised = std::mem::take(&mut self.promised);
@@ -320,23 +320,23 @@ impl Leader {
 #[cfg(test)]
 mod tests {
     use freshet_protocol::control::{Echo, Fault, Identity, Order, Progress, Report, Vitals};
-    use freshet_protocol::gateway::{Batch, CatalogChange, Notice, PoolRules, Request, TableRules, Write};
+    use freshet_protocol::gateway::{Batch, CatalogChange, Notice, Request, TableRules, TeamRules, Write};
     use freshet_protocol::status::ClusterState;
     use freshet_protocol::stop::Culprit;
     use freshet_protocol::work::{Operation, Slice};
-    use freshet_protocol::{Epoch, Kind, ObjectKey, TableId, ViewId};
+    use freshet_protocol::{Epoch, Kind, Name, ObjectKey, TableId, TeamId, ViewId};
 
     use super::*;
     use crate::log::Table;
 
-    /// A pool is stuck in an epoch that still has a view which has left it since. The view is sent back just then.
+    /// A team is stuck in an epoch that still has a view which has left it since. The view is sent back just then.
     #[test]
     fn a_view_is_not_stopped_as_dropped_by_the_entry_that_brings_it_back() {
         let (mut now, peer, view) = (Instant::now(), Peer::Accepted(1), ViewId(1));
-        let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
-        let worker = Identity { name, address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
+        let (name, address, replica) = ("w1".into(), "host:2".into(), Replica::default());
+        let worker = Identity { name, address, replica, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
         let mut ledger = Ledger::default();
-        ledger.default_pool.dropped.push((Epoch(1), view));
+        ledger.default_mut().dropped.push((Epoch(1), view));
         let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), now, ledger, 0);
         leader.receive(now, &peer, Message::Report(Report::Hello(worker.into(), Progress::default())));
         leader.receive(now, &Peer::Dialed("host:2".into()), Message::Knock(7));
@@ -346,13 +346,13 @@ mod tests {
             let vitals =
                 Vitals { echo, problem: (tick == 30).then(|| "an input is damaged".into()), ..Vitals::default() };
             leader.receive(now, &peer, Message::Report(Report::Heartbeat(vitals.into())));
-            let generation = leader.ledger.default_pool.members.generation;
+            let generation = leader.ledger.default_replica().members.generation;
             let progress = Progress { generation, done: Some(Epoch(0)), ..Progress::default() };
             leader.receive(now, &peer, Message::Report(Report::Progress(progress)));
             if tick == 30 {
-                let (name, views) = (DEFAULT_POOL.into(), [view].into_iter().collect());
+                let (name, views) = (TeamId::default(), [view].into_iter().collect());
                 let (settings, irreplaceable) = Default::default();
-                let pools = vec![PoolRules {
+                let teams = vec![TeamRules {
                     name,
                     settings,
                     views,
@@ -364,7 +364,7 @@ mod tests {
                 let object = ObjectKey { kind: Kind::Catalog, born: leader.ledger.sealed().epoch, nonce: 0 };
                 let (base, extent) = (leader.ledger.sealed().catalog.version, Extent { object, offset: 0, len: 0 });
                 let change =
-                    CatalogChange { base, extent, tables: Vec::new(), pools, builds: Default::default(), batch: None };
+                    CatalogChange { base, extent, tables: Vec::new(), teams, builds: Default::default(), batch: None };
                 leader.sealer.alter((Peer::Accepted(2), 0), change);
             }
             leader.tick(now);
@@ -372,18 +372,18 @@ mod tests {
                 leader.committed(now, &entry);
             }
         }
-        let pool = leader.ledger.pool(DEFAULT_POOL);
-        assert!(pool.computes(view));
-        assert_eq!(pool.members.stopped, []);
+        let crew = leader.ledger.default_replica();
+        assert!(crew.computes(view));
+        assert_eq!(crew.members.stopped, []);
     }
 
     #[test]
     fn flood_is_called_recovering() {
         let (mut now, peer) = (Instant::now(), Peer::Accepted(1));
-        let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
-        let worker = Identity { name, address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
-        let rules = PoolRules {
-            name: DEFAULT_POOL.into(),
+        let (name, address, replica) = ("w1".into(), "host:2".into(), Replica::default());
+        let worker = Identity { name, address, replica, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
+        let rules = TeamRules {
+            name: TeamId::default(),
             settings: Default::default(),
             views: [ViewId(1)].into_iter().collect(),
             versions: Default::default(),
@@ -391,7 +391,7 @@ mod tests {
             forgetful: Vec::new(),
             irreplaceable: Default::default(),
         };
-        let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
+        let ledger = Ledger { team_rules: vec![rules], ..Ledger::default() };
         let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), now, ledger, 0);
         leader.receive(now, &peer, Message::Report(Report::Hello(worker.into(), Progress::default())));
         leader.receive(now, &Peer::Dialed("host:2".into()), Message::Knock(7));
@@ -399,7 +399,7 @@ mod tests {
             now += Duration::from_millis(100);
             let vitals = Vitals { echo: Some(Echo { stamp: 100 * (tick + 1), age_ms: 0 }), ..Vitals::default() };
             leader.receive(now, &peer, Message::Report(Report::Heartbeat(vitals.into())));
-            let members = &leader.ledger.default_pool.members;
+            let members = &leader.ledger.default_replica().members;
             let fault =
                 (tick > 30 && members.trial.is_none()).then(|| Fault::OutOfMemory(Culprit::Views(vec![ViewId(1)])));
             let progress =
@@ -410,7 +410,7 @@ mod tests {
                 leader.committed(now, &entry);
             }
         }
-        assert!(leader.ledger.default_pool.members.trial.is_some());
+        assert!(leader.ledger.default_replica().members.trial.is_some());
         assert_eq!(leader.status(now).state, ClusterState::Overloaded);
     }
 
@@ -418,8 +418,8 @@ mod tests {
     #[test]
     fn costly_rows_outrun_results() {
         let (mut now, peer, gateway) = (Instant::now(), Peer::Accepted(1), Peer::Accepted(2));
-        let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
-        let worker = Identity { name, address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 40 };
+        let (name, address, replica) = ("w1".into(), "host:2".into(), Replica::default());
+        let worker = Identity { name, address, replica, incarnation: 7, threads: 1, memory_budget: 1 << 40 };
         let (mut ledger, table, (altered, resumed)) = (Ledger::default(), TableId(1), Default::default());
         let rules =
             TableRules { id: table, retention: None, altered, watermark_delay: None, resumed, holds_errors: false };
@@ -433,7 +433,7 @@ mod tests {
             let echo = Some(Echo { stamp: 100 * (tick + 1), age_ms: 0 });
             leader.receive(now, &peer, Message::Report(Report::Heartbeat(Vitals { echo, ..Vitals::default() }.into())));
             done = if tick < 30 { leader.ledger.sealed().epoch } else { done };
-            let generation = leader.ledger.default_pool.members.generation;
+            let generation = leader.ledger.default_replica().members.generation;
             let progress = Progress { generation, done: Some(done), ..Progress::default() };
             leader.receive(now, &peer, Message::Report(Report::Progress(progress)));
             let object = ObjectKey { kind: Kind::Segment, born: leader.ledger.sealed().epoch, nonce: 0 };
@@ -467,8 +467,8 @@ mod tests {
     #[test]
     fn a_move_is_reported_once_even_if_its_leader_dies_before_it_has_caught_up() {
         let (mut now, peer) = (Instant::now(), Peer::Accepted(1));
-        let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
-        let worker = Identity { name, address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
+        let (name, address, replica) = ("w1".into(), "host:2".into(), Replica::default());
+        let worker = Identity { name, address, replica, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
         let config = || Config::new("c".into(), "host:1".into());
         let mut leader = Leader::new(config(), now, Ledger::default(), 0);
         leader.receive(now, &peer, Message::Report(Report::Hello(worker.into(), Progress::default())));
@@ -478,7 +478,7 @@ mod tests {
                 now += Duration::from_millis(100);
                 let vitals = Vitals { echo: Some(Echo { stamp: 100 * (tick + 1), age_ms: 0 }), ..Vitals::default() };
                 leader.receive(now, &peer, Message::Report(Report::Heartbeat(vitals.into())));
-                let generation = leader.ledger.default_pool.members.generation;
+                let generation = leader.ledger.default_replica().members.generation;
                 let done = catches_up.then(|| leader.ledger.sealed().epoch);
                 let progress = Progress { generation, done, ..Progress::default() };
                 leader.receive(now, &peer, Message::Report(Report::Progress(progress)));
@@ -498,8 +498,8 @@ mod tests {
     fn drain_is_lost_with_a_connection() {
         let (now, config) = (Instant::now(), || Config::new("c".into(), "host:1".into()));
         let hello = |incarnation| {
-            let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
-            let worker = Identity { name, address, pool, incarnation, threads: 1, memory_budget: 1 << 30 };
+            let (name, address, replica) = ("w1".into(), "host:2".into(), Replica::default());
+            let worker = Identity { name, address, replica, incarnation, threads: 1, memory_budget: 1 << 30 };
             Message::Report(Report::Hello(worker.into(), Progress::default()))
         };
         let mut leader = Leader::new(config(), now, Ledger::default(), 0);
@@ -521,8 +521,8 @@ mod tests {
     fn leave_without_store_never_ends() {
         let (began, peer) = (Instant::now(), Peer::Accepted(1));
         let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), began, Ledger::default(), 0);
-        let (name, address, pool) = ("w1".into(), "host:2".into(), DEFAULT_POOL.into());
-        let worker = Identity { name, address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
+        let (name, address, replica) = ("w1".into(), "host:2".into(), Replica::default());
+        let worker = Identity { name, address, replica, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
         let leaving = Progress { draining: true, ..Progress::default() };
         leader.receive(began, &peer, Message::Report(Report::Hello(worker.into(), leaving)));
         let dismissed = (1..60).find(|second| {
@@ -538,12 +538,13 @@ mod tests {
     fn a_worker_that_advertises_the_leaders_address_is_not_reached() {
         let (now, name, address) = (Instant::now(), Name::from("w1"), "host:1".into());
         let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), now, Ledger::default(), 0);
-        let pool = DEFAULT_POOL.into();
-        let worker = Identity { name: name.clone(), address, pool, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
+        let replica = Replica::default();
+        let worker =
+            Identity { name: name.clone(), address, replica, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
         leader.receive(now, &Peer::Accepted(1), Message::Report(Report::Hello(worker.into(), Default::default())));
         for (peer, is_reached) in [(Peer::Accepted(2), false), (Peer::Dialed("host:1".into()), true)] {
             leader.receive(now, &peer, Message::Knock(7));
-            assert_eq!(leader.default_pool().steering.roster.get(&name).unwrap().is_reachable(), is_reached);
+            assert_eq!(leader.default_crew().steering.roster.get(&name).unwrap().is_reachable(), is_reached);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! How many workers a pool's present load needs, for a person or an autoscaler to act on.
+//! How many workers a team's present load needs, for a person or an autoscaler to act on.
 
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ impl Sizing {
         }
     }
 
-    /// Nobody knows how much more the producers of an overloaded pool would send, but it needs more than it has.
+    /// Nobody knows how much more the producers of an overloaded team would send, but it needs more than it has.
     pub fn workers_needed(&self, members: usize, is_overloaded: bool) -> u32 {
         let for_load = self.busy_workers.map_or(members, |busy| (busy / BUSY_TARGET).ceil() as usize);
         for_load.max(if is_overloaded { members + 1 } else { 1 }) as u32
@@ -41,7 +41,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_follows_lasting_load_and_never_shrinks_an_overloaded_pool() {
+    fn it_follows_lasting_load_and_never_shrinks_an_overloaded_crew() {
         let mut sizing = Sizing::new(Instant::now());
         assert_eq!(sizing.workers_needed(8, false), 8);
         let mut after = |seconds, busy_workers| {

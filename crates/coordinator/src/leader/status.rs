@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::status::{
-    BuildStatus, ClusterState, FailingView, PoolStatus, Status, Timings, WorkerState, WorkerStatus,
+    BuildStatus, ClusterState, FailingView, Status, TeamStatus, Timings, WorkerState, WorkerStatus,
 };
-use freshet_protocol::{DEFAULT_POOL, Epoch, Name, ViewId, version};
+use freshet_protocol::team::Replica;
+use freshet_protocol::{Epoch, Name, ViewId, version};
 use tokio::time::Instant;
 
 use super::Leader;
-use super::workers::Pool;
-use crate::log::{Members, PoolLedger};
+use super::workers::Crew;
+use crate::log::{Members, ReplicaLedger};
 use crate::seal::Restraint;
 use crate::steer::Known;
 
@@ -21,28 +22,29 @@ const PROBLEMS_MAX: usize = 16;
 const VIEW_COSTS_MAX: usize = 200;
 
 impl Leader {
-    /// The oldest version that is being built, as far as its hindmost pool has come.
+    /// The oldest version that is being built, as far as its hindmost team has come.
     fn build_status(&self) -> Option<BuildStatus> {
         let version = self.ledger.builds.values().map(|build| build.version).min()?;
         let builds = || self.ledger.builds.iter().filter(|(_, build)| build.version == version);
         let progress = builds().map(|(_, it)| it.fed_rows as f32 / it.total_rows.max(1) as f32).fold(1.0, f32::min);
-        let waits_for_room = builds().any(|(pool, _)| {
-            self.sealer.builders.is_short_of_memory(pool) && self.pools[pool].admission.short_of_memory.is_some()
+        let waits_for_room = builds().any(|(team, _)| {
+            self.sealer.builders.is_short_of_memory(team)
+                && self.crews[&Replica::of(team)].admission.short_of_memory.is_some()
         });
         Some(BuildStatus { version, progress, waits_for_room })
     }
 
     pub(super) fn status(&self, now: Instant) -> Status {
-        let (ledger, default) = (&self.ledger.pool(DEFAULT_POOL), self.default_pool());
-        let (mut workers, mut pools) = (Vec::new(), Vec::new());
-        for pool in self.open_pools() {
-            let own = pool.worker_statuses(now, &self.ledger.pool(&pool.name));
-            pools.push(self.pool_status(now, pool, &own));
+        let (ledger, default) = (&self.ledger.default_replica(), self.default_crew());
+        let (mut workers, mut teams) = (Vec::new(), Vec::new());
+        for crew in self.open_crews() {
+            let own = crew.worker_statuses(now, &self.ledger.replica(&crew.id));
+            teams.push(self.team_status(now, crew, &own));
             workers.extend(own);
         }
         let of_workers = self.connected_workers();
         let of_workers = of_workers.flat_map(|known| [known.vitals.problem.clone(), known.disk_problem()]).flatten();
-        let shortages = self.open_pools().filter_map(|pool| pool.steering.shortage().cloned());
+        let shortages = self.open_crews().filter_map(|crew| crew.steering.shortage().cloned());
         let of_workers = of_workers.chain(self.connected_workers().filter_map(|known| known.address_problem(now)));
         let own = [
             self.problem.clone(),
@@ -52,11 +54,11 @@ impl Leader {
         ];
         let of_coordinators = own.into_iter().flatten().chain(self.standby_problems.values().cloned());
         let problems: BTreeSet<_> = of_workers.chain(shortages).chain(of_coordinators).collect();
-        let of_default = pools.iter().find(|pool| *pool.name == *DEFAULT_POOL).expect("there is a default pool");
+        let of_default = teams.iter().find(|team| team.name.is_default()).expect("there is a default pool");
         Status {
             state: of_default.state,
             workers_needed: of_default.workers_needed,
-            epoch_interval_ms: self.strictest_pool(now).admission.interval.as_millis() as u32,
+            epoch_interval_ms: self.strictest_crew(now).admission.interval.as_millis() as u32,
             sealed_epoch: ledger.sealed().epoch,
             computed_epoch: default.admission.computed(),
             checkpoint_epoch: ledger.checkpoint.epoch,
@@ -75,62 +77,62 @@ impl Leader {
             coverage: ledger.coverage.clone(),
             kept: ledger.keep.iter().cloned().collect(),
             problems: problems.into_iter().take(PROBLEMS_MAX).collect(),
-            pools,
+            teams,
             failing_views: self.failing_views(),
             view_costs: self.costliest(|known| &known.vitals.view_costs),
             view_misses: self.costliest(|known| &known.vitals.view_misses),
-            slow_epochs: self.open_pools().flat_map(|pool| pool.tracer.slowest()).cloned().collect(),
+            slow_epochs: self.open_crews().flat_map(|crew| crew.tracer.slowest()).cloned().collect(),
         }
     }
 
-    /// While an entry is being carried out, the ledger may have closed a pool that is still here.
-    fn open_pools(&self) -> impl Iterator<Item = &Pool> {
-        self.pools.values().filter(|pool| self.ledger.is_open(&pool.name))
+    /// While an entry is being carried out, the ledger may have closed a team that is still here.
+    fn open_crews(&self) -> impl Iterator<Item = &Crew> {
+        self.crews.values().filter(|crew| self.ledger.is_open(&crew.id))
     }
 
-    fn store_refusal(&self, pool: &Pool) -> Option<String> {
-        pool.steering.store_refusal(&self.ledger.pool(&pool.name))
+    fn store_refusal(&self, crew: &Crew) -> Option<String> {
+        crew.steering.store_refusal(&self.ledger.replica(&crew.id))
     }
 
     fn connected_workers(&self) -> impl Iterator<Item = &Known> {
-        self.pools.values().flat_map(|pool| pool.steering.roster.iter()).filter(|known| known.peer.is_some())
+        self.crews.values().flat_map(|crew| crew.steering.roster.iter()).filter(|known| known.peer.is_some())
     }
 
-    fn pool_status(&self, now: Instant, pool: &Pool, workers: &[WorkerStatus]) -> PoolStatus {
-        let ledger = self.ledger.pool(&pool.name);
-        let is_default = *pool.name == *DEFAULT_POOL;
-        let state = self.state(now, pool, workers);
+    fn team_status(&self, now: Instant, crew: &Crew, workers: &[WorkerStatus]) -> TeamStatus {
+        let ledger = self.ledger.replica(&crew.id);
+        let is_default = crew.id.team.is_default();
+        let state = self.state(now, crew, workers);
         let is_overloaded = state == ClusterState::Overloaded
-            && pool.admission.restraint(now) != Some(Restraint::Checkpoint)
-            && self.store_refusal(pool).is_none();
+            && crew.admission.restraint(now) != Some(Restraint::Checkpoint)
+            && self.store_refusal(crew).is_none();
         let stopped_tables = ledger.members.stopped_tables.iter().map(|stop| stop.table);
-        PoolStatus {
-            name: pool.name.clone(),
+        TeamStatus {
+            name: crew.id.team.clone(),
             visible_epoch: Epoch(0),
-            lag_ms: pool.admission.backlog_age(now).as_millis() as u64,
+            lag_ms: crew.admission.backlog_age(now).as_millis() as u64,
             state,
-            workers_needed: pool.sizing.workers_needed(ledger.members.workers.len(), is_overloaded),
-            computed_epoch: pool.admission.computed(),
+            workers_needed: crew.sizing.workers_needed(ledger.members.workers.len(), is_overloaded),
+            computed_epoch: crew.admission.computed(),
             checkpoint_epoch: ledger.checkpoint.epoch,
-            backlog_rows: pool.admission.backlog_rows(),
-            backpressure: ledger.settings_of(&pool.name).backpressure,
+            backlog_rows: crew.admission.backlog_rows(),
+            backpressure: ledger.settings_of(&crew.id.team).backpressure,
             view_stops: ledger.members.stopped.clone(),
             table_stops: ledger.members.stopped_tables.clone(),
             full_tables: stopped_tables.filter(|table| ledger.state.held.is_full(*table)).collect(),
-            rebalances: if is_default { Vec::new() } else { pool.steering.rebalances(&ledger) },
+            rebalances: if is_default { Vec::new() } else { crew.steering.rebalances(&ledger) },
         }
     }
 
-    fn state(&self, now: Instant, pool: &Pool, workers: &[WorkerStatus]) -> ClusterState {
-        let members = self.ledger.pool(&pool.name).members;
+    fn state(&self, now: Instant, crew: &Crew, workers: &[WorkerStatus]) -> ClusterState {
+        let members = self.ledger.replica(&crew.id).members;
         let owners = || workers.iter().filter(|worker| worker.vnodes > 0);
-        let is_in_trial = pool.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_for_trial);
-        let failed = pool.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure) && !is_in_trial;
-        let is_first = pool.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_first);
-        let halted = pool.steering.roster.progress(members).any(|it| it.is_none_or(|it| it.fault.is_some()));
-        let waited = match self.ledger.settings_of(&pool.name).backpressure {
+        let is_in_trial = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_for_trial);
+        let failed = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure) && !is_in_trial;
+        let is_first = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_first);
+        let halted = crew.steering.roster.progress(members).any(|it| it.is_none_or(|it| it.fault.is_some()));
+        let waited = match self.ledger.settings_of(&crew.id.team).backpressure {
             true => self.sealer.waited(now),
-            false => pool.admission.backlog_age(now),
+            false => crew.admission.backlog_age(now),
         };
         if members.workers.is_empty() || is_first {
             ClusterState::Starting
@@ -140,14 +142,14 @@ impl Leader {
             ClusterState::Recovering
         } else if is_in_trial {
             ClusterState::Overloaded
-        } else if pool.steering.is_rebalancing() || pool.settling {
+        } else if crew.steering.is_rebalancing() || crew.settling {
             ClusterState::Rebalancing
         } else if halted {
             ClusterState::Recovering
-        } else if waited.max(pool.admission.standstill(now)) > OVERLOADED_AFTER
-            || pool.admission.short_of_memory.is_some()
+        } else if waited.max(crew.admission.standstill(now)) > OVERLOADED_AFTER
+            || crew.admission.short_of_memory.is_some()
             || self.sealer.is_paused
-            || self.store_refusal(pool).is_some()
+            || self.store_refusal(crew).is_some()
         {
             ClusterState::Overloaded
         } else {
@@ -156,8 +158,8 @@ impl Leader {
     }
 }
 
-impl Pool {
-    fn worker_statuses(&self, now: Instant, ledger: &PoolLedger) -> Vec<WorkerStatus> {
+impl Crew {
+    fn worker_statuses(&self, now: Instant, ledger: &ReplicaLedger) -> Vec<WorkerStatus> {
         let (members, roster) = (ledger.members, &self.steering.roster);
         let mut counts = vec![0; members.workers.len()];
         members.owners.iter().for_each(|rank| counts[rank.index()] += 1);
@@ -180,7 +182,7 @@ impl Pool {
             };
             WorkerStatus {
                 name: known.identity.name.clone(),
-                pool: self.name.clone(),
+                pool: self.id.team.pool().into(),
                 state,
                 vnodes: owner.map_or(0, |(_, count)| count),
                 weight,
@@ -196,7 +198,7 @@ impl Pool {
         let mut statuses: Vec<_> = roster.iter().map(known).collect();
         statuses.extend(owners.into_values().map(|(worker, vnodes)| WorkerStatus {
             name: worker.name.clone(),
-            pool: self.name.clone(),
+            pool: self.id.team.pool().into(),
             state: WorkerState::Down,
             vnodes,
             weight: 0.0,
@@ -217,16 +219,16 @@ impl Leader {
         if !self.is_sure(now) {
             return Some("store: the log can't be written".to_owned());
         }
-        if let Some(refusal) = self.open_pools().find_map(|pool| self.store_refusal(pool)) {
+        if let Some(refusal) = self.open_crews().find_map(|crew| self.store_refusal(crew)) {
             return Some(refusal);
         }
-        let pool = self.strictest_pool(now);
+        let crew = self.strictest_crew(now);
         let queued =
-            self.sealer.waited(now) > OVERLOADED_AFTER / 2 || pool.admission.standstill(now) > OVERLOADED_AFTER;
-        let workers = workers.iter().filter(|worker| worker.pool == pool.name);
-        Some(match pool.admission.restraint(now).or(queued.then_some(Restraint::Compute))? {
+            self.sealer.waited(now) > OVERLOADED_AFTER / 2 || crew.admission.standstill(now) > OVERLOADED_AFTER;
+        let workers = workers.iter().filter(|worker| *worker.pool == *crew.id.team.pool());
+        Some(match crew.admission.restraint(now).or(queued.then_some(Restraint::Compute))? {
             Restraint::Memory(worker)
-                if pool.steering.roster.get(&worker).is_some_and(|it| it.vitals.is_cache_full) =>
+                if crew.steering.roster.get(&worker).is_some_and(|it| it.vitals.is_cache_full) =>
             {
                 format!("disk: {worker} has no room for its state under --cache; add room, delete rows or drop views")
             }
@@ -248,11 +250,11 @@ impl Leader {
         })
     }
 
-    /// In each pool, the owner of the first vnode keeps the errors of all views.
+    /// In each team, the owner of the first vnode keeps the errors of all views.
     fn failing_views(&self) -> Vec<FailingView> {
-        let keepers = self.open_pools().filter_map(|pool| {
-            let members = self.ledger.pool(&pool.name).members;
-            pool.steering.roster.process(&members.workers[members.owners.first()?.index()])
+        let keepers = self.open_crews().filter_map(|crew| {
+            let members = self.ledger.replica(&crew.id).members;
+            crew.steering.roster.process(&members.workers[members.owners.first()?.index()])
         });
         let failing = keepers.flat_map(|known| &known.vitals.failing_views);
         failing.map(|view| (view.id, view)).collect::<BTreeMap<_, _>>().into_values().cloned().collect()

@@ -1,27 +1,28 @@
-//! The leader's side of its conversation with the workers of one pool.
+//! The leader's side of its conversation with the workers of one team.
 
 use freshet_protocol::control::{Identity, Order, Report};
-use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Peer, Rank, Term};
+use freshet_protocol::team::Replica;
+use freshet_protocol::{Epoch, Peer, Rank, Term};
 use tokio::time::Instant;
 
 use super::sizing::Sizing;
 use crate::Config;
-use crate::log::{PoolLedger, PoolRecord};
+use crate::log::{ReplicaLedger, ReplicaRecord};
 use crate::seal::unsaved::{allowance, pressure};
 use crate::seal::{Activity, Admission, Pacing};
 use crate::steer::{Shares, Steering, assignment};
 use crate::trace::Tracer;
 
-/// A pool that may fall behind is sent at most this many epochs beyond what it has computed. Checkpoints are taken at
+/// A team that may fall behind is sent at most this many epochs beyond what it has computed. Checkpoints are taken at
 /// the newest epoch sent, so this also bounds what its workers must be able to undo while they catch up.
 const DISPATCH_AHEAD_MAX: u64 = 64;
-/// The same for the default pool, which holds producers back, and so is this far behind only after an outage. It is well
+/// The same for a team of the default pool, which holds producers back, and so is this far behind only after an outage. It is well
 /// below the number of messages that a connection queues before it is closed.
 const DEFAULT_DISPATCH_AHEAD_MAX: u64 = 1024;
 
-/// What the leader knows of one pool, beyond what is in the log.
-pub struct Pool {
-    pub name: Name,
+/// The workers of one replica, and what else the leader knows of it beyond what is in the log.
+pub struct Crew {
+    pub id: Replica,
     pub admission: Admission,
     pub steering: Steering,
     pub tracer: Tracer,
@@ -38,17 +39,17 @@ pub struct Pool {
     pub checkpoint_ms: u32,
 }
 
-impl Pool {
-    pub fn new(name: Name, config: &Config, now: Instant, term: Term, ledger: &PoolLedger) -> Pool {
+impl Crew {
+    pub fn new(config: &Config, now: Instant, term: Term, ledger: &ReplicaLedger) -> Crew {
         let mut admission = Admission::new(now, ledger.checkpoint.epoch, ledger.window)
             .with_checkpoint_interval(config.checkpoint_interval);
         for work in ledger.epochs_after(ledger.checkpoint.epoch) {
             // The backlog keeps its age, or each change of leader would admit a few more seconds of input.
             admission.inherit(now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now), &work);
         }
-        let mut pool = Pool {
-            tracer: Tracer::new(name.clone(), now),
-            name,
+        let mut crew = Crew {
+            tracer: Tracer::new(ledger.id.team.clone(), now),
+            id: ledger.id.clone(),
             admission,
             pacing: Pacing::new(config, now),
             sizing: Sizing::new(now),
@@ -59,12 +60,12 @@ impl Pool {
             late_rows: ledger.checkpoint.late_rows,
             checkpoint_ms: 0,
         };
-        pool.steering.dispatched = pool.dispatchable(ledger);
-        pool
+        crew.steering.dispatched = crew.dispatchable(ledger);
+        crew
     }
 
     /// Whether the sender is welcome.
-    pub fn report(&mut self, now: Instant, ledger: &PoolLedger, peer: &Peer, report: Report) -> bool {
+    pub fn report(&mut self, now: Instant, ledger: &ReplicaLedger, peer: &Peer, report: Report) -> bool {
         let roster = &mut self.steering.roster;
         match report {
             Report::Hello(identity, progress) => {
@@ -93,16 +94,16 @@ impl Pool {
         }
     }
 
-    /// Notes a record of this pool in the entry that is about to be written.
-    pub fn proposed(&mut self, record: &PoolRecord) {
-        self.changing_members |= matches!(record, PoolRecord::Members(_));
-        self.settling |= matches!(record, PoolRecord::Rebalanced(_));
+    /// Notes a record of this team in the entry that is about to be written.
+    pub fn proposed(&mut self, record: &ReplicaRecord) {
+        self.changing_members |= matches!(record, ReplicaRecord::Members(_));
+        self.settling |= matches!(record, ReplicaRecord::Rebalanced(_));
     }
 
-    /// Carries out a record of this pool that has become durable.
-    pub fn committed(&mut self, now: Instant, ledger: &PoolLedger, record: &PoolRecord) {
+    /// Carries out a record of this team that has become durable.
+    pub fn committed(&mut self, now: Instant, ledger: &ReplicaLedger, record: &ReplicaRecord) {
         match record {
-            PoolRecord::Checkpoint(checkpoint) => {
+            ReplicaRecord::Checkpoint(checkpoint) => {
                 let members = ledger.members.workers.iter().filter_map(|worker| self.steering.roster.process(worker));
                 let pressures = members.filter_map(|known| {
                     Some(pressure(&known.identity, known.progress.saved.as_ref()?, known.charged_bytes()))
@@ -111,20 +112,20 @@ impl Pool {
                 self.checkpoint_ms = (now - self.steering.last_save).as_millis() as u32;
                 self.steering.committed(now, ledger);
             }
-            PoolRecord::Members(_) => {
+            ReplicaRecord::Members(_) => {
                 self.changing_members = false;
                 let changes = self.steering.catch_up.as_ref().map_or(&[][..], |catch_up| &catch_up.rebalances);
                 self.tracer.generation_began(now, changes);
                 self.start_generation(now, ledger);
             }
-            PoolRecord::Rebalanced(_) => self.settling = false,
-            PoolRecord::Reached(_) => {}
-            PoolRecord::Opened(_) | PoolRecord::Closed => unreachable!("the leader makes and drops pools itself"),
+            ReplicaRecord::Rebalanced(_) => self.settling = false,
+            ReplicaRecord::Reached(_) => {}
+            ReplicaRecord::Opened(_) | ReplicaRecord::Closed => unreachable!("the leader makes and drops pools itself"),
         }
     }
 
     /// Tells a worker that has just connected all that it may have missed.
-    fn brief(&mut self, ledger: &PoolLedger, worker: &Identity) {
+    fn brief(&mut self, ledger: &ReplicaLedger, worker: &Identity) {
         let roster = &mut self.steering.roster;
         roster.order(&worker.name, Order::Enroll(ledger.state.opened));
         let rank = ledger.members.workers.iter().position(|member| member == worker);
@@ -143,7 +144,7 @@ impl Pool {
         self.steering.repeat_orders(&worker.name, rank.is_some(), ledger);
     }
 
-    fn start_generation(&mut self, now: Instant, ledger: &PoolLedger) {
+    fn start_generation(&mut self, now: Instant, ledger: &ReplicaLedger) {
         let roster = &mut self.steering.roster;
         for (worker, rank) in ledger.members.workers.iter().zip(0..) {
             let start = assignment(ledger.members, ledger.checkpoint, Rank(rank), roster.failure_timeout);
@@ -159,13 +160,13 @@ impl Pool {
     }
 
     /// The newest epoch that the members may be sent.
-    fn dispatchable(&self, ledger: &PoolLedger) -> Epoch {
-        let ahead = if *self.name == *DEFAULT_POOL { DEFAULT_DISPATCH_AHEAD_MAX } else { DISPATCH_AHEAD_MAX };
+    fn dispatchable(&self, ledger: &ReplicaLedger) -> Epoch {
+        let ahead = if self.id.team.is_in_default_pool() { DEFAULT_DISPATCH_AHEAD_MAX } else { DISPATCH_AHEAD_MAX };
         ledger.sealed().epoch.min(Epoch(self.admission.computed().0 + ahead))
     }
 
     /// Sends the members the sealed epochs that they have not had, unless those are for the next generation.
-    pub fn dispatch(&mut self, ledger: &PoolLedger) {
+    pub fn dispatch(&mut self, ledger: &ReplicaLedger) {
         let upto = self.dispatchable(ledger);
         let steering = &mut self.steering;
         let held = self.changing_members || steering.is_handing_over() || ledger.members.workers.is_empty();
@@ -182,7 +183,7 @@ impl Pool {
     }
 
     /// Sums up the members' reports.
-    pub fn observe(&mut self, now: Instant, ledger: &PoolLedger) {
+    pub fn observe(&mut self, now: Instant, ledger: &ReplicaLedger) {
         let (members, roster) = (ledger.members, &self.steering.roster);
         let (mut done, mut late_rows) = (Vec::new(), members.late_rows);
         for progress in roster.progress(members) {
@@ -253,21 +254,21 @@ mod tests {
     #[test]
     fn new_leader_ends_checkpoints() {
         let ledger = sealed_upto(5000);
-        let (config, ledger, now) = (Config::new("c".into(), "c".into()), ledger.pool(DEFAULT_POOL), Instant::now());
-        let mut pool = Pool::new(DEFAULT_POOL.into(), &config, now, Term(1), &ledger);
-        pool.admission.observe(now, Epoch(2000), 1, None);
-        pool.start_generation(now, &ledger);
-        assert_eq!(pool.dispatchable(&ledger), Epoch(DEFAULT_DISPATCH_AHEAD_MAX));
+        let (config, ledger, now) = (Config::new("c".into(), "c".into()), ledger.default_replica(), Instant::now());
+        let mut crew = Crew::new(&config, now, Term(1), &ledger);
+        crew.admission.observe(now, Epoch(2000), 1, None);
+        crew.start_generation(now, &ledger);
+        assert_eq!(crew.dispatchable(&ledger), Epoch(DEFAULT_DISPATCH_AHEAD_MAX));
     }
 
     #[test]
     fn long_outage_wedges_cluster() {
         let ledger = sealed_upto(20_000);
-        let (config, ledger, now) = (Config::new("c".into(), "c".into()), ledger.pool(DEFAULT_POOL), Instant::now());
-        let mut pool = Pool::new(DEFAULT_POOL.into(), &config, now, Term(1), &ledger);
+        let (config, ledger, now) = (Config::new("c".into(), "c".into()), ledger.default_replica(), Instant::now());
+        let mut crew = Crew::new(&config, now, Term(1), &ledger);
         // A connection is closed when 16,384 messages wait in it.
-        assert_eq!(pool.steering.dispatched, Epoch(DEFAULT_DISPATCH_AHEAD_MAX));
-        pool.admission.observe(now, Epoch(19_500), 1, None);
-        assert_eq!(pool.dispatchable(&ledger), Epoch(20_000));
+        assert_eq!(crew.steering.dispatched, Epoch(DEFAULT_DISPATCH_AHEAD_MAX));
+        crew.admission.observe(now, Epoch(19_500), 1, None);
+        assert_eq!(crew.dispatchable(&ledger), Epoch(20_000));
     }
 }

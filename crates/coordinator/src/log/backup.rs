@@ -355,17 +355,17 @@ impl Ledger {
             build.since = renumber_unpaged(build.since);
             build.cursor.0 = renumber_unpaged(build.cursor.0);
         }
-        for pool in std::iter::once(&mut self.default_pool).chain(self.other_pools.values_mut()) {
-            let epoch = renumber(pool.checkpoint.epoch);
-            pool.checkpoint = Arc::new(Checkpoint { epoch, ..Checkpoint::clone(&pool.checkpoint) });
-            pool.forked = renumber(pool.forked);
-            pool.emptied = renumber(pool.emptied);
-            pool.rebalances.clear();
-            pool.held = pool.held.fork();
-            pool.dropped.iter_mut().for_each(|(epoch, _)| *epoch = renumber(*epoch));
+        for replica in self.replicas.0.values_mut() {
+            let epoch = renumber(replica.checkpoint.epoch);
+            replica.checkpoint = Arc::new(Checkpoint { epoch, ..Checkpoint::clone(&replica.checkpoint) });
+            replica.forked = renumber(replica.forked);
+            replica.emptied = renumber(replica.emptied);
+            replica.rebalances.clear();
+            replica.held = replica.held.fork();
+            replica.dropped.iter_mut().for_each(|(epoch, _)| *epoch = renumber(*epoch));
             let Members { workers, owners, topology, .. } = Members::default();
-            pool.members =
-                Arc::new(Members { workers, owners, topology, trial: None, ..Members::clone(&pool.members) });
+            replica.members =
+                Arc::new(Members { workers, owners, topology, trial: None, ..Members::clone(&replica.members) });
         }
         (self.next_entry, self.last_nonce, self.yielded) = (RESTORED_NEXT_ENTRY, None, None);
         (self.is_yielding, self.slow_store) = (false, None);

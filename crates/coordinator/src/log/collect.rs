@@ -195,9 +195,9 @@ impl Collector {
     async fn survey(&self, ledger: &Ledger) -> Result<Live, StoreError> {
         let store = &self.log.store;
         let kept = ledger.keep.checkpoints().map(|(_, checkpoint)| checkpoint);
-        let checkpoints: Vec<_> = ledger.pools().map(|pool| &pool.checkpoint).chain(kept).collect();
+        let checkpoints: Vec<_> = ledger.replicas().map(|replica| replica.checkpoint).chain(kept).collect();
         let current: BTreeSet<Extent> =
-            ledger.pools().flat_map(|pool| &pool.checkpoint.parts).map(|(_, index)| *index).collect();
+            ledger.replicas().flat_map(|replica| &replica.checkpoint.parts).map(|(_, index)| *index).collect();
         let steps = || ledger.steps.values().flat_map(|steps| steps.values());
         let restores = steps().flat_map(|step| step.restores.iter().flatten());
         let restored = restores.flat_map(|restore| &restore.sources.indexes).map(|(index, _)| *index);
@@ -222,7 +222,9 @@ impl Collector {
             live.extend(work.all_inputs().map(|input| input.slice.extent.object));
         }
         live.extend(steps().flat_map(|step| &step.inputs).map(|input| input.slice.extent.object));
-        live.extend(ledger.pools().flat_map(|pool| pool.held.inputs()).map(|input| input.slice.extent.object));
+        live.extend(
+            ledger.replicas().flat_map(|replica| replica.state.held.inputs()).map(|input| input.slice.extent.object),
+        );
         live.extend(ledger.pages.iter().map(|page| page.extent.object));
         Ok(Live { objects: live, merging_since })
     }

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use freshet_exchange::Routing;
 use freshet_protocol::control::{Identity, Topology};
-use freshet_protocol::gateway::{LateBatch, PoolRules, Sequence, TableRules, WriterId};
+use freshet_protocol::gateway::{LateBatch, Sequence, TableRules, TeamRules, WriterId};
 use freshet_protocol::kept::{InputAfter, KeptId};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
 use freshet_protocol::stop::{StoppedTable, Trial};
+use freshet_protocol::team::Replica;
 use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{
-    CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, ObjectKey, Owners, TableId, Term, Timestamp, ViewId,
+    CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, ObjectKey, Owners, TableId, TeamId, Term, Timestamp,
+    ViewId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,11 +43,11 @@ impl Entry {
                     extents.extend(work.inputs.iter().map(|input| input.slice.extent));
                     extents.extend(work.catalog.extent.filter(|_| work.catalog.since == work.epoch));
                 }
-                Record::Pool(_, PoolRecord::Checkpoint(checkpoint)) => {
+                Record::Replica(_, ReplicaRecord::Checkpoint(checkpoint)) => {
                     extents.extend(checkpoint.parts.iter().map(|(_, index)| index));
                 }
                 Record::Paged(page) => extents.push(page.extent),
-                Record::Pool(..)
+                Record::Replica(..)
                 | Record::Yielding(_)
                 | Record::Interrupted
                 | Record::SlowStore(_)
@@ -60,8 +62,8 @@ impl Entry {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
     Seal(Seal),
-    /// A change in the pool of this name.
-    Pool(Name, PoolRecord),
+    /// A change in this replica.
+    Replica(Replica, ReplicaRecord),
     /// The inputs of old epochs have moved out of the ledger.
     Paged(PageRef),
     /// The leader can reach only this much of its cluster, and falls silent so that a standby can try.
@@ -77,8 +79,8 @@ pub enum Record {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum PoolRecord {
-    /// The pool begins, or begins again, from the default pool's checkpoint, which has the keyed tables. It has no
+pub enum ReplicaRecord {
+    /// The team begins, or begins again, from the default team's checkpoint, which has the keyed tables. It has no
     /// members yet, and these of its views are stopped.
     Opened(Vec<Failure>),
     /// It has neither views nor workers, and no longer keeps anything from being collected.
@@ -86,9 +88,9 @@ pub enum PoolRecord {
     Checkpoint(Arc<Checkpoint>),
     /// A new generation. It starts from the newest checkpoint, and governs every epoch after that, replayed or new.
     Members(Arc<Members>),
-    /// For the status, once the pool has caught up after them.
+    /// For the status, once the team has caught up after them.
     Rebalanced(Vec<Rebalance>),
-    /// The pool has finished an epoch with this catalog. A replay does not take that back.
+    /// The team has finished an epoch with this catalog. A replay does not take that back.
     Reached(CatalogVersion),
 }
 
@@ -102,7 +104,7 @@ pub struct Reach {
 /// An epoch, and what it does to the bookkeeping.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Seal {
-    /// What all pools have in common, which leaves out their builds.
+    /// What all teams have in common, which leaves out their builds.
     pub work: Arc<Work>,
     /// Of the batches that it applies.
     pub sequences: Vec<Sequence>,
@@ -116,9 +118,9 @@ pub struct Seal {
     pub written: Vec<(TableId, LastWrite)>,
     /// If it changes the catalog.
     pub tables: Option<Vec<TableRules>>,
-    pub pools: Option<Vec<PoolRules>>,
-    /// The step of each pool that has a build, and how far the build has come after it.
-    pub builds: BTreeMap<Name, (BuildStep, Build)>,
+    pub teams: Option<Vec<TeamRules>>,
+    /// The step of each team that has a build, and how far the build has come after it.
+    pub builds: BTreeMap<TeamId, (BuildStep, Build)>,
     /// The stopped tables of which it is fed some held input.
     pub resuming: Vec<TableId>,
     /// The rows that admission then allowed to wait. The next leader starts from it.
@@ -155,7 +157,7 @@ pub struct Build {
     pub since: Epoch,
     pub time: Timestamp,
     pub replay: Vec<TableId>,
-    /// Whether it must end in the same epoch as the builds of this version in other pools, as a replan must.
+    /// Whether it must end in the same epoch as the builds of this version in other teams, as a replan must.
     pub ends_with_others: bool,
     /// Whether a later catalog has [given up](freshet_protocol::ViewId::of_given_up) what it was making for older views.
     pub is_reduced: bool,

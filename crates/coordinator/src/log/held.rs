@@ -1,10 +1,10 @@
 //! The batches of a stopped table. They were acknowledged, so the log holds them until the table is resumed or dropped.
 //!
-//! A stop takes effect at a checkpoint. The table's state stays as it was then, and the pool's workers are given none of
+//! A stop takes effect at a checkpoint. The table's state stays as it was then, and the team's workers are given none of
 //! its later input. After `RESUME` that input is fed to them again, in its order and a little with each epoch. Nobody can
 //! read the table meanwhile, so a batch that did not fit into one epoch may be spread over many.
 //!
-//! If the pool may not hold producers back, the table goes on taking batches. They are held behind the others. Once all of
+//! If the team may not hold producers back, the table goes on taking batches. They are held behind the others. Once all of
 //! those have been fed, new ones pass in their own epochs, so the table catches up although its producers never rest.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,11 +18,11 @@ use serde::{Deserialize, Serialize};
 const FEED_ROWS: u64 = 64 * 1024;
 const FEED_BYTES: u64 = 2 << 20;
 
-/// A table with this many slices waiting takes no more batches, even for a pool without backpressure. Each slice takes about
+/// A table with this many slices waiting takes no more batches, even for a team without backpressure. Each slice takes about
 /// 100 bytes of the ledger.
 const WAITING_SLICES_MAX: usize = 100_000;
 
-/// The input of one pool's stopped tables that is not in its checkpoint.
+/// The input of one team's stopped tables that is not in its checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Held(BTreeMap<TableId, Backlog>);
 
@@ -43,7 +43,7 @@ impl Held {
         self.0.values().flat_map(|backlog| backlog.given().map(|(_, input)| input).chain(&backlog.waiting))
     }
 
-    /// Whether the pool's checkpoint has all of the table's input up to its epoch.
+    /// Whether the team's checkpoint has all of the table's input up to its epoch.
     pub fn is_caught_up(&self, table: TableId) -> bool {
         self.0.get(&table).is_none_or(|backlog| backlog.fed.is_empty() && backlog.waiting.is_empty())
     }
@@ -78,7 +78,7 @@ impl Held {
         }
     }
 
-    /// The same, for a pool that begins from this one's checkpoint.
+    /// The same, for a team that begins from this one's checkpoint.
     pub(super) fn fork(&self) -> Held {
         let mut held = self.clone();
         held.0.values_mut().for_each(Backlog::take_back);

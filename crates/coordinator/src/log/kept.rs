@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::kept::{Forgetful, InputAfter, Kept, KeptId, KeptState, Resumed};
-use freshet_protocol::{Name, TableId, Timestamp, ViewId};
+use freshet_protocol::{TableId, TeamId, Timestamp, ViewId};
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, Ledger, PoolLedger};
+use super::{Checkpoint, Ledger, ReplicaLedger};
 
 /// All that the ledger keeps for forgetful views.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,8 +19,8 @@ pub struct Keep {
     next_id: u64,
 }
 
-/// By their origins, the forgetful views that run and are in a checkpoint, each with its id, its pool and that checkpoint.
-pub(super) type Saved = BTreeMap<ViewId, (ViewId, Name, Arc<Checkpoint>)>;
+/// By their origins, the forgetful views that run and are in a checkpoint, each with its id, its team and that checkpoint.
+pub(super) type Saved = BTreeMap<ViewId, (ViewId, TeamId, Arc<Checkpoint>)>;
 
 impl Keep {
     pub fn iter(&self) -> impl Iterator<Item = &Kept> {
@@ -37,8 +37,8 @@ impl Keep {
     }
 }
 
-impl PoolLedger<'_> {
-    /// Whether the view runs here, and was complete at the pool's checkpoint.
+impl ReplicaLedger<'_> {
+    /// Whether the view runs here, and was complete at the team's checkpoint.
     fn has_saved(&self, view: &Forgetful) -> bool {
         let mut table_stops = self.members.stopped_tables.iter();
         let is_stopped = view.is_left_stopped
@@ -51,12 +51,11 @@ impl PoolLedger<'_> {
 impl Ledger {
     pub(super) fn saved_views(&self) -> Saved {
         let mut saved = Saved::new();
-        for rules in self.pool_rules.iter().filter(|rules| self.is_open(&rules.name)) {
-            let pool = self.pool(&rules.name);
-            for view in rules.forgetful.iter().filter(|view| pool.has_saved(view)) {
+        for (replica, rules) in self.replicas().filter_map(|it| Some((it, self.rules_of(&it.id.team)?))) {
+            for view in rules.forgetful.iter().filter(|view| replica.has_saved(view)) {
                 // Of two checkpoints the newer one needs less input.
-                if saved.get(&view.origin).is_none_or(|(.., other)| other.epoch < pool.checkpoint.epoch) {
-                    saved.insert(view.origin, (view.view, rules.name.clone(), Arc::clone(pool.checkpoint)));
+                if saved.get(&view.origin).is_none_or(|(.., other)| other.epoch < replica.checkpoint.epoch) {
+                    saved.insert(view.origin, (view.view, rules.name.clone(), Arc::clone(replica.checkpoint)));
                 }
             }
         }
@@ -66,14 +65,14 @@ impl Ledger {
     /// Keeps what the unsaved views need, and lets go of the rest. `before` was saved until the last record.
     pub(super) fn keep_unsaved_views(&mut self, before: &Saved) {
         let (saved, mut keep) = (self.saved_views(), std::mem::take(&mut self.keep));
-        let views = self.pool_rules.iter().flat_map(|rules| &rules.forgetful);
+        let views = self.team_rules.iter().flat_map(|rules| &rules.forgetful);
         let unsaved = views.filter(|view| !saved.contains_key(&view.origin));
         let mut unsaved: BTreeMap<ViewId, &Forgetful> = unsaved.map(|view| (view.origin, view)).collect();
         keep.items.retain_mut(|(kept, _)| {
             let mut tables = BTreeSet::<TableId>::new();
             kept.views.retain(|origin, _| unsaved.remove(origin).map(|view| tables.extend(&view.logged)).is_some());
             kept.input.0.retain(|table, _| tables.contains(table));
-            // One pool may have saved the views while another is still copying them.
+            // One team may have saved the views while another is still copying them.
             !kept.views.is_empty() || self.builds.values().any(|build| build.restoring.contains(&kept.id))
         });
 
@@ -81,11 +80,11 @@ impl Ledger {
         for (origin, view) in unsaved {
             let last = before.get(&origin);
             let is_new = origin == view.view && view.since == self.sealed().catalog.version;
-            let (kept, _) = new.entry((last.map(|(_, pool, _)| pool), is_new && last.is_none())).or_insert_with(|| {
+            let (kept, _) = new.entry((last.map(|(_, team, _)| team), is_new && last.is_none())).or_insert_with(|| {
                 keep.next_id += 1;
-                let state = last.map(|(_, pool, checkpoint)| {
+                let state = last.map(|(_, team, checkpoint)| {
                     let Checkpoint { epoch, catalog, built, .. } = **checkpoint;
-                    KeptState { pool: pool.clone(), epoch, catalog, built }
+                    KeptState { team: team.clone(), epoch, catalog, built }
                 });
                 let kept = Kept { id: KeptId(keep.next_id), state, ..Kept::default() };
                 (kept, last.map(|(.., checkpoint)| Arc::clone(checkpoint)))
@@ -107,7 +106,7 @@ impl Ledger {
         self.keep = keep;
     }
 
-    /// A time that divides the epochs up to a pool's checkpoint from the later ones.
+    /// A time that divides the epochs up to a team's checkpoint from the later ones.
     fn time_of(&self, checkpoint: &Checkpoint) -> Timestamp {
         let next = self.epochs_after(checkpoint.epoch).next();
         next.map_or(self.sealed().time, |next| next.time - Duration::from_micros(1))

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::gateway::{LateBatch, PoolRules, Sealed, TableRules};
+use freshet_protocol::gateway::{LateBatch, Sealed, TableRules, TeamRules};
 use freshet_protocol::status::{Coverage, Diversion};
 use freshet_protocol::work::{BuildStep, Operation, Work};
-use freshet_protocol::{Epoch, Generation, Leap, Name, Numbering, TableId, Term, Timestamp};
+use freshet_protocol::{Epoch, Generation, Leap, Name, Numbering, TableId, TeamId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::kept::Keep;
-use super::{Build, Entry, LastWrite, PageRef, PoolState, Reach, Record, Seal};
+use super::{Build, Entry, LastWrite, PageRef, Reach, Record, Replicas, Seal};
 
 /// Epochs whose time and catalog a gateway can still learn: longer than any subscriber can resume from.
 const RECENT_EPOCHS_MAX: usize = 2000;
@@ -58,17 +58,16 @@ pub struct Ledger {
     /// All since the last page, and so all since the oldest checkpoint.
     pub epochs: VecDeque<Arc<Work>>,
     pub pages: Vec<PageRef>,
-    /// The builds that are running, by pool.
-    pub builds: BTreeMap<Name, Build>,
-    /// The build steps of `epochs`, by pool.
-    pub steps: BTreeMap<Epoch, BTreeMap<Name, BuildStep>>,
+    /// The builds that are running, by team.
+    pub builds: BTreeMap<TeamId, Build>,
+    /// The build steps of `epochs`, by team.
+    pub steps: BTreeMap<Epoch, BTreeMap<TeamId, BuildStep>>,
     pub coverage: Vec<Coverage>,
     pub keep: Keep,
-    pub default_pool: PoolState,
-    pub other_pools: BTreeMap<Name, PoolState>,
+    pub replicas: Replicas,
     /// Of the newest catalog.
-    pub pool_rules: Vec<PoolRules>,
-    /// The newest of any pool.
+    pub team_rules: Vec<TeamRules>,
+    /// The newest of any team.
     pub generation: Generation,
     pub ingested_rows: u64,
     /// See [`Seal::window`].
@@ -158,11 +157,11 @@ impl Ledger {
         self.term = entry.term;
         self.leader.clone_from(&entry.leader);
         for record in &entry.records {
-            let changes_pools = matches!(record, Record::Pool(..) | Record::Seal(Seal { pools: Some(_), .. }));
-            let saved = changes_pools.then(|| self.saved_views());
+            let changes_replicas = matches!(record, Record::Replica(..) | Record::Seal(Seal { teams: Some(_), .. }));
+            let saved = changes_replicas.then(|| self.saved_views());
             match record {
                 Record::Seal(seal) => self.seal(seal),
-                Record::Pool(name, record) => self.apply_to_pool(name, record),
+                Record::Replica(name, record) => self.apply_to_replica(name, record),
                 Record::Yielding(reach) => (self.yielded, self.is_yielding) = (Some(*reach), true),
                 Record::SlowStore(latency) => self.slow_store = Some(*latency),
                 Record::Skipped(numbers) => self.numbering.skip(self.sealed().epoch, *numbers),
@@ -173,7 +172,7 @@ impl Ledger {
                 }
                 Record::Interrupted => {
                     self.trusted_since = self.sealed().epoch.next();
-                    let workers = self.pools().flat_map(|pool| &pool.members.workers);
+                    let workers = self.replicas().flat_map(|replica| &replica.members.workers);
                     self.distrusted_workers = workers.map(|worker| worker.incarnation).collect();
                 }
                 Record::Paged(page) => {
@@ -191,7 +190,7 @@ impl Ledger {
     }
 
     fn seal(&mut self, seal: &Seal) {
-        let Seal { work, sequences, newest, late, late_batches, written, tables, pools, builds, resuming, window } =
+        let Seal { work, sequences, newest, late, late_batches, written, tables, teams, builds, resuming, window } =
             seal;
         self.window = *window;
         self.leaps.clone_from(&work.leaps);
@@ -208,9 +207,9 @@ impl Ledger {
             self.tables = tables.iter().map(table).collect();
             self.coverage.retain(|coverage| self.tables.contains_key(&coverage.table));
         }
-        if let Some(pools) = pools {
-            self.set_pool_rules(pools, work);
-            self.coverage.retain(|coverage| pools.iter().any(|pool| pool.versions.contains(&coverage.version)));
+        if let Some(teams) = teams {
+            self.set_team_rules(teams, work);
+            self.coverage.retain(|coverage| teams.iter().any(|team| team.versions.contains(&coverage.version)));
         }
         self.feed_held(resuming, work);
         for input in &work.inputs {
@@ -235,15 +234,15 @@ impl Ledger {
         }
         self.producers.extend(sequences.iter().map(|seq| (seq.producer.clone(), (seq.last, work.epoch))));
         let builds_before = std::mem::take(&mut self.builds);
-        for (pool, (step, build)) in builds {
-            if build.is_reduced && builds_before.get(pool).is_some_and(|before| !before.is_reduced) {
-                self.note_given_up(pool, work.epoch, build.version);
+        for (team, (step, build)) in builds {
+            if build.is_reduced && builds_before.get(team).is_some_and(|before| !before.is_reduced) {
+                self.note_given_up(team, work.epoch, build.version);
             }
-            self.steps.entry(work.epoch).or_default().insert(pool.clone(), step.clone());
+            self.steps.entry(work.epoch).or_default().insert(team.clone(), step.clone());
             if step.last {
                 self.note_coverage(build);
             } else {
-                self.builds.insert(pool.clone(), build.clone());
+                self.builds.insert(team.clone(), build.clone());
             }
         }
         self.recent.push_back(self.sealed_of(work));
@@ -253,7 +252,7 @@ impl Ledger {
         self.epochs.push_back(Arc::clone(work));
     }
 
-    /// Records how far back a finished build has gone. All pools that build a version go back equally far.
+    /// Records how far back a finished build has gone. All teams that build a version go back equally far.
     fn note_coverage(&mut self, build: &Build) {
         for &table in &build.replay {
             let forgets = self.tables.get(&table).is_some_and(|table| table.rules.retention.is_some());
@@ -265,7 +264,7 @@ impl Ledger {
         }
     }
 
-    /// What a gateway must know to show any pool: the recent epochs, and all since the oldest checkpoint. Oldest first.
+    /// What a gateway must know to show any team: the recent epochs, and all since the oldest checkpoint. Oldest first.
     /// A gateway shows no epoch that it does not know, so those before [`Ledger::shown_from`] are left out.
     pub fn known_epochs(&self) -> Vec<Sealed> {
         let first_recent = self.recent.front().map(|sealed| sealed.epoch);
@@ -276,7 +275,7 @@ impl Ledger {
 
     fn sealed_of(&self, work: &Work) -> Sealed {
         let steps = self.steps.get(&work.epoch).into_iter().flatten();
-        let building = steps.filter(|(_, step)| !step.last).map(|(pool, step)| (pool.clone(), step.version)).collect();
+        let building = steps.filter(|(_, step)| !step.last).map(|(team, step)| (team.clone(), step.version)).collect();
         Sealed { epoch: work.epoch, time: work.time, catalog: work.catalog, building }
     }
 }
@@ -286,7 +285,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn new_gateway_misses_lagging_pool() {
+    fn new_gateway_misses_lagging_team() {
         let (mut ledger, last) = (Ledger::default(), 2 * RECENT_EPOCHS_MAX as u64);
         ledger.epochs = (5..=last).map(|epoch| Work { epoch: Epoch(epoch), ..Work::default() }.into()).collect();
         ledger.recent =

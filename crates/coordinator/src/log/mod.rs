@@ -20,7 +20,7 @@ mod kept;
 mod latency;
 mod lease;
 mod ledger;
-mod pool;
+mod replica;
 #[cfg(test)]
 mod tests;
 
@@ -42,7 +42,7 @@ use latency::Latency;
 pub use ledger::Ledger;
 #[cfg(test)]
 pub use ledger::Table;
-pub use pool::{PoolLedger, PoolState};
+pub use replica::{ReplicaLedger, ReplicaState, Replicas};
 
 const ENTRIES: &str = "log";
 const SNAPSHOTS: &str = "snapshots";

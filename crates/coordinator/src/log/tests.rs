@@ -5,15 +5,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::gateway::{PoolRules, TableRules};
+use freshet_protocol::gateway::{TableRules, TeamRules};
 use freshet_protocol::kept::{Forgetful, Resumed};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Coverage;
 use freshet_protocol::stop::StoppedTable;
+use freshet_protocol::team::Replica;
 use freshet_protocol::work::{Input, Operation, Slice, Work};
 use freshet_protocol::{
-    CatalogRef, CatalogVersion, DEFAULT_POOL, Epoch, Extent, Generation, Kind, ObjectKey, TableId, Term, Timestamp,
-    ViewId,
+    CatalogRef, CatalogVersion, Epoch, Extent, Generation, Kind, ObjectKey, TableId, TeamId, Term, Timestamp, ViewId,
 };
 use freshet_store::{Block, Found, Identity, LeaderHint};
 use object_store::memory::InMemory;
@@ -99,7 +99,7 @@ impl Writer {
             newest,
             written: Vec::new(),
             tables,
-            pools: None,
+            teams: None,
             builds: Default::default(),
             resuming,
             window: 0,
@@ -115,7 +115,7 @@ impl Writer {
             self.append(vec![Record::Seal(self.next_seal(extent))]).await.unwrap();
         }
         let checkpoint = Checkpoint { epoch: self.ledger.sealed().epoch, ..Checkpoint::default() };
-        let record = Record::Pool(DEFAULT_POOL.into(), PoolRecord::Checkpoint(checkpoint.into()));
+        let record = Record::Replica(Replica::default(), ReplicaRecord::Checkpoint(checkpoint.into()));
         self.append(vec![record]).await.unwrap();
         keys
     }
@@ -322,7 +322,7 @@ async fn a_gateway_of_a_restored_cluster_knows_no_epoch_before_the_backups_newes
         seal(&mut writer);
         writer.ledger.begin_new_cluster(Timestamp(restores));
         let newest = writer.ledger.sealed().epoch;
-        // A pool may take longer to replay than the ledger keeps recent epochs for.
+        // A team may take longer to replay than the ledger keeps recent epochs for.
         for epochs in [0, 3000] {
             (0..epochs).for_each(|_| seal(&mut writer));
             assert_eq!(writer.ledger.known_epochs()[0].epoch, newest);
@@ -497,7 +497,7 @@ async fn unseen_copy_takes_batch() {
         for record in [
             Record::Seal(writer.next_seal(elsewhere(Kind::Segment))),
             Record::Seal(catalog),
-            Record::Pool(DEFAULT_POOL.into(), PoolRecord::Checkpoint(checkpoint.into())),
+            Record::Replica(Replica::default(), ReplicaRecord::Checkpoint(checkpoint.into())),
             Record::Paged(PageRef { extent: elsewhere(Kind::History), ..writer.write_page().await }),
         ] {
             assert!(matches!(writer.append(vec![record]).await, Err(StoreError::Replaced(_))));
@@ -545,8 +545,8 @@ async fn coverage_outlives_its_views() {
     writer.seal(1).await;
     let coverage = |version| Coverage { version: CatalogVersion(version), table: TABLE, since: Epoch(1) };
     writer.ledger.coverage = (1..=3).map(coverage).collect();
-    let rules = PoolRules {
-        name: "side".into(),
+    let rules = TeamRules {
+        name: TeamId::first("side"),
         settings: Default::default(),
         views: Default::default(),
         versions: [CatalogVersion(2)].into(),
@@ -554,7 +554,7 @@ async fn coverage_outlives_its_views() {
         forgetful: Vec::new(),
         irreplaceable: Default::default(),
     };
-    let seal = Seal { pools: Some(vec![rules]), ..writer.next_seal(writer.segment(Epoch(1)).await) };
+    let seal = Seal { teams: Some(vec![rules]), ..writer.next_seal(writer.segment(Epoch(1)).await) };
     writer.append(vec![Record::Seal(seal)]).await.unwrap();
     assert_eq!(writer.ledger.coverage, [coverage(2)]);
 }
@@ -573,7 +573,7 @@ async fn retired_markers_fill_directory() {
     assert_eq!(writer.log.load().await.as_ref(), Ok(&writer.ledger));
 }
 
-/// A leader whose default pool has one view over the table, which has a retention of two epochs.
+/// A leader whose default team has one view over the table, which has a retention of two epochs.
 struct Keeping(Writer);
 
 impl Keeping {
@@ -589,16 +589,16 @@ impl Keeping {
     }
 
     async fn set_views(&mut self, forgetful: Vec<Forgetful>) {
-        let (name, views) = (DEFAULT_POOL.into(), forgetful.iter().map(|view| view.view).collect());
+        let (name, views) = (TeamId::default(), forgetful.iter().map(|view| view.view).collect());
         let (settings, versions, irreplaceable) = Default::default();
-        let rules = PoolRules { name, settings, views, versions, replicates: false, irreplaceable, forgetful };
+        let rules = TeamRules { name, settings, views, versions, replicates: false, irreplaceable, forgetful };
         let extent = self.0.segment(self.0.ledger.sealed().epoch).await;
-        let seal = Seal { pools: Some(vec![rules]), ..self.0.next_seal(extent) };
+        let seal = Seal { teams: Some(vec![rules]), ..self.0.next_seal(extent) };
         self.0.append(vec![Record::Seal(seal)]).await.unwrap();
     }
 
-    async fn record(&mut self, record: PoolRecord) {
-        self.0.append(vec![Record::Pool(DEFAULT_POOL.into(), record)]).await.unwrap();
+    async fn record(&mut self, record: ReplicaRecord) {
+        self.0.append(vec![Record::Replica(Replica::default(), record)]).await.unwrap();
     }
 
     /// Logs a checkpoint of the last epoch that has an object, and gives that.
@@ -608,7 +608,7 @@ impl Keeping {
         let index = object.push(Block::of(&freshet_protocol::index::Index::default()));
         let (key, parts) = (index.object, vec![("w".into(), index)]);
         self.0.log.store.put(object).await;
-        self.record(PoolRecord::Checkpoint(Checkpoint { epoch, parts, ..Checkpoint::default() }.into())).await;
+        self.record(ReplicaRecord::Checkpoint(Checkpoint { epoch, parts, ..Checkpoint::default() }.into())).await;
         key
     }
 
@@ -631,7 +631,7 @@ async fn a_stopped_view_keeps_its_last_checkpoint_and_the_input_since_until_it_i
         let before = it.0.seal(3).await;
         let checkpoint = it.save().await;
         assert_eq!(it.0.ledger.keep.iter().count(), 0);
-        it.record(PoolRecord::Members(Members { generation: Generation(1), ..members }.into())).await;
+        it.record(ReplicaRecord::Members(Members { generation: Generation(1), ..members }.into())).await;
         let mut kept = it.0.seal(3).await;
         kept.insert(checkpoint);
         let live = it.live_later().await;
@@ -642,20 +642,21 @@ async fn a_stopped_view_keeps_its_last_checkpoint_and_the_input_since_until_it_i
 }
 
 #[tokio::test]
-async fn a_kept_checkpoint_stays_while_any_pool_has_yet_to_copy_from_it() {
+async fn a_kept_checkpoint_stays_while_any_replica_has_yet_to_copy_from_it() {
     let mut it = Keeping::new().await;
     let checkpoint = it.save().await;
     let stopped = vec![Failure::out_of_memory(Keeping::VIEW)];
-    it.record(PoolRecord::Members(Members { generation: Generation(1), stopped, ..Members::default() }.into())).await;
+    it.record(ReplicaRecord::Members(Members { generation: Generation(1), stopped, ..Members::default() }.into()))
+        .await;
     let kept = it.0.ledger.keep.iter().next().unwrap().id;
     let resumed = Resumed { views: [(Keeping::VIEW, kept)].into(), ..Resumed::default() };
 
-    // The default pool has saved the resumed view, and another pool has not begun.
+    // The default team has saved the resumed view, and another team has not begun.
     let mut ledger = it.0.ledger.clone();
     let build = Builder::default().start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[], &resumed);
-    ledger.builds.insert("side".into(), build);
-    ledger.default_pool.checkpoint = Arc::default();
-    ledger.pool_rules[0].forgetful[0].view = ViewId(3);
+    ledger.builds.insert(TeamId::first("side"), build);
+    ledger.default_mut().checkpoint = Arc::default();
+    ledger.team_rules[0].forgetful[0].view = ViewId(3);
     let collector = Collector::new(it.0.log.clone(), ORPHAN_EPOCHS);
     for is_building in [true, false] {
         ledger.builds.retain(|_, _| is_building);

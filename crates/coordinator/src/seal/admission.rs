@@ -293,7 +293,7 @@ impl Admission {
         self.table_rows = table_rows;
     }
 
-    /// Notes whether the pool is getting anywhere. A replay of what had been computed before does not count.
+    /// Notes whether the team is getting anywhere. A replay of what had been computed before does not count.
     pub fn observe_progress(&mut self, now: Instant, dispatched: Epoch) {
         if self.computed > self.furthest {
             (self.furthest, self.waiting_since) = (self.computed, None);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_protocol::gateway::{BuildChange, BuildChanges};
 use freshet_protocol::kept::{Restore, Resumed};
 use freshet_protocol::work::{BuildStep, Input, Replayed};
-use freshet_protocol::{CatalogRef, Epoch, Extent, Name, TableId, Timestamp, VNODES, ViewId, Vnode};
+use freshet_protocol::{CatalogRef, Epoch, Extent, TableId, TeamId, Timestamp, VNODES, ViewId, Vnode};
 use tokio::time::Instant;
 
 use crate::log::{Build, Ledger, Page, PageRef, PastEpoch};
@@ -18,7 +18,7 @@ const FIRST_STEP_ROWS: u64 = 10_000;
 const STEP_ROWS_MIN: u64 = 2_000;
 /// A step also has this many rows for each worker. A smaller one would keep only a few of them busy, for just as long.
 const STEP_ROWS_PER_WORKER_MIN: u64 = 250;
-/// A build may scan only a small part of a pool's state, so the size of that makes a step no smaller than this.
+/// A build may scan only a small part of a team's state, so the size of that makes a step no smaller than this.
 const STEP_VNODES_BY_BYTES_MIN: u64 = 64;
 /// Steps grow until an epoch with one takes about this much longer than epochs did before the build. Measured against a fixed
 /// time, they would stay at their least on a large cluster, where even an empty epoch is slow.
@@ -30,33 +30,33 @@ const RESTORED_VNODE_ROWS: u64 = 500;
 /// A worker reads its part of so many vnodes of a kept checkpoint at once, with the state of all other views in them.
 const RESTORED_VNODES_MAX: u64 = 256;
 
-/// The builder of each pool.
+/// The builder of each team.
 #[derive(Default)]
-pub struct Builders(BTreeMap<Name, Builder>);
+pub struct Builders(BTreeMap<TeamId, Builder>);
 
 impl Builders {
-    pub fn of(&mut self, pool: &Name) -> &mut Builder {
-        self.0.entry(pool.clone()).or_default()
+    pub fn of(&mut self, team: &TeamId) -> &mut Builder {
+        self.0.entry(team.clone()).or_default()
     }
 
-    pub fn forget(&mut self, pool: &Name) {
-        self.0.remove(pool);
+    pub fn forget(&mut self, team: &TeamId) {
+        self.0.remove(team);
     }
 
-    pub fn is_short_of_memory(&self, pool: &Name) -> bool {
-        self.0.get(pool).is_some_and(|builder| builder.short_of_memory)
+    pub fn is_short_of_memory(&self, team: &TeamId) -> bool {
+        self.0.get(team).is_some_and(|builder| builder.short_of_memory)
     }
 
     /// A page that some build is waiting for.
     pub fn wanted_page(&self, ledger: &Ledger) -> Option<Extent> {
-        ledger.builds.iter().find_map(|(pool, build)| self.0.get(pool)?.wanted_page(ledger, build))
+        ledger.builds.iter().find_map(|(team, build)| self.0.get(team)?.wanted_page(ledger, build))
     }
 
     pub fn page_read(&mut self, ledger: &Ledger, extent: Extent, page: Page) {
         let page = Arc::new(page);
-        for (pool, build) in &ledger.builds {
-            if self.of(pool).wanted_page(ledger, build) == Some(extent) {
-                self.of(pool).page = Some((extent, Arc::clone(&page)));
+        for (team, build) in &ledger.builds {
+            if self.of(team).wanted_page(ledger, build) == Some(extent) {
+                self.of(team).page = Some((extent, Arc::clone(&page)));
             }
         }
     }
@@ -68,16 +68,16 @@ impl Builders {
         changes: &BuildChanges,
         catalog: CatalogRef,
         time: Timestamp,
-    ) -> BTreeMap<Name, Build> {
+    ) -> BTreeMap<TeamId, Build> {
         let mut builds = ledger.builds.clone();
-        for (pool, change) in &changes.by_pool {
+        for (team, change) in &changes.by_team {
             match change {
                 BuildChange::Keep => {}
-                BuildChange::Cancel => _ = builds.remove(pool),
-                BuildChange::Reduce => _ = builds.entry(pool.clone()).and_modify(|build| build.is_reduced = true),
+                BuildChange::Cancel => _ = builds.remove(team),
+                BuildChange::Reduce => _ = builds.entry(team.clone()).and_modify(|build| build.is_reduced = true),
                 BuildChange::Start { replay, scan, resumed } => {
-                    let build = self.of(pool).start(ledger, catalog, time, replay, scan, resumed);
-                    builds.insert(pool.clone(), Build { ends_with_others: changes.end_together, ..build });
+                    let build = self.of(team).start(ledger, catalog, time, replay, scan, resumed);
+                    builds.insert(team.clone(), Build { ends_with_others: changes.end_together, ..build });
                 }
             }
         }
@@ -89,17 +89,17 @@ impl Builders {
         &mut self,
         now: Instant,
         ledger: &Ledger,
-        builds: BTreeMap<Name, Build>,
+        builds: BTreeMap<TeamId, Build>,
         may_feed: bool,
-    ) -> BTreeMap<Name, (BuildStep, Build)> {
+    ) -> BTreeMap<TeamId, (BuildStep, Build)> {
         let mut steps = BTreeMap::new();
-        for (pool, mut build) in builds {
-            let step = if may_feed { self.of(&pool).step(now, ledger, &mut build) } else { build.empty_step() };
+        for (team, mut build) in builds {
+            let step = if may_feed { self.of(&team).step(now, ledger, &mut build) } else { build.empty_step() };
             if step.restores.is_some() {
                 // This epoch's input does not reach the build live, so it is fed as old input.
                 build.since = ledger.sealed().epoch.next().next();
             }
-            steps.insert(pool, (step, build));
+            steps.insert(team, (step, build));
         }
         let unfinished: Vec<_> = steps.values().filter(|(step, _)| !step.last).map(|(step, _)| step.version).collect();
         for (step, build) in steps.values_mut() {
@@ -109,13 +109,13 @@ impl Builders {
     }
 }
 
-/// Paces the builds of one pool.
+/// Paces the builds of one team.
 #[derive(Default)]
 pub struct Builder {
     step_rows: u64,
     /// The rows of the replayed tables when the last step was made.
     rows_at_last_step: Option<u64>,
-    /// How many workers the pool has.
+    /// How many workers the team has.
     pub workers: u64,
     /// How long epochs took when no build was running.
     pub usual_latency: Duration,
@@ -132,7 +132,7 @@ pub struct Builder {
     pub rows_that_fit: Option<u64>,
     /// The same in bytes.
     pub bytes_that_fit: Option<u64>,
-    /// All the state of the pool. The tables and views that a build scans are part of it.
+    /// All the state of the team. The tables and views that a build scans are part of it.
     pub state_bytes: u64,
 }
 
@@ -257,7 +257,7 @@ impl Builder {
 
     /// Nothing is fed until the last step has been computed, nor to a worker that is short of memory.
     ///
-    /// A replan that a pool has stopped is fed no more, and never ends: its views would switch to operators without state.
+    /// A replan that a team has stopped is fed no more, and never ends: its views would switch to operators without state.
     /// Any step may yet get it stopped, so a build ends only once all its rows have been computed. So may the replay of
     /// a step after a fault, which is why a replan waits for a checkpoint too.
     pub fn step(&mut self, now: Instant, ledger: &Ledger, build: &mut Build) -> BuildStep {
@@ -265,7 +265,7 @@ impl Builder {
             return self.restoring_step(now, ledger, build);
         }
         let (first_vnode, mut inputs, mut scanned_rows, mut last) = (build.next_vnode, Vec::new(), 0, false);
-        let is_stopped = ledger.pools().any(|pool| pool.members.has_stopped(ViewId::of_replan(build.version)));
+        let is_stopped = ledger.replicas().any(|team| team.members.has_stopped(ViewId::of_replan(build.version)));
         if self.feeding.is_none() && !self.short_of_memory && !is_stopped {
             if self.step_rows == 0 {
                 self.step_rows = FIRST_STEP_ROWS;
@@ -380,7 +380,7 @@ mod tests {
             assert!(!builder.step(now, &ledger, &mut build).last);
             if is_stopped {
                 let stop = freshet_protocol::results::Failure::out_of_memory(ViewId::of_replan(build.version));
-                Arc::make_mut(&mut ledger.default_pool.members).stopped.push(stop);
+                Arc::make_mut(&mut ledger.default_mut().members).stopped.push(stop);
             }
             builder.observe(now, ledger.sealed().epoch.next());
             assert_eq!(builder.step(now, &ledger, &mut build).last, !is_stopped);

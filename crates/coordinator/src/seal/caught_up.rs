@@ -16,7 +16,7 @@ use crate::log::Ledger;
 /// overstated by as much.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The log has two times for a table. The first tells a new gateway that the table is complete even in a pool that lags.
+/// The log has two times for a table. The first tells a new gateway that the table is complete even in a team that lags.
 const FIRST: &str = "first_read";
 const LATEST: &str = "read";
 

@@ -43,7 +43,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(400);
 const GATHER_MAX: Duration = Duration::from_millis(800);
 /// More open epochs than this mean that the workers are behind.
 const OPEN_EPOCHS_BUSY: u64 = 3;
-/// With this many open in the default pool, no empty epoch is added, or a long outage would leave a long replay of nothing.
+/// With this many open in the default team, no empty epoch is added, or a long outage would leave a long replay of nothing.
 const OPEN_EPOCHS_MAX: u64 = 32;
 /// Once a batch has waited this long, half of the room goes by age.
 const LONG_WAIT: Duration = Duration::from_secs(1);
@@ -87,12 +87,12 @@ pub struct Sealer {
     epoch_interval: Duration,
     orphan_epochs: u64,
     pub builders: Builders,
-    /// The newest epoch that any pool with a replicated view has computed. Epochs keep the pace of that pool, or one
-    /// frozen worker would make the results of all pools stale.
+    /// The newest epoch that any team with a replicated view has computed. Epochs keep the pace of that team, or one
+    /// frozen worker would make the results of all teams stale.
     pub replica_computed: Epoch,
-    /// The newest epoch that the default pool has computed. Its time must go on while another pool holds producers back.
+    /// The newest epoch that the default team has computed. Its time must go on while another team holds producers back.
     pub default_computed: Epoch,
-    /// No epochs are being sealed, so the results of every pool stand still.
+    /// No epochs are being sealed, so the results of every team stand still.
     pub is_paused: bool,
     /// Decided, and to be sent once the next entry is durable.
     pub verdicts: Vec<(Asker, Verdict)>,
@@ -200,7 +200,7 @@ impl Sealer {
         born + self.orphan_epochs < sealed || written < ledger.trusted_since.0
     }
 
-    /// The next epoch, if it is time for one. `admission` is that of the pool that holds producers back the most.
+    /// The next epoch, if it is time for one. `admission` is that of the team that holds producers back the most.
     /// `leap` is how much of the way from the last epoch's time to `time` was a jump.
     pub fn seal(
         &mut self,
@@ -252,7 +252,7 @@ impl Sealer {
             self.writes.record(&batch, epoch);
             intake.push(batch, ledger);
         }
-        let (tables, pools) = change.map(|change| (change.tables, change.pools)).unzip();
+        let (tables, teams) = change.map(|change| (change.tables, change.teams)).unzip();
         let intake = self.take_batches(now, ledger, tables.as_deref(), (intake, room), admission);
         let changes_retention = tables
             .iter()
@@ -285,7 +285,7 @@ impl Sealer {
             late_batches: intake.late_batches,
             written: self.writes.of_epoch(epoch),
             tables,
-            pools,
+            teams,
         })
     }
 
@@ -304,22 +304,24 @@ impl Sealer {
                 }
                 continue;
             }
-            let crosses_build = change.builds.by_pool.iter().any(|(pool, change)| match change {
+            let crosses_build = change.builds.by_team.iter().any(|(team, change)| match change {
                 BuildChange::Keep => false,
                 BuildChange::Start { resumed, .. } => {
-                    ledger.builds.contains_key(pool) || !ledger.is_open(pool) || !ledger.keep.has(resumed)
+                    ledger.builds.contains_key(team)
+                        || ledger.replicas_of(team).next().is_none()
+                        || !ledger.keep.has(resumed)
                 }
                 // It would go back to nodes that the end of the build has freed.
-                BuildChange::Cancel | BuildChange::Reduce => !ledger.builds.contains_key(pool),
+                BuildChange::Cancel | BuildChange::Reduce => !ledger.builds.contains_key(team),
             });
             let stale = change.base != ledger.sealed().catalog.version || self.is_too_old(change.extent.object, ledger);
-            let lacks_pool =
-                change.pools.iter().any(|pool| !pool.views.is_empty() && !ledger.can_take_views(&pool.name));
+            let lacks_team =
+                change.teams.iter().any(|team| !team.views.is_empty() && !ledger.can_take_views(&team.name));
             if let Some(refusal) = change.batch.as_ref().and_then(|batch| self.refusal_beside_change(batch, ledger)) {
                 self.verdicts.push((asker, refusal));
                 continue;
             }
-            if !crosses_build && !stale && !lacks_pool && !change.pools.iter().any(|pool| ledger.revives_stop(pool)) {
+            if !crosses_build && !stale && !lacks_team && !change.teams.iter().any(|team| ledger.revives_stop(team)) {
                 self.verdicts.push((asker, Verdict::Applied(epoch)));
                 return Some(change);
             }

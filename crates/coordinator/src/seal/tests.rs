@@ -1,6 +1,6 @@
 use freshet_protocol::gateway::{BuildChanges, Lock, LockId, Read, WrittenKeys};
 use freshet_protocol::work::{Operation, Slice};
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Extent, Kind, Term};
+use freshet_protocol::{CatalogVersion, Extent, Kind, TeamId, Term};
 
 use super::*;
 use crate::log::{Entry, Record};
@@ -48,9 +48,9 @@ impl Bench {
     fn define_with(&mut self, tables: Vec<TableRules>, build: BuildChange, batch: Option<Batch>) -> Verdict {
         let extent = Extent { object: ObjectKey { kind: Kind::Catalog, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let base = self.ledger.sealed().catalog.version;
-        let builds = BuildChanges { by_pool: [(DEFAULT_POOL.into(), build)].into(), end_together: false };
+        let builds = BuildChanges { by_team: [(TeamId::default(), build)].into(), end_together: false };
         self.sealer
-            .alter((Peer::Accepted(0), 0), CatalogChange { base, extent, tables, pools: Vec::new(), builds, batch });
+            .alter((Peer::Accepted(0), 0), CatalogChange { base, extent, tables, teams: Vec::new(), builds, batch });
         self.seal(Timestamp(0));
         self.sealer.verdicts.pop().expect("it was judged").1
     }
@@ -209,8 +209,8 @@ fn rows_that_come_with_ddl_wait_for_room_and_ddl_alone_passes_them() {
     let extent = Extent { object: ObjectKey { kind: Kind::Catalog, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
     let (base, tables) = (bench.ledger.sealed().catalog.version, vec![bench.ledger.tables[&TABLE].rules]);
     for (ticket, batch) in [(1, Some(Bench::batch(Keys::Any, None))), (2, None)] {
-        let (tables, pools, builds) = (tables.clone(), Vec::new(), BuildChanges::default());
-        bench.sealer.alter((GATEWAY, ticket), CatalogChange { base, extent, tables, pools, builds, batch });
+        let (tables, teams, builds) = (tables.clone(), Vec::new(), BuildChanges::default());
+        bench.sealer.alter((GATEWAY, ticket), CatalogChange { base, extent, tables, teams, builds, batch });
     }
     for (wait, ticket, verdict) in
         [(Duration::ZERO, 2, Verdict::Applied(Epoch(2))), (OFFER_WAIT_MAX * 2, 1, Verdict::Overloaded)]

@@ -13,7 +13,7 @@ use super::storeless::{STORE_WAIT_MAX, StoreWaits, Wait};
 use super::target::machines;
 use super::warden::{Stall, Stops, Warden};
 use super::{Known, Roster};
-use crate::log::{Checkpoint, Members, PoolLedger};
+use crate::log::{Checkpoint, Members, ReplicaLedger};
 
 /// A new leader gives the members this long to find it, or the failure timeout if that is longer.
 const RECONNECT_GRACE: Duration = Duration::from_millis(1500);
@@ -105,7 +105,7 @@ pub struct Doctor {
     delayed_join: Option<(Instant, Option<Instant>)>,
     /// When a member last found damage that another has taken over reading.
     second_opinion: Option<Instant>,
-    /// The memory that the pool's state takes at the least, as last reported by a generation that had loaded all of it.
+    /// The memory that the team's state takes at the least, as last reported by a generation that had loaded all of it.
     pub essential_bytes: u64,
     /// Why no generation can begin although there are workers.
     pub shortage: Option<String>,
@@ -138,7 +138,7 @@ impl Doctor {
         2 * members.workers.iter().filter(silent).count() > members.workers.len()
     }
 
-    pub fn examine(&mut self, now: Instant, roster: &mut Roster, ledger: &PoolLedger, stall: Stall) -> Diagnosis {
+    pub fn examine(&mut self, now: Instant, roster: &mut Roster, ledger: &ReplicaLedger, stall: Stall) -> Diagnosis {
         let members = &**ledger.members;
         if self.case.generation != members.generation {
             self.case = Case { generation: members.generation, ..Case::default() };
@@ -448,23 +448,31 @@ fn ranks(members: &Members) -> impl Iterator<Item = (Rank, &Identity)> {
 mod tests {
     use std::sync::Arc;
 
+    use freshet_protocol::Peer;
     use freshet_protocol::control::Progress;
-    use freshet_protocol::{DEFAULT_POOL, Peer};
+    use freshet_protocol::team::Replica;
 
     use super::*;
     use crate::log::Ledger;
 
     fn worker(incarnation: u64, memory_mib: u64) -> Identity {
         let (name, address) = (format!("w{incarnation}").into(), format!("host:{incarnation}").into());
-        Identity { name, address, pool: DEFAULT_POOL.into(), incarnation, threads: 1, memory_budget: memory_mib << 20 }
+        Identity {
+            name,
+            address,
+            replica: Replica::default(),
+            incarnation,
+            threads: 1,
+            memory_budget: memory_mib << 20,
+        }
     }
 
-    /// Examines a pool of a small and a large member, whose state only a large worker can hold. Of the workers, `alive`
+    /// Examines a team of a small and a large member, whose state only a large worker can hold. Of the workers, `alive`
     /// are connected, and the small one has reported `fault`. Returns the incarnations of the next members.
     fn recover(alive: &[Identity], fault: Option<Fault>) -> Vec<u64> {
         let (began, mut ledger) = (Instant::now(), Ledger::default());
         let members = Members { workers: vec![worker(1, 128), worker(2, 2048)], ..Members::default() };
-        ledger.default_pool.members = Arc::new(members);
+        ledger.default_mut().members = Arc::new(members);
         let checkpoint = Checkpoint { essential_bytes: 500 << 20, ..Checkpoint::default() };
         let (mut doctor, mut roster) = (Doctor::new(began, &checkpoint), Roster::new(Duration::from_secs(60), began));
         let now = began + roster.failure_timeout;
@@ -476,7 +484,7 @@ mod tests {
         // It is unwanted, as a slow worker is.
         roster.get_mut(&"w3".into()).into_iter().for_each(|known| known.failed(now, 3));
         doctor.case.ailing_since = Some(now);
-        let diagnosis = doctor.examine(now + HEARING, &mut roster, &ledger.pool(DEFAULT_POOL), Default::default());
+        let diagnosis = doctor.examine(now + HEARING, &mut roster, &ledger.default_replica(), Default::default());
         let Diagnosis::Restart { workers, .. } = diagnosis else { panic!("no generation: {:?}", doctor.shortage) };
         let members = Members { workers, ..Members::default() };
         assert!(doctor.wanted(now + HEARING, &roster, &members) == members.workers, "a planned move would undo it");
@@ -495,12 +503,12 @@ mod tests {
     }
 
     #[test]
-    fn a_pool_without_workers_is_not_given_to_one_that_has_never_answered() {
+    fn a_team_without_workers_is_not_given_to_one_that_has_never_answered() {
         let (began, ledger) = (Instant::now(), Ledger::default());
         let (mut doctor, mut roster) = (Doctor::new(began, &Checkpoint::default()), Roster::new(GATHER_MAX, began));
         roster.hello(began, Peer::Accepted(1), worker(1, 128), Progress::default());
         for is_reached in [false, true] {
-            let diagnosis = doctor.examine(began + GATHER, &mut roster, &ledger.pool(DEFAULT_POOL), Default::default());
+            let diagnosis = doctor.examine(began + GATHER, &mut roster, &ledger.default_replica(), Default::default());
             assert_eq!(matches!(diagnosis, Diagnosis::Restart { .. }), is_reached);
             roster.note_reached(began, 1);
         }

@@ -14,7 +14,7 @@ use freshet_protocol::{Name, Vnode};
 use tokio::time::Instant;
 
 use super::{Roster, Target};
-use crate::log::PoolLedger;
+use crate::log::ReplicaLedger;
 
 /// Successors are told of a new checkpoint at most this often. Each then reads the index of every owner that it mirrors.
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,8 +33,8 @@ pub struct Mirrors {
 }
 
 impl Mirrors {
-    /// A checkpoint is in the log. A pool whose state fits in memory has nothing to mirror.
-    pub fn follow(&mut self, now: Instant, roster: &mut Roster, ledger: &PoolLedger) {
+    /// A checkpoint is in the log. A team whose state fits in memory has nothing to mirror.
+    pub fn follow(&mut self, now: Instant, roster: &mut Roster, ledger: &ReplicaLedger) {
         let workers = &ledger.members.workers;
         let has_runs = roster.any_has_runs(workers);
         if workers.len() < 2 || !has_runs && workers.len() > ARRANGED_MEMBERS_MAX {

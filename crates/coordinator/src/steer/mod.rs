@@ -1,4 +1,4 @@
-//! Decides who the members of one pool are, and when they write a checkpoint.
+//! Decides who the members of one team are, and when they write a checkpoint.
 //!
 //! There is one way to change placement: a new generation, from a checkpoint. After a failure that is the last one, and
 //! the survivors step back to it. For a planned move the new owners first preload their vnodes while the epochs
@@ -34,7 +34,7 @@ pub use roster::{Known, Roster};
 pub use target::Target;
 
 use crate::Config;
-use crate::log::{PoolLedger, PoolRecord};
+use crate::log::{ReplicaLedger, ReplicaRecord};
 use crate::seal::Admission;
 use failure::{Diagnosis, Doctor};
 use mirrors::Mirrors;
@@ -62,7 +62,7 @@ const SETTLE_MAX: Duration = Duration::from_secs(2);
 /// are made only while that is less than this, or while results are at least [`LATE`] anyway.
 const OPTIONAL_PAUSE_MAX: Duration = Duration::from_millis(1200);
 const LATE: Duration = Duration::from_secs(2);
-/// A pool without backpressure that is this far behind takes new workers at once, and computes its unsaved epochs again.
+/// A team without backpressure that is this far behind takes new workers at once, and computes its unsaved epochs again.
 const FAR_BEHIND: Duration = Duration::from_secs(10);
 /// The successors of a member begin to load its vnodes once it has been silent for this share of the failure timeout.
 const SUSPECT_SHARE: f32 = 0.4;
@@ -72,7 +72,7 @@ pub struct CatchUp {
     pub after_failure: bool,
     /// No node has failed. An epoch has, and is being tried again in small steps.
     pub is_for_trial: bool,
-    /// The pool had no members before.
+    /// The team had no members before.
     pub is_first: bool,
     epoch: Epoch,
     began: Instant,
@@ -99,14 +99,14 @@ pub struct Steering {
     preloads: Preloads,
     mirrors: Mirrors,
     suspects: BTreeSet<Name>,
-    /// The joiners for which the pool has stepped back since its last checkpoint. One that keeps failing gets no second turn.
+    /// The joiners for which the team has stepped back since its last checkpoint. One that keeps failing gets no second turn.
     hurried: BTreeSet<Name>,
     /// The newest epoch that the members have been sent.
     pub dispatched: Epoch,
 }
 
 impl Steering {
-    pub fn new(config: &Config, now: Instant, term: Term, ledger: &PoolLedger) -> Steering {
+    pub fn new(config: &Config, now: Instant, term: Term, ledger: &ReplicaLedger) -> Steering {
         Steering {
             config: config.clone(),
             roster: Roster::new(config.failure_timeout, now),
@@ -133,15 +133,15 @@ impl Steering {
         self.moving.is_some() || self.unbalanced.is_some() || self.catch_up.is_some()
     }
 
-    /// Whether a member is gone or suspected to be, or the pool has not caught up since one was given up.
-    pub fn is_recovering(&self, now: Instant, ledger: &PoolLedger) -> bool {
+    /// Whether a member is gone or suspected to be, or the team has not caught up since one was given up.
+    pub fn is_recovering(&self, now: Instant, ledger: &ReplicaLedger) -> bool {
         let is_heard = |known: &Known| known.peer.is_some() && !self.roster.is_fading(now, known, SUSPECT_SHARE);
         self.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure)
             || !ledger.members.workers.iter().all(|worker| self.roster.process(worker).is_some_and(is_heard))
     }
 
     /// The moves for the status. Each is logged as it begins, and once more, with its duration, when it has caught up.
-    pub fn rebalances(&self, ledger: &PoolLedger) -> Vec<Rebalance> {
+    pub fn rebalances(&self, ledger: &ReplicaLedger) -> Vec<Rebalance> {
         ledger.state.rebalances.iter().filter(|it| it.duration_ms > 0 || self.inherited.contains(it)).cloned().collect()
     }
 
@@ -155,7 +155,7 @@ impl Steering {
     }
 
     /// Why checkpoints can't be written, if the store refuses a member's writes.
-    pub fn store_refusal(&self, ledger: &PoolLedger) -> Option<String> {
+    pub fn store_refusal(&self, ledger: &ReplicaLedger) -> Option<String> {
         ledger.members.workers.iter().find_map(|worker| {
             let why = self.roster.process(worker)?.vitals.store_refusal.as_ref()?;
             Some(format!("store: {} can't write checkpoints: {why}", worker.name))
@@ -163,12 +163,12 @@ impl Steering {
     }
 
     /// Whether most members are out of reach, which may well be this coordinator's own fault.
-    pub fn is_cut_off(&self, now: Instant, ledger: &PoolLedger) -> bool {
+    pub fn is_cut_off(&self, now: Instant, ledger: &ReplicaLedger) -> bool {
         self.doctor.is_cut_off(now, &self.roster, ledger.members)
     }
 
     /// What a worker that has just connected must be told about checkpoints and preloaded vnodes.
-    pub fn repeat_orders(&mut self, name: &Name, member: bool, ledger: &PoolLedger) {
+    pub fn repeat_orders(&mut self, name: &Name, member: bool, ledger: &ReplicaLedger) {
         if let Some(save) = self.saving.filter(|_| member) {
             self.roster.order(name, Order::Save(save));
         }
@@ -179,10 +179,10 @@ impl Steering {
     pub fn decide(
         &mut self,
         now: Instant,
-        ledger: &PoolLedger,
+        ledger: &ReplicaLedger,
         admission: &Admission,
         unused: Generation,
-    ) -> Vec<PoolRecord> {
+    ) -> Vec<ReplicaRecord> {
         // A backlog that a new generation is working off says nothing about who is slow.
         let backlog_age = if self.catch_up.is_some() { Duration::ZERO } else { admission.backlog_age(now) };
         slow::review(now, &mut self.roster, backlog_age, admission.backlog_age(now));
@@ -195,7 +195,7 @@ impl Steering {
         if let Some(save) = self.saving.filter(|_| checkpoint.is_some()) {
             self.save_took = (now - self.last_save).saturating_sub(save.spread);
         }
-        records.extend(checkpoint.clone().map(PoolRecord::Checkpoint));
+        records.extend(checkpoint.clone().map(ReplicaRecord::Checkpoint));
         let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.checkpoint));
 
         let (mut tables, mut lifted, mut trial) = (TableChanges::default(), Vec::new(), None);
@@ -241,7 +241,7 @@ impl Steering {
         members.trial = trial.or(members.trial);
         members.stopped.retain(|stop| !lifted.contains(&stop.view));
         tracing::info!(
-            pool = %members.workers[0].pool,
+            team = %ledger.id,
             generation = %members.generation,
             members = members.workers.len(),
             route = members.routing.name(),
@@ -250,7 +250,7 @@ impl Steering {
             "new generation"
         );
         let is_first = ledger.members.workers.is_empty();
-        records.push(PoolRecord::Rebalanced(rebalances.clone()));
+        records.push(ReplicaRecord::Rebalanced(rebalances.clone()));
         self.catch_up = Some(CatchUp {
             after_failure,
             is_for_trial,
@@ -259,18 +259,18 @@ impl Steering {
             began,
             rebalances,
         });
-        records.push(PoolRecord::Members(Arc::new(members)));
+        records.push(ReplicaRecord::Members(Arc::new(members)));
         records
     }
 
-    /// The epoch with which a new generation has caught up. A pool that may fall behind only has to get back to where it
+    /// The epoch with which a new generation has caught up. A team that may fall behind only has to get back to where it
     /// was, since few changes of members are made until then.
-    fn catch_up_epoch(&self, ledger: &PoolLedger, is_first: bool) -> Epoch {
+    fn catch_up_epoch(&self, ledger: &ReplicaLedger, is_first: bool) -> Epoch {
         let reached = if is_first || ledger.settings().backpressure { ledger.sealed().epoch } else { self.dispatched };
         reached.next()
     }
 
-    fn finish_catch_up(&mut self, now: Instant) -> Option<PoolRecord> {
+    fn finish_catch_up(&mut self, now: Instant) -> Option<ReplicaRecord> {
         let CatchUp { began, mut rebalances, .. } = self.catch_up.take()?;
         tracing::info!(after_ms = (now - began).as_millis(), "caught up");
         let bytes = self.roster.take_loaded_bytes();
@@ -279,10 +279,10 @@ impl Steering {
             rebalance.bytes_moved = bytes * u64::from(rebalance.vnodes_moved) / vnodes.max(1);
             rebalance.duration_ms = ((now - began).as_millis() as u64).max(1);
         }
-        Some(PoolRecord::Rebalanced(rebalances))
+        Some(ReplicaRecord::Rebalanced(rebalances))
     }
 
-    fn advance_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool, lags: bool) {
+    fn advance_move(&mut self, now: Instant, ledger: &ReplicaLedger, may_pause: bool, lags: bool) {
         let wanted = || self.doctor.wanted(now, &self.roster, ledger.members);
         let must_yield = |target: &Target| target.is_for_skew() && !Target::is_met(ledger.members, &wanted());
         let is_off = |moving: &mut Move| {
@@ -316,8 +316,8 @@ impl Steering {
         }
     }
 
-    /// `may_pause` says whether a move that could wait is welcome now, and `lags` whether the pool is [`FAR_BEHIND`].
-    fn consider_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool, lags: bool) {
+    /// `may_pause` says whether a move that could wait is welcome now, and `lags` whether the team is [`FAR_BEHIND`].
+    fn consider_move(&mut self, now: Instant, ledger: &ReplicaLedger, may_pause: bool, lags: bool) {
         let mut wanted = self.doctor.wanted(now, &self.roster, ledger.members);
         self.roster.dismiss(ledger.members, wanted.is_empty());
         self.doctor.delay_joiners(now, &mut wanted, &mut self.roster, ledger.members);
@@ -351,7 +351,7 @@ impl Steering {
         }
     }
 
-    fn begin_move(&mut self, now: Instant, ledger: &PoolLedger, target: Target, steps_back: bool) {
+    fn begin_move(&mut self, now: Instant, ledger: &ReplicaLedger, target: Target, steps_back: bool) {
         let round = self.preloads.next_round();
         self.roster.take_loaded_bytes();
         // The move pauses while the new owners read the last checkpoints, so those should be quick to read.
@@ -363,14 +363,14 @@ impl Steering {
     }
 
     /// Whether the store keeps refusing the checkpoint that is being written.
-    fn is_save_refused(&self, ledger: &PoolLedger) -> bool {
+    fn is_save_refused(&self, ledger: &ReplicaLedger) -> bool {
         let is_stuck = |Known { vitals, .. }: &Known| {
             vitals.store_refusal.is_some() && Duration::from_millis(vitals.store_wait_ms.into()) > STUCK_SAVE
         };
         self.saving.is_some() && ledger.members.workers.iter().filter_map(|it| self.roster.process(it)).any(is_stuck)
     }
 
-    fn order_save(&mut self, now: Instant, ledger: &PoolLedger, admission: &Admission) {
+    fn order_save(&mut self, now: Instant, ledger: &ReplicaLedger, admission: &Admission) {
         // A checkpoint is a write for each member, so a large cluster takes up to twice as long between two.
         let (uploads, usual) = (UPLOAD_SPACING * ledger.members.workers.len() as u32, self.config.checkpoint_interval);
         let members = || ledger.members.workers.iter().filter_map(|worker| self.roster.process(worker));
@@ -409,7 +409,7 @@ impl Steering {
     }
 
     /// A checkpoint is in the log.
-    pub fn committed(&mut self, now: Instant, ledger: &PoolLedger) {
+    pub fn committed(&mut self, now: Instant, ledger: &ReplicaLedger) {
         self.saving = None;
         self.hurried.clear();
         for (name, part) in &ledger.checkpoint.parts {
@@ -420,7 +420,7 @@ impl Steering {
     }
 
     /// A generation is in the log, and its members have been told.
-    pub fn started(&mut self, now: Instant, ledger: &PoolLedger) {
+    pub fn started(&mut self, now: Instant, ledger: &ReplicaLedger) {
         (self.moving, self.unbalanced, self.saving) = (None, None, None);
         self.last_save = now;
         self.mirrors = Mirrors::default();
@@ -430,7 +430,7 @@ impl Steering {
     }
 
     /// The new owners of a planned move, or else the successors of those who may be about to be given up.
-    fn choose_preloads(&mut self, ledger: &PoolLedger) {
+    fn choose_preloads(&mut self, ledger: &ReplicaLedger) {
         let preloads = match &self.moving {
             Some(moving) => moving.target.gains(ledger.members),
             None if self.suspects.is_empty() => BTreeMap::new(),
@@ -444,7 +444,7 @@ impl Steering {
     }
 
     /// Loading a silent member's vnodes takes about as long as waiting to be sure of it, so the two overlap.
-    fn review_suspects(&mut self, now: Instant, ledger: &PoolLedger) {
+    fn review_suspects(&mut self, now: Instant, ledger: &ReplicaLedger) {
         let is_silent = |known| self.roster.is_fading(now, known, SUSPECT_SHARE);
         let silent = ledger.members.workers.iter().filter(|it| self.roster.process(it).is_some_and(is_silent));
         let mut suspects: BTreeSet<Name> = silent.map(|it| it.name.clone()).collect();
@@ -462,6 +462,7 @@ impl Steering {
 mod tests {
     use freshet_protocol::control::Progress;
     use freshet_protocol::gateway::Sealed;
+    use freshet_protocol::team::Replica;
     use freshet_protocol::work::{BuildStep, Work};
     use freshet_protocol::{DEFAULT_POOL, Peer, Rank, VNODES};
 
@@ -469,11 +470,12 @@ mod tests {
     use crate::log::{Ledger, Members};
 
     #[test]
-    fn lagging_pool_takes_no_workers() {
-        let mut ledger = Ledger { other_pools: [("side".into(), Default::default())].into(), ..Ledger::default() };
+    fn lagging_team_takes_no_workers() {
+        let mut ledger = Ledger::default();
+        ledger.replicas.0.insert(Replica::first("side"), Default::default());
         ledger.recent.push_back(Sealed { epoch: Epoch(5000), ..ledger.sealed() });
         for (pool, caught_up) in [("side", 101), (DEFAULT_POOL, 5001)] {
-            let (config, ledger) = (Config::new("c".into(), "c".into()), ledger.pool(pool));
+            let (config, ledger) = (Config::new("c".into(), "c".into()), ledger.replica(&Replica::first(pool)));
             let steering =
                 Steering { dispatched: Epoch(100), ..Steering::new(&config, Instant::now(), Term(1), &ledger) };
             assert_eq!(steering.catch_up_epoch(&ledger, false), Epoch(caught_up));
@@ -482,17 +484,19 @@ mod tests {
 
     /// The member finishes no epoch meanwhile, as if each took minutes.
     #[test]
-    fn lagging_pool_takes_no_workers_until_its_dispatched_epochs_are_done() {
+    fn lagging_team_takes_no_workers_until_its_dispatched_epochs_are_done() {
         let worker = |incarnation| {
-            let (name, address, pool) = (format!("w{incarnation}").into(), "host:1".into(), "side".into());
-            Identity { name, address, pool, incarnation, threads: 1, memory_budget: 1 << 30 }
+            let (name, address, replica) = (format!("w{incarnation}").into(), "host:1".into(), Replica::first("side"));
+            Identity { name, address, replica, incarnation, threads: 1, memory_budget: 1 << 30 }
         };
-        let mut ledger = Ledger { other_pools: [("side".into(), Default::default())].into(), ..Ledger::default() };
+        let mut ledger = Ledger::default();
+        ledger.replicas.0.insert(Replica::first("side"), Default::default());
         let owners = vec![Rank(0); VNODES].into();
         let members =
             Members { workers: vec![worker(0)], weights: vec![Members::THREAD_WEIGHT], owners, ..Members::default() };
-        ledger.other_pools.get_mut("side").unwrap().members = Arc::new(members);
-        let (config, ledger, sealed) = (Config::new("c".into(), "c".into()), ledger.pool("side"), Instant::now());
+        ledger.replicas.0.get_mut(&Replica::first("side")).unwrap().members = Arc::new(members);
+        let (config, ledger, sealed) =
+            (Config::new("c".into(), "c".into()), ledger.replica(&Replica::first("side")), Instant::now());
         let mut admission = Admission::new(sealed, Epoch(0), 0);
         let build = BuildStep {
             version: Default::default(),
@@ -517,7 +521,7 @@ mod tests {
                         steering.moving.as_ref().map(|it| it.round);
                 }
                 let records = steering.decide(now, &ledger, &admission, Generation(1));
-                records.iter().any(|record| matches!(record, PoolRecord::Members(_)))
+                records.iter().any(|record| matches!(record, ReplicaRecord::Members(_)))
             });
             steering.started(sealed, &ledger);
             joined

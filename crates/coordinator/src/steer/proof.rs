@@ -18,7 +18,7 @@ use freshet_protocol::{Epoch, TableId};
 
 use super::Roster;
 use super::warden::{OUT_OF_MEMORY, Stops};
-use crate::log::{Members, PoolLedger};
+use crate::log::{Members, ReplicaLedger};
 
 /// If memory runs out again within so many epochs of a trial's end, the load is likely to last. The next trial then covers
 /// the second number of epochs that are yet to be sealed, since each failure costs a rollback.
@@ -39,7 +39,7 @@ pub fn failed_epoch(roster: &Roster, members: &Members) -> Option<Epoch> {
 /// Keeps the stops that are proven or lose nothing, and asks for a trial of the others.
 ///
 /// `suspects` are blamed for the failure of the epoch `failed`. The epochs up to `inherited` were sealed for other members.
-pub fn require(mut suspects: Stops, failed: Option<Epoch>, inherited: Epoch, ledger: &PoolLedger) -> Stops {
+pub fn require(mut suspects: Stops, failed: Option<Epoch>, inherited: Epoch, ledger: &ReplicaLedger) -> Stops {
     let running = ledger.members.trial.as_ref().filter(|trial| failed.is_some_and(|failed| failed <= trial.upto));
     // A stopped table keeps its batches, and `RESUME` is its trial in small steps. That must not fail by mistake.
     let is_resuming = |table: TableId| {
@@ -89,8 +89,8 @@ pub fn require(mut suspects: Stops, failed: Option<Epoch>, inherited: Epoch, led
 mod tests {
     use std::sync::Arc;
 
-    use freshet_protocol::gateway::{Irreplaceable, PoolRules};
-    use freshet_protocol::{DEFAULT_POOL, ViewId};
+    use freshet_protocol::gateway::{Irreplaceable, TeamRules};
+    use freshet_protocol::{TeamId, ViewId};
 
     use super::super::warden::Reason;
     use super::*;
@@ -99,12 +99,12 @@ mod tests {
     const SLOW: Reason = ("cpu_limit_exceeded", "");
     const REASONS: [Reason; 4] = [SLOW, OUT_OF_MEMORY, ("worker_died", ""), ("internal_error", "")];
 
-    /// A pool with the views 1 to 3, of which only the first can be built again.
+    /// A team with the views 1 to 3, of which only the first can be built again.
     fn ledger() -> Ledger {
         let irreplaceable = Irreplaceable { views: [2, 3].map(ViewId).into_iter().collect(), tables: BTreeSet::new() };
-        let (name, views) = (DEFAULT_POOL.into(), [1, 2, 3].map(ViewId).into_iter().collect());
+        let (name, views) = (TeamId::default(), [1, 2, 3].map(ViewId).into_iter().collect());
         let settings = Default::default();
-        let rules = PoolRules {
+        let rules = TeamRules {
             name,
             settings,
             views,
@@ -113,16 +113,16 @@ mod tests {
             forgetful: Vec::new(),
             irreplaceable,
         };
-        Ledger { pool_rules: vec![rules], ..Ledger::default() }
+        Ledger { team_rules: vec![rules], ..Ledger::default() }
     }
 
     /// Blames views for a failure of the newest epoch or a later one. Returns those that are stopped for it.
     fn blame(ledger: &mut Ledger, views: &[u32], reason: Reason, is_later: bool) -> Vec<u32> {
         let mut suspects = Stops::default();
         suspects.add(&Culprit::Views(views.iter().copied().map(ViewId).collect()), reason);
-        let stops = require(suspects, Some(Epoch(is_later.into())), Epoch(0), &ledger.pool(DEFAULT_POOL));
+        let stops = require(suspects, Some(Epoch(is_later.into())), Epoch(0), &ledger.default_replica());
         assert!(!stops.is_empty(), "the generation must end");
-        let members = Arc::make_mut(&mut ledger.default_pool.members);
+        let members = Arc::make_mut(&mut ledger.default_mut().members);
         members.trial = stops.trial.or(members.trial.take());
         stops.views.iter().map(|failure| failure.view.0).collect()
     }
@@ -149,7 +149,8 @@ mod tests {
 
     #[test]
     fn flood_keeps_rolling_back() {
-        let (mut ledger, upto) = (ledger(), |ledger: &Ledger| ledger.default_pool.members.trial.as_ref().unwrap().upto);
+        let (mut ledger, upto) =
+            (ledger(), |ledger: &Ledger| ledger.default_replica().members.trial.as_ref().unwrap().upto);
         assert!(blame(&mut ledger, &[1], OUT_OF_MEMORY, false).is_empty());
         assert_eq!(upto(&ledger), Epoch(0));
         assert!(blame(&mut ledger, &[1], OUT_OF_MEMORY, true).is_empty());

@@ -1,4 +1,4 @@
-//! Every worker of one pool that this leader has heard from, member or not. None of it is durable: workers say it all again.
+//! Every worker of one team that this leader has heard from, member or not. None of it is durable: workers say it all again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use freshet_protocol::{Epoch, Name, Peer};
 use tokio::time::Instant;
 
 use super::slow::Speed;
-use crate::log::{Checkpoint, Members, PoolLedger};
+use crate::log::{Checkpoint, Members, ReplicaLedger};
 
 /// A worker that failed again is kept out for this long, doubled each further time, so that flapping costs little.
 const BAN_MIN: Duration = Duration::from_secs(2);
@@ -352,7 +352,7 @@ impl Roster {
     }
 
     /// The checkpoint at this epoch, if every member has written its part.
-    pub fn checkpoint(&self, epoch: Epoch, ledger: &PoolLedger, essential_bytes: u64) -> Option<Checkpoint> {
+    pub fn checkpoint(&self, epoch: Epoch, ledger: &ReplicaLedger, essential_bytes: u64) -> Option<Checkpoint> {
         let members = ledger.members;
         let saved = self.progress(members).map(|progress| progress?.saved.filter(|saved| saved.epoch == epoch));
         let saved: Vec<_> = saved.collect::<Option<_>>()?;
@@ -378,12 +378,13 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use freshet_protocol::team::Replica;
 
     /// Also firewalled_joiners_stall_cluster.
     #[test]
     fn firewalled_joiner_takes_all() {
-        let (name, address, pool) = ("w1".into(), "host:1".into(), "default".into());
-        let joiner = Identity { name, address, pool, incarnation: 7, threads: 2, memory_budget: 1 << 30 };
+        let (name, address, replica) = ("w1".into(), "host:1".into(), Replica::default());
+        let joiner = Identity { name, address, replica, incarnation: 7, threads: 2, memory_budget: 1 << 30 };
         let began = Instant::now();
         let mut roster = Roster::new(Duration::from_secs(60), began);
         roster.hello(began, Peer::Accepted(1), joiner.clone(), Progress::default());
@@ -399,8 +400,8 @@ mod tests {
     /// During an upgrade, the log's copy of an identity lacks the fields that only the newer format has.
     #[test]
     fn a_member_is_known_by_its_name_and_incarnation_alone() {
-        let (name, address, pool) = ("w1".into(), "host:1".into(), "default".into());
-        let sent = Identity { name, address, pool, incarnation: 7, threads: 2, memory_budget: 1 << 30 };
+        let (name, address, replica) = ("w1".into(), "host:1".into(), Replica::default());
+        let sent = Identity { name, address, replica, incarnation: 7, threads: 2, memory_budget: 1 << 30 };
         let members = Members { workers: vec![Identity { memory_budget: 0, ..sent.clone() }], ..Members::default() };
         assert!(members.workers.contains(&sent));
         assert!(!members.workers.contains(&Identity { incarnation: 8, ..sent }));

@@ -24,7 +24,7 @@ const MOVES_FORGOTTEN_AFTER: Duration = Duration::from_secs(300);
 /// Time is evened out only if some worker is this busy, and state only if some worker has this much.
 const BUSY_MIN: f64 = 0.5;
 const STATE_BYTES_MIN: u64 = 256 * 1024 * 1024;
-/// In a pool that spills, nothing is measured for this many windows after a change of placement. The vnodes that moved
+/// In a team that spills, nothing is measured for this many windows after a change of placement. The vnodes that moved
 /// are slow until their keys are cached again, and moving them once more would only make others slow.
 const WARM_UP_WINDOWS: u32 = 5;
 
@@ -77,7 +77,7 @@ impl Window {
     }
 }
 
-/// Watches one pool for skew.
+/// Watches one team for skew.
 pub struct Skew {
     window: Window,
     window_length: Duration,
@@ -166,8 +166,8 @@ impl Skew {
 
 #[cfg(test)]
 mod tests {
-    use freshet_protocol::DEFAULT_POOL;
     use freshet_protocol::control::Identity;
+    use freshet_protocol::team::Replica;
 
     use super::*;
 
@@ -175,8 +175,8 @@ mod tests {
     #[test]
     fn hot_vnode_flaps() {
         let worker = |incarnation| {
-            let (name, address, pool) = (format!("w{incarnation}").into(), "host:1".into(), DEFAULT_POOL.into());
-            Identity { name, address, pool, incarnation, threads: 1, memory_budget: 0 }
+            let (name, address, replica) = (format!("w{incarnation}").into(), "host:1".into(), Replica::default());
+            Identity { name, address, replica, incarnation, threads: 1, memory_budget: 0 }
         };
         let owners: Vec<Rank> = (0..VNODES as u16).map(|vnode| Rank(vnode % 3)).collect();
         let members = Members { workers: (0..3).map(worker).collect(), owners: owners.into(), ..Members::default() };

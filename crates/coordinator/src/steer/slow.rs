@@ -282,8 +282,9 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
 
 #[cfg(test)]
 mod tests {
+    use freshet_protocol::Peer;
     use freshet_protocol::control::{CpuQuota, Identity, Pace, Progress, Vitals};
-    use freshet_protocol::{DEFAULT_POOL, Peer};
+    use freshet_protocol::team::Replica;
 
     use super::*;
 
@@ -299,8 +300,8 @@ mod tests {
             let now = Instant::now();
             let mut roster = Roster::new(Duration::from_secs(1), now);
             for incarnation in 0..3 {
-                let (name, address, pool) = (format!("w{incarnation}").into(), "host:1".into(), DEFAULT_POOL.into());
-                let identity = Identity { name, address, pool, incarnation, threads: 1, memory_budget: 0 };
+                let (name, address, replica) = (format!("w{incarnation}").into(), "host:1".into(), Replica::default());
+                let identity = Identity { name, address, replica, incarnation, threads: 1, memory_budget: 0 };
                 roster.hello(now, Peer::Accepted(incarnation), identity, Progress::default());
                 roster.note_reached(now, incarnation);
             }

@@ -237,13 +237,13 @@ mod tests {
     use std::time::Duration;
 
     use freshet_placement::{Cost, relieve};
-    use freshet_protocol::DEFAULT_POOL;
+    use freshet_protocol::team::Replica;
 
     use super::*;
 
     fn worker(incarnation: u64) -> Identity {
         let (name, address) = (format!("w{incarnation}").into(), "host:1".into());
-        Identity { name, address, pool: DEFAULT_POOL.into(), incarnation, threads: 1, memory_budget: 0 }
+        Identity { name, address, replica: Replica::default(), incarnation, threads: 1, memory_budget: 0 }
     }
 
     fn members(Target { workers, weights, owners, .. }: Target) -> Members {

@@ -1,20 +1,21 @@
 //! What is done about workers whose memory or disk is full, or whose disk fails.
 
 use freshet_protocol::control::{Fault, Identity, Pace, Progress, Vitals};
-use freshet_protocol::gateway::{Irreplaceable, PoolRules, Sealed};
+use freshet_protocol::gateway::{Irreplaceable, Sealed, TeamRules};
 use freshet_protocol::kept::{Forgetful, KeptId, Restore};
 use freshet_protocol::stop::Culprit;
+use freshet_protocol::team::Replica;
 use freshet_protocol::work::{BuildStep, Work};
-use freshet_protocol::{CatalogRef, DEFAULT_POOL, Generation, Peer, Rank, TableId, VNODES, ViewId};
+use freshet_protocol::{CatalogRef, Generation, Peer, Rank, TableId, TeamId, VNODES, ViewId};
 
 use super::*;
-use crate::log::{Build, Entry, Ledger, Members, PoolRecord, Record};
+use crate::log::{Build, Entry, Ledger, Members, Record, ReplicaRecord};
 use crate::seal::Builder;
 
 const MEMORY: u64 = 256 << 20;
 const TICK: Duration = Duration::from_millis(200);
 
-/// A pool whose workers say the same in each heartbeat, and write a checkpoint after each.
+/// A team whose workers say the same in each heartbeat, and write a checkpoint after each.
 struct Bench {
     now: Instant,
     roster: Roster,
@@ -28,18 +29,18 @@ impl Bench {
         let now = Instant::now();
         let (mut roster, mut ledger) = (Roster::new(Duration::from_secs(1), now), Ledger::default());
         for number in 0..workers {
-            let (name, address, pool) = (format!("w{number}").into(), "host:1".into(), DEFAULT_POOL.into());
-            let identity = Identity { name, address, pool, incarnation: number, threads: 1, memory_budget: MEMORY };
+            let (name, address, replica) = (format!("w{number}").into(), "host:1".into(), Replica::default());
+            let identity = Identity { name, address, replica, incarnation: number, threads: 1, memory_budget: MEMORY };
             let progress = Progress { done: Some(Epoch(0)), ..Progress::default() };
             roster.hello(now, Peer::Accepted(number), identity.clone(), progress);
             roster.note_reached(now, number);
-            Arc::make_mut(&mut ledger.default_pool.members).workers.push(identity);
+            Arc::make_mut(&mut ledger.default_mut().members).workers.push(identity);
         }
         let vitals = Vitals { pace: Pace { busy: 0.9, effort: 1.0 }, disk_read_micros: Some(5), ..Vitals::default() };
         Bench {
             now,
             roster,
-            doctor: Doctor::new(now, &ledger.default_pool.checkpoint),
+            doctor: Doctor::new(now, ledger.default_replica().checkpoint),
             ledger,
             vitals: vec![vitals; workers as usize],
         }
@@ -56,9 +57,9 @@ impl Bench {
             for (vitals, number) in self.vitals.iter().zip(0..) {
                 self.roster.heartbeat(self.now, &Peer::Accepted(number), vitals.clone());
             }
-            Arc::make_mut(&mut self.ledger.default_pool.checkpoint).epoch.0 += 1;
+            Arc::make_mut(&mut self.ledger.default_mut().checkpoint).epoch.0 += 1;
             slow::review(self.now, &mut self.roster, Duration::ZERO, Duration::ZERO);
-            match self.doctor.examine(self.now, &mut self.roster, &self.ledger.pool(DEFAULT_POOL), Default::default()) {
+            match self.doctor.examine(self.now, &mut self.roster, &self.ledger.default_replica(), Default::default()) {
                 Diagnosis::Restart { workers, stops, .. } => Some((workers.len(), stops)),
                 _ => None,
             }
@@ -70,7 +71,7 @@ impl Bench {
     }
 
     fn drop_last_member(&mut self) {
-        Arc::make_mut(&mut self.ledger.default_pool.members).workers.pop();
+        Arc::make_mut(&mut self.ledger.default_mut().members).workers.pop();
     }
 }
 
@@ -99,7 +100,8 @@ fn a_spare_worker_takes_over_from_an_only_member_whose_disk_hangs() {
     let mut bench = Bench::new(1);
     bench.vitals[0].disk_wait_ms = 6000;
     assert_eq!(bench.run(60), None);
-    let spare = Identity { name: "w1".into(), incarnation: 1, ..bench.ledger.default_pool.members.workers[0].clone() };
+    let spare =
+        Identity { name: "w1".into(), incarnation: 1, ..bench.ledger.default_replica().members.workers[0].clone() };
     bench.roster.hello(bench.now, Peer::Accepted(1), spare, Progress::default());
     bench.roster.note_reached(bench.now, 1);
     bench.vitals.push(Vitals::default());
@@ -142,7 +144,7 @@ fn takeover_stops_table_only_after_a_trial() {
     let fails_again = |bench: &mut Bench| {
         bench.drop_last_member();
         let trial = freshet_protocol::stop::Trial { upto: Epoch(5), irreplaceable: BTreeSet::new() };
-        Arc::make_mut(&mut bench.ledger.default_pool.members).trial = Some(trial);
+        Arc::make_mut(&mut bench.ledger.default_mut().members).trial = Some(trial);
     };
     assert_eq!(outcome(fails_again, 5), stopped);
 }
@@ -155,12 +157,12 @@ fn damaged_input_wedges_replan_no_more() {
         let build = Builder::default().start(&ledger, catalog, Default::default(), &[], &[], &Default::default());
         let restores = Some(vec![Restore { kept: KeptId(1), sources: Default::default() }]);
         let step = BuildStep { restores, ..build.empty_step() };
-        ledger.builds.insert(DEFAULT_POOL.into(), Build { ends_with_others: is_replan, ..build });
+        ledger.builds.insert(TeamId::default(), Build { ends_with_others: is_replan, ..build });
         ledger.epochs.push_back(Work { epoch: Epoch(1), ..Work::default() }.into());
-        ledger.steps.insert(Epoch(1), [(DEFAULT_POOL.into(), step)].into());
+        ledger.steps.insert(Epoch(1), [(TeamId::default(), step)].into());
         roster.heartbeat(now, &Peer::Accepted(0), Vitals { problem: Some("damaged".into()), ..Vitals::default() });
         let stall = warden::Stall { length: 10 * TICK, ..Default::default() };
-        let stops = warden::Warden::default().review(now, &roster, &ledger.pool(DEFAULT_POOL), stall);
+        let stops = warden::Warden::default().review(now, &roster, &ledger.default_replica(), stall);
         assert_eq!(stops.views.iter().filter(|stop| stop.view.is_replan()).count(), usize::from(is_replan));
     }
 }
@@ -185,9 +187,10 @@ fn slow_worker_stops_view_never_since_that_worker_will_take_its_share_again() {
 }
 
 #[test]
-fn a_joiner_that_can_not_be_dialed_does_not_keep_a_full_pool_waiting() {
+fn a_joiner_that_can_not_be_dialed_does_not_keep_a_full_team_waiting() {
     let mut bench = Bench::new(1);
-    let joiner = Identity { name: "w1".into(), incarnation: 1, ..bench.ledger.default_pool.members.workers[0].clone() };
+    let joiner =
+        Identity { name: "w1".into(), incarnation: 1, ..bench.ledger.default_replica().members.workers[0].clone() };
     bench.roster.hello(bench.now, Peer::Accepted(1), joiner, Progress::default());
     bench.vitals.push(Vitals::default());
     bench.fill_first_disk();
@@ -198,7 +201,7 @@ fn a_joiner_that_can_not_be_dialed_does_not_keep_a_full_pool_waiting() {
 fn members_flush_as_far_as_a_much_smaller_worker_needs() {
     for is_joiner in [true, false] {
         let mut bench = Bench::new(2);
-        let mut members = Members::clone(&bench.ledger.default_pool.members);
+        let mut members = Members::clone(bench.ledger.default_replica().members);
         members.workers[1].memory_budget = MEMORY / 64;
         bench.doctor.essential_bytes = MEMORY / 16;
         if is_joiner {
@@ -238,8 +241,8 @@ fn no_view_is_stopped_while_a_merge_may_yet_free_the_disk() {
 fn a_full_worker_stops_an_irreplaceable_view_only_with_its_checkpoint_and_input_kept() {
     let (mut bench, view, table) = (Bench::new(1), ViewId(1), TableId(1));
     let views = || [view].into_iter().collect();
-    bench.ledger.pool_rules = vec![PoolRules {
-        name: DEFAULT_POOL.into(),
+    bench.ledger.team_rules = vec![TeamRules {
+        name: TeamId::default(),
         settings: Default::default(),
         views: views(),
         versions: Default::default(),
@@ -250,11 +253,11 @@ fn a_full_worker_stops_an_irreplaceable_view_only_with_its_checkpoint_and_input_
     bench.fill_first_disk();
     let (_, stops) = bench.first_restart(20).unwrap();
     let Bench { mut ledger, .. } = bench;
-    let checkpoint = Arc::clone(&ledger.default_pool.checkpoint);
+    let checkpoint = Arc::clone(ledger.default_replica().checkpoint);
     let members = Members { generation: Generation(1), stopped: stops.views, ..Members::default() };
-    let records = vec![Record::Pool(DEFAULT_POOL.into(), PoolRecord::Members(members.into()))];
+    let records = vec![Record::Replica(Replica::default(), ReplicaRecord::Members(members.into()))];
     ledger.apply(&Entry { term: ledger.term, leader: "c".into(), nonce: 0, follows: ledger.last_nonce, records });
-    assert!(ledger.default_pool.members.has_stopped(view));
+    assert!(ledger.default_replica().members.has_stopped(view));
     let kept = ledger.keep.iter().next().unwrap();
     assert!(kept.views.contains_key(&view) && kept.input.0.contains_key(&table));
     assert_eq!(Vec::from_iter(ledger.keep.checkpoints()), [(kept.id, &checkpoint)]);
@@ -268,7 +271,7 @@ fn leaves_overfill_survivor_never_since_they_wait_until_the_state_fits() {
         bench.vitals.iter_mut().for_each(|vitals| vitals.essential_bytes = mebibytes << 20);
         bench.run(5);
         let mut wanted = bench.roster.wanted(bench.now);
-        bench.doctor.retain_leavers(bench.now, &mut wanted, &mut bench.roster, &bench.ledger.default_pool.members);
+        bench.doctor.retain_leavers(bench.now, &mut wanted, &mut bench.roster, bench.ledger.default_replica().members);
         assert_eq!((wanted.len(), bench.doctor.delayed_leave.is_some()), (staying, staying > 1));
     }
     assert_eq!(bench.roster.outbox.iter().filter(|(_, order)| *order == Order::Spill(20)).count(), 5);
@@ -290,14 +293,14 @@ fn shortage_keeps_leaver_only_while_the_lost_worker_may_soon_return() {
 #[test]
 fn small_joiner_passes_memory() {
     let mut bench = Bench::new(2);
-    let joiner = bench.ledger.default_pool.members.workers[1].clone();
+    let joiner = bench.ledger.default_replica().members.workers[1].clone();
     bench.drop_last_member();
     for (state, joiner_memory, joins) in
         [(MEMORY * 2, MEMORY, true), (MEMORY, MEMORY / 4, false), (MEMORY / 4, MEMORY / 4, true)]
     {
         bench.vitals[0].essential_bytes = state;
         bench.run(5);
-        let members = &bench.ledger.default_pool.members;
+        let members = &bench.ledger.default_replica().members;
         let mut wanted = vec![members.workers[0].clone(), Identity { memory_budget: joiner_memory, ..joiner.clone() }];
         bench.doctor.delay_joiners(bench.now, &mut wanted, &mut bench.roster, members);
         let is_flushing = bench.roster.outbox.drain(..).any(|(_, order)| order == Order::Spill(16));
@@ -309,7 +312,7 @@ fn small_joiner_passes_memory() {
 fn check_saves(store_refusal: Option<String>, steps: &[(u64, u32, u64)]) {
     let Bench { now, roster, mut ledger, mut vitals, .. } = Bench::new(1);
     let config = Config::new("c".into(), "c".into());
-    let mut steering = Steering { roster, ..Steering::new(&config, now, Term(1), &ledger.pool(DEFAULT_POOL)) };
+    let mut steering = Steering { roster, ..Steering::new(&config, now, Term(1), &ledger.default_replica()) };
     let (now, admission) = (now + IDLE_CHECKPOINT_INTERVAL, Admission::new(now, Epoch(0), 0));
     vitals[0].store_refusal = store_refusal;
     for (epoch, &(since, store_wait_ms, saved)) in (1..).map(Epoch).zip(steps) {
@@ -317,7 +320,7 @@ fn check_saves(store_refusal: Option<String>, steps: &[(u64, u32, u64)]) {
         ledger.epochs.push_back(Arc::new(Work { epoch, catalog, ..Work::default() }));
         (steering.dispatched, vitals[0].store_wait_ms) = (epoch, store_wait_ms);
         steering.roster.heartbeat(now, &Peer::Accepted(0), vitals[0].clone());
-        steering.order_save(now, &ledger.pool(DEFAULT_POOL), &admission);
+        steering.order_save(now, &ledger.default_replica(), &admission);
         assert_eq!(steering.saving.map(|save| save.epoch), Some(Epoch(saved)), "in epoch {epoch}");
     }
 }
@@ -337,9 +340,9 @@ fn catalog_changes_starve_slow_checkpoints() {
 #[test]
 fn handover_on_full_store_stops_epochs() {
     let Bench { now, roster, mut ledger, mut vitals, .. } = Bench::new(1);
-    let members = Arc::make_mut(&mut ledger.default_pool.members);
+    let members = Arc::make_mut(&mut ledger.default_mut().members);
     (members.weights, members.owners) = (vec![Members::THREAD_WEIGHT], vec![Rank(0); VNODES].into());
-    let (config, ledger) = (Config::new("c".into(), "c".into()), ledger.pool(DEFAULT_POOL));
+    let (config, ledger) = (Config::new("c".into(), "c".into()), ledger.default_replica());
     let mut steering = Steering { roster, ..Steering::new(&config, now, Term(1), &ledger) };
     let target =
         Target::new(ledger.members, ledger.members.workers.clone(), Vec::new(), |_| Cause::Slow, &steering.roster);
@@ -365,7 +368,7 @@ fn handover_on_full_store_stops_epochs() {
 #[test]
 fn a_member_that_the_store_refuses_is_named() {
     let Bench { now, roster, ledger, mut vitals, .. } = Bench::new(2);
-    let (config, ledger) = (Config::new("c".into(), "c".into()), ledger.pool(DEFAULT_POOL));
+    let (config, ledger) = (Config::new("c".into(), "c".into()), ledger.default_replica());
     let mut steering = Steering { roster, ..Steering::new(&config, now, Term(1), &ledger) };
     assert_eq!(steering.store_refusal(&ledger), None);
     vitals[1].store_refusal = Some("no room".into());

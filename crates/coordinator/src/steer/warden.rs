@@ -22,7 +22,7 @@ use freshet_protocol::{CatalogVersion, Epoch, Generation, TableId, ViewId};
 use tokio::time::Instant;
 
 use super::{Known, Roster, proof};
-use crate::log::{Members, PoolLedger};
+use crate::log::{Members, ReplicaLedger};
 
 /// Batches are withheld from a worker that has used this share of its memory budget.
 const MEMORY_SHARE_MAX: f64 = 0.9;
@@ -87,7 +87,7 @@ impl Known {
     }
 }
 
-/// Where a pool is not getting on.
+/// Where a team is not getting on.
 #[derive(Clone, Copy, Default)]
 pub struct Stall {
     /// For how long no epoch has finished for the first time, although one was waiting.
@@ -101,7 +101,7 @@ pub struct Stall {
 pub struct Stops {
     pub views: Vec<Failure>,
     pub tables: TableChanges,
-    /// The stops to lift, because their views have moved to other pools. Such a view is built afresh if it comes back.
+    /// The stops to lift, because their views have moved to other teams. Such a view is built afresh if it comes back.
     pub lifted: Vec<ViewId>,
     /// It takes the place of the stops that have yet to be proven.
     pub trial: Option<Trial>,
@@ -140,7 +140,7 @@ impl Stops {
 
 impl TableChanges {
     /// Makes them part of a new generation.
-    pub fn apply(self, members: &mut Members, ledger: &PoolLedger) {
+    pub fn apply(self, members: &mut Members, ledger: &ReplicaLedger) {
         let (generation, version) = (members.generation, ledger.sealed().catalog.version);
         // A table that has been dropped is forgotten once no replay can meet it.
         let is_gone = |table| !ledger.tables.contains_key(&table) && ledger.checkpoint.catalog.version == version;
@@ -174,7 +174,7 @@ struct Shortage {
 }
 
 impl Shortage {
-    fn new(now: Instant, ledger: &PoolLedger, sizes: [u64; 3]) -> Shortage {
+    fn new(now: Instant, ledger: &ReplicaLedger, sizes: [u64; 3]) -> Shortage {
         let (generation, checkpoint) = (ledger.members.generation, ledger.checkpoint.epoch);
         Shortage {
             generation,
@@ -251,7 +251,7 @@ impl Warden {
     }
 
     /// What this generation can't go on with.
-    pub fn review(&mut self, now: Instant, roster: &Roster, ledger: &PoolLedger, stall: Stall) -> Stops {
+    pub fn review(&mut self, now: Instant, roster: &Roster, ledger: &ReplicaLedger, stall: Stall) -> Stops {
         let (members, mut stops) = (ledger.members, Stops::default());
         self.note_deaths(roster, ledger, stall.length);
         if self.workers != members.workers {
@@ -290,8 +290,8 @@ impl Warden {
         stops
     }
 
-    /// Whether the pool is to go back to its checkpoint, and do without what has been dropped since.
-    fn is_stuck_on_dropped(&mut self, now: Instant, roster: &Roster, ledger: &PoolLedger, stall: Stall) -> bool {
+    /// Whether the team is to go back to its checkpoint, and do without what has been dropped since.
+    fn is_stuck_on_dropped(&mut self, now: Instant, roster: &Roster, ledger: &ReplicaLedger, stall: Stall) -> bool {
         let elapsed = self.reviewed.replace(now).map_or(Duration::ZERO, |reviewed| now - reviewed);
         // A member that can't read an input is working for nothing.
         let has_problem = has_problem(roster, ledger.members);
@@ -321,7 +321,7 @@ impl Warden {
         stall.length > STUCK_AFTER && (self.wasted == STUCK_AFTER || has_problem || self.fatal_generations.len() > 1)
     }
 
-    fn note_deaths(&mut self, roster: &Roster, ledger: &PoolLedger, standstill: Duration) {
+    fn note_deaths(&mut self, roster: &Roster, ledger: &ReplicaLedger, standstill: Duration) {
         let generation = ledger.members.generation;
         self.deaths.retain(|(_, suspect)| suspect.epoch > ledger.checkpoint.epoch);
         // Workers may have died by chance during a large epoch. Only deaths within small steps are proof.
@@ -348,7 +348,7 @@ impl Warden {
     }
 
     /// The suspects of this generation's deaths that have killed too often.
-    fn killers<'a>(&'a self, ledger: &'a PoolLedger) -> impl Iterator<Item = &'a Culprit> {
+    fn killers<'a>(&'a self, ledger: &'a ReplicaLedger) -> impl Iterator<Item = &'a Culprit> {
         let suspects = self.deaths.iter().filter(|(died_in, _)| *died_in == ledger.members.generation);
         suspects.map(|(_, suspect)| &suspect.culprit).filter(|culprit| {
             let growing = self.deaths_of(culprit).filter(|(_, suspect)| suspect.evidence == Evidence::Growing);
@@ -367,7 +367,7 @@ impl Warden {
     }
 
     /// The views that keep a worker at its budget, and so keep the ingestion of their tables shut.
-    fn hogs(&mut self, now: Instant, roster: &Roster, ledger: &PoolLedger) -> Vec<ViewId> {
+    fn hogs(&mut self, now: Instant, roster: &Roster, ledger: &ReplicaLedger) -> Vec<ViewId> {
         let members = ledger.members;
         let short = members.workers.iter().filter_map(|worker| roster.process(worker));
         let short: Vec<&Known> = short.filter(|known| known.is_short_of_memory()).collect();
@@ -405,12 +405,12 @@ fn has_problem(roster: &Roster, members: &Members) -> bool {
 }
 
 /// Whether a suspect may be something that has been dropped.
-fn names_dropped(suspect: &Suspect, ledger: &PoolLedger) -> bool {
+fn names_dropped(suspect: &Suspect, ledger: &ReplicaLedger) -> bool {
     is_for_dropped(&Occupation { culprit: suspect.culprit.clone(), is_explosion: true }, ledger)
 }
 
 /// Whether some work may end if what has been dropped is left out.
-fn is_for_dropped(Occupation { culprit, is_explosion }: &Occupation, ledger: &PoolLedger) -> bool {
+fn is_for_dropped(Occupation { culprit, is_explosion }: &Occupation, ledger: &ReplicaLedger) -> bool {
     let replan = ledger.build().map(|build| ViewId::of_replan(build.version));
     let is_dropped = |view: &ViewId| !ledger.computes(*view) && Some(*view) != replan;
     match culprit {
@@ -421,14 +421,14 @@ fn is_for_dropped(Occupation { culprit, is_explosion }: &Occupation, ledger: &Po
 
 /// The running replan, if a replay from the checkpoint would read old input for it. Nobody has asked for a replan, so there
 /// is nothing that anybody could drop to get past it.
-fn reading_replan(ledger: &PoolLedger) -> Option<ViewId> {
+fn reading_replan(ledger: &ReplicaLedger) -> Option<ViewId> {
     let version = ledger.build().filter(|build| build.ends_with_others)?.version;
     let reads = |step: &BuildStep| step.version == version && step.reads_store();
     let mut unsaved = ledger.epochs_after(ledger.checkpoint.epoch);
     unsaved.any(|work| work.build.as_ref().is_some_and(reads)).then(|| ViewId::of_replan(version))
 }
 
-fn spare_ended_replans(ledger: &PoolLedger, stops: &mut Stops) {
+fn spare_ended_replans(ledger: &ReplicaLedger, stops: &mut Stops) {
     if stops.views.iter().any(|stop| stop.view.is_replan()) {
         for work in ledger.epochs_after(ledger.checkpoint.epoch) {
             work.build.iter().for_each(|step| step.spare_ended_replan(&mut stops.views));
@@ -437,7 +437,7 @@ fn spare_ended_replans(ledger: &PoolLedger, stops: &mut Stops) {
 }
 
 /// Adds the views and tables that have been dropped, and the builds that have been cancelled, but that a replay from the checkpoint would still compute.
-fn stop_dropped(ledger: &PoolLedger, stops: &mut Stops) {
+fn stop_dropped(ledger: &ReplicaLedger, stops: &mut Stops) {
     // A view that was moved away may have been moved back since.
     let is_due = |view: &ViewId| !ledger.members.has_stopped(*view) && !ledger.computes(*view);
     let views = ledger.state.dropped.iter().map(|(_, view)| *view).filter(is_due);
@@ -463,13 +463,14 @@ mod tests {
     use std::sync::Arc;
 
     use freshet_protocol::control::{Progress, Vitals};
-    use freshet_protocol::gateway::{Irreplaceable, PoolRules, Sealed};
+    use freshet_protocol::gateway::{Irreplaceable, Sealed, TeamRules};
     use freshet_protocol::kept::{KeptId, Restore};
+    use freshet_protocol::team::Replica;
     use freshet_protocol::work::Work;
-    use freshet_protocol::{DEFAULT_POOL, Peer};
+    use freshet_protocol::{Peer, TeamId};
 
     use super::*;
-    use crate::log::{Ledger, PoolRecord};
+    use crate::log::{Ledger, ReplicaRecord};
 
     /// The second at which views would be stopped, if any within five minutes. `at` gives, for each second, the newest
     /// checkpoint, whether a backfill runs, and the worker's memory.
@@ -493,33 +494,33 @@ mod tests {
     }
 
     #[test]
-    fn damaged_kept_checkpoint_wedges_pool_only_until_its_view_is_dropped() {
+    fn damaged_kept_checkpoint_wedges_team_only_until_its_view_is_dropped() {
         let restores = Some(vec![Restore { kept: KeptId(1), sources: Default::default() }]);
         let mut ledger = Ledger::default();
         ledger.epochs.push_back(Work { epoch: Epoch(1), ..Work::default() }.into());
-        ledger.steps.insert(Epoch(1), [(DEFAULT_POOL.into(), BuildStep { restores, ..BuildStep::default() })].into());
+        ledger.steps.insert(Epoch(1), [(TeamId::default(), BuildStep { restores, ..BuildStep::default() })].into());
         let mut stops = Stops::default();
-        stop_dropped(&ledger.pool(DEFAULT_POOL), &mut stops);
-        Arc::make_mut(&mut ledger.default_pool.members).stopped = stops.views;
-        let work = ledger.pool(DEFAULT_POOL).epochs_after(Epoch(0)).next().unwrap();
+        stop_dropped(&ledger.default_replica(), &mut stops);
+        Arc::make_mut(&mut ledger.default_mut().members).stopped = stops.views;
+        let work = ledger.default_replica().epochs_after(Epoch(0)).next().unwrap();
         assert!(work.is_restoring() && work.restores().is_empty());
     }
 
-    /// A pool of one worker that has the view 1, and has dropped the view 2. The second of its two catalogs has both.
+    /// A team of one worker that has the view 1, and has dropped the view 2. The second of its two catalogs has both.
     fn with_dropped_view() -> Ledger {
-        let (name, views) = (DEFAULT_POOL.into(), [ViewId(1)].into_iter().collect());
+        let (name, views) = (TeamId::default(), [ViewId(1)].into_iter().collect());
         let (settings, versions, forgetful, irreplaceable) = Default::default();
-        let rules = PoolRules { name, settings, views, versions, replicates: false, forgetful, irreplaceable };
-        let mut ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
+        let rules = TeamRules { name, settings, views, versions, replicates: false, forgetful, irreplaceable };
+        let mut ledger = Ledger { team_rules: vec![rules], ..Ledger::default() };
         for number in [1, 2] {
             let mut work = Work { epoch: Epoch(number), ..Work::default() };
             work.catalog.version = CatalogVersion(number);
             ledger.epochs.push_back(work.into());
         }
-        let (name, address, pool) = ("w".into(), "host:1".into(), DEFAULT_POOL.into());
-        let worker = Identity { name, address, pool, incarnation: 1, threads: 1, memory_budget: 1 << 30 };
-        Arc::make_mut(&mut ledger.default_pool.members).workers.push(worker);
-        ledger.default_pool.dropped.push((Epoch(3), ViewId(2)));
+        let (name, address, replica) = ("w".into(), "host:1".into(), Replica::default());
+        let worker = Identity { name, address, replica, incarnation: 1, threads: 1, memory_budget: 1 << 30 };
+        Arc::make_mut(&mut ledger.default_mut().members).workers.push(worker);
+        ledger.default_mut().dropped.push((Epoch(3), ViewId(2)));
         ledger
     }
 
@@ -531,7 +532,7 @@ mod tests {
     /// The heartbeat at which the epoch after `computed` is begun again, if any within a minute. There are five in a second.
     /// The worker suspects this view throughout.
     fn begun_again_at(ledger: &Ledger, computed: u64, suspect: u32, at: impl Fn(u32) -> Vitals) -> Option<u32> {
-        let (began, ledger, peer) = (Instant::now(), ledger.pool(DEFAULT_POOL), Peer::Accepted(1));
+        let (began, ledger, peer) = (Instant::now(), ledger.default_replica(), Peer::Accepted(1));
         let (mut warden, mut roster) = (Warden::default(), Roster::new(Duration::from_secs(60), began));
         let culprit = Culprit::Views(vec![ViewId(suspect)]);
         let suspect = Some(Suspect { epoch: Epoch(1), culprit, evidence: Evidence::Growing });
@@ -566,9 +567,9 @@ mod tests {
     #[test]
     fn drop_in_replay_stops_sharer_never_since_the_replay_first_gets_to_the_newest_views() {
         let mut ledger = with_dropped_view();
-        let Some(PoolRecord::Reached(reached)) = ledger.pool(DEFAULT_POOL).note_reached(Epoch(2)) else { panic!() };
-        ledger.default_pool.reached = reached;
-        assert_eq!(ledger.pool(DEFAULT_POOL).note_reached(Epoch(1)), None);
+        let Some(ReplicaRecord::Reached(reached)) = ledger.default_replica().note_reached(Epoch(2)) else { panic!() };
+        ledger.default_mut().reached = reached;
+        assert_eq!(ledger.default_replica().note_reached(Epoch(1)), None);
         assert_eq!(begun_again_at(&ledger, 0, 2, |_| working_for(&[2], false)), None);
         assert_eq!(begun_again_at(&ledger, 1, 2, |_| working_for(&[2], false)), Some(6));
         let damaged = |_| Vitals { problem: Some("an object is damaged".to_owned()), ..Vitals::default() };
@@ -577,8 +578,8 @@ mod tests {
 
     #[test]
     fn a_view_that_is_merely_slow_gets_no_dropped_view_stopped() {
-        let (name, views) = (DEFAULT_POOL.into(), [ViewId(1)].into_iter().collect());
-        let rules = PoolRules {
+        let (name, views) = (TeamId::default(), [ViewId(1)].into_iter().collect());
+        let rules = TeamRules {
             name,
             settings: Default::default(),
             views,
@@ -587,10 +588,10 @@ mod tests {
             forgetful: Vec::new(),
             irreplaceable: Default::default(),
         };
-        let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
+        let ledger = Ledger { team_rules: vec![rules], ..Ledger::default() };
         let calls_for_stops = |view, evidence| {
             let suspect = Suspect { epoch: Epoch(1), culprit: Culprit::Views(vec![ViewId(view)]), evidence };
-            names_dropped(&suspect, &ledger.pool(DEFAULT_POOL))
+            names_dropped(&suspect, &ledger.default_replica())
         };
         assert!(!calls_for_stops(1, Evidence::Running) && !calls_for_stops(1, Evidence::Growing));
         assert!(calls_for_stops(2, Evidence::Running) && calls_for_stops(2, Evidence::Growing));
@@ -598,10 +599,10 @@ mod tests {
 
     #[test]
     fn deaths_during_the_slow_steps_of_a_trial_stop_no_irreplaceable_view() {
-        let (name, views) = (DEFAULT_POOL.into(), [1, 2].map(ViewId).into_iter().collect());
+        let (name, views) = (TeamId::default(), [1, 2].map(ViewId).into_iter().collect());
         let irreplaceable = Irreplaceable { views: [ViewId(2)].into_iter().collect(), tables: BTreeSet::new() };
         let settings = Default::default();
-        let rules = PoolRules {
+        let rules = TeamRules {
             name,
             settings,
             views,
@@ -610,8 +611,8 @@ mod tests {
             forgetful: Vec::new(),
             irreplaceable,
         };
-        let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
-        let ledger = ledger.pool(DEFAULT_POOL);
+        let ledger = Ledger { team_rules: vec![rules], ..Ledger::default() };
+        let ledger = ledger.default_replica();
         let is_killed = |view, evidence, deaths| {
             let suspect = Suspect { epoch: Epoch(1), culprit: Culprit::Views(vec![ViewId(view)]), evidence };
             let deaths = vec![(ledger.members.generation, suspect); deaths];
@@ -658,10 +659,10 @@ mod tests {
             );
             ledger.epochs.push_back(Work { epoch, ..Work::default() }.into());
             ledger.recent.push_back(Sealed { epoch, ..ledger.sealed() });
-            ledger.steps.entry(epoch).or_default().insert(DEFAULT_POOL.into(), step);
+            ledger.steps.entry(epoch).or_default().insert(TeamId::default(), step);
             let mut stops = Stops::default();
             stops.add(&Culprit::Views(vec![ViewId::of_replan(version)]), OUT_OF_MEMORY);
-            spare_ended_replans(&ledger.pool(DEFAULT_POOL), &mut stops);
+            spare_ended_replans(&ledger.default_replica(), &mut stops);
             assert_eq!(stops.views[0].view, stopped);
         }
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use freshet_protocol::status::Rebalance;
 use freshet_protocol::trace::{SlowEpoch, Span};
 use freshet_protocol::work::Work;
-use freshet_protocol::{Epoch, Name, Timestamp};
+use freshet_protocol::{Epoch, Name, TeamId, Timestamp};
 use tokio::time::Instant;
 
 use path::{Milestones, Timeline};
@@ -30,7 +30,7 @@ const STEPS_MAX: usize = 8;
 const CHANGES_NAMED_MAX: usize = 6;
 /// A path is found without the timelines that have not come by then.
 const TIMELINES_WAIT_MAX: Duration = Duration::from_secs(1);
-/// A pool that is further behind has its oldest epochs go untraced.
+/// A team that is further behind has its oldest epochs go untraced.
 const OPEN_EPOCHS_MAX: usize = 1024;
 
 /// An epoch, and when things happened to it.
@@ -51,9 +51,9 @@ struct Inquiry {
     timelines: BTreeMap<Name, Timeline>,
 }
 
-/// One pool's slowest epochs.
+/// One team's slowest epochs.
 pub struct Tracer {
-    pool: Name,
+    team: TeamId,
     open: VecDeque<Sealed>,
     /// When the last epoch finished.
     finished: Instant,
@@ -65,9 +65,9 @@ pub struct Tracer {
 }
 
 impl Tracer {
-    pub fn new(pool: Name, now: Instant) -> Tracer {
+    pub fn new(team: TeamId, now: Instant) -> Tracer {
         Tracer {
-            pool,
+            team,
             open: VecDeque::new(),
             finished: now,
             generation_began: now,
@@ -157,10 +157,11 @@ impl Tracer {
         if inquiry.duration() > STALL {
             let steps = critical_path.iter().map(|step| format!("{} ms: {}", step.duration_ms, step.description));
             let critical_path = steps.collect::<Vec<_>>().join("; ");
-            tracing::info!(pool = %self.pool, %epoch, duration_ms, critical_path, "an epoch was slow");
+            tracing::info!(team = %self.team, %epoch, duration_ms, critical_path, "an epoch was slow");
         }
         let slow = SlowEpoch {
-            pool: self.pool.clone(),
+            pool: self.team.pool().into(),
+            team: self.team.clone(),
             epoch,
             sealed_at: time,
             rows,

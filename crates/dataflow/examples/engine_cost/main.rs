@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clap::Parser;
 use freshet_dataflow::Dataflow;
-use freshet_plan::{Catalog, NodeId, PoolCatalog, Statistics, Task};
+use freshet_plan::{Catalog, NodeId, Statistics, Task, TeamCatalog};
 use freshet_protocol::engine::{Engine, Layout, Next};
 use freshet_protocol::results::{OperatorProfile, Question, Reply};
 use freshet_protocol::samples::Samples;
@@ -151,7 +151,7 @@ fn cpu_time() -> Duration {
 
 struct Bench {
     flags: Flags,
-    catalog: PoolCatalog,
+    catalog: TeamCatalog,
     engines: Vec<Dataflow>,
     stages: Vec<Cost>,
     answers: Cost,
@@ -163,7 +163,7 @@ struct Bench {
 
 impl Bench {
     fn new(flags: Flags) -> Self {
-        let mut catalog = PoolCatalog::unplanned(Catalog { version: CatalogVersion(1), ..Catalog::default() });
+        let mut catalog = TeamCatalog::unplanned(Catalog { version: CatalogVersion(1), ..Catalog::default() });
         let script = match (&flags.sql, &flags.views) {
             (Some(file), _) => std::fs::read_to_string(file).unwrap(),
             (None, Some(views)) => flags.mix.create_tables() + views,
@@ -173,7 +173,7 @@ impl Bench {
         if let Some(file) = &flags.statistics {
             catalog.statistics.learn(&postcard::from_bytes(&std::fs::read(file).unwrap()).unwrap());
         }
-        freshet_sharing::update(&PoolCatalog::default(), &mut catalog, false, &[]);
+        freshet_sharing::update(&TeamCatalog::default(), &mut catalog, false, &[]);
         let (members, encoded) = (flags.members, Bytes::from(catalog.clone().into_cluster().encode()));
         // Equal shares in no pattern, as in a cluster.
         let mut owners: Vec<_> = (0..VNODES).map(|vnode| Rank((vnode % members) as u16)).collect();

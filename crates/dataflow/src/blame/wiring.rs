@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_plan::{Expr, NodeId, PoolCatalog, Relation};
+use freshet_plan::{Expr, NodeId, Relation, TeamCatalog};
 use freshet_protocol::stop::Culprit;
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
 use freshet_sharing::narrowing::{conditions_by_input, input_conditions, narrowings};
@@ -20,7 +20,7 @@ pub(super) type Views = Arc<[ViewId]>;
 
 #[derive(Default)]
 pub struct Wiring {
-    catalog: Arc<PoolCatalog>,
+    catalog: Arc<TeamCatalog>,
     built: CatalogVersion,
     stopped: BTreeSet<ViewId>,
     narrowings: Narrowings,
@@ -49,7 +49,7 @@ struct Wire {
 struct ViewSources(BTreeMap<ViewId, Vec<ViewId>>);
 
 impl ViewSources {
-    fn of(catalog: &PoolCatalog) -> ViewSources {
+    fn of(catalog: &TeamCatalog) -> ViewSources {
         let mut all = BTreeMap::<ViewId, Vec<ViewId>>::new();
         // A view has a higher id than the views that it reads.
         for (id, view) in &catalog.views {

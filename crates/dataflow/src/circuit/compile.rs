@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use freshet_operators::{Built, Input};
-use freshet_plan::{Expr, Graph, Node, NodeId, Op, PoolCatalog, Selection, Stream, Table, Task, Type};
+use freshet_plan::{Expr, Graph, Node, NodeId, Op, Selection, Stream, Table, Task, TeamCatalog, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Stage, TableId, ViewId};
@@ -31,7 +31,7 @@ const NAMELESS: NodeId = NodeId(u32::MAX - 1);
 
 struct Compiler<'a> {
     circuit: Circuit,
-    catalog: &'a PoolCatalog,
+    catalog: &'a TeamCatalog,
     graph: &'a Graph,
     /// The streams that a running node reads.
     read: HashSet<Stream>,
@@ -46,7 +46,7 @@ struct Compiler<'a> {
 impl Circuit {
     /// `narrowed` are the joins that earlier epochs have narrowed.
     pub fn compile(
-        catalog: &Arc<PoolCatalog>,
+        catalog: &Arc<TeamCatalog>,
         built: CatalogVersion,
         stopped: &BTreeSet<ViewId>,
         narrowed: &Narrowings,

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use freshet_operators::{Operator, Transform, Wake};
-use freshet_plan::{Graph, NodeId, Op, PoolCatalog, Seed, Stream, Task, Type};
+use freshet_plan::{Graph, NodeId, Op, Seed, Stream, Task, TeamCatalog, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::stop::Culprit;
@@ -61,7 +61,7 @@ pub fn bug(culprit: Culprit) -> Halt {
 
 /// The views to stop so as to be rid of a node of the graph. Scaffolding that no view reads yet is first blamed on
 /// [those that it is built for](built_for), and only then on the older ones that would come to share it.
-pub fn wanting(catalog: &PoolCatalog, built: CatalogVersion, stopped: &BTreeSet<ViewId>, node: NodeId) -> Vec<ViewId> {
+pub fn wanting(catalog: &TeamCatalog, built: CatalogVersion, stopped: &BTreeSet<ViewId>, node: NodeId) -> Vec<ViewId> {
     let mut views = Vec::new();
     if let Some(build) = catalog.build.as_ref().filter(|build| build.version > built) {
         views = select::dependents(&build.graph, node, stopped);
@@ -78,7 +78,7 @@ pub fn wanting(catalog: &PoolCatalog, built: CatalogVersion, stopped: &BTreeSet<
 
 /// The views that a build makes and that are not stopped, in order. A replan makes none, and answers for itself
 /// for as long as it can be cancelled.
-pub fn built_for(catalog: &PoolCatalog, build: CatalogVersion, stopped: &BTreeSet<ViewId>) -> Vec<ViewId> {
+pub fn built_for(catalog: &TeamCatalog, build: CatalogVersion, stopped: &BTreeSet<ViewId>) -> Vec<ViewId> {
     let new = catalog.views.iter().filter(|(_, view)| view.created == build && view.materialized.is_some());
     let can_be_cancelled = catalog.is_replan(build) && !stopped.contains(&ViewId::of_ended_replan(build));
     let replan = can_be_cancelled.then(|| ViewId::of_replan(build));
@@ -87,7 +87,7 @@ pub fn built_for(catalog: &PoolCatalog, build: CatalogVersion, stopped: &BTreeSe
 
 #[derive(Default)]
 pub struct Circuit {
-    pub catalog: Arc<PoolCatalog>,
+    pub catalog: Arc<TeamCatalog>,
     pub built: CatalogVersion,
     pub stopped: BTreeSet<ViewId>,
     /// As [`freshet_protocol::work::Work::is_restoring`]. The gates are closed, and the resumed views' operators rest.
@@ -224,7 +224,7 @@ pub struct Entrance {
 }
 
 /// The name of a relation's state. The graph's own nodes stay below these.
-pub fn node_of(catalog: &PoolCatalog, source: Source) -> NodeId {
+pub fn node_of(catalog: &TeamCatalog, source: Source) -> NodeId {
     stored_node(if let Source::View(view) = source { Source::View(catalog.stored_as(view)) } else { source })
 }
 

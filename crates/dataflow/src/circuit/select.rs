@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Graph, NodeId, Op, PoolCatalog, Task};
+use freshet_plan::{Graph, NodeId, Op, Task, TeamCatalog};
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, ViewId};
 
@@ -10,7 +10,7 @@ use crate::gate;
 
 /// The graph for epochs with this [`freshet_protocol::work::Work::built`], and its nodes to run, each after its inputs.
 pub fn nodes<'a>(
-    catalog: &'a PoolCatalog,
+    catalog: &'a TeamCatalog,
     built: CatalogVersion,
     stopped: &BTreeSet<ViewId>,
 ) -> (&'a Graph, Vec<NodeId>) {
@@ -26,7 +26,7 @@ pub fn nodes<'a>(
 }
 
 /// As [`freshet_protocol::engine::Engine::trim`]. What stays is what some node that runs would take.
-pub fn trim(work: &mut Work, catalog: &PoolCatalog, stopped: &BTreeSet<ViewId>) {
+pub fn trim(work: &mut Work, catalog: &TeamCatalog, stopped: &BTreeSet<ViewId>) {
     let (Some(step), Some(build)) = (&mut work.build, &catalog.build) else { return };
     let (graph, running) = nodes(catalog, work.built, stopped);
     let mut gates = Vec::new();

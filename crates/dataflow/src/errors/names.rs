@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use freshet_plan::star::StarJoin;
-use freshet_plan::{AggregateCall, Column, Expr, Graph, Node, NodeId, Op, Partial, PoolCatalog, Stream, Task};
+use freshet_plan::{AggregateCall, Column, Expr, Graph, Node, NodeId, Op, Partial, Stream, Task, TeamCatalog};
 use freshet_scalar::text;
 
 /// For one expression. Columns that are computed from computed columns could otherwise make its text grow exponentially.
@@ -15,7 +15,7 @@ const UNKNOWN: &str = "?";
 ///
 /// `input` is the one that the node was reading, if it was not reading all of them together.
 pub fn failed_expression(
-    catalog: &PoolCatalog,
+    catalog: &TeamCatalog,
     graph: &Graph,
     (node, output): (NodeId, Option<u32>),
     input: Option<usize>,
@@ -40,7 +40,7 @@ pub fn failed_expression(
 }
 
 struct Names<'a> {
-    catalog: &'a PoolCatalog,
+    catalog: &'a TeamCatalog,
     graph: &'a Graph,
     /// How many computed columns have been spelled out.
     computed: Cell<u32>,

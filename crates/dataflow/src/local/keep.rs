@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::Load;
 use freshet_protocol::kept::{InputAfter, Kept, KeptId, KeptState};
-use freshet_protocol::{DEFAULT_POOL, Epoch, Extent, Timestamp, ViewId, Vnode};
+use freshet_protocol::{DEFAULT_TEAM, Epoch, Extent, TeamId, Timestamp, ViewId, Vnode};
 use freshet_sharing::Resumable;
 
 use super::log::Log;
@@ -33,7 +33,7 @@ impl Keep {
     ) {
         let (work, catalog) = (&log.epochs[checkpoint.0 as usize], &log.catalog);
         let state =
-            KeptState { pool: DEFAULT_POOL.into(), epoch: checkpoint, catalog: work.catalog, built: work.ready() };
+            KeptState { team: TeamId::default(), epoch: checkpoint, catalog: work.catalog, built: work.ready() };
         for (state, after) in [(Some(state), Timestamp(checkpoint.0 as i64)), (None, InputAfter::BEGINNING)] {
             let mut kept = Kept { id: KeptId(self.0.len() as u64), state, ..Kept::default() };
             for &view in views.iter().filter(|view| catalog.views.contains_key(view)) {
@@ -60,7 +60,7 @@ impl Keep {
 
     pub fn resumables(&self, log: &Log) -> Vec<Resumable> {
         let catalog = |state: &KeptState| {
-            Catalog::decode(&log.catalogs[state.catalog.version.0 as usize]).ok().map(|it| it.into_pool(DEFAULT_POOL))
+            Catalog::decode(&log.catalogs[state.catalog.version.0 as usize]).ok().map(|it| it.into_team(&DEFAULT_TEAM))
         };
         let kept = self.0.iter().map(|item| item.kept.clone());
         kept.map(|kept| Resumable { catalog: kept.state.as_ref().and_then(catalog), kept }).collect()

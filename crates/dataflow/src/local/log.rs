@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::TimestampMicrosecondType;
 use bytes::Bytes;
-use freshet_plan::PoolCatalog;
+use freshet_plan::TeamCatalog;
 use freshet_protocol::control::Sources;
 use freshet_protocol::gateway::BuildChange;
 use freshet_protocol::kept::{InputAfter, KeptId, Restore};
@@ -23,7 +23,7 @@ use rand::seq::SliceRandom;
 const START: Timestamp = Timestamp(1_798_761_600_000_000);
 
 pub struct Log {
-    pub catalog: PoolCatalog,
+    pub catalog: TeamCatalog,
     pub time: Timestamp,
     /// By epoch. The first stands for "before any input".
     pub epochs: Vec<Work>,
@@ -53,7 +53,7 @@ struct Build {
 impl Log {
     pub fn new(rng: SmallRng) -> Self {
         Self {
-            catalog: PoolCatalog::default(),
+            catalog: TeamCatalog::default(),
             time: START,
             epochs: vec![Work::default()],
             catalogs: vec![Bytes::new()],
@@ -73,7 +73,7 @@ impl Log {
         self.build.is_some()
     }
 
-    pub fn alter(&mut self, mut catalog: PoolCatalog, stopped: &[ViewId], kept: &[Resumable]) {
+    pub fn alter(&mut self, mut catalog: TeamCatalog, stopped: &[ViewId], kept: &[Resumable]) {
         let is_new = |(id, view): (&ViewId, &freshet_plan::View)| {
             view.materialized.is_some() && !self.catalog.views.contains_key(id)
         };

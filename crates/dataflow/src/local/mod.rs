@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arrow::array::ArrayRef;
-use freshet_plan::{Catalog, Op, Plan, PoolCatalog, Stops, Value};
+use freshet_plan::{Catalog, Op, Plan, Stops, TeamCatalog, Value};
 use freshet_protocol::engine::Engine;
 use freshet_protocol::results::{Failure, OnError, Question, Reply, Source, ViewError};
 use freshet_protocol::stop::{Culprit, Trial};
@@ -91,7 +91,7 @@ impl Local {
         Self { log, cluster, rng, members_max: members.max(MEMBERS_MAX), seen: BTreeMap::new() }
     }
 
-    pub fn catalog(&self) -> &PoolCatalog {
+    pub fn catalog(&self) -> &TeamCatalog {
         &self.log.catalog
     }
 

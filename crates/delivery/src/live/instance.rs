@@ -629,9 +629,9 @@ impl LiveQuery {
                 let state = self.source.state();
                 state.ring.end().map_or(Ok(state.route.clone()), |end| Err(Halt::Ended(end.failure.clone())))?
             };
-            let (source, pools) = (std::slice::from_ref(&self.source), route.pools().collect::<Vec<_>>());
+            let (source, teams) = (std::slice::from_ref(&self.source), route.teams().collect::<Vec<_>>());
             let readable = self.shared.until_readable(std::slice::from_ref(&route), least);
-            let Some(at) = self.shared.recall.unless_rerouted(source, &pools, readable).await else { continue };
+            let Some(at) = self.shared.recall.unless_rerouted(source, &teams, readable).await else { continue };
             let Ok(version) = self.shared.catalogs.newest().await else { continue };
             // Its rows may look different by now. The subscribers plan again when they see the query end.
             if version.catalog.defined_in(definition.source.into()) != *defined_in {
@@ -647,7 +647,7 @@ impl LiveQuery {
                     None => self.shared.scan(definition.source, route, &self.query, lookup, at.epoch, on_error).await,
                 }
             };
-            let Some(found) = self.shared.recall.unless_rerouted(source, &pools, find).await else { continue };
+            let Some(found) = self.shared.recall.unless_rerouted(source, &teams, find).await else { continue };
             match found {
                 (epoch, Ok(found)) => return Ok((epoch, Ok(found))),
                 (epoch, Err(Unread::InError(error))) => return Ok((epoch, Err(error))),

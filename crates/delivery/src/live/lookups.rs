@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use freshet_live::{Arrangement, Probe, Query};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, Found, OnError, Question, Reply, Source, ViewError};
-use freshet_protocol::{Epoch, Name, Vnode};
+use freshet_protocol::{Epoch, TeamId, Vnode};
 use freshet_rows::lookup::{Collected, Collector, Lookup, Visible};
 use freshet_rows::{Changes, vnode_of};
 use freshet_uplink::{Contents, Unread};
@@ -30,11 +30,11 @@ const LOOKUPS_A_QUESTION_MAX: usize = 4096;
 /// A page is sorted for the scans of one kind if there are at least this many.
 const SORTING_SCANS_MIN: usize = 8;
 
-/// What is read, and from which pools. Only requests that agree on all of it can share a question.
+/// What is read, and from which teams. Only requests that agree on all of it can share a question.
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Place {
     source: Source,
-    pools: Vec<Name>,
+    teams: Vec<TeamId>,
     on_error: OnError,
 }
 
@@ -141,7 +141,7 @@ impl Shared {
             let columns_used = path.layout.ranges(asked).next().map_or(usize::MAX, |range| range.columns_used);
             (path.stored_in == source, **asked == *lookup, columns_used)
         })?;
-        let place = Place { source: best.stored_in, pools: best.route.pools().collect(), on_error };
+        let place = Place { source: best.stored_in, teams: best.route.teams().collect(), on_error };
         let encoded = Bytes::from(asked.encode());
         let vnodes: Vec<Vnode> = best.layout.keys(&asked)?.iter().map(|key| vnode_of(key)).collect();
         let (epoch, parts) = loop {
@@ -178,7 +178,7 @@ impl Shared {
     }
 
     async fn serve_keys(self: Arc<Self>, place: Place) {
-        let uplink = self.uplink.among(place.pools.clone());
+        let uplink = self.uplink.among(place.teams.clone());
         let of_one_epoch = |waiting: &mut Vec<KeyRequest>| {
             let visible = self.visible.borrow();
             for KeyRequest { at, follows, .. } in waiting.iter_mut().take(LOOKUPS_A_QUESTION_MAX) {
@@ -223,7 +223,7 @@ impl Shared {
         least: Epoch,
         on_error: OnError,
     ) -> (Epoch, Result<Collected, Unread>) {
-        let ((reply, found), place) = (oneshot::channel(), Place { source, pools: route.pools().collect(), on_error });
+        let ((reply, found), place) = (oneshot::channel(), Place { source, teams: route.teams().collect(), on_error });
         let (probe, collector) = (query.probe(false), Collector::new(lookup.clone(), query.layout.clone()));
         let request =
             ScanRequest { least, query: query.clone(), probe, collector, memory: QueryMemory::new(self), reply };
@@ -234,7 +234,7 @@ impl Shared {
     }
 
     async fn serve_scans(self: Arc<Self>, place: Place) {
-        let uplink = self.uplink.among(place.pools.clone());
+        let uplink = self.uplink.among(place.teams.clone());
         while let Some(mut requests) = self.live.lookups.scans.take(&place, std::mem::take) {
             let epoch = requests.iter().map(|request| request.least).max().expect("some wait");
             let contents = uplink.contents(place.source, epoch).on_error(place.on_error);

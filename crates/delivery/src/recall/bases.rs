@@ -17,8 +17,8 @@ use tokio::time::Instant;
 use super::{Queue, Recaller, rounds};
 use crate::Shared;
 use crate::channel::{Channel, Unheld};
-use crate::pools::Visible;
 use crate::snapshot::Base;
+use crate::teams::Visible;
 
 /// Keeps a question to a few milliseconds of a worker's time, which it takes from the epochs.
 const VIEWS_A_QUESTION_MAX: usize = 256;
@@ -124,7 +124,7 @@ impl Reader<'_> {
 
     async fn visible_after(&self, tried: Epoch) -> Epoch {
         let foremost =
-            |visible: &Visible| self.recaller.pools.iter().filter_map(|pool| Some(visible.of(pool)?.epoch)).max();
+            |visible: &Visible| self.recaller.teams.iter().filter_map(|team| Some(visible.of(team)?.epoch)).max();
         self.shared.until(|visible| foremost(visible).filter(|epoch| *epoch > tried)).await
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_limits::Claim;
 use freshet_protocol::results::Failure;
-use freshet_protocol::{DEFAULT_POOL, Epoch, ViewId};
+use freshet_protocol::{Epoch, TeamId, ViewId};
 use freshet_uplink::Uplink;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, timeout};
@@ -30,8 +30,8 @@ const ANSWERS_SHARE: usize = 32;
 /// How long the workers keep changes, unless a view is over its budget.
 const RETENTION: Duration = Duration::from_secs(60);
 
-/// A pool that a view has left may be stalled or dead by now. It is waited for this long.
-const FORMER_POOL_WAIT_MAX: Duration = Duration::from_secs(2);
+/// A team that a view has left may be stalled or dead by now. It is waited for this long.
+const FORMER_TEAM_WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub(super) async fn serve(recaller: &Recaller<'_>, queue: Queue) {
     let groups = rounds(queue).flat_map(|channels| stream::iter(by_epoch(channels))).boxed();
@@ -62,20 +62,20 @@ async fn recall(recaller: &Recaller<'_>, after: Epoch, channels: Vec<Arc<Channel
         let mut after = after.max(Epoch(reach));
         let views = group.iter().map(|channel| channel.id).collect();
         let asked =
-            changes::ask(&recaller.uplink, views, after, upto, shared.answer_bytes_max(&recaller.pools, ANSWERS_SHARE));
+            changes::ask(&recaller.uplink, views, after, upto, shared.answer_bytes_max(&recaller.teams, ANSWERS_SHARE));
         let Some((mut runs, _)) = recaller.unless_rerouted(group, asked).await else {
             group.iter().for_each(|channel| finish(channel));
             continue;
         };
-        // A pool that lacks a view does not end it. The feeds know whether another pool has it.
-        let is_lacking = |failure: &Failure| failure.is_elsewhere() || recaller.pools.len() > 1;
+        // A team that lacks a view does not end it. The feeds know whether another team has it.
+        let is_lacking = |failure: &Failure| failure.is_elsewhere() || recaller.teams.len() > 1;
         let mut uplink = recaller.uplink.clone();
         let lacking = runs.take_if(|runs| runs.values().filter_map(|run| run.failure.as_ref()).any(is_lacking));
         if lacking.is_some()
             && let [channel] = group
             && let Some((nearer, found)) = recall_across_moves(shared, channel.id, after, upto).await
         {
-            (after, runs, uplink) = (nearer, Some(found), any_pool(shared).0);
+            (after, runs, uplink) = (nearer, Some(found), any_team(shared).0);
         }
         // One view over its budget spoils the answer for all, so find it by halves.
         if runs.is_none() && group.len() > 1 && is_retained(after) {
@@ -153,28 +153,28 @@ fn finish(channel: &Channel) {
     channel.recalled.send_replace(());
 }
 
-/// An uplink that asks every pool, and what each of their workers may send.
-fn any_pool(shared: &Shared) -> (Uplink, u64) {
-    // A gateway that has just started knows from the status of pools that have shown it no epoch yet.
+/// An uplink that asks every team, and what each of their workers may send.
+fn any_team(shared: &Shared) -> (Uplink, u64) {
+    // A gateway that has just started knows from the status of teams that have shown it no epoch yet.
     let status = shared.uplink.cluster().status().cloned().unwrap_or_default();
-    let others = status.pools.iter().map(|pool| pool.name.clone()).filter(|name| **name != *DEFAULT_POOL);
-    let pools: Vec<_> = others.chain([DEFAULT_POOL.into()]).collect();
-    let bytes_max = shared.answer_bytes_max(&pools, ANSWERS_SHARE);
-    (shared.uplink.among(pools), bytes_max)
+    let others = status.teams.iter().map(|team| team.name.clone()).filter(|name| !name.is_default());
+    let teams: Vec<_> = others.chain([TeamId::default()]).collect();
+    let bytes_max = shared.answer_bytes_max(&teams, ANSWERS_SHARE);
+    (shared.uplink.among(teams), bytes_max)
 }
 
-/// For a view that has moved since `after`: gives its changes up to `upto`, from as far back as any one pool has them,
-/// and the epoch after which they begin. The next recall finds the rest in the pool that it was in before.
+/// For a view that has moved since `after`: gives its changes up to `upto`, from as far back as any one team has them,
+/// and the epoch after which they begin. The next recall finds the rest in the team that it was in before.
 async fn recall_across_moves(
     shared: &Shared,
     view: ViewId,
     mut after: Epoch,
     upto: Epoch,
 ) -> Option<(Epoch, BTreeMap<ViewId, Run>)> {
-    let (anywhere, bytes_max) = any_pool(shared);
+    let (anywhere, bytes_max) = any_team(shared);
     while after < upto {
         let asked = timeout(
-            FORMER_POOL_WAIT_MAX,
+            FORMER_TEAM_WAIT_MAX,
             changes::ask(&anywhere, [view].into_iter().collect(), after, upto, bytes_max),
         );
         if let Ok((Some(runs), _)) = asked.await

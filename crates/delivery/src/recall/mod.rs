@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use freshet_protocol::{Epoch, Name};
+use freshet_protocol::{Epoch, TeamId};
 use freshet_uplink::Uplink;
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::{Notify, mpsc};
@@ -28,15 +28,15 @@ const GATHERING: Duration = Duration::from_millis(20);
 /// Holds a watched view at most once.
 type Queue = mpsc::UnboundedReceiver<Arc<Channel>>;
 
-/// The names of the pools that serve a view, in order.
-type Pools = Vec<Name>;
+/// The names of the teams that serve a view, in order.
+type Teams = Vec<TeamId>;
 
 pub(crate) struct Recall {
-    /// Views wait only behind others that are served by the same pools, so one pool's stall holds up no other.
-    queues: Mutex<BTreeMap<Pools, Senders>>,
+    /// Views wait only behind others that are served by the same teams, so one team's stall holds up no other.
+    queues: Mutex<BTreeMap<Teams, Senders>>,
     /// Holds each key of `queues` once.
-    opened: mpsc::UnboundedSender<(Pools, Queue, Queue)>,
-    /// Signals that some view's pools have changed, so that a question may be waiting for the wrong one.
+    opened: mpsc::UnboundedSender<(Teams, Queue, Queue)>,
+    /// Signals that some view's teams have changed, so that a question may be waiting for the wrong one.
     rerouted: Notify,
 }
 
@@ -46,7 +46,7 @@ struct Senders {
 }
 
 /// The other ends of the queues.
-pub(crate) struct Wants(mpsc::UnboundedReceiver<(Pools, Queue, Queue)>);
+pub(crate) struct Wants(mpsc::UnboundedReceiver<(Teams, Queue, Queue)>);
 
 impl Recall {
     pub fn new() -> (Recall, Wants) {
@@ -74,9 +74,9 @@ impl Recall {
         pick: fn(&Senders) -> &mpsc::UnboundedSender<Arc<Channel>>,
     ) {
         let mut queues = lock(&self.queues);
-        let senders = queues.entry(state.route.pools().collect()).or_insert_with_key(|pools| {
+        let senders = queues.entry(state.route.teams().collect()).or_insert_with_key(|teams| {
             let (bases, changes) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-            self.opened.send((pools.clone(), bases.1, changes.1)).ok();
+            self.opened.send((teams.clone(), bases.1, changes.1)).ok();
             Senders { bases: bases.0, changes: changes.0 }
         });
         pick(senders).send(channel.clone()).ok();
@@ -90,39 +90,39 @@ impl Recall {
 
 impl Wants {
     pub async fn serve(mut self, shared: &Shared) {
-        let serve = |(pools, bases, changes): (Pools, Queue, Queue)| async move {
-            let source = Recaller { shared, uplink: shared.uplink.among(pools.clone()), pools };
+        let serve = |(teams, bases, changes): (Teams, Queue, Queue)| async move {
+            let source = Recaller { shared, uplink: shared.uplink.among(teams.clone()), teams };
             futures::join!(bases::serve(&source, bases), changes::serve(&source, changes));
         };
         stream::poll_fn(|cx| self.0.poll_recv(cx)).for_each_concurrent(None, serve).await;
     }
 }
 
-/// Recalls for the views of one set of pools.
+/// Recalls for the views of one set of teams.
 struct Recaller<'a> {
     shared: &'a Shared,
-    /// It asks those pools.
+    /// It asks those teams.
     uplink: Uplink,
-    pools: Pools,
+    teams: Teams,
 }
 
 impl Recaller<'_> {
     async fn unless_rerouted<T>(&self, channels: &[Arc<Channel>], work: impl Future<Output = T>) -> Option<T> {
-        self.shared.recall.unless_rerouted(channels, &self.pools, work).await
+        self.shared.recall.unless_rerouted(channels, &self.teams, work).await
     }
 }
 
 impl Recall {
-    /// Gives `None` as soon as one of the views has ended or has other pools than these, which may never answer.
+    /// Gives `None` as soon as one of the views has ended or has other teams than these, which may never answer.
     pub async fn unless_rerouted<T>(
         &self,
         channels: &[Arc<Channel>],
-        pools: &[Name],
+        teams: &[TeamId],
         work: impl Future<Output = T>,
     ) -> Option<T> {
         let is_rerouted = |channel: &Arc<Channel>| {
             let state = channel.state();
-            state.ring.end().is_some() || !state.route.pools().eq(pools.iter().cloned())
+            state.ring.end().is_some() || !state.route.teams().eq(teams.iter().cloned())
         };
         let rerouted = async {
             loop {

@@ -8,7 +8,7 @@ use freshet_limits::Budget;
 use freshet_live::Query;
 use freshet_plan::{Op, Plan, Relation};
 use freshet_protocol::results::{Failure, Question, Reply, Source};
-use freshet_protocol::{Epoch, PublicEpoch, ViewId};
+use freshet_protocol::{Epoch, PublicEpoch, TeamId, ViewId};
 use futures::future::{BoxFuture, join_all};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -272,7 +272,7 @@ async fn moving_view_crashes_gateway() {
 async fn dead_replica_blocks_resuming() {
     let (world, _delivery) = world::start(1).await;
     sleep(70 * SECOND).await;
-    let uplink = world.world().uplink.as_ref().unwrap().among(["default".into(), "dead".into()]);
+    let uplink = world.world().uplink.as_ref().unwrap().among(["default", "dead"].map(TeamId::first));
     let views = [ViewId(1)].into_iter().collect();
     let asked = uplink.ask(Question::Changes { views, after: Epoch(1), upto: Epoch(2), bytes_max: 1000 });
     let answers = timeout(10 * SECOND, asked).await.expect("the dead pool is not awaited").answers;

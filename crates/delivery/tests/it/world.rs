@@ -169,11 +169,7 @@ impl World {
     pub fn next_generation(&mut self) {
         self.generation = self.generation.next();
         let addresses = (0..WORKERS).map(|worker| worker.to_string().into()).collect();
-        self.notify(Notice::Members {
-            pool: freshet_protocol::DEFAULT_POOL.into(),
-            generation: self.generation,
-            addresses,
-        });
+        self.notify(Notice::Members { replica: Default::default(), generation: self.generation, addresses });
     }
 
     /// From the next epoch on, the catalog is one in which every view has been defined anew.
@@ -197,8 +193,9 @@ impl World {
         self.done = if self.stalled { self.done } else { epoch };
         let sealed = Sealed { epoch, time: self.clock.now(), catalog: self.catalog, building: Default::default() };
         self.notify(Notice::Sealed(vec![sealed]));
+        let teams = vec![status::TeamStatus { computed_epoch: self.done, ..Default::default() }];
         self.notify(Notice::Status(
-            Status { sealed_epoch: epoch, computed_epoch: self.done, ..Status::default() }.into(),
+            Status { sealed_epoch: epoch, computed_epoch: self.done, teams, ..Status::default() }.into(),
         ));
         std::mem::take(&mut self.waiting).into_iter().for_each(|(worker, query)| self.consider(worker, query));
     }

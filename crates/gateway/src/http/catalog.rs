@@ -1,5 +1,7 @@
 //! `GET /v1/catalog`: the tables and views that there are.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::extract::State;
 use freshet_plan::{Column, Relation, RowSecurity, Table};
@@ -27,7 +29,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
             "name": view.name,
             "columns": columns(freshet_plan::visible(&view.columns)),
             "materialized": view.materialized.is_some(),
-            "pools": catalog.serving_replicas(*id).iter().map(|replica| &*replica.pool).collect::<Value>(),
+            "pools": catalog.serving_replicas(*id).iter().map(|replica| replica.team.pool()).collect::<BTreeSet<_>>(),
             "sql": view.sql,
             "timezone": view.definition.time_zone.0,
             "covers": covers.collect::<Value>(),

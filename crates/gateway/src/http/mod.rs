@@ -25,8 +25,9 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
-use freshet_protocol::DEFAULT_POOL;
 use freshet_protocol::gateway::Verdict;
+use freshet_protocol::team::Replica;
+use freshet_protocol::{DEFAULT_POOL, TeamId};
 use serde_json::{Value, json};
 
 pub use connection::Server;
@@ -69,10 +70,10 @@ async fn placement(State(gateway): State<Gateway>, parameters: parameters::Param
     let pool = parameters.text("pool").unwrap_or(DEFAULT_POOL);
     let placement = {
         let cluster = gateway.uplink.cluster();
-        if pool != DEFAULT_POOL && cluster.computed_epoch(pool).is_none() {
+        if pool != DEFAULT_POOL && cluster.computed_epoch(&TeamId::first(pool)).is_none() {
             return Err(invalid(format!("the pool \"{pool}\" has no worker")));
         }
-        cluster.placements.get(pool).cloned().filter(|placement| !placement.names.is_empty())
+        cluster.placements.get(&Replica::first(pool)).cloned().filter(|placement| !placement.names.is_empty())
     };
     let placement = placement.ok_or_else(|| Error::unavailable("no vnodes have been placed yet"))?;
     let owners: Vec<&str> = placement.owners.iter().map(|rank| &*placement.names[rank.index()]).collect();

@@ -9,7 +9,7 @@ use axum::routing::get;
 use axum::{Extension, Json, Router};
 use freshet_plan::Relation;
 use freshet_protocol::status::ClusterState;
-use freshet_protocol::{DEFAULT_POOL, ViewId};
+use freshet_protocol::{DEFAULT_TEAM, ViewId};
 use tokio::time::timeout;
 
 use crate::{Error, Gateway, Grant, Result, Status};
@@ -29,7 +29,7 @@ async fn ready(State(gateway): State<Gateway>) -> Result<&'static str> {
     let status = gateway.status();
     match status.cluster.state {
         ClusterState::Unavailable => Err(Error::unavailable("this gateway finds no working cluster")),
-        state if state == ClusterState::Starting || gateway.delivery.visible_in(DEFAULT_POOL).is_none() => {
+        state if state == ClusterState::Starting || gateway.delivery.visible_in(&DEFAULT_TEAM).is_none() => {
             Err(Error::unavailable("there are no results yet"))
         }
         _ if status.is_behind_cluster && status.lag_ms > READY_LAG_MS_MAX => {

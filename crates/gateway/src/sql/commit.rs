@@ -290,7 +290,7 @@ impl Commit {
             // A transaction that has lost should not hold others up, so the first look is without locks.
             let began = Instant::now();
             self.read = Some(self.compare(self.running.gateway().newest_epoch().await?).await?);
-            self.lock = self.running.lock(self.checked_keys(), vec![Route::default_pool()], began.elapsed()).await?;
+            self.lock = self.running.lock(self.checked_keys(), vec![Route::default_team()], began.elapsed()).await?;
             if let Some(lock) = &self.lock {
                 self.read = Some(self.compare(lock.epoch).await?);
             }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use freshet_delivery::Version;
 use freshet_plan::{Catalog, Relation};
-use freshet_protocol::gateway::{BuildChanges, PoolRules, Sealed, TableRules, Verdict};
+use freshet_protocol::gateway::{BuildChanges, Sealed, TableRules, TeamRules, Verdict};
 use freshet_protocol::status::Status;
-use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, TableId, TeamId, ViewId};
 use freshet_sharing::Resumable;
 use freshet_sql::{Condition, Defined, Statement};
 use freshet_store::Block;
@@ -50,11 +50,11 @@ struct Draft {
     catalog: Block,
     tables: Vec<TableRules>,
     changes: BuildChanges,
-    pools: Vec<PoolRules>,
-    /// The pools that must not be building anything when it takes effect.
-    needs_idle: BTreeSet<Name>,
-    /// The pools that get a view.
-    building: Vec<Name>,
+    teams: Vec<TeamRules>,
+    /// The teams that must not be building anything when it takes effect.
+    needs_idle: BTreeSet<TeamId>,
+    /// The teams that get a view.
+    building: Vec<TeamId>,
 }
 
 /// What a request must wait for once its first version is in effect.
@@ -215,10 +215,10 @@ impl Gateway {
         mut commit: Option<&mut Commit>,
     ) -> Result<Epoch> {
         let builds = matches!(planner, Planner::Statement { builds: true, .. });
-        let mut place_in_queue: Option<(Name, OwnedMutexGuard<()>)> = None;
+        let mut place_in_queue: Option<(TeamId, OwnedMutexGuard<()>)> = None;
         let mut kept = Vec::new();
         for _ in 0..CONFLICTS_MAX {
-            // It is given up before each wait for a pool, which may have stalled.
+            // It is given up before each wait for a team, which may have stalled.
             let turn = if builds { Some(self.sql.building.lock().await) } else { None };
             let old = self.delivery.catalogs().certain().await?;
             let (sealed, status) = {
@@ -249,26 +249,26 @@ impl Gateway {
                 }
                 draft => draft?,
             };
-            let Some(Draft { new, catalog, tables, changes, pools, needs_idle, building }) = draft else {
+            let Some(Draft { new, catalog, tables, changes, teams, needs_idle, building }) = draft else {
                 return Ok(sealed.epoch);
             };
-            if let Some((pool, &running)) = sealed.building.iter().find(|(pool, _)| needs_idle.contains(*pool)) {
+            if let Some((team, &running)) = sealed.building.iter().find(|(team, _)| needs_idle.contains(*team)) {
                 drop(turn);
                 if old.catalog.is_replan(running) {
                     self.cancel_replan(running, Hindrance::Statement).await?;
                     continue;
                 }
-                if place_in_queue.as_ref().is_none_or(|(queue, _)| queue != pool) {
+                if place_in_queue.as_ref().is_none_or(|(queue, _)| queue != team) {
                     drop(place_in_queue.take());
-                    let queue = self.sql.build_queues.lock().unwrap().entry(pool.clone()).or_default().clone();
-                    place_in_queue = Some((pool.clone(), queue.lock_owned().await));
+                    let queue = self.sql.build_queues.lock().unwrap().entry(team.clone()).or_default().clone();
+                    place_in_queue = Some((team.clone(), queue.lock_owned().await));
                 }
                 self.uplink
-                    .until(|cluster| cluster.newest().filter(|sealed| !sealed.building.contains_key(pool)))
+                    .until(|cluster| cluster.newest().filter(|sealed| !sealed.building.contains_key(team)))
                     .await;
                 continue;
             }
-            if let Some(lifted) = self.lifting_of_old_stops(&old.catalog, &pools) {
+            if let Some(lifted) = self.lifting_of_old_stops(&old.catalog, &teams) {
                 drop((turn, place_in_queue.take()));
                 lifted.await?;
                 continue;
@@ -277,7 +277,7 @@ impl Gateway {
                 Some(commit) => commit.offer_with(&old.catalog, &new).await?,
                 None => None,
             };
-            let verdict = self.uplink.alter(base, catalog, tables, changes, pools.clone(), batch).await;
+            let verdict = self.uplink.alter(base, catalog, tables, changes, teams.clone(), batch).await;
             let verdict = verdict.map_err(|why| Error::from(why).hint(UNKNOWN))?;
             commit.as_mut().map_or(Ok(()), |commit| commit.note_change(verdict))?;
             let Verdict::Applied(epoch) = verdict else {
@@ -319,16 +319,16 @@ fn draft(
     new.note_views_of_finite_times();
     new.epochs.insert(old.catalog.version, old.since);
     forget_unmentioned_epochs(&mut new);
-    let (changes, pools) = super::pools::plan(&old.catalog, &mut new, sealed, status, kept)?;
-    let mut needs_idle: BTreeSet<Name> = changes.starting().cloned().collect();
-    let gets_view = |pool: &&Name| {
-        new.views.keys().any(|id| new.replicas(*id).iter().any(|it| it.pool == **pool && it.since == new.version))
+    let (changes, teams) = super::pools::plan(&old.catalog, &mut new, sealed, status, kept)?;
+    let mut needs_idle: BTreeSet<TeamId> = changes.starting().cloned().collect();
+    let gets_view = |team: &&TeamId| {
+        new.views.keys().any(|id| new.replicas(*id).iter().any(|it| it.team == **team && it.since == new.version))
     };
     let building = changes.starting().filter(gets_view).cloned().collect();
     // A build goes by one retention throughout, or it could leave out rows that a view covers.
     for (id, table) in &new.tables {
         if old.catalog.tables.get(id).is_some_and(|old| old.retention != table.retention) {
-            let reads = |pool: &&Name| old.catalog.plans.build_in(pool).is_some_and(|build| build.reads(*id));
+            let reads = |team: &&TeamId| old.catalog.plans.build_in(team).is_some_and(|build| build.reads(*id));
             needs_idle.extend(sealed.building.keys().filter(reads).cloned());
         }
     }
@@ -344,7 +344,7 @@ fn draft(
         tables: rules.collect(),
         catalog: Block::pack(&new.encode()),
         changes,
-        pools,
+        teams,
         needs_idle,
         building,
         new,

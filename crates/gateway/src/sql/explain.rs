@@ -9,11 +9,11 @@ use freshet_protocol::{Epoch, ViewId};
 use crate::Gateway;
 
 impl Gateway {
-    /// If the view is in several pools, the figures are those of the first.
+    /// If the view is in several teams, the figures are those of the first.
     pub(super) async fn analyze_view(&self, catalog: &Catalog, view: ViewId, epoch: Epoch) -> String {
-        let pool = catalog.serving_replicas(view).into_iter().map(|replica| replica.pool).take(1);
+        let team = catalog.serving_replicas(view).into_iter().map(|replica| replica.team).take(1);
         let mut profiles: BTreeMap<NodeId, OperatorProfile> = BTreeMap::new();
-        for answer in self.uplink.among(pool).ask(Question::Profile { epoch }).await.answers {
+        for answer in self.uplink.among(team).ask(Question::Profile { epoch }).await.answers {
             let Reply::Profile(shares) = answer.reply else { continue };
             for share in &shares {
                 profiles.entry(NodeId(share.node)).or_default().add(share);

@@ -1,13 +1,13 @@
 //! The locks with which a write that has met a conflict keeps other writers from its keys while it tries again.
 //!
 //! No outcome depends on a lock, so any lock may be given up early. Producers wait for it, and so it is neither asked for
-//! nor kept while a pool that the write reads is behind.
+//! nor kept while a team that the write reads is behind.
 
 use std::time::Duration;
 
 use freshet_delivery::Route;
 use freshet_protocol::gateway::{Keys, Lock, LockId, Verdict};
-use freshet_protocol::{DEFAULT_POOL, Epoch, TableId};
+use freshet_protocol::{Epoch, TableId};
 use freshet_uplink::Uplink;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -19,10 +19,10 @@ use crate::{Error, Gateway, Result};
 /// The longest that a write keeps other writers waiting, unless it is an administrator's. It is well below the wait at
 /// which the coordinator refuses a batch.
 const LIMITED_LOCK_TIME_MAX: Duration = Duration::from_secs(3);
-/// A lock is given up when a pool takes longer than this to compute an epoch.
-const POOL_LAG_MAX: Duration = Duration::from_secs(1);
-/// The same for the default pool, which holds producers back by itself once it is so far behind.
-const DEFAULT_POOL_LAG_MAX: Duration = Duration::from_secs(3);
+/// A lock is given up when a team takes longer than this to compute an epoch.
+const TEAM_LAG_MAX: Duration = Duration::from_secs(1);
+/// The same for the default team, which holds producers back by itself once it is so far behind.
+const DEFAULT_TEAM_LAG_MAX: Duration = Duration::from_secs(3);
 
 /// Locks that were asked for together. Dropping it releases them.
 pub(super) struct LockGuard {
@@ -34,11 +34,11 @@ pub(super) struct LockGuard {
 }
 
 impl LockGuard {
-    /// For a holder that may go on to read any pool: releases the locks by the time that one would count as behind.
+    /// For a holder that may go on to read any team: releases the locks by the time that one would count as behind.
     pub fn expiring(mut self) -> LockGuard {
         let (uplink, id) = (self.uplink.clone(), self.id);
         self.watchdog = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-            sleep(POOL_LAG_MAX).await;
+            sleep(TEAM_LAG_MAX).await;
             uplink.unlock(id);
         })));
         self
@@ -60,8 +60,8 @@ impl Gateway {
 
     /// Returns once these routes have taken too long over an epoch.
     async fn until_behind(&self, routes: &[Route], mut epoch: Epoch) {
-        let is_default = routes.iter().all(|route| route.pools().any(|pool| *pool == *DEFAULT_POOL));
-        let lag_max = if is_default { DEFAULT_POOL_LAG_MAX } else { POOL_LAG_MAX };
+        let is_default = routes.iter().all(|route| route.teams().any(|team| team.is_default()));
+        let lag_max = if is_default { DEFAULT_TEAM_LAG_MAX } else { TEAM_LAG_MAX };
         while timeout(lag_max, self.delivery.until_readable(routes, epoch)).await.is_ok() {
             epoch = self.uplink.until(|cluster| cluster.sealed_epoch().filter(|newest| *newest > epoch)).await;
         }

@@ -36,7 +36,7 @@ use std::time::Duration;
 use freshet_dataflow::OneShot;
 use freshet_plan::{Plan, Type, Value};
 use freshet_protocol::gateway::{Keys, WriterId};
-use freshet_protocol::{Epoch, Name, TableId, Timestamp};
+use freshet_protocol::{Epoch, TableId, TeamId, Timestamp};
 use freshet_rows::Batch;
 use freshet_sql::{Command, Description, Environment, Explain, Parameter, Select, Settings, Statement, Write};
 use tokio::sync::Mutex;
@@ -71,8 +71,8 @@ pub(crate) struct Limits {
     replanning: Cores,
     /// The statements that may start a build take turns here, and not in a race.
     building: Mutex<()>,
-    /// Those that have found a pool busy with another build queue up here, by pool.
-    build_queues: std::sync::Mutex<BTreeMap<Name, Arc<Mutex<()>>>>,
+    /// Those that have found a team busy with another build queue up here, by team.
+    build_queues: std::sync::Mutex<BTreeMap<TeamId, Arc<Mutex<()>>>>,
 }
 
 impl Limits {

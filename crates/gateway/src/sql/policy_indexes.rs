@@ -54,7 +54,7 @@ impl Gateway {
         let cluster = self.uplink.cluster();
         let (sealed, status) = (cluster.newest(), cluster.status());
         let has_postponed = due.postpone(catalog, |pool| {
-            sealed.as_ref().is_some_and(|it| !it.building.contains_key(pool))
+            sealed.as_ref().is_some_and(|it| it.building.keys().all(|team| team.pool() != pool))
                 && status.is_some_and(|it| !lacks_workers(it, pool))
         });
         (due, has_postponed)

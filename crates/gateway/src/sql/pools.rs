@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_plan::{Catalog, GivenUp, Move, Outcome, Purpose, Replica, View};
-use freshet_protocol::gateway::{BuildChanges, PoolRules, Sealed};
-use freshet_protocol::status::{ClusterState, PoolStatus, Status, Usage, WorkerState, WorkerStatus};
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, ViewId};
+use freshet_protocol::gateway::{BuildChanges, Sealed, TeamRules};
+use freshet_protocol::status::{ClusterState, Status, TeamStatus, Usage, WorkerState, WorkerStatus};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TeamId, ViewId};
 use freshet_sharing::{Resumable, Unplannable};
 use freshet_uplink::Cluster;
 use futures::TryFutureExt;
@@ -44,7 +44,7 @@ pub(super) fn plan(
     sealed: &Sealed,
     status: &Status,
     kept: &[Resumable],
-) -> Result<(BuildChanges, Vec<PoolRules>)> {
+) -> Result<(BuildChanges, Vec<TeamRules>)> {
     let lacks_workers = |pool: &&Name| lacks_workers(status, pool);
     let (named, inherited) = pools_of_new_views(old, new);
     if let Some(pool) = named.into_iter().chain(pools_with_new_settings(old, new)).find(lacks_workers) {
@@ -62,15 +62,14 @@ pub(super) fn plan(
         ))
         .hint("Nothing has changed. Try again when the pool has a worker, or move the view out of it first."));
     }
-    let stopped = |pool: &str| {
-        let pool = status.pools.iter().find(|status| *status.name == *pool);
-        let Some(pool) = pool else { return Vec::new() };
+    let stopped = |team: &TeamId| {
+        let Some(team) = status.teams.iter().find(|status| status.name == *team) else { return Vec::new() };
         let narrowings = old.views.keys().map(|view| view.narrowing());
-        let narrowings = narrowings.filter(|narrowing| pool.view_stops.iter().any(|stop| stop.view == *narrowing));
-        old.stopped_in(pool).into_keys().chain(narrowings).collect()
+        let narrowings = narrowings.filter(|narrowing| team.view_stops.iter().any(|stop| stop.view == *narrowing));
+        old.stopped_in(team).into_keys().chain(narrowings).collect()
     };
-    let is_building = |pool: &str| sealed.building.contains_key(pool);
-    freshet_sharing::update_pools(old, new, is_building, stopped, kept).map_err(|reason| refusal(new, reason))
+    let is_building = |team: &TeamId| sealed.building.contains_key(team);
+    freshet_sharing::update_teams(old, new, is_building, stopped, kept).map_err(|reason| refusal(new, reason))
 }
 
 fn refusal(catalog: &Catalog, reason: Unplannable) -> Error {
@@ -105,7 +104,8 @@ fn awaits_members(status: &Status, pool: &Name) -> bool {
 
 /// The pools that get settings and were not known before.
 fn pools_with_new_settings<'a>(old: &Catalog, new: &'a Catalog) -> impl Iterator<Item = &'a Name> {
-    let is_known = |pool: &Name| old.pools.settings.contains_key(pool) || old.plans.by_pool.contains_key(pool);
+    let is_known =
+        |pool: &Name| old.pools.settings.contains_key(pool) || old.plans.by_team.contains_key(&TeamId::first(pool));
     new.pools.settings.keys().filter(move |pool| !is_known(pool))
 }
 
@@ -135,54 +135,54 @@ fn pools_of_new_views<'a>(old: &Catalog, new: &'a Catalog) -> (BTreeSet<&'a Name
 }
 
 /// Each view that is being moved, with a pool that it is leaving.
-fn departures(catalog: &Catalog) -> BTreeSet<(ViewId, Name)> {
+fn departures(catalog: &Catalog) -> BTreeSet<(ViewId, TeamId)> {
     let replicas =
         catalog.pools.replicas.iter().flat_map(|(id, replicas)| replicas.iter().map(|replica| (*id, replica)));
-    replicas.filter(|(_, replica)| replica.purpose == Purpose::Leaving).map(|(id, it)| (id, it.pool.clone())).collect()
+    replicas.filter(|(_, replica)| replica.purpose == Purpose::Leaving).map(|(id, it)| (id, it.team.clone())).collect()
 }
 
 impl Gateway {
-    /// Waits until these pools have built the views of a version, and gives an epoch at which they have.
-    pub(super) async fn built_in(&self, pools: &[Name], version: CatalogVersion) -> Epoch {
+    /// Waits until these teams have built the views of a version, and gives an epoch at which they have.
+    pub(super) async fn built_in(&self, teams: &[TeamId], version: CatalogVersion) -> Epoch {
         let mut epochs = Vec::new();
-        for pool in pools {
+        for team in teams {
             let gone = self.uplink.until(|cluster| {
                 cluster
                     .newest()
-                    .filter(|newest| will_never_show(cluster.status().map(|it| &**it), newest, pool, version))
+                    .filter(|newest| will_never_show(cluster.status().map(|it| &**it), newest, team, version))
             });
             epochs.push(tokio::select! {
-                visible = self.delivery.until_visible_in(pool, |visible| visible.ready_in(pool) >= version) => visible.epoch,
+                visible = self.delivery.until_visible_in(team, |visible| visible.ready_in(team) >= version) => visible.epoch,
                 sealed = gone => sealed.epoch,
             });
         }
         epochs.into_iter().min().unwrap_or_default()
     }
 
-    /// A pool lifts the stop of a view that has left it with its next checkpoint. If the view came back before that, it
-    /// would be stopped for good. If `pools` bring such a view back, this gives the wait until its stop is lifted.
+    /// A team lifts the stop of a view that has left it with its next checkpoint. If the view came back before that, it
+    /// would be stopped for good. If `teams` bring such a view back, this gives the wait until its stop is lifted.
     pub(super) fn lifting_of_old_stops(
         &self,
         old: &Catalog,
-        pools: &[PoolRules],
+        teams: &[TeamRules],
     ) -> Option<impl Future<Output = Result<()>>> {
-        let blocked_pool = |cluster: &Cluster| {
-            let is_blocked = |pool: &&PoolStatus| {
-                let gets = |view| pools.iter().any(|rules| rules.name == pool.name && rules.views.contains(view));
-                let has = |view| old.replicas(view).iter().any(|replica| replica.pool == pool.name);
-                pool.view_stops.iter().any(|stop| gets(stop.view) && !has(stop.view))
+        let blocked_team = |cluster: &Cluster| {
+            let is_blocked = |team: &&TeamStatus| {
+                let gets = |view| teams.iter().any(|rules| rules.name == team.name && rules.views.contains(view));
+                let has = |view| old.replicas(view).iter().any(|replica| replica.team == team.name);
+                team.view_stops.iter().any(|stop| gets(stop.view) && !has(stop.view))
             };
-            cluster.status()?.pools.iter().find(is_blocked).map(|pool| pool.name.clone())
+            cluster.status()?.teams.iter().find(is_blocked).map(|team| team.name.clone())
         };
-        let pool = blocked_pool(&self.uplink.cluster())?;
-        let lifted = self.uplink.until(move |cluster| blocked_pool(cluster).is_none().then_some(()));
+        let pool = blocked_team(&self.uplink.cluster())?.pool().to_owned();
+        let lifted = self.uplink.until(move |cluster| blocked_team(cluster).is_none().then_some(()));
         Some(timeout(LIFT_WAIT_MAX, lifted).map_err(move |_| {
             Error::unavailable(format!("the pool \"{pool}\" has yet to let go of a view that it would get back"))
                 .hint("Nothing has changed. Try again when the pool has caught up.")
         }))
     }
 
-    /// Waits until these moves have ended, and these views are built in all their pools. Gives an epoch at which they are.
+    /// Waits until these moves have ended, and these views are built in all their teams. Gives an epoch at which they are.
     pub(super) async fn until_placed(
         &self,
         views: &BTreeSet<ViewId>,
@@ -212,40 +212,40 @@ impl Gateway {
             }
         }
         let mut epoch = newest.since;
-        for Replica { pool, since, .. } in views.iter().flat_map(|view| newest.catalog.serving_replicas(*view)) {
-            let is_built = |sealed: &Sealed| sealed.ready_in(&pool) >= since;
-            // A gateway that has just started has no visible epoch yet, so it goes by what the pool has computed.
-            let reached = self.delivery.visible_in(&pool).or_else(|| {
+        for Replica { team, since, .. } in views.iter().flat_map(|view| newest.catalog.serving_replicas(*view)) {
+            let is_built = |sealed: &Sealed| sealed.ready_in(&team) >= since;
+            // A gateway that has just started has no visible epoch yet, so it goes by what the team has computed.
+            let reached = self.delivery.visible_in(&team).or_else(|| {
                 let cluster = self.uplink.cluster();
-                cluster.at_or_after(cluster.computed_epoch(&pool)?)
+                cluster.at_or_after(cluster.computed_epoch(&team)?)
             });
             if reached.as_ref().is_some_and(is_built) {
                 continue;
             }
             // A backfill takes as long as it takes. Once it is in the log, only the workers are missing, who may never return.
             self.uplink.until(|cluster| cluster.newest().filter(is_built)).await;
-            let built = self.built_in(std::slice::from_ref(&pool), since);
-            let built = patiently(format!("the workers of the pool \"{pool}\""), built).await;
+            let built = self.built_in(std::slice::from_ref(&team), since);
+            let built = patiently(format!("the workers of the pool \"{}\"", team.pool()), built).await;
             epoch = epoch
                 .max(built.map_err(|error| error.hint("The view exists, and can be read when they have caught up."))?);
         }
         Ok(epoch)
     }
 
-    /// Each view whose move has failed, with the reason: a new pool has stopped it or its index.
+    /// Each view whose move has failed, with the reason: a new team has stopped it or its index.
     fn failed_moves(&self, catalog: &Catalog) -> BTreeMap<ViewId, String> {
         let stopped = self.stopped(catalog);
-        let failure = |(view, _): (ViewId, Name)| {
+        let failure = |(view, _): (ViewId, TeamId)| {
             let replicas = catalog.replicas(view);
-            let Replica { pool, .. } = serving(&replicas).find(|replica| stopped.is_in_pool(view, &replica.pool))?;
-            let (moved, name) = (placed_with(catalog, view), &catalog.views[&view].name);
+            let Replica { team, .. } = serving(&replicas).find(|replica| stopped.is_in_team(view, &replica.team))?;
+            let (moved, name, pool) = (placed_with(catalog, view), &catalog.views[&view].name, team.pool());
             let reason = format!("the pool \"{pool}\" has stopped \"{name}\", so it stays in its old pools");
             catalog.pools.moves.contains_key(&moved).then_some((moved, reason))
         };
         departures(catalog).into_iter().filter_map(failure).collect()
     }
 
-    /// Puts the views whose moves have failed back into their old pools.
+    /// Puts the views whose moves have failed back into their old teams.
     async fn give_up_failed_moves(&self) -> Result<Epoch> {
         let gateway = self.clone();
         let give_up = move |catalog: &mut Catalog| {
@@ -260,7 +260,7 @@ impl Gateway {
         self.change_catalog(Planner::Own, give_up).await
     }
 
-    /// Takes moved views out of their old pools, once the new ones serve them. It never returns.
+    /// Takes moved views out of their old teams, once the new ones serve them. It never returns.
     pub(crate) async fn finish_moves(self) {
         let mut seen = CatalogVersion(0);
         loop {
@@ -297,7 +297,7 @@ impl Gateway {
             for (_, replicas) in &due {
                 let built = replicas.iter().map(|replica| replica.since).max().unwrap_or_default();
                 for old in replicas.iter().filter(|replica| replica.purpose == Purpose::Leaving) {
-                    self.delivery.until_visible_in(&old.pool, |visible| visible.ready_in(&old.pool) >= built).await;
+                    self.delivery.until_visible_in(&old.team, |visible| visible.ready_in(&old.team) >= built).await;
                 }
             }
         };
@@ -306,7 +306,7 @@ impl Gateway {
 
         let (are_all, gateway) = (due.len() == count, self.clone());
         let end_moves = move |catalog: &mut Catalog| {
-            // A view is not given up for a pool that has stopped it. This is judged last, by the newest status.
+            // A view is not given up for a team that has stopped it. This is judged last, by the newest status.
             if !gateway.failed_moves(catalog).is_empty() {
                 return Err(Error::unavailable("a move has failed, and must be given up first"));
             }
@@ -323,32 +323,32 @@ impl Gateway {
         self.change_catalog(Planner::Own, end_moves).await.is_ok() && are_all
     }
 
-    /// Whether every pool that a view names has built it.
+    /// Whether every team that a view names has built it.
     fn has_arrived(&self, replicas: &[Replica]) -> bool {
         serving(replicas).all(|replica| {
             self.delivery
-                .visible_in(&replica.pool)
-                .is_some_and(|visible| visible.ready_in(&replica.pool) >= replica.since)
+                .visible_in(&replica.team)
+                .is_some_and(|visible| visible.ready_in(&replica.team) >= replica.since)
         })
     }
 }
 
-/// Whether the log has ended a pool's build of a version, and the pool is closed or given up. A pool is closed only when its
-/// views have been dropped. The status alone can't tell, since it also lacks a pool that has been opened since.
-fn will_never_show(status: Option<&Status>, newest: &Sealed, pool: &Name, version: CatalogVersion) -> bool {
-    let is_closed = |status: &Status| **pool != *DEFAULT_POOL && status.pools.iter().all(|it| it.name != *pool);
-    newest.ready_in(pool) >= version && status.is_some_and(|status| is_closed(status) || is_given_up(status, pool))
+/// Whether the log has ended a team's build of a version, and the team is closed or given up. A team is closed only when its
+/// views have been dropped. The status alone can't tell, since it also lacks a team that has been opened since.
+fn will_never_show(status: Option<&Status>, newest: &Sealed, team: &TeamId, version: CatalogVersion) -> bool {
+    let is_closed = |status: &Status| !team.is_default() && status.teams.iter().all(|it| it.name != *team);
+    newest.ready_in(team) >= version && status.is_some_and(|status| is_closed(status) || is_given_up(status, team))
 }
 
-/// Whether a pool has had its views stopped at its `max_lag`, and has had no worker since.
-fn is_given_up(status: &Status, pool: &Name) -> bool {
+/// Whether a team has had its views stopped at its `max_lag`, and has had no worker since.
+fn is_given_up(status: &Status, team: &TeamId) -> bool {
     let has_begun_again =
-        |it: &PoolStatus| it.name == *pool && it.state == ClusterState::Starting && !it.view_stops.is_empty();
-    status.pools.iter().any(has_begun_again)
-        && status.workers.iter().all(|worker| worker.pool != *pool || worker.state == WorkerState::Down)
+        |it: &TeamStatus| it.name == *team && it.state == ClusterState::Starting && !it.view_stops.is_empty();
+    status.teams.iter().any(has_begun_again)
+        && status.workers.iter().all(|worker| *worker.pool != *team.pool() || worker.state == WorkerState::Down)
 }
 
-/// The replicas in the pools that their view names.
+/// The replicas in the teams that their view names.
 fn serving(replicas: &[Replica]) -> impl Iterator<Item = &Replica> {
     replicas.iter().filter(|replica| replica.purpose == Purpose::Serving)
 }
@@ -356,21 +356,22 @@ fn serving(replicas: &[Replica]) -> impl Iterator<Item = &Replica> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use freshet_protocol::TeamId;
 
     #[test]
-    fn a_pool_that_the_status_lacks_is_not_gone_while_it_builds() {
-        let (pool, version, status) = (Name::from("side"), CatalogVersion(3), Status::default());
+    fn a_team_that_the_status_lacks_is_not_gone_while_it_builds() {
+        let (team, version, status) = (TeamId::first("side"), CatalogVersion(3), Status::default());
         let mut newest = Sealed::default();
-        assert!(!will_never_show(Some(&status), &newest, &pool, version), "the version has yet to be heard of");
-        (newest.catalog.version, newest.building) = (version, [(pool.clone(), version)].into());
-        assert!(!will_never_show(Some(&status), &newest, &pool, version));
+        assert!(!will_never_show(Some(&status), &newest, &team, version), "the version has yet to be heard of");
+        (newest.catalog.version, newest.building) = (version, [(team.clone(), version)].into());
+        assert!(!will_never_show(Some(&status), &newest, &team, version));
         newest.building.clear();
-        assert!(!will_never_show(None, &newest, &pool, version));
-        assert!(will_never_show(Some(&status), &newest, &pool, version));
+        assert!(!will_never_show(None, &newest, &team, version));
+        assert!(will_never_show(Some(&status), &newest, &team, version));
     }
 
     #[test]
-    fn new_leader_denies_pool() {
+    fn new_leader_denies_team() {
         let (old, mut new) = (Catalog::default(), Catalog::default());
         new.pools.settings.insert("side".into(), Default::default());
         for (cpu_ms, is_denied) in [(0, false), (100, true)] {

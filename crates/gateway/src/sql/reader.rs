@@ -56,7 +56,7 @@ pub(super) fn size_of_pages(pages: &[Page]) -> usize {
 impl Reader {
     pub async fn open(gateway: &Gateway, input: &Input, route: &Route, epoch: Epoch) -> Result<Reader, Stop> {
         let (Source::Table(table), Keeper::Store { .. }) = (input.source, input.keeper) else {
-            let contents = gateway.uplink.among(route.pools()).contents(input.source, epoch);
+            let contents = gateway.uplink.among(route.teams()).contents(input.source, epoch);
             let contents = contents.up_to(gateway.delivery.page_bytes_max());
             return Ok(Reader::Workers { contents, hides_error_values: input.hides_error_values });
         };

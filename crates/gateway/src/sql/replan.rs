@@ -9,7 +9,7 @@
 //! replays since the last one have cost about as much as a backfill would. A cluster whose dimensions are seldom edited
 //! never pays for one.
 //!
-//! A pool runs only one backfill at a time, and nobody waits for a replan. So a statement that needs one cancels the replan, which
+//! A team runs only one backfill at a time, and nobody waits for a replan. So a statement that needs one cancels the replan, which
 //! begins again afterwards. A replan that the workers have no room for is cancelled too, since it would never end.
 //! So is one whose new operators the cluster has stopped, as it would a view that takes too much time or memory.
 
@@ -195,10 +195,10 @@ impl Gateway {
         Box::pin(async move { self.change_catalog(Planner::Own, restore).await.map(drop) })
     }
 
-    /// Whether a pool has stopped the replan with this version while it was still running.
+    /// Whether a team has stopped the replan with this version while it was still running.
     fn is_replan_stopped(&self, version: CatalogVersion) -> bool {
         self.uplink.cluster().status().is_some_and(|status| {
-            let mut stops = status.pools.iter().flat_map(|pool| &pool.view_stops);
+            let mut stops = status.teams.iter().flat_map(|team| &team.view_stops);
             status.build.as_ref().is_some_and(|build| build.version == version)
                 && stops.any(|stop| stop.view == ViewId::of_replan(version))
         })
@@ -220,7 +220,7 @@ impl Gateway {
         false
     }
 
-    /// A replan takes a backfill in every pool. It needs room for its state, and must not add to a recovery or a rebalance.
+    /// A replan takes a backfill in every team. It needs room for its state, and must not add to a recovery or a rebalance.
     fn can_begin_backfill(&self) -> bool {
         let cluster = self.uplink.cluster();
         let is_building = cluster.newest().is_none_or(|sealed| !sealed.building.is_empty());

@@ -116,7 +116,7 @@ impl Session {
             }
             self.roll_back();
             self.settings = settings.clone();
-            let (keys, routes) = (std::mem::take(&mut self.contested), vec![Route::default_pool()]);
+            let (keys, routes) = (std::mem::take(&mut self.contested), vec![Route::default_team()]);
             if !keys.is_empty() {
                 self.lock = self.start()?.lock(keys, routes, attempt.elapsed()).await?.map(LockGuard::expiring);
             }

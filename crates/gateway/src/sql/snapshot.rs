@@ -34,12 +34,12 @@ use crate::{Error, Result};
 /// How often the workers are asked to keep a snapshot. One whose memory is full lets go of it sooner than this.
 const KEEP_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Has every pool keep this epoch readable, for as long as it runs and they are willing to.
+/// Has every team keep this epoch readable, for as long as it runs and they are willing to.
 async fn keep(uplink: Uplink, epoch: Epoch) {
     loop {
         let status = uplink.cluster().status().cloned().unwrap_or_default();
-        let pools: Vec<_> = status.pools.iter().map(|pool| uplink.among([pool.name.clone()])).collect();
-        let asked = join_all(pools.iter().map(|pool| pool.ask(Question::Keep { epoch })));
+        let teams: Vec<_> = status.teams.iter().map(|team| uplink.among([team.name.clone()])).collect();
+        let asked = join_all(teams.iter().map(|team| team.ask(Question::Keep { epoch })));
         _ = join(timeout(KEEP_INTERVAL, asked), sleep(KEEP_INTERVAL)).await;
     }
 }
@@ -141,7 +141,7 @@ impl Session {
         let reads_nothing = sources(&select.plan).is_empty();
         let overlays = self.transaction.overlays(schema, &select.plan);
         let rows = running.select(version, (select, overlays), min_epoch, None, Some(&moment)).await?;
-        // A query that reads nothing has the epoch of the default pool, which may be far behind the other pools.
+        // A query that reads nothing has the epoch of the default team, which may be far behind the other teams.
         let newest = self.gateway.uplink.cluster().sealed_epoch().filter(|_| reads_nothing);
         let epoch = rows.epoch.max(newest.unwrap_or_default());
         self.keep_snapshot(version, &moment, epoch);

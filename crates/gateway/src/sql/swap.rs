@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_plan::{Catalog, GivenUp, Outcome, PendingSwap, Relation, assigned_pools};
-use freshet_protocol::{CatalogVersion, Epoch, Name, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, TeamId, ViewId};
 use tokio::time::{sleep, timeout};
 
 use super::commit::Commit;
@@ -97,8 +97,8 @@ impl Gateway {
                 return Ok(());
             }
             let built = async {
-                for pool in pools_of(catalog, pending) {
-                    self.delivery.until_visible_in(&pool, |visible| visible.ready_in(&pool) >= request).await;
+                for team in teams_of(catalog, pending) {
+                    self.delivery.until_visible_in(&team, |visible| visible.ready_in(&team) >= request).await;
                 }
             };
             timeout(CHECK_INTERVAL, built).await.ok();
@@ -107,22 +107,23 @@ impl Gateway {
 
     fn is_built(&self, catalog: &Catalog, pending: &PendingSwap) -> bool {
         let has_built =
-            |pool: &Name| self.delivery.visible_in(pool).is_some_and(|it| it.ready_in(pool) >= pending.version);
-        pools_of(catalog, pending).iter().all(has_built)
+            |team: &TeamId| self.delivery.visible_in(team).is_some_and(|it| it.ready_in(team) >= pending.version);
+        teams_of(catalog, pending).iter().all(has_built)
     }
 
     /// The reason to give the request up, if it would put a stopped view in the place of one that runs.
     fn stop_that_fails(&self, catalog: &Catalog, pending: &PendingSwap) -> Option<String> {
         let status = self.uplink.cluster().status().cloned()?;
-        status.pools.iter().find_map(|pool| {
-            let is_own_stop = |view| pool.view_stops.iter().any(|stop| stop.view == view);
-            let was_stopped = |view| pending.stopped_before.get(&view).is_some_and(|pools| pools.contains(&pool.name));
+        status.teams.iter().find_map(|team| {
+            let is_own_stop = |view| team.view_stops.iter().any(|stop| stop.view == view);
+            let was_stopped =
+                |view| pending.stopped_before.get(&view).is_some_and(|pools| pools.contains(&team.name.pool().into()));
             let fails = |&view: &ViewId| match pending.moves.get(&placed_with(catalog, view)) {
-                Some(staged) => assigned_pools(&staged.to).contains(&pool.name),
+                Some(staged) => assigned_pools(&staged.to).contains(team.name.pool()),
                 None => catalog.is_staged(Relation::View(view)) && (is_own_stop(view) || !was_stopped(view)),
             };
-            let name = freshet_sql::name_after_swap(catalog, catalog.stopped_in(pool).into_keys().find(fails)?);
-            Some(format!("the pool \"{}\" has stopped \"{name}\", or something that it reads", pool.name))
+            let name = freshet_sql::name_after_swap(catalog, catalog.stopped_in(team).into_keys().find(fails)?);
+            Some(format!("the pool \"{}\" has stopped \"{name}\", or something that it reads", team.name.pool()))
         })
     }
 
@@ -164,9 +165,14 @@ pub(super) fn placed_with(catalog: &Catalog, id: ViewId) -> ViewId {
     }
 }
 
-/// The pools that must have built something before the request can be applied.
-fn pools_of(catalog: &Catalog, pending: &PendingSwap) -> BTreeSet<Name> {
-    let views = catalog.views.keys().filter(|view| pending.staged.contains(&Relation::View(**view)));
-    let of_staged = views.flat_map(|view| catalog.replicas(*view).into_owned()).map(|replica| replica.pool);
-    of_staged.chain(pending.moves.values().flat_map(|staged| assigned_pools(&staged.to))).collect()
+/// The teams that must have built something before the request can be applied.
+fn teams_of(catalog: &Catalog, pending: &PendingSwap) -> BTreeSet<TeamId> {
+    let mut teams = BTreeSet::new();
+    for &view in catalog.views.keys() {
+        let moves_to = pending.moves.get(&view).map(|staged| assigned_pools(&staged.to)).unwrap_or_default();
+        let is_awaited =
+            |team: &TeamId| pending.staged.contains(&Relation::View(view)) || moves_to.contains(team.pool());
+        teams.extend(catalog.replicas(view).iter().map(|replica| replica.team.clone()).filter(is_awaited));
+    }
+    teams
 }

@@ -10,6 +10,7 @@ use freshet_dataflow::Dataflow;
 use freshet_gateway::Options;
 use freshet_net::{Clock, Network};
 use freshet_protocol::Address;
+use freshet_protocol::team::Replica;
 use freshet_store::Store;
 use freshet_worker::ComputeThread;
 use object_store::memory::InMemory;
@@ -73,7 +74,7 @@ impl Cluster {
         let ((network, address), relay) = (listen().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
         let mut config =
             freshet_worker::Config::new(pool.into(), relay.local_addr().unwrap().to_string().into(), 1, MEMORY);
-        config.pool = pool.into();
+        config.replica = Replica::first(pool);
         let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY), None).unwrap();
         tokio::spawn(freshet_worker::run(config, self.store(), network, compute, pending()));
         tokio::spawn(async move {

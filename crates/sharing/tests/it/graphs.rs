@@ -1,9 +1,9 @@
 //! What is shared, and what is kept from one catalog version to the next.
 
-use freshet_plan::{Catalog, Op, PoolCatalog, Task};
+use freshet_plan::{Catalog, Op, Task, TeamCatalog};
 use freshet_protocol::gateway::BuildChange;
 use freshet_protocol::work::Operation::{Delete, Insert};
-use freshet_sharing::update_pools;
+use freshet_sharing::update_teams;
 
 use crate::harness::Cluster;
 
@@ -66,8 +66,8 @@ fn a_drop_frees_what_the_view_alone_used() {
 /// The coordinator refuses such a change if the build has ended meanwhile, and so has freed those plans.
 #[test]
 fn a_drop_that_goes_back_to_older_plans_reduces_the_build() {
-    let next = |old: &PoolCatalog, sql: &str, is_building| {
-        let mut new = PoolCatalog::unplanned(Catalog { version: old.version.next(), ..old.definitions.clone() });
+    let next = |old: &TeamCatalog, sql: &str, is_building| {
+        let mut new = TeamCatalog::unplanned(Catalog { version: old.version.next(), ..old.definitions.clone() });
         freshet_sql::define(&mut new, &freshet_sql::parse(sql).unwrap()).unwrap();
         (freshet_sharing::update(old, &mut new, is_building, &[]), new)
     };
@@ -75,7 +75,7 @@ fn a_drop_that_goes_back_to_older_plans_reduces_the_build() {
         CREATE MATERIALIZED VIEW narrow AS SELECT max(a * x) FROM f JOIN d USING (k)";
     let newer = "CREATE MATERIALIZED VIEW wide AS SELECT max(a * b * x) FROM f JOIN d USING (k);
         CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM u";
-    let (_, building) = next(&next(&PoolCatalog::default(), older, false).1, newer, false);
+    let (_, building) = next(&next(&TeamCatalog::default(), older, false).1, newer, false);
     assert_eq!(next(&building, "DROP TABLE u CASCADE", true).0, BuildChange::Reduce);
     assert_eq!(next(&building, "DROP MATERIALIZED VIEW wide", true).0, BuildChange::Reduce);
     assert_eq!(next(&building, "DROP MATERIALIZED VIEW other", true).0, BuildChange::Keep);
@@ -278,7 +278,7 @@ fn a_narrower_join_is_a_replan_and_begins_only_while_no_pool_builds_a_view() {
     let change = |old: &Catalog, sql: &str, building: &str| {
         let mut new = Catalog { version: old.version.next(), ..old.clone() };
         freshet_sql::define(&mut new, &freshet_sql::parse(sql).unwrap()).unwrap();
-        let (changes, _) = update_pools(old, &mut new, |pool| pool == building, |_| Vec::new(), &[]).unwrap();
+        let (changes, _) = update_teams(old, &mut new, |team| team.pool() == building, |_| Vec::new(), &[]).unwrap();
         let starting = Vec::from_iter(changes.starting().map(|pool| pool.to_string()));
         (starting.join(","), new.is_replan(new.version), new)
     };

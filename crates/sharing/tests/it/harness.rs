@@ -1,7 +1,7 @@
 //! A cluster in one thread that takes SQL.
 
 use freshet_dataflow::local::Local;
-use freshet_plan::{Catalog, NodeId, PoolCatalog, Relation, TableStatistics, Task, Value};
+use freshet_plan::{Catalog, NodeId, Relation, TableStatistics, Task, TeamCatalog, Value};
 use freshet_protocol::engine::Engine;
 use freshet_protocol::results::{Question, Reply, Source};
 use freshet_protocol::work::Operation;
@@ -21,7 +21,7 @@ impl Cluster {
         cluster
     }
 
-    pub fn catalog(&self) -> &PoolCatalog {
+    pub fn catalog(&self) -> &TeamCatalog {
         self.0.catalog()
     }
 

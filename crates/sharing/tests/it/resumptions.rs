@@ -3,8 +3,8 @@
 use freshet_plan::{Catalog, Relation, Stops};
 use freshet_protocol::kept::{Kept, KeptState};
 use freshet_protocol::results::Failure;
-use freshet_protocol::{DEFAULT_POOL, Epoch};
-use freshet_sharing::{Resumable, Unplannable, update_pools};
+use freshet_protocol::{DEFAULT_POOL, Epoch, TeamId};
+use freshet_sharing::{Resumable, Unplannable, update_teams};
 
 const SCHEMA: &str = "CREATE TABLE marks (n INT) WITH (retention = '1 hour');
     CREATE TABLE pings (at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 minute')";
@@ -15,7 +15,7 @@ const RESUME: &str = "ALTER MATERIALIZED VIEW reader RESUME";
 fn apply(old: &Catalog, sql: &str, stops: &Stops, kept: &[Resumable]) -> Result<Catalog, Unplannable> {
     let mut new = Catalog { version: old.version.next(), ..old.clone() };
     freshet_sql::define_request(&mut new, &freshet_sql::parse(sql).unwrap(), stops).unwrap();
-    update_pools(old, &mut new, |_| false, |_| stops.views.keys().copied().collect(), kept).map(|_| new)
+    update_teams(old, &mut new, |_| false, |_| stops.views.keys().copied().collect(), kept).map(|_| new)
 }
 
 /// Whether the request is accepted while these views are stopped, each with the epoch of its kept checkpoint.
@@ -25,9 +25,9 @@ fn is_accepted(schema: &str, stopped: &[(&str, Option<u64>)], request: &str) -> 
     for (name, epoch) in stopped {
         let Some(Relation::View(view)) = old.find(name) else { panic!("no view {name}") };
         stops.views.insert(view, [(DEFAULT_POOL.into(), Failure::out_of_memory(view))].into());
-        let (pool, catalog, built) = (DEFAULT_POOL.into(), Default::default(), old.version);
-        let state = epoch.map(|epoch| KeptState { pool, epoch: Epoch(epoch), catalog, built });
-        let catalog = state.is_some().then(|| old.clone().into_pool("default"));
+        let (team, catalog, built) = (TeamId::default(), Default::default(), old.version);
+        let state = epoch.map(|epoch| KeptState { team, epoch: Epoch(epoch), catalog, built });
+        let catalog = state.is_some().then(|| old.clone().into_team(&TeamId::default()));
         kept.push(Resumable { kept: Kept { views: [(view, view)].into(), state, ..Kept::default() }, catalog });
     }
     match apply(&old, request, &stops, &kept) {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use freshet_protocol::gateway::{BuildChange, BuildChanges, PoolRules, PoolSettings, Sealed, Verdict};
-use freshet_protocol::{Name, ViewId};
+use freshet_protocol::gateway::{BuildChange, BuildChanges, PoolSettings, Sealed, TeamRules, Verdict};
+use freshet_protocol::{TeamId, ViewId};
 use freshet_store::Block;
 use freshet_uplink::Uplink;
 use tokio::time::{sleep, timeout};
@@ -34,7 +34,7 @@ pub async fn administer(world: &World, ids: impl Iterator<Item = ViewId>, mut di
 pub async fn cancel_stopped_replan(world: &World) -> Option<()> {
     let status = world.status()?;
     let version = status.build.as_ref()?.version;
-    status.pools.iter().flat_map(|pool| &pool.view_stops).find(|stop| stop.view == ViewId::of_replan(version))?;
+    status.teams.iter().flat_map(|pool| &pool.view_stops).find(|stop| stop.view == ViewId::of_replan(version))?;
     let uplink = world.uplinks().into_iter().find(|uplink| uplink.cluster().has_leader())?;
     let cancel = |catalog: &mut Catalog, _| catalog.views.retain(|view| view.created != version);
     timeout(Duration::from_secs(5), alter(world, &uplink, cancel)).await.ok()?
@@ -86,7 +86,7 @@ pub(super) async fn alter(world: &World, uplink: &Uplink, change: impl FnOnce(&m
     let mut catalog = world.recorder.history().catalogs.get(&base)?.clone();
     catalog.fragile = catalog.fragile.or(world.scenario.runaways.then(Default::default));
     change(&mut catalog, newest.clone());
-    let build_change = |(pool, (name, _)): (usize, &(Name, PoolSettings))| {
+    let build_change = |(pool, (name, _)): (usize, &(TeamId, PoolSettings))| {
         let made_in = |version| catalog.views.iter().find(|view| view.is_in(pool) && view.created == version);
         let change = match made_in(version) {
             Some(view) => {
@@ -98,11 +98,11 @@ pub(super) async fn alter(world: &World, uplink: &Uplink, change: impl FnOnce(&m
         };
         (name.clone(), change)
     };
-    let by_pool = world.scenario.pools.iter().enumerate().map(build_change).collect();
-    let build = BuildChanges { by_pool, end_together: version.0 % 4 == 0 };
-    let rules = |(pool, (name, settings)): (usize, &(Name, PoolSettings))| {
+    let by_team = world.scenario.pools.iter().enumerate().map(build_change).collect();
+    let build = BuildChanges { by_team, end_together: version.0 % 4 == 0 };
+    let rules = |(pool, (name, settings)): (usize, &(TeamId, PoolSettings))| {
         let views = || catalog.views.iter().filter(|view| view.is_in(pool));
-        PoolRules {
+        TeamRules {
             name: name.clone(),
             settings: *settings,
             views: views().map(|view| view.id).collect(),

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, Question, Reply, Source};
-use freshet_protocol::{Epoch, Name, ViewId};
+use freshet_protocol::{Epoch, TeamId, ViewId};
 use freshet_uplink::{Unread, Uplink};
 
 use crate::history::{Reading, Recorder};
@@ -15,7 +15,7 @@ use crate::world::{Dice, Host};
 
 struct Reader {
     /// The names of all pools, and the position of the one that it follows.
-    pools: Vec<Name>,
+    pools: Vec<TeamId>,
     pool: usize,
     /// It asks that pool.
     uplink: Uplink,
@@ -26,7 +26,7 @@ struct Reader {
 }
 
 /// Follows each of the pools at its own pace.
-pub async fn read(host: Host, uplink: Uplink, pools: Vec<Name>, recorder: Recorder, mut dice: Dice) {
+pub async fn read(host: Host, uplink: Uplink, pools: Vec<TeamId>, recorder: Recorder, mut dice: Dice) {
     let mut all_dice: Vec<Dice> = (1..pools.len()).map(|_| dice.fork()).collect();
     all_dice.insert(0, dice);
     let readers = all_dice.into_iter().enumerate().map(|(pool, dice)| {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_plan::Purpose;
-use freshet_protocol::{Epoch, Name};
+use freshet_protocol::{Epoch, TeamId};
 use futures::future::join;
 use tokio::time::Instant;
 
@@ -87,7 +87,7 @@ impl Client<'_> {
         let all = &self.world.scenario.pools;
         let chosen: usize = self.dice.within(1..1 << all.len());
         let names = all.iter().enumerate().filter(|(position, _)| chosen >> position & 1 == 1);
-        names.map(|(_, (name, _))| &**name).collect::<Vec<_>>().join(",")
+        names.map(|(_, (name, _))| name.pool()).collect::<Vec<_>>().join(",")
     }
 
     async fn move_view(&mut self) {
@@ -134,12 +134,12 @@ impl Client<'_> {
     }
 
     /// The pools that have a view for such a purpose.
-    fn pools_that(&self, has_purpose: impl Fn(Purpose) -> bool) -> BTreeSet<Name> {
+    fn pools_that(&self, has_purpose: impl Fn(Purpose) -> bool) -> BTreeSet<TeamId> {
         let replicas = self.catalog.views.keys().flat_map(|view| self.catalog.replicas(*view).into_owned());
-        replicas.filter(|replica| has_purpose(replica.purpose)).map(|replica| replica.pool).collect()
+        replicas.filter(|replica| has_purpose(replica.purpose)).map(|replica| replica.team).collect()
     }
 
-    fn have_computed(&mut self, pools: &BTreeSet<Name>, epoch: Epoch) -> bool {
+    fn have_computed(&mut self, pools: &BTreeSet<TeamId>, epoch: Epoch) -> bool {
         let uplink = self.world.uplink(&mut self.dice);
         pools.iter().all(|pool| uplink.cluster().computed_epoch(pool) >= Some(epoch))
     }

@@ -14,7 +14,7 @@ use freshet_plan::{Catalog, Relation, Stops, Type, Value};
 use freshet_protocol::gateway::{Sequence, TableRules, Verdict, Write};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
-use freshet_protocol::{Epoch, TableId};
+use freshet_protocol::{Epoch, TableId, TeamId};
 use freshet_rows::{Changes, Codec, array_of, encode_slice};
 use freshet_sharing::Resumable;
 use freshet_store::Block;
@@ -163,8 +163,8 @@ impl Client<'_> {
         new.note_redefinitions(&self.catalog);
         new.epochs.insert(self.catalog.version, self.catalog_since);
         assert!(!freshet_sharing::lacks_kept(&self.catalog, &new, kept), "nothing is kept of a stopped view");
-        let stopped = |_: &str| stops.views.keys().copied().collect();
-        let (build, mut pools) = freshet_sharing::update_pools(&self.catalog, &mut new, |_| false, stopped, kept)
+        let stopped = |_: &TeamId| stops.views.keys().copied().collect();
+        let (build, mut pools) = freshet_sharing::update_teams(&self.catalog, &mut new, |_| false, stopped, kept)
             .unwrap_or_else(|_| panic!("no view over a retention is moved"));
         // One halt is to stop a view, without a trial.
         pools.iter_mut().for_each(|pool| pool.irreplaceable = Default::default());
@@ -252,7 +252,7 @@ impl Client<'_> {
     /// Whether the view could be read. It must be right if it could.
     async fn check(&mut self, view: &View) -> bool {
         let Some(Relation::View(id)) = self.catalog.find(view.name) else { panic!("there is no view {}", view.name) };
-        let pools = self.catalog.serving_replicas(id).into_iter().map(|replica| replica.pool);
+        let pools = self.catalog.serving_replicas(id).into_iter().map(|replica| replica.team);
         let uplink = self.world.uplink(&mut self.dice).among(pools);
         let codec = Codec::rows(&vec![Type::Int8; self.catalog.views[&id].columns.len()]);
         let read = async {

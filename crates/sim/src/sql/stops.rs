@@ -20,7 +20,7 @@ pub async fn stop_and_resume(world: &World, dice: Dice) -> usize {
             .define(&format!("CREATE MATERIALIZED VIEW {} WITH (pool = '{pool}') AS {}", view.name, view.query))
             .await;
     }
-    client.change_catalog(|catalog| _ = catalog.pools.settings.insert(pool, settings)).await;
+    client.change_catalog(|catalog| _ = catalog.pools.settings.insert(pool.pool().into(), settings)).await;
     client.expects_stops = true;
     let mut resumed = 0;
     while world.is_stormy() || resumed == 0 {
@@ -54,9 +54,9 @@ impl Client<'_> {
         let Some(status) = self.world.status() else { return 0 };
         let Ok(Some(kept)) = timeout(PATIENCE, self.read_kept(&status)).await else { return 0 };
         let mut stops = Stops::default();
-        for pool in &status.pools {
+        for pool in &status.teams {
             for (view, failure) in self.catalog.stopped_in(pool) {
-                stops.views.insert(view, BTreeMap::from([(pool.name.clone(), failure)]));
+                stops.views.insert(view, BTreeMap::from([(pool.name.pool().into(), failure)]));
             }
         }
         let names = stops.views.keys().map(|view| &self.catalog.views[view].name);
@@ -76,7 +76,7 @@ impl Client<'_> {
             let mut catalog = None;
             if let Some(state) = &kept.state {
                 let bytes = uplink.store().read_one(state.catalog.extent?).await.ok()?;
-                catalog = Some(Catalog::decode(&bytes).expect("a client wrote it").into_pool(&state.pool));
+                catalog = Some(Catalog::decode(&bytes).expect("a client wrote it").into_team(&state.team));
             }
             all.push(Resumable { kept, catalog });
         }

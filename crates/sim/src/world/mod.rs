@@ -195,7 +195,7 @@ impl World {
                     let config = self.scenario.worker(name, machine.pool, machine.threads, machine.memory_budget);
                     let config = freshet_worker::Config { clock, ..config };
                     let engine: Box<dyn Simulated> = if self.scenario.real_engine {
-                        let mut dataflow = Dataflow::new(1, config.memory_budget).in_pool(config.pool.clone());
+                        let mut dataflow = Dataflow::new(1, config.memory_budget).in_team(config.replica.team.clone());
                         if self.scenario.spilling {
                             dataflow.spill_beyond(0, std::sync::Arc::new(self.bucket.clone()));
                         }

@@ -138,7 +138,7 @@ async fn scan(
     mut take: impl FnMut(&[u8]),
 ) -> Result<bool, String> {
     let mut contents =
-        gateway.uplink.among(route.pools()).contents(source, epoch).up_to(gateway.delivery.page_bytes_max());
+        gateway.uplink.among(route.teams()).contents(source, epoch).up_to(gateway.delivery.page_bytes_max());
     loop {
         match patiently(contents.next()).await? {
             Ok(Some(pages)) => pages.iter().for_each(|page| take(page)),

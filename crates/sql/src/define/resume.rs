@@ -81,7 +81,7 @@ impl Definer<'_> {
     /// A pool that serves the view, and has not stopped it.
     fn running_in(&self, view: ViewId) -> Option<Name> {
         let replicas = self.catalog.serving_replicas(view).into_iter().filter(|_| view.0 < self.first_id);
-        replicas.map(|replica| replica.pool).find(|pool| !self.is_stopped_in(view, pool))
+        replicas.map(|replica| Name::from(replica.team.pool())).find(|pool| !self.is_stopped_in(view, pool))
     }
 
     /// Why the view is stopped, if no pool serves it.
@@ -114,7 +114,7 @@ impl Definer<'_> {
     fn check_sources(&self, view: ViewId) -> Result<()> {
         let mut pools = self.pools_of(view);
         if view.0 < self.first_id {
-            pools.extend(self.catalog.replicas(view).iter().map(|replica| replica.pool.clone()));
+            pools.extend(self.catalog.replicas(view).iter().map(|replica| replica.team.pool().into()));
         }
         for source in self.catalog.sources_of(view) {
             match source {

@@ -2,7 +2,7 @@
 
 use freshet_plan::{Catalog, GivenUp, Outcome, Relation, Stops};
 use freshet_protocol::results::Failure;
-use freshet_protocol::{DEFAULT_POOL, ViewId};
+use freshet_protocol::{DEFAULT_POOL, TeamId, ViewId};
 use freshet_sql::{Defined, define_request, parse, swap};
 
 /// A catalog, and what its default pool has stopped.
@@ -60,7 +60,7 @@ impl Scene {
     fn left_stopped(&self) -> Vec<&str> {
         self.catalog
             .clone()
-            .into_pool("default")
+            .into_team(&TeamId::default())
             .stopped_views(&[], &[])
             .keys()
             .map(|view| &*self.catalog.views[view].name)

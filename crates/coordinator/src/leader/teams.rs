@@ -1,0 +1,275 @@
+//! Which teams there are, and what they decide together.
+//!
+//! A team is opened when its first worker calls, and closed once it has neither workers nor views. One that falls too
+//! far behind begins again with its views stopped, so that the log need not be kept for it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use freshet_protocol::control::{Order, Report};
+use freshet_protocol::gateway::PoolSettings;
+use freshet_protocol::results::Failure;
+use freshet_protocol::stop::StoppedTable;
+use freshet_protocol::team::Replica;
+use freshet_protocol::{Epoch, Message, Peer};
+use tokio::time::Instant;
+
+use super::Leader;
+use super::workers::Crew;
+use crate::log::{Ledger, Record, ReplicaRecord, Seal};
+
+/// A team without views is closed after its last worker has been away for this long.
+const CLOSE_AFTER: Duration = Duration::from_secs(10);
+/// An epoch adds at most this much to a team's lag. Sealed time jumps after an outage or a restore, and when a leader takes
+/// over whose clock is ahead. None of that must get views stopped.
+const EPOCH_LAG_MAX: Duration = Duration::from_secs(5);
+
+/// A team that holds producers back does so, replica or not, once an acknowledged row has waited for it this long.
+const STAND_IN_MAX: Duration = Duration::from_secs(3);
+
+impl Leader {
+    /// Whether the sender is welcome. The first worker of a team is not: it calls again, and by then the team is open.
+    pub(super) fn report(&mut self, now: Instant, peer: &Peer, report: Report) -> bool {
+        let Report::Hello(identity, _) = &report else {
+            let mut crew = self.crews.values_mut().find(|crew| crew.steering.roster.knows(peer));
+            if let Report::Heartbeat(vitals) = &report
+                && let Some(clock) = vitals.clock
+                && let Some(known) = crew.as_mut().and_then(|crew| crew.steering.roster.heard_from(now, peer))
+            {
+                self.timekeeper.hear(now, Some(&known.identity.name), clock);
+            }
+            return crew.is_some_and(|crew| crew.report(now, &self.ledger.replica(&crew.id), peer, report));
+        };
+        if self.ledger.distrusted_workers.contains(&identity.incarnation) {
+            self.outbox.push((peer.clone(), Message::Order(self.term, Order::Restart)));
+            return true;
+        }
+        let (worker, own) = (identity.name.clone(), identity.replica.clone());
+        let has_namesake = self.crews.values().filter(|crew| crew.id != own).any(|crew| {
+            let roster = &crew.steering.roster;
+            roster.get(&worker).is_some_and(|known| roster.is_alive(now, known))
+        });
+        let had_met_member = self.has_met_member(&own);
+        let Some(crew) = self.crews.get_mut(&own) else {
+            self.unopened.insert(own);
+            return false;
+        };
+        let is_welcome = !has_namesake && crew.report(now, &self.ledger.replica(&own), peer, report);
+        if !is_welcome {
+            self.problem = Some(format!("two running workers are named {worker}; rename one"));
+        } else if !had_met_member {
+            self.announce_members(&own, &self.gateways.iter().cloned().collect::<Vec<_>>());
+        }
+        is_welcome
+    }
+
+    pub(super) fn default_crew(&self) -> &Crew {
+        &self.crews[&Replica::default()]
+    }
+
+    /// Sums up every team's reports, and sends each the epochs that it can take.
+    pub(super) fn observe(&mut self, now: Instant) {
+        for crew in self.crews.values_mut() {
+            let ledger = self.ledger.replica(&crew.id);
+            crew.observe(now, &ledger);
+            crew.dispatch(&ledger);
+
+            let (builder, admission) = (self.sealer.builders.of(&crew.id.team), &crew.admission);
+            let paces = ledger.paces_build();
+            builder.observe(now, if paces { admission.computed() } else { ledger.sealed().epoch });
+            builder.note_checkpoint(if paces { ledger.checkpoint.epoch } else { ledger.sealed().epoch });
+            if !ledger.is_building() {
+                builder.usual_latency = admission.latency();
+            }
+            builder.workers = if paces { ledger.members.workers.len() as u64 } else { 0 };
+            builder.short_of_memory = paces && (admission.short_of_memory.is_some() || admission.needs_checkpoint());
+            builder.rows_that_fit = paces.then(|| admission.rows_that_fit() as u64);
+            builder.bytes_that_fit = Some(admission.bytes_that_fit());
+            builder.state_bytes = crew.steering.roster.iter().map(|known| known.vitals.state_bytes).sum();
+        }
+
+        let replicates = |crew: &&Crew| self.ledger.rules_of(&crew.id.team).is_some_and(|rules| rules.replicates);
+        let replicas = self.crews.values().filter(replicates);
+        self.sealer.replica_computed = replicas.map(|crew| crew.admission.computed()).max().unwrap_or_default();
+        self.sealer.default_computed = self.default_crew().admission.computed();
+    }
+
+    /// The teams whose pace producers must keep.
+    pub(super) fn pacing_crews(&self, now: Instant) -> impl Iterator<Item = &Crew> {
+        let holds_back =
+            |crew: &&Crew| self.ledger.has_views(&crew.id.team) && self.ledger.settings_of(&crew.id.team).backpressure;
+        let crews = std::iter::once(self.default_crew()).chain(self.crews.values().filter(holds_back));
+        crews.map(move |crew| self.stand_in(now, crew).unwrap_or(crew))
+    }
+
+    /// The team that holds producers back the most, among those that may.
+    pub(super) fn strictest_crew(&self, now: Instant) -> &Crew {
+        let strictness = |crew: &&Crew| {
+            let room = crew.admission.room(now);
+            (room > 0, crew.admission.short_of_memory.is_none(), room)
+        };
+        self.pacing_crews(now).min_by_key(strictness).expect("there is a default pool")
+    }
+
+    /// While a team with replicated views recovers from the loss of a worker, producers keep the pace of a replica. If they
+    /// were held back, the replica would have nothing fresh to serve.
+    fn stand_in(&self, now: Instant, crew: &Crew) -> Option<&Crew> {
+        let replicates = |crew: &Crew| self.ledger.rules_of(&crew.id.team).is_some_and(|rules| rules.replicates);
+        let is_recovering = |crew: &Crew| crew.steering.is_recovering(now, &self.ledger.replica(&crew.id));
+        let is_brief = crew.admission.backlog_age(now) < STAND_IN_MAX && crew.admission.short_of_memory.is_none();
+        if !replicates(crew) || !is_brief || !is_recovering(crew) {
+            return None;
+        }
+        self.crews.values().find(|other| replicates(other) && !is_recovering(other) && other.admission.room(now) > 0)
+    }
+
+    /// The teams' records for the next entry. `seal` is the epoch that it seals, if any.
+    pub(super) fn steer_crews(&mut self, now: Instant, seal: Option<&Seal>) -> Vec<Record> {
+        let new_rules = seal.and_then(|seal| seal.teams.as_deref());
+        let opened = std::mem::take(&mut self.unopened).into_iter().filter(|name| !self.ledger.is_open(name));
+        let mut records: Vec<_> = opened.map(|name| Record::Replica(name, ReplicaRecord::Opened(Vec::new()))).collect();
+        let mut unused = self.ledger.generation.next();
+        for name in self.crews.keys().cloned().collect::<Vec<_>>() {
+            // The team would take a view for dropped that this entry gives back to it, so it decides in the next entry.
+            if new_rules
+                .into_iter()
+                .flatten()
+                .any(|rules| rules.name == name.team && self.ledger.replica(&name).gets_back(rules))
+            {
+                continue;
+            }
+            // Nor may it stop a replan that this entry ends.
+            if seal
+                .and_then(|seal| seal.builds.get(&name.team))
+                .is_some_and(|(step, build)| step.last && build.ends_with_others)
+            {
+                continue;
+            }
+            if new_rules.is_none()
+                && let Some(record) = self.close_or_reopen(now, &name)
+            {
+                records.push(Record::Replica(name, record));
+                continue;
+            }
+            let crew = self.crews.get_mut(&name).expect("it was just listed");
+            // That is not worth an entry of its own, and a `DROP` comes with a seal.
+            let reached = seal.and_then(|_| self.ledger.replica(&name).note_reached(crew.admission.computed()));
+            records.extend(reached.map(|record| Record::Replica(name.clone(), record)));
+            for record in crew.steering.decide(now, &self.ledger.replica(&name), &crew.admission, unused) {
+                if matches!(record, ReplicaRecord::Members(_)) {
+                    unused = unused.next();
+                }
+                crew.proposed(&record);
+                records.push(Record::Replica(name.clone(), record));
+            }
+        }
+        records
+    }
+
+    fn close_or_reopen(&self, now: Instant, name: &Replica) -> Option<ReplicaRecord> {
+        if name.team.is_default() {
+            return None;
+        }
+        let (crew, ledger) = (&self.crews[name], self.ledger.replica(name));
+        // The checkpoint that the team would begin from must not be of a time when it had views that are now gone.
+        let fork = self.ledger.default_replica().checkpoint.epoch;
+        if fork < ledger.state.emptied {
+            return None;
+        }
+        if !self.ledger.has_views(&name.team) && crew.steering.roster.is_deserted(now, CLOSE_AFTER) {
+            return Some(ReplicaRecord::Closed);
+        }
+        // A team without views loses nothing by beginning again, from a checkpoint that has what it could not apply.
+        let is_own = |stop: &StoppedTable| {
+            let runs_in_default = !self.ledger.default_replica().members.has_stopped_table(stop.table);
+            stop.is_stopped() && runs_in_default && self.ledger.tables.contains_key(&stop.table)
+        };
+        if !self.ledger.has_views(&name.team)
+            && fork > ledger.members.start.max(ledger.state.forked)
+            && ledger.members.stopped_tables.iter().any(is_own)
+        {
+            return Some(ReplicaRecord::Opened(Vec::new()));
+        }
+        // A team for which nothing waits only has to let go of the log in the end. It needs time to load its state.
+        let settings = if ledger.is_awaited() { self.ledger.settings_of(&name.team) } else { PoolSettings::default() };
+        // A new leader must hear from the workers before it can know how far they have come.
+        let is_known = now - self.leading_since > CLOSE_AFTER;
+        let is_lost = || is_behind_by(&self.ledger, crew.furthest, settings.max_lag);
+        if settings.backpressure || !is_known || fork <= crew.furthest || !is_lost() {
+            return None;
+        }
+        tracing::warn!(team = %name, max_lag = ?settings.max_lag, "a pool is too far behind; stopping its views");
+        let message = format!(
+            "the view was stopped, because pool {} fell further behind than its max_lag of {:?}",
+            name.team.pool(),
+            settings.max_lag
+        );
+        let views = self.ledger.rules_of(&name.team).into_iter().flat_map(|rules| rules.views.iter());
+        // The replay still has the views that were dropped since, and the new checkpoint has no state for them either.
+        let views: BTreeSet<_> = views.chain(ledger.state.dropped.iter().map(|(_, view)| *view)).collect();
+        Some(ReplicaRecord::Opened(
+            views.into_iter().map(|view| Failure::stopped(view, "pool_too_far_behind", &message)).collect(),
+        ))
+    }
+
+    /// Carries out a team's record that has become durable.
+    pub(super) fn crew_committed(&mut self, now: Instant, name: &Replica, record: &ReplicaRecord) {
+        let before = match record {
+            ReplicaRecord::Opened(_) => {
+                tracing::info!(team = %name, "opened a team");
+                let crew = Crew::new(&self.config, now, self.term, &self.ledger.replica(name));
+                self.crews.insert(name.clone(), crew)
+            }
+            ReplicaRecord::Closed => {
+                tracing::info!(team = %name, "closed a team");
+                self.sealer.builders.forget(&name.team);
+                self.crews.remove(name)
+            }
+            _ => {
+                let crew = self.crews.get_mut(name).expect("only an open pool has records");
+                crew.committed(now, &self.ledger.replica(name), record);
+                None
+            }
+        };
+        // Its workers are hung up on, and enroll again when they call back.
+        if let Some(before) = before {
+            self.hang_ups.extend(before.steering.roster.iter().filter_map(|known| known.peer.clone()));
+        }
+        if matches!(record, ReplicaRecord::Members(_)) {
+            // First, so that a client who is told of a stop by the new members finds it in the status too.
+            self.send_status(now);
+            self.announce_members(name, &self.gateways.iter().cloned().collect::<Vec<_>>());
+        }
+    }
+}
+
+/// Whether the epochs after `computed` span more than `lag` of the time in which the cluster was running.
+fn is_behind_by(ledger: &Ledger, computed: Epoch, lag: Duration) -> bool {
+    let times = || ledger.epochs_after(computed).map(|work| work.time);
+    let steps = times().zip(times().skip(1)).map(|(earlier, later)| later.since(earlier).min(EPOCH_LAG_MAX));
+    // The first test spares a team that keeps within its lag the sum.
+    times().next().is_some_and(|first| ledger.sealed().time.since(first) > lag) && steps.sum::<Duration>() > lag
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use freshet_protocol::Timestamp;
+    use freshet_protocol::gateway::Sealed;
+    use freshet_protocol::work::Work;
+
+    use super::*;
+
+    #[test]
+    fn downtime_does_not_count_against_max_lag() {
+        // An epoch a second, with an outage of an hour after the first ten.
+        let mut ledger = Ledger::default();
+        for epoch in 1..=60 {
+            let time = Timestamp(0) + Duration::from_secs(epoch + if epoch > 10 { 3600 } else { 0 });
+            ledger.epochs.push_back(Arc::new(Work { epoch: Epoch(epoch), time, ..Work::default() }));
+            ledger.recent.push_back(Sealed { epoch: Epoch(epoch), time, ..ledger.sealed() });
+            assert_eq!(is_behind_by(&ledger, Epoch(0), Duration::from_secs(40)), epoch > 37, "epoch {epoch}");
+        }
+    }
+}
