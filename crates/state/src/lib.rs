@@ -24,6 +24,7 @@ mod map;
 mod memory;
 mod memory_store;
 mod merged;
+mod netting;
 mod order;
 mod record;
 mod run;

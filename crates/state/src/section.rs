@@ -15,11 +15,15 @@ use freshet_protocol::{VNODES, Vnode};
 
 use crate::backlog::Backlog;
 use crate::disk::Disk;
+use crate::netting::net;
 use crate::record::{Malformed, Reader, Record, tag, write_unsigned};
 use crate::shard::Shard;
 use crate::sorted::RunEdit;
 use crate::state::{SLOTS, State, flags};
 use crate::table::{Kind, TableName};
+
+/// What a change takes in a journal, by which their number is guessed.
+const TYPICAL_CHANGE_BYTES: usize = 40;
 
 #[derive(Clone, Default)]
 struct Section {
@@ -79,8 +83,9 @@ impl State {
         for node in self.nodes.values().filter(|node| node.dropped.is_none_or(|dropped| dropped > upto)) {
             for table in node.tables_to_read() {
                 let name = table.name;
-                for change in table.journal.between(after, upto).filter(|change| !is_whole[change.vnode.index()]) {
-                    sections[change.vnode.index()][0].of(name).extend_from_slice(change.forward);
+                let changes = table.journal.between(after, upto).filter(|change| !is_whole[change.vnode.index()]);
+                for (vnode, record) in net(changes, table.journal.bytes_between(after, upto) / TYPICAL_CHANGE_BYTES) {
+                    record.write(sections[vnode.index()][0].of(name));
                 }
                 if whole.is_empty() {
                     continue;
