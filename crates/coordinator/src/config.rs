@@ -13,8 +13,10 @@ pub struct Config {
     /// Epochs lengthen by themselves up to this, while that relieves busy workers. When the workers are behind, input
     /// gathers for longer.
     pub epoch_interval_max: Duration,
-    /// A crash costs the replay of about this much. Beyond 333 workers it grows, to twice as long at most.
+    /// The least time between two checkpoints that nothing waits for. Beyond 333 workers it grows, to twice as long at most.
     pub checkpoint_interval: Duration,
+    /// They are up to this far apart while the epochs since the last one could be replayed quickly.
+    pub checkpoint_interval_max: Duration,
     /// A worker that is silent for this long is given up. Being wrong costs a recovery, never an answer.
     pub failure_timeout: Duration,
     /// What vnodes cost is averaged over this long. A worker must be uneven in two such windows before any move.
@@ -40,6 +42,7 @@ impl Config {
             epoch_interval: Duration::from_millis(100),
             epoch_interval_max: Duration::from_millis(500),
             checkpoint_interval: Duration::from_secs(1),
+            checkpoint_interval_max: Duration::from_secs(5),
             failure_timeout: Duration::from_secs(1),
             skew_window: Duration::from_secs(6),
             routing: None,

@@ -26,7 +26,7 @@ pub struct Flags {
     /// Epochs lengthen by themselves up to this, while that relieves busy workers [default: 500ms]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     epoch_interval_max: Option<Duration>,
-    /// A crash costs the replay of about this much; beyond 333 workers, up to twice that [default: 1s]
+    /// The time between checkpoints, which a crash replays; beyond 333 workers, up to twice that [default: 1s to 5s, by what a replay would cost]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     checkpoint_interval: Option<Duration>,
     /// A worker that is silent for this long is declared dead. At least 500ms [default: 1s]
@@ -65,6 +65,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     let config = Config {
         epoch_interval: flags.epoch_interval.unwrap_or(usual.epoch_interval),
         epoch_interval_max: flags.epoch_interval_max.unwrap_or(usual.epoch_interval_max),
+        checkpoint_interval_max: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval_max),
         checkpoint_interval: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval),
         failure_timeout: flags.failure_timeout.unwrap_or(usual.failure_timeout),
         routing: flags.route,

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use freshet_coordinator::{Ledger, ReplicaState};
 use freshet_format2 as old;
 use freshet_plan::{Catalog, Envelope, Plans, Relation, RowSecurity, TeamPlan, ZoneName};
-use freshet_protocol::index::Index;
+use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::team::Replica;
 use freshet_protocol::work::Page;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Extent, Name, TableId, TeamId};
@@ -137,8 +137,19 @@ pub fn page(old: &old::epochs::Page) -> Result<Page> {
     Tree::of(old).into_type()
 }
 
+/// Its extents move to one list. The links themselves stay as they are, and a worker tells them by their first bytes.
 pub fn index(old: &old::epochs::Index) -> Result<Index> {
-    Tree::of(old).into_type()
+    let (mut tree, mut extents) = (Tree::of(old), Vec::<old::epochs::ShortExtent>::new());
+    tree.replace("Chain", |Chain { since, bytes, links, runs }| {
+        let [links, runs] = [links, runs].map(|mut list| {
+            let first = extents.len() as u32;
+            extents.append(&mut list);
+            Vec::from_iter(first..extents.len() as u32)
+        });
+        Ok(Chain { since, bytes, links, runs })
+    })?;
+    tree.edit("Index", |index| index.add("extents", &extents))?;
+    tree.into_type()
 }
 
 pub fn identity(old: &old::identity::Identity) -> Result<Identity> {

@@ -13,7 +13,8 @@ pub struct Chain<Link = Extent> {
     pub since: Epoch,
     /// How much there is to load, once it is unpacked.
     pub bytes: u64,
-    /// Oldest first. Each is a block of one or more sections, none of them later than its object.
+    /// Oldest first. Each is a block with one or more of the vnode's sections, none
+    /// of them later than its object. The chains of other vnodes may lead through the same block.
     pub links: Vec<Link>,
     /// Where the vnode's sorted runs are, roughly oldest first. The sections say what they mean: see [`crate::runs`].
     /// These are plain ranges of their objects and not blocks. The engine has checksums of its own in them.
@@ -24,11 +25,16 @@ impl Chain {
     pub const EMPTY: Chain = Chain { since: Epoch(0), bytes: 0, links: Vec::new(), runs: Vec::new() };
 }
 
-/// Chains, with each object spelled out once. A vnode that is not listed is empty.
+/// Chains, with each object and each extent spelled out once. A vnode that is not listed is empty.
+///
+/// Vnodes that share their links have equal lists of numbers, which compress to next to nothing. So an index is small
+/// although it is complete, and no reader needs an earlier one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Index {
     objects: Vec<ObjectKey>,
-    chains: BTreeMap<Vnode, Chain<ShortExtent>>,
+    extents: Vec<ShortExtent>,
+    /// They name positions in `extents`.
+    chains: BTreeMap<Vnode, Chain<u32>>,
     /// Set while a merge is writing sorted runs that a later checkpoint will name. Its objects were born in this epoch,
     /// so no state object that is as young may be collected.
     pub merging_since: Option<Epoch>,
@@ -41,22 +47,39 @@ struct ShortExtent {
     len: u32,
 }
 
+/// Distinct items, in the order in which they first came.
+struct Numbered<T> {
+    items: Vec<T>,
+    numbers: BTreeMap<T, u32>,
+}
+
+impl<T> Default for Numbered<T> {
+    fn default() -> Self {
+        Numbered { items: Vec::new(), numbers: BTreeMap::new() }
+    }
+}
+
+impl<T: Copy + Ord> Numbered<T> {
+    fn number(&mut self, item: T) -> u32 {
+        *self.numbers.entry(item).or_insert_with(|| {
+            self.items.push(item);
+            self.items.len() as u32 - 1
+        })
+    }
+}
+
 impl Index {
     pub fn new(chains: &BTreeMap<Vnode, Chain>) -> Index {
-        let (mut objects, mut numbers) = (Vec::new(), BTreeMap::new());
-        let mut shorten = |&Extent { object, offset, len }| {
-            let object = *numbers.entry(object).or_insert_with(|| {
-                objects.push(object);
-                objects.len() as u32 - 1
-            });
-            ShortExtent { object, offset, len }
-        };
+        let (mut objects, mut extents) = (Numbered::default(), Numbered::default());
         let chains = chains.iter().filter(|(_, chain)| !chain.links.is_empty());
         let chains = chains.map(|(&vnode, &Chain { since, bytes, ref links, ref runs })| {
-            let [links, runs] = [links, runs].map(|extents| extents.iter().map(&mut shorten).collect());
+            let [links, runs] = [links, runs].map(|list| list.iter().map(|extent| extents.number(*extent)).collect());
             (vnode, Chain { since, bytes, links, runs })
         });
-        Index { chains: chains.collect(), objects, merging_since: None }
+        let chains = chains.collect();
+        let shorten = |Extent { object, offset, len }| ShortExtent { object: objects.number(object), offset, len };
+        let extents = extents.items.into_iter().map(shorten).collect();
+        Index { objects: objects.items, extents, chains, merging_since: None }
     }
 
     /// Every object that a chain leads through, or that holds a sorted run.
@@ -69,7 +92,8 @@ impl Index {
         let Some(&Chain { since, bytes, ref links, ref runs }) = self.chains.get(&vnode) else {
             return Some(Chain::EMPTY);
         };
-        let extent = |&ShortExtent { object, offset, len }| {
+        let extent = |&number: &u32| {
+            let &ShortExtent { object, offset, len } = self.extents.get(number as usize)?;
             self.objects.get(object as usize).map(|&object| Extent { object, offset, len })
         };
         let [links, runs] = [links, runs].map(|extents| extents.iter().map(extent).collect::<Option<_>>());

@@ -59,6 +59,8 @@ pub struct Scenario {
     pub exchange: Budget,
     pub chain_links_max: usize,
     pub checkpoint_interval: Duration,
+    /// Checkpoints may be so many times as far apart while a replay would be quick.
+    pub checkpoint_stretch: u32,
     /// Garbage and the log are collected as soon as the protocol allows, well within the length of a fault.
     pub hasty_collector: bool,
 }
@@ -110,6 +112,7 @@ impl Scenario {
             exchange: if dice.chance(0.3) { Budget { reserved: 2000, lendable: 200 } } else { Budget::default() },
             chain_links_max: dice.pick(&[1, 2, 4, 64]),
             checkpoint_interval: millis(dice.pick(&[200, 2000])),
+            checkpoint_stretch: [1, 1, 3][workers % 3],
             hasty_collector: dice.chance(0.7),
             hub_bytes_per_second_max: dice.pick(&[100, 1000, 1_000_000]),
         }
@@ -174,6 +177,7 @@ impl Scenario {
             hub_bytes_per_second_max: u64::MAX,
             exchange: Budget::default(),
             checkpoint_interval: freshet_coordinator::Config::new("".into(), "".into()).checkpoint_interval,
+            checkpoint_stretch: 5,
             hasty_collector: false,
             ..drawn
         }
@@ -194,6 +198,7 @@ impl Scenario {
             routing,
             hub_bytes_per_second_max,
             checkpoint_interval,
+            checkpoint_interval_max: checkpoint_interval * self.checkpoint_stretch,
             ..usual
         };
         if !self.hasty_collector {

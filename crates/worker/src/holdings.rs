@@ -12,7 +12,7 @@ use freshet_protocol::control::{Assignment, Saved, Sources};
 use freshet_protocol::index::Chain;
 use freshet_protocol::{Epoch, Extent, Vnode};
 
-use crate::checkpoint::{Adoption, Part, Sweep};
+use crate::checkpoint::{Adoption, Part, Sweep, distinct_links};
 
 struct Held {
     chain: Chain,
@@ -58,7 +58,8 @@ impl Holdings {
         let Part { saved, chains, changed_bytes, sweep, adoption } =
             self.uncommitted.take_if(|part| part.saved.index == index)?;
         (self.changed_bytes, self.sweep) = (changed_bytes, sweep);
-        let extents = chains.values().flat_map(|chain| chain.links.iter().chain(&chain.runs));
+        let runs = chains.values().flat_map(|chain| &chain.runs).copied();
+        let extents = distinct_links(&chains).into_iter().chain(runs);
         self.stored_bytes = extents.map(|extent| u64::from(extent.len)).sum();
         assert!(self.adoption.replace(adoption).is_none(), "runs are adopted before the next save");
         self.version += 1;

@@ -24,7 +24,7 @@ use crate::node::Worker;
 use crate::pipeline::Runnable;
 
 /// One job loads about this much, so that epochs get a turn between a preloaded vnode's jobs.
-const LOAD_BYTES_PER_THREAD: usize = 2 * 1024 * 1024;
+const LOAD_BYTES_PER_THREAD: usize = 1024 * 1024;
 /// A worker that is short of memory keeps the epochs before its last checkpoint readable only for this long.
 const PRESSED_READ_WINDOW: Duration = Duration::from_millis(150);
 /// Memory counts as full from this share of the budget on, which is a little before producers are held back.
@@ -243,7 +243,7 @@ impl Worker {
                 let ready = fetched.catalog.map_or(Ok(()), |catalog| engine.set_catalog(catalog));
                 let step = ready.and_then(|()| engine.begin(&work, fetched.slices)).and_then(|step| {
                     for (kept, parcel) in fetched.restores {
-                        engine.restore(work.epoch, kept, &parcel.unpack()?)?;
+                        engine.restore(work.epoch, kept, &parcel.loads)?;
                     }
                     Ok(step)
                 });

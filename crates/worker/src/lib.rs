@@ -71,7 +71,7 @@ impl Config {
             threads,
             memory_budget,
             exchange: Default::default(),
-            chain_links_max: 96,
+            chain_links_max: 128,
             cache: None,
             clock: freshet_net::Clock::System,
         }

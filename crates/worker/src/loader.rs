@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
 use freshet_protocol::control::Sources;
 use freshet_protocol::engine::{Engine, Halt, Load};
 use freshet_protocol::index::{Chain, Index};
@@ -21,20 +20,31 @@ use crate::checkpoint::link;
 use crate::holdings::{Holdings, Lack};
 
 /// Neighbouring vnodes are read together, so that their sections in each object take one request. Each group
-/// comes back to every object of the chains, and some stores fetch a whole object for any range of it.
+/// comes back to every object of the chains, and some stores fetch a whole object for any range of it. These sizes are
+/// of unpacked sections.
 const GROUP_BYTES_MAX: u64 = 128 * 1024 * 1024;
-/// Nor is a group more than one part in so many of the memory budget.
+/// Nor is a group more than one part in so many of the memory budget,
 const GROUP_SHARE: u64 = 16;
+/// unless it is this small. Each one costs the store's latency.
+const GROUP_BYTES_MIN: u64 = 16 * 1024 * 1024;
 /// Groups being read or waiting for the engine. It bounds the memory that loading takes.
 const GROUPS_MAX: usize = 2;
 
 type Chains = Vec<(Vnode, Chain)>;
-type Group = VecDeque<(Lack, Vec<Bytes>)>;
+type Group = VecDeque<Read>;
 
-/// Vnodes on their way to the engine, each with its [`Lack::have`] and its missing links.
+/// The sections that make up for a lack.
+pub struct Read {
+    lack: Lack,
+    pub load: Load,
+    stored_bytes: usize,
+}
+
+/// Vnodes on their way to the engine.
 #[derive(Default)]
 pub struct Parcel {
-    vnodes: Vec<(Vnode, Option<Epoch>, Vec<Bytes>)>,
+    pub loads: Vec<Load>,
+    /// What their sections take in the store.
     pub bytes: usize,
 }
 
@@ -57,14 +67,16 @@ pub async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Res
     vnodes.into_iter().map(chain).collect()
 }
 
-async fn read_group(store: Store, lacks: Vec<Lack>, answered: Arc<AtomicBool>) -> Result<Group, StoreError> {
-    let extents: Vec<Extent> = lacks.iter().flat_map(Lack::missing).copied().collect();
-    let mut links = store.read_noting(&extents, || answered.store(true, Relaxed)).await?.into_iter();
-    let with_links = |lack: Lack| {
-        let own = links.by_ref().take(lack.missing().len()).collect();
-        (lack, own)
+pub async fn read_group(store: Store, lacks: Vec<Lack>, answered: Arc<AtomicBool>) -> Result<Group, StoreError> {
+    let wanted = Vec::from_iter(lacks.iter().map(|lack| (lack.vnode, lack.missing())));
+    let found = link::read(&store, &wanted, || answered.store(true, Relaxed)).await?;
+    let read = |(lack, found): (Lack, link::Found)| {
+        let sections = found.sections.into_iter().filter(|section| Some(section.epoch) > lack.have);
+        let sections = sections.map(|section| section.bytes).collect();
+        let load = Load { vnode: lack.vnode, fresh: lack.have.is_none(), sections };
+        Read { lack, load, stored_bytes: found.stored_bytes }
     };
-    Ok(lacks.into_iter().map(with_links).collect())
+    Ok(lacks.into_iter().zip(found).map(read).collect())
 }
 
 impl Loader {
@@ -76,7 +88,7 @@ impl Loader {
         });
         let chains = Some(try_join_all(reads).map(|parts| Ok(parts?.concat())).boxed());
         let (answered, unread, reading, read) = Default::default();
-        let group_bytes = (memory_budget / GROUP_SHARE).clamp(1, GROUP_BYTES_MAX);
+        let group_bytes = (memory_budget / GROUP_SHARE).clamp(GROUP_BYTES_MIN, GROUP_BYTES_MAX);
         Loader { checkpoint: sources.epoch, store, group_bytes, answered, chains, unread, reading, read, staying: None }
     }
 
@@ -115,14 +127,14 @@ impl Loader {
     /// the engine's next.
     pub fn take(&mut self, bytes_max: usize, holdings: &mut Holdings) -> Option<Parcel> {
         if let Some(staying) = self.staying.take() {
-            let vnodes =
-                holdings.dismiss_preloads(&staying).into_iter().map(|vnode| (vnode, None, Vec::new())).collect();
-            return Some(Parcel { vnodes, bytes: 0 });
+            let empty = |vnode| Load { vnode, fresh: true, sections: Vec::new() };
+            let loads = holdings.dismiss_preloads(&staying).into_iter().map(empty).collect();
+            return Some(Parcel { loads, bytes: 0 });
         }
         let (group, mut parcel) = (self.read.front_mut()?, Parcel::default());
-        while let Some((lack, links)) = group.pop_front_if(|_| parcel.bytes < bytes_max) {
-            parcel.bytes += links.iter().map(Bytes::len).sum::<usize>();
-            parcel.vnodes.push((lack.vnode, lack.have, links));
+        while let Some(Read { lack, load, stored_bytes }) = group.pop_front_if(|_| parcel.bytes < bytes_max) {
+            parcel.bytes += stored_bytes;
+            parcel.loads.push(load);
             holdings.loaded(lack, self.checkpoint);
         }
         self.read.pop_front_if(|group| group.is_empty());
@@ -152,28 +164,13 @@ impl Parcel {
     pub async fn of_kept(store: &Store, restore: &Restore) -> Result<(KeptId, Parcel), StoreError> {
         let parts = restore.sources.indexes.iter();
         let chains = try_join_all(parts.map(|(index, vnodes)| read_chains(store.clone(), *index, vnodes.clone())));
-        let chains = chains.await?.concat();
-        let extents: Vec<Extent> = chains.iter().flat_map(|(_, chain)| &chain.links).copied().collect();
-        let mut links = store.read(&extents).await?.into_iter();
-        let vnodes =
-            chains.iter().map(|(vnode, chain)| (*vnode, None, links.by_ref().take(chain.links.len()).collect()));
-        Ok((restore.kept, Parcel { vnodes: vnodes.collect(), bytes: 0 }))
+        let lacks = chains.await?.into_iter().flatten().map(|(vnode, chain)| Lack { vnode, chain, have: None });
+        let group = read_group(store.clone(), lacks.collect(), Arc::default()).await?;
+        Ok((restore.kept, Parcel { loads: group.into_iter().map(|read| read.load).collect(), bytes: 0 }))
     }
 
     pub fn deliver(self, engine: &mut dyn Engine) -> Result<(), Halt> {
-        engine.load(&self.unpack()?)
-    }
-
-    /// It is done last, so that what waits takes less memory, and the engine finds its sections in the cache.
-    pub fn unpack(self) -> Result<Vec<Load>, Halt> {
-        let unpack = |(vnode, have, links): (Vnode, Option<Epoch>, Vec<Bytes>)| {
-            let mut sections = Vec::new();
-            let unpacked =
-                links.iter().try_for_each(|link| link::unpack(link, have.unwrap_or_default(), &mut sections));
-            unpacked.ok_or_else(|| Halt::Malformed(format!("a link of vnode {vnode} does not unpack")))?;
-            Ok(Load { vnode, fresh: have.is_none(), sections })
-        };
-        self.vnodes.into_iter().map(unpack).collect()
+        engine.load(&self.loads)
     }
 }
 
@@ -182,7 +179,8 @@ impl Lack {
         &self.chain.links[self.chain.links.partition_point(|link| Some(link.object.born) <= self.have)..]
     }
 
+    /// About the size of the missing sections.
     fn missing_bytes(&self) -> u64 {
-        self.missing().iter().map(|link| u64::from(link.len)).sum()
+        (self.chain.bytes / self.chain.links.len().max(1) as u64 * self.missing().len() as u64).min(GROUP_BYTES_MAX)
     }
 }

@@ -15,7 +15,7 @@ use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Kind, Rank, St
 use freshet_store::{Block, Store};
 use object_store::memory::InMemory;
 
-use crate::checkpoint::link;
+use crate::checkpoint::link::{Packer, Section};
 use crate::jobs::Chore;
 use crate::member::{Member, Phase};
 use crate::node::Worker;
@@ -103,10 +103,12 @@ impl Bench {
     async fn new() -> Bench {
         let store = Store::over(Arc::new(InMemory::new()), 0);
         let mut object = store.object(Kind::State, CHECKPOINT);
-        let chain = |vnode| {
-            let links = vec![object.push(Block::plain(&[link::pack(CHECKPOINT, b"rows")]))];
-            (vnode, Chain { links, since: CHECKPOINT, ..Chain::EMPTY })
-        };
+        let mut packer = Packer::new();
+        for vnode in SAVED {
+            packer.add(vnode, &[Section { epoch: CHECKPOINT, bytes: Bytes::from_static(b"rows") }]).await;
+        }
+        let link = object.push(packer.take().await.0);
+        let chain = |vnode| (vnode, Chain { links: vec![link], since: CHECKPOINT, ..Chain::EMPTY });
         let index = Index::new(&SAVED.map(chain).into());
         let index = object.push(Block::of(&index));
         store.put(object).await;

@@ -10,6 +10,7 @@ mod mirrors;
 mod moving;
 mod preloads;
 mod proof;
+mod replay;
 mod roster;
 mod skew;
 mod slow;
@@ -40,6 +41,7 @@ use failure::{Diagnosis, Doctor};
 use mirrors::Mirrors;
 use moving::{Move, Preload};
 use preloads::Preloads;
+use replay::ReplayCost;
 use skew::Skew;
 use traffic::Traffic;
 use warden::{Stall, TableChanges};
@@ -96,6 +98,7 @@ pub struct Steering {
     pub last_save: Instant,
     /// How long the last checkpoint took, apart from the time that its uploads were spread over.
     save_took: Duration,
+    replay_cost: ReplayCost,
     preloads: Preloads,
     mirrors: Mirrors,
     suspects: BTreeSet<Name>,
@@ -121,6 +124,7 @@ impl Steering {
             save_took: Duration::ZERO,
             // One is due at once, or leaders that keep dying young would never get to order any.
             last_save: now.checked_sub(config.checkpoint_interval).unwrap_or(now),
+            replay_cost: ReplayCost::unknown(now),
             preloads: Preloads::new(term),
             mirrors: Mirrors::default(),
             suspects: BTreeSet::new(),
@@ -377,14 +381,21 @@ impl Steering {
         // What was dropped or deleted is freed only by checkpoints, so a member that is full needs them without any input.
         let changed = ledger.sealed().catalog.since;
         let may_have_dropped = changed > Epoch(0) && ledger.checkpoint.epoch.0 < changed.0 + FREEING_EPOCHS;
-        let has_news = admission.has_unsaved()
-            || may_have_dropped
-            || members().any(|known| known.vitals.is_merging || known.is_short_of_memory());
+        let frees = may_have_dropped || members().any(|known| known.vitals.is_merging || known.is_short_of_memory());
+        let has_news = admission.has_unsaved() || frees;
         let interval = if has_news { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
         let is_wanted = now - self.last_save >= PRESSED_CHECKPOINT_INTERVAL.max(uploads)
             && members().any(|known| known.vitals.wants_checkpoint);
-        let due =
-            now - self.last_save >= interval || is_wanted || admission.needs_checkpoint() || self.is_handing_over();
+        self.replay_cost.observe(now, members().map(|known| known.vitals.pace.busy).fold(0.0, f32::max));
+        let unsaved_epochs = self.dispatched.0.saturating_sub(ledger.checkpoint.epoch.0);
+        let can_wait = !frees
+            && !self.is_rebalancing()
+            && now - self.last_save < self.config.checkpoint_interval_max
+            && self.replay_cost.is_low(unsaved_epochs, admission.latency());
+        let due = now - self.last_save >= interval && !can_wait
+            || is_wanted
+            || admission.needs_checkpoint()
+            || self.is_handing_over();
         // What does not fit may be rewrites that can wait, or what has been dropped since, and only a later checkpoint is
         // without that. One that is merely slow must go on, or frequent changes of the catalog would let none end.
         let is_superseded = |save: SaveOrder| {
@@ -402,6 +413,7 @@ impl Steering {
                 },
             };
             (self.saving, self.last_save) = (Some(save), now);
+            self.replay_cost.reset();
             for worker in &ledger.members.workers {
                 self.roster.order_member(worker, Order::Save(save));
             }

@@ -1,8 +1,9 @@
-//! Writes this worker's part of a checkpoint: a link for each vnode that changed, and an index. They are one object,
-//! or several in a directory, so that a `sweep` can free them one by one.
+//! Writes this worker's part of a checkpoint: links with a section for each vnode that changed, and an index. They are
+//! one object unless they are large. A directory gets smaller ones, so that a `sweep` can free them one by one.
 //!
 //! A checkpoint costs in proportion to what changed, however large the state and however often one is taken. Chains
-//! are kept short by `merge`, which only copies stored bytes, and free of waste by `rewrite`, which needs the engine.
+//! are kept short and free of waste by `rewrite`, which needs the engine. Where the state is so much larger than its
+//! changes that this would cost more than they do, `merge` keeps them short by copying.
 //!
 //! An engine that is short of memory also flushes some vnodes to sorted `runs`. Those go into objects of their own,
 //! since they live much longer than links.
@@ -15,7 +16,7 @@ mod runs;
 mod sweep;
 mod waste;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,11 +24,12 @@ use freshet_protocol::control::Saved;
 use freshet_protocol::engine::Engine;
 use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::runs::{RunChange, RunError, RunJob};
-use freshet_protocol::{Epoch, Kind, Vnode};
+use freshet_protocol::{Epoch, Extent, Kind, Vnode};
 use freshet_store::{Block, Room};
 
 use crate::node::breathe;
 pub use arrangement::Arrangement;
+use link::{Packer, Section};
 pub use runs::Destination;
 pub use sweep::Sweep;
 pub use waste::Waste;
@@ -41,6 +43,16 @@ const UPLOAD_BYTES_PER_SECOND_MIN: f64 = 2e6;
 const OBJECTS: u64 = 32;
 const OBJECT_BYTES_MIN: u64 = 1 << 20;
 const OBJECT_BYTES_MAX: u64 = 8 << 20;
+/// In a bucket, an object ends with the link that takes it past this. Several are then sent at once, and a retry is cheap.
+const BUCKET_OBJECT_BYTES: u64 = 32 << 20;
+const _: () = assert!(BUCKET_OBJECT_BYTES + (u32::MAX as u64) < 5_000_000_000, "S3 takes at most 5 GB in one request");
+
+/// The links of these chains, each once.
+pub fn distinct_links(chains: &Chains) -> BTreeSet<Extent> {
+    let mut links = BTreeSet::new();
+    links.extend(chains.values().flat_map(|chain| &chain.links));
+    links
+}
 
 #[derive(Default)]
 pub struct Save {
@@ -73,6 +85,8 @@ pub struct Captured {
     flushes: Vec<RunJob>,
     flush_bytes: u64,
     journal_bytes: u64,
+    /// As [`merge::is_cheaper_than_rewriting`].
+    may_merge: bool,
 }
 
 /// Our part of a checkpoint that the log may or may not come to name.
@@ -141,7 +155,10 @@ impl Save {
             let chain = self.chains.entry(vnode).or_insert(Chain::EMPTY);
             *chain = Chain { runs: std::mem::take(&mut chain.runs), ..Chain::EMPTY };
         }
+        let state_bytes = self.chains.keys().map(|vnode| engine.size(*vnode)).sum();
+        let is_cheaper = |links_max| merge::is_cheaper_than_rewriting(self.changed_bytes, state_bytes, links_max);
         Captured {
+            may_merge: self.chain_links_max.is_some_and(is_cheaper),
             save: self,
             sections,
             flushes: capture.jobs,
@@ -177,7 +194,7 @@ impl Captured {
         }
         let rewritten_bytes = section_bytes - changed_bytes;
         // What each vnode's new link consists of, in order.
-        let mut pieces: BTreeMap<Vnode, Vec<Bytes>> = BTreeMap::new();
+        let mut pieces: BTreeMap<Vnode, Vec<Section>> = BTreeMap::new();
         let edits: Vec<_> = changes.iter().map(|change| (change.vnode, change.section.clone())).collect();
         for (vnode, section) in self.sections.into_iter().chain(edits) {
             let chain = chains.entry(vnode).or_insert(Chain::EMPTY);
@@ -185,32 +202,38 @@ impl Captured {
                 chain.since = upto;
             }
             chain.bytes = chain.bytes.saturating_add((link::HEAD_BYTES + section.len()) as u64);
-            pieces.entry(vnode).or_default().push(link::pack(upto, &section));
-            breathe(section.len()).await;
+            pieces.entry(vnode).or_default().push(Section { epoch: upto, bytes: section });
         }
-        if chain_links_max.is_some() {
-            let new_bytes = pieces.values().flatten().map(|piece| piece.len() as u64).sum();
-            for (vnode, older) in merge::take_newest(&store, &mut chains, new_bytes, spare_room).await {
-                pieces.entry(vnode).or_default().splice(..0, older);
+        let mut copied_bytes = 0;
+        if self.may_merge {
+            for (vnode, older) in merge::take_newest(&store, &mut chains, spare_room).await {
+                copied_bytes += older.stored_bytes;
+                pieces.entry(vnode).or_default().splice(..0, older.sections);
             }
         }
-        let (mut object, mut pieces) = (store.object(Kind::State, upto), Vec::from_iter(pieces));
+        let mut pieces = Vec::from_iter(pieces);
         pieces.sort_by_key(|(vnode, _)| destination.arrangement.group_of(*vnode));
-        let link_bytes: u64 = pieces.iter().flat_map(|(_, pieces)| pieces).map(|piece| piece.len() as u64).sum();
-        let (object_bytes, mut objects) =
-            ((link_bytes / OBJECTS).clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX), Vec::new());
-        for (vnode, pieces) in pieces {
-            if store.is_directory() && object.size() >= object_bytes {
+        let links = pack(pieces).await;
+        let link_bytes: u64 = links.iter().map(|(link, _)| link.size() as u64).sum();
+        let object_bytes = match store.is_directory() {
+            true => (link_bytes / OBJECTS).clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX),
+            false => BUCKET_OBJECT_BYTES,
+        };
+        let (mut object, mut objects) = (store.object(Kind::State, upto), Vec::new());
+        for (link, vnodes) in links {
+            if object.size() >= object_bytes {
                 objects.push(std::mem::replace(&mut object, store.object(Kind::State, upto)));
             }
-            let link = object.push(Block::plain(&pieces));
-            chains.entry(vnode).or_insert(Chain::EMPTY).links.push(link);
+            let link = object.push(link);
+            for vnode in vnodes {
+                chains.entry(vnode).or_insert(Chain::EMPTY).links.push(link);
+            }
             breathe(link.len as usize).await;
         }
         let mut index = Index::new(&chains);
         index.merging_since = merging_since;
         let index = object.push(Block::of(&index));
-        tracing::debug!(epoch = %upto, changed_bytes, rewritten_bytes, flush_bytes = self.flush_bytes, includes_merges, link_bytes, "saving");
+        tracing::debug!(epoch = %upto, changed_bytes, rewritten_bytes, flush_bytes = self.flush_bytes, includes_merges, link_bytes, copied_bytes, index_bytes = index.len, "saving");
         let runs = changes.iter().flat_map(|change| &change.added).map(|run| run.object);
         let others = runs.chain(objects.iter().map(|object| object.key())).collect();
         objects.push(object);
@@ -228,6 +251,18 @@ impl Captured {
     }
 }
 
+/// Packs the vnodes' sections into links, in this order, and gives each link with its vnodes.
+async fn pack(pieces: Vec<(Vnode, Vec<Section>)>) -> Vec<(Block, Vec<Vnode>)> {
+    let (mut packer, mut links, mut pieces) = (Packer::new(), Vec::new(), pieces.into_iter());
+    while let Some((vnode, sections)) = pieces.next() {
+        packer.add(vnode, &sections).await;
+        if packer.is_full() || pieces.len() == 0 {
+            links.push(packer.take().await);
+        }
+    }
+    links
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -236,13 +271,15 @@ mod tests {
     use object_store::memory::InMemory;
 
     use super::*;
+    use crate::holdings::Lack;
 
     const VNODE: Vnode = Vnode(7);
 
     async fn save(store: &Store, chains: Chains, epoch: u8) -> Chains {
         let (after, upto) = (Epoch(u64::from(epoch) - 1), Epoch(epoch.into()));
         let save = Save { after, upto, chains, changed_bytes: 1, chain_links_max: Some(64), ..Save::default() };
-        let captured = Captured { save, sections: [(VNODE, vec![epoch].into())].into(), ..Captured::default() };
+        let captured =
+            Captured { save, sections: [(VNODE, vec![epoch].into())].into(), may_merge: true, ..Captured::default() };
         captured.upload(destination(store, Arrangement::default())).await.unwrap().chains
     }
 
@@ -256,13 +293,13 @@ mod tests {
         let successors =
             [0, 1, 2].map(|successor| Vec::from_iter((0..30).filter(|vnode| vnode % 3 == successor).map(Vnode)));
         arrangement.regroup(&successors);
-        let sections = (0..30).map(|vnode| (Vnode(vnode), vec![1].into())).collect();
+        let sections = (0..30).map(|vnode| (Vnode(vnode), vec![1; 50_000].into())).collect();
         let captured =
             Captured { save: Save { changed_bytes: 30, ..Save::default() }, sections, ..Captured::default() };
         let chains = captured.upload(destination(&store, arrangement)).await.unwrap().chains;
         for pair in successors.iter().flat_map(|vnodes| vnodes.windows(2)) {
             let [first, second] = [pair[0], pair[1]].map(|vnode| chains[&vnode].links[0]);
-            assert_eq!(first.offset + u64::from(first.len), second.offset);
+            assert!(first == second || first.offset + u64::from(first.len) == second.offset);
         }
     }
 
@@ -272,13 +309,31 @@ mod tests {
         for epoch in 1..=100 {
             chains = save(&store, chains, epoch).await;
         }
-        let links = store.read(&chains[&VNODE].links).await.unwrap();
+        let links = &chains[&VNODE].links;
         assert!(links.len() < 16, "{} links", links.len());
         for have in 0..=100 {
-            let mut sections = Vec::new();
-            links.iter().for_each(|link| link::unpack(link, Epoch(have.into()), &mut sections).unwrap());
-            assert_eq!(sections.concat(), Vec::from_iter(have + 1..=100));
+            let lack = Lack { vnode: VNODE, chain: chains[&VNODE].clone(), have: Some(Epoch(have.into())) };
+            let read = crate::loader::read_group(store.clone(), vec![lack], Arc::default()).await.unwrap();
+            assert_eq!(read[0].load.sections.concat(), Vec::from_iter(have + 1..=100u8));
         }
+    }
+
+    #[tokio::test]
+    async fn a_large_part_is_several_objects_and_its_index_stays_small() {
+        let (store, mut chains) = (Store::over(Arc::new(InMemory::new()), 0), Chains::new());
+        let mut index_bytes = Vec::new();
+        for epoch in 1..=40 {
+            let words = if epoch == 1 { 5000 } else { 50 };
+            let section = || (0..words).flat_map(|_| store.nonce().to_le_bytes()).collect();
+            let sections = Vnode::all().take(1000).map(|vnode| (vnode, section())).collect();
+            let save = Save { upto: Epoch(epoch), chains, ..Save::default() };
+            let captured = Captured { save, sections, ..Captured::default() };
+            let part = captured.upload(destination(&store, Arrangement::default())).await.unwrap();
+            index_bytes.push(part.saved.index.len);
+            chains = part.chains;
+        }
+        assert_eq!(store.list_objects(Kind::State).await.len(), 41);
+        assert!(index_bytes[39] < index_bytes[0] + 39 * 200, "{index_bytes:?}");
     }
 
     #[tokio::test]

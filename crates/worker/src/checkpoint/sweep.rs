@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use freshet_protocol::{Epoch, Vnode};
 use freshet_store::Room;
 
-use super::Save;
+use super::{Save, distinct_links};
 
 /// A sweep is worth its writes if it frees one part in so many of the stored bytes, and at least this many.
 const WASTE_SHARE_MIN: u64 = 8;
@@ -29,15 +29,14 @@ pub struct Sweep {
 
 /// About how many bytes the chains keep in the store, and how many of those a sweep would free.
 fn stored_and_wasted(save: &Save, size: impl Fn(Vnode) -> u64) -> (u64, u64) {
-    let (mut ends, mut live) = (BTreeMap::new(), 0.0);
-    for (&vnode, chain) in &save.chains {
-        let live_share = (size(vnode) as f64 / chain.bytes as f64).min(1.0);
-        for link in &chain.links {
-            let end = ends.entry(link.object).or_default();
-            *end = (link.offset + u64::from(link.len)).max(*end);
-            live += f64::from(link.len) * live_share;
-        }
+    let (mut ends, mut link_bytes) = (BTreeMap::new(), 0.0);
+    for link in distinct_links(&save.chains) {
+        ends.insert(link.object, link.offset + u64::from(link.len));
+        link_bytes += f64::from(link.len);
     }
+    let chain_bytes: f64 = save.chains.values().map(|chain| chain.bytes as f64).sum();
+    let live_bytes: f64 = save.chains.iter().map(|(vnode, chain)| chain.bytes.min(size(*vnode)) as f64).sum();
+    let live = link_bytes * live_bytes / chain_bytes.max(1.0);
     let stored: u64 = ends.values().sum();
     (stored, stored.saturating_sub(live as u64))
 }
