@@ -11,7 +11,7 @@ use freshet_rows::Changes;
 use freshet_state::State;
 
 use crate::bag::count_of;
-use crate::circuit::node_of;
+use crate::circuit::{keeps_table, node_of};
 use crate::history::Logged;
 use crate::lane::Lane;
 use crate::ledger::Ledger;
@@ -143,7 +143,7 @@ pub fn refusal(lanes: &mut [Lane], source: Source, epoch: Epoch, on_error: OnErr
             if let Some(failure) = lanes[0].table_failures().find(|failure| failure.view.0 == table.0) {
                 return Some(Reply::Contents { rows: Default::default(), next: None, failure: Some(failure) });
             }
-            lanes[0].catalog.tables.contains_key(&table)
+            keeps_table(&lanes[0].catalog, table)
         }
     };
     (!exists || epoch < lanes[0].oldest).then_some(Reply::TooOld)

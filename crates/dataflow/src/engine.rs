@@ -53,6 +53,10 @@ pub struct Dataflow {
     /// The last reading. Taking one visits every node, which an idle worker need not do.
     meter: Meter,
     memory_budget: u64,
+    /// What each lane may keep in memory, if this is the only engine of its process.
+    lane_state_bytes: u64,
+    /// As [`Engine::share_memory`].
+    memory_share: f64,
     shared_sources: SharedSources,
     /// As [`Engine::take_awaited_cpu_time`].
     awaited_cpu_time: Duration,
@@ -72,6 +76,8 @@ impl Dataflow {
             pool,
             meter: Meter::default(),
             memory_budget,
+            lane_state_bytes: u64::MAX,
+            memory_share: 1.0,
             shared_sources: SharedSources::default(),
             awaited_cpu_time: Duration::ZERO,
             is_swapping: || false,
@@ -94,6 +100,7 @@ impl Dataflow {
     /// Without this, all state stays in memory. Call it before anything is loaded.
     pub fn spill_beyond(&mut self, budget: u64, reader: Arc<dyn RunReader>) {
         let share = budget / self.lanes.len() as u64;
+        self.lane_state_bytes = share;
         let history_bytes = (budget / HISTORY_SHARE).max(HISTORY_BYTES_MIN) / self.lanes.len() as u64;
         for lane in &mut self.lanes {
             lane.spill_beyond(share, history_bytes, Arc::clone(&reader));
@@ -342,6 +349,15 @@ impl Engine for Dataflow {
     fn spill_most(&mut self, parts: Option<u64>) {
         for lane in &mut self.lanes {
             lane.stirred |= lane.state.spill_most(parts);
+        }
+    }
+
+    fn share_memory(&mut self, share: f64) {
+        if std::mem::replace(&mut self.memory_share, share) != share {
+            for lane in &mut self.lanes {
+                lane.state.set_budget((self.lane_state_bytes as f64 * share) as u64);
+                lane.stirred = true;
+            }
         }
     }
 

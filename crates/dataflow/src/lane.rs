@@ -22,7 +22,7 @@ use freshet_state::{Memory, State, Unreadable};
 
 use crate::backlog::Backlogs;
 use crate::blame::{self, CreditedReader, Limits, Probe};
-use crate::circuit::{Circuit, TOO_MANY_ROWS, broken, bug, narrowed};
+use crate::circuit::{Circuit, NeededState, TOO_MANY_ROWS, broken, bug, kept_tables, narrowed};
 use crate::history::History;
 use crate::ledger;
 use crate::run::{Flight, Room, Run};
@@ -61,6 +61,8 @@ pub struct Lane {
     layout: Option<Layout>,
     /// For each vnode, [`Vnode::SHARED`] too.
     pub owned: Vec<bool>,
+    /// What to load of those. Preloaded vnodes are loaded whole, since they may be of another catalog.
+    needed: NeededState,
     /// For each rank, the first of its vnodes that would be this lane's.
     first_vnodes: Arc<[Option<Vnode>]>,
     flights: BTreeMap<Epoch, Flight>,
@@ -103,16 +105,18 @@ impl Lane {
         self.stirred = true;
         (self.previous, self.compiled, self.oldest) = (None, None, layout.checkpoint);
         self.stopped = self.catalog.stopped_views(&layout.stopped, &layout.stopped_tables);
+        self.needed = NeededState::default();
         (self.layout, self.owned) = (Some(layout), owned);
     }
 
     pub fn set_catalog(&mut self, catalog: Arc<TeamCatalog>) {
         if let Some(layout) = &self.layout {
             self.stopped = catalog.stopped_views(&layout.stopped, &layout.stopped_tables);
+            self.needed = NeededState::at(&catalog, layout.built);
         }
         // Members may differ in how often they are given one catalog, but must agree on when the circuit changes.
         self.compiled.take_if(|_| catalog.version != self.catalog.version);
-        let tables = catalog.tables.keys().filter_map(|table| Source::Table(*table).changes_id());
+        let tables = kept_tables(&catalog).filter_map(|(table, _)| Source::Table(table).changes_id());
         self.views = catalog.views.keys().copied().chain(tables).collect();
         self.catalog = catalog;
     }
@@ -179,7 +183,10 @@ impl Lane {
     fn drop_unused_state(&mut self, epoch: Epoch) {
         let backlogs = self.circuit.backlogs.borrow();
         let is_live = |node| [ledger::NODE, narrowed::NODE].contains(&node) || self.circuit.find(node).is_some();
-        self.state.retain_nodes(epoch, |node| is_live(node) || backlogs.needs(node));
+        let is_kept = |node| is_live(node) || backlogs.needs(node);
+        let skipped = self.state.footprints().find(|(node, _)| is_kept(*node) && !self.needed.includes(*node));
+        assert_eq!(skipped, None, "a recovery would not load the state of a live node");
+        self.state.retain_nodes(epoch, is_kept);
     }
 
     /// What is stopped under this catalog: views, their readers, a replan, and each [`ViewId::narrowing`].
@@ -337,7 +344,9 @@ impl Lane {
         let malformed = |reason: &dyn std::fmt::Display| Halt::Malformed(format!("vnode {vnode}: {reason}"));
         let (state, history) = split_sections(vnode, sections)?;
         self.stirred = true;
-        self.state.load(vnode, fresh, &state).map_err(|error| malformed(&error))?;
+        let is_owned = self.owned.get(vnode.index()) == Some(&true);
+        let is_wanted = |node| !is_owned || self.needed.includes(node);
+        self.state.load_only(vnode, fresh, &state, is_wanted).map_err(|error| malformed(&error))?;
         self.history.load(vnode, fresh, &history).map_err(|error| malformed(&error))
     }
 

@@ -121,7 +121,9 @@ impl Run<'_> {
             if late.count_set_bits() > 0 {
                 let late_rows = rows.filter(&late.clone().into());
                 if gates.is_none() {
-                    self.flight.late_rows += late_rows.len() as u64;
+                    if entrance.counts_late_rows {
+                        self.flight.late_rows += late_rows.len() as u64;
+                    }
                     self.emit(Port { vertex: source, index: 0 }, &late_rows)?;
                 }
                 to_gates(self, true, &late_rows)?;

@@ -50,7 +50,8 @@ pub async fn run(flags: Flags) -> Result<()> {
     crate::allocator::become_frugal_at(FRUGAL_AT_BYTES)?;
     let mut stop = pin!(stop_requested()?);
     let join = async {
-        let (store, network, address) = flags.node.join().await?;
+        let (store, listener, address) = flags.node.join().await?;
+        let network = listener.endpoint("");
         store.probe(&flags.node.store).await?;
         let (root, folder) = (flags.node.cache_root(), freshet_worker::cache_folder_name(store.cluster_id()));
         store.keep_bookmark_in(|| root().join(folder)).await;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use freshet_net::Network;
+use freshet_net::Listener;
 use freshet_protocol::Address;
 use freshet_store::Store;
 use tokio::net::TcpListener;
@@ -63,7 +63,7 @@ impl NodeFlags {
 
     /// Binds the listener and opens the store, for a node that others connect to. Also returns the address to
     /// advertise.
-    pub async fn join(&self) -> Result<(Store, Network, Address)> {
+    pub async fn join(&self) -> Result<(Store, Listener, Address)> {
         let listener = self.bind().await?;
         let bound = listener.local_addr()?;
         let address = match &self.advertise {
@@ -76,7 +76,7 @@ impl NodeFlags {
         let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
         ensure!(has_port, "--advertise must be HOST:PORT, not {address}");
         let store = Store::open(&self.store).await?;
-        let network = Network::tcp(Some(listener), store.secret());
-        Ok((store, network, address.into()))
+        let listener = Listener::new(listener, store.secret());
+        Ok((store, listener, address.into()))
     }
 }

@@ -1,5 +1,6 @@
 //! `freshet worker`: the node that computes the views for its share of the vnodes.
 
+use std::future::pending;
 use std::num::NonZeroU16;
 use std::os::unix::process::CommandExt;
 use std::pin::pin;
@@ -10,12 +11,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use freshet_dataflow::Dataflow;
+use freshet_net::endpoint_address;
 use freshet_protocol::team::Replica;
-use freshet_protocol::{Name, TeamId};
+use freshet_protocol::{Address, Name};
 use freshet_store::Store;
-use freshet_worker::{ComputeThread, Config, DiskCache, Exit};
+use freshet_worker::{ComputeThread, Config, DiskCache, Exit, Process};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use tracing::Instrument;
 
 use crate::allocator::NO_SWAP_VARIABLE;
 use crate::node::NodeFlags;
@@ -60,7 +63,7 @@ fn pool_name(name: &str) -> Result<Name, &'static str> {
 
 pub async fn run(flags: Flags) -> Result<()> {
     let mut stop = pin!(stop_requested()?);
-    let (store, network, address) = tokio::select! {
+    let (store, listener, address) = tokio::select! {
         () = &mut stop => return Ok(()),
         joined = flags.node.join() => joined?,
     };
@@ -77,19 +80,41 @@ pub async fn run(flags: Flags) -> Result<()> {
     freshet_dataflow::catch_aborts();
     // What an epoch makes must end up on the disk, and the machine has other work too.
     let overdraft = cache_bytes.min(freshet_net::machine_memory().saturating_sub(memory) / 2);
-    let mut engine = Dataflow::new(threads.into(), memory)
-        .in_team(TeamId::first(&flags.pool))
-        .supervised(flags.view_cpu_limit, overdraft)
-        .swapping_if(freshet_allocator::Swap::is_in_use);
-    engine.spill_beyond(flags.spill_beyond.map_or(memory, |size| size.as_u64()), cache.clone());
-    let compute = ComputeThread::spawn(engine, Some(cache.clone()))?;
-    tracing::info!(%address, threads, memory = %ByteSize(memory), "looking for the leader");
-    let config = Config {
-        replica: Replica::first(&flags.pool),
-        cache: Some(cache),
-        ..Config::new(flags.node.name.into(), address, threads, memory)
+    let process = Process::default();
+    let seat = |replica: &Replica, address: Address, cache: Arc<DiskCache>| {
+        let mut engine = Dataflow::new(threads.into(), memory)
+            .in_team(replica.team.clone())
+            .supervised(flags.view_cpu_limit, overdraft)
+            .swapping_if(freshet_allocator::Swap::is_in_use);
+        engine.spill_beyond(flags.spill_beyond.map_or(memory, |size| size.as_u64()), cache.clone());
+        let compute = ComputeThread::spawn(engine, Some(cache.clone()))?;
+        let config = Config {
+            replica: replica.clone(),
+            cache: Some(cache),
+            process: process.clone(),
+            ..Config::new(flags.node.name.as_str().into(), address, threads, memory)
+        };
+        std::io::Result::Ok((config, compute))
     };
-    match freshet_worker::run(config, store, network, compute, stop).await {
+    tracing::info!(%address, threads, memory = %ByteSize(memory), "looking for the leader");
+    let (config, compute) = seat(&Replica::first(&flags.pool), address.clone(), cache.clone())?;
+    let first = freshet_worker::run(config, store.clone(), listener.endpoint(""), compute, stop);
+    let open = |replica: &Replica| {
+        let path = replica.to_string();
+        let opened = cache.sibling().and_then(|cache| seat(replica, endpoint_address(&address, &path), cache));
+        let (store, network) = (store.clone(), listener.endpoint(&path));
+        let run = async move {
+            match opened {
+                Ok((config, compute)) => freshet_worker::run(config, store, network, compute, pending()).await,
+                Err(error) => {
+                    tracing::error!(%error, "can't start the threads for another team");
+                    Exit::Left
+                }
+            }
+        };
+        run.instrument(tracing::info_span!("seat", team = %replica))
+    };
+    match process.serve(first, open).await {
         Exit::Left => {
             tracing::info!("left the cluster");
             Ok(())

@@ -5,6 +5,7 @@
 
 mod clock;
 mod leader;
+mod listener;
 mod tcp;
 mod tls;
 mod usage;
@@ -16,6 +17,7 @@ use freshet_protocol::{Message, Peer};
 
 pub use clock::Clock;
 pub use leader::{LeaderLink, LinkEvent};
+pub use listener::{Listener, endpoint_address};
 pub use usage::{cpu_quota, machine_memory, process_cpu_time, process_usage, resident_bytes, thread_cpu_time};
 
 /// Something that happened on one of a node's connections.
@@ -51,7 +53,10 @@ impl Network {
     /// A network that uses TLS over TCP, and accepts only nodes that know `secret`. Without a listener, it can only
     /// make outgoing connections.
     pub fn tcp(listener: Option<tokio::net::TcpListener>, secret: [u8; 32]) -> Network {
-        Network::over(tcp::Tcp::new(listener, tls::Tls::new(&secret)))
+        match listener {
+            Some(listener) => Listener::new(listener, secret).endpoint(""),
+            None => Network::over(tcp::Tcp::new(tls::Tls::new(&secret))),
+        }
     }
 
     /// See [`Transport::send`].

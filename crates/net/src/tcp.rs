@@ -1,20 +1,20 @@
 //! The production transport. Each connection has one task, which keeps reading even while its writes are blocked, so
 //! that two nodes can't deadlock by writing to each other.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::io;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use freshet_protocol::{Message, Peer};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::task::{AbortHandle, JoinHandle};
+use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
 use crate::tls::Tls;
-use crate::{Event, Transport, wire};
+use crate::{Event, Transport, listener, wire};
 
 /// The most messages that may wait to be sent to one peer. Bulk data is either limited by credits or sent only on
 /// request, so the queue fills only if the peer has stopped reading. That peer is then disconnected.
@@ -22,17 +22,15 @@ const OUTGOING_MESSAGES_MAX: usize = 16 * 1024;
 /// The most messages, over all connections, that have been read and not yet handled. At this limit, reading pauses.
 const INCOMING_MESSAGES_MAX: usize = 1024;
 /// The time limit for dialing and for the TLS handshake, so that a client that sends nothing can't hold a socket.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The idle time before TCP keepalive probes start. If the other end has vanished, the kernel closes the connection
 /// after about twice this time.
 const KEEPALIVE: Duration = Duration::from_secs(10);
-/// The pause after a failed `accept`. The usual cause is a lack of file descriptors, which takes a moment to pass.
-const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
 /// Numbers the connections, so that events from an earlier connection to the same peer can be ignored.
 type Serial = u64;
 
-enum Incoming {
+pub enum Incoming {
     Accepted(Box<TlsStream<TcpStream>>),
     Event(Serial, Event),
 }
@@ -54,17 +52,14 @@ pub struct Tcp {
     connections: HashMap<Peer, Connection>,
     last_serial: Serial,
     incoming: mpsc::Receiver<Incoming>,
-    to_incoming: mpsc::Sender<Incoming>,
+    pub to_incoming: mpsc::Sender<Incoming>,
     /// Peers that were disconnected for not reading, and have not been reported yet.
     overflowed: Vec<Peer>,
 }
 
 impl Tcp {
-    pub fn new(listener: Option<TcpListener>, tls: Tls) -> Tcp {
+    pub fn new(tls: Tls) -> Tcp {
         let (to_incoming, incoming) = mpsc::channel(INCOMING_MESSAGES_MAX);
-        if let Some(listener) = listener {
-            tokio::spawn(accept(listener, tls.clone(), handshakes_max(), to_incoming.clone()));
-        }
         Tcp { tls, connections: HashMap::new(), last_serial: 0, incoming, to_incoming, overflowed: Vec::new() }
     }
 
@@ -97,53 +92,11 @@ impl Tcp {
     }
 }
 
-fn configured(stream: TcpStream) -> io::Result<TcpStream> {
+pub fn configured(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 10);
     socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
     Ok(stream)
-}
-
-/// How many accepted connections may be in their handshake. Anybody can open those, so they get only a quarter of the
-/// files that the process may have open.
-fn handshakes_max() -> usize {
-    const HANDSHAKES_MAX: u64 = 4096;
-    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-    files.map_or(HANDSHAKES_MAX, |files| (files / 4).clamp(1, HANDSHAKES_MAX)) as usize
-}
-
-/// Passes on the connections that complete their handshake. When too many have not, it closes the oldest, so that a real
-/// node still gets in among strangers who send nothing.
-async fn accept(listener: TcpListener, tls: Tls, handshakes_max: usize, incoming: mpsc::Sender<Incoming>) {
-    let mut handshakes: VecDeque<JoinHandle<()>> = VecDeque::new();
-    loop {
-        match listener.accept().await {
-            Ok(_) if incoming.is_closed() => return,
-            Ok((stream, _)) => {
-                if handshakes.len() >= handshakes_max {
-                    handshakes.retain(|handshake| !handshake.is_finished());
-                }
-                if handshakes.len() >= handshakes_max
-                    && let Some(oldest) = handshakes.pop_front()
-                {
-                    oldest.abort();
-                    _ = oldest.await;
-                }
-                let (tls, incoming) = (tls.clone(), incoming.clone());
-                handshakes.push_back(tokio::spawn(async move {
-                    let shake_hands = async { timeout(CONNECT_TIMEOUT, tls.accept(configured(stream)?)).await? };
-                    match shake_hands.await {
-                        Ok(stream) => _ = incoming.send(Incoming::Accepted(stream.into())).await,
-                        Err(error) => tracing::debug!(%error, "a handshake failed"),
-                    }
-                }));
-            }
-            Err(error) => {
-                tracing::warn!(%error, "can't accept a connection");
-                tokio::time::sleep(ACCEPT_BACKOFF).await;
-            }
-        }
-    }
 }
 
 impl Transport for Tcp {
@@ -152,8 +105,8 @@ impl Transport for Tcp {
             return;
         }
         if let (Peer::Dialed(address), false) = (peer, self.connections.contains_key(peer)) {
-            let (tls, address) = (self.tls.clone(), address.to_string());
-            self.open(peer.clone(), async move { tls.connect(configured(TcpStream::connect(address).await?)?).await });
+            let (tls, address) = (self.tls.clone(), address.clone());
+            self.open(peer.clone(), async move { listener::dial(&tls, &address).await });
         }
         let Some(connection) = self.connections.get(peer) else { return };
         if let Err(mpsc::error::TrySendError::Full(_)) = connection.queue.try_send(message) {
@@ -183,31 +136,6 @@ impl Transport for Tcp {
                     }
                 }
             }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::io::AsyncReadExt;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn strangers_stall_coordinator() {
-        let (listener, tls) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Tls::new(&[7; 32]));
-        let (address, (to_incoming, mut incoming)) = (listener.local_addr().unwrap(), mpsc::channel(1));
-        tokio::spawn(accept(listener, tls.clone(), 2, to_incoming));
-        let mut strangers = Vec::new();
-        for _ in 0..10 {
-            strangers.push(TcpStream::connect(address).await.unwrap());
-        }
-        let _node = tls.connect(TcpStream::connect(address).await.unwrap()).await.unwrap();
-        assert!(matches!(incoming.recv().await, Some(Incoming::Accepted(_))));
-
-        // They were closed before the node got in, and so long before their time was up.
-        for stranger in &mut strangers[..9] {
-            assert_eq!(timeout(CONNECT_TIMEOUT / 2, stranger.read(&mut [0])).await.unwrap().unwrap(), 0);
         }
     }
 }

@@ -81,6 +81,9 @@ pub trait Engine: Send {
     /// memory to take it over. `None` restores the budget.
     fn spill_most(&mut self, _parts: Option<u64>) {}
 
+    /// Keeps the state to this share of the budget, since the process has other engines too.
+    fn share_memory(&mut self, _share: f64) {}
+
     /// Answers for the owned vnodes. The epoch asked about has finished.
     fn answer(&mut self, question: &Question) -> Reply;
 
@@ -151,7 +154,7 @@ pub struct Inspection {
 }
 
 /// Who holds what, in one generation.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Layout {
     pub me: Rank,
     pub members: usize,

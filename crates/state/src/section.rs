@@ -115,6 +115,17 @@ impl State {
     /// Applies a vnode's sections, oldest first, on top of its state or, if `fresh`, of nothing. Loading is not
     /// journaled, and reads no sorted run.
     pub fn load(&mut self, vnode: Vnode, fresh: bool, sections: &[Bytes]) -> Result<(), Malformed> {
+        self.load_only(vnode, fresh, sections, |_| true)
+    }
+
+    /// As [`State::load`], but skips the records of the nodes that are not wanted. Those must never be read.
+    pub fn load_only(
+        &mut self,
+        vnode: Vnode,
+        fresh: bool,
+        sections: &[Bytes],
+        is_wanted: impl Fn(freshet_plan::NodeId) -> bool,
+    ) -> Result<(), Malformed> {
         if fresh && self.size(vnode) > 0 {
             for mut table in self.nodes.values().flat_map(|node| node.tables()) {
                 table.clear(&self.vnodes, vnode);
@@ -134,6 +145,7 @@ impl State {
                 }
             }
         }
+        stretches.retain(|stretch| is_wanted(stretch.table.node()));
         // A table at a time, so that its shard is allocated once and stays in the cache.
         stretches.sort_by_key(|stretch| stretch.table);
         for stretches in stretches.chunk_by(|a, b| a.table == b.table) {

@@ -89,6 +89,11 @@ impl State {
         self.vnodes.disk = Disk::new(reader, self.share(CACHE_PERCENT_MIN) as usize);
     }
 
+    /// Replaces the budget of a state that may spill.
+    pub fn set_budget(&mut self, budget: u64) {
+        self.budget = self.budget.and(Some(budget));
+    }
+
     /// Cuts the budget, so that the next checkpoints flush nearly everything, or restores it. Says whether that is a change.
     pub fn spill_most(&mut self, parts: Option<u64>) -> bool {
         std::mem::replace(&mut self.budget_parts, parts) != parts

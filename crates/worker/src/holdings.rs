@@ -91,6 +91,10 @@ impl Holdings {
         *self = Holdings { version: self.version + 1, ..Holdings::default() };
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
     pub fn owns(&self, vnode: Vnode) -> bool {
         self.held.get(&vnode).is_some_and(|held| held.owned)
     }

@@ -110,7 +110,9 @@ impl Worker {
                 let forget = self.forgettable();
                 self.spill_ordered.take_if(|(when, _)| !self.progress.draining && when.elapsed() > SPILL_FOR);
                 let parts = self.spill_ordered.map(|(_, parts)| parts);
+                let share = self.claim_memory();
                 task(move |engine| {
+                    engine.share_memory(share);
                     engine.spill_most(parts);
                     forget.into_iter().for_each(|before| engine.forget(before));
                     Outcome::Metered(engine.meter())

@@ -24,6 +24,7 @@ mod peers;
 mod pipeline;
 mod questions;
 mod rates;
+mod seats;
 mod spilling;
 #[cfg(test)]
 mod tests_of_holdings;
@@ -40,6 +41,7 @@ use freshet_protocol::{Address, Name};
 pub use cache::{DiskCache, cache_folder_name};
 pub use compute::{Compute, Job};
 pub use node::{Exit, run};
+pub use seats::Process;
 pub use thread::ComputeThread;
 
 #[derive(Clone, Debug)]
@@ -50,6 +52,7 @@ pub struct Config {
     /// What it works for.
     pub replica: Replica,
     pub threads: u16,
+    /// That of the whole process. While other seats are open, the worker lowers it to its own share.
     pub memory_budget: u64,
     pub exchange: freshet_exchange::Budget,
     /// A vnode is saved whole once its chain has about this many links. Longer chains write less, and take more
@@ -60,6 +63,8 @@ pub struct Config {
     pub cache: Option<Arc<DiskCache>>,
     /// The leader compares it with its own. Nothing here depends on it.
     pub clock: freshet_net::Clock,
+    /// What it shares with the other seats of its process.
+    pub process: Process,
 }
 
 impl Config {
@@ -74,6 +79,7 @@ impl Config {
             chain_links_max: 128,
             cache: None,
             clock: freshet_net::Clock::System,
+            process: Process::default(),
         }
     }
 }

@@ -15,7 +15,6 @@ use freshet_protocol::runs::RunError;
 use freshet_protocol::trace::Activity;
 use freshet_protocol::{Epoch, Generation, Message, Peer};
 use freshet_store::{Store, StoreError};
-use futures::future::FusedFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
@@ -151,8 +150,10 @@ pub async fn run(
         let Worker { network, job, member, loader, holdings, cache_orders, questions, .. } = &mut worker;
         tokio::select! {
             biased;
-            () = &mut shutdown, if !shutdown.is_terminated() => worker.progress.draining = true,
             () = &mut next_tick => {
+                if shutdown.as_mut().now_or_never().is_some() {
+                    worker.config.process.drain();
+                }
                 let now = Instant::now();
                 worker.tick(now, pulse.tick(now, worker.job.is_some()));
                 next_tick.as_mut().reset(pulse.due());
@@ -427,6 +428,7 @@ impl Worker {
     }
 
     fn advance(&mut self, may_frame: bool) {
+        self.progress.draining = self.config.process.is_draining();
         self.direct_loader();
         if self.job.is_none() {
             self.start_job();

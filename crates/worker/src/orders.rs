@@ -41,12 +41,13 @@ impl Worker {
             }
             (Order::Mirror(sources), _) => self.mirror(&sources),
             (Order::Arrange(groups), _) => self.arrangement.regroup(&groups),
-            (Order::Drain, _) => self.progress.draining = true,
+            (Order::Drain, _) => self.config.process.drain(),
+            (Order::Serve(replicas), _) => self.config.process.want(replicas),
             (Order::Restart, _) => _ = self.lost_since.get_or_insert_with(Instant::now),
             (Order::Spill(parts), _) => self.spill_ordered = Some((Instant::now(), parts)),
             (Order::Exit, _) => self.exit = true,
             (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),
-            (Order::Rest | Order::Run(_) | Order::Save(_) | Order::Serve(_), _) => {}
+            (Order::Rest | Order::Run(_) | Order::Save(_), _) => {}
         }
     }
 

@@ -136,6 +136,13 @@ impl ComputeThread {
     }
 }
 
+impl Drop for ComputeThread {
+    /// The thread ends after its job, and frees the engine.
+    fn drop(&mut self) {
+        self.interrupt();
+    }
+}
+
 impl Compute for ComputeThread {
     fn submit(&mut self, job: Job) {
         self.tally.lock().expect("tallying can't panic").submitted = Some(Instant::now());

@@ -16,7 +16,7 @@ use freshet_sharing::narrowing::narrowings;
 use super::narrowed::Narrowings;
 use super::{
     BUG, Circuit, Entrance, Kind, Operators, Output, Port, Role, STRANDED, TOO_DEEP, Vertex, broken, built_for,
-    node_of, select, wanting,
+    kept_tables, node_of, select, wanting,
 };
 use crate::bag::{Bag, Placer};
 use crate::blame::Wiring;
@@ -91,7 +91,9 @@ impl Circuit {
             aliases: HashMap::default(),
             trimmed: HashMap::default(),
         };
-        catalog.tables.iter().for_each(|(id, table)| compiler.add_table(*id, table));
+        for (id, table) in kept_tables(catalog) {
+            compiler.add_table(id, table);
+        }
         for id in nodes {
             // Every worker would meet the same bug, in every generation.
             catch_unwind(AssertUnwindSafe(|| compiler.add_node(id)))
@@ -131,7 +133,8 @@ impl Compiler<'_> {
         for own in &mut self.circuit.vertices[vertex..] {
             own.owner = Some(id);
         }
-        self.circuit.entrances.insert(id, Entrance { types, vertex, keyed, late, gates: Vec::new() });
+        let counts_late_rows = !self.catalog.uncounted.contains(&id);
+        self.circuit.entrances.insert(id, Entrance { types, vertex, keyed, late, counts_late_rows, gates: Vec::new() });
     }
 
     fn add_node(&mut self, id: NodeId) {

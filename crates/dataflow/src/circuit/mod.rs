@@ -1,13 +1,15 @@
 //! The graph, made ready to run: its nodes as vertices in topological order, each with its stage and its readers.
 //!
-//! - Tables have vertices whether or not a view reads them, and the graph's table nodes are only names for those.
+//! - A team's tables have vertices whether or not a view reads them, and the graph's table nodes are only names for those.
 //! - Whoever reads a view is wired to the input of its sink, which saves a stage.
 //! - A vertex with state is one stage deeper than its deepest input. Any other runs wherever its input appears.
 
 mod compile;
 pub mod narrowed;
+mod needed;
 mod select;
 
+pub use needed::NeededState;
 pub use select::trim;
 
 use std::cell::{OnceCell, RefCell};
@@ -16,7 +18,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use freshet_operators::{Operator, Transform, Wake};
-use freshet_plan::{Graph, NodeId, Op, Seed, Stream, Task, TeamCatalog, Type};
+use freshet_plan::{Graph, NodeId, Op, Seed, Stream, Table, Task, TeamCatalog, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::stop::Culprit;
@@ -219,8 +221,20 @@ pub struct Entrance {
     pub keyed: bool,
     /// The column with a watermark, and the source of the rows behind it.
     pub late: Option<(usize, usize)>,
+    /// Otherwise another team does.
+    pub counts_late_rows: bool,
     /// Those that want the old inputs of an append-only table.
     pub gates: Vec<LoggedGate>,
+}
+
+/// Whether the table exists, and is not a keyed one that the team does without.
+pub fn keeps_table(catalog: &TeamCatalog, id: TableId) -> bool {
+    catalog.tables.get(&id).is_some_and(|table| table.key.is_none() || !catalog.ignored.contains(&id))
+}
+
+/// The tables that the team [keeps](keeps_table).
+pub fn kept_tables(catalog: &TeamCatalog) -> impl Iterator<Item = (TableId, &Table)> {
+    catalog.tables.iter().map(|(id, table)| (*id, table)).filter(|(id, _)| keeps_table(catalog, *id))
 }
 
 /// The name of a relation's state. The graph's own nodes stay below these.

@@ -64,12 +64,29 @@ pub struct Folder {
     files: Mutex<BTreeMap<ObjectKey, Arc<CachedFile>>>,
     /// Files that it no longer uses, or that nobody used when it was opened. They take room until they are removed.
     leftovers: Mutex<BTreeSet<PathBuf>>,
+    /// The space that the open files take. It is an estimate between two surveys.
+    bytes: AtomicU64,
+    /// Its part of [`Quota::taken`].
+    taken: AtomicU64,
+    quota: Arc<Quota>,
+}
+
+/// What the folders of one process's seats have used of the cache's size.
+#[derive(Default)]
+struct Quota {
+    /// As of each folder's last survey.
+    taken: AtomicU64,
     /// The bytes of all writes that have begun, and of those that have ended.
     begun_bytes: AtomicU64,
     ended_bytes: AtomicU64,
-    /// The space that the open files take, and that they may still grow by. Both are estimates between two surveys.
-    bytes: AtomicU64,
+    /// What the files may still grow by. It is an estimate between two surveys.
     room: AtomicU64,
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        self.quota.taken.fetch_sub(*self.taken.get_mut(), SeqCst);
+    }
 }
 
 pub struct CachedFile {
@@ -148,12 +165,17 @@ impl Folder {
             remove_cluster_if_unused(&other);
         }
         let bytes_max = bytes_max - (bytes_max / METADATA_SHARE).min(METADATA_BYTES_MAX);
-        let (lock, files, leftovers, begun_bytes, ended_bytes, bytes, room) = Default::default();
-        let folder =
-            Folder { path, bytes_max, is_direct, lock, files, leftovers, begun_bytes, ended_bytes, bytes, room };
+        let (lock, files, leftovers, bytes, taken, quota) = Default::default();
+        let folder = Folder { path, bytes_max, is_direct, lock, files, leftovers, bytes, taken, quota };
         *folder.leftovers() = folder.unused();
         folder.survey(&BTreeMap::new(), false);
         folder
+    }
+
+    /// The same folder for another seat of this process. It locks files as another node would, but shares the size.
+    pub fn sibling(&self) -> Folder {
+        let (lock, files, leftovers, bytes, taken) = Default::default();
+        Folder { path: self.path.clone(), lock, files, leftovers, bytes, taken, quota: self.quota.clone(), ..*self }
     }
 
     pub fn path(&self) -> &Path {
@@ -221,14 +243,17 @@ impl Folder {
     pub fn write(&self, object: ObjectKey, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // An object's last page takes as much room as any other.
         let len = (offset % PAGE_BYTES + bytes.len() as u64).next_multiple_of(PAGE_BYTES);
-        self.begun_bytes.fetch_add(len, SeqCst);
+        self.quota.begun_bytes.fetch_add(len, SeqCst);
         let outcome = self.write_if_room(object, offset, bytes, len);
-        self.ended_bytes.fetch_add(len, SeqCst);
+        self.quota.ended_bytes.fetch_add(len, SeqCst);
         outcome
     }
 
     fn write_if_room(&self, object: ObjectKey, offset: u64, bytes: &[u8], len: u64) -> io::Result<()> {
-        self.room.fetch_update(SeqCst, SeqCst, |room| room.checked_sub(len)).or(Err(io::ErrorKind::StorageFull))?;
+        self.quota
+            .room
+            .fetch_update(SeqCst, SeqCst, |room| room.checked_sub(len))
+            .or(Err(io::ErrorKind::StorageFull))?;
         self.bytes.fetch_add(len, Relaxed);
         let file = self.open_file(object, true)?;
         let outcome = file.file.write_all_at(bytes, offset);
@@ -250,7 +275,7 @@ impl Folder {
     }
 
     pub fn room(&self) -> u64 {
-        self.room.load(Relaxed)
+        self.quota.room.load(Relaxed)
     }
 
     /// Measures the files and the free space. Returns the objects whose files have been removed or failed a read since the
@@ -260,10 +285,11 @@ impl Folder {
     /// rest of it is freed, if no other node uses the file and that is much or the room is tight. Such objects are returned too.
     /// Whatever is not needed and not freed takes room all the same, unless it is another node's.
     pub fn survey(&self, wanted: &BTreeMap<ObjectKey, Vec<Extent>>, may_trim: bool) -> BTreeSet<ObjectKey> {
-        let ended_bytes = self.ended_bytes.load(SeqCst);
+        let ended_bytes = self.quota.ended_bytes.load(SeqCst);
         let mut taken = self.measure_leftovers(wanted);
         let (mut bytes, mut lost, files) = (0, BTreeSet::new(), self.files().clone());
-        let all_bytes = taken + files.values().map(|file| file.allocated()).sum::<u64>();
+        let of_siblings = self.quota.taken.load(SeqCst) - self.taken.load(SeqCst);
+        let all_bytes = of_siblings + taken + files.values().map(|file| file.allocated()).sum::<u64>();
         let is_tight = all_bytes > self.bytes_max - self.bytes_max / TIGHT_SHARE;
         if is_tight && may_trim {
             std::mem::take(&mut *self.leftovers()).iter().for_each(|path| remove_if_unused(path));
@@ -306,10 +332,11 @@ impl Folder {
             (space.f_bavail * space.f_frsize).saturating_sub(reserved)
         });
         self.bytes.store(bytes, Relaxed);
+        self.quota.taken.fetch_add(taken.wrapping_sub(self.taken.swap(taken, SeqCst)), SeqCst);
         // The measurements may have missed the writes that have overlapped with them.
-        let room = free.min(self.bytes_max.saturating_sub(taken));
-        let beside_writes = |_| Some(room.saturating_sub(self.begun_bytes.load(SeqCst) - ended_bytes));
-        _ = self.room.fetch_update(SeqCst, SeqCst, beside_writes);
+        let room = free.min(self.bytes_max.saturating_sub(of_siblings + taken));
+        let beside_writes = |_| Some(room.saturating_sub(self.quota.begun_bytes.load(SeqCst) - ended_bytes));
+        _ = self.quota.room.fetch_update(SeqCst, SeqCst, beside_writes);
         lost
     }
 
@@ -439,6 +466,23 @@ mod tests {
         let mut objects = (first..).map(|nonce| ObjectKey { nonce, ..OBJECT });
         objects.find(|object| folder.write(*object, 0, &vec![1; 252 << 10]).is_err());
         entries_named(folder.path(), is_file_name).map(|path| allocated_bytes(&path.metadata().unwrap())).sum()
+    }
+
+    #[test]
+    fn siblings_share_the_size_and_keep_each_others_files() {
+        let root = tempfile::tempdir().unwrap();
+        let key = |nonce| ObjectKey { kind: Kind::State, born: Epoch(1), nonce };
+        let (first, most) = (Folder::open(root.path(), ClusterId(1), 1 << 20, false), vec![1; 600 << 10]);
+        let second = first.sibling();
+        second.write(key(1), 0, &most).unwrap();
+        assert!(first.write(key(2), 0, &most).is_err());
+        for folder in [&second, &first] {
+            folder.survey(&BTreeMap::new(), true);
+        }
+        assert!(first.write(key(2), 0, &most).is_err() && first.unused().is_empty());
+        drop(second);
+        first.survey(&BTreeMap::new(), true);
+        assert!(first.write(key(2), 0, &most).is_ok() && first.unused().len() == 1);
     }
 
     #[test]

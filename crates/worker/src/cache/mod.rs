@@ -88,7 +88,16 @@ impl DiskCache {
         if is_direct {
             DiskCache::check_direct_io()?;
         }
-        let folder = Arc::new(Folder::open(root, store.cluster_id(), bytes_max, is_direct));
+        DiskCache::start(Folder::open(root, store.cluster_id(), bytes_max, is_direct), store)
+    }
+
+    /// The cache of another seat of this process. Neither removes what the other holds, and together they keep to the size.
+    pub fn sibling(&self) -> std::io::Result<Arc<DiskCache>> {
+        DiskCache::start(self.folder.sibling(), self.store.clone())
+    }
+
+    fn start(folder: Folder, store: Store) -> std::io::Result<Arc<DiskCache>> {
+        let folder = Arc::new(folder);
         let cache = Arc::new(DiskCache {
             folder: folder.clone(),
             store,
