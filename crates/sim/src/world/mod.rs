@@ -4,35 +4,34 @@ mod bucket;
 mod compute;
 mod dice;
 mod process;
+mod seats;
 mod wires;
 
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use freshet_dataflow::Dataflow;
 use freshet_net::Clock;
 use freshet_protocol::status::Status;
 use freshet_protocol::{Name, Timestamp};
 use freshet_store::Store;
 use freshet_uplink::Uplink;
 use futures::FutureExt;
-use futures::future::{join, select};
+use futures::future::join;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::Instrument;
 
 pub use bucket::{Ailment, Bucket, Symptom};
-use compute::Simulated;
 pub use compute::{Core, Slowdown};
 pub use dice::Dice;
 pub use process::Panic;
 use process::{Pause, Process};
+use seats::Seats;
 pub use wires::{Cut, Firewall, Wires};
 
 use crate::clients;
 use crate::history::Recorder;
-use crate::model::{Memory, Model};
 use crate::scenario::Scenario;
 
 /// In 2027.
@@ -194,31 +193,8 @@ impl World {
                 Role::Worker => {
                     let config = self.scenario.worker(name, machine.pool, machine.threads, machine.memory_budget);
                     let config = freshet_worker::Config { clock, ..config };
-                    let engine: Box<dyn Simulated> = if self.scenario.real_engine {
-                        let mut dataflow = Dataflow::new(1, config.memory_budget).in_team(config.replica.team.clone());
-                        if self.scenario.spilling {
-                            dataflow.spill_beyond(0, std::sync::Arc::new(self.bucket.clone()));
-                        }
-                        Box::new(dataflow)
-                    } else {
-                        let memory = Memory::new(config.memory_budget, self.scenario.ballast_bytes);
-                        let mut model = Model::new(machine.pool, self.scenario.uneven, memory, self.recorder.clone());
-                        if self.scenario.spilling {
-                            model.spill_to(self.bucket.clone());
-                        }
-                        Box::new(model)
-                    };
-                    let (core, jobs) = Core::new(
-                        engine,
-                        self.scenario.job_cost,
-                        machine.slowdown.clone(),
-                        self.recorder.clone(),
-                        dice,
-                    );
                     machine.may_exit |= self.scenario.runaways;
-                    select(freshet_worker::run(config, store, network, core, shutdown).boxed(), jobs.boxed())
-                        .map(drop)
-                        .boxed()
+                    Seats::new(self, host, machine, config, store, dice).serve(network, shutdown).boxed()
                 }
                 Role::Gateway => {
                     let (uplink, node) = freshet_uplink::connect(name, store, network, clock);
