@@ -19,6 +19,8 @@ enum Command {
     Truncations(Seeds),
     /// Scenarios in which views over a retention are stopped and resumed, against PostgreSQL.
     Stops(Seeds),
+    /// Scenarios in which rows expire between the creations of views, against PostgreSQL.
+    Retentions(Seeds),
     /// Standing queries of the shapes that the planner has rules for, such as ties in a relation that is read twice, against PostgreSQL.
     Idioms(Seeds),
     /// Standing queries over infinite times, and in time zones whose clocks change, against PostgreSQL.
@@ -100,6 +102,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Dashboards(seeds) => queries::run_dashboards(&seeds.campaign(), &Server::start()?),
         Command::Truncations(seeds) => queries::run_truncations(&seeds.campaign(), &Server::start()?),
         Command::Stops(seeds) => queries::run_stops(&seeds.campaign(), &Server::start()?),
+        Command::Retentions(seeds) => queries::run_retentions(&seeds.campaign(), &Server::start()?),
         Command::Idioms(seeds) => queries::run_idioms(&seeds.campaign(), &Server::start()?),
         Command::Times(seeds) => queries::run_times(&seeds.campaign(), &Server::start()?),
         Command::Large(seeds) => queries::run_large(&seeds.campaign(), &Server::start()?),

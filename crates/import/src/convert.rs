@@ -67,6 +67,9 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     tree.edit("Catalog", |catalog| catalog.take("script").map(drop))?;
     tree.edit("PendingSwap", |pending| pending.add("runner", NONE))?;
 
+    // The next change of the catalog asks the log.
+    tree.edit("Catalog", |catalog| catalog.add("coverage", freshet_plan::Coverage::default()))?;
+
     // The default pool's plan has joined those of the others.
     let mut by_team = BTreeMap::<TeamId, TeamPlan>::new();
     tree.edit("Pools", |pools| pools.take("dataflows")?.into_type().map(|others| by_team = others))?;

@@ -11,8 +11,8 @@ use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Column, GivenUp, Op, PendingSwap, Plan, Plans, Policy, Pools, PostgresDatabase, PostgresSource, RowSecurity,
-    Statistics, TableSource, Token, ZoneName,
+    Column, Coverage, GivenUp, Op, PendingSwap, Plan, Plans, Policy, Pools, PostgresDatabase, PostgresSource,
+    RowSecurity, Statistics, TableSource, Token, ZoneName,
 };
 
 /// One version of the cluster's tables, views, access rules and dataflow graphs.
@@ -62,6 +62,7 @@ pub struct Catalog {
     pub row_security: BTreeMap<String, RowSecurity>,
     pub pools: Pools,
     pub sinks: crate::Sinks,
+    pub coverage: Coverage,
     /// The table statistics with which the views were last planned.
     pub statistics: Statistics,
     /// The outcome of the last attempt to plan the views again with new statistics.

@@ -5,6 +5,7 @@
 //! here evaluates anything, and nothing depends on Arrow.
 
 mod catalog;
+mod coverage;
 mod depth;
 mod expr;
 mod graph;
@@ -24,6 +25,7 @@ mod visit;
 mod zone;
 
 pub use catalog::*;
+pub use coverage::Coverage;
 pub use expr::*;
 pub use graph::*;
 pub use op::*;

@@ -275,6 +275,9 @@ pub enum BuildChange {
         replay: Vec<TableId>,
         /// The tables behind the keyed tables and older views that are read. Their size paces the build.
         scan: Vec<TableId>,
+        /// Those of `replay` that have a retention, and of which the plan needs every row. If one has expired, the verdict
+        /// is `Conflict`.
+        whole: Vec<TableId>,
         resumed: crate::kept::Resumed,
     },
     /// The views of the running build were all dropped. If it has ended meanwhile, the verdict is `Conflict`.

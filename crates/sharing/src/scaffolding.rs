@@ -82,5 +82,6 @@ pub fn start(catalog: &Catalog, scaffolding: &Circuit, seeds: &[Seed], resumed: 
             _ => scan.extend(upstream([from], scaffolding).iter().filter_map(table)),
         }
     }
-    BuildChange::Start { replay: replay.into_iter().collect(), scan: scan.into_iter().collect(), resumed }
+    let whole = replay.intersection(&catalog.coverage.whole).copied().collect();
+    BuildChange::Start { replay: replay.into_iter().collect(), scan: scan.into_iter().collect(), whole, resumed }
 }

@@ -100,7 +100,7 @@ pub(crate) fn update_team(
             let scaffolding = if !fresh.is_empty() || new.statistics != old.statistics {
                 change.add_bare_sinks(new, &resumed_views);
                 let fresh: Vec<ViewId> = fresh.iter().copied().filter(|id| !resumed_views.contains(id)).collect();
-                Some(change.replan(new, &fresh, &old.with_readers(stopped)))
+                Some(change.replan(new, &fresh, &(&old.with_readers(stopped) | &resumed_views)))
             } else if stopped.is_empty() && may_replan {
                 change.narrow(new, is_live).inspect(|_| narrows = true)
             } else {
@@ -204,7 +204,7 @@ impl Change {
 
         // What an older view has seen of a table that forgets could not be built again, so its nodes stay as they are.
         let replanned = materialized(catalog)
-            .filter(|(id, plan)| fresh.binary_search(id).is_ok() || !(stopped.contains(id) || forgets(catalog, plan)));
+            .filter(|(id, plan)| fresh.binary_search(id).is_ok() || !stopped.contains(id) && catalog.can_rebuild(plan));
         let replanned: Vec<ViewId> = replanned.map(|(id, _)| id).collect();
         self.reserve_stars(catalog, &replanned);
         let mut crowds = Crowds::default();

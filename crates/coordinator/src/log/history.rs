@@ -33,6 +33,16 @@ impl Ledger {
         self.epochs.front().is_some_and(|oldest| oldest.epoch == page.first)
     }
 
+    /// Whether a build that begins at `now` is certain to be fed every row that the table has got so far.
+    pub fn is_whole_at(&self, id: TableId, now: Timestamp) -> bool {
+        let Some(table) = self.tables.get(&id) else { return true };
+        let stays = |time| table.retains(time, now, &self.leaps);
+        let of_pages = self.pages.iter().filter(|page| stays(page.first_time)).flat_map(|page| &page.rows).copied();
+        let recent = self.epochs.iter().filter(|work| stays(work.time)).flat_map(|work| &work.inputs);
+        let staying = of_pages.chain(recent.map(|input| (input.table, input.slice.rows.into())));
+        staying.filter(|(table, _)| *table == id).map(|(_, rows)| rows).sum::<u64>() >= table.rows
+    }
+
     /// Where the inputs are that a table retains now. `None` if there is no such table.
     pub fn retained(&self, id: TableId) -> Option<Retained> {
         let (table, sealed) = (self.tables.get(&id)?, self.sealed());
@@ -46,12 +56,8 @@ impl Ledger {
             (!inputs.is_empty()).then_some(PastEpoch { epoch: work.epoch, time: work.time, inputs })
         };
         let recent: Vec<_> = self.epochs.iter().filter_map(own_inputs).collect();
-        let stays = |time| table.retains(time, sealed.time + Retained::WHOLE_FOR, &self.leaps);
-        let of_pages = self.pages.iter().filter(|page| stays(page.first_time)).flat_map(|page| &page.rows);
-        let of_recent = recent.iter().filter(|past| stays(past.time)).flat_map(|past| &past.inputs);
-        let staying_rows = of_pages.filter(|(table, _)| *table == id).map(|(_, rows)| *rows).sum::<u64>()
-            + of_recent.map(|input| u64::from(input.slice.rows)).sum::<u64>();
-        let (pages, is_whole) = (pages.map(|page| page.extent).collect(), staying_rows >= table.rows);
+        let (pages, is_whole) =
+            (pages.map(|page| page.extent).collect(), self.is_whole_at(id, sealed.time + Retained::WHOLE_FOR));
         Some(Retained { upto: sealed.epoch, expired, is_whole, pages, recent })
     }
 }

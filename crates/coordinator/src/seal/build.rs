@@ -75,7 +75,7 @@ impl Builders {
                 BuildChange::Keep => {}
                 BuildChange::Cancel => _ = builds.remove(team),
                 BuildChange::Reduce => _ = builds.entry(team.clone()).and_modify(|build| build.is_reduced = true),
-                BuildChange::Start { replay, scan, resumed } => {
+                BuildChange::Start { replay, scan, resumed, .. } => {
                     let build = self.of(team).start(ledger, catalog, time, replay, scan, resumed);
                     builds.insert(team.clone(), Build { ends_with_others: changes.end_together, ..build });
                 }

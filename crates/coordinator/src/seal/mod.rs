@@ -219,7 +219,8 @@ impl Sealer {
             self.offers.iter().any(|offer| offer.since < asked && conflicts::covers(lock, &offer.batch))
         }));
         let (epoch, open) = (before.epoch.next(), before.epoch.0 - admission.computed().max(self.replica_computed).0);
-        let mut change = self.next_change(now, ledger, admission);
+        let time = time.max(before.time + Duration::from_micros(1));
+        let mut change = self.next_change(now, time, ledger, admission);
         let room = admission.room(now);
         let has_memory = admission.short_of_memory.is_none();
         let resuming = if room > 0 && has_memory { ledger.tables_to_feed() } else { Vec::new() };
@@ -239,7 +240,6 @@ impl Sealer {
         if change.is_none() && now - self.last < interval {
             return None;
         }
-        let time = time.max(before.time + Duration::from_micros(1));
         self.last = now;
 
         let (mut catalog, mut builds) = (before.catalog, ledger.builds.clone());
@@ -290,7 +290,13 @@ impl Sealer {
     }
 
     /// Backpressure never holds back DDL alone: a DROP may be the cure. With rows it waits like any batch, and others pass it.
-    fn next_change(&mut self, now: Instant, ledger: &Ledger, admission: &Admission) -> Option<CatalogChange> {
+    fn next_change(
+        &mut self,
+        now: Instant,
+        time: Timestamp,
+        ledger: &Ledger,
+        admission: &Admission,
+    ) -> Option<CatalogChange> {
         let epoch = ledger.sealed().epoch.next();
         for _ in 0..self.changes.len() {
             let (asker, change, waiting) = self.changes.pop_front()?;
@@ -306,10 +312,11 @@ impl Sealer {
             }
             let crosses_build = change.builds.by_team.iter().any(|(team, change)| match change {
                 BuildChange::Keep => false,
-                BuildChange::Start { resumed, .. } => {
+                BuildChange::Start { whole, resumed, .. } => {
                     ledger.builds.contains_key(team)
                         || ledger.replicas_of(team).next().is_none()
                         || !ledger.keep.has(resumed)
+                        || !whole.iter().all(|table| ledger.is_whole_at(*table, time))
                 }
                 // It would go back to nodes that the end of the build has freed.
                 BuildChange::Cancel | BuildChange::Reduce => !ledger.builds.contains_key(team),

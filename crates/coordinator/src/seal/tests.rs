@@ -80,7 +80,12 @@ fn a_leap_expires_nothing_and_is_forgotten_once_no_retention_reaches_it() {
 fn a_build_that_has_ended_can_not_be_cancelled() {
     let mut bench = Bench::new();
     assert_eq!(
-        bench.alter(BuildChange::Start { replay: Vec::new(), scan: Vec::new(), resumed: Default::default() }),
+        bench.alter(BuildChange::Start {
+            replay: Vec::new(),
+            scan: Vec::new(),
+            whole: Vec::new(),
+            resumed: Default::default()
+        }),
         Verdict::Applied(Epoch(1))
     );
     assert!(bench.ledger.builds.is_empty(), "with nothing to feed, its first step is its last");
@@ -92,8 +97,29 @@ fn a_build_that_has_ended_can_not_be_cancelled() {
 #[test]
 fn drop_at_end_of_backfill_empties_older_join_no_more() {
     let mut bench = Bench::new();
-    bench.alter(BuildChange::Start { replay: Vec::new(), scan: Vec::new(), resumed: Default::default() });
+    bench.alter(BuildChange::Start {
+        replay: Vec::new(),
+        scan: Vec::new(),
+        whole: Vec::new(),
+        resumed: Default::default(),
+    });
     assert_eq!(bench.alter(BuildChange::Reduce), Verdict::Conflict, "the build has ended, and freed the older plans");
+}
+
+#[test]
+fn a_build_that_needs_every_row_is_refused_once_one_has_expired() {
+    for (age, is_refused) in [(9, false), (11, true)] {
+        let (mut bench, (altered, resumed)) = (Bench::new(), Default::default());
+        let retention = Some(Duration::from_secs(10));
+        let rules = TableRules { id: TABLE, retention, altered, watermark_delay: None, resumed, holds_errors: false };
+        bench.define(vec![rules], BuildChange::Keep);
+        bench.write(1, key(1), None);
+        let sealed = bench.seal(Timestamp(0));
+        bench.seal(sealed + Duration::from_secs(age));
+        let (replay, whole) = (vec![TABLE], vec![TABLE]);
+        let start = BuildChange::Start { replay, scan: Vec::new(), whole, resumed: Default::default() };
+        assert_eq!(bench.define(vec![rules], start) == Verdict::Conflict, is_refused);
+    }
 }
 
 const TABLE: TableId = TableId(1);

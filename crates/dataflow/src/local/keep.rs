@@ -1,4 +1,4 @@
-//! What the log keeps of stopped views over a retention. No input ever expires here, and an epoch's number is its time.
+//! What the log keeps of stopped views over a retention. Here an epoch's number stands for its time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,7 +45,10 @@ impl Keep {
                 if is_forgetful && if kept.state.is_some() { is_saved } else { !is_kept } {
                     self.0.iter_mut().for_each(|item| _ = item.kept.views.remove(&origin));
                     kept.views.insert(origin, view);
-                    tables.into_iter().for_each(|table| kept.input.add(table, after));
+                    for table in tables {
+                        let first = log.first_epochs.get(&(catalog.covers_as_of(view), table));
+                        kept.input.add(table, first.map_or(after, |first| after.max(Timestamp(first.0 as i64 - 1))));
+                    }
                 }
             }
             if !kept.views.is_empty() {

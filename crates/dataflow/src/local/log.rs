@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::TimestampMicrosecondType;
 use bytes::Bytes;
-use freshet_plan::TeamCatalog;
+use freshet_plan::{Coverage, TeamCatalog};
 use freshet_protocol::control::Sources;
 use freshet_protocol::gateway::BuildChange;
 use freshet_protocol::kept::{InputAfter, KeptId, Restore};
@@ -31,6 +31,8 @@ pub struct Log {
     pub catalogs: Vec<Bytes>,
     /// By the offset of their extents.
     pub slices: Vec<Bytes>,
+    /// As [`Coverage::first_epochs`], for every version.
+    pub first_epochs: BTreeMap<(CatalogVersion, TableId), Epoch>,
     next: Work,
     watermarks: BTreeMap<TableId, Timestamp>,
     build: Option<Build>,
@@ -58,6 +60,7 @@ impl Log {
             epochs: vec![Work::default()],
             catalogs: vec![Bytes::new()],
             slices: Vec::new(),
+            first_epochs: BTreeMap::new(),
             next: Work { epoch: Epoch(1), ..Work::default() },
             watermarks: BTreeMap::new(),
             build: None,
@@ -80,6 +83,10 @@ impl Log {
         if self.is_building() && catalog.views.iter().any(is_new) {
             self.settle();
         }
+        let first_retained = self.first_retained(&catalog);
+        let whole = first_retained.iter().filter(|(_, first)| **first == Epoch(0)).map(|(table, _)| *table).collect();
+        catalog.coverage = Coverage { whole, first_epochs: self.first_epochs.clone() };
+        self.first_epochs.extend(first_retained.iter().map(|(table, first)| ((catalog.version, *table), *first)));
         match freshet_sharing::update_resuming(&self.catalog, &mut catalog, self.is_building(), stopped, kept) {
             BuildChange::Keep | BuildChange::Reduce => {}
             BuildChange::Cancel => self.build = None,
@@ -100,6 +107,16 @@ impl Log {
         self.next.catalog = CatalogRef { version: catalog.version, extent: None, since: self.next.epoch };
         self.catalogs.push(catalog.clone().into_cluster().encode().into());
         self.catalog = catalog;
+    }
+
+    /// For each table with a retention, the epoch after the last one whose rows have expired.
+    fn first_retained(&self, catalog: &PoolCatalog) -> BTreeMap<TableId, Epoch> {
+        let first = |table, retention| {
+            let expired = self.epochs.iter().filter(|work| work.time <= self.time - retention);
+            let last = expired.rev().find(|work| work.inputs.iter().any(|input| input.table == table));
+            last.map_or(Epoch(0), |work| work.epoch.next())
+        };
+        catalog.tables.iter().filter_map(|(id, table)| Some((*id, first(*id, table.retention?)))).collect()
     }
 
     pub fn write(&mut self, table: TableId, operation: Operation, columns: &[ArrayRef]) {
@@ -168,7 +185,8 @@ impl Log {
         let inputs = inputs.get_or_insert_with(|| {
             let all = self.epochs.iter().flat_map(|work| work.inputs.iter().map(|input| (work.epoch, input)));
             let wanted = all.filter_map(|(epoch, input)| {
-                let (sealed, is_retained) = (Timestamp(epoch.0 as i64), replay.contains(&input.table));
+                let has_expired = self.first_epochs.get(&(*version, input.table)).is_some_and(|first| epoch < *first);
+                let (sealed, is_retained) = (Timestamp(epoch.0 as i64), replay.contains(&input.table) && !has_expired);
                 let replayed = Some(Replayed { sealed, is_retained });
                 (is_retained || resumed.includes(input.table, sealed)).then_some(Input { replayed, ..*input })
             });

@@ -47,6 +47,11 @@ pub fn run_stops(campaign: &Campaign, server: &Server) -> anyhow::Result<Report>
     run_scenarios(campaign, server, generate::stops::scenario)
 }
 
+/// Plays scenarios of the other kinds, with views that are created a few at a time while their tables' rows expire.
+pub fn run_retentions(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_scenarios(campaign, server, generate::retentions::scenario)
+}
+
 /// Plays scenarios of the other kinds, with infinite times in their rows and with views in several time zones.
 pub fn run_times(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
     run_scenarios(campaign, server, generate::times::scenario)

@@ -21,6 +21,8 @@ pub(super) struct Oracle<'a> {
     newest: Vec<Option<i64>>,
     /// Each view's time zone.
     zones: BTreeMap<String, &'static str>,
+    /// How often [`Oracle::expire`] has been called.
+    expiries: u32,
 }
 
 /// What a view must show at an epoch.
@@ -39,16 +41,20 @@ impl<'a> Oracle<'a> {
             session.query(&format!("CREATE TEMP TABLE {} ({})", table.name, table.columns()))?;
             if let Kind::Watermarked(_) = table.kind {
                 session.query(&format!("CREATE TEMP TABLE {0}_late (LIKE {0})", table.name))?;
+            } else if expiry_minutes(table).is_some() {
+                let (name, stored) = (&table.name, stored_name(table));
+                session
+                    .query(&format!("ALTER TABLE {name} ADD sealed bigint; ALTER TABLE {name} RENAME TO {stored}"))?;
             }
         }
         let newest = vec![None; tables.len()];
-        Ok(Self { session, tables, newest_sealed: newest.clone(), newest, zones: BTreeMap::new() })
+        Ok(Self { session, tables, newest_sealed: newest.clone(), newest, zones: BTreeMap::new(), expiries: 0 })
     }
 
     pub fn write(&mut self, position: usize, operation: Operation, rows: &[Row]) -> Result<(), Refusal> {
         let (table, mut sql) = (&self.tables[position], "SET timezone = 'UTC';".to_owned());
         for row in rows {
-            let mut name = table.name.clone();
+            let mut name = stored_name(table);
             if let (Kind::Keyed(columns), Some(key)) = (table.kind, table.key()) {
                 let _ = write!(sql, "DELETE FROM {name} WHERE ({key}) = {};", literals(&row[..columns]));
             } else if let Kind::Watermarked(delay) = table.kind
@@ -67,7 +73,7 @@ impl<'a> Oracle<'a> {
     }
 
     pub fn truncate(&mut self, position: usize) -> Result<(), Refusal> {
-        let Table { name, kind, .. } = &self.tables[position];
+        let (name, kind) = (stored_name(&self.tables[position]), self.tables[position].kind);
         let late = if let Kind::Watermarked(_) = kind { format!(", {name}_late") } else { String::new() };
         (self.newest_sealed[position], self.newest[position]) = (None, None);
         self.session.query(&format!("TRUNCATE {name}{late}")).map(drop)
@@ -75,8 +81,36 @@ impl<'a> Oracle<'a> {
 
     pub fn seal(&mut self, now: Timestamp) -> Result<(), Refusal> {
         self.newest_sealed.clone_from(&self.newest);
+        for table in self.tables.iter().filter(|table| expiry_minutes(table).is_some()) {
+            self.session.query(&format!(
+                "UPDATE {} SET sealed = {} WHERE sealed IS NULL",
+                stored_name(table),
+                now.0
+            ))?;
+        }
         let now = freshet_scalar::print(&freshet_plan::Value::Int(now.0), freshet_plan::Type::TimestampTz);
         self.session.query(&format!("SET fuzz.now = '{now}'")).map(drop)
+    }
+
+    /// Has the views that are created from here on cover what is retained `now`. Returns whether any row is not.
+    ///
+    /// A table's name is given to a view of those rows. Older views go on reading the one that had the name in their time.
+    pub fn expire(&mut self, now: Timestamp) -> Result<bool, Refusal> {
+        let mut has_expired = false;
+        self.expiries += 1;
+        for table in self.tables {
+            let Some(minutes) = expiry_minutes(table) else { continue };
+            let (name, stored, expired) = (&table.name, stored_name(table), now.0 - minutes as i64 * MINUTE);
+            let columns = Vec::from_iter((0..table.types.len()).map(|column| format!("c{column}"))).join(", ");
+            self.session.query(&format!(
+                "ALTER VIEW IF EXISTS {name} RENAME TO {name}_{}; \
+                 CREATE TEMP VIEW {name} AS SELECT {columns} FROM {stored} WHERE (sealed <= {expired}) IS NOT TRUE",
+                self.expiries
+            ))?;
+            has_expired |=
+                !self.session.query(&format!("SELECT 1 FROM {stored} WHERE sealed <= {expired} LIMIT 1"))?.is_empty();
+        }
+        Ok(has_expired)
     }
 
     /// Returns the short names of its types.
@@ -110,4 +144,13 @@ impl<'a> Oracle<'a> {
             Err(refusal) => Err(refusal),
         }
     }
+}
+
+fn expiry_minutes(table: &Table) -> Option<u64> {
+    table.retention_minutes.filter(|_| table.kind == Kind::AppendOnly)
+}
+
+/// The name of the table that has all rows.
+fn stored_name(table: &Table) -> String {
+    if expiry_minutes(table).is_some() { format!("{}_all", table.name) } else { table.name.clone() }
 }

@@ -123,6 +123,8 @@ impl Player<'_> {
     /// A view that either system refuses is left out, and so are those that read it.
     fn create(&mut self, views: &[View]) -> Result<(), Stop> {
         self.finish_build()?;
+        let has_expired = self.oracle.expire(self.local.time())?;
+        self.tally.add("requests for views after rows had expired", has_expired.into());
         let (mut trial, mut script) = (self.local.catalog().clone(), String::new());
         for view in views {
             let their_types = match self.oracle.create(view) {

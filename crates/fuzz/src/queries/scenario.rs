@@ -22,8 +22,8 @@ pub(super) struct Table {
     pub name: String,
     pub types: Vec<&'static str>,
     pub kind: Kind,
-    /// It is so long that nothing expires, but its views are resumed from kept state.
-    pub has_retention: bool,
+    /// A table with a watermark must have one so long that nothing expires.
+    pub retention_minutes: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -102,7 +102,8 @@ impl fmt::Display for Table {
         if let Kind::Watermarked(delay) = self.kind {
             write!(f, ", WATERMARK FOR c{EVENT_TIME} AS c{EVENT_TIME} - INTERVAL '{delay} minutes'")?;
         }
-        write!(f, "){}", if self.has_retention { " WITH (retention = '1000 days')" } else { "" })
+        write!(f, ")")?;
+        self.retention_minutes.map_or(Ok(()), |minutes| write!(f, " WITH (retention = '{minutes} minutes')"))
     }
 }
 

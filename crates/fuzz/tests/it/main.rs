@@ -59,6 +59,13 @@ fn views_over_a_retention_equal_postgres_after_they_are_resumed() -> anyhow::Res
     Ok(())
 }
 
+#[test]
+fn views_cover_the_rows_that_were_retained_when_they_were_created() -> anyhow::Result<()> {
+    let report = queries::run_retentions(&seeds(24), &Server::start()?)?;
+    assert_clean(&report, &[("requests for views after rows had expired", 30), ("answers compared: with rows", 500)]);
+    Ok(())
+}
+
 /// Nodes that a backfill had given part of a dropped table once came to read nodes that had all of it.
 #[test]
 fn a_table_may_be_dropped_during_a_replan() -> anyhow::Result<()> {

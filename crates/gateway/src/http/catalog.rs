@@ -23,6 +23,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
     let views = catalog.views.iter().filter(|(_, view)| view.index.is_none()).map(|(id, view)| {
         let coverage = status.coverage.iter().filter(|coverage| coverage.version == catalog.covers_as_of(*id));
         let covers = coverage
+            .filter(|it| catalog.sources_of(*id).contains(&Relation::Table(it.table)))
             .filter_map(|it| Some((catalog.tables.get(&it.table)?.name.clone(), gateway.uplink.public(it.since).0)));
         json!({
             "id": id,

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use super::Running;
 use super::commit::Commit;
-use super::history::{LACKS_RETENTIONS, Retentions};
+use super::history::{LACKS_RETENTIONS, Retentions, coverage, whole_tables};
 use super::replan::Hindrance;
 use super::schema::Scope;
 use crate::{Error, Gateway, Kind, Result};
@@ -217,6 +217,8 @@ impl Gateway {
         let builds = matches!(planner, Planner::Statement { builds: true, .. });
         let mut place_in_queue: Option<(TeamId, OwnedMutexGuard<()>)> = None;
         let mut kept = Vec::new();
+        // The last version that a change was refused for. If no other came first, rows may have expired meanwhile.
+        let mut refused_for = None;
         for _ in 0..CONFLICTS_MAX {
             // It is given up before each wait for a team, which may have stalled.
             let turn = if builds { Some(self.sql.building.lock().await) } else { None };
@@ -226,9 +228,11 @@ impl Gateway {
                 (cluster.newest().expect("a catalog came from it"), cluster.status().cloned().unwrap_or_default())
             };
             let (base, change) = (old.catalog.version, change.clone());
+            let may_be_whole = builds && refused_for != Some(base);
+            let whole = if may_be_whole { whole_tables(&self.uplink, &old.catalog).await? } else { BTreeSet::new() };
             let work = {
                 let (old, sealed, kept) = (old.clone(), sealed.clone(), std::mem::take(&mut kept));
-                move || draft(&old, change, &sealed, &status, &kept)
+                move || draft(&old, change, &sealed, &status, &kept, &whole)
             };
             let draft = match planner {
                 Planner::Own => self.sql.administration.run(work).await,
@@ -281,6 +285,7 @@ impl Gateway {
             let verdict = verdict.map_err(|why| Error::from(why).hint(UNKNOWN))?;
             commit.as_mut().map_or(Ok(()), |commit| commit.note_change(verdict))?;
             let Verdict::Applied(epoch) = verdict else {
+                refused_for = Some(base);
                 tokio::time::sleep(Duration::from_millis(self.uplink.store().nonce() % BACKOFF_MAX_MS)).await;
                 continue;
             };
@@ -306,6 +311,7 @@ fn draft(
     sealed: &Sealed,
     status: &Status,
     kept: &[Resumable],
+    whole: &BTreeSet<TableId>,
 ) -> Result<Option<Draft>> {
     let mut new = old.catalog.clone();
     new.version = old.catalog.version.next();
@@ -319,6 +325,7 @@ fn draft(
     new.note_views_of_finite_times();
     new.epochs.insert(old.catalog.version, old.since);
     forget_unmentioned_epochs(&mut new);
+    new.coverage = coverage(&old.catalog, &new, whole, status);
     let (changes, teams) = super::pools::plan(&old.catalog, &mut new, sealed, status, kept)?;
     let mut needs_idle: BTreeSet<TeamId> = changes.starting().cloned().collect();
     let gets_view = |team: &&TeamId| {

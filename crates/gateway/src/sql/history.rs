@@ -1,13 +1,14 @@
-//! Refuses a replacement that would drop rows which are past their table's retention.
+//! Which rows are past their table's retention: the planner needs to know, and a replacement that would drop them is refused.
 //!
 //! A change of the catalog can't wait for the coordinator, who knows whether there are such rows. So it fails with
 //! [`LACKS_RETENTIONS`], and is made again once the answers are here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
-use freshet_plan::Catalog;
+use freshet_plan::{Catalog, Coverage};
 use freshet_protocol::gateway::Retained;
+use freshet_protocol::status::Status;
 use freshet_protocol::{Epoch, TableId};
 use freshet_sql::Condition;
 use freshet_uplink::Uplink;
@@ -55,5 +56,24 @@ impl Retentions {
         let answers = retained.into_iter().map(|it| Some((it.is_none_or(|it| it.is_whole), asked)));
         self.0.lock().expect("its holders do not panic").extend(tables.into_iter().zip(answers));
         Ok(())
+    }
+}
+
+/// The tables with a retention of which no row has expired, or will in the next seconds.
+pub(super) async fn whole_tables(uplink: &Uplink, catalog: &Catalog) -> Result<BTreeSet<TableId>> {
+    let tables = Vec::from_iter(catalog.tables.iter().filter_map(|(id, table)| table.retention.map(|_| *id)));
+    let retained = futures::future::try_join_all(tables.iter().map(|id| uplink.retained(*id, Epoch(0)))).await?;
+    Ok(tables.into_iter().zip(retained).filter_map(|(id, retained)| retained?.is_whole.then_some(id)).collect())
+}
+
+/// What the planner may go by for the `new` catalog, given the [`whole_tables`] of the `old` one.
+pub(super) fn coverage(old: &Catalog, new: &Catalog, whole: &BTreeSet<TableId>, status: &Status) -> Coverage {
+    let is_whole = |id: &TableId| {
+        let retention = new.tables[id].retention;
+        retention.is_some() && old.tables.get(id).is_none_or(|old| old.retention == retention && whole.contains(id))
+    };
+    Coverage {
+        whole: new.tables.keys().copied().filter(is_whole).collect(),
+        first_epochs: status.coverage.iter().map(|it| ((it.version, it.table), it.since)).collect(),
     }
 }

@@ -110,7 +110,7 @@ impl<'a> Normalizer<'a> {
     fn leaf(&mut self, op: &Op, types: &[Type]) -> Query {
         let table = if let Op::Table(id) | Op::Late(id) = op { self.catalog.tables.get(id) } else { None };
         let append_only = table.is_some_and(|table| table.key.is_none()) || matches!(op, Op::Values(_));
-        let since = table.and_then(|table| table.retention).map(|_| self.version);
+        let since = (!self.catalog.can_replay(op)).then_some(self.version);
         // The table may have got more columns since the plan was made.
         let all_types =
             table.map_or_else(|| types.to_vec(), |table| table.columns.iter().map(|column| column.ty).collect());

@@ -91,7 +91,7 @@ pub(super) async fn alter(world: &World, uplink: &Uplink, change: impl FnOnce(&m
         let change = match made_in(version) {
             Some(view) => {
                 let (scan, replay) = [view.table].into_iter().partition(|&table| table == KEYED);
-                BuildChange::Start { replay, scan, resumed: Default::default() }
+                BuildChange::Start { replay, scan, whole: Vec::new(), resumed: Default::default() }
             }
             None if newest.building.get(name).is_some_and(|build| made_in(*build).is_none()) => BuildChange::Cancel,
             None => BuildChange::Keep,

@@ -133,7 +133,7 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
         let ((name, keys, _), mut types) = (TABLES[number], TYPES.to_vec());
         types[0] = TYPES[key_like(number)];
         Table {
-            has_retention: false,
+            retention_minutes: None,
             name: name.to_owned(),
             types,
             kind: if keys == 0 { Kind::AppendOnly } else { Kind::Keyed(1) },

@@ -39,7 +39,7 @@ impl Source {
         let types = classes.iter().map(|class| *class.column_types().choose(rng).unwrap()).collect();
         let name = format!("t{position}");
         let relation = Relation { sql: name.clone(), classes, rows: 16.0 * bulk as f64 };
-        Self { position, table: Table { has_retention: false, name, types, kind }, relation, bulk, wide }
+        Self { position, table: Table { retention_minutes: None, name, types, kind }, relation, bulk, wide }
     }
 
     pub fn write(&self, minute: i64, rng: &mut SmallRng) -> Step {

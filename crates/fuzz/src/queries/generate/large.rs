@@ -92,7 +92,7 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let table = |(number, name): (usize, &&str)| {
         let kind = if number == EVENT { Kind::AppendOnly } else { Kind::Keyed(1) };
-        Table { has_retention: false, name: (*name).to_owned(), types: TYPES.to_vec(), kind }
+        Table { retention_minutes: None, name: (*name).to_owned(), types: TYPES.to_vec(), kind }
     };
     let sizes = Sizes { groups: pick(&[20, 300, 3000], rng), magnitude_bits: pick(&[6, 16, 33, 63], rng) };
     let shaking = pick(&[0.0, 0.3, 0.8], rng);

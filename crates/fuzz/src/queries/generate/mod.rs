@@ -14,6 +14,7 @@ mod expression;
 mod from;
 mod idiom;
 pub(super) mod large;
+pub(super) mod retentions;
 mod script;
 mod select;
 pub(super) mod stops;

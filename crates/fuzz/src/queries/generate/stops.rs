@@ -12,7 +12,7 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
     };
     let mut rng = SmallRng::seed_from_u64(!seed);
     for table in scenario.tables.iter_mut().filter(|table| !matches!(table.kind, Kind::Keyed(_))) {
-        table.has_retention = rng.random_bool(0.8);
+        table.retention_minutes = rng.random_bool(0.8).then_some(1_000_000);
     }
     let (mut names, share) = (Vec::new(), *[0.1, 0.5, 1.0].choose(&mut rng).expect("there are some"));
     for step in std::mem::take(&mut scenario.steps) {
