@@ -1,13 +1,15 @@
 //! Where rows enter the circuit: slices of input, at stage 0.
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::concat;
 use arrow::datatypes::TimestampMicrosecondType;
 use bytes::Bytes;
 use freshet_operators::OverBudget;
-use freshet_protocol::Timestamp;
 use freshet_protocol::work::Input;
+use freshet_protocol::{Epoch, Timestamp};
 use freshet_rows::{BATCH_ROWS_MAX, Batch, decode_slice};
 
 use crate::circuit::{Entrance, Port};
@@ -65,10 +67,14 @@ impl Run<'_> {
                     })?;
                 }
             } else {
+                let (present, needs_arrival) = (self.flight.epoch, self.circuit.stamps_old_rows);
+                let arrival = |input: &Input| input.replayed.filter(|_| needs_arrival).map_or(present, |it| it.epoch);
+                self.flight.arrival = arrival(input);
                 // Every batch costs something in each operator that reads the table, so small slices go in together.
                 let (mut pieces, mut rows, mut bytes) = (vec![columns], input.slice.rows as usize, first.bytes.len());
                 while let Some(next) = readings.next_if(|next| {
                     (next.live, next.input.table, next.input.watermark) == (*live, input.table, input.watermark)
+                        && arrival(&next.input) == arrival(input)
                         && gates_of(&next.input).eq(gates.iter().copied())
                         && rows + next.input.slice.rows as usize <= BATCH_ROWS_MAX
                         && bytes + next.bytes.len() <= MERGED_BYTES_MAX
@@ -140,6 +146,13 @@ impl Run<'_> {
 /// The rows of an append-only table that its readers get, of a slice that came with this watermark.
 pub fn without_late_rows(rows: &Batch, column: usize, watermark: Timestamp) -> Batch {
     rows.filter(&BooleanArray::from(!&behind(rows, column, watermark)))
+}
+
+/// The rows with this epoch as their first column.
+pub fn stamped(rows: &Batch, epoch: Epoch) -> Batch {
+    let mut rows = rows.clone();
+    rows.columns.insert(0, Arc::new(Int64Array::from_value(epoch.0 as i64, rows.len())));
+    rows
 }
 
 /// NULL is never late.

@@ -69,6 +69,7 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
 
     // The next change of the catalog asks the log.
     tree.edit("Catalog", |catalog| catalog.add("coverage", freshet_plan::Coverage::default()))?;
+    tree.edit("Catalog", |catalog| catalog.add("strategy", freshet_plan::kernel::Strategy::default()))?;
 
     // The default pool's plan has joined those of the others.
     let mut by_team = BTreeMap::<TeamId, TeamPlan>::new();
@@ -110,6 +111,7 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
     let shown_from = old.recent.front().map_or(0, |sealed| sealed.epoch.0);
     tree.edit("Ledger", |ledger| ledger.add("shown_from", Epoch(shown_from)))?;
     tree.edit("Work", |work| work.add("leaps", EMPTY))?;
+    add_epochs_of_arrival(&mut tree)?;
     tree.edit("Table", |table| table.add("diversion", NONE))?;
     let errors: Vec<_> = newest.sources.keys().filter_map(|fed| newest.errors_table(Relation::Table(*fed))).collect();
     tree.edit("TableRules", |rules| {
@@ -137,7 +139,14 @@ fn pools_to_teams(tree: &mut Tree) -> Result<()> {
 }
 
 pub fn page(old: &old::epochs::Page) -> Result<Page> {
-    Tree::of(old).into_type()
+    let mut tree = Tree::of(old);
+    add_epochs_of_arrival(&mut tree)?;
+    tree.into_type()
+}
+
+/// Any epoch will do, since no plan of format 2 asks in which a row arrived.
+fn add_epochs_of_arrival(tree: &mut Tree) -> Result<()> {
+    tree.edit("Replayed", |replayed| replayed.add("epoch", Epoch(0)))
 }
 
 /// Its extents move to one list. The links themselves stay as they are, and a worker tells them by their first bytes.

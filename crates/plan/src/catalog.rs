@@ -10,6 +10,7 @@ use freshet_protocol::version::{self, Unreadable};
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
+use crate::kernel::Strategy;
 use crate::{
     Column, Coverage, GivenUp, Op, PendingSwap, Plan, Plans, Policy, Pools, PostgresDatabase, PostgresSource,
     RowSecurity, Statistics, TableSource, Token, ZoneName,
@@ -63,6 +64,7 @@ pub struct Catalog {
     pub pools: Pools,
     pub sinks: crate::Sinks,
     pub coverage: Coverage,
+    pub strategy: Strategy,
     /// The table statistics with which the views were last planned.
     pub statistics: Statistics,
     /// The outcome of the last attempt to plan the views again with new statistics.

@@ -139,6 +139,15 @@ impl Expr {
         }
     }
 
+    /// As [`Expr::remap`], in place.
+    pub fn renumber(&mut self, column: &impl Fn(usize) -> usize) {
+        match &mut self.kind {
+            ExprKind::Column(index) => *index = column(*index),
+            ExprKind::Literal(_) => {}
+            ExprKind::Call(_, args) => args.iter_mut().for_each(|arg| arg.renumber(column)),
+        }
+    }
+
     /// Renumbers the columns that the expression reads.
     #[must_use]
     pub fn remap(&self, column: &impl Fn(usize) -> usize) -> Expr {

@@ -130,6 +130,9 @@ pub enum Task {
     Dimension(Dimension),
     /// Joins facts to all of their dimensions.
     Kernel(Kernel),
+    /// Puts the epoch in which each row arrived before its columns, as a `bigint`. The input is an append-only table, or the
+    /// gate of one.
+    Stamp,
 }
 
 impl Task {
@@ -154,7 +157,7 @@ impl Task {
             Self::Op(Op::Join(_)) => "Join",
             Self::Op(Op::TopN(_)) => "TopN",
             Self::Op(Op::Window(_)) => "Window",
-            Self::Op(_) | Self::StarRows => "Other",
+            Self::Op(_) | Self::StarRows | Self::Stamp => "Other",
             Self::Select(_) => "Select",
             Self::Partials(_) => "Partials",
             Self::Totals(totals) if totals.calls.is_empty() => "Distinct",

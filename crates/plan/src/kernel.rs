@@ -11,6 +11,7 @@
 //! All that they pass to each other has the [`MESSAGE`] types. Only the kernel lists the lookups. The other two find
 //! theirs in the graph, and the kernel finds there what its readers compute.
 
+use freshet_protocol::CatalogVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::{Expr, Type};
@@ -29,6 +30,9 @@ pub struct Facts {
     /// is append-only.
     pub identity: Vec<usize>,
     pub expiry: Option<Expiry>,
+    /// It is only for the planner. If the facts are of a table with a retention, they are the rows that a view of this version
+    /// covers. The first version stands for all rows.
+    pub covers_as_of: Option<CatalogVersion>,
 }
 
 /// Says which facts will never concern a reader again, so that append-only ones can be forgotten.
@@ -74,4 +78,14 @@ pub struct Lookup {
     /// Set for a sliding window, which has no parent and no key. It is a term over the facts that can't fail. Readers use the
     /// window's values only in comparisons of this term with a bound, which is computed from those values alone.
     pub window: Option<Expr>,
+}
+
+/// Which lookups the planner gives to kernels. No choice changes an answer, which tests check by trying each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Strategy {
+    /// Those for which that is expected to be cheaper. A real cluster has no other strategy.
+    #[default]
+    Cheapest,
+    AlwaysKernel,
+    NeverKernel,
 }

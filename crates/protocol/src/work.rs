@@ -53,6 +53,8 @@ pub struct Replayed {
     pub sealed: Timestamp,
     /// Whether the views that are built from nothing take it.
     pub is_retained: bool,
+    /// The epoch that sealed it.
+    pub epoch: Epoch,
 }
 
 /// The batches that were sealed into one epoch. A view answers for what one batch costs it, and not for their number.

@@ -5,8 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Graph, Node, NodeId, Partial, Selection, Stream, Task, Type};
+use freshet_plan::kernel::Lookup;
+use freshet_plan::{Expr, Graph, Node, NodeId, Partial, Selection, Stream, Task, Type};
 use indexmap::IndexSet;
+
+use crate::kernel::wiring::{self, Kernels};
 
 pub type Circuit = BTreeMap<NodeId, Part<NodeId>>;
 
@@ -14,6 +17,7 @@ pub type Circuit = BTreeMap<NodeId, Part<NodeId>>;
 pub struct Part<Id> {
     pub task: Task,
     pub inputs: Vec<Edge<Id>>,
+    /// For a kernel's facts or dimension, these are the columns that edges can read.
     pub outputs: Vec<Vec<Type>>,
     /// As [`Node::reason`].
     pub reason: Option<String>,
@@ -24,6 +28,9 @@ pub struct Edge<Id> {
     pub from: Id,
     pub output: u32,
     pub via: Via,
+    /// Of an edge from a kernel's facts: the lookups that it reads too, each after its parent and with its dimension. It numbers
+    /// its columns as [`wiring::column`] does.
+    pub lookups: Vec<(Lookup, Id)>,
 }
 
 #[derive(Clone, Debug)]
@@ -31,6 +38,47 @@ pub enum Via {
     Whole,
     Select(Selection),
     Partial(Partial),
+}
+
+impl Via {
+    pub fn filter_mut(&mut self) -> Option<&mut Vec<Expr>> {
+        match self {
+            Self::Whole => None,
+            Self::Select(Selection { filter, .. }) | Self::Partial(Partial { filter, .. }) => Some(filter),
+        }
+    }
+
+    pub fn exprs(&self) -> Vec<&Expr> {
+        match self {
+            Self::Whole => Vec::new(),
+            Self::Select(selection) => selection.filter.iter().chain(&selection.columns).collect(),
+            Self::Partial(partial) => partial.filter.iter().chain(partial.aggregate.exprs()).collect(),
+        }
+    }
+
+    /// Renumbers the columns that it reads.
+    pub fn renumber(&mut self, column: &impl Fn(usize) -> usize) {
+        let renumber = |expr: &mut Expr| expr.renumber(column);
+        match self {
+            Self::Whole => {}
+            Self::Select(selection) => selection.filter.iter_mut().chain(&mut selection.columns).for_each(renumber),
+            Self::Partial(partial) => partial.filter.iter_mut().chain(partial.aggregate.exprs_mut()).for_each(renumber),
+        }
+    }
+}
+
+impl<Id> Edge<Id> {
+    /// All of a node's first output.
+    pub fn whole(from: Id) -> Self {
+        Self { from, output: 0, via: Via::Whole, lookups: Vec::new() }
+    }
+}
+
+impl<Id: Copy> Edge<Id> {
+    /// The nodes that it reads.
+    pub fn sources(&self) -> impl Iterator<Item = Id> {
+        std::iter::once(self.from).chain(self.lookups.iter().map(|(_, dimension)| *dimension))
+    }
 }
 
 impl<Id> Part<Id> {
@@ -44,7 +92,12 @@ impl<Id: Copy> Part<Id> {
         let inputs = self
             .inputs
             .iter()
-            .map(|edge| Edge { from: id(edge.from), output: edge.output, via: edge.via.clone() })
+            .map(|edge| Edge {
+                from: id(edge.from),
+                output: edge.output,
+                via: edge.via.clone(),
+                lookups: edge.lookups.iter().map(|(lookup, dimension)| (lookup.clone(), id(*dimension))).collect(),
+            })
             .collect();
         Part { task: self.task.clone(), inputs, outputs: self.outputs.clone(), reason: self.reason.clone() }
     }
@@ -58,7 +111,7 @@ pub fn upstream(roots: impl IntoIterator<Item = NodeId>, circuit: &Circuit) -> B
         if found.insert(id) {
             let Part { task, inputs, .. } = &circuit[&id];
             let dependencies = inputs.iter().enumerate().filter(|(input, _)| task.depends_on(*input));
-            unvisited.extend(dependencies.map(|(_, edge)| edge.from));
+            unvisited.extend(dependencies.flat_map(|(_, edge)| edge.sources()));
         }
     }
     found
@@ -96,14 +149,19 @@ fn drop_unread_lookups(circuit: &mut Circuit) {
     }
 }
 
-pub fn fuse(circuit: &Circuit, next: &mut NodeId) -> Graph {
+/// `kernel_ids` has the kernel of each store of facts. It must be the same during a build and after it, or it would not run.
+pub fn fuse(circuit: &Circuit, next: &mut NodeId, kernel_ids: &mut BTreeMap<NodeId, NodeId>) -> Graph {
     let mut selects = Fusion::default();
     let mut partials = Fusion::default();
+    let mut kernels = Kernels::of(circuit, |facts| *kernel_ids.entry(facts).or_insert_with(|| next.take()));
     let mut nodes = BTreeMap::new();
     for (&id, part) in circuit {
         let inputs = part.inputs.iter().map(|edge| {
-            let from = Stream { node: edge.from, output: edge.output };
-            match &edge.via {
+            let (from, via) = match circuit[&edge.from].task {
+                Task::Facts(_) => kernels.add(circuit, edge),
+                _ => (Stream { node: edge.from, output: edge.output }, edge.via.clone()),
+            };
+            match via {
                 Via::Whole => from,
                 Via::Select(selection) => selects.add(from, selection, next),
                 Via::Partial(partial) => partials.add(from, partial, next),
@@ -119,6 +177,7 @@ pub fn fuse(circuit: &Circuit, next: &mut NodeId) -> Graph {
             },
         );
     }
+    kernels.wire(&mut nodes);
     nodes.extend(selects.into_nodes(Task::Select, Selection::types));
     nodes.extend(partials.into_nodes(Task::Partials, |_| Partial::TYPES.to_vec()));
     Graph { nodes, next: *next, ..Graph::default() }
@@ -132,29 +191,38 @@ pub fn split(graph: &Graph) -> Circuit {
             Task::Partials(members) => (node.inputs[0], Via::Partial(members[output].clone())),
             _ => (*stream, Via::Whole),
         };
-        Edge { from: from.node, output: from.output, via }
+        match &graph.nodes[&from.node] {
+            Node { task: Task::Kernel(kernel), inputs, .. } => wiring::edge(graph, inputs, kernel, via),
+            _ => Edge { output: from.output, via, ..Edge::whole(from.node) },
+        }
     };
     let part = |node: &Node| Part {
         task: node.task.clone(),
-        inputs: node.inputs.iter().map(edge).collect(),
-        outputs: node.outputs.clone(),
+        inputs: match node.task {
+            Task::Dimension(_) => vec![edge(&node.inputs[0])],
+            _ => node.inputs.iter().map(edge).collect(),
+        },
+        outputs: wiring::stored_types(graph, node).map_or_else(|| node.outputs.clone(), |types| vec![types.to_vec()]),
         reason: node.reason.clone(),
     };
-    let parts = graph.nodes.iter().filter(|(_, node)| !matches!(node.task, Task::Select(_) | Task::Partials(_)));
+    let parts = graph
+        .nodes
+        .iter()
+        .filter(|(_, node)| !matches!(node.task, Task::Select(_) | Task::Partials(_) | Task::Kernel(_)));
     parts.map(|(id, node)| (*id, part(node))).collect()
 }
 
 /// The fused node after each stream, and its members.
-struct Fusion<'a, Member>(BTreeMap<Stream, (NodeId, IndexSet<&'a Member>)>);
+struct Fusion<Member>(BTreeMap<Stream, (NodeId, IndexSet<Member>)>);
 
-impl<Member> Default for Fusion<'_, Member> {
+impl<Member> Default for Fusion<Member> {
     fn default() -> Self {
         Self(BTreeMap::new())
     }
 }
 
-impl<'a, Member: Clone + Eq + std::hash::Hash> Fusion<'a, Member> {
-    fn add(&mut self, from: Stream, member: &'a Member, next: &mut NodeId) -> Stream {
+impl<Member: Eq + std::hash::Hash> Fusion<Member> {
+    fn add(&mut self, from: Stream, member: Member, next: &mut NodeId) -> Stream {
         let (node, members) = self.0.entry(from).or_insert_with(|| (next.take(), IndexSet::new()));
         Stream { node: *node, output: members.insert_full(member).0 as u32 }
     }
@@ -165,8 +233,8 @@ impl<'a, Member: Clone + Eq + std::hash::Hash> Fusion<'a, Member> {
         types: fn(&Member) -> Vec<Type>,
     ) -> impl Iterator<Item = (NodeId, Node)> {
         self.0.into_iter().map(move |(from, (id, members))| {
-            let outputs = members.iter().copied().map(types).collect();
-            let task = task(members.into_iter().cloned().collect());
+            let outputs = members.iter().map(types).collect();
+            let task = task(members.into_iter().collect());
             (id, Node { task, inputs: vec![from], outputs, reason: None })
         })
     }

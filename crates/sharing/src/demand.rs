@@ -7,15 +7,19 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use freshet_plan::kernel::Strategy;
 use freshet_plan::{Expr, Fingerprint, JoinKey, JoinKind};
 use freshet_scalar::can_fail;
 
+use crate::kernel::KernelShape;
 use crate::predicates::{implied, is_not_null, selectivity};
 use crate::sources::{Columns, Conjuncts, Join, Rows, Source, Sources, aliased, columns_of};
 use crate::star::{SharedDimension, Star};
 
 /// A star join has a fixed cost of three stages, and stores the facts once for each lookup. It pays with so many readers.
 const STAR_READERS_MIN: usize = 4;
+/// A kernel has a fixed cost of three stages, and copies all columns of its dimensions. It pays with so many readers.
+pub const KERNEL_READERS_MIN: usize = 4;
 
 /// What someone wants of a source.
 #[derive(Clone, Debug, serde::Serialize)]
@@ -60,6 +64,7 @@ impl Read {
         match self.last_lookup(sources, &shapes.chain_order).and_then(|last| sources.lookups.get_index(last)) {
             None => Place::Source(source),
             Some(_) if shapes.stars.contains_key(&source) => Place::Star(source),
+            Some(_) if shapes.kernels.contains_key(&source) => Place::Kernel(source),
             Some((alias, _)) => Place::Lookup(*alias),
         }
     }
@@ -73,6 +78,8 @@ pub enum Place {
     Lookup(Fingerprint),
     /// After the star join of this source.
     Star(Fingerprint),
+    /// In the kernel whose facts are this source.
+    Kernel(Fingerprint),
 }
 
 /// A join as it will run.
@@ -100,6 +107,8 @@ pub struct Shapes {
     pub joins: HashMap<Fingerprint, Shape>,
     /// By source.
     pub stars: HashMap<Fingerprint, Star>,
+    /// By source.
+    pub kernels: HashMap<Fingerprint, KernelShape>,
     /// By [`crate::star::Arm::index`].
     pub dimensions: BTreeMap<Fingerprint, SharedDimension>,
 }
@@ -121,7 +130,9 @@ pub fn shapes(sources: &Sources) -> Shapes {
             dimension.clients.sort_unstable();
             demand.add(dimension.read.clone());
         }
-        if let Some(star) = demand.star(contents, &lookups) {
+        if sources.has_kernels() {
+            shapes.kernels.extend(demand.kernel(contents, &lookups).map(|kernel| (contents, kernel)));
+        } else if let Some(star) = demand.star(contents, &lookups) {
             for (number, arm) in star.arms.iter().enumerate() {
                 let empty =
                     || SharedDimension { read: arm.dimension.clone(), values: Columns::new(), clients: Vec::new() };
@@ -183,6 +194,27 @@ impl Demand<'_> {
         self.chain_order.extend(lookups.iter().copied().zip(0..));
         reads.into_iter().for_each(|read| self.add(read));
         lookups
+    }
+
+    /// Takes all reads of these lookups of a source, if a kernel is the better way to serve them.
+    fn kernel(&mut self, source: Fingerprint, lookups: &[usize]) -> Option<KernelShape> {
+        let sources = self.sources;
+        let reads = || lookups.iter().filter_map(|last| self.reads.get(&(source, Some(*last)))).flatten();
+        let slides =
+            |read: &Read| read.lookups(sources).into_iter().any(|index| sources.lookups[index].window.is_some());
+        let reason = match (sources.strategy, reads().count()) {
+            (Strategy::NeverKernel, _) | (_, 0) => return None,
+            (Strategy::AlwaysKernel, _) => "the strategy is to use kernels",
+            (_, KERNEL_READERS_MIN..) => "many views look something up from these rows",
+            _ if sources.is_stored(source) => "other views look something up from this table too",
+            _ if reads().any(slides) => "a sliding window passes over these rows",
+            _ => return None,
+        };
+        let reads: Vec<Read> =
+            lookups.iter().filter_map(|last| self.reads.remove(&(source, Some(*last)))).flatten().collect();
+        let kernel = KernelShape::plan(sources, source, &reads, reason);
+        self.add(kernel.facts.clone());
+        Some(kernel)
     }
 
     /// Takes all reads of these lookups of a source, if a star join is the better way to serve them.

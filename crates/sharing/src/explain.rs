@@ -40,7 +40,7 @@ fn views_by_node(graph: &Graph) -> BTreeMap<NodeId, usize> {
             let node = &graph.nodes[&id];
             if last_view.insert(id, view) != Some(view) && !matches!(node.task, Task::Sink(_)) {
                 *views.entry(id).or_default() += 1;
-                unvisited.extend(&node.inputs);
+                unvisited.extend(node.dependencies());
             }
         }
     }
@@ -78,6 +78,9 @@ impl Explainer<'_> {
             Task::StarRows => ("New and replayed facts".to_owned(), None),
             Task::FactIndex(index) if index.key.is_empty() => ("Facts by time, for a sliding window".to_owned(), None),
             Task::FactIndex(index) => (format!("Facts by key {:?}", index.key), None),
+            Task::Stamp => ("With each row's epoch".to_owned(), None),
+            Task::Dimension(dimension) if dimension.key_columns == 0 => ("Bounds of a sliding window".to_owned(), None),
+            Task::Facts(facts) if facts.expiry.is_some() => ("Facts, until they leave the window".to_owned(), None),
             Task::DimensionIndex(_) | Task::Dimension(_) => ("Dimension by key".to_owned(), None),
             Task::Facts(_) => ("Facts".to_owned(), None),
             Task::Kernel(kernel) => (format!("Kernel of {} lookups", kernel.lookups.len()), None),
@@ -109,7 +112,7 @@ impl Explainer<'_> {
             self.text += &format!("{}{filter}\n", "  ".repeat(depth));
             depth += 1;
         }
-        node.inputs.iter().filter(|_| views.is_some()).for_each(|input| self.add(*input, depth));
+        node.dependencies().filter(|_| views.is_some()).for_each(|input| self.add(*input, depth));
     }
 }
 

@@ -18,6 +18,7 @@ mod demand;
 mod draft;
 mod estimates;
 mod explain;
+mod kernel;
 pub mod narrowing;
 mod normalize;
 mod pools;
@@ -34,7 +35,7 @@ use freshet_plan::{Catalog, Graph, NodeId, Plan, Stream};
 pub use explain::{Describe, explain, explain_with};
 pub use pools::{Unplannable, update_teams};
 pub use resume::{Resumable, lacks_kept, source_behind_reader};
-pub use update::{plans, update, update_resuming};
+pub use update::{can_merge_stores, plans, update, update_resuming};
 
 /// The graph of one query by itself, and the stream of its result. Tables and views stay leaves, for the caller to feed.
 pub fn lower(plan: &Plan) -> (Graph, Stream) {
@@ -44,6 +45,6 @@ pub fn lower(plan: &Plan) -> (Graph, Stream) {
     let draft = draft::draft(&sources, &demand::shapes(&sources), [result]);
     let id = |contents| NodeId(draft.get_index_of(&contents).expect("a node of the draft") as u32);
     let circuit = draft.iter().map(|(contents, part)| (id(*contents), part.renamed(id))).collect();
-    let graph = circuit::fuse(&circuit, &mut NodeId(draft.len() as u32));
+    let graph = circuit::fuse(&circuit, &mut NodeId(draft.len() as u32), &mut Default::default());
     (graph, Stream { node: id(result), output: 0 })
 }

@@ -12,8 +12,8 @@ use freshet_protocol::kept::{InputAfter, Kept, Resumed};
 use freshet_protocol::results::Source;
 use freshet_protocol::{Timestamp, ViewId};
 
-use crate::circuit::{Circuit, Edge, Part, Via, prune, split};
-use crate::crowds::Crowds;
+use crate::circuit::{Circuit, Edge, Part, prune, split};
+use crate::sources::Context;
 use crate::update::{draft_of, forgets};
 
 /// A [`Kept`], with the catalog of its checkpoint as that team saw it.
@@ -120,7 +120,13 @@ impl Group<'_> {
                 (split(graph), self.views.iter().map(|id| (kept.views[&catalog.origin(*id)], *id)).collect())
             }
             None => {
-                let draft = draft_of(catalog, &self.views, &mut Crowds::default());
+                let mut draft = draft_of(catalog, &self.views, &mut Context::default());
+                for part in draft.values_mut() {
+                    // They are fed the kept input, and not what a view of this version covers.
+                    if let Task::Facts(facts) = &mut part.task {
+                        facts.covers_as_of = None;
+                    }
+                }
                 let id = |contents| NodeId(draft.get_index_of(&contents).expect("a node of the draft") as u32);
                 let parts = draft.iter().map(|(contents, part)| (id(*contents), part.renamed(id)));
                 (parts.collect(), self.views.iter().map(|id| (*id, *id)).collect())
@@ -201,7 +207,7 @@ impl Group<'_> {
                 continue;
             };
             let gate = next.take();
-            let inputs = vec![Edge { from: relation, output: 0, via: Via::Whole }];
+            let inputs = vec![Edge::whole(relation)];
             scaffolding.insert(gate, Part::new(Task::Gate, inputs, part.outputs.clone()));
             ids.insert(old, (relation, gate));
             if let Some(stored) = stored {

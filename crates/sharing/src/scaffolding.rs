@@ -7,8 +7,23 @@ use freshet_protocol::TableId;
 use freshet_protocol::gateway::BuildChange;
 use freshet_protocol::kept::Resumed;
 
-use crate::circuit::{Circuit, Edge, Part, Via, upstream};
+use crate::circuit::{Circuit, Edge, Part, upstream};
 use crate::draft::Draft;
+
+/// The draft by which to build the `missing` nodes of all views `together`.
+///
+/// A node that the fresh views also have when they are `alone` gets the inputs that it has there, since those keep nothing for
+/// other views. The exception is a node with an input that must be built anyway.
+pub fn narrowest(mut together: Draft, alone: Draft, missing: &BTreeSet<Fingerprint>) -> Draft {
+    let only_together: BTreeSet<_> = missing.iter().filter(|contents| !alone.contains_key(*contents)).collect();
+    let reads_those = |part: &Part<_>| part.inputs.iter().any(|edge| only_together.contains(&edge.from));
+    for (contents, part) in alone {
+        if !together.get(&contents).is_some_and(reads_those) {
+            together.insert(contents, part);
+        }
+    }
+    together
+}
 
 /// Adds to the `older` circuit what it takes to build the `missing` nodes of a draft.
 pub fn erect(
@@ -50,7 +65,7 @@ impl Scaffolding<'_> {
         let (id, part) = if is_gated {
             let from = self.ids[&contents];
             self.circuit.entry(from).or_insert_with(|| part.renamed(|input| self.ids[&input]));
-            let inputs = vec![Edge { from, output: 0, via: Via::Whole }];
+            let inputs = vec![Edge::whole(from)];
             (next.take(), Part::new(Task::Gate, inputs, part.outputs))
         } else {
             (if is_missing { self.ids[&contents] } else { next.take() }, part.renamed(|input| self.build(input, next)))

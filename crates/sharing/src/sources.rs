@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use freshet_plan::kernel::Strategy;
 use freshet_plan::{Aggregate, Expr, ExprKind, Fingerprint, JoinKey, JoinKind, Op, Ranking, Task, Type};
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
 use indexmap::IndexMap;
@@ -123,13 +124,35 @@ impl Lookup {
     }
 }
 
+/// What a draft goes by, beside the views that it is of.
+#[derive(Default)]
+pub struct Context {
+    pub crowds: Crowds,
+    /// The tables with a retention whose facts a kernel stores, or should, for the sake of views that are not in the draft.
+    pub stored_tables: BTreeSet<TableId>,
+    /// Those for which the draft needs no [complete](crate::kernel::coverage) store, since its views will move to another.
+    pub completed_tables: BTreeSet<TableId>,
+}
+
+/// How a source that is a table with a retention came to be read.
+pub struct Retention {
+    pub table: TableId,
+    /// As [`freshet_plan::kernel::Facts::covers_as_of`].
+    pub as_of: CatalogVersion,
+}
+
 #[derive(Default)]
 pub struct Sources {
     /// Each comes after those that it reads.
     pub sources: IndexMap<Fingerprint, Source>,
     /// By alias.
     pub lookups: IndexMap<Fingerprint, Lookup>,
-    pub crowds: Crowds,
+    pub context: Context,
+    pub strategy: Strategy,
+    /// By source.
+    pub retentions: HashMap<Fingerprint, Retention>,
+    /// The primary key of each source that is a keyed table.
+    pub primary_keys: HashMap<Fingerprint, Columns>,
     /// As [`freshet_plan::Node::reason`], by source.
     pub reasons: HashMap<Fingerprint, String>,
     /// For the views that have been asked about, whether their readers use their definition in their place.
@@ -156,6 +179,30 @@ impl Sources {
             self.append_only.insert(contents);
         }
         contents
+    }
+
+    /// Columns in which no two rows of a source agree, if any are known.
+    pub fn key(&self, source: Fingerprint) -> Option<Columns> {
+        match &self.sources[&source] {
+            Source::Aggregate { parts, only_counted: false, .. } if !parts[0].1.group.is_empty() => {
+                Some(parts[0].1.group.iter().map(|expr| expr.ty).enumerate().collect())
+            }
+            _ => self.primary_keys.get(&source).cloned(),
+        }
+    }
+
+    pub fn is_table(&self, source: Fingerprint) -> bool {
+        matches!(self.sources[&source], Source::Step { task: Task::Op(Op::Table(_)), .. })
+    }
+
+    /// Whether the source is among [`Context::stored_tables`].
+    pub fn is_stored(&self, source: Fingerprint) -> bool {
+        self.retentions.get(&source).is_some_and(|it| self.context.stored_tables.contains(&it.table))
+    }
+
+    /// TEMPORARY
+    pub fn has_kernels(&self) -> bool {
+        self.strategy != Strategy::Cheapest || std::env::var_os("FRESHET_KERNEL").is_some()
     }
 
     /// Returns its alias.

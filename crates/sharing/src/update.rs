@@ -12,21 +12,21 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use freshet_plan::{Build, Catalog, Fingerprint, Graph, NodeId, Op, Plan, Seed, Task, TeamCatalog};
-use freshet_protocol::ViewId;
+use freshet_plan::{Build, Catalog, Fingerprint, Graph, NodeId, Op, Plan, Relation, Seed, Task, TeamCatalog, View};
 use freshet_protocol::gateway::BuildChange;
 use freshet_protocol::kept::Resumed;
+use freshet_protocol::{TableId, ViewId};
 
 use crate::circuit::{Circuit, Edge, Part, Via, fuse, prune, split, upstream};
-use crate::crowds::Crowds;
-use crate::demand::shapes;
+use crate::demand::{KERNEL_READERS_MIN, shapes};
 use crate::draft::{Draft, draft};
+use crate::kernel::coverage::{self, Store};
 use crate::narrowing::without_narrowed;
 use crate::normalize;
 use crate::predicates::{ALTERNATIVES_MAX, alternatives};
 use crate::resume::{Group, Resumable, Site, groups};
-use crate::scaffolding::{erect, start, without_gates};
-use crate::sources::{Sources, fingerprint};
+use crate::scaffolding::{erect, narrowest, start, without_gates};
+use crate::sources::{Context, Sources, fingerprint};
 use crate::star::Star;
 
 /// As [`update_resuming`] where nothing is kept.
@@ -78,6 +78,7 @@ pub(crate) fn update_team(
         }
         Some(build) if fresh.is_empty() => {
             change.contents.extend(&build.graph.contents);
+            change.placed_as.extend(&build.graph.placed_as);
             let scaffolding = without_dropped_tables(&build.graph, new);
             // A node that has been given only part of a dropped table must never be joined up with one that has all of it.
             let mut gates = build.graph.nodes.values().filter(|node| node.task == Task::Gate);
@@ -95,6 +96,7 @@ pub(crate) fn update_team(
             (Some((build.version, scaffolding, build.seeds.clone())), verdict)
         }
         _ => {
+            change.merge_stores(new, &old.with_readers(stopped));
             let groups = groups(old, new, kept);
             let resumed_views: BTreeSet<ViewId> = groups.iter().flat_map(|group| &group.views).copied().collect();
             let scaffolding = if !fresh.is_empty() || new.statistics != old.statistics {
@@ -142,8 +144,13 @@ pub(crate) fn update_team(
 /// A digest of how the views that can be planned again would be, by the catalog's statistics.
 pub fn plans(catalog: &Catalog) -> Fingerprint {
     let views = materialized(catalog).filter(|(_, plan)| !forgets(catalog, plan)).map(|(id, _)| id);
-    let draft = draft_of(catalog, &views.collect::<Vec<_>>(), &mut Crowds::default());
+    let draft = draft_of(catalog, &views.collect::<Vec<_>>(), &mut Context::default());
     fingerprint(&draft.keys().collect::<BTreeSet<_>>())
+}
+
+/// Whether a new version of the catalog would have some views share their facts that do not yet. No build may be running.
+pub fn can_merge_stores(catalog: &Catalog, graph: &Graph, stopped: &BTreeSet<ViewId>) -> bool {
+    Change::of(graph, graph.next, catalog).merge_stores(catalog, stopped)
 }
 
 #[derive(Clone)]
@@ -151,6 +158,7 @@ struct Change {
     circuit: Circuit,
     contents: BTreeMap<NodeId, Fingerprint>,
     placed_as: BTreeMap<NodeId, NodeId>,
+    kernel_ids: BTreeMap<NodeId, NodeId>,
     next: NodeId,
 }
 
@@ -160,13 +168,14 @@ impl Change {
             circuit: without_dropped_tables(graph, catalog),
             contents: graph.contents.clone(),
             placed_as: graph.placed_as.clone(),
+            kernel_ids: BTreeMap::new(),
             next,
         }
     }
 
     /// Adds the sinks of resumed views without their inputs, so that their readers are planned as those of older views.
     fn add_bare_sinks(&mut self, catalog: &Catalog, views: &BTreeSet<ViewId>) {
-        for (contents, part) in draft_of(catalog, &Vec::from_iter(views.iter().copied()), &mut Crowds::default()) {
+        for (contents, part) in draft_of(catalog, &Vec::from_iter(views.iter().copied()), &mut Context::default()) {
             if matches!(part.task, Task::Sink(_)) {
                 let id = self.next.take();
                 self.contents.insert(id, contents);
@@ -207,8 +216,8 @@ impl Change {
             .filter(|(id, plan)| fresh.binary_search(id).is_ok() || !stopped.contains(id) && catalog.can_rebuild(plan));
         let replanned: Vec<ViewId> = replanned.map(|(id, _)| id).collect();
         self.reserve_stars(catalog, &replanned);
-        let mut crowds = Crowds::default();
-        let together = draft_of(catalog, &replanned, &mut crowds);
+        let mut context = self.context(catalog);
+        let together = draft_of(catalog, &replanned, &mut context);
         let mut ids: HashMap<Fingerprint, NodeId> =
             self.contents.iter().map(|(id, contents)| (*contents, *id)).collect();
         for parted in self.parted(&together, &ids) {
@@ -227,12 +236,48 @@ impl Change {
         }
 
         // If the joins that are there will do, the fresh views are built on narrower ones.
-        let alone = draft_of(catalog, fresh, &mut crowds);
-        let draft = if missing.iter().all(|contents| alone.contains_key(contents)) { alone } else { together };
+        context.completed_tables.extend(catalog.tables.keys());
+        let alone = draft_of(catalog, fresh, &mut context);
+        let draft = if !together.values().any(|part| part.task.is_of_star()) {
+            narrowest(together, alone, &missing)
+        } else if missing.iter().all(|contents| alone.contains_key(contents)) {
+            alone
+        } else {
+            together
+        };
         let mut scaffolding = erect(older, draft, &missing, &ids, &mut self.next);
         // This comes before the gates are counted, so that no table is read for a star that nothing is built on.
         prune(&mut scaffolding, |id, task| matches!(task, Task::Sink(_)) || self.circuit.contains_key(&id));
         scaffolding
+    }
+
+    /// What the views that can't be planned again mean for a new one.
+    fn context(&self, catalog: &Catalog) -> Context {
+        let is_aged = |table: &TableId| !catalog.can_replay(&Op::Table(*table));
+        let stores = self.contents.keys().filter_map(|id| Store::of(&self.circuit, *id));
+        let completed_tables: BTreeSet<_> =
+            stores.filter(Store::takes_any_view).map(|it| it.table).filter(is_aged).collect();
+        let is_popular = |table: &TableId| {
+            let joins_it = |view: &&View| view.reads.len() > 1 && view.reads.contains(&Relation::Table(*table));
+            completed_tables.contains(table) || catalog.views.values().filter(joins_it).count() > KERNEL_READERS_MIN
+        };
+        let stored_tables = catalog.tables.keys().copied().filter(is_aged).filter(is_popular).collect();
+        Context { stored_tables, completed_tables, ..Context::default() }
+    }
+
+    /// Has views over a retention share their facts, where that needs no build. Returns whether any have moved.
+    fn merge_stores(&mut self, catalog: &Catalog, stopped: &BTreeSet<ViewId>) -> bool {
+        if self.circuit.keys().filter_map(|id| Store::of(&self.circuit, *id)).count() < 2 {
+            return false;
+        }
+        let running = self.running(|view| catalog.views.contains_key(view) && !stopped.contains(view));
+        coverage::merge(&mut self.circuit, catalog, running)
+    }
+
+    /// The nodes that these views depend on.
+    fn running(&self, is_running: impl Fn(&ViewId) -> bool) -> BTreeSet<NodeId> {
+        let sinks = self.circuit.iter().filter(|(_, part)| matches!(&part.task, Task::Sink(view) if is_running(view)));
+        upstream(sinks.map(|(id, _)| *id), &self.circuit)
     }
 
     /// What a ranking has shown depends on its history. So an aggregate that has any, and the nodes that read it, stay
@@ -263,9 +308,7 @@ impl Change {
     }
 
     fn forget_stopped(&mut self, stopped: &BTreeSet<ViewId>) {
-        let is_running = |part: &Part<_>| matches!(&part.task, Task::Sink(view) if !stopped.contains(view));
-        let sinks = self.circuit.iter().filter(|(_, part)| is_running(part)).map(|(id, _)| *id);
-        let running = upstream(sinks, &self.circuit);
+        let running = self.running(|view| !stopped.contains(view));
         self.contents.retain(|id, _| running.contains(id) || matches!(self.circuit[id].task, Task::Sink(_)));
     }
 
@@ -275,7 +318,7 @@ impl Change {
         Graph {
             contents: contents.map(|(id, contents)| (*id, *contents)).collect(),
             placed_as: placed_as.map(|(id, former)| (*id, *former)).collect(),
-            ..fuse(circuit, &mut self.next)
+            ..fuse(circuit, &mut self.next, &mut self.kernel_ids)
         }
     }
 }
@@ -320,7 +363,7 @@ fn is_dropped(graph: &Graph, node: NodeId, catalog: &Catalog) -> bool {
 fn weight(circuit: &Circuit, id: &NodeId) -> usize {
     let part = &circuit[id];
     let columns = match &part.task {
-        Task::Op(Op::Join(_)) => part.outputs[0].len(),
+        Task::Op(Op::Join(_)) | Task::Facts(_) => part.outputs[0].len(),
         Task::FactIndex(index) => index.columns.len(),
         _ => return 0,
     };
@@ -332,18 +375,24 @@ fn weight(circuit: &Circuit, id: &NodeId) -> usize {
     columns * part.inputs.iter().map(rows).sum::<usize>()
 }
 
-pub(crate) fn draft_of(catalog: &Catalog, views: &[ViewId], crowds: &mut Crowds) -> Draft {
+pub(crate) fn draft_of(catalog: &Catalog, views: &[ViewId], context: &mut Context) -> Draft {
     loop {
         let mut sources = Sources::default();
-        std::mem::swap(&mut sources.crowds, crowds);
+        (sources.context, sources.strategy) = (std::mem::take(context), catalog.strategy);
         let sinks: Vec<_> =
             views.iter().map(|id| normalize::view(&mut sources, catalog, *id, &catalog.views[id])).collect();
-        std::mem::swap(&mut sources.crowds, crowds);
+        let mut crowds = std::mem::take(&mut sources.context.crowds);
         sources.order_lookups();
         let shapes = LazyCell::new(|| shapes(&sources));
-        let has_lookups_stored = |source| shapes.stars.get(&source).is_some_and(Star::looks_up_by_key);
-        if !crowds.thin(has_lookups_stored) {
-            return draft(&sources, &shapes, sinks);
+        let has_lookups_stored = |source| {
+            shapes.stars.get(&source).is_some_and(Star::looks_up_by_key)
+                || shapes.kernels.get(&source).is_some_and(|kernel| kernel.looks_up_by_key(&sources))
+        };
+        let drafted = (!crowds.thin(has_lookups_stored)).then(|| draft(&sources, &shapes, sinks));
+        drop(shapes);
+        *context = Context { crowds, ..sources.context };
+        if let Some(drafted) = drafted {
+            return drafted;
         }
     }
 }

@@ -192,7 +192,10 @@ impl Build {
             if is_retained && !self.covers.iter().any(|(table, _)| *table == input.table) {
                 self.covers.push((input.table, past.epoch));
             }
-            step.push(Input { replayed: Some(Replayed { sealed: past.time, is_retained }), ..*input });
+            step.push(Input {
+                replayed: Some(Replayed { sealed: past.time, is_retained, epoch: past.epoch }),
+                ..*input
+            });
             (self.cursor, self.fed_rows) = ((past.epoch, input.position + rows), self.fed_rows + rows);
             room.rows = room.rows.saturating_sub(rows);
             room.bytes = room.bytes.saturating_sub(input.slice.bytes.into());

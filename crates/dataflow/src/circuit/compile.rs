@@ -161,6 +161,11 @@ impl Compiler<'_> {
                 self.circuit.sinks.insert(view, sink);
                 self.alias(id, Source::View(view));
             }
+            Task::Stamp => {
+                let vertex = self.add(id, Role::Stamp, 0, inputs, &node.outputs);
+                self.circuit.vertices[vertex].append_only = true;
+                self.circuit.stamps_old_rows |= self.circuit.vertices[vertex].gated;
+            }
             Task::Gate => {
                 self.add_gate(id, node);
                 self.trim(id, node);

@@ -94,6 +94,8 @@ pub struct Circuit {
     pub stopped: BTreeSet<ViewId>,
     /// As [`freshet_protocol::work::Work::is_restoring`]. The gates are closed, and the resumed views' operators rest.
     pub is_restoring: bool,
+    /// Whether the running build needs to know in which epoch each old row arrived.
+    pub stamps_old_rows: bool,
     pub vertices: Vec<Vertex>,
     pub wiring: Arc<Wiring>,
     /// The joins that turn away the rows which only stopped views wanted.
@@ -207,6 +209,8 @@ pub enum Role {
     /// Yields the rows of slices. It names the table and the column of their watermark.
     Source(Option<(TableId, usize)>),
     Gate(Gate),
+    /// As [`Task::Stamp`].
+    Stamp,
     Stateless(Box<dyn Transform>),
     Stateful(Box<dyn Operator>),
     /// A sink, or the late rows of a table.

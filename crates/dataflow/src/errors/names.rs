@@ -76,6 +76,8 @@ impl Names<'_> {
                 })
             }
             Task::StarJoin(star) => self.star_column(node, star, at),
+            Task::Kernel(_) => self.kernel_column(node, at),
+            Task::Stamp => at.checked_sub(1).map(|at| self.input_column(node, at)),
             // These yield the columns of their inputs first.
             Task::Op(
                 Op::Filter(_)
@@ -102,6 +104,15 @@ impl Names<'_> {
         });
         let (index, column) = values.nth(value)?;
         Some(self.column(self.graph.nodes[&index].inputs[0], column))
+    }
+
+    /// A kernel's columns are those of its facts, and then those that follow the key in each dimension.
+    fn kernel_column(&self, node: &Node, at: usize) -> Option<String> {
+        let mut columns = node.inputs.iter().map(|input| &self.graph.nodes[&input.node]).flat_map(|store| {
+            let first = if let Task::Dimension(dimension) = &store.task { dimension.key_columns } else { 0 };
+            (first..self.width(store.inputs[0])).map(|column| (store.inputs[0], column))
+        });
+        columns.nth(at).map(|(stream, column)| self.column(stream, column))
     }
 
     fn width(&self, stream: Stream) -> usize {

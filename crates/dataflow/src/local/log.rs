@@ -110,7 +110,7 @@ impl Log {
     }
 
     /// For each table with a retention, the epoch after the last one whose rows have expired.
-    fn first_retained(&self, catalog: &PoolCatalog) -> BTreeMap<TableId, Epoch> {
+    fn first_retained(&self, catalog: &TeamCatalog) -> BTreeMap<TableId, Epoch> {
         let first = |table, retention| {
             let expired = self.epochs.iter().filter(|work| work.time <= self.time - retention);
             let last = expired.rev().find(|work| work.inputs.iter().any(|input| input.table == table));
@@ -187,7 +187,7 @@ impl Log {
             let wanted = all.filter_map(|(epoch, input)| {
                 let has_expired = self.first_epochs.get(&(*version, input.table)).is_some_and(|first| epoch < *first);
                 let (sealed, is_retained) = (Timestamp(epoch.0 as i64), replay.contains(&input.table) && !has_expired);
-                let replayed = Some(Replayed { sealed, is_retained });
+                let replayed = Some(Replayed { sealed, is_retained, epoch });
                 (is_retained || resumed.includes(input.table, sealed)).then_some(Input { replayed, ..*input })
             });
             let mut inputs: Vec<_> = wanted.collect();

@@ -24,6 +24,8 @@ const GROWTH_BYTES_MIN: isize = 1 << 20;
 #[derive(Default)]
 pub struct Flight {
     pub epoch: Epoch,
+    /// The epoch in which the rows arrived that are being read. For those of a backfill it is an earlier one.
+    pub arrival: Epoch,
     pub time: Timestamp,
     pub leaps: std::sync::Arc<[freshet_protocol::Leap]>,
     pub previous_time: Option<Timestamp>,
@@ -68,6 +70,7 @@ impl Flight {
     pub fn new(work: &Work, payload_bytes: &[usize]) -> Self {
         Self {
             epoch: work.epoch,
+            arrival: work.epoch,
             time: work.time,
             leaps: work.leaps.clone(),
             watermarks: work.watermarks.clone(),

@@ -255,7 +255,9 @@ impl<'a> Run<'a> {
                 }
                 Ok(())
             }
-            Role::Source(_) | Role::Gate(_) | Role::Stateless(_) => unreachable!("nothing is sent to {:?}", this.node),
+            Role::Source(_) | Role::Gate(_) | Role::Stamp | Role::Stateless(_) => {
+                unreachable!("nothing is sent to {:?}", this.node)
+            }
         }
     }
 
@@ -280,6 +282,7 @@ impl<'a> Run<'a> {
             }
             Role::Bag(bag) => run.send(vertex, None, batch.len(), |outbox| bag.push(batch, outbox)),
             Role::Gate(gate) => run.emit(Port { vertex, index: 0 }, &gate.admit(batch, run.flight.feeding.end)),
+            Role::Stamp => run.emit(Port { vertex, index: 0 }, &crate::source::stamped(batch, run.flight.arrival)),
             Role::Source(_) => unreachable!("a source has no input"),
         })
     }
@@ -288,7 +291,7 @@ impl<'a> Run<'a> {
         match &mut *self.circuit.vertices[vertex].role.borrow_mut() {
             Role::Stateless(transform) => transform.flush(&mut Emitter::new(self, vertex)),
             Role::Stateful(operator) => self.send(vertex, None, 0, |outbox| operator.flush(outbox)),
-            Role::Source(_) | Role::Gate(_) | Role::Bag(_) => Ok(()),
+            Role::Source(_) | Role::Gate(_) | Role::Stamp | Role::Bag(_) => Ok(()),
         }
     }
 

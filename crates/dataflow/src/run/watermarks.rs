@@ -35,7 +35,7 @@ impl Run<'_> {
             _ if inputs.is_empty() => None,
             Role::Stateless(transform) => transform.watermark(output.index as u32, column, &inputs),
             Role::Stateful(operator) => operator.watermark(output.index as u32, column, &inputs),
-            Role::Source(_) | Role::Gate(_) | Role::Bag(_) => None,
+            Role::Source(_) | Role::Gate(_) | Role::Stamp | Role::Bag(_) => None,
         };
         let watermarks: Vec<_> = (0..this.outputs[output.index].types.len()).map(of_column).collect();
         known.insert(output, watermarks.clone());

@@ -6,13 +6,14 @@ use std::fmt;
 use std::time::Duration;
 
 use freshet_dataflow::local::{Local, Unread};
+use freshet_plan::kernel::Strategy;
 use freshet_plan::{Catalog, ColumnStatistics, Op, Plan, Relation, Statistics, TableStatistics, Task, Type, Value};
 use freshet_protocol::results::{Failure, Source};
-use freshet_protocol::{Epoch, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, ViewId};
 use freshet_rows::Codec;
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use super::oracle::{Expected, Oracle};
 use super::scenario::{Scenario, Step, View};
@@ -157,13 +158,24 @@ impl Player<'_> {
             self.tally.add("queries", u64::from(view.is_materialized));
             (trial, script) = (catalog, format!("{script}{view};"));
         }
-        Ok(self.local.alter(|catalog| define(catalog, &script))?)
+        let seed = self.scenario.seed;
+        Ok(self.local.alter(|catalog| {
+            catalog.strategy = strategy(seed, catalog.version);
+            define(catalog, &script)
+        })?)
     }
 
     /// Counts, for each epoch, the operators that only some plans have. That shows whether a campaign has reached them.
     fn count_plans(&mut self) {
         for node in self.local.catalog().graph.nodes.values() {
             let kind = match &node.task {
+                Task::Kernel(kernel) if kernel.lookups.iter().any(|it| it.parent.is_some()) => "kernels with paths",
+                Task::Kernel(_) => "kernels without paths",
+                Task::Dimension(dimension) if dimension.key_columns == 0 => "sliding windows",
+                Task::Dimension(_) if node.outputs.len() > 1 => "shared dimensions",
+                Task::Facts(facts) if facts.expiry.is_some() => "facts that expire",
+                Task::Stamp => "facts with their epochs",
+                Task::Op(Op::Join(_)) if node.reason.is_some() => "lookups by a general join",
                 Task::StarJoin(_) => "star joins",
                 Task::FactIndex(index) if index.key.is_empty() => "sliding windows",
                 Task::FactIndex(index) if !index.expiry.is_empty() => "facts that expire",
@@ -382,6 +394,18 @@ impl Player<'_> {
         }
         Ok(())
     }
+}
+
+/// A quarter of all scenarios have each strategy. The rest change it from one request to the next, so that older views move
+/// between kernels and general operators.
+fn strategy(seed: u64, version: CatalogVersion) -> Strategy {
+    const STRATEGIES: [Strategy; 3] = [Strategy::Cheapest, Strategy::AlwaysKernel, Strategy::NeverKernel];
+    // TEMPORARY
+    if std::env::var_os("FRESHET_KERNEL").is_none() {
+        return Strategy::Cheapest;
+    }
+    let draw = |seed: u64, choices| SmallRng::seed_from_u64(seed.rotate_left(17)).random_range(0..choices);
+    STRATEGIES.get(draw(!seed, 4)).copied().unwrap_or_else(|| STRATEGIES[draw(seed ^ version.0 << 32, 3)])
 }
 
 /// Those that its SQL names, directly or through others.

@@ -11,6 +11,7 @@
 
 use std::collections::BTreeMap;
 
+use freshet_plan::kernel::Strategy;
 use freshet_plan::{Aggregate, AggregateCall, Expr, ExprKind, Fingerprint, JoinKey};
 use freshet_scalar::{Stages, can_fail, can_overflow};
 use indexmap::IndexSet;
@@ -55,12 +56,13 @@ impl Normalizer<'_> {
     pub(super) fn defer_lookups(&mut self, rows: &Rows, aggregate: &Aggregate) -> Option<Staged> {
         let (paths, cut, is_whole) = match self.defer_all(rows, aggregate) {
             Some((paths, cut)) => (paths, cut, true),
+            None if self.sources.has_kernels() => return None,
             None => self.defer_edited(rows, aggregate).map(|(paths, cut)| (paths, cut, false))?,
         };
         let Cut { filter, first, second_filter, mut second, results, keys } = cut;
         let cells = self.plain_totals(Rows { source: rows.source, filter }, first);
         let reason = if is_whole {
-            self.sources.crowds.count(Rewrite::AggregateBeforeLookups, rows.source, cells);
+            self.sources.context.crowds.count(Rewrite::AggregateBeforeLookups, rows.source, cells);
             "few views look anything up from these rows, so they aggregate first and the rows need not be stored"
                 .to_owned()
         } else {
@@ -86,7 +88,9 @@ impl Normalizer<'_> {
         let unfiltered = Rows { source: rows.source, filter: Conjuncts::new() };
         if lookups.is_empty()
             || self.slides(rows)
-            || !self.sources.crowds.allow(Rewrite::AggregateBeforeLookups, rows.source)
+            || self.sources.is_stored(rows.source)
+            || self.sources.strategy == Strategy::AlwaysKernel
+            || !self.sources.context.crowds.allow(Rewrite::AggregateBeforeLookups, rows.source)
             || !self.sources.is_append_only(&unfiltered, [])
         {
             return None;

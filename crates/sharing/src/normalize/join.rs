@@ -93,10 +93,10 @@ impl Normalizer<'_> {
             return separate;
         }
         let together = fingerprint(&(sources, join.kind, inline_keys(join, left, right)));
-        if !self.sources.crowds.allow(Rewrite::SeparateJoins, together) {
+        if !self.sources.context.crowds.allow(Rewrite::SeparateJoins, together) {
             return together;
         }
-        self.sources.crowds.count(Rewrite::SeparateJoins, together, separate);
+        self.sources.context.crowds.count(Rewrite::SeparateJoins, together, separate);
         separate
     }
 

@@ -21,7 +21,7 @@ use freshet_protocol::{CatalogVersion, ViewId};
 use freshet_scalar::can_fail;
 
 use crate::predicates::{conjuncts, null};
-use crate::sources::{Conjuncts, Query, Rows, Source, Sources};
+use crate::sources::{Conjuncts, Query, Retention, Rows, Source, Sources};
 
 /// A larger expression is computed once instead of being copied into its readers, where it could grow exponentially.
 const INLINED_SIZE_MAX: usize = 200;
@@ -115,7 +115,16 @@ impl<'a> Normalizer<'a> {
         let all_types =
             table.map_or_else(|| types.to_vec(), |table| table.columns.iter().map(|column| column.ty).collect());
         let source = Source::Step { task: Task::Op(op.clone()), inputs: Vec::new(), types: all_types, since };
-        Query::of(self.sources.add(source, append_only), types, 0..types.len())
+        let source = self.sources.add(source, append_only);
+        if let (Op::Table(id), Some(table)) = (op, table) {
+            if let Some(key) = &table.key {
+                let typed = || key.iter().map(|column| (*column, table.columns[*column].ty)).collect();
+                self.sources.primary_keys.entry(source).or_insert_with(typed);
+            } else if table.retention.is_some() {
+                self.sources.retentions.insert(source, Retention { table: *id, as_of: since.unwrap_or_default() });
+            }
+        }
+        Query::of(source, types, 0..types.len())
     }
 
     /// The same query, computed by a node of its own so that nothing moves into or out of it.

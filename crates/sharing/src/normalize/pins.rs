@@ -46,8 +46,8 @@ impl Normalizer<'_> {
         let (pinning, rest): (Conjuncts, Conjuncts) = rows.filter.iter().cloned().partition(|it| Pin::of(it).is_some());
         let pins: Vec<Pin> = pinning.iter().filter_map(Pin::of).collect();
         let family = fingerprint(&(rows.source, &rest, Vec::from_iter(pins.iter().map(|pin| &pin.term)), operator));
-        if self.sources.crowds.allow(Rewrite::KeepPins, family) {
-            self.sources.crowds.count(Rewrite::KeepPins, family, fingerprint(&pinning));
+        if self.sources.context.crowds.allow(Rewrite::KeepPins, family) {
+            self.sources.context.crowds.count(Rewrite::KeepPins, family, fingerprint(&pinning));
             return Vec::new();
         }
         rows.filter = rest;

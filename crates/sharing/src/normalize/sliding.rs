@@ -6,6 +6,7 @@
 //!
 //! Whether a window is turned depends on its own view alone, since it decides for which rows a bound can fail.
 
+use freshet_plan::kernel::Strategy;
 use freshet_plan::{
     Aggregate, Comparison, Counting, Expr, ExprKind, Function, Join, JoinKey, JoinKind, Op, Plan, Task, Type, Value,
 };
@@ -28,7 +29,11 @@ enum Cardinality {
 impl Normalizer<'_> {
     /// The left rows that are in the window, if this join is one. `bound` is the plan of its right side.
     pub(super) fn sliding_window(&mut self, join: &Join, left: &Query, right: &Query, bound: &Plan) -> Option<Query> {
-        if !self.lifts_windows || join.kind != JoinKind::Semi || !join.keys.iter().all(is_period) {
+        if !self.lifts_windows
+            || self.sources.strategy == Strategy::NeverKernel
+            || join.kind != JoinKind::Semi
+            || !join.keys.iter().all(is_period)
+        {
             return None;
         }
         let cardinality = self.cardinality(bound)?;

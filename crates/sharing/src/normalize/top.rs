@@ -17,14 +17,14 @@ impl Normalizer<'_> {
         } else if let Some(aggregate) = self.pruned_aggregate(top, top.offset.saturating_add(limit), &input) {
             let pruned = self.sources.add(aggregate, false);
             if !input.rows.filter.is_empty() {
-                self.sources.crowds.count(Rewrite::PruneAfterHaving, input.rows.source, pruned);
+                self.sources.context.crowds.count(Rewrite::PruneAfterHaving, input.rows.source, pruned);
             }
             input.rows.source = pruned;
             input
-        } else if self.sources.crowds.allow(Rewrite::Shortlist, input.rows.source) {
+        } else if self.sources.context.crowds.allow(Rewrite::Shortlist, input.rows.source) {
             let source = input.rows.source;
             let shortlist = self.through(Task::Shortlist(top.clone()), input, false);
-            self.sources.crowds.count(Rewrite::Shortlist, source, shortlist.rows.source);
+            self.sources.context.crowds.count(Rewrite::Shortlist, source, shortlist.rows.source);
             shortlist
         } else {
             input
@@ -40,7 +40,7 @@ impl Normalizer<'_> {
             || top.counting == Counting::DenseRanks
             || input.rows.filter.iter().any(freshet_scalar::can_fail)
             || !(input.rows.filter.is_empty()
-                || self.sources.crowds.allow(Rewrite::PruneAfterHaving, input.rows.source))
+                || self.sources.context.crowds.allow(Rewrite::PruneAfterHaving, input.rows.source))
             || !self.sources.lookups_for(input.rows.source, &columns_of(input.exprs())).is_empty()
         {
             return None;

@@ -98,7 +98,14 @@ fn views_that_cover_different_history_share_no_state() {
     let table = "CREATE TABLE log (x INT) WITH (retention = '1 day');";
     let view = |name: &str| format!("CREATE MATERIALIZED VIEW {name} AS SELECT x, count(*) FROM log GROUP BY x;");
     let mut cluster = Cluster::new(1, &(table.to_owned() + &view("a") + &view("b")));
+    cluster.write("log", Insert, "1");
+    cluster.0.settle();
     cluster.define(&view("c"));
+    assert_eq!(cluster.count(|task| matches!(task, Task::Totals(_))), 1, "no row has expired yet");
+    cluster.0.settle();
+    cluster.0.pass_time(std::time::Duration::from_hours(25));
+    cluster.define(&view("d"));
+    assert_eq!([cluster.read("c"), cluster.read("d")], ["1,1", ""]);
     assert_eq!(cluster.count(|task| matches!(task, Task::Totals(_))), 2);
     assert_eq!(cluster.count(|task| matches!(task, Task::Partials(_))), 1);
 }

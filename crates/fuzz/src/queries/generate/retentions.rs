@@ -24,6 +24,8 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
                 let count = rng.random_range(1..=postponed.len().div_ceil(2));
                 scenario.steps.extend([Step::Create(postponed.drain(..count).collect()), step]);
             }
+            // It is refused if it would cost a view the rows that have expired.
+            Step::Truncate(_) => {}
             _ => scenario.steps.push(step),
         }
     }

@@ -1,7 +1,11 @@
 //! Turns sources into nodes, and the names of columns back into positions.
 
+mod kernel;
+
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 
+use freshet_plan::kernel::Lookup;
 use freshet_plan::star::{DimensionIndex, FactIndex, HEADER, Readers, StarJoin, StarLookup, StoredColumn, Watch};
 use freshet_plan::{
     Aggregate, Expr, ExprKind, Fingerprint, Function, Join, JoinKey, Op, Partial, Ranking, Selection, Task, Totals,
@@ -13,7 +17,7 @@ use indexmap::IndexMap;
 use crate::circuit::{Edge, Part, Via};
 use crate::demand::{Place, Read, Shapes};
 use crate::shared_rankings::{merge, shared_rankings};
-use crate::sources::{Columns, Conjuncts, Name, Query, Rows, Source, Sources, aliased, fingerprint};
+use crate::sources::{Columns, Conjuncts, Name, Query, Rows, Source, Sources, aliased, columns_of, fingerprint};
 use crate::star::{Arm, SharedDimension, Star};
 
 /// Nodes by their contents, each after its inputs. Two nodes with the same contents have the same state, whatever
@@ -32,6 +36,7 @@ pub fn draft(sources: &Sources, shapes: &Shapes, roots: impl IntoIterator<Item =
 }
 
 /// Where a source, or a lookup, can be read.
+#[derive(Clone)]
 struct Tap {
     node: Fingerprint,
     output: u32,
@@ -40,15 +45,20 @@ struct Tap {
     holds: Conjuncts,
     /// Of a star join, the position of its header.
     header: Option<usize>,
+    /// As [`Edge::lookups`].
+    lookups: Vec<(Lookup, Fingerprint)>,
+    /// The columns that those add, each with its number.
+    looked_up: Vec<(Name, usize)>,
 }
 
 impl Tap {
     fn edge(&self, via: Via) -> Edge<Fingerprint> {
-        Edge { from: self.node, output: self.output, via }
+        Edge { from: self.node, output: self.output, via, lookups: self.lookups.clone() }
     }
 
     fn place(&self, expr: &Expr) -> Expr {
-        expr.remap(&|name| position(&self.columns, name))
+        let looked_up = |name| self.looked_up.iter().find(|column| column.0 == name).map(|column| column.1);
+        expr.remap(&|name| looked_up(name).unwrap_or_else(|| position(&self.columns, name)))
     }
 }
 
@@ -86,7 +96,8 @@ impl Drafter<'_> {
                 return self.shared_ranking(contents);
             }
             Source::Aggregate { parts, append_only, ranking, only_counted } => {
-                let partials = parts.iter().map(|(rows, part)| self.partial(rows, part, *append_only)).collect();
+                let partials =
+                    parts.iter().map(|(rows, part)| self.partial(rows, part, *append_only, &Columns::new())).collect();
                 (contents, totals(partials, ranking.iter().cloned().collect(), *only_counted))
             }
         };
@@ -97,12 +108,29 @@ impl Drafter<'_> {
     /// An output whose columns are named by their positions.
     fn whole(&self, node: Fingerprint, output: usize) -> Tap {
         let columns = self.draft[&node].outputs[output].iter().copied().enumerate().collect();
-        Tap { node, output: output as u32, columns, holds: Conjuncts::new(), header: None }
+        Tap {
+            node,
+            output: output as u32,
+            columns,
+            holds: Conjuncts::new(),
+            header: None,
+            lookups: Vec::new(),
+            looked_up: Vec::new(),
+        }
     }
 
-    /// Returns it with the edge that it belongs on.
-    fn partial(&mut self, rows: &Rows, aggregate: &Aggregate, append_only: bool) -> (Edge<Fingerprint>, Partial) {
-        let (read, mut aggregate) = (Read::new(rows, aggregate.exprs()), aggregate.clone());
+    /// Returns it with the edge that it belongs on. That edge also has the lookups that the `others` need.
+    fn partial(
+        &mut self,
+        rows: &Rows,
+        aggregate: &Aggregate,
+        append_only: bool,
+        others: &Columns,
+    ) -> (Edge<Fingerprint>, Partial) {
+        let (mut read, mut aggregate) = (Read::new(rows, aggregate.exprs()), aggregate.clone());
+        if self.shapes.kernels.contains_key(&rows.source) {
+            read.columns.extend(others);
+        }
         let (tap, filter) = self.read(&read);
         aggregate.exprs_mut().for_each(|expr| *expr = tap.place(expr));
         (tap.edge(Via::Whole), Partial { filter, aggregate, append_only, is_distinct: false })
@@ -110,14 +138,17 @@ impl Drafter<'_> {
 
     fn shared_ranking(&mut self, member: Fingerprint) -> Tap {
         let (sources, members) = (self.sources, self.shared_rankings[&member].clone());
-        let placed = |member| {
-            let Source::Aggregate { parts, append_only, ranking: Some(ranking), .. } = &sources.sources[member] else {
-                unreachable!("only aggregates that are ranked share a ranking")
-            };
-            let (edge, partial) = self.partial(&parts[0].0, &parts[0].1, *append_only);
-            (edge, (partial, ranking.clone()))
+        let ranked = |member| match &sources.sources[member] {
+            Source::Aggregate { parts, append_only, ranking: Some(ranking), .. } => (&parts[0], *append_only, ranking),
+            _ => unreachable!("only aggregates that are ranked share a ranking"),
         };
-        let (edges, placed): (Vec<_>, Vec<_>) = members.iter().map(placed).unzip();
+        let ranked: Vec<_> = members.iter().map(ranked).collect();
+        let columns = columns_of(ranked.iter().flat_map(|((rows, part), ..)| rows.filter.iter().chain(part.exprs())));
+        let placed = ranked.into_iter().map(|((rows, part), append_only, ranking)| {
+            let (edge, partial) = self.partial(rows, part, append_only, &columns);
+            (edge, (partial, ranking.clone()))
+        });
+        let (edges, placed): (Vec<_>, Vec<_>) = placed.unzip();
         let concerns: Vec<Expr> =
             placed.iter().flat_map(|(partial, _)| &partial.filter).filter(|it| is_concern(it)).cloned().collect();
         let (mut partial, rankings) = merge(placed);
@@ -155,8 +186,21 @@ impl Drafter<'_> {
         let node = fingerprint(shape);
         let task = Task::Op(Op::Join(Join { kind: shape.kind, keys, condition }));
         let outputs = vec![columns.iter().map(|column| column.1).collect()];
-        self.draft.insert(node, Part::new(task, inputs.into(), outputs));
-        Tap { node, output: 0, columns, holds: shape.holds.clone(), header: None }
+        let reason = self
+            .sources
+            .lookups
+            .contains_key(&name)
+            .then(|| "too few views share this lookup for a kernel to pay".to_owned());
+        self.draft.insert(node, Part { reason, ..Part::new(task, inputs.into(), outputs) });
+        Tap {
+            node,
+            output: 0,
+            columns,
+            holds: shape.holds.clone(),
+            header: None,
+            lookups: Vec::new(),
+            looked_up: Vec::new(),
+        }
     }
 
     fn star(&mut self, source: Fingerprint) -> Tap {
@@ -167,21 +211,29 @@ impl Drafter<'_> {
         for (number, arm) in star.arms.iter().enumerate() {
             let dimension = &self.shapes.dimensions[&arm.index];
             let client = dimension.clients.iter().position(|client| *client == (source, number)).expect("it is listed");
-            inputs.push(Edge { from: self.dimension_index(arm.index), output: client as u32, via: Via::Whole });
+            inputs.push(Edge { output: client as u32, ..Edge::whole(self.dimension_index(arm.index)) });
             columns.extend(dimension.values.iter().map(|(name, ty)| (aliased(arm.alias, *name), *ty)));
             lookups.push(star_lookup(star, arm, dimension));
         }
         let (task, types) = (Task::StarJoin(StarJoin { lookups }), columns.iter().map(|column| column.1).collect());
         let node = self.add(fingerprint(&("star join", source)), task, inputs, types).from;
         self.draft[&node].reason = Some(star.reason.clone());
-        Tap { node, output: 0, columns, holds: star.holds.clone(), header: Some(star.columns.len()) }
+        Tap {
+            looked_up: Vec::new(),
+            node,
+            output: 0,
+            columns,
+            holds: star.holds.clone(),
+            header: Some(star.columns.len()),
+            lookups: Vec::new(),
+        }
     }
 
     /// A star's new facts and its replayed ones.
     fn star_rows(&mut self, source: Fingerprint) -> Edge<Fingerprint> {
         let (star, node) = (&self.shapes.stars[&source], fingerprint(&("star rows", source)));
         if self.draft.contains_key(&node) {
-            return Edge { from: node, output: 0, via: Via::Whole };
+            return Edge::whole(node);
         }
         let types: Vec<Type> = star.columns.iter().map(|column| column.ty).chain(HEADER).collect();
         let header = [star.arms.len() as i64].into_iter().chain(Readers::ALL.halves()).zip(HEADER);
@@ -239,13 +291,16 @@ impl Drafter<'_> {
         types: Vec<Type>,
     ) -> Edge<Fingerprint> {
         self.draft.insert(node, Part::new(task, inputs, vec![types]));
-        Edge { from: node, output: 0, via: Via::Whole }
+        Edge::whole(node)
     }
 
     /// Where a read is served, and what is left of its filter there.
-    fn read(&mut self, read: &Read) -> (&Tap, Vec<Expr>) {
+    fn read(&mut self, read: &Read) -> (Cow<'_, Tap>, Vec<Expr>) {
         let (sources, shapes) = (self.sources, self.shapes);
-        let tap = self.tap_of(read.tap(sources, shapes));
+        let tap = match read.tap(sources, shapes) {
+            Place::Kernel(_) => Cow::Owned(self.kernel(read)),
+            place => Cow::Borrowed(self.tap_of(place)),
+        };
         let mut filter: Vec<Expr> =
             read.rows.filter.difference(&tap.holds).map(|conjunct| tap.place(conjunct)).collect();
         if let Some(header) = tap.header {
@@ -264,6 +319,7 @@ impl Drafter<'_> {
         let columns = columns.iter().map(|expr| tap.place(expr)).collect();
         let selection = Selection { lenient: read.lenient && filter.iter().any(can_fail), filter, columns };
         let is_whole = selection.filter.is_empty()
+            && tap.lookups.is_empty()
             && selection.columns.iter().map(Expr::as_column).eq((0..tap.columns.len()).map(Some));
         tap.edge(if is_whole { Via::Whole } else { Via::Select(selection) })
     }
@@ -274,6 +330,7 @@ impl Drafter<'_> {
                 Place::Source(contents) => self.source(contents),
                 Place::Lookup(alias) => self.join(alias),
                 Place::Star(source) => self.star(source),
+                Place::Kernel(source) => self.facts(source),
             };
             self.taps.insert(place, tap);
         }

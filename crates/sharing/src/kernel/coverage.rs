@@ -1,0 +1,139 @@
+//! Lets the views over a table with a retention share one store of facts, whenever each was created.
+//!
+//! Such a store can't be built again once rows have expired. So it is *complete*: it has all rows and all columns, after the
+//! epoch in which each row arrived. A later view is backfilled on a store of its own, since only its backfill tells which epochs
+//! it covers. Once that is known, [`merge`] has it read the older store, with a filter on the epoch. Both stores give it the
+//! same rows, so its other operators keep their state.
+
+use std::collections::BTreeMap;
+
+use freshet_plan::kernel::{Expiry, Facts};
+use freshet_plan::{Catalog, Comparison, Expr, Function, NodeId, Op, Task, Type, Value};
+use freshet_protocol::{CatalogVersion, TableId};
+
+use super::wiring::lookup_and_position;
+use crate::circuit::{Circuit, Edge, Via};
+
+/// The position of the epoch in a complete store. The table's columns follow it.
+const EPOCH: usize = 0;
+
+/// A store of the facts of a table with a retention.
+pub struct Store<'a> {
+    id: NodeId,
+    pub table: TableId,
+    /// As [`Facts::covers_as_of`].
+    as_of: CatalogVersion,
+    is_complete: bool,
+    /// The position that each of its columns has in a complete store.
+    positions: Vec<usize>,
+    expiry: Option<&'a Expiry>,
+}
+
+impl<'a> Store<'a> {
+    pub fn of(circuit: &'a Circuit, id: NodeId) -> Option<Self> {
+        let part = circuit.get(&id)?;
+        let Task::Facts(Facts { covers_as_of: Some(as_of), expiry, .. }) = &part.task else { return None };
+        let input = &circuit[&part.inputs[0].from];
+        let is_complete = input.task == Task::Stamp;
+        let relation = if is_complete { &circuit[&input.inputs[0].from] } else { input };
+        let Task::Op(Op::Table(table)) = relation.task else { return None };
+        let positions = match &part.inputs[0].via {
+            Via::Select(selection) => {
+                selection.columns.iter().map(|it| Some(it.as_column()? + 1)).collect::<Option<_>>()?
+            }
+            _ => (usize::from(!is_complete)..).take(part.outputs[0].len()).collect(),
+        };
+        Some(Self { id, table, as_of: *as_of, is_complete, positions, expiry: expiry.as_ref() })
+    }
+
+    /// Whether it could take any view of its table that is yet to be created.
+    pub fn takes_any_view(&self) -> bool {
+        self.is_complete && self.expiry.is_none()
+    }
+
+    /// Whether it has all facts that the readers of the other may want.
+    fn includes(&self, other: &Store) -> bool {
+        let expires_later = |own: &Expiry| {
+            other.expiry.is_some_and(|Expiry { term, bounds }| {
+                term.remap(&|column| other.positions[column]) == own.term
+                    && bounds.iter().all(|it| own.bounds.contains(it))
+            })
+        };
+        self.is_complete
+            && self.table == other.table
+            && self.as_of <= other.as_of
+            && self.expiry.is_none_or(expires_later)
+    }
+}
+
+/// How the readers of one store come to read another.
+struct Move {
+    to: NodeId,
+    positions: Vec<usize>,
+    /// It passes the epochs that they cover, unless they cover all.
+    filter: Option<Expr>,
+}
+
+impl Move {
+    fn apply(&self, edge: &mut Edge<NodeId>) {
+        edge.from = self.to;
+        edge.via.renumber(&|column| match lookup_and_position(column) {
+            (None, position) => self.positions[position],
+            _ => column,
+        });
+        for (lookup, _) in edge.lookups.iter_mut().filter(|(lookup, _)| lookup.parent.is_none()) {
+            for expr in lookup.key.iter_mut().chain(&mut lookup.window) {
+                expr.renumber(&|column| self.positions[column]);
+            }
+        }
+        edge.via.filter_mut().expect("a kernel is never read whole").extend(self.filter.clone());
+    }
+}
+
+/// Moves the readers of each store to the oldest one that includes it, and says whether there were any.
+///
+/// Only the stores that are `running` have state.
+pub fn merge(circuit: &mut Circuit, catalog: &Catalog, running: impl IntoIterator<Item = NodeId>) -> bool {
+    let mut stores: Vec<Store> = running.into_iter().filter_map(|id| Store::of(circuit, id)).collect();
+    stores.sort_by_key(|store| (store.as_of, !store.takes_any_view(), store.id));
+    let move_of = |(at, store): (usize, &Store)| {
+        let older = stores[..at].iter().find(|older| older.includes(store))?;
+        let mut filter = None;
+        if older.as_of != store.as_of {
+            let first = catalog.coverage.first_epochs.get(&(store.as_of, store.table))?;
+            let sides = vec![Expr::column(EPOCH, Type::Int8), Expr::literal(Value::Int(first.0 as i64), Type::Int8)];
+            filter = Some(Expr::call(Function::Compare(Comparison::GtEq), sides, Type::Bool));
+        }
+        Some((store.id, Move { to: older.id, positions: store.positions.clone(), filter }))
+    };
+    let moves: BTreeMap<NodeId, Move> = stores.iter().enumerate().filter_map(move_of).collect();
+    for edge in circuit.values_mut().flat_map(|part| &mut part.inputs) {
+        if let Some(found) = moves.get(&edge.from) {
+            found.apply(edge);
+        }
+    }
+    for (from, Move { to, .. }) in &moves {
+        widen(circuit, *to, *from);
+    }
+    !moves.is_empty()
+}
+
+/// Gives a complete store the columns that were added to its table before the `later` store was planned.
+fn widen(circuit: &mut Circuit, store: NodeId, later: NodeId) {
+    let (stamp, mut table) = (circuit[&store].inputs[0].from, circuit[&later].inputs[0].from);
+    if circuit[&table].task == Task::Stamp {
+        table = circuit[&table].inputs[0].from;
+    }
+    let types = [&[Type::Int8], &circuit[&table].outputs[0][..]].concat();
+    if types.len() <= circuit[&stamp].outputs[0].len() {
+        return;
+    }
+    for (id, part) in
+        circuit.iter_mut().filter(|(id, part)| **id == stamp || part.inputs.iter().any(|it| it.from == stamp))
+    {
+        part.outputs = vec![types.clone()];
+        if *id == stamp {
+            part.inputs[0].from = table;
+        }
+    }
+}
