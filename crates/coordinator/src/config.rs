@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use freshet_exchange::Routing;
+use freshet_protocol::step::Fuel;
 use freshet_protocol::{Address, Name};
 
 #[derive(Clone, Debug)]
@@ -23,6 +24,9 @@ pub struct Config {
     pub skew_window: Duration,
     /// By default it follows the size of the cluster and its traffic.
     pub routing: Option<Routing>,
+    /// For each thread of a worker, by which large inputs are divided. By default it follows from the workers' memory. It must
+    /// be the same on all of a cluster's coordinators.
+    pub step_fuel: Option<Fuel>,
     /// More than this is too much for one worker to relay.
     pub hub_bytes_per_second_max: u64,
     /// The log is summed up in a snapshot, and later deleted, in blocks of this many entries. It must be the same on
@@ -46,6 +50,7 @@ impl Config {
             failure_timeout: Duration::from_secs(1),
             skew_window: Duration::from_secs(6),
             routing: None,
+            step_fuel: None,
             hub_bytes_per_second_max: 200_000_000,
             log_block_entries: 256,
             orphan_epochs: 300,

@@ -15,6 +15,7 @@ use crate::circuit::{keeps_table, node_of};
 use crate::history::Logged;
 use crate::lane::Lane;
 use crate::ledger::Ledger;
+use crate::unfinished::changes::Unjournaled;
 
 /// A page ends with the vnode that takes it past this. A gateway holds one from every worker at once.
 const PAGE_BYTES: usize = 512 << 10;
@@ -146,7 +147,7 @@ pub fn refusal(lanes: &mut [Lane], source: Source, epoch: Epoch, on_error: OnErr
             keeps_table(&lanes[0].catalog, table)
         }
     };
-    (!exists || epoch < lanes[0].oldest).then_some(Reply::TooOld)
+    (!exists || epoch < lanes[0].state.oldest().whole_epoch()).then_some(Reply::TooOld)
 }
 
 pub fn contents(
@@ -181,6 +182,26 @@ pub fn contents(
 
 /// Adds the rows that some vnodes had at an epoch. `node` has the relation's state, or a copy of it.
 pub fn scan(state: &mut State, node: NodeId, source: Source, epoch: Epoch, vnodes: Range<Vnode>, rows: &mut Changes) {
+    let mut terms = Changes::default();
+    if let Some(unjournaled) = Unjournaled::after(state, node, epoch) {
+        (vnodes.start.0..vnodes.end.0).for_each(|vnode| unjournaled.take_back(Vnode(vnode), &mut terms));
+    }
+    if terms.is_empty() {
+        return scan_by_journal(state, node, source, epoch, vnodes, rows);
+    }
+    scan_by_journal(state, node, source, epoch, vnodes, &mut terms);
+    rows.append(&terms.consolidate());
+}
+
+/// As [`scan`], but it goes no further back than the journals do.
+fn scan_by_journal(
+    state: &mut State,
+    node: NodeId,
+    source: Source,
+    epoch: Epoch,
+    vnodes: Range<Vnode>,
+    rows: &mut Changes,
+) {
     let visit = |_, key: &[u8], value: &[u8]| match source {
         Source::Table(_) => rows.push(value, 1),
         Source::View(_) | Source::Late(_) => rows.push(key, count_of(value)),
@@ -193,8 +214,12 @@ pub fn scan(state: &mut State, node: NodeId, source: Source, epoch: Epoch, vnode
 
 /// A vnode counts with its present rows and with all that have left it since the epoch. It had no more than those then.
 fn page_end(lane: &mut Lane, source: Source, epoch: Epoch, from: Vnode, page_bytes: usize) -> Option<Vnode> {
-    let tables = lane.state.tables(node_of(&lane.catalog, source), Epoch(0));
-    let (rows, by_key, mut removed) = (tables.map(0), tables.index(0), HashMap::<Vnode, usize>::default());
+    let (node, mut removed) = (node_of(&lane.catalog, source), HashMap::<Vnode, usize>::default());
+    if let Some(unjournaled) = Unjournaled::after(&mut lane.state, node, epoch) {
+        removed.extend(unjournaled.sizes().map(|(vnode, bytes)| (vnode, bytes as usize)));
+    }
+    let tables = lane.state.tables(node, Epoch(0));
+    let (rows, by_key) = (tables.map(0), tables.index(0));
     rows.changes_after(epoch, |vnode, key, old, _| {
         if let Some(old) = old {
             *removed.entry(vnode).or_default() += key.len() + old.len();

@@ -49,6 +49,11 @@ impl Bag {
         Self { placer, codec: Codec::rows(types), layout, silent_until: Epoch(0) }
     }
 
+    /// The row of a key of its map, or of an entry of its index.
+    pub fn row_of<'a>(&self, stored: &'a [u8]) -> &'a [u8] {
+        self.layout.as_ref().map_or(stored, |layout| layout.row(stored))
+    }
+
     /// A record is a count and a row.
     pub fn push(&self, batch: &Batch, outbox: &mut Outbox) {
         let (rows, mut head) = (self.codec.encode(&batch.columns, batch.len()), Vec::new());
@@ -59,7 +64,7 @@ impl Bag {
         }
     }
 
-    /// Returns the epoch's net changes, in order.
+    /// Returns the step's net changes, in order.
     pub fn receive<'a>(&self, tables: Tables, records: &[Record<'a>]) -> Vec<Change<'a>> {
         let read = |&Record { vnode, mut bytes }: &Record<'a>| {
             let count = varint::take_signed(&mut bytes).expect("a record starts with its count");

@@ -16,6 +16,7 @@ use freshet_protocol::kept::KeptId;
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::samples::Samples;
+use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::stop::Trial;
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
@@ -96,6 +97,14 @@ impl Dataflow {
         Self { team, ..self }
     }
 
+    /// Has each thread leave what is beyond this fuel for a later step. Without it only the input is ever divided.
+    pub fn set_fuel(&mut self, fuel: Fuel) {
+        assert!(!fuel.is_empty(), "a step without fuel would get nowhere");
+        for lane in &mut self.lanes {
+            lane.fuel = fuel;
+        }
+    }
+
     /// Lets state that would take the engine past `budget` bytes go to sorted runs, which it reads through `reader`.
     /// Without this, all state stays in memory. Call it before anything is loaded.
     pub fn spill_beyond(&mut self, budget: u64, reader: Arc<dyn RunReader>) {
@@ -169,8 +178,8 @@ impl Dataflow {
         steps.sort_by_key(|step| matches!(step, Err(Halt::Interrupted)));
         let step = join_steps(steps);
         match step {
-            Ok(Next::Send(_)) => {}
-            Ok(Next::Done { .. }) => self.shared_sources.finish(&mut self.lanes, epoch),
+            Ok(_) if self.lanes[0].is_open(epoch) => {}
+            Ok(_) => self.shared_sources.finish(&mut self.lanes, epoch),
             Err(_) => self.shared_sources.withdraw_all(),
         }
         step
@@ -236,19 +245,21 @@ fn is_for_lane(load: &Load, index: usize, lanes: usize) -> bool {
 
 /// Payloads concatenate.
 fn join_steps(steps: Vec<Result<Next, Halt>>) -> Result<Next, Halt> {
-    let (mut sends, mut late) = (Vec::new(), 0);
+    let (mut sends, mut late, mut remaining) = (Vec::new(), 0, Remaining::Nothing);
     for step in steps {
-        match step? {
-            Next::Send(payloads) => sends.push(payloads),
-            Next::Done { late_rows } => late += late_rows,
+        let step = step?;
+        remaining = remaining.max(step.remaining());
+        match step {
+            Next::Send(payloads, _) => sends.push(payloads),
+            Next::Done { late_rows, .. } => late += late_rows,
         }
     }
     Ok(match &sends[..] {
-        [] => Next::Done { late_rows: late },
-        [_] => Next::Send(sends.remove(0)),
+        [] => Next::Done { late_rows: late, remaining },
+        [_] => Next::Send(sends.remove(0), remaining),
         [first, ..] => {
             let join = |rank: usize| sends.iter().map(|payloads| &payloads[rank][..]).collect::<Vec<_>>().concat();
-            Next::Send((0..first.len()).map(|rank| join(rank).into()).collect())
+            Next::Send((0..first.len()).map(|rank| join(rank).into()).collect(), remaining)
         }
     })
 }
@@ -276,7 +287,7 @@ impl Engine for Dataflow {
         }
     }
 
-    fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Next, Halt> {
+    fn begin(&mut self, work: &Work, step: Step, slices: Vec<Bytes>) -> Result<Next, Halt> {
         assert_eq!(work.all_inputs().count(), slices.len(), "one slice an input");
         if self.catalog.follow(work.built, &self.team)? {
             self.share_catalog();
@@ -287,7 +298,7 @@ impl Engine for Dataflow {
             .collect();
         let lanes = self.lanes.len();
         self.run_stage(work.epoch, readings.iter().map(|reading| reading.bytes.len()).sum(), |index, lane| {
-            reading(|| lane.begin(work, readings.iter().skip(index).step_by(lanes)))?
+            reading(|| lane.begin(work, step, readings.iter().skip(index).step_by(lanes)))?
         })
     }
 
@@ -306,13 +317,13 @@ impl Engine for Dataflow {
         })
     }
 
-    fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
+    fn save(&mut self, after: Step, upto: Step, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
         let sections: BTreeMap<_, _> =
             self.each(|_, lane| lane.save(after, upto, whole)).into_iter().flatten().collect();
         sections.into_iter().collect()
     }
 
-    fn save_and_flush(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode], is_moving: bool) -> Capture {
+    fn save_and_flush(&mut self, after: Step, upto: Step, whole: &[Vnode], is_moving: bool) -> Capture {
         let mut all = Capture::default();
         for capture in self.each(|_, lane| lane.save_and_flush(after, upto, whole, is_moving)) {
             all.sections.extend(capture.sections);
@@ -328,7 +339,7 @@ impl Engine for Dataflow {
         self.lanes.iter_mut().filter_map(|lane| lane.plan_merges(sparse)).collect()
     }
 
-    fn adopt(&mut self, checkpoint: Epoch, changes: &[RunChange]) {
+    fn adopt(&mut self, checkpoint: Step, changes: &[RunChange]) {
         let lanes = self.lanes.len();
         if !changes.is_empty() {
             self.each(|index, lane| {
@@ -361,8 +372,8 @@ impl Engine for Dataflow {
         }
     }
 
-    fn forget(&mut self, before: Epoch) {
-        self.shared_sources.forget(before);
+    fn forget(&mut self, before: Step) {
+        self.shared_sources.forget(before.epoch);
         self.each(|_, lane| lane.forget(before));
     }
 

@@ -1,6 +1,6 @@
 //! A keyed table: a map from each key to its row. It turns writes into changes.
 //!
-//! Of an epoch's writes to one key only the outcome counts, and one that changes nothing emits nothing.
+//! Of a step's writes to one key only the outcome counts, and one that changes nothing emits nothing.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -74,6 +74,21 @@ impl KeyedTable {
             row.extend_from_slice(if column < 64 && kept >> column & 1 == 1 { old_value } else { new_value });
         }
         row
+    }
+
+    /// Applies writes of which one clears the table, in as many vnodes as there is fuel for.
+    fn clear(&self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        records.sort_unstable_by_key(|record| record.vnode);
+        let (mut fuel, mut taken) = (out.fuel(), 0);
+        for of_vnode in records.chunk_by(|a, b| a.vnode == b.vnode) {
+            if fuel.is_empty() {
+                of_vnode.iter().for_each(|record| out.defer(record.vnode, &[record.bytes]));
+            } else {
+                fuel.burn(0, context.tables.map(0).size(of_vnode[0].vnode));
+                taken += of_vnode.len();
+            }
+        }
+        self.replay(context, &records[..taken], out)
     }
 
     /// Applies writes in which order matters, because some are updates or clear the table. It is slower than
@@ -202,8 +217,10 @@ impl Operator for KeyedTable {
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         // A stamp is a varint with its low bits first, so a record's first byte tells its kind.
-        if records.iter().any(|record| kind(record.bytes[0].into()) >= UPDATE) {
-            return self.replay(context, records, out);
+        match records.iter().map(|record| kind(record.bytes[0].into())).max() {
+            Some(CLEAR) => return self.clear(context, records, out),
+            Some(UPDATE) => return self.replay(context, records, out),
+            _ => {}
         }
         let (mut keys, keys_at_once) = (Vec::new(), context.tables.map(0).prefetch_keys());
         for writes in last_writes(records).chunks(BATCH_ROWS_MAX / 2) {

@@ -14,6 +14,7 @@ use freshet_plan::TeamCatalog;
 use freshet_protocol::engine::{Halt, Layout, Next};
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
+use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::stop::{Culprit, DROPPED, StoppedTable, Trial};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::Work;
@@ -27,6 +28,8 @@ use crate::history::History;
 use crate::ledger;
 use crate::run::{Flight, Room, Run};
 use crate::source::Reading;
+use crate::unfinished::queue::Queue;
+use crate::unfinished::{self, changes};
 
 /// Open epochs may always hold this fraction of the memory budget. When state alone fills the rest, no epoch is to
 /// blame, and the coordinator sees that from the meter.
@@ -46,8 +49,8 @@ pub struct Lane {
     pub circuit: Circuit,
     /// The layout's stopped views, and those that read them.
     pub stopped: BTreeMap<ViewId, Failure>,
-    /// The oldest epoch that the state can still be read at.
-    pub oldest: Epoch,
+    /// For each stage of a step.
+    pub fuel: Fuel,
     /// The memory of state and history, when it was last measured.
     pub held: u64,
     /// Something may have changed since the meter was read.
@@ -95,7 +98,7 @@ impl Lane {
         }
         self.first_vnodes = first_vnodes.into();
         self.state.restart(layout.checkpoint, keep, |vnode| owned[vnode.index()]);
-        self.history.restart(layout.checkpoint, keep, &owned);
+        self.history.restart(layout.checkpoint.whole_epoch(), keep, &owned);
         let stopped = culprits_among(&layout.stopped);
         let has_new_stop = self.layout.as_ref().is_some_and(|old| stopped > culprits_among(&old.stopped));
         if has_new_stop && let (Some(limits), Some(newest)) = (&self.limits, self.flights.keys().next_back()) {
@@ -103,7 +106,7 @@ impl Lane {
         }
         self.flights.clear();
         self.stirred = true;
-        (self.previous, self.compiled, self.oldest) = (None, None, layout.checkpoint);
+        (self.previous, self.compiled) = (None, None);
         self.stopped = self.catalog.stopped_views(&layout.stopped, &layout.stopped_tables);
         self.needed = NeededState::default();
         (self.layout, self.owned) = (Some(layout), owned);
@@ -121,20 +124,29 @@ impl Lane {
         self.catalog = catalog;
     }
 
-    pub fn begin<'a>(&mut self, work: &Work, readings: impl Iterator<Item = &'a Reading>) -> Result<Next, Halt> {
-        if self.open(work)? {
-            self.run(work.epoch, |run, state, _| {
-                run.feed_gates(state)?;
-                run.read(readings)
-            })?;
-            self.resume(work.epoch, 0, &[])
-        } else {
-            Ok(Next::Done { late_rows: 0 })
+    pub fn begin<'a>(
+        &mut self,
+        work: &Work,
+        step: Step,
+        readings: impl Iterator<Item = &'a Reading>,
+    ) -> Result<Next, Halt> {
+        if let Some(flight) = self.flights.get_mut(&work.epoch) {
+            flight.begin_later_step(step, self.fuel);
+        } else if !self.open(work, step)? {
+            return Ok(Next::Done { late_rows: 0, remaining: Remaining::Nothing });
         }
+        self.run(work.epoch, |run, state, _| {
+            if !run.flight.has_earlier_steps {
+                run.feed_gates(state)?;
+            }
+            run.read(readings)
+        })?;
+        self.resume(work.epoch, 0, &[])
     }
 
-    /// Opens an epoch, unless nothing can change in it on any member.
-    pub fn open(&mut self, work: &Work) -> Result<bool, Halt> {
+    /// Opens an epoch with its first step in this generation, unless nothing can change in it on any member.
+    pub fn open(&mut self, work: &Work, step: Step) -> Result<bool, Halt> {
+        self.state.enter(step);
         let wanted = (work.built, work.is_restoring());
         let first = self.compiled.replace(wanted) != Some(wanted);
         if first {
@@ -168,7 +180,12 @@ impl Lane {
         if work.quiet && work.build.is_none() && !first && !watermarks_moved && !follows_time && !may_purge {
             return Ok(false);
         }
-        let mut flight = Flight::new(work, &self.payload_bytes);
+        let mut flight = Flight::new(work, step, self.fuel, &self.payload_bytes);
+        if flight.has_earlier_steps {
+            for (node, queue) in Queue::load_all(self.state.tables(unfinished::node(work.epoch), step)) {
+                flight.queues.insert(self.circuit.find(node).expect("an epoch goes on with the same circuit"), queue);
+            }
+        }
         (flight.first, flight.watermarks_moved) = (first, watermarks_moved);
         flight.local_vnode = Vnode::all().find(|vnode| self.owned[vnode.index()]);
         flight.neighbours = Arc::clone(&self.first_vnodes);
@@ -201,6 +218,10 @@ impl Lane {
         catalog.stopped_views(&stops, &layout.stopped_tables).into_keys().chain(others).collect()
     }
 
+    pub fn is_open(&self, epoch: Epoch) -> bool {
+        self.flights.contains_key(&epoch)
+    }
+
     /// The trial that this epoch is in.
     pub fn trial(&self, epoch: Epoch) -> Option<&Trial> {
         self.layout.as_ref()?.trial.as_ref().filter(|trial| epoch <= trial.upto)
@@ -223,6 +244,7 @@ impl Lane {
         };
         let layout = self.layout.as_ref().expect("a generation has started");
         let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
+        self.state.enter(flight.step);
         let account = std::mem::take(&mut flight.account);
         self.probe.reset();
         let mut run = Run::new(&self.circuit, layout, &self.owned, flight, room, &self.probe);
@@ -266,11 +288,30 @@ impl Lane {
             let members = self.layout.as_ref().expect("a generation has started").members;
             let payloads = flight.take_payloads(stage + 1, members);
             self.payload_bytes[stage + 1] = payloads.iter().map(Bytes::len).sum::<usize>() / members;
-            return Ok(Next::Send(payloads));
+            return Ok(Next::Send(payloads, flight.remaining()));
         }
-        let late_rows = flight.late_rows;
-        self.flights.remove(&epoch);
-        Ok(Next::Done { late_rows })
+        Ok(self.end_step(epoch))
+    }
+
+    fn end_step(&mut self, epoch: Epoch) -> Next {
+        let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
+        if !flight.is_undivided() {
+            self.history.take_back(epoch);
+            for vertex in BTreeSet::from_iter(flight.changed.drain(..)) {
+                changes::copy_step(&mut self.state, &self.circuit.vertices[vertex], flight.step);
+            }
+            if flight.is_ending() {
+                changes::publish(&mut self.state, &self.circuit, epoch, &mut self.history);
+            }
+        }
+        if !flight.is_undivided() || !flight.queues.is_empty() {
+            self.state.drop_node_at(unfinished::node(epoch), epoch.into());
+        }
+        let next = Next::Done { late_rows: std::mem::take(&mut flight.late_rows), remaining: flight.remaining() };
+        if flight.is_ending() {
+            self.flights.remove(&epoch);
+        }
+        next
     }
 
     /// From now on, state that would take the lane past `budget` bytes goes to sorted runs. The views' recent changes
@@ -281,13 +322,13 @@ impl Lane {
         self.history.bytes_max = Some(history_bytes as usize);
     }
 
-    pub fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
+    pub fn save(&mut self, after: Step, upto: Step, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
         let whole = self.saved_here(whole);
         let sections = self.state.save(after, upto, &whole);
         self.add_history(sections, after, upto, &whole)
     }
 
-    pub fn save_and_flush(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode], is_moving: bool) -> Capture {
+    pub fn save_and_flush(&mut self, after: Step, upto: Step, whole: &[Vnode], is_moving: bool) -> Capture {
         let mut whole = self.saved_here(whole);
         let capture = self.state.save_and_flush(after, upto, &whole, self.history.footprint(), is_moving);
         whole.extend(&capture.flushed);
@@ -301,7 +342,7 @@ impl Lane {
         self.state.plan_merges(sparse).map(without_history)
     }
 
-    pub fn adopt<'a>(&mut self, checkpoint: Epoch, changes: impl Iterator<Item = &'a RunChange>) {
+    pub fn adopt<'a>(&mut self, checkpoint: Step, changes: impl Iterator<Item = &'a RunChange>) {
         let state_part = |change: &'a RunChange| &change.section[..change.section.len() - NO_HISTORY.len()];
         self.state.adopt(checkpoint, changes.map(|change| (change.vnode, state_part(change))));
         self.stirred = true;
@@ -315,8 +356,8 @@ impl Lane {
     fn add_history(
         &mut self,
         sections: Vec<(Vnode, Bytes)>,
-        after: Epoch,
-        upto: Epoch,
+        after: Step,
+        upto: Step,
         whole: &[Vnode],
     ) -> Vec<(Vnode, Bytes)> {
         let mut parts: BTreeMap<Vnode, (Vec<u8>, Vec<u8>)> = BTreeMap::new();
@@ -324,7 +365,7 @@ impl Lane {
             parts.entry(vnode).or_default().0 = state.into();
         }
         let is_dropped = |view| !self.views.contains(view) && !self.catalog.elsewhere.contains(&view);
-        for (vnode, history) in self.history.save_without(after, upto, whole, &is_dropped) {
+        for (vnode, history) in self.history.save_without(after.whole_epoch(), upto.whole_epoch(), whole, &is_dropped) {
             parts.entry(vnode).or_default().1 = history;
         }
         // All copies of the shared vnode are equal, so one is saved.
@@ -350,10 +391,9 @@ impl Lane {
         self.history.load(vnode, fresh, &history).map_err(|error| malformed(&error))
     }
 
-    pub fn forget(&mut self, before: Epoch) {
-        self.oldest = self.oldest.max(before);
+    pub fn forget(&mut self, before: Step) {
         self.state.forget(before);
-        self.history.forget(before);
+        self.history.forget(before.whole_epoch());
         self.stirred = true;
     }
 

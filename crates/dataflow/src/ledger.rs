@@ -84,8 +84,15 @@ impl<'a> Ledger<'a> {
         self.lapsed.scan(Vnode::SHARED).map(|(node, _)| decode(node)).collect()
     }
 
-    /// Ends an epoch, given the records of its errors.
-    pub fn close_epoch(&mut self, circuit: &Circuit, flight: &Flight, records: &[Record]) -> Result<(), Stop> {
+    /// Ends a step, given the records of its errors. What readers see of the ledger changes only in an epoch's last.
+    pub fn close_step(&mut self, circuit: &Circuit, flight: &mut Flight, records: &[Record]) -> Result<(), Stop> {
+        if flight.first && flight.is_opening {
+            self.sums.retain_running(circuit);
+        }
+        flight.have_errors_changed |= self.sums.add(circuit, records, flight.remaining())?;
+        if !flight.is_ending() {
+            return Ok(());
+        }
         if flight.first {
             self.retain_running(circuit, flight);
             self.note_lapses(circuit);
@@ -93,7 +100,7 @@ impl<'a> Ledger<'a> {
         for view in &flight.births {
             self.births.put(Key::new(Vnode::SHARED, &encode(view)), &encode(&self.epoch));
         }
-        if self.sums.add(circuit, records)? || flight.first || !flight.births.is_empty() {
+        if flight.have_errors_changed || flight.first || !flight.births.is_empty() {
             let causes = self.sums.causes_by_view(circuit);
             let views: BTreeSet<_> = self.timelines.views().into_iter().chain(causes.keys().copied()).collect();
             for view in views {
@@ -140,7 +147,6 @@ impl<'a> Ledger<'a> {
             }
             self.births.remove(Key::new(Vnode::SHARED, &key));
         }
-        self.sums.retain_running(circuit);
     }
 }
 

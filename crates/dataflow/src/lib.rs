@@ -32,6 +32,7 @@ mod run;
 mod sampling;
 mod shared_sources;
 mod source;
+mod unfinished;
 
 pub use blame::{catch_aborts, excuse_cpu_time};
 pub use engine::Dataflow;

@@ -3,7 +3,7 @@
 //! The state may be some epochs ahead of the one asked about. So the journal is read once for all lookups of a question,
 //! and what it says of their keys is taken back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use bytes::Bytes;
@@ -11,12 +11,13 @@ use foldhash::HashMap;
 use freshet_protocol::results::{Found, OnError, Reply, Source};
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::lookup::{Collector, IndexLayout, IndexRange, Lookup};
-use freshet_rows::vnode_of;
+use freshet_rows::{Changes, vnode_of};
 use freshet_state::{Index, Key, Map, ResidentTable, Rows, Tables};
 
 use crate::answer::refusal;
 use crate::circuit::node_of;
 use crate::lane::Lane;
+use crate::unfinished::changes::Unjournaled;
 
 /// The entries that one lookup may read in one lane, which takes some milliseconds from the epochs. Once all lookups of a question
 /// have read as many together, the rest are postponed.
@@ -48,19 +49,39 @@ pub fn answer(lanes: &mut [Lane], source: Source, epoch: Epoch, lookups: &[Bytes
         return refusal;
     }
     let Some(layout) = IndexLayout::of(&lanes[0].catalog, source) else { return Reply::TooOld };
-    let tables: Vec<Tables> =
-        lanes.iter_mut().map(|lane| lane.state.tables(node_of(&lane.catalog, source), epoch)).collect();
+    let node = node_of(&lanes[0].catalog, source);
+    let tables: Vec<Tables> = lanes.iter_mut().map(|lane| lane.state.tables(node, epoch)).collect();
     let lane_of = |vnode: Vnode| tables.iter().position(|tables| tables.owns(vnode));
     let Some(by_lane) = divide(lookups, &layout, tables.len(), lane_of) else { return Reply::TooOld };
 
-    let (mut answers, lanes) = (Vec::new(), tables.len());
-    for (tables, wanted) in tables.iter().zip(&by_lane).filter(|(_, wanted)| !wanted.is_empty()) {
+    let (mut answers, count) = (Vec::new(), lanes.len());
+    for (lane, wanted) in lanes.iter_mut().zip(&by_lane).filter(|(_, wanted)| !wanted.is_empty()) {
+        let older = Unjournaled::after(&mut lane.state, node, epoch).map(|older| take_back(&older, &layout, wanted));
+        let (tables, older) = (lane.state.tables(node, epoch), older.unwrap_or_default());
         answers.extend(match source {
-            Source::Table(_) => Store::Table(&tables.map(0)).answer(&layout, epoch, wanted, lanes),
-            Source::View(_) | Source::Late(_) => Store::View(&tables.index(0)).answer(&layout, epoch, wanted, lanes),
+            Source::Table(_) => Store::Table(&tables.map(0)).answer(&layout, epoch, wanted, &older, count),
+            _ => Store::View(&tables.index(0)).answer(&layout, epoch, wanted, &older, count),
         });
     }
     Reply::Lookups(answers)
+}
+
+/// For each key that is looked up, what takes back its changes that the journal no longer has.
+fn take_back(changes: &Unjournaled, layout: &IndexLayout, wanted: &[Wanted]) -> Vec<(Vec<u8>, Changes)> {
+    let keys = wanted.iter().flat_map(|wanted| &wanted.keys);
+    let mut by_key: BTreeMap<_, _> = keys.clone().map(|key| (key.clone(), Changes::default())).collect();
+    for vnode in keys.map(|key| vnode_of(key)).collect::<BTreeSet<_>>() {
+        let (mut of_vnode, mut key) = (Changes::default(), Vec::new());
+        changes.take_back(vnode, &mut of_vnode);
+        for (entry, count) in of_vnode.iter() {
+            key.clear();
+            layout.rows.write_key(layout.row(entry), &layout.key, &mut key);
+            if let Some(of_key) = by_key.get_mut(&key) {
+                of_key.push(entry, count);
+            }
+        }
+    }
+    by_key.into_iter().collect()
 }
 
 /// What each of so many lanes has to look up. `None` if a lookup does not suit the layout.
@@ -86,9 +107,24 @@ pub fn divide(
 
 impl<'a> Store<'a> {
     /// This lane's part of each answer, as one of so many lanes. A lookup that finds nothing here is left out.
-    pub fn answer(self, layout: &IndexLayout, epoch: Epoch, wanted: &[Wanted], lanes: usize) -> Vec<(u32, Found)> {
+    /// `older` has what must be added to some keys beyond what the journal says.
+    pub fn answer(
+        self,
+        layout: &IndexLayout,
+        epoch: Epoch,
+        wanted: &[Wanted],
+        older: &[(Vec<u8>, Changes)],
+        lanes: usize,
+    ) -> Vec<(u32, Found)> {
         let keys = wanted.iter().flat_map(|wanted| &wanted.keys);
         let mut corrections: Corrections = keys.map(|key| (&key[..], BTreeMap::new())).collect();
+        for (key, changes) in older {
+            let entries = corrections.entry(key).or_default();
+            for (entry, count) in changes.iter() {
+                let correction = entries.entry(entry).or_default();
+                *correction = correction.wrapping_add(count);
+            }
+        }
         self.take_back(epoch, &mut corrections);
 
         let (mut answers, mut read_in_all) = (Vec::new(), 0);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use freshet_plan::{Column, Node, Op, Plan, Table, Task, TeamCatalog, Type, View};
 use freshet_protocol::engine::{Halt, Layout, Next};
 use freshet_protocol::results::{Source, ViewError};
+use freshet_protocol::step::Step;
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Rank, TableId, Timestamp, VNODES, ViewId, ViewSet, Vnode};
 use freshet_rows::{Batch, Changes, Codec};
@@ -46,7 +47,7 @@ impl OneShot {
             me: Rank(0),
             members: 1,
             owners: vec![Rank(0); VNODES].into(),
-            checkpoint: Epoch(0),
+            checkpoint: Step::default(),
             stopped_since: Default::default(),
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
@@ -56,7 +57,9 @@ impl OneShot {
         let mut lane = Lane::new(BUDGET_BYTES);
         lane.restart(layout, |_| true, &[]);
         lane.set_catalog(Arc::new(catalog));
-        let progress = lane.open(&Work { epoch: FIRST_EPOCH, time: now, ..Work::default() }).map(drop);
+        let progress = lane
+            .open(&Work { epoch: FIRST_EPOCH, time: now, ..Work::default() }, Step::first_of(FIRST_EPOCH))
+            .map(drop);
         Self { lane, epoch: FIRST_EPOCH, tables, codec: Codec::rows(&plan.types), progress }
     }
 
@@ -118,7 +121,7 @@ impl OneShot {
     fn run_stages(&mut self) -> Result<(), Halt> {
         self.progress.clone()?;
         let (mut stage, mut payloads) = (0, Vec::new());
-        while let Next::Send(next) = self.lane.resume(self.epoch, stage, &payloads)? {
+        while let Next::Send(next, _) = self.lane.resume(self.epoch, stage, &payloads)? {
             (stage, payloads) = (stage + 1, next);
         }
         Ok(())
@@ -152,7 +155,10 @@ impl Incremental {
         let is_first = std::mem::take(&mut self.is_first);
         if !is_first {
             query.epoch = query.epoch.next();
-            query.progress = query.lane.open(&Work { epoch: query.epoch, time: now, ..Work::default() }).map(drop);
+            query.progress = query
+                .lane
+                .open(&Work { epoch: query.epoch, time: now, ..Work::default() }, Step::first_of(query.epoch))
+                .map(drop);
         }
         for batch in changes.batches(&self.input) {
             query.feed(self.source, batch);
@@ -163,7 +169,7 @@ impl Incremental {
         let parts = parts.and_then(|parts| Logged::copy_all(&parts)).expect("the last epoch's changes are kept");
         let changes = Changes::net(parts.iter().flat_map(|part| Changes::read(&part.rows)));
         lane.history.clear();
-        lane.forget(epoch);
+        lane.forget(epoch.into());
         Ok(if is_first { query.rows() } else { changes })
     }
 

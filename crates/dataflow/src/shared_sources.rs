@@ -60,7 +60,7 @@ impl SharedSources {
     /// Shares a relation from the newest finished epoch on, unless it is shared already or can't be read at that epoch.
     pub fn share(&self, lanes: &mut [Lane], source: Source) {
         let Some(epoch) = self.finished.filter(|_| !lock(&self.by_source).contains_key(&source)) else { return };
-        if refusal(lanes, source, epoch, OnError::Refuse).is_some() {
+        if lanes[0].state.oldest() > epoch.into() || refusal(lanes, source, epoch, OnError::Refuse).is_some() {
             return;
         }
         let Some(layout) = IndexLayout::of(&lanes[0].catalog, source) else { return };
@@ -123,7 +123,7 @@ impl ConcurrentReader for Reader {
         let mut answers = Vec::new();
         for (table, wanted) in tables.iter().zip(&by_lane).filter(|(_, wanted)| !wanted.is_empty()) {
             let table = table.read(epoch).filter(|_| is_readable())?;
-            answers.extend(Store::Shared(&table).answer(layout, epoch, wanted, tables.len()));
+            answers.extend(Store::Shared(&table).answer(layout, epoch, wanted, &[], tables.len()));
         }
         Some(Reply::Lookups(answers))
     }

@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use freshet_dataflow::Dataflow;
 use freshet_net::endpoint_address;
+use freshet_protocol::step::Fuel;
 use freshet_protocol::team::Replica;
 use freshet_protocol::{Address, Name};
 use freshet_store::Store;
@@ -86,6 +87,7 @@ pub async fn run(flags: Flags) -> Result<()> {
             .in_team(replica.team.clone())
             .supervised(flags.view_cpu_limit, overdraft)
             .swapping_if(freshet_allocator::Swap::is_in_use);
+        engine.set_fuel(Fuel::of_thread(memory, threads));
         engine.spill_beyond(flags.spill_beyond.map_or(memory, |size| size.as_u64()), cache.clone());
         let compute = ComputeThread::spawn(engine, Some(cache.clone()))?;
         let config = Config {

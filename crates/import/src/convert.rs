@@ -18,6 +18,7 @@ use freshet_coordinator::{Ledger, ReplicaState};
 use freshet_format2 as old;
 use freshet_plan::{Catalog, Envelope, Plans, Relation, RowSecurity, TeamPlan, ZoneName};
 use freshet_protocol::index::{Chain, Index};
+use freshet_protocol::step::Step;
 use freshet_protocol::team::Replica;
 use freshet_protocol::work::Page;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Extent, Name, TableId, TeamId};
@@ -112,6 +113,13 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
     tree.edit("Ledger", |ledger| ledger.add("shown_from", Epoch(shown_from)))?;
     tree.edit("Work", |work| work.add("leaps", EMPTY))?;
     add_epochs_of_arrival(&mut tree)?;
+    // Every checkpoint lay at the end of an epoch.
+    tree.edit("Checkpoint", |checkpoint| checkpoint.add("within", NONE))?;
+    tree.edit("PoolState", |pool| pool.add("partial", NONE))?;
+    tree.edit("Sources", |sources| {
+        let epoch = sources.take("epoch")?.into_type()?;
+        sources.add("step", Step::end_of(epoch))
+    })?;
     tree.edit("Table", |table| table.add("diversion", NONE))?;
     let errors: Vec<_> = newest.sources.keys().filter_map(|fed| newest.errors_table(Relation::Table(*fed))).collect();
     tree.edit("TableRules", |rules| {

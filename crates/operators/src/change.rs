@@ -4,14 +4,14 @@ use std::cmp::Ordering;
 use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
-use freshet_protocol::{VNODES, Vnode};
+use freshet_protocol::Vnode;
+use freshet_protocol::step::Fuel;
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, varint};
 use freshet_state::{Key, compare};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
 use crate::layout::Layout;
-use crate::sorting::{DIRECT_BYTES_MAX, Item, sort_in_runs};
 use crate::{Emit, Outbox, OverBudget, Record, counts};
 
 #[derive(Clone, Copy, Debug)]
@@ -28,11 +28,15 @@ pub fn send(outbox: &mut Outbox, vnode: Vnode, tag: u8, key: &[u8], row: &[u8], 
         // Each of these is a varint of one byte.
         outbox.send(vnode, &[&[tag, ((count << 1) ^ (count >> 63)) as u8, key.len() as u8], key, row]);
     } else {
-        let mut head = vec![tag];
-        varint::put_signed(&mut head, count);
-        varint::put(&mut head, key.len() as u64);
-        outbox.send(vnode, &[&head, key, row]);
+        outbox.send(vnode, &[&head(tag, key, count), key, row]);
     }
+}
+
+fn head(tag: u8, key: &[u8], count: i64) -> Vec<u8> {
+    let mut head = vec![tag];
+    varint::put_signed(&mut head, count);
+    varint::put(&mut head, key.len() as u64);
+    head
 }
 
 impl<'a> Change<'a> {
@@ -47,6 +51,16 @@ impl<'a> Change<'a> {
         let head = varint::take_signed(&mut rest).zip(varint::take_bytes(&mut rest));
         let (count, key) = head.expect("the sending half wrote a change");
         Self { key: Key::new(record.vnode, key), row: rest, count }
+    }
+
+    /// Leaves it for a later step, as the record that [`send`] would make of it.
+    pub fn defer(self, tag: u8, out: &mut dyn Emit) {
+        out.defer(self.key.vnode(), &[&head(tag, self.key.bytes(), self.count), self.key.bytes(), self.row]);
+    }
+
+    /// A [`crate::Operator::turn`] by which insertions come before retractions, so that no row's count is ever negative.
+    pub fn turn(record: &Record) -> u8 {
+        varint::take_signed(&mut &record.bytes[1..]).is_some_and(i64::is_negative).into()
     }
 
     /// Leaves each key's row once, with its net count, unless that is zero.
@@ -80,19 +94,6 @@ impl<'a> Change<'a> {
         self.key.cmp(&other.key).then_with(|| compare(self.row, other.row))
     }
 
-    /// If one vnode has very many changes, it sorts them as [`Change::by_key`] does, and has them point into `copies`.
-    /// Neither that sort nor the work on them then jumps about in more than fits in memory.
-    pub fn sorted_if_large(mut changes: Vec<Self>, copies: &'a mut Vec<u8>) -> Vec<Self> {
-        if changes.iter().map(Self::size).sum::<usize>() > DIRECT_BYTES_MAX {
-            let mut sizes = vec![0; VNODES + 1];
-            changes.iter().for_each(|change| sizes[change.key.vnode().index()] += change.size());
-            if sizes.iter().any(|size| *size > DIRECT_BYTES_MAX) {
-                sort_in_runs(&mut changes, copies, Self::order);
-            }
-        }
-        changes
-    }
-
     /// Cuts changes into those of each key, in the order of their rows and netted.
     pub fn by_key(changes: &mut Vec<Self>) -> Vec<&[Self]> {
         changes.sort_unstable_by(Self::order);
@@ -105,16 +106,6 @@ impl<'a> Change<'a> {
         });
         changes.retain(|change| change.count != 0);
         changes.chunk_by(|a, b| a.key == b.key).collect()
-    }
-}
-
-impl<'a> Item<'a, 2> for Change<'a> {
-    fn parts(&self) -> [&'a [u8]; 2] {
-        [self.key.bytes(), self.row]
-    }
-
-    fn moved(&self, [key, row]: [&'a [u8]; 2]) -> Self {
-        Self { key: Key::new(self.key.vnode(), key), row, count: self.count }
     }
 }
 
@@ -139,6 +130,11 @@ impl Pending {
 
     pub fn is_full(&self) -> bool {
         self.counts.len() >= BATCH_ROWS_MAX || self.bytes.len() >= BATCH_BYTES_MAX
+    }
+
+    /// Whether it is full, or has as many rows as there is fuel for.
+    pub fn fills(&self, fuel: Fuel) -> bool {
+        self.is_full() || self.counts.len() as u64 >= fuel.rows
     }
 
     /// Empties it.

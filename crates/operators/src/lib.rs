@@ -16,7 +16,6 @@ mod records;
 mod select;
 mod series;
 mod simple;
-mod sorting;
 mod star;
 mod top;
 mod unnest;

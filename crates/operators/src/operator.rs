@@ -8,6 +8,7 @@
 //! - Whatever must outlive a call lives in [`Context::tables`]. An operator is made anew in each generation.
 //! - A node is called only when it has input, or as its [`Wake`] says.
 
+use freshet_protocol::step::Fuel;
 use freshet_protocol::{Epoch, Timestamp, Vnode};
 use freshet_rows::Batch;
 use freshet_scalar::Error;
@@ -43,10 +44,25 @@ pub trait Emit: Errors {
         Ok(())
     }
 
-    /// Whether this step has room for more of a receiving half's output. If not, it should [`Emit::defer`] the rest of its
-    /// work. That is only ever asked of one that [can be divided](Operator::division).
+    /// What this step has left for the node's output. Emitting burns it. It has no limit unless the node is a transform or
+    /// [can be divided](Operator::division).
+    fn fuel(&self) -> Fuel {
+        Fuel::UNLIMITED
+    }
+
+    /// If not, the node should [defer](Emit::defer) the rest of its work. If so, it must get on with some of that.
     fn has_fuel(&self) -> bool {
-        true
+        !self.fuel().is_empty()
+    }
+
+    /// Whether some of this epoch's records have been held back from the receiving half, or deferred by it.
+    fn has_backlog(&self) -> bool {
+        false
+    }
+
+    /// Keeps rows of a transform's first input for [`Transform::resume`], which a later step of this epoch calls on any worker.
+    fn defer_rows(&mut self, _rows: &Batch, _done: u64) {
+        unreachable!("nothing is deferred while there is fuel")
     }
 
     /// Keeps these parts, end to end, as a record that the receiving half gets in a later step of this epoch. The vnode must
@@ -122,6 +138,11 @@ impl ChangeId {
 pub trait Transform: Send {
     fn push(&mut self, input: usize, batch: &Batch, out: &mut dyn Emit) -> Result<(), OverBudget>;
 
+    /// Goes on with rows that it has [deferred](Emit::defer_rows). It has emitted `done` rows for the first of them.
+    fn resume(&mut self, rows: &Batch, _done: u64, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        self.push(0, rows, out)
+    }
+
     /// Ends a stage in which it was pushed to. It may hold rows back until now, but no longer.
     fn flush(&mut self, _out: &mut dyn Emit) -> Result<(), OverBudget> {
         Ok(())
@@ -162,6 +183,17 @@ pub trait Operator: Send {
         Division::None
     }
 
+    /// With [`Division::ByTurn`], no record comes in an earlier step than one of its vnode that has a lesser turn.
+    fn turn(&self, _record: &Record) -> u8 {
+        0
+    }
+
+    /// Whether its records should wait for the last part of a large input, if it can be divided. That is for an operator in
+    /// which a change may meet all stored rows, as would otherwise happen once for each part.
+    fn waits_for_all_input(&self) -> bool {
+        false
+    }
+
     /// What it has stored of one input, if it is a join.
     fn stored_input<'a>(&'a self, _input: usize, _tables: Tables<'a>) -> Option<StoredInput<'a>> {
         None
@@ -190,7 +222,11 @@ pub enum Division {
     None,
     /// The records of different vnodes may come in different steps, even of different generations. Those of the shared
     /// vnode come first.
+    ///
+    /// So may those of one vnode, if all inputs are append-only and it does not wait for all input.
     ByVnode,
+    /// So may those of one vnode in any case, in the order of their [turns](Operator::turn).
+    ByTurn,
 }
 
 /// When a receiving half is called although it has no records.

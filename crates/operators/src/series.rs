@@ -97,6 +97,10 @@ fn number(value: &Value) -> Option<i128> {
 
 impl Transform for Series {
     fn push(&mut self, _input: usize, batch: &Batch, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        self.resume(batch, 0, out)
+    }
+
+    fn resume(&mut self, batch: &Batch, mut done: u64, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let width = batch.columns.len();
         let mut input = self.bounds.extend(batch, None, out);
         let bounds: [ArrayRef; 3] = input.columns.split_off(width).try_into().expect("three were added");
@@ -106,18 +110,26 @@ impl Transform for Series {
             pairs.clear();
             batch
         };
-        let (mut pairs, mut bytes) = (Vec::new(), 0);
+        let (mut pairs, mut bytes, mut fuel) = (Vec::new(), 0, out.fuel());
         for row in 0..input.len() {
             let row_bytes = input.variable_bytes(row);
             let series = self.values(bounds.each_ref().map(|bound| value_at(bound, row)));
-            for value in series.inspect_err(|error| out.error(None, error, input.counts[row])).into_iter().flatten() {
+            let series = series.inspect_err(|error| out.error(None, error, input.counts[row]));
+            for value in series.into_iter().flatten().skip(done as usize) {
+                if fuel.is_empty() {
+                    out.defer_rows(&input.slice(row..input.len()), done);
+                    return Ok(());
+                }
+                done += 1;
                 bytes += row_bytes + if let Value::Bytes(own) = &value { own.len() } else { 0 };
                 pairs.push((row as u32, value));
-                if pairs.len() == BATCH_ROWS_MAX || bytes >= BATCH_BYTES_MAX {
+                if pairs.len() as u64 == fuel.rows.min(BATCH_ROWS_MAX as u64) || bytes >= BATCH_BYTES_MAX {
                     bytes = 0;
                     out.emit(0, joined(&mut pairs))?;
+                    fuel = out.fuel();
                 }
             }
+            done = 0;
         }
         out.emit(0, joined(&mut pairs))
     }

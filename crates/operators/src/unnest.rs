@@ -45,6 +45,10 @@ impl Transform for Unnest {
         input.columns[self.column] = new_null_array(arrays.data_type(), arrays.len());
         let (mut items, mut size) = (Vec::new(), 0);
         for (row, array) in arrays.iter().enumerate() {
+            if !out.has_fuel() {
+                out.defer_rows(&batch.slice(row..batch.len()), 0);
+                break;
+            }
             let row_size = input.variable_bytes(row);
             let list = List { bytes: array.unwrap_or_default(), element: self.element };
             for (position, bytes) in (1..).zip(list.items()) {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::results::Failure;
 use crate::status::FailingView;
 use crate::status::Usage;
+use crate::step::{Part, Step};
 use crate::stop::{Culprit, StoppedTable, Suspect, Trial};
 use crate::team::Replica;
 use crate::trace::{Span, VnodeLoad};
@@ -61,6 +62,8 @@ pub struct Progress {
     /// Counted since the generation began.
     pub late_rows: u64,
     pub saved: Option<Saved>,
+    /// The members have agreed to go no further than this step of an unfinished epoch until it is in a checkpoint.
+    pub paused: Option<Step>,
     pub fault: Option<Fault>,
     /// What it is busy with, if that might kill it.
     pub suspect: Option<Suspect>,
@@ -74,10 +77,10 @@ pub struct Progress {
 /// A worker's part of a checkpoint is durable.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Saved {
-    pub epoch: Epoch,
+    pub step: Step,
     /// Its [`crate::index::Index`].
     pub index: Extent,
-    /// Counted from the generation's beginning up to `epoch`.
+    /// Counted from the generation's beginning up to `step`.
     pub late_rows: u64,
     /// As [`crate::runs::Capture::journal_bytes`].
     pub journal_bytes: u64,
@@ -212,6 +215,8 @@ pub enum Order {
     Rest,
     /// Epochs come in order from the checkpoint's successor on.
     Run(Work),
+    /// As `Run`, for an epoch whose input is divided, or that the checkpoint lies within.
+    RunInParts(Vec<Part>),
     /// Write your part of a checkpoint.
     Save(SaveOrder),
     /// The log has named this part of yours in a checkpoint.
@@ -244,8 +249,8 @@ pub enum Order {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SaveOrder {
-    /// It is taken once this epoch has finished.
-    pub epoch: Epoch,
+    /// It is taken once this step has finished. That is the end of an epoch, or where all members have [paused](Progress::paused).
+    pub step: Step,
     /// Whether chains may be merged and rewritten. Not in a move, whose new owners would have to read them again, nor after
     /// the store has refused a checkpoint.
     pub compact: bool,
@@ -294,7 +299,7 @@ pub struct Contact {
 /// Where some vnodes are in one checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sources {
-    pub epoch: Epoch,
+    pub step: Step,
     /// Each part's index, and the vnodes to look up in it. Before the first checkpoint there are none.
     pub indexes: Vec<(Extent, Vec<Vnode>)>,
 }

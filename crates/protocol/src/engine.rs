@@ -2,9 +2,12 @@
 //!
 //! The engine knows nothing of sockets, the store or faults, and the worker nothing of rows or SQL. The worker calls
 //! in this order, and an engine may assert it:
-//! - [`Engine::restart`], then [`Engine::load`] for what is missing, then epochs from the checkpoint's successor on.
+//! - [`Engine::restart`], then [`Engine::load`] for what is missing, then the steps after the checkpoint. If that lies within an
+//!   epoch, the first is another round of its part.
 //! - Each stage sees epochs in order, and each epoch its stages in order. Stage 0 of a later epoch may run before
 //!   deeper stages of an earlier one.
+//! - An epoch's steps run one after another. No later epoch runs a stage once this one is known to have several: its input is
+//!   divided, or a stage has said [`Remaining::More`].
 //! - An epoch whose `catalog`, `built` or [`Work::is_restoring`] differs from its predecessor's, or that
 //!   [`Work::builds_on_finished_epochs`], begins only when all earlier epochs have finished.
 
@@ -16,6 +19,7 @@ use crate::kept::KeptId;
 use crate::results::{Failure, Question, Reply};
 use crate::runs::{Capture, RunChange, RunJob};
 use crate::status::FailingView;
+use crate::step::{Remaining, Step};
 use crate::stop::{Culprit, StoppedTable, Suspect};
 use crate::trace::{Hotspot, VnodeLoad};
 use crate::work::Work;
@@ -41,8 +45,8 @@ pub trait Engine: Send {
     /// need not be readable. That changes no result. `catalog` is the epoch's, which need not have been set.
     fn trim(&self, _work: &mut Work, _catalog: &[u8]) {}
 
-    /// Runs stage 0. `slices` are the blocks of [`Work::all_inputs`], in that order.
-    fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Next, Halt>;
+    /// Runs stage 0 of a step. `work` has only the inputs of that step, and `slices` are the blocks of [`Work::all_inputs`].
+    fn begin(&mut self, work: &Work, step: Step, slices: Vec<Bytes>) -> Result<Next, Halt>;
 
     /// Copies the state of resumed views out of owned vnodes of a kept checkpoint. It is called right after
     /// [`Engine::begin`], for each of the epoch's [`Work::restores`].
@@ -51,13 +55,13 @@ pub trait Engine: Send {
     /// Runs a deeper stage on what all workers, this one included, sent to it. The payloads come in any order.
     fn resume(&mut self, epoch: Epoch, stage: Stage, payloads: Vec<Bytes>) -> Result<Next, Halt>;
 
-    /// Describes owned vnodes as of the finished epoch `upto`, although later epochs may have run: those in `whole`
+    /// Describes owned vnodes as of the finished step `upto`, although later epochs may have run: those in `whole`
     /// in full, and all others by what changed after `after`. A vnode with nothing to say is left out.
-    fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)>;
+    fn save(&mut self, after: Step, upto: Step, whole: &[Vnode]) -> Vec<(Vnode, Bytes)>;
 
     /// As [`Engine::save`], but an engine that is short of memory also flushes some vnodes to sorted runs. During a
     /// move (`is_moving`) it flushes only if it must, because the new owners have to load those vnodes again.
-    fn save_and_flush(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode], _is_moving: bool) -> Capture {
+    fn save_and_flush(&mut self, after: Step, upto: Step, whole: &[Vnode], _is_moving: bool) -> Capture {
         Capture { sections: self.save(after, upto, whole), ..Capture::default() }
     }
 
@@ -67,15 +71,16 @@ pub trait Engine: Send {
         Vec::new()
     }
 
-    /// The log has named the checkpoint at this epoch, and our part of it has these changes. It is called before any
+    /// The log has named the checkpoint at this step, and our part of it has these changes. It is called before any
     /// later save or restart.
-    fn adopt(&mut self, _checkpoint: Epoch, _changes: &[RunChange]) {}
+    fn adopt(&mut self, _checkpoint: Step, _changes: &[RunChange]) {}
 
     /// An owned vnode is loaded only before the generation's first epoch, a preloaded vnode at any time.
     fn load(&mut self, loads: &[Load]) -> Result<(), Halt>;
 
-    /// No restart, save or question will refer to an epoch before this one, but for [`Question::Changes`].
-    fn forget(&mut self, before: Epoch);
+    /// No restart or save will refer to a step before this one. Nor will a question refer to an epoch before its
+    /// [`Step::whole_epoch`], but for [`Question::Changes`].
+    fn forget(&mut self, before: Step);
 
     /// Has checkpoints flush the state down to one part in so many of the budget, so that other workers need little
     /// memory to take it over. `None` restores the budget.
@@ -159,7 +164,7 @@ pub struct Layout {
     pub me: Rank,
     pub members: usize,
     pub owners: Owners,
-    pub checkpoint: Epoch,
+    pub checkpoint: Step,
     pub stopped_since: crate::stop::StoppedSince,
     /// Views that must not be computed in this generation, nor those that read them. Their state goes,
     /// and any question about them is answered with this failure.
@@ -183,12 +188,22 @@ pub struct Load {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Next {
     /// The payload for each rank, to be run by the next stage. An empty one is not delivered.
-    Send(Vec<Bytes>),
-    /// The epoch has finished. `late_rows` counts those among this worker's live inputs.
+    ///
+    /// Unless it says [`Remaining::More`], no later step of this epoch does anything on this worker up to this stage.
+    Send(Vec<Bytes>, Remaining),
+    /// The step has finished, and all members agree on what remains of its part. `late_rows` counts those among this worker's
+    /// live inputs.
     ///
     /// An epoch may skip the exchange altogether by finishing at stage 0, which then counts as passing all stages
     /// once the earlier epochs have. Otherwise all epochs between two changes of the dataflow have equally many.
-    Done { late_rows: u64 },
+    Done { late_rows: u64, remaining: Remaining },
+}
+
+impl Next {
+    pub fn remaining(&self) -> Remaining {
+        let (Next::Send(_, remaining) | Next::Done { remaining, .. }) = self;
+        *remaining
+    }
 }
 
 /// The engine can't go on in this generation.

@@ -8,10 +8,12 @@
 //! - How an epoch is divided depends on the members. Two generations agree on the ends of epochs, and on nothing in between.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
+use crate::work::{BuildStep, Input, Work};
 
 /// One step of one epoch, or the state after it. Steps are ordered as they run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -95,8 +97,25 @@ pub struct Fuel {
     pub bytes: u64,
 }
 
+impl Default for Fuel {
+    fn default() -> Fuel {
+        Fuel::UNLIMITED
+    }
+}
+
 impl Fuel {
     pub const UNLIMITED: Fuel = Fuel { rows: u64::MAX, bytes: u64::MAX };
+
+    /// For each thread of a worker. A record takes about ten times its size until it has been sent, received, stored and
+    /// journaled, so a step needs about a third of the budget and of the slack beyond that.
+    pub fn of_thread(memory_budget: u64, threads: u16) -> Fuel {
+        const SLACK_BYTES: u64 = 96 << 20;
+        /// A step of this size takes a second or two, and a checkpoint or a move has to wait for its end.
+        const BYTES_MAX: u64 = 32 << 20;
+        const ROW_BYTES: u64 = 32;
+        let bytes = (memory_budget.saturating_add(SLACK_BYTES) / 32 / u64::from(threads.max(1))).min(BYTES_MAX);
+        Fuel { rows: bytes / ROW_BYTES, bytes }
+    }
 
     /// Work is charged after it is done, so a step always gets on, even with a row that is larger than all its fuel.
     pub fn burn(&mut self, rows: u64, bytes: u64) {
@@ -108,9 +127,94 @@ impl Fuel {
     }
 }
 
+/// An epoch with only some of its inputs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    /// The first step that it takes.
+    pub step: Step,
+    pub work: Work,
+}
+
+impl Part {
+    pub fn whole(work: Work) -> Part {
+        Part { step: Step::first_of(work.epoch), work }
+    }
+
+    /// Makes it the next round, which reads nothing.
+    pub fn advance(&mut self) {
+        self.step = self.step.next_round();
+        self.work.inputs.clear();
+        self.work.build.iter_mut().for_each(BuildStep::read_nothing);
+    }
+}
+
+impl Work {
+    /// Divides what is left of it after a checkpoint, in the order of [`Work::all_inputs`]. Each part takes one `fuel`, and
+    /// passes that by less than one slice.
+    pub fn parts(&self, checkpoint: Step, fuel: Fuel) -> Vec<Part> {
+        assert!(!fuel.is_empty(), "a step without fuel would read nothing");
+        let (inputs, mut parts, mut start) = (Vec::from_iter(self.all_inputs()), Vec::new(), 0);
+        if checkpoint.epoch == self.epoch {
+            let mut unfinished = Part { step: checkpoint, work: self.with_inputs(0..0) };
+            unfinished.advance();
+            (parts, start) = (vec![unfinished], checkpoint.read as usize);
+        }
+        while parts.last().is_none_or(|last| !last.step.is_of_last_part()) {
+            let (mut end, mut left) = (start, fuel);
+            while let Some(input) = inputs.get(end).filter(|_| !left.is_empty()) {
+                left.burn(input.slice.rows.into(), input.slice.bytes.into());
+                end += 1;
+            }
+            let read = if end == inputs.len() { Step::ALL_INPUT } else { end as u32 };
+            parts.push(Part { step: Step { epoch: self.epoch, read, round: 0 }, work: self.with_inputs(start..end) });
+            start = end;
+        }
+        parts
+    }
+
+    /// Only the first part copies state from kept checkpoints.
+    fn with_inputs(&self, range: Range<usize>) -> Work {
+        let among = |inputs: &[Input], offset: usize| {
+            let [start, end] = [range.start, range.end].map(|at| at.saturating_sub(offset).min(inputs.len()));
+            inputs[start..end].to_vec()
+        };
+        let mut work = Work { inputs: among(&self.inputs, 0), ..self.clone() };
+        if let Some(build) = &mut work.build {
+            let inputs = among(&build.inputs, self.inputs.len());
+            if range.start > 0 {
+                build.read_nothing();
+            }
+            build.inputs = inputs;
+        }
+        work
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::work::{Operation, Slice};
+    use crate::{Extent, Kind, ObjectKey, TableId};
+
+    #[test]
+    fn each_input_is_read_once_even_if_a_successor_has_other_fuel() {
+        let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
+        let input = |((rows, bytes), position)| {
+            let (table, operation, slice) = (TableId(1), Operation::Insert, Slice { extent, rows, bytes });
+            Input { table, operation, slice, position, watermark: None, replayed: None }
+        };
+        let mut inputs =
+            Vec::from_iter([(6, 1), (6, 1), (1, 5000), (1, 1), (1, 999), (1, 1)].into_iter().zip(0..).map(input));
+        let build = Some(BuildStep { inputs: inputs.split_off(4), ..BuildStep::default() });
+        let work = Work { epoch: Epoch(1), inputs, build, ..Work::default() };
+        let positions = |parts: &[Part]| {
+            Vec::from_iter(parts.iter().map(|part| Vec::from_iter(part.work.all_inputs().map(|input| input.position))))
+        };
+        let parts = work.parts(Step::default(), Fuel { rows: 10, bytes: 1000 });
+        assert_eq!(positions(&parts), [&[0, 1][..], &[2], &[3, 4], &[5]]);
+        assert_eq!(positions(&work.parts(parts[1].step, Fuel::UNLIMITED)), [&[][..], &[3, 4, 5]]);
+        assert_eq!(positions(&work.parts(parts[3].step, Fuel::UNLIMITED)), [&[0; 0]]);
+    }
 
     #[test]
     fn an_epochs_end_lies_between_its_steps_and_the_next_epochs() {

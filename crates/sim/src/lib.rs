@@ -28,6 +28,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Mutex;
 
 use freshet_protocol::status::Cause;
+use freshet_protocol::step::Fuel;
 use freshet_protocol::{Epoch, ViewId};
 use futures::future::{join, join_all};
 use tokio::sync::mpsc;
@@ -97,7 +98,7 @@ pub fn run_with_sql(seed: u64, workers: Option<usize>) -> Result<usize, String> 
     let mut dice = Dice::new(seed);
     let workers = Some(workers.unwrap_or(dice.within(1..6)));
     let scenario = Scenario { spilling: seed % 2 == 1, ..Scenario::draw(&mut dice, workers) };
-    simulate_real_engine(scenario, dice, sql::use_cluster)
+    simulate_real_engine(seed, scenario, dice, sql::use_cluster)
 }
 
 /// As [`run_with_sql`], with several pools. Views are moved between them and replaced, while a subscriber follows them.
@@ -105,7 +106,7 @@ pub fn run_with_changes(seed: u64, workers: Option<usize>) -> Result<Changed, St
     let mut dice = Dice::new(seed);
     let workers = Some(workers.unwrap_or(dice.within(2..7)));
     let scenario = Scenario { spilling: seed % 2 == 1, ..Scenario::with_pools(&mut dice, workers) };
-    simulate_real_engine(scenario, dice, sql::change_views)
+    simulate_real_engine(seed, scenario, dice, sql::change_views)
 }
 
 /// As [`run_with_changes`], but views over a retention are stopped and resumed, and backups are taken. Gives how many
@@ -114,17 +115,20 @@ pub fn run_with_stops(seed: u64, workers: Option<usize>) -> Result<usize, String
     let mut dice = Dice::new(seed);
     let workers = Some(workers.unwrap_or(dice.within(2..7)));
     let scenario = Scenario { spilling: seed % 2 == 1, runaways: true, ..Scenario::with_pools(&mut dice, workers) };
-    simulate_real_engine(scenario, dice, async |world, mut dice| {
+    simulate_real_engine(seed, scenario, dice, async |world, mut dice| {
         join(sql::stop_and_resume(world, dice.fork()), clients::back_up(world, dice)).await.0
     })
 }
 
+/// With half of the seeds, an epoch of a few dozen rows takes several steps.
 fn simulate_real_engine<T>(
+    seed: u64,
     scenario: Scenario,
     mut dice: Dice,
     client: impl AsyncFnOnce(&World, Dice) -> T,
 ) -> Result<T, String> {
-    let scenario = Scenario { real_engine: true, ..scenario };
+    let step_fuel = if seed % 4 < 2 { Fuel { rows: 8, bytes: 1024 } } else { Fuel::UNLIMITED };
+    let scenario = Scenario { real_engine: true, step_fuel, ..scenario };
     on_simulated_clock(async {
         tracing::info!(?scenario);
         let (panics, mut panicked) = mpsc::channel(1);

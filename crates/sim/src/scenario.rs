@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use freshet_exchange::{Budget, Routing};
 use freshet_protocol::gateway::PoolSettings;
+use freshet_protocol::step::Fuel;
 use freshet_protocol::team::Replica;
 use freshet_protocol::{Name, TeamId};
 
@@ -50,6 +51,8 @@ pub struct Scenario {
     pub runaways: bool,
     /// The workers run the real engine, and the gateways follow no views.
     pub real_engine: bool,
+    /// For each thread of the real engine.
+    pub step_fuel: Fuel,
     pub keys: Key,
     /// Each row is declared as this many, so that a few can fill an epoch.
     pub row_weight: u32,
@@ -105,6 +108,7 @@ impl Scenario {
             greedy_share: 0.05,
             runaways: false,
             real_engine: false,
+            step_fuel: Fuel::UNLIMITED,
             keys: dice.pick(&[8, 100, 400]),
             row_weight: dice.pick(&[1, 1, 1000, 20_000]),
 
@@ -195,6 +199,7 @@ impl Scenario {
         let skew_window = if self.uneven { Duration::from_millis(400) } else { usual.skew_window };
         let config = freshet_coordinator::Config {
             skew_window,
+            step_fuel: Some(self.step_fuel),
             routing,
             hub_bytes_per_second_max,
             checkpoint_interval,

@@ -2,7 +2,7 @@
 
 use freshet_protocol::Vnode;
 
-use crate::index::Index;
+use crate::index::{Index, Rows};
 use crate::key::Key;
 use crate::record::Record;
 
@@ -36,6 +36,22 @@ impl Bag<'_> {
         if self.0.table.shards.get(vnode).is_some_and(|shard| shard.backlog().is_some()) {
             self.0.table.change(self.0.vnodes, vnode, |shard, _, scratch| shard.file_some(vnode, scratch));
         }
+    }
+
+    /// Files all of a vnode's rows, so that it has [`Bag::ordered_rows`] until more are added.
+    pub fn file(&mut self, vnode: Vnode) {
+        while self.has_unfiled(vnode) {
+            self.prepare(vnode);
+        }
+    }
+
+    fn has_unfiled(&self, vnode: Vnode) -> bool {
+        self.0.table.shards.get(vnode).and_then(|shard| shard.backlog()).is_some_and(|backlog| !backlog.is_empty())
+    }
+
+    /// A key's rows as an index has them, unless some of its vnode's have not been filed.
+    pub fn ordered_rows(&self, key: Key) -> Option<Rows<'_>> {
+        (!self.has_unfiled(key.vnode)).then(|| self.0.rows(key))
     }
 
     /// A key's rows, in no particular order. One may come several times, but is then never also retracted.

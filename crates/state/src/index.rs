@@ -9,6 +9,7 @@ use freshet_protocol::step::Step;
 
 use crate::backlog::Backlog;
 use crate::disk::{Stored, StoredKey};
+use crate::journal::Change;
 use crate::key::Key;
 use crate::merged::Merged;
 use crate::record::{Reader, Record, write_bytes};
@@ -193,12 +194,13 @@ impl<'a> Index<'a> {
     }
 
     /// Visits each change that was made after a step, oldest first: the key, the row, and what was added to its count.
-    pub fn changes_after<'s>(&'s self, step: impl Into<Step>, mut visit: impl FnMut(Vnode, &'s [u8], &'s [u8], i64)) {
-        for change in self.table.journal.after(step.into()) {
-            if let Record::Add { key, row, count } = change.inverse {
-                visit(change.vnode, key, row, count.wrapping_neg());
-            }
-        }
+    pub fn changes_after<'s>(&'s self, step: impl Into<Step>, visit: impl FnMut(Vnode, &'s [u8], &'s [u8], i64)) {
+        visit_changes(self.table.journal.after(step.into()), visit);
+    }
+
+    /// As [`Index::changes_after`], for the changes of one step.
+    pub fn changes_in<'s>(&'s self, step: Step, visit: impl FnMut(Vnode, &'s [u8], &'s [u8], i64)) {
+        visit_changes(self.table.journal.of(step), visit);
     }
 
     /// Visits the keys, rows and counts that the `wanted` vnodes had after a step, in no particular order.
@@ -239,6 +241,14 @@ impl<'a> Index<'a> {
         }
         for ((vnode, key, row), count) in pending {
             visit(vnode, key, row, count.get());
+        }
+    }
+}
+
+fn visit_changes<'a>(changes: impl Iterator<Item = Change<'a>>, mut visit: impl FnMut(Vnode, &'a [u8], &'a [u8], i64)) {
+    for change in changes {
+        if let Record::Add { key, row, count } = change.inverse {
+            visit(change.vnode, key, row, count.wrapping_neg());
         }
     }
 }

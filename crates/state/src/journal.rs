@@ -63,6 +63,10 @@ impl Journal {
         self.steps.iter().filter(|(step, _)| after < *step && *step <= upto).map(|(_, bytes)| bytes.len()).sum()
     }
 
+    pub fn of(&self, step: Step) -> impl Iterator<Item = Change<'_>> {
+        self.steps.iter().filter(move |(of, _)| *of == step).flat_map(|(_, bytes)| changes(bytes))
+    }
+
     pub fn after(&self, step: Step) -> impl Iterator<Item = Change<'_>> {
         self.steps_after(step).flatten()
     }

@@ -6,6 +6,7 @@ use freshet_protocol::Vnode;
 use freshet_protocol::step::Step;
 
 use crate::disk::Stored;
+use crate::journal::Change;
 use crate::key::Key;
 use crate::record::{Reader, Record, write_bytes};
 use crate::shared::OpenTable;
@@ -25,6 +26,22 @@ pub enum Update {
     /// Store what was written to the buffer.
     Put,
     Remove,
+}
+
+/// A key's value, if it has one.
+type Value<'a> = Option<&'a [u8]>;
+
+fn visit_changes<'a>(
+    changes: impl Iterator<Item = Change<'a>>,
+    mut visit: impl FnMut(Vnode, &'a [u8], Value<'a>, Value<'a>),
+) {
+    for change in changes {
+        if let (Record::Set { key, value: old }, Some(Record::Set { value: new, .. })) =
+            (change.inverse, Record::read(&mut Reader(change.forward)))
+        {
+            visit(change.vnode, key, old, new);
+        }
+    }
 }
 
 impl<'a> Map<'a> {
@@ -163,15 +180,14 @@ impl<'a> Map<'a> {
     pub fn changes_after<'s>(
         &'s self,
         step: impl Into<Step>,
-        mut visit: impl FnMut(Vnode, &'s [u8], Option<&'s [u8]>, Option<&'s [u8]>),
+        visit: impl FnMut(Vnode, &'s [u8], Value<'s>, Value<'s>),
     ) {
-        for change in self.table.journal.after(step.into()) {
-            if let (Record::Set { key, value: old }, Some(Record::Set { value: new, .. })) =
-                (change.inverse, Record::read(&mut Reader(change.forward)))
-            {
-                visit(change.vnode, key, old, new);
-            }
-        }
+        visit_changes(self.table.journal.after(step.into()), visit);
+    }
+
+    /// As [`Map::changes_after`], for the changes of one step.
+    pub fn changes_in<'s>(&'s self, step: Step, visit: impl FnMut(Vnode, &'s [u8], Value<'s>, Value<'s>)) {
+        visit_changes(self.table.journal.of(step), visit);
     }
 
     /// Visits the keys and values that the `wanted` vnodes had after a step, in no particular order.

@@ -28,6 +28,9 @@ pub struct State {
     pub(crate) budget_parts: Option<u64>,
     /// The vnode at which the search for garbage in sorted runs goes on.
     pub(crate) next_inspected: usize,
+    /// As [`State::enter`].
+    running: Step,
+    oldest: Step,
 }
 
 #[derive(Default)]
@@ -123,16 +126,37 @@ impl<'a> Tables<'a> {
 }
 
 impl State {
+    /// From now on, what is changed in this step's epoch is changed in this step.
+    pub fn enter(&mut self, step: Step) {
+        self.running = step;
+    }
+
+    fn resolve(&self, step: Step) -> Step {
+        if step.epoch == self.running.epoch { step.min(self.running) } else { step }
+    }
+
+    /// The journals have all that was changed after this.
+    pub fn oldest(&self) -> Step {
+        self.oldest
+    }
+
+    /// Has one node exist only before a step.
+    pub fn drop_node_at(&mut self, node: NodeId, step: Step) {
+        self.nodes.entry(node).or_default().dropped = Some(step);
+    }
+
     /// A table must see its steps in order if it is changed in them. For reading alone the step is irrelevant.
     pub fn tables(&mut self, node: NodeId, step: impl Into<Step>) -> Tables<'_> {
         self.vnodes.disk.trim();
-        Tables { id: node, node: self.nodes.entry(node).or_default(), vnodes: &self.vnodes, step: step.into() }
+        let step = self.resolve(step.into());
+        Tables { id: node, node: self.nodes.entry(node).or_default(), vnodes: &self.vnodes, step }
     }
 
     /// Steps back to `checkpoint` and empties all vnodes but those in `keep`, be it [`Vnode::SHARED`]. Those that are
     /// kept but not `owned` are preloaded: they can be loaded, but no scan or save sees them.
     pub fn restart(&mut self, checkpoint: impl Into<Step>, keep: &[Vnode], owned: impl Fn(Vnode) -> bool) {
         let (checkpoint, kept) = (checkpoint.into(), flags(keep));
+        (self.running, self.oldest) = (Step::default(), checkpoint);
         Vnode::all().for_each(|vnode| self.vnodes.owned[vnode.index()] = owned(vnode));
         for node in self.nodes.values_mut() {
             // Even an older mark may be wrong by now: the node may have been born since, in epochs not run here.
@@ -156,7 +180,7 @@ impl State {
     ///
     /// Older sections may bring a dropped node back, so this is due in a generation's first epoch too.
     pub fn retain_nodes(&mut self, step: impl Into<Step>, live: impl Fn(NodeId) -> bool) {
-        let step = step.into();
+        let step = self.resolve(step.into());
         for (id, node) in &mut self.nodes {
             // A node that was undone to before its first epoch is not live for a while, and then is again.
             node.dropped = if live(*id) { None } else { node.dropped.or(Some(step)) };
@@ -172,6 +196,7 @@ impl State {
     /// No restart, save or scan will refer to an epoch before this one.
     pub fn forget(&mut self, before: impl Into<Step>) {
         let before = before.into();
+        self.oldest = self.oldest.max(before);
         let gone = self.nodes.iter().filter(|(_, node)| node.dropped.is_some_and(|dropped| dropped <= before));
         let gone: Vec<_> = gone.map(|(id, _)| *id).collect();
         gone.into_iter().for_each(|node| self.discard_node(node));

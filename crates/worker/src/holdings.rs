@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_protocol::control::{Assignment, Saved, Sources};
 use freshet_protocol::index::Chain;
+use freshet_protocol::step::Step;
 use freshet_protocol::{Epoch, Extent, Vnode};
 
 use crate::checkpoint::{Adoption, Part, Sweep, distinct_links};
@@ -17,7 +18,7 @@ use crate::checkpoint::{Adoption, Part, Sweep, distinct_links};
 struct Held {
     chain: Chain,
     /// The checkpoint that has this chain.
-    at: Epoch,
+    at: Step,
     owned: bool,
 }
 
@@ -53,8 +54,8 @@ impl Holdings {
         self.uncommitted = Some(part);
     }
 
-    /// The log has named this part. Gives its epoch, unless that is old news.
-    pub fn commit(&mut self, index: Extent) -> Option<Epoch> {
+    /// The log has named this part. Gives its step, unless that is old news.
+    pub fn commit(&mut self, index: Extent) -> Option<Step> {
         let Part { saved, chains, changed_bytes, sweep, adoption } =
             self.uncommitted.take_if(|part| part.saved.index == index)?;
         (self.changed_bytes, self.sweep) = (changed_bytes, sweep);
@@ -63,9 +64,8 @@ impl Holdings {
         self.stored_bytes = extents.map(|extent| u64::from(extent.len)).sum();
         assert!(self.adoption.replace(adoption).is_none(), "runs are adopted before the next save");
         self.version += 1;
-        self.held
-            .extend(chains.into_iter().map(|(vnode, chain)| (vnode, Held { chain, at: saved.epoch, owned: true })));
-        Some(saved.epoch)
+        self.held.extend(chains.into_iter().map(|(vnode, chain)| (vnode, Held { chain, at: saved.step, owned: true })));
+        Some(saved.step)
     }
 
     /// Enters a generation, and gives the vnodes that the engine is to keep.
@@ -77,11 +77,11 @@ impl Holdings {
         self.version += 1;
         let owns = |vnode: Vnode| vnode == Vnode::SHARED || assignment.owners[vnode.index()] == assignment.me;
         // An owned vnode has run on from its chain, and the engine can step back only to the checkpoint.
-        self.held.retain(|&vnode, held| !held.owned || owns(vnode) && held.at == assignment.checkpoint.epoch);
+        self.held.retain(|&vnode, held| !held.owned || owns(vnode) && held.at == assignment.checkpoint.step);
         self.held.iter_mut().for_each(|(&vnode, held)| held.owned = owns(vnode));
         let keep = self.held.keys().copied().collect();
         for vnode in Vnode::all().chain([Vnode::SHARED]).filter(|&vnode| owns(vnode)) {
-            self.held.entry(vnode).or_insert(Held { chain: Chain::EMPTY, at: Epoch(0), owned: true });
+            self.held.entry(vnode).or_insert(Held { chain: Chain::EMPTY, at: Step::default(), owned: true });
         }
         keep
     }
@@ -99,21 +99,24 @@ impl Holdings {
         self.held.get(&vnode).is_some_and(|held| held.owned)
     }
 
-    pub fn is_at(&self, vnode: Vnode, checkpoint: Epoch) -> bool {
+    pub fn is_at(&self, vnode: Vnode, checkpoint: Step) -> bool {
         self.held.get(&vnode).is_some_and(|held| held.at == checkpoint)
     }
 
     /// Whether all owned vnodes are at this checkpoint, or nothing has been saved yet. No epoch may run otherwise.
     pub fn are_owned_at(&self, checkpoint: &Sources) -> bool {
-        checkpoint.indexes.is_empty() || self.held.values().all(|held| !held.owned || held.at == checkpoint.epoch)
+        checkpoint.indexes.is_empty() || self.held.values().all(|held| !held.owned || held.at == checkpoint.step)
     }
 
-    pub fn lack(&self, vnode: Vnode, chain: Chain, checkpoint: Epoch) -> Lack {
-        let is_on_the_way = |at: &Epoch| !chain.links.is_empty() && (chain.since..=checkpoint).contains(at);
-        Lack { vnode, have: self.held.get(&vnode).map(|held| held.at).filter(is_on_the_way), chain }
+    pub fn lack(&self, vnode: Vnode, chain: Chain, checkpoint: Step) -> Lack {
+        let is_on_the_way =
+            |at: &Epoch| !chain.links.is_empty() && (chain.since..=checkpoint.whole_epoch()).contains(at);
+        // Sections are marked only with their epochs, so a copy from within an epoch can't tell which ones it has.
+        let at = self.held.get(&vnode).map(|held| held.at).filter(|at| at.is_end());
+        Lack { vnode, have: at.map(|at| at.epoch).filter(is_on_the_way), chain }
     }
 
-    pub fn loaded(&mut self, lack: Lack, checkpoint: Epoch) {
+    pub fn loaded(&mut self, lack: Lack, checkpoint: Step) {
         let owned = self.owns(lack.vnode);
         self.version += 1;
         self.held.insert(lack.vnode, Held { chain: lack.chain, at: checkpoint, owned });

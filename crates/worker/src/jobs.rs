@@ -11,6 +11,7 @@ use freshet_protocol::control::{Fault, Report};
 use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Next};
 use freshet_protocol::results::{Answer, Query, Question, Reply};
 use freshet_protocol::runs::RunJob;
+use freshet_protocol::step::Step;
 use freshet_protocol::trace::{Activity, Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Generation, Message, Peer, Stage, ViewId, Vnode};
@@ -29,6 +30,9 @@ const LOAD_BYTES_PER_THREAD: usize = 1024 * 1024;
 const PRESSED_READ_WINDOW: Duration = Duration::from_millis(150);
 /// Memory counts as full from this share of the budget on, which is a little before producers are held back.
 const FULL_PERCENT: u64 = 85;
+/// Unless memory is short, an epoch pauses for a checkpoint only after this long, and after so many times the last pause.
+const UNSAVED_STEPS_TIME_MIN: Duration = Duration::from_secs(2);
+const WORK_PER_PAUSE: u32 = 4;
 /// The first of them waits for the last.
 const ANSWERS_A_JOB_MAX: usize = 16;
 
@@ -135,15 +139,15 @@ impl Worker {
     }
 
     /// Keeps the epochs since the checkpoint before last, so that a gateway can read the one that it just published.
-    fn forgettable(&mut self) -> Option<Epoch> {
+    fn forgettable(&mut self) -> Option<Step> {
         let member = self.member.as_mut().filter(|member| member.is_running())?;
         let is_memory_full = self.vitals.resident_bytes > self.config.memory_budget / 100 * FULL_PERCENT;
         let needed = self.questions.oldest_needed(Instant::now(), is_memory_full);
         let is_pressed = self.vitals.wants_checkpoint && member.committed_at.elapsed() >= PRESSED_READ_WINDOW;
-        let oldest = member.committed[if is_pressed { 0 } else { 1 }];
-        let before = needed.map_or(oldest, |needed| needed.min(oldest));
-        (before > member.readable).then(|| {
-            member.readable = before;
+        let oldest = member.committed[if is_pressed || !member.committed[0].is_end() { 0 } else { 1 }];
+        let before = needed.filter(|needed| *needed < oldest.whole_epoch()).map_or(oldest, Step::end_of);
+        (before > member.forgotten).then(|| {
+            (member.forgotten, member.readable) = (before, before.whole_epoch());
             before
         })
     }
@@ -217,7 +221,7 @@ impl Worker {
 
     fn save(&mut self) -> Option<Task> {
         let links_max = self.config.chain_links_max;
-        let member = self.sound_member().filter(|member| member.pipeline.done() >= member.save_ordered)?;
+        let member = self.sound_member().filter(|member| member.pipeline.has_reached(member.save_ordered))?;
         let order = member.save_pending.take()?;
         let save = Save {
             after: member.committed[0],
@@ -237,13 +241,30 @@ impl Worker {
         task(move |engine| span.in_scope(|| Outcome::Captured(save.capture(engine))))
     }
 
+    /// Says whether the members should pause for a checkpoint after the step that has just finished.
+    fn vote(&mut self) {
+        let Some(member) = self.member.as_mut().filter(|member| member.pipeline.awaits_vote()) else { return };
+        // No checkpoint frees the journals that a reader of an older epoch needs. Its pin runs out while memory is full.
+        let is_held_by_reader = self.questions.has_pin_before(member.committed[0].whole_epoch());
+        if is_held_by_reader && self.vitals.resident_bytes > self.config.memory_budget {
+            return;
+        }
+        let is_due = member.save_pending.is_some()
+            && member.committed_at.elapsed() > (member.pause_took * WORK_PER_PAUSE).max(UNSAVED_STEPS_TIME_MIN);
+        let members = member.assignment.topology.hub_of.len();
+        member.pipeline.vote(is_due || self.vitals.wants_checkpoint, members, &mut member.exchange);
+        member.voted_at = Instant::now();
+    }
+
     fn compute_stage(&mut self) -> Option<Task> {
+        self.vote();
         let Member { pipeline, exchange, .. } = self.sound_member().filter(|member| member.fault.is_none())?;
-        match pipeline.next(|epoch, stage| exchange.take(epoch, stage))? {
-            Runnable::Begin(work, fetched) => task(move |engine| {
+        match pipeline.next(exchange)? {
+            Runnable::Begin(part, fetched) => task(move |engine| {
+                let work = &part.work;
                 let _span = tracing::info_span!("stage", epoch = %work.epoch, stage = 0).entered();
                 let ready = fetched.catalog.map_or(Ok(()), |catalog| engine.set_catalog(catalog));
-                let step = ready.and_then(|()| engine.begin(&work, fetched.slices)).and_then(|step| {
+                let step = ready.and_then(|()| engine.begin(work, part.step, fetched.slices)).and_then(|step| {
                     for (kept, parcel) in fetched.restores {
                         engine.restore(work.epoch, kept, &parcel.loads)?;
                     }
@@ -292,7 +313,7 @@ impl Worker {
             // The holdings count a vnode as loaded from the start of its job.
             (Outcome::Done(Err(halt)), _) => self.discard_state(format!("loading has failed: {halt:?}")),
             (Outcome::Ran(.., Err(halt)), Some(member)) => member.halted(halt),
-            (Outcome::Captured(captured), Some(member)) if captured.epoch() == member.save_ordered => {
+            (Outcome::Captured(captured), Some(member)) if captured.step() == member.save_ordered => {
                 let turn = member.upload_turn.max(Instant::now());
                 let allowance = captured.allowance();
                 let destination = Destination::new(self.store.clone(), &self.config, self.arrangement.clone());
@@ -306,12 +327,13 @@ impl Worker {
                 member.uploading = Some((turn, allowance, handle));
                 member.io.push(upload.map(|ended| ended.unwrap_or(Io::Superseded)).boxed());
             }
-            (Outcome::Ran(epoch, stage, Ok(Next::Send(payloads))), Some(member)) => {
-                member.exchange.send(epoch, stage.next(), payloads);
-                member.pipeline.wait_at(epoch, stage.next());
+            (Outcome::Ran(epoch, stage, Ok(Next::Send(payloads, remaining))), Some(member)) => {
+                member.pipeline.send(epoch, stage.next(), payloads, remaining, &mut member.exchange);
             }
-            (Outcome::Ran(epoch, _, Ok(Next::Done { late_rows })), Some(member)) => {
-                let time = member.pipeline.finish(epoch, late_rows);
+            (Outcome::Ran(epoch, _, Ok(Next::Done { late_rows, remaining })), Some(member)) => {
+                let Some(time) = member.pipeline.finish_step(epoch, late_rows, remaining) else {
+                    return self.chores.extend([Chore::Meter, Chore::Background]);
+                };
                 self.housekeeping.after_epoch(Instant::now(), time, &mut self.chores);
                 self.vitals.problem = None;
                 if !self.chores.iter().any(|chore| matches!(chore, Chore::Background)) {
@@ -337,7 +359,10 @@ impl Worker {
         self.vitals.failing_views = meter.failing;
         // Undo records that a long read keeps in memory are no view's fault, and they go when it ends.
         let is_held_by_reader = meter.wants_checkpoint
-            && self.member.as_ref().is_some_and(|member| self.questions.has_pin_before(member.committed[1]));
+            && self
+                .member
+                .as_ref()
+                .is_some_and(|member| self.questions.has_pin_before(member.committed[1].whole_epoch()));
         self.vitals.hogs = if is_held_by_reader { Vec::new() } else { meter.hogs };
         self.vitals.light_tables = meter.light_tables;
         let costs: Vec<_> = meter.costliest.into_iter().map(|(view, cost)| (view, cost as f32 / micros)).collect();

@@ -10,7 +10,8 @@ use freshet_protocol::control::Sources;
 use freshet_protocol::engine::{Engine, Halt, Load};
 use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::kept::{KeptId, Restore};
-use freshet_protocol::{Epoch, Extent, Vnode};
+use freshet_protocol::step::Step;
+use freshet_protocol::{Extent, Vnode};
 use freshet_store::{Store, StoreError};
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -49,7 +50,7 @@ pub struct Parcel {
 }
 
 pub struct Loader {
-    pub checkpoint: Epoch,
+    pub checkpoint: Step,
     store: Store,
     group_bytes: u64,
     answered: Arc<AtomicBool>,
@@ -82,14 +83,13 @@ pub async fn read_group(store: Store, lacks: Vec<Lack>, answered: Arc<AtomicBool
 impl Loader {
     pub fn new(store: Store, sources: &Sources, holdings: &Holdings, memory_budget: u64) -> Loader {
         let reads = sources.indexes.iter().filter_map(|(index, vnodes)| {
-            let behind: Vec<_> =
-                vnodes.iter().copied().filter(|&vnode| !holdings.is_at(vnode, sources.epoch)).collect();
+            let behind: Vec<_> = vnodes.iter().copied().filter(|&vnode| !holdings.is_at(vnode, sources.step)).collect();
             (!behind.is_empty()).then(|| read_chains(store.clone(), *index, behind))
         });
         let chains = Some(try_join_all(reads).map(|parts| Ok(parts?.concat())).boxed());
         let (answered, unread, reading, read) = Default::default();
         let group_bytes = (memory_budget / GROUP_SHARE).clamp(GROUP_BYTES_MIN, GROUP_BYTES_MAX);
-        Loader { checkpoint: sources.epoch, store, group_bytes, answered, chains, unread, reading, read, staying: None }
+        Loader { checkpoint: sources.step, store, group_bytes, answered, chains, unread, reading, read, staying: None }
     }
 
     /// Makes these the only preloaded vnodes. Owned vnodes are left alone, since they have run on from their chains.

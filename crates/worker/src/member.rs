@@ -10,6 +10,7 @@ use freshet_protocol::control::{Assignment, Fault, SaveOrder};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::peer::Envelope;
 use freshet_protocol::runs::RunError;
+use freshet_protocol::step::Step;
 use freshet_protocol::stop::{Evidence, Suspect};
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogRef, Epoch};
@@ -63,13 +64,18 @@ pub struct Member {
     /// When the upload in `io` began, how long it may well take, and how to give it up.
     pub uploading: Option<(Instant, Duration, AbortHandle)>,
     /// The newest committed checkpoint, and the one before it.
-    pub committed: [Epoch; 2],
+    pub committed: [Step; 2],
     /// When we heard of the newest.
     pub committed_at: Instant,
     /// The oldest epoch whose contents the engine can still tell.
     pub readable: Epoch,
-    /// The newest epoch that we were told to save.
-    pub save_ordered: Epoch,
+    /// What the engine was last told to forget.
+    pub forgotten: Step,
+    /// When we last voted between two steps, and how long the last pause that came of a vote has lasted.
+    pub voted_at: Instant,
+    pub pause_took: Duration,
+    /// The step that we were last told to save.
+    pub save_ordered: Step,
     /// That save, until it begins. All members capture their state as soon as they can, and so at the same time.
     pub save_pending: Option<SaveOrder>,
     /// When it is our turn to upload what was captured.
@@ -89,13 +95,13 @@ async fn read_catalog(store: &Store, catalog: Option<CatalogRef>) -> Result<Opti
 
 impl Member {
     pub fn new(assignment: Assignment, before: Option<&Member>, budget: Budget, store: &Store) -> Member {
-        let checkpoint = assignment.checkpoint.epoch;
+        let checkpoint = assignment.checkpoint.step;
         let route = Route::new(&assignment.topology);
         let trial = assignment.trial.as_ref().map(|trial| trial.upto);
         let mut member = Member {
             phase: Phase::Starting,
             began: Instant::now(),
-            pipeline: Pipeline::new(checkpoint, assignment.catalog.version, assignment.built, trial),
+            pipeline: Pipeline::new(checkpoint.whole_epoch(), assignment.catalog.version, assignment.built, trial),
             exchange: Exchange::new(assignment.me, route, budget),
             peers: Peers::new(&assignment, before.map(|member| &member.peers)),
             io: FuturesUnordered::new(),
@@ -103,7 +109,10 @@ impl Member {
             uploading: None,
             committed: [checkpoint; 2],
             committed_at: Instant::now(),
-            readable: checkpoint,
+            readable: checkpoint.whole_epoch(),
+            forgotten: checkpoint,
+            voted_at: Instant::now(),
+            pause_took: Duration::ZERO,
             save_ordered: checkpoint,
             save_pending: None,
             upload_turn: Instant::now(),
@@ -113,13 +122,21 @@ impl Member {
             assignment,
         };
         let catalog = Fetch {
-            epoch: checkpoint,
+            epoch: checkpoint.whole_epoch(),
             slices: Vec::new(),
             catalog: Some(member.assignment.catalog),
             restores: Vec::new(),
         };
         member.fetch(store, catalog, Duration::ZERO);
         member
+    }
+
+    /// Whether an order to save this step is news. The leader orders the step of a pause in place of any later one.
+    pub fn takes_save(&self, step: Step) -> bool {
+        match self.pipeline.paused() {
+            Some(paused) if step >= paused => step == paused && self.save_ordered != paused,
+            _ => step.is_end() && step > self.save_ordered,
+        }
     }
 
     pub fn is_running(&self) -> bool {
@@ -172,7 +189,7 @@ impl Member {
     /// Returns when the read began.
     pub fn fetched(&mut self, epoch: Epoch, fetched: Fetched) -> Instant {
         let began = self.reading.remove(&epoch).expect("every read is listed");
-        if epoch == self.assignment.checkpoint.epoch {
+        if epoch == self.assignment.checkpoint.step.whole_epoch() {
             self.phase = Phase::Catalog(fetched.catalog.expect("it was asked for"));
         } else {
             self.pipeline.fetched(epoch, fetched);
@@ -221,7 +238,7 @@ impl Member {
     /// Keeps the strongest suspicion that still holds. One of memory holds until the epoch is in a checkpoint, since
     /// sending and saving what it has made take more.
     pub fn review_suspect(&mut self, new: Option<Suspect>) {
-        let (done, saved) = (self.pipeline.done(), self.committed[0]);
+        let (done, saved) = (self.pipeline.done(), self.committed[0].whole_epoch());
         let holds = |suspect: &Suspect| match suspect.evidence {
             Evidence::Running => suspect.epoch > done,
             Evidence::Growing => suspect.epoch > saved,
@@ -229,7 +246,10 @@ impl Member {
         self.suspect = self.suspect.take().into_iter().chain(new).filter(holds).max_by_key(|it| it.evidence);
     }
 
-    pub fn committed(&mut self, checkpoint: Epoch) {
+    pub fn committed(&mut self, checkpoint: Step) {
+        if !checkpoint.is_end() {
+            self.pause_took = self.voted_at.elapsed();
+        }
         self.committed = [checkpoint, self.committed[0]];
         self.committed_at = Instant::now();
         self.pipeline.committed(checkpoint);

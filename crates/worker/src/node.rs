@@ -320,7 +320,7 @@ impl Worker {
                     Io::Fetched(epoch, fetched) => {
                         self.timeline.note(Activity::Read(epoch), member.fetched(epoch, fetched))
                     }
-                    Io::Uploaded(Ok(part)) if part.saved.epoch == member.save_ordered => {
+                    Io::Uploaded(Ok(part)) if part.saved.step == member.save_ordered => {
                         member.uploading = None;
                         self.holdings.uploaded(part);
                     }
@@ -449,7 +449,8 @@ impl Worker {
         member.peers.outbox.drain(..).for_each(|(peer, message)| self.network.send(&peer, message));
         self.progress.generation = self.generation;
         self.progress.done = member.is_running().then(|| member.pipeline.done());
-        self.progress.late_rows = member.pipeline.late_rows(member.pipeline.done());
+        self.progress.late_rows = member.pipeline.late_rows(member.pipeline.done().into());
+        self.progress.paused = member.pipeline.paused();
         self.progress.saved = self.holdings.saved();
         self.progress.fault.clone_from(&member.fault);
         self.progress.suspect.clone_from(&member.suspect);

@@ -2,8 +2,9 @@
 
 use freshet_protocol::control::{Assignment, Order, Report};
 use freshet_protocol::engine::Layout;
+use freshet_protocol::step::{Part, Step};
 use freshet_protocol::trace::Activity;
-use freshet_protocol::{CatalogVersion, Epoch, Extent, Peer, Rank, VNODES};
+use freshet_protocol::{CatalogVersion, Extent, Peer, Rank, VNODES};
 use tokio::time::Instant;
 
 use crate::jobs::Chore;
@@ -22,11 +23,12 @@ impl Worker {
             (Order::Start(assignment), _) if assignment.generation > self.generation => self.start(*assignment),
             (Order::Start(assignment), _) => assignment.part.into_iter().for_each(|part| self.commit(part)),
             (Order::Rest, Some(_)) => self.rest(),
-            (Order::Run(work), Some(member)) => member.pipeline.push(work),
-            (Order::Save(save), Some(member)) if save.epoch > member.save_ordered => {
+            (Order::Run(work), Some(member)) => member.pipeline.push([Part::whole(work)]),
+            (Order::RunInParts(parts), Some(member)) => member.pipeline.push(parts),
+            (Order::Save(save), Some(member)) if member.takes_save(save.step) => {
                 let turn =
                     save.spread * u32::from(member.assignment.me.0) / member.assignment.topology.hub_of.len() as u32;
-                (member.save_ordered, member.save_pending) = (save.epoch, Some(save));
+                (member.save_ordered, member.save_pending) = (save.step, Some(save));
                 member.upload_turn = Instant::now() + turn;
                 // An earlier upload may be waiting for room in the store, and so may a merge of what has been dropped.
                 if let Some((.., upload)) = member.uploading.take() {
@@ -47,25 +49,25 @@ impl Worker {
             (Order::Spill(parts), _) => self.spill_ordered = Some((Instant::now(), parts)),
             (Order::Exit, _) => self.exit = true,
             (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),
-            (Order::Rest | Order::Run(_) | Order::Save(_), _) => {}
+            (Order::Rest | Order::Run(_) | Order::RunInParts(_) | Order::Save(_), _) => {}
         }
     }
 
     fn commit(&mut self, part: Extent) {
-        if let (Some(epoch), Some(member)) = (self.holdings.commit(part), &mut self.member) {
-            member.committed(epoch);
+        if let (Some(step), Some(member)) = (self.holdings.commit(part), &mut self.member) {
+            member.committed(step);
         }
     }
 
     fn start(&mut self, assignment: Assignment) {
         let Assignment { generation, me, built, .. } = assignment;
         let members = assignment.topology.hub_of.len();
-        tracing::info!(%generation, members, checkpoint = %assignment.checkpoint.epoch, "starting a generation");
+        tracing::info!(%generation, members, checkpoint = %assignment.checkpoint.step, "starting a generation");
         let layout = Layout {
             me,
             members,
             owners: assignment.owners.clone(),
-            checkpoint: assignment.checkpoint.epoch,
+            checkpoint: assignment.checkpoint.step,
             stopped_since: assignment.stopped_since.clone(),
             stopped: assignment.stopped.clone(),
             stopped_tables: assignment.stopped_tables.clone(),
@@ -155,7 +157,7 @@ impl Chore {
             me: Rank(1),
             members: 2,
             owners: vec![Rank(0); VNODES].into(),
-            checkpoint: Epoch(0),
+            checkpoint: Step::default(),
             stopped_since: Default::default(),
             stopped: Vec::new(),
             stopped_tables: Vec::new(),

@@ -2,17 +2,21 @@
 //!
 //! - Each stage sees the epochs in order, and the oldest epoch that can run goes first.
 //! - An epoch that changes the dataflow, or feeds a build from state, begins only when all before it have finished.
+//! - An epoch's steps run one after another, and later epochs stand still once it is known to have several.
+//! - Between two steps the members vote. If any wants a checkpoint, all pause until that is in the log.
 //! - The oldest open epoch never waits for a later one, so the cluster can't deadlock on the limits here.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use freshet_exchange::Arrivals;
+use freshet_exchange::{Arrivals, Exchange};
 use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::kept::{KeptId, Restore};
+use freshet_protocol::step::{Part, Remaining, Step};
 use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Stage, Timestamp};
 
+use crate::barriers::{Barrier, LaterBarriers};
 use crate::loader::Parcel;
 
 /// Epochs whose input is read or being read. A few more than may begin, so that the store's latency is hidden too.
@@ -27,6 +31,7 @@ pub struct Fetch {
     pub restores: Vec<Restore>,
 }
 
+#[derive(Default)]
 pub struct Fetched {
     pub slices: Vec<Bytes>,
     pub catalog: Option<Bytes>,
@@ -34,7 +39,7 @@ pub struct Fetched {
 }
 
 pub enum Runnable {
-    Begin(Box<Work>, Fetched),
+    Begin(Box<Part>, Fetched),
     Resume(Epoch, Stage, Arrivals),
 }
 
@@ -44,24 +49,24 @@ enum Phase {
     Fetched(Fetched),
     Running(Stage),
     /// For the other members' payloads to this stage.
-    Waiting(Stage),
-    Finished {
-        late_rows: u64,
-    },
-}
-
-impl Phase {
-    fn has_passed(&self, stage: Stage) -> bool {
-        match *self {
-            Phase::Running(at) | Phase::Waiting(at) => at > stage,
-            Phase::Finished { .. } => true,
-            _ => false,
-        }
-    }
+    Waiting(Stage, Barrier),
+    /// This step has finished, and this member has yet to vote.
+    Stepped(Step),
+    Voting(Step, Barrier),
+    Paused(Step),
+    Finished,
 }
 
 struct Open {
-    work: Work,
+    /// That of the running or next step.
+    part: Part,
+    later_parts: VecDeque<Part>,
+    /// It is known to have several steps.
+    is_divided: bool,
+    /// One of them has finished in this generation.
+    has_stepped: bool,
+    /// Of the steps so far.
+    late_rows: u64,
     new_catalog: bool,
     alone: bool,
     /// Whether its build step has been offered to [`freshet_protocol::engine::Engine::trim`].
@@ -70,6 +75,14 @@ struct Open {
 }
 
 impl Open {
+    fn has_passed(&self, stage: Stage) -> bool {
+        match self.phase {
+            Phase::Running(at) | Phase::Waiting(at, _) => at > stage && !self.is_divided,
+            Phase::Finished => true,
+            _ => false,
+        }
+    }
+
     fn enter(&mut self, phase: Phase) -> Phase {
         std::mem::replace(&mut self.phase, phase)
     }
@@ -84,6 +97,7 @@ pub struct Pipeline {
     late_rows: VecDeque<(Epoch, u64)>,
     /// The last epoch of the generation's trial. No other epoch runs beside one that is on trial.
     trial: Option<Epoch>,
+    later_barriers: LaterBarriers,
 }
 
 impl Pipeline {
@@ -95,6 +109,7 @@ impl Pipeline {
             dataflow: (catalog, built, false),
             late_rows: VecDeque::new(),
             trial,
+            later_barriers: LaterBarriers::default(),
         }
     }
 
@@ -106,37 +121,62 @@ impl Pipeline {
         self.open.is_empty()
     }
 
-    pub fn late_rows(&self, upto: Epoch) -> u64 {
-        self.late_rows.iter().rev().find(|(epoch, _)| *epoch <= upto).map_or(0, |(_, rows)| *rows)
+    /// The step at which the members have paused.
+    pub fn paused(&self) -> Option<Step> {
+        if let Phase::Paused(step) = self.open.front()?.phase { Some(step) } else { None }
     }
 
-    /// No earlier epoch will be saved.
-    pub fn committed(&mut self, checkpoint: Epoch) {
-        while self.late_rows.get(1).is_some_and(|(epoch, _)| *epoch <= checkpoint) {
+    /// Whether a checkpoint can be taken at this step.
+    pub fn has_reached(&self, step: Step) -> bool {
+        step <= self.done.into() || self.paused() == Some(step)
+    }
+
+    /// `upto` must [have been reached](Pipeline::has_reached).
+    pub fn late_rows(&self, upto: Step) -> u64 {
+        let whole = self.late_rows.iter().rev().find(|(epoch, _)| *epoch <= upto.whole_epoch());
+        whole.map_or(0, |(_, rows)| *rows) + if upto.is_end() { 0 } else { self.open[0].late_rows }
+    }
+
+    /// No earlier step will be saved.
+    pub fn committed(&mut self, checkpoint: Step) {
+        while self.late_rows.get(1).is_some_and(|(epoch, _)| *epoch <= checkpoint.whole_epoch()) {
             self.late_rows.pop_front();
         }
+        if self.paused() == Some(checkpoint) {
+            self.open[0].enter(Phase::Unfetched);
+        }
     }
 
-    /// An epoch that it already has is ignored: a new leader repeats them.
-    pub fn push(&mut self, work: Work) {
-        if work.epoch.0 != self.done.0 + self.open.len() as u64 + 1 {
-            return;
-        }
+    /// Takes an epoch's parts. An epoch that it already has is ignored: a new leader repeats them.
+    pub fn push(&mut self, parts: impl IntoIterator<Item = Part>) {
+        let (mut parts, next) = (parts.into_iter(), Epoch(self.done.0 + self.open.len() as u64 + 1));
+        let Some(part) = parts.next().filter(|part| part.step.epoch == next) else { return };
+        let (work, later_parts) = (&part.work, VecDeque::from_iter(parts));
         let before = std::mem::replace(&mut self.dataflow, (work.catalog.version, work.built, work.is_restoring()));
         let new_catalog = before.0 != self.dataflow.0;
         let meets_trial = self.trial.is_some_and(|last| work.epoch <= last.next());
         let alone = before != self.dataflow || meets_trial || work.builds_on_finished_epochs();
-        self.open.push_back(Open { work, new_catalog, alone, is_trimmed: false, phase: Phase::Unfetched });
+        self.open.push_back(Open {
+            part,
+            is_divided: !later_parts.is_empty(),
+            later_parts,
+            has_stepped: false,
+            late_rows: 0,
+            new_catalog,
+            alone,
+            is_trimmed: false,
+            phase: Phase::Unfetched,
+        });
     }
 
     pub fn next_fetch(&mut self) -> Option<Fetch> {
         let open = self.open.iter_mut().take(FETCHED_EPOCHS_MAX).find(|open| matches!(open.phase, Phase::Unfetched))?;
         open.enter(Phase::Fetching);
         Some(Fetch {
-            epoch: open.work.epoch,
-            slices: open.work.all_inputs().map(|input| input.slice.extent).collect(),
-            catalog: open.new_catalog.then_some(open.work.catalog),
-            restores: open.work.restores().to_vec(),
+            epoch: open.part.work.epoch,
+            slices: open.part.work.all_inputs().map(|input| input.slice.extent).collect(),
+            catalog: open.new_catalog.then_some(open.part.work.catalog),
+            restores: open.part.work.restores().to_vec(),
         })
     }
 
@@ -146,34 +186,51 @@ impl Pipeline {
 
     /// The epoch, if its build step may still read objects that no view needs. Each is given only once.
     pub fn take_untrimmed(&mut self, epoch: Epoch) -> Option<Box<Work>> {
-        let open = self.open.iter_mut().find(|open| open.work.epoch == epoch && !open.is_trimmed)?;
+        let open = self.open.iter_mut().find(|open| open.part.work.epoch == epoch && !open.is_trimmed)?;
         open.is_trimmed = true;
-        open.work.build.as_ref().is_some_and(BuildStep::reads_store).then(|| Box::new(open.work.clone()))
+        open.part.work.build.as_ref().is_some_and(BuildStep::reads_store).then(|| Box::new(open.part.work.clone()))
     }
 
     /// Has what is left of an epoch fetched afresh.
     pub fn trimmed(&mut self, work: Work) {
         let open = self.epoch(work.epoch);
-        (open.work, open.phase) = (work, Phase::Unfetched);
+        (open.part.work, open.phase) = (work, Phase::Unfetched);
     }
 
-    /// `take` gives a stage's payloads once all have come.
-    pub fn next(&mut self, mut take: impl FnMut(Epoch, Stage) -> Option<Arrivals>) -> Option<Runnable> {
+    /// Whether a step has finished, and this member has yet to [vote](Pipeline::vote).
+    pub fn awaits_vote(&self) -> bool {
+        self.open.front().is_some_and(|open| matches!(open.phase, Phase::Stepped(_)))
+    }
+
+    pub fn vote(&mut self, wants_checkpoint: bool, members: usize, exchange: &mut Exchange) {
+        let Phase::Stepped(step) = self.open[0].phase else { unreachable!("a vote is awaited") };
+        let (barrier, vote) =
+            (self.later_barriers.next(), Bytes::from_static(if wants_checkpoint { &[1] } else { &[] }));
+        exchange.send(barrier.epoch, barrier.stage, vec![vote; members]);
+        self.open[0].enter(Phase::Voting(step, barrier));
+    }
+
+    pub fn next(&mut self, exchange: &mut Exchange) -> Option<Runnable> {
         for i in 0..self.open.len().min(BEGUN_EPOCHS_MAX) {
-            let in_turn = |stage| self.open.range(..i).all(|earlier| earlier.phase.has_passed(stage));
-            let (epoch, alone) = (self.open[i].work.epoch, self.open[i].alone);
+            let in_turn = |stage| self.open.range(..i).all(|earlier| earlier.has_passed(stage));
+            let (epoch, alone) = (self.open[i].part.step.epoch, self.open[i].alone);
             match self.open[i].phase {
                 Phase::Fetched(_) if in_turn(Stage(0)) && (i == 0 || !alone) => {
                     let open = &mut self.open[i];
                     let Phase::Fetched(fetched) = open.enter(Phase::Running(Stage(0))) else {
                         unreachable!("just matched")
                     };
-                    return Some(Runnable::Begin(Box::new(open.work.clone()), fetched));
+                    return Some(Runnable::Begin(Box::new(open.part.clone()), fetched));
                 }
-                Phase::Waiting(stage) if in_turn(stage) => {
-                    if let Some(payloads) = take(epoch, stage) {
+                Phase::Waiting(stage, barrier) if in_turn(stage) => {
+                    if let Some(payloads) = exchange.take(barrier.epoch, barrier.stage) {
                         self.open[i].enter(Phase::Running(stage));
                         return Some(Runnable::Resume(epoch, stage, payloads));
+                    }
+                }
+                Phase::Voting(step, barrier) => {
+                    if let Some(votes) = exchange.take(barrier.epoch, barrier.stage) {
+                        self.open[i].enter(if votes.bytes() > 0 { Phase::Paused(step) } else { Phase::Unfetched });
                     }
                 }
                 _ => {}
@@ -182,24 +239,51 @@ impl Pipeline {
         None
     }
 
-    /// The stage before this one has run.
-    pub fn wait_at(&mut self, epoch: Epoch, stage: Stage) {
-        self.epoch(epoch).enter(Phase::Waiting(stage));
+    /// Sends what the stage before this one has made.
+    pub fn send(
+        &mut self,
+        epoch: Epoch,
+        stage: Stage,
+        payloads: Vec<Bytes>,
+        remaining: Remaining,
+        exchange: &mut Exchange,
+    ) {
+        let barrier = if self.epoch(epoch).has_stepped { self.later_barriers.next() } else { Barrier { epoch, stage } };
+        exchange.send(barrier.epoch, barrier.stage, payloads);
+        let open = self.epoch(epoch);
+        open.is_divided |= remaining == Remaining::More;
+        open.enter(Phase::Waiting(stage, barrier));
     }
 
-    /// Returns the epoch's time.
-    pub fn finish(&mut self, epoch: Epoch, late_rows: u64) -> Timestamp {
-        let time = self.epoch(epoch).work.time;
-        self.epoch(epoch).enter(Phase::Finished { late_rows });
+    /// A step has finished. If it was its epoch's last, this returns that epoch's time.
+    pub fn finish_step(&mut self, epoch: Epoch, late_rows: u64, remaining: Remaining) -> Option<Timestamp> {
+        let open = self.epoch(epoch);
+        let (step, time) = (open.part.step, open.part.work.time);
+        open.late_rows += late_rows;
+        if remaining == Remaining::More {
+            open.part.advance();
+        } else if let Some(part) = open.later_parts.pop_front() {
+            open.part = part;
+        } else {
+            self.finish(epoch);
+            return Some(time);
+        }
+        tracing::debug!(%step, "finished a step");
+        (open.has_stepped, open.new_catalog, open.is_trimmed) = (true, false, false);
+        open.enter(Phase::Stepped(step));
+        None
+    }
+
+    fn finish(&mut self, epoch: Epoch) {
+        self.epoch(epoch).enter(Phase::Finished);
         tracing::debug!(%epoch, "finished");
-        while let Some(&Open { phase: Phase::Finished { late_rows }, .. }) = self.open.front() {
+        while let Some(&Open { phase: Phase::Finished, late_rows, .. }) = self.open.front() {
             self.open.pop_front();
             self.done = self.done.next();
             if late_rows > 0 {
-                self.late_rows.push_back((self.done, self.late_rows(self.done) + late_rows));
+                self.late_rows.push_back((self.done, self.late_rows(self.done.into()) + late_rows));
             }
         }
-        time
     }
 
     fn epoch(&mut self, epoch: Epoch) -> &mut Open {

@@ -107,7 +107,7 @@ impl Worker {
 
     pub(crate) fn start_merges(&mut self, generation: Generation, jobs: Vec<RunJob>) {
         if let Some(member) = self.member.as_mut().filter(|_| generation == self.generation && !jobs.is_empty()) {
-            let since = member.committed[0].next();
+            let since = member.committed[0].whole_epoch().next();
             let running =
                 Destination::new(self.store.clone(), &self.config, self.arrangement.clone()).run(jobs, since).boxed();
             member.merging = Some(Merging { since, running: Some(running), changes: Vec::new() });
@@ -137,8 +137,9 @@ impl Worker {
         }
         let Some(cache) = cache else { return };
         let running = self.member.as_ref().filter(|member| member.is_running());
-        let writing_since =
-            running.map(|member| member.merging.as_ref().map_or(member.committed[0].next(), |merging| merging.since));
+        let writing_since = running.map(|member| {
+            member.merging.as_ref().map_or(member.committed[0].whole_epoch().next(), |merging| merging.since)
+        });
         let told = Some((self.holdings.version, writing_since, running.is_some()));
         // While vnodes are being loaded, the holdings change with every job.
         if told != orders.told && self.loader.is_none() {
@@ -235,8 +236,12 @@ mod tests {
         let mut worker = only_member();
         let run = Extent { object: worker.store.object(Kind::State, Epoch(1)).key(), offset: 0, len: 1 };
         let merge = RunChange { vnode: Vnode(0), section: Default::default(), added: Vec::new(), removed: vec![run] };
-        worker.holdings.adoption =
-            Some(Adoption { checkpoint: Epoch(2), changes: vec![merge], includes_merges: true, may_compact: true });
+        worker.holdings.adoption = Some(Adoption {
+            checkpoint: Epoch(2).into(),
+            changes: vec![merge],
+            includes_merges: true,
+            may_compact: true,
+        });
         let version = worker.holdings.version;
         assert_eq!(Vec::from_iter(worker.holdings.runs()), [run]);
         assert!(worker.adopt().is_some());
@@ -253,8 +258,12 @@ mod tests {
         member.merging = Some(Merging { since: Epoch(1), running: None, changes: vec![merge.clone()] });
         member.fail(Fault::Severed(vec![Rank(1)]));
 
-        worker.holdings.adoption =
-            Some(Adoption { checkpoint: Epoch(2), changes: vec![merge], includes_merges: true, may_compact: true });
+        worker.holdings.adoption = Some(Adoption {
+            checkpoint: Epoch(2).into(),
+            changes: vec![merge],
+            includes_merges: true,
+            may_compact: true,
+        });
         assert!(worker.adopt().is_some());
         assert!(worker.member.unwrap().merging.is_none());
     }

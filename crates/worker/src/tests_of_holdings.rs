@@ -10,6 +10,7 @@ use freshet_protocol::control::{Assignment, Fault, Hosting, Order, Pace, Round, 
 use freshet_protocol::engine::{Engine, Halt, Inspection, Layout, Load, Meter, Next};
 use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::results::{Question, Reply};
+use freshet_protocol::step::Step;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Kind, Rank, Stage, Term, Vnode};
 use freshet_store::{Block, Store};
@@ -45,7 +46,7 @@ impl Engine for Filled {
         Ok(())
     }
 
-    fn begin(&mut self, _: &Work, _: Vec<Bytes>) -> Result<Next, Halt> {
+    fn begin(&mut self, _: &Work, _: Step, _: Vec<Bytes>) -> Result<Next, Halt> {
         unreachable!()
     }
 
@@ -57,11 +58,11 @@ impl Engine for Filled {
         unreachable!()
     }
 
-    fn save(&mut self, _: Epoch, _: Epoch, _: &[Vnode]) -> Vec<(Vnode, Bytes)> {
+    fn save(&mut self, _: Step, _: Step, _: &[Vnode]) -> Vec<(Vnode, Bytes)> {
         unreachable!()
     }
 
-    fn forget(&mut self, _: Epoch) {}
+    fn forget(&mut self, _: Step) {}
 
     fn answer(&mut self, _: &Question) -> Reply {
         unreachable!()
@@ -118,7 +119,7 @@ impl Bench {
     }
 
     fn sources(&self, vnodes: &[Vnode]) -> Sources {
-        Sources { epoch: CHECKPOINT, indexes: vec![(self.index, vnodes.into())] }
+        Sources { step: CHECKPOINT.into(), indexes: vec![(self.index, vnodes.into())] }
     }
 
     /// The worker is to own these, and is told where to find those.
@@ -195,7 +196,7 @@ async fn a_preload_is_not_loaded_ahead_of_its_own_dismissal_in_any_order_of_even
             _ => {
                 bench.finish_job();
                 let holdings = &bench.worker.holdings;
-                for vnode in SAVED.into_iter().filter(|&vnode| holdings.is_at(vnode, CHECKPOINT)) {
+                for vnode in SAVED.into_iter().filter(|&vnode| holdings.is_at(vnode, CHECKPOINT.into())) {
                     assert!(bench.engine.0.contains(&vnode), "vnode {vnode} is empty at step {step}");
                 }
                 for vnode in SAVED.into_iter().filter(|&vnode| bench.is_running() && holdings.owns(vnode)) {
@@ -228,7 +229,7 @@ async fn a_member_that_lacks_one_of_its_vnodes_halts() {
 async fn an_owned_vnode_is_not_loaded_as_a_preload() {
     let mut bench = Bench::new().await;
     bench.start(&SAVED[..1], &SAVED[..1]);
-    let preloads = Sources { epoch: CHECKPOINT.next(), ..bench.sources(&SAVED[..2]) };
+    let preloads = Sources { step: CHECKPOINT.next().into(), ..bench.sources(&SAVED[..2]) };
     bench.worker.obey(Order::Host(Hosting { round: Round(Term(1), 1), preloads }));
     for _ in 0..20 {
         bench.hear_from_store().await;
@@ -236,5 +237,5 @@ async fn an_owned_vnode_is_not_loaded_as_a_preload() {
         bench.advance();
     }
     let holdings = &bench.worker.holdings;
-    assert!(holdings.is_at(Vnode(0), CHECKPOINT) && holdings.is_at(Vnode(1), CHECKPOINT.next()));
+    assert!(holdings.is_at(Vnode(0), CHECKPOINT.into()) && holdings.is_at(Vnode(1), CHECKPOINT.next().into()));
 }

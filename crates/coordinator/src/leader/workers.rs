@@ -1,6 +1,7 @@
 //! The leader's side of its conversation with the workers of one team.
 
 use freshet_protocol::control::{Identity, Order, Report};
+use freshet_protocol::step::Fuel;
 use freshet_protocol::team::Replica;
 use freshet_protocol::{Epoch, Peer, Rank, Term};
 use tokio::time::Instant;
@@ -10,7 +11,7 @@ use crate::Config;
 use crate::log::{ReplicaLedger, ReplicaRecord};
 use crate::seal::unsaved::{allowance, pressure};
 use crate::seal::{Activity, Admission, Pacing};
-use crate::steer::{Shares, Steering, assignment};
+use crate::steer::{RunOrders, Steering, assignment};
 use crate::trace::Tracer;
 
 /// A team that may fall behind is sent at most this many epochs beyond what it has computed. Checkpoints are taken at
@@ -27,6 +28,8 @@ pub struct Crew {
     pub steering: Steering,
     pub tracer: Tracer,
     pacing: Pacing,
+    /// As [`Config::step_fuel`].
+    step_fuel: Option<Fuel>,
     pub sizing: Sizing,
     /// The entry in flight starts a generation, so the present one gets no more epochs.
     changing_members: bool,
@@ -52,6 +55,7 @@ impl Crew {
             id: ledger.id.clone(),
             admission,
             pacing: Pacing::new(config, now),
+            step_fuel: config.step_fuel,
             sizing: Sizing::new(now),
             steering: Steering::new(config, now, term, ledger),
             changing_members: false,
@@ -119,7 +123,7 @@ impl Crew {
                 self.start_generation(now, ledger);
             }
             ReplicaRecord::Rebalanced(_) => self.settling = false,
-            ReplicaRecord::Reached(_) => {}
+            ReplicaRecord::Reached(_) | ReplicaRecord::Rewound => {}
             ReplicaRecord::Opened(_) | ReplicaRecord::Closed => unreachable!("the leader makes and drops pools itself"),
         }
     }
@@ -130,13 +134,14 @@ impl Crew {
         roster.order(&worker.name, Order::Enroll(ledger.state.opened));
         let rank = ledger.members.workers.iter().position(|member| member == worker);
         if let Some(rank) = rank {
-            let start = assignment(ledger.members, ledger.checkpoint, Rank(rank as u16), roster.failure_timeout);
+            let start =
+                assignment(ledger.members, ledger.newest_checkpoint(), Rank(rank as u16), roster.failure_timeout);
             roster.order_member(worker, Order::Start(Box::new(start)));
             let done = roster.progress(ledger.members).nth(rank).flatten().and_then(|progress| progress.done);
-            let shares = Shares::new(ledger.members);
+            let orders = RunOrders::new(ledger, self.step_fuel);
             let missed = ledger.epochs_after(done.unwrap_or_default().max(ledger.checkpoint.epoch));
             for work in missed.take_while(|work| work.epoch <= self.steering.dispatched) {
-                roster.order_member(worker, Order::Run(shares.split(&work).swap_remove(rank)));
+                roster.order_member(worker, orders.of(&work).swap_remove(rank));
             }
         } else {
             roster.order(&worker.name, Order::Rest);
@@ -147,7 +152,7 @@ impl Crew {
     fn start_generation(&mut self, now: Instant, ledger: &ReplicaLedger) {
         let roster = &mut self.steering.roster;
         for (worker, rank) in ledger.members.workers.iter().zip(0..) {
-            let start = assignment(ledger.members, ledger.checkpoint, Rank(rank), roster.failure_timeout);
+            let start = assignment(ledger.members, ledger.newest_checkpoint(), Rank(rank), roster.failure_timeout);
             roster.order_member(worker, Order::Start(Box::new(start)));
         }
         for name in roster.outsiders(ledger.members) {
@@ -173,10 +178,10 @@ impl Crew {
         if held || steering.dispatched >= upto {
             return;
         }
-        let shares = Shares::new(ledger.members);
+        let orders = RunOrders::new(ledger, self.step_fuel);
         for work in ledger.epochs_after(steering.dispatched).take_while(|work| work.epoch <= upto) {
-            for (worker, share) in ledger.members.workers.iter().zip(shares.split(&work)) {
-                steering.roster.order_member(worker, Order::Run(share));
+            for (worker, order) in ledger.members.workers.iter().zip(orders.of(&work)) {
+                steering.roster.order_member(worker, order);
             }
         }
         steering.dispatched = upto;

@@ -357,6 +357,7 @@ impl Ledger {
         }
         for replica in self.replicas.0.values_mut() {
             let epoch = renumber(replica.checkpoint.epoch);
+            replica.partial = None;
             replica.checkpoint = Arc::new(Checkpoint { epoch, ..Checkpoint::clone(&replica.checkpoint) });
             replica.forked = renumber(replica.forked);
             replica.emptied = renumber(replica.emptied);

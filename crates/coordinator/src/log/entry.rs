@@ -10,6 +10,7 @@ use freshet_protocol::gateway::{LateBatch, Sequence, TableRules, TeamRules, Writ
 use freshet_protocol::kept::{InputAfter, KeptId};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
+use freshet_protocol::step::Step;
 use freshet_protocol::stop::{StoppedTable, Trial};
 use freshet_protocol::team::Replica;
 use freshet_protocol::work::{BuildStep, Work};
@@ -92,6 +93,8 @@ pub enum ReplicaRecord {
     Rebalanced(Vec<Rebalance>),
     /// The team has finished an epoch with this catalog. A replay does not take that back.
     Reached(CatalogVersion),
+    /// The checkpoint within an epoch is given up, so the next generation starts from the last whole epoch's.
+    Rewound,
 }
 
 /// Greater is better.
@@ -177,10 +180,13 @@ pub struct Build {
     pub resumed_input: InputAfter,
 }
 
-/// Objects that together hold every vnode at one epoch.
+/// Objects that together hold every vnode at one step.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Checkpoint {
+    /// The last that it has in full.
     pub epoch: Epoch,
+    /// The step of the next epoch that it has come to, if it has any of that.
+    pub within: Option<Step>,
     pub catalog: CatalogRef,
     pub built: CatalogVersion,
     /// Who wrote each part, and its index.
@@ -190,6 +196,12 @@ pub struct Checkpoint {
     pub late_rows: u64,
     /// The memory that the state takes at the least. A new leader must know it even if a member has died with the old one.
     pub essential_bytes: u64,
+}
+
+impl Checkpoint {
+    pub fn step(&self) -> Step {
+        self.within.unwrap_or(self.epoch.into())
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -215,6 +227,16 @@ pub struct Members {
 impl Members {
     /// A worker begins with this weight for each thread. Moves for load change it.
     pub const THREAD_WEIGHT: u32 = 100_000;
+
+    /// Whether these members may go on with an epoch that the former ones have begun: they compute the same views from the
+    /// same inputs. Both start from a checkpoint with this catalog.
+    pub fn can_continue(&self, former: &Members, catalog: CatalogVersion) -> bool {
+        let mut stopped_since = former.stopped_since.clone();
+        stopped_since.forget(catalog);
+        (&self.stopped, &self.stopped_since, &self.stopped_tables)
+            == (&former.stopped, &stopped_since, &former.stopped_tables)
+            && !self.stopped_tables.iter().any(StoppedTable::is_stopped)
+    }
 
     pub fn has_stopped(&self, view: ViewId) -> bool {
         self.stopped.binary_search_by_key(&view, |failure| failure.view).is_ok()

@@ -49,7 +49,11 @@ pub struct ReplicaState {
     pub opened: u64,
     /// The epoch of the default team's checkpoint that it began from.
     pub forked: Epoch,
+    /// The newest that lies at the end of an epoch.
     pub checkpoint: Arc<Checkpoint>,
+    /// A newer one that lies within an epoch. It serves only to go on with that epoch, and its objects are too young to be
+    /// collected. Backups, new teams and stopped views all use the other.
+    pub partial: Option<Arc<Checkpoint>>,
     pub members: Arc<Members>,
     pub rebalances: VecDeque<Rebalance>,
     /// The epoch that took away its last view.
@@ -101,6 +105,11 @@ impl<'a> ReplicaLedger<'a> {
     pub fn note_reached(&self, computed: Epoch) -> Option<ReplicaRecord> {
         let version = (computed > self.checkpoint.epoch).then(|| self.ledger.work(computed).catalog.version)?;
         (version > self.state.reached).then_some(ReplicaRecord::Reached(version))
+    }
+
+    /// The checkpoint that a generation starts from.
+    pub fn newest_checkpoint(&self) -> &'a Arc<Checkpoint> {
+        self.state.partial.as_ref().unwrap_or(self.checkpoint)
     }
 
     pub fn settings(&self) -> PoolSettings {
@@ -339,6 +348,7 @@ impl Ledger {
                     opened: self.next_entry,
                     forked: checkpoint.epoch,
                     checkpoint,
+                    partial: None,
                     members,
                     held,
                     reached: CatalogVersion::default(),
@@ -350,9 +360,13 @@ impl Ledger {
                 self.replicas.0.remove(name);
                 self.builds.remove(&name.team);
             }
+            ReplicaRecord::Rewound => self.replicas.0.get_mut(name).expect(OPEN).partial = None,
+            ReplicaRecord::Checkpoint(checkpoint) if checkpoint.within.is_some() => {
+                self.replicas.0.get_mut(name).expect(OPEN).partial = Some(Arc::clone(checkpoint));
+            }
             ReplicaRecord::Checkpoint(checkpoint) => {
                 let replica = self.replicas.0.get_mut(name).expect(OPEN);
-                replica.checkpoint.clone_from(checkpoint);
+                (replica.checkpoint, replica.partial) = (Arc::clone(checkpoint), None);
                 replica.held.saved(checkpoint.epoch);
                 replica.dropped.retain(|(epoch, _)| *epoch > checkpoint.epoch);
             }

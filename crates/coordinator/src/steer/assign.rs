@@ -22,7 +22,7 @@ impl Checkpoint {
             by_part.entry(*self.owners.get(vnode.index()).unwrap_or(&self.owners[0])).or_default().push(vnode);
         }
         let indexes = by_part.into_iter().map(|(part, vnodes)| (self.parts[part.index()].1, vnodes)).collect();
-        Sources { epoch: self.epoch, indexes }
+        Sources { step: self.step(), indexes }
     }
 }
 

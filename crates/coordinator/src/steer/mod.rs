@@ -8,6 +8,7 @@ mod assign;
 mod failure;
 mod mirrors;
 mod moving;
+mod parts;
 mod preloads;
 mod proof;
 mod replay;
@@ -30,7 +31,8 @@ use freshet_protocol::status::{Cause, Rebalance};
 use freshet_protocol::{Epoch, Generation, Name, Term};
 use tokio::time::Instant;
 
-pub use assign::{Shares, assignment};
+pub use assign::assignment;
+pub use parts::RunOrders;
 pub use roster::{Known, Roster};
 pub use target::Target;
 
@@ -194,13 +196,13 @@ impl Steering {
         let mut records = Vec::new();
         let checkpoint = self
             .saving
-            .and_then(|save| self.roster.checkpoint(save.epoch, ledger, self.doctor.essential_bytes))
+            .and_then(|save| self.roster.checkpoint(save.step, ledger, self.doctor.essential_bytes))
             .map(Arc::new);
         if let Some(save) = self.saving.filter(|_| checkpoint.is_some()) {
             self.save_took = (now - self.last_save).saturating_sub(save.spread);
         }
         records.extend(checkpoint.clone().map(ReplicaRecord::Checkpoint));
-        let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.checkpoint));
+        let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.newest_checkpoint()));
 
         let (mut tables, mut lifted, mut trial) = (TableChanges::default(), Vec::new(), None);
         let stall = Stall { length: admission.standstill(now), catalog: ledger.catalog_after(admission.computed()) };
@@ -216,40 +218,48 @@ impl Steering {
                 (tables, lifted, trial) = (stops.tables, stops.lifted, stops.trial);
                 (Target::new(ledger.members, workers, stops.views, |_| Cause::Crash, &self.roster), since, true)
             }
-            Diagnosis::Sound => match self.moving.take_if(|moving| moving.is_due(now, checkpoint.epoch, backlog_age)) {
-                Some(Move { target, began, steps_back, .. }) => {
-                    self.hurried.extend(target.gains(ledger.members).into_keys().filter(|_| steps_back));
-                    (target, began, false)
-                }
-                None => {
-                    if self.catch_up.as_ref().is_some_and(|catch_up| admission.computed() >= catch_up.epoch) {
-                        records.extend(self.finish_catch_up(now));
-                    } else if records.is_empty() {
-                        let may_pause = self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE;
-                        let lags = !ledger.settings().backpressure && admission.backlog_age(now) > FAR_BEHIND;
-                        self.advance_move(now, ledger, may_pause, lags);
-                        self.review_suspects(now, ledger);
-                        self.order_save(now, ledger, admission);
+            Diagnosis::Sound => {
+                match self.moving.take_if(|moving| moving.is_due(now, &checkpoint, !records.is_empty(), backlog_age)) {
+                    Some(Move { target, began, steps_back, .. }) => {
+                        self.hurried.extend(target.gains(ledger.members).into_keys().filter(|_| steps_back));
+                        (target, began, false)
                     }
-                    return records;
+                    None => {
+                        if self.catch_up.as_ref().is_some_and(|catch_up| admission.computed() >= catch_up.epoch) {
+                            records.extend(self.finish_catch_up(now));
+                        } else if records.is_empty() {
+                            let may_pause = self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE;
+                            let lags = !ledger.settings().backpressure && admission.backlog_age(now) > FAR_BEHIND;
+                            self.advance_move(now, ledger, may_pause, lags);
+                            self.review_suspects(now, ledger);
+                            self.order_save(now, ledger, admission);
+                        }
+                        return records;
+                    }
                 }
-            },
+            }
         };
         let was_recovering =
             self.catch_up.as_ref().is_some_and(|it| it.after_failure && !it.is_for_trial && !it.is_first);
         records.extend(self.finish_catch_up(now));
+        let whole = if checkpoint.within.is_some() { ledger.checkpoint } else { &checkpoint };
         let (mut members, rebalances) =
-            target.into_members(unused, ledger.members, &checkpoint, stall.catalog, &self.traffic);
+            target.into_members(unused, ledger.members, whole, stall.catalog, &self.traffic);
         tables.apply(&mut members, ledger);
         let is_for_trial = trial.is_some() && members.workers == ledger.members.workers && !was_recovering;
         members.trial = trial.or(members.trial);
         members.stopped.retain(|stop| !lifted.contains(&stop.view));
+        if members.can_continue(ledger.members, whole.catalog.version) {
+            members.late_rows = checkpoint.late_rows;
+        } else if checkpoint.within.is_some() {
+            records.push(ReplicaRecord::Rewound);
+        }
         tracing::info!(
             team = %ledger.id,
             generation = %members.generation,
             members = members.workers.len(),
             route = members.routing.name(),
-            checkpoint = %checkpoint.epoch,
+            checkpoint = %checkpoint.step(),
             changed = ?rebalances.iter().take(8).map(|change| (change.cause, &change.worker)).collect::<Vec<_>>(),
             "new generation"
         );
@@ -375,6 +385,9 @@ impl Steering {
     }
 
     fn order_save(&mut self, now: Instant, ledger: &ReplicaLedger, admission: &Admission) {
+        // Members that have paused can't have begun to save a later step, so its order is simply replaced.
+        let paused = self.roster.paused(ledger.members).filter(|step| *step > ledger.newest_checkpoint().step());
+        self.saving.take_if(|save| paused.is_some_and(|step| step < save.step));
         // A checkpoint is a write for each member, so a large cluster takes up to twice as long between two.
         let (uploads, usual) = (UPLOAD_SPACING * ledger.members.workers.len() as u32, self.config.checkpoint_interval);
         let members = || ledger.members.workers.iter().filter_map(|worker| self.roster.process(worker));
@@ -400,14 +413,15 @@ impl Steering {
         // without that. One that is merely slow must go on, or frequent changes of the catalog would let none end.
         let is_superseded = |save: SaveOrder| {
             self.is_save_refused(ledger)
-                && (save.compact && self.dispatched > save.epoch
-                    || ledger.work(self.dispatched).catalog.since > save.epoch)
+                && save.step.is_end()
+                && (save.compact && self.dispatched > save.step.epoch
+                    || ledger.work(self.dispatched).catalog.since > save.step.epoch)
         };
-        if self.saving.map_or(due, is_superseded) && self.dispatched > ledger.checkpoint.epoch {
+        if self.saving.map_or(due || paused.is_some(), is_superseded) && self.dispatched > ledger.checkpoint.epoch {
             let save = SaveOrder {
-                epoch: self.dispatched,
+                step: paused.unwrap_or(self.dispatched.max(ledger.newest_checkpoint().step().epoch).into()),
                 compact: self.moving.is_none() && self.saving.is_none(),
-                spread: match self.is_handing_over() || admission.needs_checkpoint() {
+                spread: match paused.is_some() || self.is_handing_over() || admission.needs_checkpoint() {
                     true => Duration::ZERO,
                     false => uploads.min(interval * 2 / 3),
                 },
@@ -424,7 +438,7 @@ impl Steering {
     pub fn committed(&mut self, now: Instant, ledger: &ReplicaLedger) {
         self.saving = None;
         self.hurried.clear();
-        for (name, part) in &ledger.checkpoint.parts {
+        for (name, part) in &ledger.newest_checkpoint().parts {
             self.roster.order(name, Order::Committed(*part));
         }
         self.preloads.follow(&mut self.roster, ledger.checkpoint);

@@ -8,7 +8,7 @@ use freshet_protocol::{Epoch, Name};
 use tokio::time::Instant;
 
 use super::{Known, Preloads, Roster, Target};
-use crate::log::Members;
+use crate::log::{Checkpoint, Members};
 
 /// A move whose vnodes are still not preloaded goes ahead without them, and its pause is longer.
 const PRELOAD_MAX: Duration = Duration::from_secs(120);
@@ -68,10 +68,12 @@ impl Move {
         }
     }
 
-    pub fn is_due(&self, now: Instant, checkpoint: Epoch, backlog_age: Duration) -> bool {
+    /// A large epoch is not waited for: any checkpoint within it will do, if that `is_fresh`.
+    pub fn is_due(&self, now: Instant, checkpoint: &Checkpoint, is_fresh: bool, backlog_age: Duration) -> bool {
         let is_held_up =
             self.preloaded.is_some_and(|since| now - since > SLOW_HANDOVER_MAX || backlog_age > FAR_BEHIND);
-        self.last_epoch == Some(checkpoint)
+        self.last_epoch == Some(checkpoint.epoch)
+            || self.preloaded.is_some() && checkpoint.within.is_some() && is_fresh
             || is_held_up && self.target.sheds_slow_worker()
             || self.steps_back && self.preloaded.is_some()
     }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::control::{Echo, Identity, Order, Progress, Vitals};
-use freshet_protocol::{Epoch, Name, Peer};
+use freshet_protocol::step::Step;
+use freshet_protocol::{Name, Peer};
 use tokio::time::Instant;
 
 use super::slow::Speed;
@@ -351,15 +352,23 @@ impl Roster {
         self.iter_mut().map(uncharged).sum()
     }
 
-    /// The checkpoint at this epoch, if every member has written its part.
-    pub fn checkpoint(&self, epoch: Epoch, ledger: &ReplicaLedger, essential_bytes: u64) -> Option<Checkpoint> {
+    /// The step at which all members wait for a checkpoint.
+    pub fn paused(&self, members: &Members) -> Option<Step> {
+        let mut steps = self.progress(members).map(|progress| progress?.paused);
+        steps.next()?.filter(|first| steps.all(|step| step == Some(*first)))
+    }
+
+    /// The checkpoint at this step, if every member has written its part.
+    pub fn checkpoint(&self, step: Step, ledger: &ReplicaLedger, essential_bytes: u64) -> Option<Checkpoint> {
         let members = ledger.members;
-        let saved = self.progress(members).map(|progress| progress?.saved.filter(|saved| saved.epoch == epoch));
+        let saved = self.progress(members).map(|progress| progress?.saved.filter(|saved| saved.step == step));
         let saved: Vec<_> = saved.collect::<Option<_>>()?;
+        let work = ledger.work(step.epoch);
         Some(Checkpoint {
-            epoch,
-            catalog: ledger.work(epoch).catalog,
-            built: ledger.work(epoch).ready(),
+            epoch: step.whole_epoch(),
+            within: Some(step).filter(|step| !step.is_end()),
+            catalog: work.catalog,
+            built: if step.is_end() { work.ready() } else { work.built },
             parts: members.workers.iter().zip(&saved).map(|(worker, part)| (worker.name.clone(), part.index)).collect(),
             owners: members.owners.clone(),
             essential_bytes,

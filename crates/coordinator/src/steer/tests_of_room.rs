@@ -321,7 +321,7 @@ fn check_saves(store_refusal: Option<String>, steps: &[(u64, u32, u64)]) {
         (steering.dispatched, vitals[0].store_wait_ms) = (epoch, store_wait_ms);
         steering.roster.heartbeat(now, &Peer::Accepted(0), vitals[0].clone());
         steering.order_save(now, &ledger.default_replica(), &admission);
-        assert_eq!(steering.saving.map(|save| save.epoch), Some(Epoch(saved)), "in epoch {epoch}");
+        assert_eq!(steering.saving.map(|save| save.step.epoch), Some(Epoch(saved)), "in epoch {epoch}");
     }
 }
 
@@ -347,7 +347,7 @@ fn handover_on_full_store_stops_epochs() {
     let target =
         Target::new(ledger.members, ledger.members.workers.clone(), Vec::new(), |_| Cause::Slow, &steering.roster);
     steering.begin_move(now, &ledger, target, false);
-    let save = SaveOrder { epoch: Epoch(0), compact: false, spread: Duration::ZERO };
+    let save = SaveOrder { step: Epoch(0).into(), compact: false, spread: Duration::ZERO };
     // Each step has the checkpoint that is being written, whether the store refuses it, and whether the epochs wait.
     let steps = [
         (None, false, true),

@@ -16,6 +16,7 @@ use freshet_plan::{Catalog, NodeId, Statistics, Task, TeamCatalog};
 use freshet_protocol::engine::{Engine, Layout, Next};
 use freshet_protocol::results::{OperatorProfile, Question, Reply};
 use freshet_protocol::samples::Samples;
+use freshet_protocol::step::Step;
 use freshet_protocol::trace::Hotspot;
 use freshet_protocol::work::{BuildStep, Input, Operation, Slice, Work};
 use freshet_protocol::*;
@@ -288,13 +289,13 @@ impl Bench {
                     let mine = work.inputs.iter().copied().zip(slices.iter().cloned());
                     let (inputs, slices) = mine.skip((me + work.epoch.0 as usize) % members).step_by(members).unzip();
                     let work = Work { inputs, ..work.clone() };
-                    cost.time(me, || engine.begin(&work, slices))
+                    cost.time(me, || engine.begin(&work, Step::first_of(work.epoch), slices))
                 } else {
                     cost.time(me, || engine.resume(work.epoch, Stage(stage as u16), payloads))
                 };
                 cost.note_hotspot(me, engine.take_hotspot());
                 match step.unwrap() {
-                    Next::Send(payloads) => {
+                    Next::Send(payloads, _) => {
                         cost.bytes += payloads.iter().map(Bytes::len).sum::<usize>();
                         let sent = inboxes.iter_mut().zip(payloads).filter(|(_, payload)| !payload.is_empty());
                         sent.for_each(|(inbox, payload)| inbox.push(payload));
@@ -325,10 +326,11 @@ impl Bench {
             }
             self.answers.time(me, || engine.meter());
             if epoch.0.is_multiple_of(self.flags.checkpoint_epochs) {
-                let sections =
-                    self.saves.time(me, || engine.save(Epoch(epoch.0 - self.flags.checkpoint_epochs), epoch, &[]));
+                let sections = self
+                    .saves
+                    .time(me, || engine.save(Epoch(epoch.0 - self.flags.checkpoint_epochs).into(), epoch.into(), &[]));
                 self.saves.bytes += sections.iter().map(|(_, section)| section.len()).sum::<usize>();
-                self.saves.time(me, || engine.forget(epoch));
+                self.saves.time(me, || engine.forget(epoch.into()));
             }
         }
         self.stages.iter_mut().chain([&mut self.answers, &mut self.saves]).for_each(Cost::close_epoch);

@@ -25,6 +25,7 @@ use crate::gate::{Gate, LoggedGate};
 use crate::keyed::KeyedTable;
 use crate::late::Retention;
 use crate::meter::Costs;
+use crate::unfinished::pace::Pace;
 
 /// The name of a vertex that has no state, gets no records and makes no errors.
 const NAMELESS: NodeId = NodeId(u32::MAX - 1);
@@ -102,6 +103,7 @@ impl Circuit {
 
         let mut circuit = compiler.circuit;
         circuit.costs = Costs::new(&circuit.vertices);
+        circuit.paces = Pace::of_all(&circuit.vertices);
         circuit.wiring = Arc::new(Wiring::of(&circuit));
         let too_deep = circuit.vertices.iter().filter(|vertex| vertex.stage + 1 >= Stage::COUNT.into());
         let too_deep: Vec<_> = too_deep.filter_map(|vertex| vertex.view).collect();

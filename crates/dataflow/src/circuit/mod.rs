@@ -35,6 +35,7 @@ use crate::late::Retention;
 use crate::ledger::Ledger;
 use crate::meter::Costs;
 use crate::sampling::Samplers;
+use crate::unfinished::pace::Pace;
 
 /// The code and the message for a view that can't be computed.
 type Reason = (&'static str, &'static str);
@@ -97,6 +98,8 @@ pub struct Circuit {
     /// Whether the running build needs to know in which epoch each old row arrived.
     pub stamps_old_rows: bool,
     pub vertices: Vec<Vertex>,
+    /// For each of those.
+    pub paces: Vec<Pace>,
     pub wiring: Arc<Wiring>,
     /// The joins that turn away the rows which only stopped views wanted.
     pub narrowings: Narrowings,

@@ -49,6 +49,7 @@ mod tests {
     use freshet_plan::Relation;
     use freshet_protocol::engine::Layout;
     use freshet_protocol::results::{OnError, Reply};
+    use freshet_protocol::step::Step;
     use freshet_protocol::work::Work;
     use freshet_protocol::{Epoch, Rank, VNODES, Vnode};
     use freshet_state::Key;
@@ -80,7 +81,8 @@ mod tests {
         child.views.remove(&of_b);
         let running = |catalog: &TeamCatalog| {
             let mut lane = lane_of(catalog);
-            lane.open(&Work { epoch: Epoch(1), built: catalog.version, ..Work::default() }).unwrap();
+            lane.open(&Work { epoch: Epoch(1), built: catalog.version, ..Work::default() }, Step::first_of(Epoch(1)))
+                .unwrap();
             lane.circuit.vertices.iter().map(|vertex| vertex.node).collect::<HashSet<_>>()
         };
 
@@ -88,7 +90,7 @@ mod tests {
         for node in running(&parent) {
             saving.state.tables(node, Epoch(1)).map(0).put(Key::new(vnode, b"key"), b"value");
         }
-        let (_, section) = saving.save(Epoch(0), Epoch(1), &[vnode]).remove(0);
+        let (_, section) = saving.save(Epoch(0).into(), Epoch(1).into(), &[vnode]).remove(0);
         loading.load(vnode, true, &[section]).unwrap();
         let loaded: HashSet<_> = loading.state.footprints().map(|(node, _)| node).collect();
         assert_eq!(loaded, running(&child));

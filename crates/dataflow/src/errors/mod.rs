@@ -20,6 +20,7 @@ use freshet_operators::Record;
 use freshet_plan::{Graph, NodeId, Op, Stream, Task};
 use freshet_protocol::ViewId;
 use freshet_protocol::results::ViewError;
+use freshet_protocol::step::Remaining;
 use freshet_scalar::Error;
 use freshet_state::{Key, Map};
 use serde::{Deserialize, Serialize};
@@ -122,8 +123,8 @@ type Tallies = BTreeMap<Kind, Tally>;
 pub struct Sums<'a>(pub Map<'a>);
 
 impl Sums<'_> {
-    /// Adds an epoch's records. Returns whether any origin's cause has changed.
-    pub fn add(&mut self, circuit: &Circuit, records: &[Record]) -> Result<bool, Stop> {
+    /// Adds a step's records. Returns whether any origin's cause has changed.
+    pub fn add(&mut self, circuit: &Circuit, records: &[Record], remaining: Remaining) -> Result<bool, Stop> {
         let mut raised = BTreeMap::<Origin, Tallies>::new();
         for record in records {
             let (origin, kind, tally): (Origin, Kind, Tally) = postcard::from_bytes(record.bytes)
@@ -136,13 +137,13 @@ impl Sums<'_> {
         let mut has_changed = false;
         for (origin, changes) in &raised {
             for owner in owners(circuit, *origin) {
-                has_changed |= self.add_to(owner, changes);
+                has_changed |= self.add_to(owner, changes, remaining);
             }
         }
         Ok(has_changed)
     }
 
-    fn add_to(&mut self, origin: Origin, changes: &Tallies) -> bool {
+    fn add_to(&mut self, origin: Origin, changes: &Tallies, remaining: Remaining) -> bool {
         let key = encode(&origin);
         let key = Key::new(HOME, &key);
         let (before, mut tallies): (Option<Cause>, Tallies) = self.0.get(key).map(decode).unwrap_or_default();
@@ -152,7 +153,8 @@ impl Sums<'_> {
         tallies.retain(|_, tally| !tally.is_empty());
         let total: i128 = tallies.values().map(|tally| tally.count).sum();
         let cause = cause_of(&tallies).filter(|_| total > 0);
-        if total == 0 {
+        // An operator that has stopped halfway may have retracted an error that it has yet to raise.
+        if tallies.is_empty() || total == 0 && remaining == Remaining::Nothing {
             self.0.remove(key);
         } else {
             self.0.put(key, &encode(&(&cause, tallies)));

@@ -7,6 +7,7 @@
 //! view that has overrun its budget. A whole section carries them, so the next owner is as honest as the last.
 
 mod archive;
+mod pieces;
 mod sections;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -194,8 +195,9 @@ impl History {
         }
         if !run.is_empty() {
             let log = self.views.entry(view).or_default();
-            (log.newest, log.bytes) = (epoch, log.bytes + run.len());
-            log.epochs.push_back((epoch, run.into_boxed_slice().into()));
+            let later = log.epochs.iter().rev().take_while(|(of, _)| *of > epoch).count();
+            (log.newest, log.bytes) = (if later > 0 { log.newest } else { epoch }, log.bytes + run.len());
+            log.epochs.insert(log.epochs.len() - later, (epoch, run.into_boxed_slice().into()));
         }
     }
 

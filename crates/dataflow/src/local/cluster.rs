@@ -9,6 +9,7 @@ use freshet_protocol::engine::{Engine, Halt, Layout, Load, Next};
 use freshet_protocol::kept::Restore;
 use freshet_protocol::results::Failure;
 use freshet_protocol::runs::{RunChange, RunJob};
+use freshet_protocol::step::{Fuel, Part, Remaining, Step};
 use freshet_protocol::stop::{Culprit, StoppedSince, Trial};
 use freshet_protocol::work::{BuildStep, Input, Work};
 use freshet_protocol::{CatalogVersion, Epoch, Extent, Owners, Rank, Stage, VNODES, Vnode};
@@ -37,7 +38,11 @@ pub struct Cluster {
     /// Engines that were given up, and may come back with whatever they held.
     spares: Vec<Dataflow>,
     pub owners: Owners,
-    checkpoint: Epoch,
+    checkpoint: Step,
+    /// The last one at the end of an epoch, while a later one lies within an epoch.
+    whole_checkpoint: Option<WholeCheckpoint>,
+    /// Whether epochs run in steps of a few rows.
+    pub has_tiny_fuel: bool,
     /// Of the checkpoint, oldest first.
     sections: BTreeMap<Vnode, Vec<Bytes>>,
     begun: Epoch,
@@ -57,8 +62,19 @@ pub struct Cluster {
     pub calls: Option<Vec<(Rank, Call)>>,
 }
 
+struct WholeCheckpoint {
+    step: Step,
+    sections: BTreeMap<Vnode, Vec<Bytes>>,
+    runs: Vec<Extent>,
+}
+
 struct Open {
     epoch: Epoch,
+    /// The first is that of the running or next step.
+    parts: VecDeque<Part>,
+    /// It is known to have several steps, so later epochs stand still.
+    is_divided: bool,
+    finished: Option<Step>,
     /// The one to run next, and what each rank gets for it.
     stage: Stage,
     payloads: Vec<Vec<Bytes>>,
@@ -81,6 +97,8 @@ impl Cluster {
             spares,
             owners,
             checkpoint,
+            whole_checkpoint: None,
+            has_tiny_fuel: false,
             sections,
             begun,
             open,
@@ -112,14 +130,16 @@ impl Cluster {
     pub fn step(&mut self, log: &Log) -> bool {
         // `None` stands for the next epoch's stage 0.
         let free = |index: &usize| *index == 0 || self.open[index - 1].stage > self.open[*index].stage;
-        let mut choices: Vec<_> = (0..self.open.len()).filter(free).map(Some).collect();
-        if let Some([previous, next, ..]) = log.epochs.get(self.begun.0 as usize..) {
+        let divided = self.open.iter().position(|open| open.is_divided);
+        let mut choices: Vec<_> = (0..divided.map_or(self.open.len(), |it| it + 1)).filter(free).map(Some).collect();
+        if let Some([previous, next, ..]) = log.epochs.get(self.begun.0 as usize..).filter(|_| divided.is_none()) {
             let waits = (next.catalog, next.built, next.is_restoring())
                 != (previous.catalog, previous.built, previous.is_restoring())
                 || next.builds_on_finished_epochs();
             choices.extend((self.open.len() < if waits { 1 } else { OPEN_EPOCHS_MAX }).then_some(None));
         }
         let result = match choices.choose(&mut self.rng) {
+            Some(Some(index)) if self.open[*index].stage == Stage(0) => self.begin_step(log, *index),
             Some(Some(index)) => self.resume(*index),
             Some(None) => self.begin(log),
             None => return false,
@@ -147,8 +167,14 @@ impl Cluster {
         self.stopped.extend(views);
         let stopped = log.catalog.stopped_views(&self.stopped, &[]).into_keys();
         let new = stopped.filter(|view| !stopped_before.contains_key(view)).collect();
-        self.keep.add(log, &new, self.checkpoint, &self.sections, &self.runs);
-        self.crash(log, self.engines.len());
+        let members = self.engines.len();
+        if let Some(WholeCheckpoint { step, sections, runs }) = self.whole_checkpoint.take() {
+            (self.checkpoint, self.sections, self.runs) = (step, sections, runs);
+            let engines = self.dissolve().into_iter().map(|(engine, _)| engine);
+            self.spares.extend(engines);
+        }
+        self.keep.add(log, &new, self.checkpoint.epoch, &self.sections, &self.runs);
+        self.crash(log, members);
     }
 
     fn begin(&mut self, log: &Log) -> Result<(), Halt> {
@@ -157,6 +183,25 @@ impl Cluster {
         if self.catalog != work.catalog.version {
             self.set_catalog(log, work.catalog.version);
         }
+        let rows: u64 = work.all_inputs().map(|input| u64::from(input.slice.rows)).sum();
+        let rows = if self.has_tiny_fuel { self.rng.random_range(rows / 4 + 1..=2 * rows + 1) } else { u64::MAX };
+        let parts = VecDeque::from(work.parts(self.checkpoint, Fuel { rows, bytes: u64::MAX }));
+        let (epoch, is_divided) = (work.epoch, parts.len() > 1);
+        self.open.push_back(Open { epoch, parts, is_divided, finished: None, stage: Stage(0), payloads: Vec::new() });
+        self.begin_step(log, self.open.len() - 1)
+    }
+
+    /// Gives each member fuel of its own. It grows with the rounds, so that much work does not take too many.
+    fn deal_fuel(&mut self, step: Step) {
+        for engine in self.engines.iter_mut().filter(|_| self.has_tiny_fuel) {
+            let rows = 1 << (self.rng.random_range(0..6) + step.round / 2).min(32);
+            engine.set_fuel(Fuel { rows, bytes: 32 * rows });
+        }
+    }
+
+    fn begin_step(&mut self, log: &Log, index: usize) -> Result<(), Halt> {
+        let Part { step: name, ref work } = self.open[index].parts[0].clone();
+        self.deal_fuel(name);
         let catalog = &log.catalogs[work.catalog.version.0 as usize];
         let live = self.deal(&work.inputs);
         let old = self.deal(work.build.as_ref().map_or(&[], |step| &step.inputs));
@@ -171,7 +216,7 @@ impl Cluster {
             let slices = work.all_inputs().map(|input| log.slices[input.slice.extent.offset as usize].clone());
             let slices: Vec<Bytes> = slices.collect();
             record(&mut self.calls, rank, || Call::Begin(work.clone().into(), slices.clone()));
-            let step = engine.begin(&work, slices)?;
+            let step = engine.begin(&work, name, slices)?;
             for Restore { kept, sources } in work.restores() {
                 let vnodes = sources.indexes.iter().flat_map(|(_, vnodes)| vnodes).copied();
                 let own = vnodes.filter(|vnode| self.owners.get(vnode.index()).is_none_or(|owner| *owner == rank));
@@ -179,10 +224,32 @@ impl Cluster {
             }
             Ok(step)
         });
-        if let Some(payloads) = exchange(steps.collect::<Result<_, _>>()?, &mut self.rng) {
-            self.open.push_back(Open { epoch: self.begun, stage: Stage(1), payloads });
-        }
+        let outcomes = steps.collect::<Result<_, _>>()?;
+        self.advance(index, outcomes);
         Ok(())
+    }
+
+    /// An open epoch has run a stage, with an outcome on each member.
+    fn advance(&mut self, index: usize, outcomes: Vec<Next>) {
+        let (open, remaining) = (&mut self.open[index], Vec::from_iter(outcomes.iter().map(Next::remaining)));
+        open.is_divided |= remaining.contains(&Remaining::More);
+        if let Some(payloads) = exchange(outcomes, &mut self.rng) {
+            (open.stage, open.payloads) = (open.stage.next(), payloads);
+            return;
+        }
+        assert!(index == 0 || open.stage == Stage(0), "epochs finish in order");
+        assert!(remaining.iter().all(|it| *it == remaining[0]), "all members agree on what remains");
+        (open.stage, open.finished) = (Stage(0), Some(open.parts[0].step));
+        match remaining[0] {
+            Remaining::More => open.parts[0].advance(),
+            Remaining::Nothing => drop(open.parts.pop_front()),
+        }
+        self.open.retain(|open| !open.parts.is_empty());
+    }
+
+    /// The step that has just finished, if its epoch has not.
+    pub fn between_steps(&self) -> Option<Step> {
+        self.open.front().filter(|open| open.stage == Stage(0))?.finished.filter(|step| *step > self.checkpoint)
     }
 
     fn deal(&mut self, inputs: &[Input]) -> Vec<Vec<Input>> {
@@ -192,16 +259,14 @@ impl Cluster {
     }
 
     fn resume(&mut self, index: usize) -> Result<(), Halt> {
-        let Open { epoch, stage, payloads } = &mut self.open[index];
+        let Open { epoch, stage, payloads, .. } = &mut self.open[index];
         let members = self.engines.iter_mut().zip((0..).map(Rank)).zip(std::mem::take(payloads));
         let steps = members.map(|((engine, rank), payloads)| {
             record(&mut self.calls, rank, || Call::Resume(*epoch, *stage, payloads.clone()));
             engine.resume(*epoch, *stage, payloads)
         });
-        match exchange(steps.collect::<Result<_, _>>()?, &mut self.rng) {
-            Some(next) => (*stage, *payloads) = (stage.next(), next),
-            None => assert!(self.open.pop_front().is_some() && index == 0, "epochs finish in order"),
-        }
+        let outcomes = steps.collect::<Result<_, _>>()?;
+        self.advance(index, outcomes);
         Ok(())
     }
 
@@ -214,15 +279,21 @@ impl Cluster {
         }
     }
 
-    /// At any finished epoch since the last one.
+    /// At any finished epoch since the last one, or at the step that has just finished.
     pub fn checkpoint(&mut self) {
         let done = self.done().0;
-        let upto = Epoch(self.rng.random_range(self.checkpoint.0..=done));
-        self.checkpoint_at(upto);
+        let epoch = Epoch(self.rng.random_range(self.checkpoint.whole_epoch().0..=done));
+        self.checkpoint_at(self.between_steps().unwrap_or(self.checkpoint.max(epoch.into())));
     }
 
     /// Preloaded vnodes catch up with it at once.
-    pub fn checkpoint_at(&mut self, upto: Epoch) {
+    pub fn checkpoint_at(&mut self, upto: Step) {
+        if upto.is_end() {
+            self.whole_checkpoint = None;
+        } else if self.checkpoint.is_end() {
+            let (sections, runs) = (self.sections.clone(), self.runs.clone());
+            self.whole_checkpoint = Some(WholeCheckpoint { step: self.checkpoint, sections, runs });
+        }
         let share = *[0.0, 0.0, 0.5, 1.0].choose(&mut self.rng).expect("there are some");
         let whole: Vec<_> = all_vnodes().filter(|_| self.rng.random_bool(share)).collect();
         let saves = self.engines.iter_mut().map(|engine| engine.save_and_flush(self.checkpoint, upto, &whole, false));
@@ -248,7 +319,8 @@ impl Cluster {
         }
         if let Some(store) = &self.store {
             let merged = self.merged.values().flatten().flat_map(|change| &change.added);
-            store.collect_garbage(self.runs.iter().chain(merged).chain(self.keep.runs()));
+            let of_whole = self.whole_checkpoint.iter().flat_map(|whole| &whole.runs);
+            store.collect_garbage(self.runs.iter().chain(of_whole).chain(merged).chain(self.keep.runs()));
         }
         self.checkpoint = upto;
         for (engine, preloads) in self.engines.iter_mut().zip(&self.preloads) {
@@ -287,7 +359,7 @@ impl Cluster {
             }
         }
         self.engines.extend(joiners);
-        self.checkpoint_at(self.done());
+        self.checkpoint_at(self.between_steps().unwrap_or(self.checkpoint.max(self.done().into())));
         let mut members = self.dissolve();
         members[old..].iter_mut().for_each(|(_, kept)| kept.retain(|vnode| *vnode != Vnode::SHARED));
         members.truncate(count);
@@ -345,11 +417,11 @@ impl Cluster {
     }
 
     fn start(&mut self, log: &Log, members: Vec<Member>, owners: Owners) {
-        (self.owners, self.begun) = (owners, self.checkpoint);
+        (self.owners, self.begun) = (owners, self.checkpoint.whole_epoch());
         self.open.clear();
         self.merged.clear();
-        let (count, at) = (members.len(), self.checkpoint.0 as usize);
-        let next = log.epochs.get(at + 1).unwrap_or(&log.epochs[at]);
+        let (count, at) = (members.len(), self.checkpoint.epoch.0 as usize);
+        let next = log.epochs.get(self.begun.0 as usize + 1).unwrap_or(&log.epochs[at]);
         let mut missing = Vec::new();
         for ((mut engine, kept), me) in members.into_iter().zip((0..).map(Rank)) {
             let mine: BTreeSet<_> = owned(&self.owners, me).collect();
@@ -412,7 +484,7 @@ fn exchange(steps: Vec<Next>, rng: &mut SmallRng) -> Option<Vec<Vec<Bytes>>> {
     let mut inboxes = vec![Vec::new(); steps.len()];
     for step in steps {
         assert_eq!(matches!(step, Next::Done { .. }), finished, "all members agree on what comes next");
-        if let Next::Send(payloads) = step {
+        if let Next::Send(payloads, _) = step {
             let delivered = inboxes.iter_mut().zip(payloads).filter(|(_, payload)| !payload.is_empty());
             delivered.for_each(|(inbox, payload)| inbox.push(payload));
         }

@@ -178,7 +178,7 @@ impl Log {
             let left = if self.rng.random_bool(0.5) { 0 } else { self.rng.random_range(0..unrestored.len()) };
             let object = ObjectKey { kind: Kind::State, born: Epoch(0), nonce: 0 };
             let indexes = vec![(Extent { object, offset: 0, len: 0 }, unrestored.split_off(left))];
-            let sources = Sources { epoch: Epoch(0), indexes };
+            let sources = Sources { step: Epoch(0).into(), indexes };
             let restores = restoring.iter().map(|&kept| Restore { kept, sources: sources.clone() }).collect();
             return Some(BuildStep { version: *version, restores: Some(restores), ..BuildStep::default() });
         }

@@ -79,9 +79,17 @@ impl Local {
         Self::start(members, seed, u64::MAX, Some(MemoryStore::default()))
     }
 
-    /// [`Local::spilling`] for an odd seed, and [`Local::new`] for an even one.
+    /// [`Local::spilling`] for an odd seed, and [`Local::new`] for an even one. Half of each kind run [`Local::in_tiny_steps`].
     pub fn maybe_spilling(members: usize, seed: u64) -> Self {
-        if seed % 2 == 1 { Self::spilling(members, seed) } else { Self::new(members, seed) }
+        let local = if seed % 2 == 1 { Self::spilling(members, seed) } else { Self::new(members, seed) };
+        if matches!(seed % 4, 1 | 2) { local.in_tiny_steps() } else { local }
+    }
+
+    /// Divides inputs, and gives operators fuel for only a few rows. [`Local::shake`] then also strikes between two steps.
+    #[must_use]
+    pub fn in_tiny_steps(mut self) -> Self {
+        self.cluster.has_tiny_fuel = true;
+        self
     }
 
     fn start(members: usize, seed: u64, budget: u64, store: Option<MemoryStore>) -> Self {
@@ -154,6 +162,11 @@ impl Local {
         for _ in 0..self.rng.random_range(0..24) {
             self.cluster.step(log);
         }
+        if self.cluster.has_tiny_fuel {
+            let steps = self.rng.random_range(0..4);
+            self.checkpoint_after_steps(steps);
+        }
+        let log = &self.log;
         match self.rng.random_range(0..6) {
             0 | 1 => self.cluster.checkpoint(),
             2 => self.cluster.rebalance(log, members),
@@ -163,10 +176,43 @@ impl Local {
         }
     }
 
+    /// Runs until so many steps have finished that are not their epoch's last, and saves a checkpoint there. It tells whether
+    /// there were so many. It panics unless the last whole epoch reads the same afterwards.
+    pub fn checkpoint_after_steps(&mut self, mut steps: usize) -> bool {
+        while steps > 0 && self.cluster.step(&self.log) {
+            steps -= usize::from(self.cluster.between_steps().is_some());
+        }
+        let Some(step) = self.cluster.between_steps() else { return false };
+        let before = self.all_rows(step.whole_epoch());
+        self.cluster.checkpoint_at(step);
+        assert!(before == self.all_rows(step.whole_epoch()), "a checkpoint at {step} changes the epoch before it");
+        true
+    }
+
+    /// Each member's rows of each table and view.
+    fn all_rows(&mut self, epoch: Epoch) -> Vec<Changes> {
+        let (catalog, mut pages) = (&self.log.catalog, Vec::new());
+        let tables = catalog.tables.keys().flat_map(|table| [Source::Table(*table), Source::Late(*table)]);
+        for source in tables.chain(catalog.views.keys().copied().map(Source::View)) {
+            for engine in &mut self.cluster.engines {
+                let (mut all, mut page, on_error) = (Changes::default(), Some(Vnode(0)), OnError::Refuse);
+                while let Some(from) = page
+                    && let Reply::Contents { rows, next, .. } =
+                        engine.answer(&Question::Contents { source, epoch, from, on_error, bytes_max: u64::MAX })
+                {
+                    all.extend(Changes::read(&rows));
+                    page = next;
+                }
+                pages.push(net(&all));
+            }
+        }
+        pages
+    }
+
     /// Runs all sealed epochs, and saves a checkpoint at the last.
     pub fn checkpoint(&mut self) {
         self.cluster.run(&self.log);
-        self.cluster.checkpoint_at(self.log.last());
+        self.cluster.checkpoint_at(self.log.last().into());
     }
 
     /// Moves vnodes among this many members, by way of preloading and a checkpoint.

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout};
 use freshet_protocol::results::Source;
+use freshet_protocol::step::Step;
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Owners, Rank, Stage, ViewId};
 use serde::{Deserialize, Serialize};
@@ -74,7 +75,7 @@ impl Transcript {
             let engine = &mut local.cluster.engines[rank.index()];
             match call {
                 Call::SetCatalog(catalog) => engine.set_catalog(catalog)?,
-                Call::Begin(work, slices) => drop(engine.begin(&work, slices)?),
+                Call::Begin(work, slices) => drop(engine.begin(&work, Step::first_of(work.epoch), slices)?),
                 Call::Resume(epoch, stage, payloads) => drop(engine.resume(epoch, stage, payloads)?),
             }
         }

@@ -1,4 +1,4 @@
-//! What an epoch keeps from one stage to the next.
+//! What an epoch keeps from one stage to the next, and from one step to the next.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -6,14 +6,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_limits::{adjust_held_bytes, held_bytes};
-use freshet_operators::{Neighbours, Outbox, Payloads};
+use freshet_operators::{Neighbours, Outbox, Pairing, Payloads};
 use freshet_plan::NodeId;
 use freshet_protocol::engine::Layout;
+use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 
 use crate::blame::Account;
 use crate::errors::Raised;
+use crate::unfinished::queue::Queue;
 
 /// No payload starts out larger, since an epoch may be far smaller than the last.
 const EXPECTED_BYTES_MAX: usize = 4 << 20;
@@ -26,6 +28,26 @@ pub struct Flight {
     pub epoch: Epoch,
     /// The epoch in which the rows arrived that are being read. For those of a backfill it is an earlier one.
     pub arrival: Epoch,
+    /// The one that is running, or has run last.
+    pub step: Step,
+    /// That is the epoch's first in this generation, in which operators are woken.
+    pub is_opening: bool,
+    /// It is not the epoch's first of all.
+    pub has_earlier_steps: bool,
+    /// A stage of it has left work, so another round will follow.
+    pub is_behind: bool,
+    /// It has read a write that clears a table.
+    pub clears: bool,
+    /// What each stage may send, and what the running one has left of that.
+    pub fuel: Fuel,
+    pub(super) fuel_left: Fuel,
+    /// By vertex.
+    pub queues: BTreeMap<usize, Queue>,
+    /// What each join with a backlog has read in earlier steps.
+    pub(super) pairings: BTreeMap<usize, Pairing>,
+    /// The vertices of the tables and views that the step may have changed.
+    pub changed: Vec<usize>,
+    pub have_errors_changed: bool,
     pub time: Timestamp,
     pub leaps: std::sync::Arc<[freshet_protocol::Leap]>,
     pub previous_time: Option<Timestamp>,
@@ -67,10 +89,15 @@ struct Waiting {
 
 impl Flight {
     /// `payload_bytes` are, for each stage, about how many a payload has had.
-    pub fn new(work: &Work, payload_bytes: &[usize]) -> Self {
+    pub fn new(work: &Work, step: Step, fuel: Fuel, payload_bytes: &[usize]) -> Self {
         Self {
             epoch: work.epoch,
             arrival: work.epoch,
+            step,
+            is_opening: true,
+            has_earlier_steps: step.round > 0,
+            fuel,
+            fuel_left: fuel,
             time: work.time,
             leaps: work.leaps.clone(),
             watermarks: work.watermarks.clone(),
@@ -86,6 +113,26 @@ impl Flight {
                 .collect(),
             ..Self::default()
         }
+    }
+
+    pub fn begin_later_step(&mut self, step: Step, fuel: Fuel) {
+        assert!(step > self.step, "step {step} follows {}", self.step);
+        (self.step, self.has_earlier_steps, self.fuel, self.fuel_left) = (step, true, fuel, fuel);
+        (self.is_opening, self.is_behind, self.clears) = (false, false, false);
+    }
+
+    pub fn remaining(&self) -> Remaining {
+        if self.is_behind { Remaining::More } else { Remaining::Nothing }
+    }
+
+    /// Whether the epoch ends with the running step, as far as its stages so far can tell.
+    pub fn is_ending(&self) -> bool {
+        self.step.is_of_last_part() && !self.is_behind
+    }
+
+    /// Whether that is the epoch's only one, as far as they can tell.
+    pub fn is_undivided(&self) -> bool {
+        self.is_ending() && !self.has_earlier_steps
     }
 
     pub fn take_payloads(&mut self, stage: usize, members: usize) -> Vec<Bytes> {

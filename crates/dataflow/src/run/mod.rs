@@ -1,10 +1,10 @@
-//! One stage of one epoch. Operators receive their records, and what they emit is pushed depth first through the
+//! One stage of one step. Operators receive their records, and what they emit is pushed depth first through the
 //! stateless vertices until it reaches sending halves. Only vertices with input are touched.
 
 mod flight;
-mod grouping;
 mod limits;
-mod steps;
+mod trial;
+mod waiting;
 mod watermarks;
 
 use std::collections::BTreeMap;
@@ -15,20 +15,22 @@ use freshet_limits::interruption_point;
 use freshet_operators::{
     ChangeId, Context, Emit, Errors, Outbox, OverBudget, Pairing, Record, Records, StepSize, Wake, Watermarks,
 };
+use freshet_protocol::Vnode;
 use freshet_protocol::engine::Layout;
+use freshet_protocol::step::Fuel;
 use freshet_rows::{Batch, Malformed};
 use freshet_scalar::Error;
 use freshet_state::State;
 
 pub use self::flight::Flight;
-use self::grouping::{GROUP_BYTES, UNORDERED_BYTES_MAX};
 pub use self::limits::Room;
-use self::steps::JoinSteps;
+use self::trial::JoinSteps;
 use crate::blame::Probe;
 use crate::circuit::{Circuit, Kind, Port, Role};
 use crate::history::History;
 use crate::lane::Stop;
 use crate::ledger::{self, Ledger};
+use crate::unfinished;
 
 /// A join is exploding once it has read stored rows again for this many pairs, and for so many times as many as it has
 /// read for the first time.
@@ -104,35 +106,46 @@ impl<'a> Run<'a> {
                 match circuit.find(node).filter(|vertex| circuit.vertices[*vertex].stage == stage) {
                     Some(vertex) => runs.push((vertex, Some(records))),
                     None if node == ledger::NODE => self.read_records(records, &mut errors)?,
+                    None if node == unfinished::node(epoch) => self.flight.is_behind = true,
                     None => return Err(Stop::Malformed(format!("stage {stage} has no {node:?}"))),
                 }
             }
         }
-        runs.extend(circuit.woken(stage, self.flight.first, self.flight.watermarks_moved).map(|vertex| (vertex, None)));
+        let is_opening = self.flight.is_opening;
+        if is_opening {
+            runs.extend(
+                circuit.woken(stage, self.flight.first, self.flight.watermarks_moved).map(|vertex| (vertex, None)),
+            );
+        }
+        for vertex in self.due_queues(stage) {
+            if matches!(*circuit.vertices[vertex].role.borrow(), Role::Stateless(_)) {
+                self.timed(vertex, |run| run.resume_transform(vertex, state))?;
+            } else {
+                runs.push((vertex, None));
+            }
+        }
         runs.sort_by_key(|(vertex, _)| *vertex);
 
-        let (mut records, mut watermarks) = (Vec::new(), BTreeMap::new());
+        let (mut records, mut watermarks, mut intake) = (Vec::new(), BTreeMap::new(), self.flight.fuel);
         for runs in runs.chunk_by(|a, b| a.0 == b.0) {
-            let vertex = runs[0].0;
-            let runs = || runs.iter().filter_map(|(_, run)| *run);
-            let (this, bytes) = (&circuit.vertices[vertex], runs().map(|run| run.bytes()).sum::<usize>());
-            let (node, followed_table) = (this.node, this.history.filter(|_| this.owner.is_some()));
+            let (vertex, is_woken) = (runs[0].0, runs.iter().any(|(_, run)| run.is_none()));
+            let this = &circuit.vertices[vertex];
+            let node = this.node;
+            let followed_table = this.history.filter(|_| this.owner.is_some() && self.flight.is_undivided());
             self.is_table_receiving = this.owner.is_some();
-            // Any other operator must get all of an epoch's records in one call.
-            let takes_parts = this.owner.is_some() || this.view.is_some();
+            self.flight.changed.extend((this.owner.is_some() || this.view.is_some()).then_some(vertex));
             self.timed(vertex, |this| {
-                if bytes <= if takes_parts { GROUP_BYTES } else { UNORDERED_BYTES_MAX } {
-                    records.clear();
-                    runs().try_for_each(|run| this.read_records(run, &mut records))?;
+                records.clear();
+                runs.iter().filter_map(|(_, run)| *run).try_for_each(|run| this.read_records(run, &mut records))?;
+                this.put_aside(vertex, &mut records, state);
+                let queued = this.take_queued(vertex, &mut intake, state);
+                if !queued.is_empty() {
+                    assert!(records.is_empty(), "{node:?} has got records that pass those in its queue");
+                    let mut records = Vec::new();
+                    this.read_records(Records::new(&queued), &mut records)?;
                     this.receive(vertex, &mut records, state, history, &mut watermarks)?;
-                } else {
-                    let mut groups = this.group_by_vnode(&runs().collect::<Vec<_>>())?;
-                    while !groups.is_empty() {
-                        let part: Vec<_> = groups.drain(..if takes_parts { 1 } else { groups.len() }).collect();
-                        let mut records = Vec::new();
-                        part.iter().try_for_each(|group| this.read_records(Records::new(group), &mut records))?;
-                        this.receive(vertex, &mut records, state, history, &mut watermarks)?;
-                    }
+                } else if is_woken && is_opening || !this.has_backlog(vertex) {
+                    this.receive(vertex, &mut records, state, history, &mut watermarks)?;
                 }
                 if let Some(name) = followed_table {
                     crate::keyed::record_changes(state.tables(node, epoch), name, epoch, history);
@@ -143,30 +156,36 @@ impl<'a> Run<'a> {
         }
         for &(vertex, retention) in circuit.expiring.iter().filter(|(it, _)| circuit.vertices[*it].stage == stage) {
             let (time, leaps) = (self.flight.time, self.flight.leaps.clone());
-            if self.flight.first || retention.is_due(self.flight.previous_time, time, &leaps) {
+            if is_opening && (self.flight.first || retention.is_due(self.flight.previous_time, time, &leaps)) {
+                self.flight.changed.push(vertex);
                 self.timed(vertex, |_| {
                     retention.expire(state.tables(circuit.vertices[vertex].node, epoch), time, &leaps)
                 });
             }
         }
-        for purge in circuit.purges.iter().filter(|purge| circuit.vertices[purge.vertex].stage == stage) {
+        for purge in circuit.purges.iter().filter(|purge| is_opening && circuit.vertices[purge.vertex].stage == stage) {
             self.timed(purge.vertex, |run| {
                 let reading = |bytes| run.probe.credit.read(0, bytes as usize);
                 purge.advance(&circuit.vertices[purge.vertex], state, epoch, run.owned, reading);
             });
         }
-        circuit.backlogs.borrow_mut().maintain(state, epoch, stage);
-        if stage == 0 {
+        if is_opening {
+            circuit.backlogs.borrow_mut().maintain(state, epoch, stage);
+        }
+        if stage == 0 && self.flight.step.round == 0 {
             self.flight.unflushed.append(&mut circuit.unsent.borrow_mut());
         }
         while let Some(vertex) = self.flight.unflushed.pop_first() {
             self.timed(vertex, |run| run.flush(vertex))?;
         }
+        self.announce_leftovers(stage, state);
 
         if stage == circuit.depth() {
             // Only sinks and tables run in this stage, and they raise no errors.
-            Ledger::open(state, epoch).close_epoch(circuit, self.flight, &errors)?;
-            circuit.backlogs.borrow().note_gaps(state, (epoch, self.flight.time));
+            Ledger::open(state, epoch).close_step(circuit, self.flight, &errors)?;
+            if self.flight.is_ending() {
+                circuit.backlogs.borrow().note_gaps(state, (epoch, self.flight.time));
+            }
             return Ok(());
         }
         self.check_batches()?;
@@ -223,8 +242,12 @@ impl<'a> Run<'a> {
                 let wanted = operator.wake() == Wake::OnWatermark;
                 let watermarks = &if wanted { self.input_watermarks(vertex, known) } else { Watermarks::default() };
                 let context = Context { epoch, time, tables, watermarks };
-                let mut out = Emitter { is_receiving: true, ..Emitter::new(self, vertex) };
+                let pairing = self.flight.pairings.remove(&vertex).unwrap_or_default();
+                let mut out = Emitter { is_receiving: true, pairing, ..Emitter::new(self, vertex) };
                 let outcome = operator.receive(&context, records, &mut out);
+                if out.has_backlog() {
+                    out.run.flight.pairings.insert(vertex, out.pairing);
+                }
                 let replayed_rows = match this.kind {
                     Kind::FactIndex => out.rows,
                     // A join emits each stored row twice: with the old version of the edited row, and with the new one.
@@ -247,7 +270,7 @@ impl<'a> Run<'a> {
             }
             Role::Bag(bag) => {
                 let changes = bag.receive(tables, records);
-                if let Some(view) = this.history.filter(|_| epoch > bag.silent_until) {
+                if let Some(view) = this.history.filter(|_| epoch > bag.silent_until && self.flight.is_undivided()) {
                     history.record(view, epoch, &changes);
                 }
                 if let Some(view) = this.view {
@@ -276,6 +299,10 @@ impl<'a> Run<'a> {
         self.flight.unflushed.insert(vertex);
         self.circuit.costs.count_input(vertex, batch.len());
         self.timed(vertex, |run| match &mut *run.circuit.vertices[vertex].role.borrow_mut() {
+            Role::Stateless(_) if run.is_too_late_for(vertex, batch) => {
+                run.defer_rows(vertex, batch, 0);
+                Ok(())
+            }
             Role::Stateless(transform) => transform.push(index, batch, &mut Emitter::new(run, vertex)),
             Role::Stateful(operator) => {
                 run.send(vertex, Some(index), batch.len(), |outbox| operator.push(index, batch, outbox))
@@ -307,6 +334,7 @@ impl<'a> Run<'a> {
         // What goes to a table is bounded by the epoch's input, and no view's fault.
         if sent > 0 && this.owner.is_none() {
             self.flight.charge(vertex, this.stage, sent);
+            self.flight.fuel_left.burn(rows as u64, sent);
             self.storing_nanos += rows as u64 * STORING_NANOS_PER_ROW + sent * STORING_NANOS_PER_BYTE;
             if self.storing_nanos >= STORING_NANOS_MIN {
                 // All lanes will share that work, so only a lane's share of it delays the epoch.
@@ -383,11 +411,16 @@ struct Emitter<'r, 'a> {
     credited_rows: usize,
     /// What is left of the rows that a star join has told [`Emit::replaying`].
     replayed_rows: usize,
+    /// What a receiving half may still read and emit in this call, even if its readers send next to nothing of it.
+    fuel: Fuel,
+    /// Its next batch is made of pairs that it has told [`Emit::paired`].
+    has_paired: bool,
 }
 
 impl<'r, 'a> Emitter<'r, 'a> {
     fn new(run: &'r mut Run<'a>, vertex: usize) -> Self {
         Self {
+            fuel: run.flight.fuel,
             run,
             vertex,
             rows: 0,
@@ -395,6 +428,7 @@ impl<'r, 'a> Emitter<'r, 'a> {
             pairing: Pairing::default(),
             credited_rows: 0,
             replayed_rows: 0,
+            has_paired: false,
         }
     }
 
@@ -422,6 +456,11 @@ impl Emit for Emitter<'_, '_> {
         if !self.is_receiving {
             return self.run.emit(port, &batch);
         }
+        if self.run.may_defer(self.vertex) {
+            // A join has burnt fuel for its pairs already.
+            let is_pairs = std::mem::take(&mut self.has_paired);
+            self.fuel.burn(batch.len() as u64, if is_pairs { 0 } else { batch.bytes() as u64 });
+        }
         if self.is_exploding() {
             self.run.emit(port, &batch)?;
             return self.run.flush_gathered();
@@ -443,7 +482,29 @@ impl Emit for Emitter<'_, '_> {
         Ok(())
     }
 
+    fn fuel(&self) -> Fuel {
+        if !self.run.may_defer(self.vertex) || self.run.flight.local_vnode.is_none() {
+            return Fuel::UNLIMITED;
+        }
+        let left = self.run.flight.fuel_left;
+        Fuel { rows: left.rows.min(self.fuel.rows), bytes: left.bytes.min(self.fuel.bytes) }
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.run.has_backlog(self.vertex)
+    }
+
+    fn defer(&mut self, vnode: Vnode, parts: &[&[u8]]) {
+        self.run.defer(self.vertex, vnode, &parts.concat());
+    }
+
+    fn defer_rows(&mut self, rows: &Batch, done: u64) {
+        self.run.defer_rows(self.vertex, rows, done);
+    }
+
     fn paired(&mut self, pairing: Pairing, pairs: &Batch) {
+        self.fuel.burn(0, pairs.bytes() as u64);
+        self.has_paired = true;
         if pairing.repeated_rows > 0 {
             self.run.probe.sample_pairs(self.vertex, pairs);
         }

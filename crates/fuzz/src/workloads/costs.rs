@@ -74,7 +74,7 @@ fn run(
         let epoch = local.seal();
         local.pass_time(ROUND);
         let start = cpu_time();
-        local.engines().for_each(|engine| engine.forget(epoch));
+        local.engines().for_each(|engine| engine.forget(epoch.into()));
         times.push(cpu_time() - start);
         let held = local.engines().map(|engine| engine.meter().bytes).sum();
         anyhow::ensure!(local.stopped().is_empty(), "outgrew its memory in round {}", times.len() - 1);

@@ -12,7 +12,7 @@ use indexmap::IndexMap;
 use super::blocks::{BlockChanges, offsets, split};
 use super::group::take_bytes;
 use super::totals::ByKey;
-use crate::{Context, Emit, Operator, Outbox, OverBudget, Record, counts};
+use crate::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, counts};
 
 pub struct Distinct {
     key: Codec,
@@ -41,6 +41,10 @@ impl Operator for Distinct {
         for record in (0..batch.len()).map(|row| records.value(row)) {
             outbox.send(outbox.own_vnode(take_bytes(&mut &*record)), &[record]);
         }
+    }
+
+    fn division(&self) -> Division {
+        Division::ByVnode
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {

@@ -14,7 +14,7 @@ use super::group::{Schema, Stored, Written, take_bytes};
 use super::pruning::{Cache, Pruning, ROWS_AT_ONCE};
 use super::ranking::Ranking;
 use super::results::{Results, Unfinished};
-use crate::{Context, Emit, Operator, Outbox, OverBudget, Record, recycled};
+use crate::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, recycled};
 
 const GROUPS: u8 = 0;
 
@@ -66,6 +66,10 @@ impl Operator for Totals {
             }
             outbox.send(vnode, &[record]);
         }
+    }
+
+    fn division(&self) -> Division {
+        Division::ByVnode
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {

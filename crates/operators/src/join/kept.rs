@@ -1,7 +1,8 @@
 //! Where one side's rows are kept.
 
 use freshet_protocol::Vnode;
-use freshet_state::{Bag, Index, Key};
+use freshet_protocol::step::Fuel;
+use freshet_state::{Bag, Index, Key, Rows};
 
 use crate::change::Change;
 use crate::counts;
@@ -11,6 +12,9 @@ const UNCHECKED_COPIES_MAX: i64 = 1 << 16;
 
 /// A checked change may leave this many copies of a row. From there it takes 2^46 unchecked changes of that row to overflow.
 const STORED_COPIES_MAX: i128 = 1 << 62;
+
+/// About how much fuel it takes to go over stored rows.
+const PAIR_BYTES_PER_STORED_BYTE: u64 = 2;
 
 /// A left side is mostly facts that look up a right side that seldom changes. Unless they must be found by range or
 /// be counted, they go into a bag, which costs next to nothing until it is read.
@@ -48,11 +52,22 @@ impl Kept<'_> {
         }
     }
 
-    /// Announces that these keys will be read.
-    pub fn prepare<'k>(&mut self, keys: impl Iterator<Item = Key<'k>>) {
-        if let Kept::Unordered(bag) = self {
-            let keys: Vec<Key> = keys.inspect(|key| bag.prepare(key.vnode())).collect();
-            bag.prefetch_rows(&keys);
+    /// Announces that these keys will be read. Those in a vnode that is too much for the `fuel` get [`Kept::ordered_rows`].
+    pub fn prepare<'k>(&mut self, keys: impl Iterator<Item = Key<'k>>, fuel: Fuel) {
+        let Kept::Unordered(bag) = self else { return };
+        let prepare = |key: &Key| match bag.size(key.vnode()) > fuel.bytes / PAIR_BYTES_PER_STORED_BYTE {
+            true => bag.file(key.vnode()),
+            false => bag.prepare(key.vnode()),
+        };
+        let keys: Vec<Key> = keys.inspect(prepare).collect();
+        bag.prefetch_rows(&keys);
+    }
+
+    /// A key's rows, if a cursor can point into them.
+    pub fn ordered_rows(&self, key: Key) -> Option<Rows<'_>> {
+        match self {
+            Kept::Ordered(index) => Some(index.rows(key)),
+            Kept::Unordered(bag) => bag.ordered_rows(key),
         }
     }
 

@@ -4,11 +4,13 @@ use arrow::array::{ArrayRef, new_null_array};
 use foldhash::fast::FixedState;
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, data_type, key_hash};
-use freshet_state::{Index, Key};
+use freshet_state::{Index, Key, Rows};
 use hashbrown::HashMap;
 
 use super::LEFT;
+use super::kept::Kept;
 use super::shape::Shape;
+use super::side::Span;
 use crate::change::{Change, Pending};
 use crate::{ChangeId, Emit, OverBudget, Pairing, StepSize, counts};
 
@@ -25,7 +27,7 @@ const FREQUENT_CHANGES_MIN: usize = 64;
 /// An edit is two changes, and each reads all rows of its key.
 const VISITS_PER_EDIT: u32 = 2;
 
-/// What is known about one side's changes in one call.
+/// What is known about one side's changes in one epoch.
 #[derive(Default)]
 pub struct Visits {
     /// How many have found more than [`FEW_ROWS`] under each key, by the key's hash and vnode.
@@ -63,7 +65,6 @@ pub fn is_square(left: &[Change], right: &[Change], other_rows: usize) -> bool {
         && count_by_key(left, right).map(pairs).sum::<usize>() >= SQUARE_PAIRS_MIN
 }
 
-/// Keys are counted by sorting their hashes, since a hash table of all the keys of a large batch would thrash the swap file.
 fn sorted_hashes(changes: &[Change]) -> Vec<u64> {
     let mut hashes: Vec<u64> = changes.iter().map(|change| key_hash(change.key.bytes())).collect();
     hashes.sort_unstable();
@@ -93,6 +94,27 @@ pub struct Pair<'a> {
     pub count: i64,
 }
 
+/// Rows that a change has not met for lack of fuel.
+pub struct Unmet {
+    /// The change's position.
+    pub change: usize,
+    pub vnode: Vnode,
+    pub rest: Span,
+    /// It has met the rows before them.
+    pub is_begun: bool,
+}
+
+/// What has come of probing for some changes.
+pub struct Probed {
+    /// How many rows each has matched. Without a condition, only whether that is zero means anything.
+    pub matched: Vec<i64>,
+    pub unmet: Vec<Unmet>,
+}
+
+fn fuel_rows(out: &dyn Emit) -> u64 {
+    if out.has_fuel() { out.fuel().rows } else { 0 }
+}
+
 /// Works for some changes of one side.
 pub struct Matcher<'a, 'b> {
     shape: &'a Shape,
@@ -116,6 +138,9 @@ pub struct Matcher<'a, 'b> {
     step: StepSize,
     /// The size of the other pairs' stored rows, but for the first [`FEW_ROWS`] of each change.
     replayed_bytes: usize,
+    /// How many more pairs there is fuel for, as of the last flush.
+    fuel_rows: u64,
+    unmet: Vec<Unmet>,
     out: &'a mut dyn Emit,
 }
 
@@ -148,17 +173,55 @@ impl<'a, 'b> Matcher<'a, 'b> {
                 is_last_chance: false,
             }),
             replayed_bytes: 0,
+            fuel_rows: fuel_rows(out),
+            unmet: Vec::new(),
             out,
         }
     }
 
-    /// Takes rows that a change may match.
+    /// Whether there is fuel for a change to meet a span of rows. If not, that is left for later. Ask before reading any.
+    #[inline]
+    pub fn admits(&mut self, change: usize, key: Key, span: &Span) -> bool {
+        if self.fuel_rows == 0 {
+            self.unmet.push(Unmet { change, vnode: key.vnode(), rest: span.clone(), is_begun: false });
+        }
+        self.fuel_rows > 0
+    }
+
+    /// Takes a span of a key's rows, which must be all of them unless they are ordered.
+    pub fn offer_kept(&mut self, change: usize, key: Key<'a>, kept: &'a Kept, span: &Span) -> Result<(), OverBudget> {
+        match kept.ordered_rows(key) {
+            Some(rows) => self.offer_span(change, key, rows, span),
+            None if self.admits(change, key, span) => self.offer(change, key, kept.rows(key).into_iter(), None),
+            None => Ok(()),
+        }
+    }
+
+    #[inline]
+    pub fn offer_span(&mut self, change: usize, key: Key<'a>, rows: Rows<'a>, span: &Span) -> Result<(), OverBudget> {
+        if rows.size() == 0 || !self.admits(change, key, span) {
+            return Ok(());
+        }
+        let (from, to) = span.bounds();
+        self.offer(change, key, rows.range(from, to), Some(span))
+    }
+
+    /// Says that the next rows to be offered are the rest of those that their change has begun to meet in an earlier step.
+    pub fn resume(&mut self, key: Key) {
+        if let Some(visits) = self.visits.by_key.get_mut(&(key_hash(key.bytes()), key.vnode())) {
+            *visits = visits.saturating_sub((self.fuel_rows > 0).into());
+        }
+    }
+
+    /// Takes rows that a change may match, once they have been [admitted](Matcher::admits). It can stop among them only if
+    /// they are in order, and so are given with their span.
     #[inline]
     pub fn offer(
         &mut self,
         change: usize,
         key: Key<'a>,
         mut rows: impl Iterator<Item = (&'a [u8], i64)>,
+        span: Option<&Span>,
     ) -> Result<(), OverBudget> {
         if !self.shape.yields_pairs && self.shape.condition.is_none() {
             self.matched[change] += i64::from(rows.next().is_some());
@@ -167,6 +230,13 @@ impl<'a, 'b> Matcher<'a, 'b> {
         let change_bytes = key.bytes().len() + self.changes[change].row.len();
         let (mut visit, mut found) = (0, 0);
         for (row, count) in rows {
+            if self.fuel_rows == 0
+                && let Some(span) = span
+            {
+                let rest = Span { from: row.to_vec(), before: span.before.clone() };
+                self.unmet.push(Unmet { change, vnode: key.vnode(), rest, is_begun: true });
+                break;
+            }
             if found == FEW_ROWS {
                 let visits = self.visits.by_key.entry((key_hash(key.bytes()), key.vnode())).or_default();
                 *visits += 1;
@@ -181,8 +251,12 @@ impl<'a, 'b> Matcher<'a, 'b> {
             self.pairs.push(Pair { change, key, row, count });
             self.pair_bytes += change_bytes + row.len();
             let is_full = self.pairs.len() == self.step.pairs || self.pair_bytes >= BATCH_BYTES_MAX;
-            if is_full || self.pairs.len() - self.repeated == self.step.rows {
+            if is_full
+                || self.pairs.len() as u64 == self.fuel_rows
+                || self.pairs.len() - self.repeated == self.step.rows
+            {
                 self.flush()?;
+                self.fuel_rows = fuel_rows(self.out);
             }
             found += 1;
         }
@@ -192,11 +266,10 @@ impl<'a, 'b> Matcher<'a, 'b> {
         Ok(())
     }
 
-    /// Returns how many rows each change matched. Without a condition, only whether that is zero means anything.
-    pub fn finish(mut self) -> Result<Vec<i64>, OverBudget> {
+    pub fn finish(mut self) -> Result<Probed, OverBudget> {
         self.flush()?;
         self.out.caused_by(None);
-        Ok(self.matched)
+        Ok(Probed { matched: self.matched, unmet: self.unmet })
     }
 
     fn flush(&mut self) -> Result<(), OverBudget> {

@@ -6,70 +6,98 @@
 //! A row that can be in the output alone needs to know whether it has a match. Without a condition that is whether the
 //! other side has its key. With one, matches are counted for each row, since they may expire before it does.
 
-use freshet_protocol::Vnode;
+use std::collections::BTreeSet;
+use std::ops::Bound::{Included, Unbounded};
+
+use freshet_protocol::step::Fuel;
+use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
-use freshet_state::{Index, Key, PREFETCH_KEYS, Rows, Tables};
+use freshet_state::{Index, Key, PREFETCH_KEYS, Rows};
 
 use super::crossing::Move;
+use super::cursor::{Broadcast, Cursor, Leftovers};
 use super::kept::{Kept, add_to_bag, append_to_index};
-use super::matcher::{Matcher, Visits};
+use super::matcher::{Matcher, Probed, Unmet, Visits, is_square};
 use super::place::Place;
 use super::shape::Shape;
+use super::side::Span;
 use super::stab::PROBES_MIN;
+use super::tag::{Inbox, Tag};
 use super::{LEFT, RIGHT};
 use crate::change::{Change, Pending};
-use crate::{Emit, OverBudget, Watermarks, counts};
+use crate::{Context, Emit, OverBudget, Watermarks, counts};
 
 /// Up to this size it is cheaper to test all of a key's rows than to compute the range that may match.
 const SCAN_BYTES_MAX: usize = 128;
 
+/// Up to so many broadcast changes meet all vnodes in one go, and leave a cursor for each that they do not get to.
+const FEW_CHANGES: usize = 8;
+/// Without fuel every vnode is too large to read at once.
+const NO_FUEL: Fuel = Fuel { rows: 0, bytes: 0 };
+
 pub struct Meeting<'a> {
     shape: &'a Shape,
-    place: Place,
+    context: &'a Context<'a>,
     rows: [Kept<'a>; 2],
     matches: [Index<'a>; 2],
     /// For each side's changes.
-    visits: [Visits; 2],
+    visits: &'a mut [Visits; 2],
+    /// Of the side whose changes are being applied.
+    leftovers: Leftovers,
 }
 
 impl<'a> Meeting<'a> {
-    pub fn open(shape: &'a Shape, place: Place, tables: Tables<'a>) -> Self {
-        let rows = [LEFT, RIGHT].map(|side| place.rows(shape, side, tables));
+    pub fn open(shape: &'a Shape, place: Place, context: &'a Context<'a>, visits: &'a mut [Visits; 2]) -> Self {
         Self {
             shape,
-            place,
-            rows,
-            matches: [LEFT, RIGHT].map(|side| place.matches(side, tables)),
-            visits: Default::default(),
+            context,
+            rows: [LEFT, RIGHT].map(|side| place.rows(shape, side, context.tables)),
+            matches: [LEFT, RIGHT].map(|side| place.matches(side, context.tables)),
+            visits,
+            leftovers: Leftovers { place, side: RIGHT, vnodes: BTreeSet::new() },
         }
     }
 
-    /// Says that the changes to come are as [`super::matcher::is_square`] describes.
-    pub fn expect_square(&mut self) {
-        self.visits[LEFT].is_square = true;
+    /// Works on this place's records, as far as the fuel goes.
+    pub fn receive(&mut self, inbox: &mut Inbox, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let place = self.leftovers.place;
+        let [left, right] = [LEFT, RIGHT].map(|side| inbox.get(Tag::Change(place), side));
+        self.visits[LEFT].is_square |= out.step().is_some_and(|step| is_square(left, right, step.other_rows));
+        for side in place.sides() {
+            let (mut changes, busy) =
+                (inbox.take(Tag::Change(place), side), std::mem::take(&mut self.leftovers.vnodes));
+            self.leftovers.side = side;
+            if !busy.is_empty() {
+                for change in changes.extract_if(.., |change| busy.contains(&change.key.vnode())) {
+                    self.leftovers.defer(Tag::Change, change, out);
+                }
+            }
+            self.flip(1 - side, &inbox.take(Tag::Flip(place), side), out)?;
+            self.resume(side, inbox.take(Tag::Cursor(place), side), out)?;
+            self.resume_broadcast(side, &inbox.take(Tag::Broadcast(place), side), out)?;
+            self.apply(side, changes, out)?;
+        }
+        Ok(())
     }
 
-    pub fn apply(&mut self, side: usize, changes: Vec<Change>, out: &mut dyn Emit) -> Result<(), OverBudget> {
+    fn apply(&mut self, side: usize, mut changes: Vec<Change>, out: &mut dyn Emit) -> Result<(), OverBudget> {
         if changes.is_empty() {
             return Ok(());
         }
-        let (shape, mut copies) = (self.shape, Vec::new());
-        let mut changes = match self.rows[side] {
-            Kept::Ordered(_) => Change::sorted_if_large(changes, &mut copies),
-            Kept::Unordered(_) => changes,
-        };
+        let (shape, place) = (self.shape, self.leftovers.place);
         let retracts = !shape.sides[side].append_only && changes.iter().any(|change| change.count < 0);
         if retracts {
             // An update of columns that the join does not read cancels here, instead of redoing all its pairs.
             Change::net(&mut changes);
         }
-        let lanes = self.place.lanes(side, &self.rows[1 - side]);
+        let all_lanes = place.broadcasts(side).then(|| self.rows[1 - side].vnodes());
+        let lanes = all_lanes.as_deref().or(place.lanes(side));
         if let Some(mover) = shape.mover.as_ref().filter(|_| side == RIGHT) {
             let moves;
             (moves, changes) = mover.part(&shape.sides, &changes);
-            self.apply_moves(&moves, lanes.as_deref(), out)?;
+            self.apply_moves(&moves, lanes, out)?;
         }
-        if shape.sides[side].order.is_some() && self.place != Place::Home {
+        if shape.sides[side].order.is_some() && place != Place::Home {
             // Each lane has one large tree, whose end stays in cache while its changes are stored together.
             changes.sort_by_key(|change| change.key.vnode());
         }
@@ -80,33 +108,169 @@ impl<'a> Meeting<'a> {
         if let Some(step) = out.step().filter(|step| !step.is_last_chance) {
             self.visits[side].expect(&changes, step.other_rows);
         }
+        if let Some(all_lanes) = &all_lanes {
+            if changes.len() > FEW_CHANGES {
+                Broadcast::keep(place, self.context.epoch, &mut changes, self.context.tables);
+            }
+            self.broadcast(side, &changes, 0, all_lanes, out)?;
+            // No broadcast row is ever in the output alone, so nobody asks what it has matched.
+            return self.settle(side, &changes, &vec![0; changes.len()], lanes, out);
+        }
         for changes in changes.chunks(BATCH_ROWS_MAX) {
-            let matched = self.probe(side, changes, lanes.as_deref(), out)?;
-            self.emit_alone(side, changes, &matched, out)?;
-            let flips = self.store(side, changes, &matched);
-            self.flip_keys(1 - side, &flips, lanes.as_deref(), out)?;
+            if out.has_fuel() {
+                let probed = self.probe(side, changes, lanes, out)?;
+                self.conclude(side, changes, probed, false, out)?;
+            } else {
+                changes.iter().for_each(|change| self.leftovers.defer(Tag::Change, *change, out));
+            }
         }
         Ok(())
     }
 
-    /// Returns how many rows each change matches.
+    /// Has broadcast changes meet the rows in some vnodes, from the change at `start` on.
+    fn broadcast(
+        &mut self,
+        side: usize,
+        changes: &[Change],
+        start: usize,
+        lanes: &[Vnode],
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
+        let lanes_at_once = FEW_CHANGES * VNODES / changes.len().clamp(1, BATCH_ROWS_MAX);
+        for lanes in lanes.chunks(lanes_at_once) {
+            for (chunk, position) in changes[start..].chunks(BATCH_ROWS_MAX).zip((start..).step_by(BATCH_ROWS_MAX)) {
+                if changes.len() > FEW_CHANGES && !out.has_fuel() {
+                    for &lane in lanes {
+                        let rest = Change { key: Key::new(lane, &[]), row: &[], count: position as i64 };
+                        self.leftovers.defer(Tag::Broadcast, rest, out);
+                    }
+                    break;
+                }
+                let probed = self.probe(side, chunk, Some(lanes), out)?;
+                self.defer_unmet(side, chunk, &probed, out);
+            }
+        }
+        Ok(())
+    }
+
+    fn resume_broadcast(&mut self, side: usize, rests: &[Change], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        if rests.is_empty() {
+            return Ok(());
+        }
+        let kept = Broadcast::load(self.leftovers.place, self.context.tables);
+        let changes = kept.changes();
+        rests.chunk_by(|a, b| a.count == b.count).try_for_each(|rests| {
+            let lanes: Vec<_> = rests.iter().map(|rest| rest.key.vnode()).collect();
+            self.broadcast(side, &changes, rests[0].count as usize, &lanes, out)
+        })
+    }
+
+    /// Goes on from the cursors of earlier steps.
+    fn resume(&mut self, side: usize, records: Vec<Change>, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (other, lanes) = (1 - side, self.leftovers.place.lanes(side));
+        let cursors: Vec<_> = records.into_iter().map(Cursor::read).collect();
+        for cursors in cursors.chunks(BATCH_ROWS_MAX) {
+            if !out.has_fuel() {
+                cursors.iter().for_each(|cursor| self.leftovers.defer_cursor(cursor, out));
+                continue;
+            }
+            let changes: Vec<_> = cursors.iter().map(|cursor| cursor.change).collect();
+            let keys: Vec<_> = changes.iter().flat_map(|change| probes(change.key, lanes)).collect();
+            let begun = keys.iter().zip(cursors).filter(|(_, cursor)| cursor.is_begun);
+            self.rows[other].prepare(begun.map(|(key, _)| *key), NO_FUEL);
+            self.rows[other].prepare(keys.iter().copied(), out.fuel());
+            let mut matcher =
+                Matcher::new(self.shape, side, &changes, &mut self.matches[other], &mut self.visits[side], out);
+            for (at, (cursor, key)) in cursors.iter().zip(keys).enumerate() {
+                if cursor.is_begun {
+                    matcher.resume(key);
+                }
+                matcher.offer_kept(at, key, &self.rows[other], &cursor.rest)?;
+            }
+            let mut probed = matcher.finish()?;
+            for (matched, cursor) in probed.matched.iter_mut().zip(cursors) {
+                *matched = counts::add(*matched, cursor.matched);
+            }
+            for unmet in &mut probed.unmet {
+                unmet.is_begun |= cursors[unmet.change].is_begun;
+            }
+            self.conclude(side, &changes, probed, true, out)?;
+        }
+        Ok(())
+    }
+
+    fn defer_unmet(&mut self, side: usize, changes: &[Change], probed: &Probed, out: &mut dyn Emit) {
+        for &Unmet { change: at, vnode, ref rest, is_begun } in &probed.unmet {
+            let mut change = changes[at];
+            if self.leftovers.place.broadcasts(side) {
+                change.key = change.key.at(vnode);
+            }
+            let cursor = Cursor { change, rest: rest.clone(), is_begun, matched: probed.matched[at] };
+            self.leftovers.defer_cursor(&cursor, out);
+        }
+    }
+
+    /// Acts on a probe. A change is stored after its first probe, unless it can be in the output alone. It is then stored after
+    /// its last, since that takes knowing all its matches.
+    fn conclude(
+        &mut self,
+        side: usize,
+        changes: &[Change],
+        probed: Probed,
+        is_resumed: bool,
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
+        self.defer_unmet(side, changes, &probed, out);
+        let (needs_matches, lanes) = (self.shape.sides[side].alone.is_some(), self.leftovers.place.lanes(side));
+        if needs_matches && !probed.unmet.is_empty() {
+            let unfinished: BTreeSet<_> = probed.unmet.iter().map(|unmet| unmet.change).collect();
+            let finished = (0..changes.len()).filter(|at| !unfinished.contains(at));
+            let (changes, matched): (Vec<_>, Vec<_>) = finished.map(|at| (changes[at], probed.matched[at])).unzip();
+            self.settle(side, &changes, &matched, lanes, out)
+        } else if needs_matches || !is_resumed {
+            self.settle(side, changes, &probed.matched, lanes, out)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Stores changes, and emits what follows for rows without a partner.
+    fn settle(
+        &mut self,
+        side: usize,
+        changes: &[Change],
+        matched: &[i64],
+        lanes: Option<&[Vnode]>,
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
+        self.emit_alone(side, changes, matched, out)?;
+        let flipped_keys = self.store(side, changes, matched);
+        let Some(alone) = self.shape.sides[1 - side].alone else { return Ok(()) };
+        let mut flips = Vec::new();
+        for (key, matched) in flipped_keys {
+            let count = alone.copies(matched) - alone.copies(!matched);
+            flips.extend(probes(key, lanes).map(|key| Change { key, row: &[], count }));
+        }
+        self.flip(1 - side, &flips, out)
+    }
+
     fn probe(
         &mut self,
         side: usize,
         changes: &[Change],
         lanes: Option<&[Vnode]>,
         out: &mut dyn Emit,
-    ) -> Result<Vec<i64>, OverBudget> {
+    ) -> Result<Probed, OverBudget> {
         let (shape, other) = (self.shape, 1 - side);
         if !shape.yields_pairs && shape.condition.is_none() && side == RIGHT {
-            return Ok(vec![0; changes.len()]);
+            return Ok(Probed { matched: vec![0; changes.len()], unmet: Vec::new() });
         }
-        self.rows[other].prepare(changes.iter().flat_map(|change| probes(change.key, lanes)));
+        self.rows[other].prepare(changes.iter().flat_map(|change| probes(change.key, lanes)), out.fuel());
         let mut matcher = Matcher::new(shape, side, changes, &mut self.matches[other], &mut self.visits[side], out);
         let Kept::Ordered(index) = &self.rows[other] else {
             for (at, change) in changes.iter().enumerate() {
                 probes(change.key, lanes)
-                    .try_for_each(|key| matcher.offer(at, key, self.rows[other].rows(key).into_iter()))?;
+                    .try_for_each(|key| matcher.offer_kept(at, key, &self.rows[other], Span::ALL))?;
             }
             return matcher.finish();
         };
@@ -122,8 +286,8 @@ impl<'a> Meeting<'a> {
                 let rows = index.rows(key);
                 if rows.size() > SCAN_BYTES_MAX && shape.sides[other].is_bounded() {
                     large.push((at, key, rows));
-                } else if !rows.is_empty() {
-                    matcher.offer(at, key, rows.iter())?;
+                } else {
+                    matcher.offer_span(at, key, rows, Span::ALL)?;
                 }
             }
         }
@@ -137,14 +301,13 @@ impl<'a> Meeting<'a> {
         let mut matcher =
             Matcher::new(self.shape, RIGHT, &changes, &mut self.matches[LEFT], &mut self.visits[RIGHT], out);
         for (at, change) in changes.iter().enumerate() {
-            for (from, to) in moves[at / 2].spans.iter().map(|span| span.bounds()) {
-                for key in probes(change.key, lanes) {
-                    matcher.offer(at, key, left.rows(key).range(from, to))?;
-                }
+            for span in &moves[at / 2].spans {
+                probes(change.key, lanes).try_for_each(|key| matcher.offer_span(at, key, left.rows(key), span))?;
             }
         }
-        let matched = matcher.finish()?;
-        self.store(RIGHT, &changes, &matched);
+        let probed = matcher.finish()?;
+        self.defer_unmet(RIGHT, &changes, &probed, out);
+        self.store(RIGHT, &changes, &probed.matched);
         Ok(())
     }
 
@@ -204,23 +367,33 @@ impl<'a> Meeting<'a> {
         flips
     }
 
-    /// Emits what follows from all of a side's rows under some keys becoming matched (true) or unmatched.
-    fn flip_keys(
-        &mut self,
-        side: usize,
-        flips: &[(Key, bool)],
-        lanes: Option<&[Vnode]>,
-        out: &mut dyn Emit,
-    ) -> Result<(), OverBudget> {
-        let Some(alone) = self.shape.sides[side].alone.filter(|_| !flips.is_empty()) else { return Ok(()) };
-        self.rows[side].prepare(flips.iter().flat_map(|(key, _)| probes(*key, lanes)));
+    /// Emits a side's rows alone, since their keys have gained their first partner or lost their last. Each of the `flips` is
+    /// as [`Tag::Flip`] describes.
+    fn flip(&mut self, side: usize, flips: &[Change], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        if flips.is_empty() {
+            return Ok(());
+        }
+        let (kept, mut fuel) = (&mut self.rows[side], out.fuel());
+        kept.prepare(flips.iter().filter(|flip| !flip.row.is_empty()).map(|flip| flip.key), NO_FUEL);
+        kept.prepare(flips.iter().filter(|_| !fuel.is_empty()).map(|flip| flip.key), fuel);
         let (layout, mut pending) = (&self.shape.sides[side].layout, Pending::default());
-        for (key, matched) in flips {
-            let copies = alone.copies(*matched) - alone.copies(!matched);
-            for (row, count) in probes(*key, lanes).flat_map(|key| self.rows[side].rows(key)) {
-                pending.push(key.bytes(), row, copies * count);
-                if pending.is_full() {
+        for flip in flips {
+            if fuel.is_empty() {
+                self.leftovers.defer(Tag::Flip, *flip, out);
+                continue;
+            }
+            let ordered = kept.ordered_rows(flip.key);
+            let unordered = if ordered.is_none() { kept.rows(flip.key) } else { Vec::new() };
+            let rest = ordered.into_iter().flat_map(|rows| rows.range(Included(flip.row), Unbounded));
+            for (row, count) in rest.chain(unordered) {
+                if fuel.is_empty() && ordered.is_some() {
+                    self.leftovers.defer(Tag::Flip, Change { row, ..*flip }, out);
+                    break;
+                }
+                pending.push(flip.key.bytes(), row, flip.count * count);
+                if pending.is_full() || !fuel.is_empty() && pending.fills(fuel) {
                     self.shape.emit_alone(side, pending.take(layout), out)?;
+                    fuel = out.fuel();
                 }
             }
         }
@@ -269,12 +442,16 @@ fn offer_ranges<'a>(
             let from = spans[numbers.clone()].iter().map(|span| &span.from).min().expect("there are probes");
             let intervals = stab.intervals(other, key, rows, from);
             for n in numbers {
-                matcher.offer(probes[n].0, key, intervals.around(&spans[n], points.get(n)).iter().copied())?;
+                let around = intervals.around(&spans[n], points.get(n));
+                let Some(((first, _), (last, _))) = around.first().zip(around.last()) else { continue };
+                let span = Span { from: first.to_vec(), before: Some([last, &[0][..]].concat()) };
+                if matcher.admits(probes[n].0, key, &span) {
+                    matcher.offer(probes[n].0, key, around.iter().copied(), Some(&span))?;
+                }
             }
         } else {
             for n in numbers {
-                let (from, to) = spans[n].bounds();
-                matcher.offer(probes[n].0, key, rows.range(from, to))?;
+                matcher.offer_span(probes[n].0, key, rows, &spans[n])?;
             }
         }
     }

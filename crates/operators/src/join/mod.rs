@@ -3,11 +3,13 @@
 //! - [`condition`] finds in the condition the ranges to probe, which also say what a watermark lets go of.
 //! - [`meeting`] and [`matcher`] do the joining, and [`crossing`] makes it cheap for a bound that moves,
 //!   [`stab`] for a point among intervals.
+//! - [`cursor`] lets a change that meets very many rows take several steps.
 //! - [`place`] says where rows are kept: in their key's vnode, or spread over many if the join has no keys or the key
 //!   is [`hot`].
 
 mod condition;
 mod crossing;
+mod cursor;
 mod hot;
 mod kept;
 mod matcher;
@@ -26,7 +28,9 @@ use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, vnode_of};
 use freshet_state::{Key, Tables};
 
+use self::cursor::Broadcast;
 use self::hot::{HotKeys, Route};
+use self::matcher::Visits;
 use self::meeting::Meeting;
 use self::place::{Dealer, Place};
 use self::shape::Shape;
@@ -35,7 +39,7 @@ pub use self::stored::StoredInput;
 use self::tag::{Inbox, Tag};
 use crate::change::Change;
 use crate::layout::Layout;
-use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, Watermarks};
+use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, Watermarks};
 
 const LEFT: usize = 0;
 const RIGHT: usize = 1;
@@ -47,6 +51,8 @@ pub struct Join {
     /// For each side, where its rows go unless their key is hot.
     routes: [Route; 2],
     hot: HotKeys,
+    /// For each place and side. They last for as long as an epoch's records do.
+    visits: [[Visits; 2]; Place::ALL.len()],
     append_only: bool,
 }
 
@@ -63,6 +69,7 @@ impl Join {
                 [Route::Home; 2]
             },
             hot: HotKeys::new(spreadable),
+            visits: Default::default(),
             append_only: only_matches && inputs.iter().all(|input| input.append_only),
         }
     }
@@ -148,18 +155,32 @@ impl Operator for Join {
         }
         self.hot.take_notices(context, &mut inbox);
         self.hot.sample(&self.shape, context, &inbox);
-        for place in Place::ALL {
-            let mut meeting = Meeting::open(&self.shape, place, context.tables);
-            let [left, right] = [LEFT, RIGHT].map(|side| inbox.take(Tag::Change(place), side));
-            if out.step().is_some_and(|step| matcher::is_square(&left, &right, step.other_rows)) {
-                meeting.expect_square();
+        for (place, visits) in Place::ALL.into_iter().zip(&mut self.visits) {
+            if place != Place::Home {
+                Broadcast::forget_before(place, context.epoch, context.tables);
             }
-            meeting.apply(RIGHT, right, out)?;
-            meeting.apply(LEFT, left, out)?;
+            let mut meeting = Meeting::open(&self.shape, place, context, visits);
+            meeting.receive(&mut inbox, out)?;
             meeting.expire(context.watermarks);
         }
-        self.hot.complete_replicas(&self.shape, context);
+        if !out.has_backlog() {
+            self.visits = Default::default();
+            self.hot.complete_replicas(&self.shape, context);
+        }
         Ok(())
+    }
+
+    fn division(&self) -> Division {
+        Division::ByTurn
+    }
+
+    /// The right side goes first, as it does within a step.
+    fn turn(&self, record: &Record) -> u8 {
+        2 * u8::from(Tag::side_of(record) == LEFT) + Change::turn(record)
+    }
+
+    fn waits_for_all_input(&self) -> bool {
+        true
     }
 
     fn stored_input<'a>(&'a self, side: usize, tables: Tables<'a>) -> Option<StoredInput<'a>> {

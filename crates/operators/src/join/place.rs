@@ -46,13 +46,19 @@ impl Place {
         tables.index(4 * self as u8 + 2 + side as u8)
     }
 
-    /// The vnodes in which a change of this side finds the `other` side's rows, unless that is its own.
-    pub fn lanes(self, side: usize, other: &Kept) -> Option<Vec<Vnode>> {
-        match (self, side) {
-            (Place::Home, _) => None,
-            (Place::LeftSpread, LEFT) | (Place::RightSpread, RIGHT) => Some(vec![Vnode::SHARED]),
-            _ => Some(other.vnodes()),
-        }
+    /// Whether every worker has this side's rows.
+    pub fn broadcasts(self, side: usize) -> bool {
+        self == Place::spreading(1 - side)
+    }
+
+    /// The sides, in the order in which their changes are applied. Those that every worker gets can't wait, so they go first.
+    pub fn sides(self) -> [usize; 2] {
+        if self == Place::RightSpread { [LEFT, RIGHT] } else { [RIGHT, LEFT] }
+    }
+
+    /// The vnode in which a change of this side finds the other side's rows, unless that is the one of its record.
+    pub fn lanes(self, side: usize) -> Option<&'static [Vnode]> {
+        self.broadcasts(1 - side).then_some(&[Vnode::SHARED])
     }
 }
 

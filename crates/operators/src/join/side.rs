@@ -58,12 +58,17 @@ pub struct Span {
 }
 
 impl Span {
+    pub const ALL: &Span = &Span { from: Vec::new(), before: None };
+
     pub fn new(low: Option<&[u8]>, high: Option<&[u8]>) -> Self {
         Self { from: low.unwrap_or_default().to_vec(), before: high.and_then(above) }
     }
 
     pub fn bounds(&self) -> (Bound<&[u8]>, Bound<&[u8]>) {
-        (Included(&self.from), self.before.as_deref().map_or(Unbounded, Excluded))
+        (
+            if self.from.is_empty() { Unbounded } else { Included(&self.from) },
+            self.before.as_deref().map_or(Unbounded, Excluded),
+        )
     }
 }
 

@@ -17,21 +17,34 @@ pub enum Tag {
     Hot,
     /// The replicas of the other side's rows are complete for a hot key.
     Ready,
+    /// A deferred [`super::cursor::Cursor`].
+    Cursor(Place),
+    /// The other side's rows under this key, from this row on, have yet to be emitted alone so many times.
+    Flip(Place),
+    /// This vnode has yet to meet the changes of the [`super::cursor::Broadcast`], from the position that is the count.
+    Broadcast(Place),
 }
 
 impl Tag {
-    const KINDS: usize = 7;
+    const KINDS: usize = 16;
 
     #[inline]
-    fn number(self, side: usize) -> usize {
+    pub fn number(self, side: usize) -> usize {
         let kind = match self {
             Tag::Change(place) => place as usize,
             Tag::NullKey => 3,
             Tag::Refused => 4,
             Tag::Hot => 5,
             Tag::Ready => 6,
+            Tag::Cursor(place) => 7 + place as usize,
+            Tag::Flip(place) => 10 + place as usize,
+            Tag::Broadcast(place) => 13 + place as usize,
         };
         2 * kind + side
+    }
+
+    pub fn side_of(record: &Record) -> usize {
+        usize::from(Change::tag(record)) % 2
     }
 
     #[inline]
@@ -40,7 +53,7 @@ impl Tag {
     }
 }
 
-/// An epoch's records, by kind and side.
+/// A step's records, by kind and side.
 pub struct Inbox<'a>([Vec<Change<'a>>; 2 * Tag::KINDS]);
 
 impl<'a> Inbox<'a> {

@@ -20,7 +20,7 @@ use crate::change::{self, Change, Pending};
 use crate::heap::page::{self, Page};
 use crate::heap::{Head, Heaps};
 use crate::layout::Layout;
-use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
+use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
 
 /// Into how many parts a shortlist cuts a partition. More would spread it more evenly, and pass more rows on.
 const LANES: usize = 16;
@@ -137,8 +137,7 @@ impl Top {
     }
 
     fn receive_many(&self, mut index: Index, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let mut copies = Vec::new();
-        let mut changes = Change::sorted_if_large(records.iter().map(Change::read).collect(), &mut copies);
+        let mut changes = records.iter().map(Change::read).collect();
         let mut pending = Pending::default();
         for partitions in Change::by_key(&mut changes).chunks(index.prefetch_keys()) {
             index.prefetch(&partitions.iter().map(|changes| changes[0].key).collect::<Vec<Key>>());
@@ -265,6 +264,15 @@ impl Operator for Top {
                 encoded.iter().filter(|(.., count)| *count != PAGE).for_each(|(key, row, count)| send(key, row, count))
             }
         }
+    }
+
+    /// A page has both insertions and retractions.
+    fn division(&self) -> Division {
+        if self.sends_pages { Division::ByVnode } else { Division::ByTurn }
+    }
+
+    fn turn(&self, record: &Record) -> u8 {
+        Change::turn(record)
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {

@@ -24,7 +24,7 @@ use self::row::{Inputs, Row};
 pub use self::tiles::Tiles;
 use crate::change::{self, Change, Pending};
 use crate::layout::Layout;
-use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, Watermarks, watermark_of};
+use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, Watermarks, watermark_of};
 
 /// At least so many rows lie between two marks. An appended row costs half as many on average.
 const MARK_ROWS: usize = 12;
@@ -183,10 +183,22 @@ impl Operator for Window {
         }
     }
 
+    /// Where a change reaches the end of its partition, each further step would compute all of that again.
+    fn division(&self) -> Division {
+        if self.reach.unbounded == [false; 2] { Division::ByTurn } else { Division::ByVnode }
+    }
+
+    fn turn(&self, record: &Record) -> u8 {
+        Change::turn(record)
+    }
+
+    fn waits_for_all_input(&self) -> bool {
+        self.reach.unbounded != [false; 2]
+    }
+
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let mut indexes = [0, 1].map(|slot| context.tables.index(slot));
-        let mut copies = Vec::new();
-        let mut changes = Change::sorted_if_large(records.iter().map(Change::read).collect(), &mut copies);
+        let mut changes = records.iter().map(Change::read).collect();
         let mut output = Output { rows: Pending::default(), values: vec![Vec::new(); self.calls.len()] };
         let horizon = self.time.as_ref().and_then(|time| watermark_of(time, 0, context.watermarks));
         let horizon =
@@ -196,12 +208,13 @@ impl Operator for Window {
             indexes.iter().for_each(|index| index.prefetch(&keys));
             for mut changes in partitions.iter().copied() {
                 horizon.as_ref().inspect(|horizon| self.trim(&mut indexes, changes[0].key, horizon));
-                while !changes.is_empty() {
+                while !changes.is_empty() && out.has_fuel() {
                     changes = &changes[self.apply(&mut indexes, changes, &mut output, out)?..];
-                    if output.rows.is_full() {
+                    if output.rows.fills(out.fuel()) {
                         self.emit(&mut output, out)?;
                     }
                 }
+                changes.iter().for_each(|change| change.defer(0, out));
             }
         }
         self.emit(&mut output, out)

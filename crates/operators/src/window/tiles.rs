@@ -15,7 +15,7 @@ use freshet_state::{Index, Key, Rows};
 use crate::aggregate::seek;
 use crate::change::{self, Change, Pending};
 use crate::layout::Layout;
-use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
+use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
 
 pub struct Tiles {
     layout: Layout,
@@ -177,10 +177,18 @@ impl Operator for Tiles {
         }
     }
 
+    fn division(&self) -> Division {
+        Division::ByTurn
+    }
+
+    fn turn(&self, record: &Record) -> u8 {
+        Change::turn(record)
+    }
+
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (mut index, mut stored) = (context.tables.index(0), context.tables.map(0));
-        let (mut copies, mut output) = (Vec::new(), Output::default());
-        let mut changes = Change::sorted_if_large(records.iter().map(Change::read).collect(), &mut copies);
+        let mut output = Output::default();
+        let mut changes = records.iter().map(Change::read).collect();
         for partitions in Change::by_key(&mut changes).chunks(index.prefetch_keys()) {
             let keys: Vec<Key> = partitions.iter().map(|changes| changes[0].key).collect();
             index.prefetch(&keys);

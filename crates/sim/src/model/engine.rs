@@ -6,6 +6,7 @@ use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Next};
 use freshet_protocol::results::{self, Failure, Question, Reply, Source};
 use freshet_protocol::runs::{Capture, RunChange, RunError, RunJob};
+use freshet_protocol::step::{Remaining, Step};
 use freshet_protocol::stop::{Culprit, StoppedTable};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::{Operation, Work};
@@ -146,7 +147,7 @@ impl Model {
             by_rank.entry(self.layout().owners[vnode(record.key).index()].index()).or_default().push(record);
         }
         let payloads = (0..self.layout().members).map(|rank| by_rank.get(&rank).map(encode).unwrap_or_default());
-        Some(Next::Send(payloads.collect()))
+        Some(Next::Send(payloads.collect(), Remaining::Nothing))
     }
 
     /// Applies an epoch's net change to one entry, and returns what that does to the relations after it.
@@ -229,20 +230,20 @@ impl Engine for Model {
     fn restart(&mut self, layout: Layout, keep: &[Vnode]) {
         let keep: BTreeSet<&Vnode> = keep.iter().collect();
         if self.layout.is_some() && keep.iter().any(|&&vnode| self.owns(vnode)) {
-            self.assert_readable(layout.checkpoint);
+            self.assert_readable(layout.checkpoint.epoch);
         }
         // A pool begins, and may begin again, from a checkpoint of the default pool. Which of the two this is,
         // only the state can tell, so `begin` checks it again.
-        let ready = [self.pool, 0].map(|pool| self.recorder.history().ready(layout.checkpoint, pool));
+        let ready = [self.pool, 0].map(|pool| self.recorder.history().ready(layout.checkpoint.epoch, pool));
         assert!(ready.contains(&Some(layout.built)), "the layout and its checkpoint disagree");
         self.state.retain(|vnode, _| keep.contains(vnode));
         if let Some(runs) = &mut self.runs {
             runs.by_vnode.retain(|vnode, _| keep.contains(vnode));
         }
-        self.state.values_mut().for_each(|state| state.undo_after(layout.checkpoint));
+        self.state.values_mut().for_each(|state| state.undo_after(layout.checkpoint.epoch));
         self.open.clear();
         (self.runaway, self.halt) = (None, None);
-        (self.begun, self.forgotten) = (layout.checkpoint, layout.checkpoint);
+        (self.begun, self.forgotten) = (layout.checkpoint.epoch, layout.checkpoint.epoch);
         (self.layout, self.catalog, self.last) = (Some(layout), None, None);
     }
 
@@ -252,7 +253,8 @@ impl Engine for Model {
         Ok(())
     }
 
-    fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Next, Halt> {
+    fn begin(&mut self, work: &Work, step: Step, slices: Vec<Bytes>) -> Result<Next, Halt> {
+        assert_eq!(step, Step::first_of(work.epoch), "only runs with the real engine divide epochs");
         self.halt.clone().map_or(Ok(()), Err)?;
         let epoch = work.epoch;
         assert_eq!(epoch, self.begun.next(), "epochs begin in order");
@@ -289,7 +291,7 @@ impl Engine for Model {
         }
         (self.begun, self.last) = (epoch, Some(work.clone()));
         if work.quiet && work.build.is_none() {
-            return Ok(Next::Done { late_rows: 0 });
+            return Ok(Next::Done { late_rows: 0, remaining: Remaining::Nothing });
         }
 
         let runaway =
@@ -345,11 +347,15 @@ impl Engine for Model {
         }
         Ok(self.pass(epoch, stage, records).unwrap_or_else(|| {
             self.open.remove(&epoch);
-            Next::Done { late_rows: self.late_rows.remove(&epoch).expect("it has begun") }
+            Next::Done {
+                late_rows: self.late_rows.remove(&epoch).expect("it has begun"),
+                remaining: Remaining::Nothing,
+            }
         }))
     }
 
-    fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
+    fn save(&mut self, after: Step, upto: Step, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
+        let (after, upto) = (after.epoch, upto.epoch);
         self.assert_readable(after);
         self.assert_readable(upto);
         let whole: BTreeSet<&Vnode> = whole.iter().collect();
@@ -366,9 +372,10 @@ impl Engine for Model {
         self.owned().chain(shared).filter_map(section).collect()
     }
 
-    fn save_and_flush(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode], _is_moving: bool) -> Capture {
+    fn save_and_flush(&mut self, after: Step, upto: Step, whole: &[Vnode], _is_moving: bool) -> Capture {
         self.memory.note_checkpoint();
         let mut sections = BTreeMap::from_iter(self.save(after, upto, whole));
+        let upto = upto.epoch;
         let Some(runs) = &self.runs else {
             return Capture { sections: sections.into_iter().collect(), ..Capture::default() };
         };
@@ -389,9 +396,9 @@ impl Engine for Model {
         self.runs.iter().filter_map(|runs| runs.merge(self.owned().map(|(vnode, _)| vnode))).collect()
     }
 
-    fn adopt(&mut self, checkpoint: Epoch, changes: &[RunChange]) {
+    fn adopt(&mut self, checkpoint: Step, changes: &[RunChange]) {
         for change in changes {
-            self.assert_readable(checkpoint);
+            self.assert_readable(checkpoint.epoch);
             assert!(self.owns(change.vnode), "the runs of vnode {} are adopted after it has gone", change.vnode);
             self.runs.as_mut().expect("it spills").apply(change.vnode, &change.section);
         }
@@ -413,8 +420,8 @@ impl Engine for Model {
         Ok(())
     }
 
-    fn forget(&mut self, before: Epoch) {
-        self.forgotten = self.forgotten.max(before);
+    fn forget(&mut self, before: Step) {
+        self.forgotten = self.forgotten.max(before.epoch);
     }
 
     fn spill_most(&mut self, parts: Option<u64>) {

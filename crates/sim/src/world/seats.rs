@@ -65,6 +65,7 @@ impl Seats {
     fn engine(&self, config: &Config) -> Box<dyn Simulated> {
         if self.scenario.real_engine {
             let mut dataflow = Dataflow::new(1, config.memory_budget).in_team(config.replica.team.clone());
+            dataflow.set_fuel(self.scenario.step_fuel);
             if self.scenario.spilling {
                 dataflow.spill_beyond(0, std::sync::Arc::new(self.bucket.clone()));
             }

@@ -24,6 +24,7 @@ use freshet_protocol::control::Saved;
 use freshet_protocol::engine::Engine;
 use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::runs::{RunChange, RunError, RunJob};
+use freshet_protocol::step::Step;
 use freshet_protocol::{Epoch, Extent, Kind, Vnode};
 use freshet_store::{Block, Room};
 
@@ -56,8 +57,8 @@ pub fn distinct_links(chains: &Chains) -> BTreeSet<Extent> {
 
 #[derive(Default)]
 pub struct Save {
-    pub after: Epoch,
-    pub upto: Epoch,
+    pub after: Step,
+    pub upto: Step,
     pub late_rows: u64,
     /// At `after`.
     pub chains: Chains,
@@ -102,7 +103,7 @@ pub struct Part {
 
 /// What the engine must be told once the log has named a part.
 pub struct Adoption {
-    pub checkpoint: Epoch,
+    pub checkpoint: Step,
     /// What its flushes and merges did to the sorted runs.
     pub changes: Vec<RunChange>,
     pub includes_merges: bool,
@@ -169,7 +170,7 @@ impl Save {
 }
 
 impl Captured {
-    pub fn epoch(&self) -> Epoch {
+    pub fn step(&self) -> Step {
         self.save.upto
     }
 
@@ -183,8 +184,17 @@ impl Captured {
     pub async fn upload(self, destination: Destination) -> Result<Part, RunError> {
         let section_bytes = self.sections.values().map(|section| section.len() as u64).sum::<u64>();
         let (spare_room, frees_room) = (self.save.spare_room(section_bytes + self.flush_bytes), self.save.frees_room);
-        let Save { upto, late_rows, mut chains, changed_bytes, chain_links_max, merged, merging_since, sweep, .. } =
-            self.save;
+        let Save {
+            upto: step @ Step { epoch: upto, .. },
+            late_rows,
+            mut chains,
+            changed_bytes,
+            chain_links_max,
+            merged,
+            merging_since,
+            sweep,
+            ..
+        } = self.save;
         let (store, includes_merges) = (destination.store.clone(), !merged.is_empty());
         let changes = [merged, destination.clone().run(self.flushes, upto).await?].concat();
         for change in &changes {
@@ -240,9 +250,9 @@ impl Captured {
         store.put_all(objects, frees_room).await;
         // The leader checks that the index is in the real store. A copy may have stood in its place for another upload.
         store.check_objects(&others).await.map_err(|error| RunError(error.to_string()))?;
-        let adoption = Adoption { checkpoint: upto, changes, includes_merges, may_compact: chain_links_max.is_some() };
+        let adoption = Adoption { checkpoint: step, changes, includes_merges, may_compact: chain_links_max.is_some() };
         Ok(Part {
-            saved: Saved { epoch: upto, index, late_rows, journal_bytes: self.journal_bytes },
+            saved: Saved { step, index, late_rows, journal_bytes: self.journal_bytes },
             chains,
             changed_bytes,
             sweep,
@@ -276,7 +286,7 @@ mod tests {
     const VNODE: Vnode = Vnode(7);
 
     async fn save(store: &Store, chains: Chains, epoch: u8) -> Chains {
-        let (after, upto) = (Epoch(u64::from(epoch) - 1), Epoch(epoch.into()));
+        let (after, upto) = (Epoch(u64::from(epoch) - 1).into(), Epoch(epoch.into()).into());
         let save = Save { after, upto, chains, changed_bytes: 1, chain_links_max: Some(64), ..Save::default() };
         let captured =
             Captured { save, sections: [(VNODE, vec![epoch].into())].into(), may_merge: true, ..Captured::default() };
@@ -326,7 +336,7 @@ mod tests {
             let words = if epoch == 1 { 5000 } else { 50 };
             let section = || (0..words).flat_map(|_| store.nonce().to_le_bytes()).collect();
             let sections = Vnode::all().take(1000).map(|vnode| (vnode, section())).collect();
-            let save = Save { upto: Epoch(epoch), chains, ..Save::default() };
+            let save = Save { upto: Epoch(epoch).into(), chains, ..Save::default() };
             let captured = Captured { save, sections, ..Captured::default() };
             let part = captured.upload(destination(&store, Arrangement::default())).await.unwrap();
             index_bytes.push(part.saved.index.len);
@@ -353,7 +363,8 @@ mod tests {
         for epoch in 2..=20 {
             chains = save(&store, chains, epoch).await;
         }
-        let save = Save { after: Epoch(20), upto: Epoch(21), chains, changed_bytes: 1, ..Save::default() };
+        let save =
+            Save { after: Epoch(20).into(), upto: Epoch(21).into(), chains, changed_bytes: 1, ..Save::default() };
         assert_eq!(rewrite::due(&save, 64, |_| 20), [VNODE]);
     }
 }

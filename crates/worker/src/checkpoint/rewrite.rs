@@ -26,7 +26,7 @@ pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vn
     for (&vnode, chain) in save.chains.iter().filter(|(_, chain)| !chain.links.is_empty()) {
         let waste = (chain.bytes as f64 - size(vnode) as f64) / (WASTE_MAX * size(vnode) as f64 + SLACK_BYTES);
         let length = chain.links.len() as f64 / links_max as f64;
-        let age = (save.upto.0 - chain.since.0) as f64 / CHAIN_EPOCHS_MAX;
+        let age = (save.upto.epoch.0 - chain.since.0) as f64 / CHAIN_EPOCHS_MAX;
         // Limits differ between vnodes, or all would come due in the same checkpoint.
         let urgency = waste.max(length).max(age) / (1.0 - f64::from(vnode.0 % 64) / 256.0);
         if urgency >= 1.0 {
@@ -65,7 +65,7 @@ mod tests {
             .take(vnodes)
             .map(|vnode| (vnode, Chain { since: Epoch(1), bytes, links: vec![link], runs: Vec::new() }))
             .collect();
-        let save = Save { after: Epoch(1), upto: Epoch(2), chains, changed_bytes, ..Save::default() };
+        let save = Save { after: Epoch(1).into(), upto: Epoch(2).into(), chains, changed_bytes, ..Save::default() };
         due(&save, 64, |_| size).len()
     }
 

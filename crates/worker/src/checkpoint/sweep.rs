@@ -65,7 +65,7 @@ impl Sweep {
         let (stored, wasted) = stored_and_wasted(save, &size);
         self.residue = self.residue.min(wasted);
         if self.is_due(room, stored, wasted) {
-            self.since.get_or_insert(save.upto);
+            self.since.get_or_insert(save.upto.epoch);
         }
         let Some(since) = self.since else { return Vec::new() };
         let old = save.chains.iter().filter(|(_, chain)| !chain.links.is_empty() && chain.since < since);
@@ -112,7 +112,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let store = freshet_store::Found::at(directory.path().to_str().unwrap()).await.unwrap().store;
         let vnodes = Vec::from_iter((0..128).map(Vnode));
-        let mut chains = rewrite(&store, Save { upto: Epoch(1), ..Save::default() }, &vnodes, 64 * KIB).await;
+        let mut chains = rewrite(&store, Save { upto: Epoch(1).into(), ..Save::default() }, &vnodes, 64 * KIB).await;
         let stored = |chains: &Chains| {
             let links = chains.values().flat_map(|chain| &chain.links);
             let ends: BTreeSet<(ObjectKey, u64)> = links.map(|it| (it.object, it.offset + u64::from(it.len))).collect();
@@ -123,7 +123,7 @@ mod tests {
         let (capacity, size, mut sweep) = (stored(&chains) + 512 * KIB, |_| 16 * KIB, Sweep::default());
         for epoch in 2..8 {
             let room = Room { for_batches: 0, for_checkpoint: capacity - stored(&chains), for_freeing: 0 };
-            let save = Save { upto: Epoch(epoch), chains, room: Some(room), ..Save::default() };
+            let save = Save { upto: Epoch(epoch).into(), chains, room: Some(room), ..Save::default() };
             let whole = sweep.step(&save, size);
             assert!(whole.len() as u64 * 16 * KIB <= room.for_checkpoint);
             chains = rewrite(&store, save, &whole, 16 * KIB).await;
@@ -136,11 +136,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let store = freshet_store::Found::at(directory.path().to_str().unwrap()).await.unwrap().store;
         let vnodes = Vec::from_iter((0..32).map(Vnode));
-        let chains = rewrite(&store, Save { upto: Epoch(1), ..Save::default() }, &vnodes, 64 * KIB).await;
+        let chains = rewrite(&store, Save { upto: Epoch(1).into(), ..Save::default() }, &vnodes, 64 * KIB).await;
         let room = Room { for_batches: 0, for_checkpoint: 0, for_freeing: 64 * KIB };
         let plan = |size, dropped_bytes| {
             let (chains, chain_links_max) = (chains.clone(), Some(64));
-            let mut save = Save { upto: Epoch(2), chains, chain_links_max, room: Some(room), ..Save::default() };
+            let mut save = Save { upto: Epoch(2).into(), chains, chain_links_max, room: Some(room), ..Save::default() };
             let whole = save.choose_rewrites(|_| size, dropped_bytes);
             (save.frees_room, whole.len())
         };

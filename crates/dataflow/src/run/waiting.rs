@@ -1,0 +1,185 @@
+//! Holds a stage's work within its fuel, by leaving records for later steps.
+//!
+//! A lane that has work left after a stage says so to all lanes, with a record to the shared vnode. From then on the step
+//! *is behind*: the operators of deeper stages put their records aside, and the part will have another round. So the
+//! shallowest stage with work left goes first, and when an operator's turn comes it has all its records.
+
+use arrow::array::AsArray;
+use freshet_operators::{Record, Records};
+use freshet_plan::{Op, Task};
+use freshet_protocol::Vnode;
+use freshet_protocol::step::Fuel;
+use freshet_rows::{Batch, Changes, Codec, varint};
+use freshet_state::State;
+
+use super::{Emitter, Run};
+use crate::circuit::{Port, Role};
+use crate::lane::Stop;
+use crate::unfinished;
+use crate::unfinished::pace::Pace;
+use crate::unfinished::queue::Queue;
+
+impl Run<'_> {
+    /// Whether a vertex may get none of its records in this step.
+    fn must_wait(&self, vertex: usize) -> bool {
+        let Pace::Waits { for_all_input, .. } = self.circuit.paces[vertex] else { return false };
+        self.flight.is_behind || for_all_input && !self.flight.step.is_of_last_part()
+    }
+
+    /// No barrier follows the last stage, so that may defer work only if another round is due anyway.
+    pub(super) fn may_defer(&self, vertex: usize) -> bool {
+        self.circuit.paces[vertex] != Pace::AtOnce
+            && (self.circuit.vertices[vertex].stage < self.circuit.depth() || self.flight.is_behind)
+    }
+
+    pub(super) fn has_queue(&self, vertex: usize) -> bool {
+        self.flight.queues.get(&vertex).is_some_and(|queue| !queue.is_empty())
+    }
+
+    pub(super) fn has_backlog(&self, vertex: usize) -> bool {
+        self.must_wait(vertex) || self.has_queue(vertex)
+    }
+
+    /// The vertices of a stage that have records from earlier steps, and may work on them.
+    pub(super) fn due_queues(&self, stage: usize) -> Vec<usize> {
+        let queued = self.flight.queues.keys().copied().filter(|vertex| self.circuit.vertices[*vertex].stage == stage);
+        queued.filter(|vertex| self.has_queue(*vertex) && !self.must_wait(*vertex)).collect()
+    }
+
+    /// Moves the records that have come for a vertex to its queue, unless it is to get them all now.
+    pub(super) fn put_aside(&mut self, vertex: usize, records: &mut Vec<Record>, state: &mut State) {
+        if !matches!(self.circuit.paces[vertex], Pace::Waits { .. }) || records.is_empty() {
+            return;
+        }
+        let (bytes, fuel) = (records.iter().map(|record| record.bytes.len()).sum::<usize>(), self.flight.fuel);
+        // Senders that have used up their fuel have passed it a little.
+        let fits = records.len() as u64 / 2 <= fuel.rows && bytes as u64 / 2 <= fuel.bytes;
+        if fits && !self.flight.fuel_left.is_empty() && !self.has_backlog(vertex) {
+            return;
+        }
+        self.begin_receiving(records.len(), bytes);
+        let Role::Stateful(operator) = &*self.circuit.vertices[vertex].role.borrow() else {
+            unreachable!("only operators wait")
+        };
+        let queue = self.flight.queues.entry(vertex).or_default();
+        for record in records.drain(..) {
+            queue.push(record, Some(operator.turn(&record)), fuel);
+        }
+        self.store_queue(vertex, state);
+        self.end_receiving();
+    }
+
+    fn store_queue(&mut self, vertex: usize, state: &mut State) {
+        let (node, step) = (unfinished::node(self.flight.epoch), self.flight.step);
+        if let Some(queue) = self.flight.queues.get_mut(&vertex) {
+            queue.store(self.circuit.vertices[vertex].node, step, state.tables(node, step));
+        }
+    }
+
+    /// Takes the records that an operator is to get now out of its queue. They burn `intake`, which a stage's operators share.
+    pub(super) fn take_queued(&mut self, vertex: usize, intake: &mut Fuel, state: &mut State) -> Vec<u8> {
+        if !self.has_queue(vertex) || self.must_wait(vertex) {
+            return Vec::new();
+        }
+        if self.flight.fuel_left.is_empty() {
+            *intake = self.flight.fuel_left;
+        }
+        let (fuel, pace) = (self.flight.fuel, self.circuit.paces[vertex]);
+        let splits = matches!(pace, Pace::Waits { splits_vnodes: true, .. });
+        self.take(vertex, state, intake, |turn| if splits && turn.is_some() { fuel } else { Fuel::UNLIMITED })
+    }
+
+    /// As [`Queue::take`].
+    fn take(
+        &mut self,
+        vertex: usize,
+        state: &mut State,
+        fuel: &mut Fuel,
+        vnode_fuel: impl Fn(Option<u8>) -> Fuel,
+    ) -> Vec<u8> {
+        let tables = state.tables(unfinished::node(self.flight.epoch), self.flight.step);
+        let queue: &mut Queue = self.flight.queues.entry(vertex).or_default();
+        queue.take(self.circuit.vertices[vertex].node, tables, fuel, vnode_fuel)
+    }
+
+    pub(super) fn defer(&mut self, vertex: usize, vnode: Vnode, bytes: &[u8]) {
+        assert!(self.may_defer(vertex) && vnode != Vnode::SHARED && self.owned[vnode.index()]);
+        self.flight.queues.entry(vertex).or_default().push(Record { vnode, bytes }, None, self.flight.fuel);
+    }
+
+    fn input_codec(&self, vertex: usize) -> Codec {
+        let Port { vertex, index } = self.circuit.vertices[vertex].inputs[0];
+        Codec::rows(&self.circuit.vertices[vertex].outputs[index].types)
+    }
+
+    /// A transform has no vnodes of its own, so any of this lane's will do.
+    pub(super) fn defer_rows(&mut self, vertex: usize, rows: &Batch, done: u64) {
+        let mut record = Vec::new();
+        varint::put(&mut record, done);
+        record.extend_from_slice(Changes::from_batch(&self.input_codec(vertex), rows).as_bytes());
+        self.defer(vertex, self.flight.local_vnode.expect("a lane without vnodes always has fuel"), &record);
+    }
+
+    fn task_of(&self, vertex: usize) -> Option<&Task> {
+        self.circuit.graph().nodes.get(&self.circuit.vertices[vertex].node).map(|node| &node.task)
+    }
+
+    /// Whether to defer a batch for a transform, which may make far more of it, since the stage has no fuel left.
+    pub(super) fn is_too_late_for(&self, vertex: usize, batch: &Batch) -> bool {
+        if !self.flight.fuel_left.is_empty() || !self.may_defer(vertex) || self.flight.local_vnode.is_none() {
+            return false;
+        }
+        let this = &self.circuit.vertices[vertex];
+        let is_plain = batch.columns.iter().all(|column| column.as_any_dictionary_opt().is_none());
+        is_plain
+            && match self.task_of(vertex) {
+                Some(Task::Op(Op::Project(_)) | Task::Select(_)) => true,
+                // In a deeper stage its rows have burnt the fuel of the operator that emitted them, and mostly shrink here.
+                Some(Task::Partials(_)) => this.stage == 0,
+                _ => false,
+            }
+    }
+
+    /// Has a transform go on with deferred rows, a page at a time, while the stage has fuel.
+    pub(super) fn resume_transform(&mut self, vertex: usize, state: &mut State) -> Result<(), Stop> {
+        self.flight.unflushed.insert(vertex);
+        let Role::Stateless(transform) = &mut *self.circuit.vertices[vertex].role.borrow_mut() else {
+            unreachable!("only a transform defers rows")
+        };
+        let (codec, least) = (self.input_codec(vertex), Fuel { rows: 1, bytes: 1 });
+        // These defer the same rows over and over, which must not earn credit each time.
+        let defers_again = matches!(self.task_of(vertex), Some(Task::Op(Op::Series { .. } | Op::Unnest(_))));
+        while !self.flight.fuel_left.is_empty() {
+            let (page, mut records) = (self.take(vertex, state, &mut { least }, |_| least), Vec::new());
+            if page.is_empty() {
+                break;
+            }
+            self.read_records(Records::new(&page), &mut records)?;
+            for Record { mut bytes, .. } in records {
+                let done = varint::take(&mut bytes).expect("deferred rows start with a number");
+                let rows = Changes::from_iter(Changes::read(bytes)).to_batch(&codec);
+                self.begin_step(rows.len());
+                self.earning(if defers_again { 0 } else { rows.len() }, 0, |run| {
+                    transform.resume(&rows, done, &mut Emitter::new(run, vertex))
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends a stage: stores what its vertices have deferred, and tells all lanes if that needs another round.
+    pub(super) fn announce_leftovers(&mut self, stage: usize, state: &mut State) {
+        let (due, depth) = (self.due_queues(stage), self.circuit.depth());
+        for &vertex in &due {
+            self.store_queue(vertex, state);
+        }
+        let speaks_for_last =
+            stage + 1 == depth && (self.flight.clears && stage == 0 || !self.due_queues(depth).is_empty());
+        if stage < depth && (speaks_for_last || !due.is_empty()) {
+            let node = unfinished::node(self.flight.epoch);
+            self.flight.send(self.layout, (node, node), None, stage + 1, |outbox| outbox.send(Vnode::SHARED, &[]));
+            self.flight.is_behind = true;
+        }
+        self.flight.fuel_left = self.flight.fuel;
+    }
+}
