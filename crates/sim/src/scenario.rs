@@ -190,7 +190,13 @@ impl Scenario {
     pub fn worker(&self, name: Name, pool: usize, threads: u16, memory_budget: u64) -> freshet_worker::Config {
         let usual = freshet_worker::Config::new(name.clone(), name, threads, memory_budget);
         let replica = Replica::of(&self.pools[pool].0);
-        freshet_worker::Config { replica, exchange: self.exchange, chain_links_max: self.chain_links_max, ..usual }
+        freshet_worker::Config {
+            replica,
+            exchange: self.exchange,
+            chain_links_max: self.chain_links_max,
+            step_checkpoint_interval: Duration::ZERO,
+            ..usual
+        }
     }
 
     pub fn coordinator(&self, name: Name) -> freshet_coordinator::Config {

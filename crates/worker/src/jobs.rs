@@ -30,9 +30,10 @@ const LOAD_BYTES_PER_THREAD: usize = 1024 * 1024;
 const PRESSED_READ_WINDOW: Duration = Duration::from_millis(150);
 /// Memory counts as full from this share of the budget on, which is a little before producers are held back.
 const FULL_PERCENT: u64 = 85;
-/// Unless memory is short, an epoch pauses for a checkpoint only after this long, and after so many times the last pause.
-const UNSAVED_STEPS_TIME_MIN: Duration = Duration::from_secs(2);
+/// Unless memory is short, an epoch pauses for a checkpoint only after so many times as long as the last pause.
 const WORK_PER_PAUSE: u32 = 4;
+/// A pause takes several round trips to the store, so none is asked for to free less memory than a step takes anyway.
+const PAUSE_BYTES_MIN: u64 = 4 << 20;
 /// The first of them waits for the last.
 const ANSWERS_A_JOB_MAX: usize = 16;
 
@@ -250,9 +251,11 @@ impl Worker {
             return;
         }
         let is_due = member.save_pending.is_some()
-            && member.committed_at.elapsed() > (member.pause_took * WORK_PER_PAUSE).max(UNSAVED_STEPS_TIME_MIN);
+            && member.committed_at.elapsed()
+                > (member.pause_took * WORK_PER_PAUSE).max(self.config.step_checkpoint_interval);
+        let is_pressed = self.vitals.wants_checkpoint && self.vitals.resident_bytes >= PAUSE_BYTES_MIN;
         let members = member.assignment.topology.hub_of.len();
-        member.pipeline.vote(is_due || self.vitals.wants_checkpoint, members, &mut member.exchange);
+        member.pipeline.vote(is_due || is_pressed, members, &mut member.exchange);
         member.voted_at = Instant::now();
     }
 

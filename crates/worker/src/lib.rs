@@ -59,6 +59,9 @@ pub struct Config {
     /// A vnode is saved whole once its chain has about this many links. Longer chains write less, and take more
     /// requests to load.
     pub chain_links_max: usize,
+    /// Unless memory is short, the least time from a checkpoint to one within an epoch. A crash or a move repeats about this
+    /// much of a large epoch. But a view that is stopped after such a checkpoint makes all workers load their state again.
+    pub step_checkpoint_interval: std::time::Duration,
     /// The local disk, through which the engine reads its sorted runs. Without one, as in the simulator, the worker
     /// starts no threads, and runs flushes and merges in its own task.
     pub cache: Option<Arc<DiskCache>>,
@@ -78,6 +81,7 @@ impl Config {
             memory_budget,
             exchange: Default::default(),
             chain_links_max: 128,
+            step_checkpoint_interval: std::time::Duration::from_secs(3),
             cache: None,
             clock: freshet_net::Clock::System,
             process: Process::default(),
