@@ -245,8 +245,7 @@ impl Facts {
         Vnode::all().filter(|vnode| tables.owns(*vnode)).min_by_key(rank).expect("records came for an owned vnode")
     }
 
-    fn append(&mut self, context: &Context, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let (tables, horizon) = (context.tables, self.horizon(context));
+    fn append(&mut self, tables: Tables, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let mut rows = Vec::with_capacity(records.len());
         for &Record { mut bytes, .. } in records {
             rows.push(StoredRow { count: varint::take_signed(&mut bytes).expect("a fact has a count"), bytes });
@@ -260,9 +259,8 @@ impl Facts {
                 let bytes = rows.iter().map(|row| row.bytes).collect();
                 let keys =
                     term.each(&decode(&self.shape.fact_types, bytes, |it| term.columns.contains(&it)), rows.len());
-                timed.extend(rows.iter().enumerate().filter_map(|(at, row)| Some((keys.ordinal(at)?, *row))));
+                timed.extend(rows.iter().enumerate().map(|(at, row)| (keys.ordinal(at).unwrap_or(0), *row)));
             }
-            timed.retain(|(term, _)| *term >= horizon);
             timed.sort_unstable_by_key(|(term, _)| *term);
             (terms, rows) = timed.into_iter().unzip();
         }
@@ -346,7 +344,7 @@ impl Operator for Facts {
         if self.expiry.is_some() {
             self.forget_expired(context, out)?;
         }
-        self.append(context, records, out)
+        self.append(context.tables, records, out)
     }
 
     fn division(&self) -> Division {
