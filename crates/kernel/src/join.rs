@@ -1,152 +1,152 @@
 //! Joins a chunk of facts to their shards' copies, and hands it to the readers that it concerns.
 //!
-//! Each distinct key is looked up once, and only the paths and columns are read that a concerned reader needs.
+//! Only the paths and the columns are read that a concerned reader needs.
 
-use std::sync::Arc;
-
-use arrow::array::{ArrayRef, DictionaryArray, UInt32Array};
-use arrow::compute::concat;
+use arrow::array::ArrayRef;
+use arrow::compute::take;
 use freshet_operators::{Emit, OverBudget, counts};
 use freshet_protocol::Vnode;
-use freshet_rows::{BATCH_BYTES_MAX, Batch};
+use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec};
 use freshet_rowstore::StoredRow;
-use freshet_state::Key;
-use hashbrown::HashMap;
 
-use crate::columns::{decode, unread};
+use crate::cache::{Cache, gather};
+use crate::columns::{split, unread};
+use crate::keys::StoredKeys;
 use crate::readers::{ReaderSets, Readers};
 use crate::shards::Shards;
 
 /// A batch is cut so that its columns would take no more than this if a reader copied out all its dimension values.
 const JOINED_BYTES_MAX: usize = 8 * BATCH_BYTES_MAX;
 
-/// Facts that are joined together. The three lists are equally long.
+/// Facts that are joined together.
 pub struct Chunk<'a> {
+    pub facts: &'a [StoredRow<'a>],
+    /// Of each fact.
     pub shards: &'a [Vnode],
-    pub rows: &'a [StoredRow<'a>],
-    /// The position of each fact's set among the `sets` of concerned readers.
-    pub concerns: &'a [u32],
+    /// For each row of the output, the position of its fact, and that of its readers among the `sets`.
+    pub picks: Vec<u32>,
+    pub concerns: Vec<u32>,
     pub sets: &'a ReaderSets,
-    /// The facts' columns, if they have been decoded for all readers already.
-    pub columns: Option<&'a [ArrayRef]>,
+    pub edited: Option<Edited<'a>>,
 }
 
-/// Copies of one path that are about to change, with their new versions.
-pub struct Pending<'a> {
+/// The path for whose edits a chunk is replayed.
+#[derive(Clone, Copy)]
+pub struct Edited<'a> {
     pub path: usize,
-    pub versions: HashMap<Key<'a>, &'a [u8]>,
-}
-
-/// The copies that a chunk reaches on one path. The first is a row of NULLs, for the facts that reach none.
-struct Reached {
-    /// For each row of the output, the position of its copy.
-    positions: UInt32Array,
-    shards: Vec<Vnode>,
-    columns: Vec<ArrayRef>,
-    /// The size of each copy.
-    sizes: Vec<usize>,
+    /// For each set of readers, the copy that its rows are joined to. The even ones are old, and their rows are retracted.
+    pub versions: &'a [&'a [u8]],
 }
 
 impl Shards<'_> {
-    /// Emits the facts. With `pending` edits, it retracts them as they were joined, and then adds them as they will be.
-    pub fn join(&self, chunk: &Chunk, pending: Option<&Pending>, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let (shape, interests) = (&self.plan.shape, &self.plan.interests);
-        let times = 1 + usize::from(pending.is_some());
-        let (concerned, concerns) = chunk.sets.columns(&chunk.concerns.repeat(times), interests.readers);
-        if !concerned.overlaps(&interests.running) {
+    pub fn join(&self, chunk: &Chunk, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (shape, interests, len) = (&self.plan.shape, &self.plan.interests, chunk.picks.len());
+        if len == 0 {
             return Ok(());
         }
-        let is_wanted = |column: usize| interests.facts.columns[column].overlaps(&concerned);
-        let decode = || decode(&shape.fact_types, chunk.rows.iter().map(|row| row.bytes).collect(), is_wanted);
-        let facts = chunk.columns.map_or_else(decode, <[ArrayRef]>::to_vec);
-
-        let mut columns = vec![unread(times * chunk.rows.len()); shape.width];
-        for (at, column) in facts.iter().enumerate().filter(|(at, _)| is_wanted(*at)) {
-            columns[at] = concat(&vec![&**column; times]).expect("a bounded chunk");
+        let cache = &mut *self.cache.borrow_mut();
+        if cache.footprint() > self.cache_bytes_max {
+            *cache = Cache::new(self.plan);
         }
-        let mut reached: Vec<Option<Reached>> = Vec::with_capacity(shape.paths.len());
-        for (at, (path, interest)) in shape.paths.iter().zip(&interests.paths).enumerate() {
-            if !interest.users.overlaps(&concerned) {
-                reached.push(None);
-                continue;
-            }
-            let parent = path.parent.map(|parent| reached[parent].as_ref().expect("its users use its parent"));
-            let own = self.reach(at, (chunk, &facts), parent, pending, &concerned);
-            let dictionary = DictionaryArray::new(own.positions.clone(), unread(own.shards.len()));
-            for ((value, values), users) in path.copied.iter().zip(&own.columns).zip(&interest.columns) {
-                if users.overlaps(&concerned) {
-                    columns[path.first_column + value] = Arc::new(dictionary.with_values(values.clone()));
+        let used_sets = chunk.sets.used(&chunk.concerns);
+        let concerned = chunk.sets.union(used_sets.iter().copied());
+        // The edited path's copies are known without the paths that lead to it.
+        let is_edited = |path| chunk.edited.is_some_and(|edited| edited.path == path);
+        let mut is_needed: Vec<bool> = interests.paths.iter().map(|it| it.readers.overlaps(&concerned)).collect();
+        for (at, path) in shape.paths.iter().enumerate().rev().filter(|(at, _)| !is_edited(*at)) {
+            path.parent.inspect(|parent| is_needed[*parent] |= is_needed[at]);
+        }
+
+        let roots = shape.roots().filter(|path| is_needed[*path] && !is_edited(*path));
+        let is_wanted = |column: usize| {
+            interests.facts.columns[column].overlaps(&concerned)
+                || roots.clone().any(|path| self.plan.keys[path].columns.contains(&column))
+        };
+        let fields = split(&shape.fact_types, chunk.facts.iter().map(|fact| fact.bytes).collect(), is_wanted);
+        let (mut columns, mut slots) = (vec![unread(len); shape.width], vec![Vec::new(); shape.paths.len()]);
+        for (at, path) in shape.paths.iter().enumerate().filter(|(at, _)| is_needed[*at]) {
+            slots[at] = match (chunk.edited, path.parent) {
+                (Some(Edited { versions, .. }), _) if is_edited(at) => {
+                    let (spare, mut of_set) = (cache.paths[at].spare_slots(used_sets.len()), vec![0; versions.len()]);
+                    cache.fill(self.plan, at, &spare, &Vec::from_iter(used_sets.iter().map(|set| versions[*set])));
+                    used_sets.iter().zip(spare).for_each(|(set, slot)| of_set[*set] = slot);
+                    gather(&of_set, &chunk.concerns)
                 }
-            }
-            reached.push(Some(own));
+                (_, Some(parent)) => {
+                    let link = shape.paths[parent].children.partition_point(|child| *child < at);
+                    gather(&cache.paths[parent].links[link], &slots[parent])
+                }
+                (_, None) => gather(&cache.referred_slots(self.plan, at, &fields, chunk.facts.len()), &chunk.picks),
+            };
+            self.fill_missing(cache, at, &slots[at], chunk);
+            let is_wanted = |column: usize| interests.paths[at].columns[column].overlaps(&concerned);
+            let put = |column: usize, values| columns[path.first_column + path.copied[column]] = values;
+            cache.paths[at].columns(&path.types, &slots[at], is_wanted, put);
         }
-        columns.extend(concerns);
+        self.add_own_columns(cache, chunk, fields, &concerned, &mut columns);
+        columns.extend(chunk.sets.columns(&chunk.concerns, &used_sets, interests.readers));
 
-        let added = chunk.rows.iter().map(|row| row.count);
-        let retracted = added.clone().take((times - 1) * chunk.rows.len()).map(|count| counts::multiply(count, -1));
-        let joined = Batch::new(columns, retracted.chain(added).collect::<Vec<i64>>());
-        if pending.is_some() {
-            out.replaying(joined.len());
+        let count = |(fact, set): (&u32, &u32)| {
+            let is_retracted = chunk.edited.is_some() && set % 2 == 0;
+            counts::multiply(chunk.facts[*fact as usize].count, if is_retracted { -1 } else { 1 })
+        };
+        let joined = Batch::new(columns, chunk.picks.iter().zip(&chunk.concerns).map(count).collect::<Vec<i64>>());
+        if chunk.edited.is_some() {
+            out.replaying(len);
         }
-        emit(joined, &reached.into_iter().flatten().collect::<Vec<_>>(), out)
+        emit(joined, cache, &slots, out)
     }
 
-    fn reach(
-        &self,
-        path: usize,
-        (chunk, facts): (&Chunk, &[ArrayRef]),
-        parent: Option<&Reached>,
-        pending: Option<&Pending>,
-        concerned: &Readers,
-    ) -> Reached {
-        let (columns, shards) = parent.map_or((facts, chunk.shards), |parent| (&parent.columns, &parent.shards));
-        let distinct = self.plan.keys[path].distinct(columns, shards);
-        let stored = distinct.stored(self.numbers[path]);
-        let (keys, edited) = (stored.hashed(), pending.filter(|pending| pending.path == path));
-
-        // For each key, the position of its copy as it is, and as it will be.
-        let (mut old, mut new) = (vec![0; distinct.shards.len()], vec![0; distinct.shards.len()]);
-        let (mut copies, mut shards) = (vec![&[][..]], vec![Vnode::default()]);
-        for (((at, shard, _), key), copy) in distinct.valid().zip(&keys).zip(self.copies_of(&keys)) {
-            let mut place = |copy| {
-                if <[u8]>::is_empty(copy) {
-                    return 0;
-                }
-                copies.push(copy);
-                shards.push(shard);
-                copies.len() as u32 - 1
-            };
-            old[at] = place(copy);
-            new[at] = edited.and_then(|edited| edited.versions.get(key)).map_or(old[at], |version| place(*version));
-        }
-
-        let len = chunk.rows.len();
-        let mut positions = Vec::with_capacity(2 * len);
-        for (half, of_key) in [old, new].iter().enumerate().take(1 + usize::from(pending.is_some())) {
-            let of_row = distinct.of_row.iter().map(|key| of_key[*key as usize]);
-            match parent {
-                None => positions.extend(of_row),
-                Some(parent) => {
-                    let of_parent: Vec<u32> = of_row.collect();
-                    let rows = &parent.positions.values()[half * len..][..len];
-                    positions.extend(rows.iter().map(|position| of_parent[*position as usize]));
-                }
+    /// Reads the copies that the cache lacks. `slots` has that of each row of the output.
+    fn fill_missing(&self, cache: &mut Cache, path: usize, slots: &[u32], chunk: &Chunk) {
+        let (own, mut missing, mut shards) = (&mut cache.paths[path], Vec::new(), Vec::new());
+        for (row, slot) in slots.iter().enumerate() {
+            if !own.is_filled[*slot as usize] {
+                own.is_filled[*slot as usize] = true;
+                missing.push(*slot);
+                shards.push(chunk.shards[chunk.picks[row] as usize]);
             }
         }
-        let (sizes, users) = (copies.iter().map(|copy| copy.len()).collect(), &self.plan.interests.paths[path].columns);
-        let columns = decode(&self.plan.shape.paths[path].types, copies, |column| users[column].overlaps(concerned));
-        Reached { positions: positions.into(), shards, columns, sizes }
+        if !missing.is_empty() {
+            let key = |slot: &u32| if self.plan.terms[path].is_some() { &[] } else { own.key(*slot) };
+            let stored = StoredKeys::new(self.numbers[path], shards.into_iter().zip(missing.iter().map(key)));
+            cache.fill(self.plan, path, &missing, &Vec::from_iter(self.copies_of(&stored.hashed())));
+        }
+    }
+
+    fn add_own_columns(
+        &self,
+        cache: &mut Cache,
+        chunk: &Chunk,
+        fields: Vec<Vec<&[u8]>>,
+        concerned: &Readers,
+        columns: &mut [ArrayRef],
+    ) {
+        let picks = arrow::array::UInt32Array::from(chunk.picks.clone());
+        for (at, mut fields) in fields.into_iter().enumerate() {
+            if !self.plan.interests.facts.columns[at].overlaps(concerned) {
+                continue;
+            }
+            let (ty, dictionary) = (self.plan.shape.fact_types[at], &mut cache.facts[at]);
+            columns[at] = match dictionary.as_mut().and_then(|it| Some((it.codes(&fields)?, it))) {
+                Some((codes, dictionary)) => dictionary.column(ty, gather(&codes, &chunk.picks)),
+                None => {
+                    *dictionary = None;
+                    take(&Codec::rows(&[ty]).take_columns(&mut fields)[0], &picks, None).expect("a bounded chunk")
+                }
+            };
+        }
     }
 }
 
-fn emit(joined: Batch, reached: &[Reached], out: &mut dyn Emit) -> Result<(), OverBudget> {
-    let widest: usize = reached.iter().filter_map(|path| path.sizes.iter().max()).sum();
-    if widest * joined.len() <= JOINED_BYTES_MAX {
+fn emit(joined: Batch, cache: &Cache, slots: &[Vec<u32>], out: &mut dyn Emit) -> Result<(), OverBudget> {
+    let paths = || cache.paths.iter().zip(slots).filter(|(_, slots)| !slots.is_empty());
+    if paths().map(|(path, _)| path.widest).sum::<usize>() * joined.len() <= JOINED_BYTES_MAX {
         return out.emit(0, joined);
     }
     let (mut start, mut bytes) = (0, 0);
     for row in 0..joined.len() {
-        bytes += reached.iter().map(|path| path.sizes[path.positions.value(row) as usize]).sum::<usize>();
+        bytes += paths().map(|(path, slots)| path.row_bytes(slots[row])).sum::<usize>();
         if bytes >= JOINED_BYTES_MAX || row + 1 == joined.len() {
             out.emit(0, joined.slice(start..row + 1))?;
             (start, bytes) = (row + 1, 0);

@@ -1,16 +1,18 @@
 //! Takes a thread's shards through an epoch, in the order of the messages' [`tag`]s.
 
-use arrow::array::{ArrayRef, UInt32Array};
-use arrow::compute::take;
+use std::cell::RefCell;
+
+use arrow::array::ArrayRef;
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, counts};
 use freshet_plan::{Graph, NodeId, Stream};
-use freshet_protocol::Vnode;
+use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, varint};
 use freshet_rowstore::{Block, Presence, RowId, StoredRow};
 
+use crate::cache::Cache;
 use crate::columns::{decode, take_batch};
 use crate::join::Chunk;
-use crate::keys::KeyProgram;
+use crate::keys::{KeyProgram, Keys};
 use crate::message::{Audience, FactChange, Update, tag};
 use crate::readers::ReaderSets;
 use crate::registry::{Registration, register};
@@ -29,6 +31,9 @@ pub struct Kernel {
     plan: Plan,
     /// For each path, its number in the state. It is known from the first call on.
     numbers: Option<Vec<u64>>,
+    cache: RefCell<Cache>,
+    /// Of the last call.
+    epoch: Option<Epoch>,
 }
 
 /// All that a kernel knows without its state.
@@ -42,13 +47,18 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Decodes what the indexes of these paths need, and what any reader does if the facts are to be joined.
-    fn decode(&self, rows: &[StoredRow], paths: &[usize], are_joined: bool) -> Vec<ArrayRef> {
-        let is_wanted = |column: usize| {
-            let mut indexed = paths.iter().map(|path| self.terms[*path].as_ref().unwrap_or(&self.keys[*path]));
-            indexed.any(|key| key.columns.contains(&column))
-                || are_joined && self.interests.facts.columns[column].overlaps(&self.interests.running)
-        };
+    /// For each child of a path, the keys that some copies refer to.
+    pub fn child_keys(&self, path: usize, copies: Vec<&[u8]>) -> Vec<Keys> {
+        let (own, len) = (&self.shape.paths[path], copies.len());
+        let is_key = |column| own.children.iter().any(|child| self.keys[*child].columns.contains(&column));
+        let columns = decode(&own.types, copies, is_key);
+        own.children.iter().map(|child| self.keys[*child].each(&columns, len)).collect()
+    }
+
+    /// Decodes what the indexes of these paths need of some facts.
+    fn decode(&self, rows: &[StoredRow], paths: &[usize]) -> Vec<ArrayRef> {
+        let indexed = paths.iter().map(|path| self.terms[*path].as_ref().unwrap_or(&self.keys[*path]));
+        let is_wanted = |column: usize| indexed.clone().any(|key| key.columns.contains(&column));
         decode(&self.shape.fact_types, rows.iter().map(|row| row.bytes).collect(), is_wanted)
     }
 }
@@ -59,7 +69,8 @@ impl Kernel {
         let term = |term| KeyProgram::new(std::slice::from_ref(term));
         let terms = shape.paths.iter().map(|path| path.window.as_ref().map(term)).collect();
         let (interests, keys) = (Interests::new(graph, id, &shape, is_read), shape.key_programs());
-        Self { plan: Plan { shape, interests, keys, terms, append_only }, numbers: None }
+        let plan = Plan { shape, interests, keys, terms, append_only };
+        Self { cache: Cache::new(&plan).into(), plan, numbers: None, epoch: None }
     }
 }
 
@@ -101,7 +112,7 @@ impl Shards<'_> {
     ) -> Result<(), OverBudget> {
         let (ids, rows): (Vec<RowId>, Vec<StoredRow>) = self.pages.rows(shard, pages).into_iter().unzip();
         out.has_read(rows.len(), rows.iter().map(|row| row.bytes.len()).sum());
-        let columns = self.plan.decode(&rows, paths, false);
+        let columns = self.plan.decode(&rows, paths);
         for &path in paths {
             if self.plan.append_only {
                 self.index_block(path, shard, &ids, &columns, sign);
@@ -114,27 +125,25 @@ impl Shards<'_> {
 
     /// Begins to follow rows if `sign` is 1, and stops if it is -1. No fact reaches them at that moment.
     fn follow(&mut self, path: usize, copies: &[Update], sign: i64) {
-        let (own, keys) = (&self.plan.shape.paths[path], &self.plan.keys);
-        let is_key = |column| own.children.iter().any(|child| keys[*child].columns.contains(&column));
-        self.link(path, copies, &decode(&own.types, copies.iter().map(|copy| copy.row).collect(), is_key), &[sign]);
+        self.link(path, copies, &self.plan.child_keys(path, copies.iter().map(|copy| copy.row).collect()), &[sign]);
         self.set_copies(path, copies, sign > 0);
     }
 
     fn append(&mut self, shard: Vnode, block: Block, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (ids, rows): (Vec<RowId>, Vec<StoredRow>) = block.rows().unzip();
         let roots: Vec<usize> = self.plan.shape.roots().collect();
-        let columns = self.plan.decode(&rows, &roots, true);
+        let columns = self.plan.decode(&rows, &roots);
         self.pages.append(shard, block);
         roots.iter().for_each(|path| self.index_block(*path, shard, &ids, &columns, 1));
-        let (shards, concerns) = (&vec![shard; rows.len()], &vec![0; rows.len()]);
+        let (shards, concerns, picks) = (&vec![shard; rows.len()], vec![0; rows.len()], (0..rows.len() as u32).collect());
         let sets = &ReaderSets::repeat(&self.plan.interests.running, 1);
-        self.join(&Chunk { shards, rows: &rows, concerns, sets, columns: Some(&columns) }, None, out)
+        self.join(&Chunk { facts: &rows, shards, picks, concerns, sets, edited: None }, out)
     }
 
     fn change(&mut self, changes: &[FactChange], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (shards, rows): (Vec<Vnode>, Vec<StoredRow>) = changes.iter().map(|it| (it.shard, it.row)).unzip();
         let (roots, interests) = (Vec::from_iter(self.plan.shape.roots()), &self.plan.interests);
-        let (columns, mut stored) = (self.plan.decode(&rows, &roots, true), Vec::with_capacity(changes.len()));
+        let (columns, mut stored) = (self.plan.decode(&rows, &roots), Vec::with_capacity(changes.len()));
         for changes in changes.chunks(self.pages.0.prefetch_keys()) {
             self.pages.prefetch(changes.iter().map(|change| (change.shard, change.hash)));
             for &FactChange { shard, hash, row } in changes {
@@ -145,19 +154,18 @@ impl Shards<'_> {
         roots.iter().for_each(|path| self.index_changes(*path, &stored, &columns));
 
         // A retraction and an addition that make an update concern only the readers that can tell them apart.
-        let is_update = |old: &u32| {
-            let [old, new] = [changes[*old as usize], changes[*old as usize + 1]];
+        let is_update = |old: &usize| {
+            let [old, new] = [changes[*old], changes[old + 1]];
             (old.shard, old.hash) == (new.shard, new.hash) && new.row.count > 0 && old.row.count == -new.row.count
         };
-        let old: Vec<u32> = (0..changes.len() as u32 - 1).filter(is_update).collect();
-        let both = UInt32Array::from_iter_values(old.iter().copied().chain(old.iter().map(|row| row + 1)));
-        let versions: Vec<_> = columns.iter().map(|column| take(column, &both, None).expect("fewer rows")).collect();
-        let (mut sets, mut concerns) =
-            (interests.facts.concerned(&versions, old.len()), vec![old.len() as u32; rows.len()]);
+        let updated: Vec<usize> = (0..changes.len() - 1).filter(is_update).flat_map(|old| [old, old + 1]).collect();
+        let versions: Vec<&[u8]> = updated.iter().map(|at| rows[*at].bytes).collect();
+        let mut sets = interests.facts.concerned(&self.plan.shape.fact_types, &versions);
+        let mut of_fact = vec![sets.len() as u32; rows.len()];
         sets.push(&interests.running);
-        old.iter().zip(0..).for_each(|(row, set)| concerns[*row as usize..][..2].fill(set));
-        let chunk = Chunk { shards: &shards, rows: &rows, concerns: &concerns, sets: &sets, columns: Some(&columns) };
-        self.join(&chunk, None, out)
+        updated.iter().zip(0..).for_each(|(at, set)| of_fact[*at] = set);
+        let (picks, concerns) = (0..).zip(of_fact).filter(|(_, set)| sets.has_any(*set as usize)).unzip::<u32, _, _, _>();
+        self.join(&Chunk { facts: &rows, shards: &shards, picks, concerns, sets: &sets, edited: None }, out)
     }
 
     /// No reader wants the block's facts any more, so they go without a word.
@@ -234,13 +242,20 @@ impl Operator for Kernel {
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         if self.numbers.is_none() {
             let registration = register(context.tables.map(slot::REGISTRY), &self.plan.shape.ids());
-            Shards::open(&self.plan, &registration.numbers, context.tables).adapt(&registration, out)?;
+            Shards::open(&self.plan, &registration.numbers, &self.cache, context.tables).adapt(&registration, out)?;
             self.numbers = Some(registration.numbers);
         }
-        let mut shards = Shards::open(&self.plan, self.numbers.as_deref().unwrap_or_default(), context.tables);
+        // Between the steps of an epoch some shards may be ahead of others, and then their copies differ.
+        if self.epoch.replace(context.epoch) == Some(context.epoch) {
+            self.cache = Cache::new(&self.plan).into();
+        }
+        let numbers = self.numbers.as_deref().unwrap_or_default();
+        let mut shards = Shards::open(&self.plan, numbers, &self.cache, context.tables);
         records.sort_by_cached_key(|record| {
             let (tag, path) = phase(record);
-            u64::from(tag) << 32 | (path as u64) << 16 | u64::from(record.vnode.0)
+            // A replay that was cut short goes on where its path has its turn.
+            let rank = if tag == tag::CURSOR { tag::EDIT } else { tag };
+            u64::from(rank) << 48 | (path as u64) << 32 | u64::from(tag) << 16 | u64::from(record.vnode.0)
         });
         let mut has_fuel = true;
         for mut rest in records.chunk_by(|a, b| phase(a) == phase(b)) {

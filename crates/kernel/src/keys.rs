@@ -7,7 +7,7 @@ use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::NullBuffer;
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
-use freshet_plan::Expr;
+use freshet_plan::{Expr, ExprKind, Function, Type};
 use freshet_protocol::Vnode;
 use freshet_rows::{Codec, Distinct, Rows, varint};
 use freshet_scalar::Program;
@@ -20,6 +20,8 @@ pub struct KeyProgram {
     codec: Codec,
     /// The columns that it reads.
     pub columns: BTreeSet<usize>,
+    /// The column whose field in a row has the very bytes of the key, if there is one.
+    pub as_field: Option<usize>,
 }
 
 /// Encoded keys.
@@ -39,7 +41,17 @@ pub struct DistinctKeys {
 
 impl KeyProgram {
     pub fn new(key: &[Expr]) -> Self {
+        // Integers of all widths are encoded alike.
+        let is_integer = |expr: &Expr| matches!(expr.ty, Type::Int2 | Type::Int4 | Type::Int8);
+        let as_field = match key {
+            [only @ Expr { kind: ExprKind::Call(Function::Cast, from), .. }] if is_integer(only) => {
+                from[0].as_column().filter(|_| is_integer(&from[0]))
+            }
+            [only] => only.as_column().filter(|_| only.ty.has_one_form()),
+            _ => None,
+        };
         Self {
+            as_field,
             programs: key.iter().map(Program::compile).collect(),
             codec: Codec::keys(&Vec::from_iter(key.iter().map(|expr| expr.ty))),
             columns: key.iter().flat_map(Expr::columns).collect(),

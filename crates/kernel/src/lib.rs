@@ -3,9 +3,11 @@
 //! All their state is in ordinary tables, so they know nothing of rollback, moves, checkpoints or spilling. Start at
 //! `kernel`, which takes the shards through an epoch.
 
+mod cache;
 mod columns;
 mod dimension;
 mod facts;
+mod interner;
 mod join;
 mod kernel;
 mod keys;
@@ -16,6 +18,7 @@ mod replay;
 mod shape;
 mod shards;
 mod watch;
+mod window;
 
 use freshet_operators::{Built, Input};
 use freshet_plan::{Graph, NodeId, Stream, Task};

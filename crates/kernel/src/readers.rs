@@ -56,6 +56,15 @@ impl Readers {
         Self(vec![0; readers.div_ceil(64).max(1)])
     }
 
+    /// The empty set, among as many readers as this one.
+    pub fn cleared(&self) -> Self {
+        Self(vec![0; self.0.len()])
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.overlaps(self)
+    }
+
     pub fn insert(&mut self, reader: usize) {
         self.0[reader / 64] |= 1 << (reader % 64);
     }
@@ -67,6 +76,11 @@ impl Readers {
     #[inline]
     pub fn add_to(&self, set: &mut [u64]) {
         set.iter_mut().zip(&self.0).for_each(|(word, own)| *word |= own);
+    }
+
+    #[inline]
+    pub fn remove_from(&self, set: &mut [u64]) {
+        set.iter_mut().zip(&self.0).for_each(|(word, own)| *word &= !own);
     }
 }
 
@@ -111,17 +125,16 @@ impl ReaderSets {
         Readers(all)
     }
 
-    /// Takes out of each set the readers that both other lists have in theirs.
-    pub fn remove_common(&mut self, a: &Self, b: &Self) {
-        self.bits.iter_mut().zip(a.bits.iter().zip(&b.bits)).for_each(|(own, (a, b))| *own &= !(a & b));
+    /// The positions of the sets that occur among these.
+    pub fn used(&self, of_row: &[u32]) -> Vec<usize> {
+        let mut is_used = vec![false; self.len()];
+        of_row.iter().for_each(|set| is_used[*set as usize] = true);
+        (0..self.len()).filter(|set| is_used[*set]).collect()
     }
 
-    /// Given the set of each row: all readers that are concerned, and for each of so many readers a column of its rows.
-    pub fn columns(&self, of_row: &[u32], readers: usize) -> (Readers, Vec<ArrayRef>) {
-        let (len, mut is_used) = (of_row.len(), vec![false; self.len()]);
-        of_row.iter().for_each(|set| is_used[*set as usize] = true);
-        let used: Vec<usize> = (0..self.len()).filter(|set| is_used[*set]).collect();
-        let concerned = self.union(used.iter().copied());
+    /// For each of so many readers, a column that tells its rows. `of_row` has the set of each row, and `used` all those.
+    pub fn columns(&self, of_row: &[u32], used: &[usize], readers: usize) -> Vec<ArrayRef> {
+        let (len, concerned) = (of_row.len(), self.union(used.iter().copied()));
         let column = |bits| Arc::new(BooleanArray::new(bits, None)) as ArrayRef;
         let (mut columns, all_rows) = (vec![unread(len); readers], column(BooleanBuffer::new_set(len)));
         for (word, &some) in concerned.0.iter().enumerate() {
@@ -132,15 +145,25 @@ impl ReaderSets {
                 transposed(block)
             };
             let blocks: Vec<[u64; 64]> = of_row.chunks(64).take_while(|_| some != always).map(block).collect();
-            for bit in (0..64).filter(|bit| some >> bit & 1 == 1) {
-                columns[64 * word + bit] = if always >> bit & 1 == 1 {
+            let mut rest = some;
+            while rest != 0 {
+                // Readers that are in the same sets share one column.
+                let bit = rest.trailing_zeros() as usize;
+                let agreeing = |set: u64| if set >> bit & 1 == 1 { set } else { !set };
+                let mut alike = used.iter().fold(rest, |alike, set| alike & agreeing(self.get(*set)[word]));
+                rest &= !alike;
+                let rows = if always >> bit & 1 == 1 {
                     all_rows.clone()
                 } else {
                     column(BooleanBuffer::new(Vec::from_iter(blocks.iter().map(|block| block[bit])).into(), 0, len))
                 };
+                while alike != 0 {
+                    columns[64 * word + alike.trailing_zeros() as usize] = rows.clone();
+                    alike &= alike - 1;
+                }
             }
         }
-        (concerned, columns)
+        columns
     }
 }
 

@@ -9,7 +9,7 @@ use freshet_rows::BATCH_BYTES_MAX;
 use freshet_rowstore::RowId;
 
 use crate::columns::{decode, take_batch};
-use crate::join::{Chunk, Pending};
+use crate::join::{Chunk, Edited};
 use crate::keys::StoredKeys;
 use crate::message::Update;
 use crate::readers::ReaderSets;
@@ -18,7 +18,7 @@ use crate::shards::Shards;
 /// Facts are replayed in chunks of so many. Each reader pays a fixed cost for each chunk.
 const CHUNK_FACTS_MAX: usize = 16 * 1024;
 
-/// A fact to replay, and the position of the set of readers that it concerns.
+/// A fact to replay, and the position of the set of readers for which it is retracted. It is added for the next set.
 #[derive(Clone, Copy)]
 struct Found {
     id: RowId,
@@ -40,38 +40,25 @@ impl Shards<'_> {
     ) -> Result<Option<Cursor>, OverBudget> {
         let (types, interest) = (&self.plan.shape.paths[path].types, &self.plan.interests.paths[path]);
         let stored = StoredKeys::new(self.numbers[path], edits.iter().map(|edit| (edit.shard, edit.key)));
-        let (keys, new) = (stored.hashed(), edits.iter().map(|edit| edit.row));
-        let old: Vec<&[u8]> = self.copies_of(&keys).collect();
-        let both =
-            |len: usize| decode(types, old[..len].iter().copied().chain(new.clone().take(len)).collect(), |_| true);
-        let mut versions = both(edits.len());
-
-        let (sets, found) = if self.plan.terms[path].is_some() {
-            self.find_passed(path, edits, &old, from)
+        let versions: Vec<&[u8]> = self.copies_of(&stored.hashed()).zip(edits).flat_map(|(old, it)| [old, it.row]).collect();
+        let cursor = if self.plan.terms[path].is_some() {
+            let (sets, versions, found) = self.find_passed(path, edits, &versions, from);
+            self.replay(found, &sets, Edited { path, versions: &versions }, out)?
         } else {
-            let sets = interest.concerned(&versions, edits.len());
-            let found = self.find_referring(path, edits, &sets, from);
-            (sets, found)
+            let sets = interest.concerned(types, &versions);
+            self.replay(self.find_referring(path, edits, &sets, from), &sets, Edited { path, versions: &versions }, out)?
         };
-        let (mut cursor, mut done) = (None, edits.len());
-        if !found.is_empty() {
-            let pending = Pending { path, versions: keys.iter().copied().zip(new.clone()).collect() };
-            cursor = self.replay(found, &sets, &pending, out)?;
-        }
-        if let Some((shard, _)) = cursor {
-            done = edits.partition_point(|edit| edit.shard < shard);
-            versions = both(done);
-        }
-        if done > 0 {
-            self.link(path, &edits[..done], &versions, &[-1, 1]);
-            self.set_copies(path, &edits[..done], true);
-        }
+        let done = edits.partition_point(|edit| cursor.is_none_or(|(shard, _)| edit.shard < shard));
+        let keys = self.plan.child_keys(path, versions[..2 * done].to_vec());
+        self.link(path, &edits[..done], &keys, &[-1, 1]);
+        self.set_copies(path, &edits[..done], true);
         Ok(cursor)
     }
 
     /// The facts that reach those of the edited copies that concern anybody.
     fn find_referring(&self, mut path: usize, edits: &[Update], sets: &ReaderSets, from: RowId) -> Vec<Found> {
-        let concerning = edits.iter().zip(0..).filter(|(_, at)| sets.has_any(*at as usize));
+        let concerning = edits.iter().zip((0..).step_by(2));
+        let concerning = concerning.filter(|(_, old)| sets.has_any(*old as usize) || sets.has_any(*old as usize + 1));
         let mut front: Vec<(Vnode, &[u8], u32)> = concerning.map(|(edit, at)| (edit.shard, edit.key, at)).collect();
         loop {
             let stored = StoredKeys::new(self.numbers[path], front.iter().map(|(shard, key, _)| (*shard, *key)));
@@ -92,55 +79,73 @@ impl Shards<'_> {
         }
     }
 
-    /// The facts that a window's bounds pass, with the sets of readers that they refer to.
-    fn find_passed(&self, path: usize, edits: &[Update], old: &[&[u8]], from: RowId) -> (ReaderSets, Vec<Found>) {
-        let (mut sets, mut found) = (ReaderSets::repeat(&self.plan.interests.running, 0), Vec::new());
+    /// The facts that a window's bounds pass, after the sets of readers that they refer to and the version for each set.
+    fn find_passed<'v>(
+        &self,
+        path: usize,
+        edits: &[Update],
+        versions: &[&'v [u8]],
+        from: RowId,
+    ) -> (ReaderSets, Vec<&'v [u8]>, Vec<Found>) {
+        let (mut sets, mut of_sets) = (ReaderSets::repeat(&self.plan.interests.running, 0), Vec::new());
         let stored = StoredKeys::new(self.numbers[path], edits.iter().map(|edit| (edit.shard, edit.key)));
-        let (mut versions, mut ranges) = (Vec::new(), Vec::new());
-        for ((edit, old), key) in edits.iter().zip(old).zip(stored.hashed()) {
-            // Most shards have the same versions as the one before.
-            if versions != [*old, edit.row] {
-                versions = vec![*old, edit.row];
-                let columns = decode(&self.plan.shape.paths[path].types, versions.clone(), |_| true);
-                let passed = self.plan.interests.paths[path].passed(&columns);
-                passed.iter().for_each(|(_, readers)| sets.push(readers));
-                ranges = passed.into_iter().map(|(range, _)| range).collect();
+        let (mut known, mut ranges, mut found) = (&[][..], Vec::new(), Vec::new());
+        for (key, both) in stored.hashed().into_iter().zip(versions.chunks(2)) {
+            if std::mem::replace(&mut known, both) != both {
+                let columns = decode(&self.plan.shape.paths[path].types, both.to_vec(), |_| true);
+                ranges.clear();
+                for (range, sides) in self.plan.interests.paths[path].window.passed(&columns) {
+                    sides.iter().for_each(|readers| sets.push(readers));
+                    of_sets.extend(both);
+                    ranges.push(range);
+                }
             }
-            let first = sets.len() - ranges.len();
+            let (shard, first) = (key.vnode(), sets.len() - 2 * ranges.len());
             self.ranges.visit(key, &ranges, |id, range| {
-                found.extend((id >= from).then_some(Found { id, shard: edit.shard, concern: (first + range) as u32 }));
+                if id >= from {
+                    found.push(Found { id, shard, concern: (first + 2 * range) as u32 });
+                }
             });
         }
-        (sets, found)
+        (sets, of_sets, found)
     }
 
     fn replay(
         &self,
         mut found: Vec<Found>,
         sets: &ReaderSets,
-        pending: &Pending,
+        edited: Edited,
         out: &mut dyn Emit,
     ) -> Result<Option<Cursor>, OverBudget> {
         found.sort_unstable_by_key(|fact| (fact.shard, fact.id));
-        for (number, found) in found.chunks(CHUNK_FACTS_MAX).enumerate() {
+        let has_any: Vec<bool> = (0..sets.len()).map(|set| sets.has_any(set)).collect();
+        for (number, mut found) in found.chunks(CHUNK_FACTS_MAX).enumerate() {
             if number > 0 && !out.has_fuel() {
                 return Ok(Some((found[0].shard, found[0].id)));
             }
-            let rows = self.pages.read(&Vec::from_iter(found.iter().map(|fact| (fact.shard, fact.id))));
-            let (mut rest, mut found) = (&rows[..], found);
+            let facts = self.pages.read(&Vec::from_iter(found.iter().map(|fact| (fact.shard, fact.id))));
+            let mut rest = &facts[..];
             while !rest.is_empty() {
-                let rows = take_batch(&mut rest, usize::MAX, 2 * BATCH_BYTES_MAX, |row| row.bytes.len());
-                let found = found.split_off(..rows.len()).expect("each row was found");
-                let (shards, concerns): (Vec<_>, Vec<_>) = found.iter().map(|fact| (fact.shard, fact.concern)).unzip();
-                out.has_read(0, rows.iter().map(|row| row.bytes.len()).sum());
+                let facts = take_batch(&mut rest, usize::MAX, 2 * BATCH_BYTES_MAX, |fact| fact.bytes.len());
+                let found = found.split_off(..facts.len()).expect("each fact was found");
+                let (mut picks, mut concerns, mut len) = (vec![0; 2 * found.len()], vec![0; 2 * found.len()], 0);
+                for side in 0..2 {
+                    for (fact, at) in found.iter().zip(0..) {
+                        (picks[len], concerns[len]) = (at, fact.concern + side);
+                        len += usize::from(has_any[(fact.concern + side) as usize]);
+                    }
+                }
+                picks.truncate(len);
+                concerns.truncate(len);
+                out.has_read(0, facts.iter().map(|fact| fact.bytes.len()).sum());
                 // In a trial, the work that one edit causes adds up.
-                let has_one_cause = out.step().is_some() && concerns.iter().all(|concern| *concern == concerns[0]);
-                out.caused_by(has_one_cause.then(|| ChangeId(sets.get(concerns[0] as usize).as_ptr().addr())));
-                let chunk = Chunk { shards: &shards, rows, concerns: &concerns, sets, columns: None };
-                self.join(&chunk, Some(pending), out)?;
+                let has_one_cause = out.step().is_some() && found.iter().all(|fact| fact.concern == found[0].concern);
+                out.caused_by(has_one_cause.then(|| ChangeId::of(edited.versions[found[0].concern as usize + 1])));
+                let shards = &Vec::from_iter(found.iter().map(|fact| fact.shard));
+                self.join(&Chunk { facts, shards, picks, concerns, sets, edited: Some(edited) }, out)?;
+                out.caused_by(None);
             }
         }
-        out.caused_by(None);
         Ok(None)
     }
 }

@@ -1,15 +1,21 @@
 //! The tables of a kernel's shards: the facts, the copies of dimension rows, and the indexes that lead from a copy back to
 //! its facts.
 
+use std::cell::RefCell;
+
 use arrow::array::ArrayRef;
 use freshet_operators::{Emit, OverBudget};
 use freshet_protocol::Vnode;
 use freshet_rowstore::{Pages, Postings, Presence, Ranges, RowId};
 use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Tables};
 
+use crate::cache::Cache;
 use crate::kernel::Plan;
-use crate::keys::{StoredKeys, begins_with};
+use crate::keys::{Keys, StoredKeys, begins_with};
 use crate::message::Update;
+
+/// The size that a kernel's cache may reach while memory is plentiful.
+const CACHE_BYTES_MAX: usize = 16 << 20;
 
 /// The kernel and its facts share one node's tables. Each table is written by only one of the two, so it sees its epochs in
 /// order.
@@ -44,13 +50,18 @@ pub struct Shards<'a> {
     pub ranges: Ranges<'a>,
     /// For a longer path, the keys of the parent's copies that refer to each key.
     pub referrers: Index<'a>,
+    pub cache: &'a RefCell<Cache>,
+    /// The cache is dropped once it is larger than this.
+    pub cache_bytes_max: usize,
 }
 
 impl<'a> Shards<'a> {
-    pub fn open(plan: &'a Plan, numbers: &'a [u64], tables: Tables<'a>) -> Self {
+    pub fn open(plan: &'a Plan, numbers: &'a [u64], cache: &'a RefCell<Cache>, tables: Tables<'a>) -> Self {
         Self {
             plan,
             numbers,
+            cache,
+            cache_bytes_max: if tables.have_spilled() { CACHE_BYTES_MAX / 8 } else { CACHE_BYTES_MAX },
             pages: Pages(tables.map(slot::PAGES)),
             copies: tables.map(slot::COPIES),
             postings: Postings::new(tables.index(slot::POSTINGS)),
@@ -68,25 +79,24 @@ impl<'a> Shards<'a> {
     /// Stores copies, or removes them.
     pub fn set_copies(&mut self, path: usize, updates: &[Update], are_kept: bool) {
         let stored = StoredKeys::new(self.numbers[path], updates.iter().map(|update| (update.shard, update.key)));
-        let len = self.copies.prefetch_keys();
+        let (len, slots) = (self.copies.prefetch_keys(), &mut self.cache.borrow_mut().paths[path]);
         for (keys, updates) in stored.hashed().chunks(len).zip(updates.chunks(len)) {
             self.copies.prefetch(keys);
             for (key, update) in keys.iter().zip(updates) {
+                slots.invalidate(update.key);
                 if are_kept { self.copies.put(*key, update.row) } else { self.copies.remove(*key) }
             }
         }
     }
 
-    /// Notes what copies refer to. The columns have one version of all these copies for each of the `signs`, which tells
+    /// Notes what copies refer to. For each child, `keys` has one version of each copy for each of the `signs`, which tells
     /// whether that version comes or goes.
-    pub fn link(&mut self, path: usize, copies: &[Update], columns: &[ArrayRef], signs: &[i64]) {
-        let len = copies.len();
-        for &child in &self.plan.shape.paths[path].children {
-            let (keys, mut links) = (self.plan.keys[child].each(columns, signs.len() * len), Vec::new());
-            for (at, copy) in copies.iter().enumerate() {
-                if signs.len() == 1 || keys.get(at) != keys.get(len + at) {
-                    let link = |(version, sign): (usize, &i64)| Some((copy, keys.get(version * len + at)?, *sign));
-                    links.extend(signs.iter().enumerate().filter_map(link));
+    pub fn link(&mut self, path: usize, copies: &[Update], keys: &[Keys], signs: &[i64]) {
+        for (&child, keys) in self.plan.shape.paths[path].children.iter().zip(keys) {
+            let mut links = Vec::new();
+            for (first, copy) in (0..).step_by(signs.len()).zip(copies) {
+                if signs.len() == 1 || keys.get(first) != keys.get(first + 1) {
+                    links.extend((first..).zip(signs).filter_map(|(at, sign)| Some((copy, keys.get(at)?, *sign))));
                 }
             }
             let stored = StoredKeys::new(self.numbers[child], links.iter().map(|(copy, key, _)| (copy.shard, *key)));

@@ -1,20 +1,21 @@
 //! Finds the readers that an edit concerns.
 //!
 //! A reader *watches* the largest cheap expressions that it computes from one dimension alone, and the keys of the lookups
-//! that it follows. If it only tests `surge > 1.2`, an edit of `surge` from 1.3 to 1.4 replays nothing for it. Nor does an
-//! edit of a row that fails the reader's conditions both before and after.
+//! that it follows. If it only tests `surge > 1.2`, an edit of `surge` from 1.3 to 1.4 replays nothing for it. Nor are
+//! facts joined to a version of a row that fails the reader's conditions.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use arrow::array::{Array, ArrayRef, AsArray, make_comparator};
 use arrow::compute::SortOptions;
-use freshet_plan::{Expr, ExprKind, Function, Graph, NodeId, Stream};
+use freshet_plan::{Expr, ExprKind, Function, Graph, NodeId, Stream, Type};
+use freshet_rows::Codec;
 use freshet_scalar::{Program, can_fail};
 
-use crate::keys::KeyProgram;
+use crate::columns::{split, unread};
 use crate::readers::{ReaderSets, Readers, members};
 use crate::shape::Shape;
+use crate::window::Window;
 
 /// What all readers of a kernel take from its facts and from each path.
 pub struct Interests {
@@ -27,14 +28,13 @@ pub struct Interests {
 
 /// What they take from the facts, or from the copies of one path.
 pub struct Interest {
-    /// The readers that need anything of it, and those that need each column.
-    pub users: Readers,
+    /// The readers of any of its columns, and those of each.
+    pub readers: Readers,
     pub columns: Vec<Readers>,
     /// For each column, the readers that watch it as it is.
     watched_columns: Vec<Readers>,
     watches: Vec<Watch>,
-    /// Of a window.
-    bounds: Vec<(KeyProgram, Readers)>,
+    pub window: Window,
 }
 
 struct Watch {
@@ -55,6 +55,12 @@ fn is_cheap(expr: &Expr) -> bool {
     is_quick && args.iter().all(is_cheap)
 }
 
+/// The path that all columns of an expression come from, or `Some(None)` for the facts.
+fn only_origin(shape: &Shape, expr: &Expr) -> Option<Option<usize>> {
+    let mut origins = expr.columns().into_iter().map(|column| shape.origin(column).0);
+    origins.next().filter(|first| origins.all(|other| other == *first))
+}
+
 impl Interests {
     pub fn new(graph: &Graph, kernel: NodeId, shape: &Shape, is_read: &dyn Fn(Stream) -> bool) -> Self {
         let members = members(graph, kernel);
@@ -66,15 +72,14 @@ impl Interests {
             let mut unread: Vec<(&Expr, bool)> =
                 member.exprs().enumerate().map(|(at, expr)| (expr, at < member.filter.len())).collect();
             while let Some((expr, is_required)) = unread.pop() {
-                let mut origins = expr.columns().into_iter().map(|column| shape.origin(column).0);
-                let Some(origin) = origins.next() else { continue };
-                let is_whole = origins.all(|other| other == origin)
-                    && origin
-                        .is_some_and(|path| shape.paths[path].window.is_some() || is_cheap(expr) && !can_fail(expr));
+                let origin = only_origin(shape, expr);
+                let is_whole = (origin.flatten())
+                    .is_some_and(|path| shape.paths[path].window.is_some() || is_cheap(expr) && !can_fail(expr));
                 if let (ExprKind::Call(_, args), false) = (&expr.kind, is_whole) {
                     unread.extend(args.iter().map(|arg| (arg, false)));
                     continue;
                 }
+                let Some(origin) = origin else { continue };
                 let entry = watched.entry(origin).or_default().entry(expr.remap(&|column| shape.origin(column).1));
                 let sets = entry.or_insert_with(|| [none.clone(), none.clone()]);
                 sets[..=usize::from(is_required)].iter_mut().for_each(|set| set.insert(reader));
@@ -88,13 +93,21 @@ impl Interests {
         let mut facts = interest(None, shape.fact_types.len());
         let mut paths: Vec<Interest> =
             shape.paths.iter().enumerate().map(|(at, path)| interest(Some(at), path.types.len())).collect();
-        for (at, path) in shape.paths.iter().enumerate().rev() {
-            let followers = paths[at].users.clone();
+        let mut followers: Vec<Readers> = paths.iter().map(|path| path.readers.clone()).collect();
+        for path in shape.paths.iter().rev() {
+            let own = followers.pop().expect("each path has followers");
+            path.parent.inspect(|parent| own.add_to(&mut followers[*parent].0));
             let parent = path.parent.map_or(&mut facts, |parent| &mut paths[parent]);
-            followers.add_to(&mut parent.users.0);
-            for column in path.key.iter().flat_map(Expr::columns) {
-                followers.add_to(&mut parent.columns[column].0);
-                followers.add_to(&mut parent.watched_columns[column].0);
+            path.key.iter().flat_map(Expr::columns).for_each(|at| own.add_to(&mut parent.watched_columns[at].0));
+        }
+        for (reader, member) in members.iter().enumerate().filter(|(_, member)| is_read(member.stream)) {
+            for conjunct in member.filter {
+                if let ExprKind::Call(Function::Compare(comparison), sides) = &conjunct.kind
+                    && let Some(Some(path)) = only_origin(shape, &sides[1])
+                    && shape.paths[path].window.as_ref() == Some(&sides[0])
+                {
+                    paths[path].window.require(reader, *comparison, &sides[1].remap(&|column| shape.origin(column).1));
+                }
             }
         }
         Self { readers: members.len(), running, facts, paths }
@@ -103,92 +116,59 @@ impl Interests {
 
 impl Interest {
     fn new(watched: BTreeMap<Expr, [Readers; 2]>, width: usize, is_window: bool, none: &Readers) -> Self {
-        let by_column = vec![none.clone(); width];
-        let (users, columns) = (none.clone(), by_column.clone());
-        let mut this = Self { users, columns, watched_columns: by_column, watches: Vec::new(), bounds: Vec::new() };
+        let (columns, watched_columns) = (vec![none.clone(); width], vec![none.clone(); width]);
+        let mut this = Self { readers: none.clone(), columns, watched_columns, watches: Vec::new(), window: Window::default() };
         for (expr, [readers, requiring]) in watched {
             let columns: Vec<usize> = expr.columns().into_iter().collect();
-            readers.add_to(&mut this.users.0);
+            readers.add_to(&mut this.readers.0);
             columns.iter().for_each(|column| readers.add_to(&mut this.columns[*column].0));
             match expr.as_column() {
-                _ if is_window => this.bounds.push((KeyProgram::new(&[expr]), readers)),
-                Some(column) if requiring == *none => this.watched_columns[column] = readers,
+                _ if is_window => this.window.watch(expr, readers),
+                Some(column) if requiring.is_empty() => this.watched_columns[column] = readers,
                 _ => this.watches.push(Watch { program: Program::compile(&expr), columns, readers, requiring }),
             }
         }
         this
     }
 
-    fn nobody(&self) -> Readers {
-        Readers(vec![0; self.users.0.len()])
-    }
-
-    /// The readers that each of `len` edits concerns. The columns have all old versions, and then all new ones.
-    pub fn concerned(&self, columns: &[ArrayRef], len: usize) -> ReaderSets {
-        let empty = || ReaderSets::repeat(&self.nobody(), len);
-        let (mut concerned, mut has_changed) = (empty(), vec![false; columns.len()]);
-        for (at, column) in columns.iter().enumerate().filter(|(at, _)| self.columns[*at].overlaps(&self.users)) {
-            for edit in differing(column, len) {
+    /// For each of these versions, the readers that it concerns. Each edit has its old version, and then its new one.
+    pub fn concerned(&self, types: &[Type], versions: &[&[u8]]) -> ReaderSets {
+        let (len, fields) = (versions.len(), split(types, versions.to_vec(), |_| true));
+        let (mut concerned, mut has_changed) = (ReaderSets::repeat(&self.readers.cleared(), len), vec![false; types.len()]);
+        let mut add = |readers: &Readers, old: usize| (old..old + 2).for_each(|at| readers.add_to(concerned.get_mut(at)));
+        for (at, fields) in fields.iter().enumerate() {
+            for old in (0..len).step_by(2).filter(|old| fields[*old] != fields[old + 1]) {
                 has_changed[at] = true;
-                self.watched_columns[at].add_to(concerned.get_mut(edit));
+                add(&self.watched_columns[at], old);
             }
         }
+
+        let (mut columns, mut is_decoded) = (vec![unread(len); types.len()], vec![false; types.len()]);
+        let mut evaluate = |watch: &Watch| {
+            for &at in watch.columns.iter().filter(|at| !std::mem::replace(&mut is_decoded[**at], true)) {
+                columns[at] = Codec::rows(&[types[at]]).decode(fields[at].iter().copied()).remove(0);
+            }
+            let (values, failures) = watch.program.evaluate(&columns, len);
+            failures.is_empty().then_some(values)
+        };
         let mut results = vec![None; self.watches.len()];
         for (watch, result) in self.watches.iter().zip(&mut results) {
             if watch.columns.iter().any(|column| has_changed[*column]) {
-                let (values, failures) = watch.program.evaluate(columns, 2 * len);
-                let changed: Vec<usize> =
-                    if failures.is_empty() { differing(&values, len).collect() } else { (0..len).collect() };
-                changed.into_iter().for_each(|edit| watch.readers.add_to(concerned.get_mut(edit)));
-                *result = Some((values, failures.is_empty()));
+                // The comparison tells `-0` from `0`, and a day from 24 hours.
+                let comparator = |it: &ArrayRef| make_comparator(it, it, SortOptions::default()).expect("all types sort");
+                let compare = result.insert(evaluate(watch)).as_ref().map(comparator);
+                let differs = |old: &usize| compare.as_ref().is_none_or(|compare| compare(*old, old + 1).is_ne());
+                (0..len).step_by(2).filter(differs).for_each(|old| add(&watch.readers, old));
             }
         }
 
-        let (any, mut rejecting) = (concerned.union(0..len), [empty(), empty()]);
+        let any = concerned.union(0..len);
         for (watch, result) in self.watches.iter().zip(results).filter(|(watch, _)| watch.requiring.overlaps(&any)) {
-            let evaluate = || {
-                let (values, failures) = watch.program.evaluate(columns, 2 * len);
-                (values, failures.is_empty())
-            };
-            let (values, true) = result.unwrap_or_else(evaluate) else { continue };
+            let Some(values) = result.unwrap_or_else(|| evaluate(watch)) else { continue };
             let truths = values.as_boolean().values();
             let passing = values.nulls().map_or_else(|| truths.clone(), |valid| truths & valid.inner());
-            for row in (!&passing).set_indices() {
-                let is_new = usize::from(row >= len);
-                watch.requiring.add_to(rejecting[is_new].get_mut(row - is_new * len));
-            }
+            (!&passing).set_indices().for_each(|version| watch.requiring.remove_from(concerned.get_mut(version)));
         }
-        concerned.remove_common(&rejecting[0], &rejecting[1]);
         concerned
     }
-
-    /// The ordinals that a window's bounds pass as its row goes from the first of these two to the second. The ranges don't
-    /// overlap, and each comes with the readers that it concerns.
-    pub fn passed(&self, versions: &[ArrayRef]) -> Vec<(RangeInclusive<u64>, Readers)> {
-        let mut spans = Vec::new();
-        for (bound, readers) in &self.bounds {
-            let bounds = bound.each(versions, 2);
-            if bounds.get(0) != bounds.get(1) {
-                // A bound that is NULL says nothing of which facts are affected.
-                let (old, new) = bounds.ordinal(0).zip(bounds.ordinal(1)).unwrap_or((0, u64::MAX));
-                spans.push((old.min(new)..=old.max(new), readers));
-            }
-        }
-        let ends = spans.iter().flat_map(|(span, _)| [Some(*span.start()), span.end().checked_add(1)]);
-        let mut cuts: Vec<u64> = ends.flatten().collect();
-        cuts.sort_unstable();
-        cuts.dedup();
-        let piece = |(at, start): (usize, &u64)| {
-            let mut all = self.nobody();
-            spans.iter().filter(|(span, _)| span.contains(start)).for_each(|(_, readers)| readers.add_to(&mut all.0));
-            all.overlaps(&self.users).then(|| (*start..=cuts.get(at + 1).map_or(u64::MAX, |next| next - 1), all))
-        };
-        cuts.iter().enumerate().filter_map(piece).collect()
-    }
-}
-
-/// The edits whose two values in this column are not identical. The comparison tells `-0` from `0`, and a day from 24 hours.
-fn differing(column: &ArrayRef, len: usize) -> impl Iterator<Item = usize> + use<> {
-    let compare = make_comparator(column, column, SortOptions::default()).expect("every type has an order");
-    (0..len).filter(move |edit| compare(*edit, len + edit).is_ne())
 }

@@ -26,13 +26,6 @@ impl Field {
         Self { ty, descending, nulls_first, canonical: true }
     }
 
-    /// Moves each of these rows past the field at its front.
-    pub fn skip(self, rows: &mut [&[u8]]) {
-        for row in rows {
-            *row = &row[self.len(row)..];
-        }
-    }
-
     /// The single byte that encodes NULL. No encoded value begins with `0x00` or `0xff`, whether ascending or
     /// descending.
     pub(crate) fn null(self) -> u8 {

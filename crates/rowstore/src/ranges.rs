@@ -35,14 +35,15 @@ impl Ranges<'_> {
         }
     }
 
-    /// Visits the rows in each of these ranges, with the number of that range.
+    /// Visits the rows in each of these ranges, with the number of that range. The ranges must ascend, and not overlap.
     pub fn visit(&self, key: Key, ranges: &[RangeInclusive<u64>], mut visit: impl FnMut(RowId, usize)) {
         let (runs, mut width_bits) = (self.0.rows(key), 0);
         let first_from = |width_bits: u8| runs.range(Included(&[width_bits]), Unbounded).next();
         while let Some((first, _)) = first_from(width_bits) {
             width_bits = first[0];
             let width = u64::MAX.checked_shr(u64::BITS - u32::from(width_bits)).unwrap_or(0);
-            for (number, range) in ranges.iter().enumerate() {
+            for adjacent in ranges.chunk_by(|a, b| a.end() + 1 == *b.start()) {
+                let range = *adjacent[0].start()..=*adjacent[adjacent.len() - 1].end();
                 let mut from = [width_bits; 9];
                 from[1..].copy_from_slice(&range.start().saturating_sub(width).to_be_bytes());
                 for (run, _) in runs.range(Included(&from), Unbounded) {
@@ -51,9 +52,13 @@ impl Ranges<'_> {
                     if run[0] != width_bits || value > *range.end() {
                         break;
                     }
+                    let mut number = ranges.partition_point(|range| *range.end() < value);
                     while let Some((gap, step)) = varint::take(&mut rest).zip(varint::take_signed(&mut rest)) {
                         (value, id) = (value + gap, id.wrapping_add_signed(step));
                         if range.contains(&value) {
+                            while *ranges[number].end() < value {
+                                number += 1;
+                            }
                             visit(RowId(id), number);
                         }
                     }

@@ -131,6 +131,42 @@ impl Field {
         }
     }
 
+    /// Moves each of these rows past the field at its front.
+    pub fn skip(self, rows: &mut [&[u8]]) {
+        self.advance(rows, |_, _| {});
+    }
+
+    /// As [`Field::skip`], and returns the bytes of each field.
+    pub fn split_off<'a>(self, rows: &mut [&'a [u8]]) -> Vec<&'a [u8]> {
+        let mut fields = rows.to_vec();
+        self.advance(rows, |row, field| fields[row] = field);
+        fields
+    }
+
+    /// The common types have loops of their own.
+    #[inline(always)]
+    fn advance<'a>(self, rows: &mut [&'a [u8]], visit: impl FnMut(usize, &'a [u8])) {
+        #[inline(always)]
+        fn each<'a>(rows: &mut [&'a [u8]], mut visit: impl FnMut(usize, &'a [u8]), len: impl Fn(u8, &[u8]) -> usize) {
+            for (at, row) in rows.iter_mut().enumerate() {
+                if let Some(head) = row.first() {
+                    let (field, rest) = row.split_at(len(*head, row));
+                    visit(at, field);
+                    *row = rest;
+                }
+            }
+        }
+        let (null, mask) = (self.null(), self.mask());
+        match self.ty {
+            Type::Int4 | Type::Int8 | Type::Timestamp | Type::TimestampTz | Type::Numeric { .. } | Type::Bool => {
+                each(rows, visit, |head, _| 1 + usize::from(head != null) * int_tail(head ^ mask))
+            }
+            Type::Float8 => each(rows, visit, |head, _| 1 + usize::from(head != null) * 8),
+            Type::Text => each(rows, visit, |head, row| if head == null { 1 } else { text_len(row, mask) + 1 }),
+            _ => each(rows, visit, |_, row| self.len(row)),
+        }
+    }
+
     /// Decodes the field at the front of these bytes, and advances them past it.
     #[inline]
     pub fn take_value(self, bytes: &mut &[u8]) -> Value {

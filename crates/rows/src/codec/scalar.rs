@@ -133,15 +133,27 @@ pub fn put_text(out: &mut [u8], text: &[u8], len: usize) -> usize {
 /// The length of an encoded text, without its terminator.
 #[inline(always)]
 pub fn text_len(bytes: &[u8], mask: u8) -> usize {
-    bytes.iter().position(|byte| *byte == TEXT_END ^ mask).expect("a whole field")
+    let mut at = 0;
+    loop {
+        let ends = text_ends(word(&bytes[at..]) ^ each(mask));
+        if ends != 0 {
+            return at + ends.trailing_zeros() as usize / 8;
+        }
+        at += 8;
+    }
+}
+
+/// The lowest set bit is in the word's first byte that is a terminator.
+#[inline(always)]
+fn text_ends(word: u64) -> u64 {
+    (word ^ each(TEXT_END)).wrapping_sub(each(1)) & !word & each(0x80)
 }
 
 #[inline(always)]
 pub fn take_text(bytes: &mut &[u8], mask: u8, text: &mut Vec<u8>) {
     loop {
         let word = word(bytes) ^ each(mask);
-        // The lowest set bit of `ends` is in the first byte that is a terminator.
-        let ends = (word ^ each(TEXT_END)).wrapping_sub(each(1)) & !word & each(0x80);
+        let ends = text_ends(word);
         let len = ends.trailing_zeros() as usize / 8;
         let end = text.len() + len;
         text.extend_from_slice(&word.wrapping_sub(each(TEXT_SHIFT)).to_le_bytes());
@@ -155,6 +167,7 @@ pub fn take_text(bytes: &mut &[u8], mask: u8, text: &mut Vec<u8>) {
 }
 
 /// A word with this in each of its bytes.
+#[inline(always)]
 const fn each(byte: u8) -> u64 {
     u64::from_le_bytes([byte; 8])
 }

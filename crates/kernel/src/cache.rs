@@ -1,0 +1,234 @@
+//! The copies that a thread has used lately, in a form in which a join only has to index arrays.
+//!
+//! Each key of a path has a *slot*. By slot, the cache has the slots that the row refers to, and a code for each of its values.
+//! One cache serves all shards of a thread, since their copies of a row are equal. It is filled on demand, is never saved,
+//! and may be dropped between any two chunks.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, DictionaryArray, UInt32Array};
+use freshet_plan::Type;
+use freshet_rows::Codec;
+
+use crate::columns::{decode, split, unread};
+use crate::interner::Interner;
+use crate::kernel::Plan;
+
+/// A column is coded for as long as it has no more values than this, and they have no more bytes.
+const DICTIONARY_VALUES_MAX: usize = 1024;
+const DICTIONARY_BYTES_MAX: usize = 64 * 1024;
+
+pub struct Cache {
+    pub paths: Vec<Slots>,
+    /// For those of the facts' columns that are coded. Only text is worth it there.
+    pub facts: Vec<Option<Dictionary>>,
+}
+
+/// The values of a column.
+#[derive(Default)]
+pub struct Dictionary {
+    values: Interner,
+    /// It stays the same array until a value is added, so that readers can remember what they have computed from it.
+    decoded: Option<ArrayRef>,
+}
+
+/// The cache of one path. Slot 0 is for keys with a NULL.
+pub struct Slots {
+    keys: Interner,
+    pub is_filled: Vec<bool>,
+    /// Where each slot's row is among the `bytes`.
+    rows: Vec<Range<usize>>,
+    bytes: Vec<u8>,
+    pub widest: usize,
+    /// For each column that is coded, its values and each slot's code.
+    columns: Vec<Option<(Dictionary, Vec<u16>)>>,
+    /// For each of the path's children, the slot that each slot refers to.
+    pub links: Vec<Vec<u32>>,
+    /// Scratch space with a zero for each slot.
+    positions: Vec<u32>,
+}
+
+/// The items at these positions.
+#[inline]
+pub fn gather<T: Copy + Into<u32>>(items: &[T], positions: &[u32]) -> Vec<u32> {
+    positions.iter().map(|position| items[*position as usize].into()).collect()
+}
+
+impl Dictionary {
+    /// `None` once the column has too many values.
+    pub fn codes(&mut self, fields: &[&[u8]]) -> Option<Vec<u32>> {
+        let mut codes = Vec::with_capacity(fields.len());
+        for fields in fields.chunks(64) {
+            codes.extend(fields.iter().map(|field| self.values.code(field)));
+            if self.values.len() > DICTIONARY_VALUES_MAX || self.values.bytes() > DICTIONARY_BYTES_MAX {
+                return None;
+            }
+        }
+        Some(codes)
+    }
+
+    pub fn column(&mut self, ty: Type, codes: Vec<u32>) -> ArrayRef {
+        let len = self.values.len();
+        self.decoded.take_if(|decoded| decoded.len() < len);
+        let decode = || Codec::rows(&[ty]).decode((0..len as u32).map(|code| self.values.get(code))).remove(0);
+        let values = self.decoded.get_or_insert_with(decode).clone();
+        assert!((codes.iter().fold(0, |most, code| most.max(*code)) as usize) < len);
+        // SAFETY: every code is a position in the values. Arrow's own check of that is several times slower.
+        Arc::new(unsafe { DictionaryArray::new_unchecked(UInt32Array::from(codes), values) })
+    }
+}
+
+impl Slots {
+    fn new(columns: usize, children: usize) -> Self {
+        let mut this = Self {
+            keys: Interner::default(),
+            is_filled: vec![true],
+            rows: Vec::new(),
+            bytes: Vec::new(),
+            widest: 0,
+            columns: (0..columns).map(|_| Some(Default::default())).collect(),
+            links: vec![Vec::new(); children],
+            positions: Vec::new(),
+        };
+        this.slots(std::iter::empty());
+        this
+    }
+
+    /// The slot of each key.
+    #[inline]
+    pub fn slots<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>) -> Vec<u32> {
+        let slots = keys.map(|key| self.keys.code(key)).collect();
+        let len = self.keys.len();
+        if self.rows.len() < len {
+            self.is_filled.resize(len, false);
+            self.rows.resize(len, 0..0);
+            self.positions.resize(len, 0);
+            self.columns.iter_mut().flatten().for_each(|(_, codes)| codes.resize(len, 0));
+            self.links.iter_mut().for_each(|links| links.resize(len, 0));
+        }
+        slots
+    }
+
+    /// So many slots that no key leads to.
+    pub fn spare_slots(&mut self, len: usize) -> Vec<u32> {
+        let key = |number: u32| (number << 8 | u32::from(Interner::NULL[0])).to_le_bytes();
+        self.slots(Vec::from_iter((0..len as u32).map(key)).iter().map(|key| &key[..]))
+    }
+
+    /// The key's copy has changed, or is no longer kept up to date.
+    pub fn invalidate(&mut self, key: &[u8]) {
+        if let Some(slot) = self.keys.find(Self::name(key)) {
+            self.is_filled[slot as usize] = false;
+        }
+    }
+
+    /// A window's key is empty, and must not be taken for NULL.
+    #[inline]
+    pub fn name(key: &[u8]) -> &[u8] {
+        if key.is_empty() { &[0] } else { key }
+    }
+
+    pub fn key(&self, slot: u32) -> &[u8] {
+        self.keys.get(slot)
+    }
+
+    pub fn row_bytes(&self, slot: u32) -> usize {
+        self.rows[slot as usize].len()
+    }
+
+    /// Visits the wanted columns of the rows in these slots, as dictionaries.
+    pub fn columns(
+        &mut self,
+        types: &[Type],
+        slots: &[u32],
+        is_wanted: impl Fn(usize) -> bool,
+        mut visit: impl FnMut(usize, ArrayRef),
+    ) {
+        let mut uncoded = Vec::new();
+        for (at, column) in self.columns.iter_mut().enumerate().filter(|(at, _)| is_wanted(*at)) {
+            match column {
+                Some((dictionary, codes)) => visit(at, dictionary.column(types[at], gather(codes, slots))),
+                None => uncoded.push(at),
+            }
+        }
+        if uncoded.is_empty() {
+            return;
+        }
+        // The others are decoded once for each slot that occurs.
+        let mut distinct = vec![0];
+        let position = |&slot: &u32| {
+            let position = &mut self.positions[slot as usize];
+            if *position == 0 && slot != 0 {
+                *position = distinct.len() as u32;
+                distinct.push(slot);
+            }
+            *position
+        };
+        let positions = UInt32Array::from(slots.iter().map(position).collect::<Vec<u32>>());
+        distinct.iter().for_each(|slot| self.positions[*slot as usize] = 0);
+        let rows = distinct.iter().map(|slot| &self.bytes[self.rows[*slot as usize].clone()]).collect();
+        let values = decode(types, rows, |column| uncoded.contains(&column));
+        let dictionary = DictionaryArray::new(positions, unread(distinct.len()));
+        uncoded.into_iter().for_each(|at| visit(at, Arc::new(dictionary.with_values(values[at].clone()))));
+    }
+
+    fn footprint(&self) -> usize {
+        let each = size_of::<(bool, Range<usize>, u32)>() + 2 * self.columns.len() + 4 * self.links.len();
+        self.keys.footprint() + self.bytes.capacity() + self.rows.capacity() * each
+    }
+}
+
+impl Cache {
+    pub fn new(plan: &Plan) -> Self {
+        Self {
+            paths: plan.shape.paths.iter().map(|path| Slots::new(path.types.len(), path.children.len())).collect(),
+            facts: plan.shape.fact_types.iter().map(|ty| (*ty == Type::Text).then(Dictionary::default)).collect(),
+        }
+    }
+
+    pub fn footprint(&self) -> usize {
+        self.paths.iter().map(Slots::footprint).sum()
+    }
+
+    /// The slots that `len` facts or copies refer to on a path. `fields` must have the columns of its key.
+    pub fn referred_slots(&mut self, plan: &Plan, path: usize, fields: &[Vec<&[u8]>], len: usize) -> Vec<u32> {
+        let (key, slots) = (&plan.keys[path], &mut self.paths[path]);
+        if let Some(column) = key.as_field {
+            return slots.slots(fields[column].iter().copied());
+        }
+        if plan.terms[path].is_some() {
+            return slots.slots([Slots::name(&[])].into_iter()).repeat(len);
+        }
+        let types = plan.shape.paths[path].parent.map_or(&plan.shape.fact_types, |it| &plan.shape.paths[it].types);
+        let mut columns = vec![unread(len); types.len()];
+        for &at in &key.columns {
+            columns[at] = Codec::rows(&[types[at]]).decode(fields[at].iter().copied()).remove(0);
+        }
+        let keys = key.each(&columns, len);
+        slots.slots((0..len).map(|at| keys.get(at).map_or(Interner::NULL, Slots::name)))
+    }
+
+    /// Puts copies into slots.
+    pub fn fill(&mut self, plan: &Plan, path: usize, slots: &[u32], rows: &[&[u8]]) {
+        let fields = split(&plan.shape.paths[path].types, rows.to_vec(), |_| true);
+        for (at, child) in plan.shape.paths[path].children.iter().enumerate() {
+            let referred = self.referred_slots(plan, *child, &fields, rows.len());
+            slots.iter().zip(referred).for_each(|(slot, to)| self.paths[path].links[at][*slot as usize] = to);
+        }
+        let own = &mut self.paths[path];
+        for (column, fields) in own.columns.iter_mut().zip(&fields) {
+            let Some((dictionary, by_slot)) = column else { continue };
+            match dictionary.codes(fields) {
+                Some(codes) => slots.iter().zip(codes).for_each(|(slot, code)| by_slot[*slot as usize] = code as u16),
+                None => *column = None,
+            }
+        }
+        for (&slot, row) in slots.iter().zip(rows) {
+            own.rows[slot as usize] = own.bytes.len()..own.bytes.len() + row.len();
+            own.is_filled[slot as usize] = true;
+            own.bytes.extend_from_slice(row);
+            own.widest = own.widest.max(row.len());
+        }
+    }
+}
