@@ -7,7 +7,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, DictionaryArray, UInt32Array};
+use arrow::array::{ArrayRef, DictionaryArray};
+use arrow::datatypes::UInt32Type;
 use freshet_plan::Type;
 use freshet_rows::Codec;
 
@@ -55,12 +56,19 @@ pub fn gather<T: Copy + Into<u32>>(items: &[T], positions: &[u32]) -> Vec<u32> {
     positions.iter().map(|position| items[*position as usize].into()).collect()
 }
 
+fn dictionary(positions: Vec<u32>, values: ArrayRef) -> DictionaryArray<UInt32Type> {
+    let len = values.len() as u32;
+    assert!(positions.iter().fold(true, |all, position| all & (*position < len)));
+    // SAFETY: that is all that Arrow would check, several times more slowly.
+    unsafe { DictionaryArray::new_unchecked(positions.into(), values) }
+}
+
 impl Dictionary {
     /// `None` once the column has too many values.
     pub fn codes(&mut self, fields: &[&[u8]]) -> Option<Vec<u32>> {
         let mut codes = Vec::with_capacity(fields.len());
         for fields in fields.chunks(64) {
-            codes.extend(fields.iter().map(|field| self.values.code(field)));
+            self.values.add_codes(fields, &mut codes);
             if self.values.len() > DICTIONARY_VALUES_MAX || self.values.bytes() > DICTIONARY_BYTES_MAX {
                 return None;
             }
@@ -68,14 +76,19 @@ impl Dictionary {
         Some(codes)
     }
 
+    /// The code of a field if the first value stands for all that are not NULL.
+    fn presence(&mut self, field: &[u8]) -> u16 {
+        if self.values.len() == 1 {
+            self.codes(&[field]);
+        }
+        (!field.is_empty() && field != Interner::NULL).into()
+    }
+
     pub fn column(&mut self, ty: Type, codes: Vec<u32>) -> ArrayRef {
         let len = self.values.len();
         self.decoded.take_if(|decoded| decoded.len() < len);
         let decode = || Codec::rows(&[ty]).decode((0..len as u32).map(|code| self.values.get(code))).remove(0);
-        let values = self.decoded.get_or_insert_with(decode).clone();
-        assert!((codes.iter().fold(0, |most, code| most.max(*code)) as usize) < len);
-        // SAFETY: every code is a position in the values. Arrow's own check of that is several times slower.
-        Arc::new(unsafe { DictionaryArray::new_unchecked(UInt32Array::from(codes), values) })
+        Arc::new(dictionary(codes, self.decoded.get_or_insert_with(decode).clone()))
     }
 }
 
@@ -91,14 +104,14 @@ impl Slots {
             links: vec![Vec::new(); children],
             positions: Vec::new(),
         };
-        this.slots(std::iter::empty());
+        this.slots(&[]);
         this
     }
 
     /// The slot of each key.
-    #[inline]
-    pub fn slots<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>) -> Vec<u32> {
-        let slots = keys.map(|key| self.keys.code(key)).collect();
+    pub fn slots(&mut self, keys: &[&[u8]]) -> Vec<u32> {
+        let mut slots = Vec::with_capacity(keys.len());
+        self.keys.add_codes(keys, &mut slots);
         let len = self.keys.len();
         if self.rows.len() < len {
             self.is_filled.resize(len, false);
@@ -113,7 +126,7 @@ impl Slots {
     /// So many slots that no key leads to.
     pub fn spare_slots(&mut self, len: usize) -> Vec<u32> {
         let key = |number: u32| (number << 8 | u32::from(Interner::NULL[0])).to_le_bytes();
-        self.slots(Vec::from_iter((0..len as u32).map(key)).iter().map(|key| &key[..]))
+        self.slots(&Vec::from_iter(Vec::from_iter((0..len as u32).map(key)).iter().map(|key| &key[..])))
     }
 
     /// The key's copy has changed, or is no longer kept up to date.
@@ -156,20 +169,20 @@ impl Slots {
             return;
         }
         // The others are decoded once for each slot that occurs.
-        let mut distinct = vec![0];
-        let position = |&slot: &u32| {
-            let position = &mut self.positions[slot as usize];
-            if *position == 0 && slot != 0 {
-                *position = distinct.len() as u32;
-                distinct.push(slot);
-            }
-            *position
-        };
-        let positions = UInt32Array::from(slots.iter().map(position).collect::<Vec<u32>>());
+        let (mut distinct, mut positions, mut len) = (vec![0; slots.len() + 1], vec![0; slots.len()], 0);
+        for row in 0..slots.len() {
+            let known = &mut self.positions[slots[row] as usize];
+            distinct[len as usize] = slots[row];
+            len += u32::from(*known == 0);
+            *known = std::hint::select_unpredictable(*known == 0, len, *known);
+            positions[row] = *known - 1;
+        }
+        distinct.truncate(len as usize);
         distinct.iter().for_each(|slot| self.positions[*slot as usize] = 0);
-        let rows = distinct.iter().map(|slot| &self.bytes[self.rows[*slot as usize].clone()]).collect();
+        let rows: Vec<_> = distinct.iter().map(|slot| &self.bytes[self.rows[*slot as usize].clone()]).collect();
+        rows.iter().for_each(|row| freshet_state::prefetch(row.as_ptr()));
         let values = decode(types, rows, |column| uncoded.contains(&column));
-        let dictionary = DictionaryArray::new(positions, unread(distinct.len()));
+        let dictionary = dictionary(positions, unread(distinct.len()));
         uncoded.into_iter().for_each(|at| visit(at, Arc::new(dictionary.with_values(values[at].clone()))));
     }
 
@@ -195,10 +208,10 @@ impl Cache {
     pub fn referred_slots(&mut self, plan: &Plan, path: usize, fields: &[Vec<&[u8]>], len: usize) -> Vec<u32> {
         let (key, slots) = (&plan.keys[path], &mut self.paths[path]);
         if let Some(column) = key.as_field {
-            return slots.slots(fields[column].iter().copied());
+            return slots.slots(&fields[column]);
         }
         if plan.terms[path].is_some() {
-            return slots.slots([Slots::name(&[])].into_iter()).repeat(len);
+            return slots.slots(&[Slots::name(&[])]).repeat(len);
         }
         let types = plan.shape.paths[path].parent.map_or(&plan.shape.fact_types, |it| &plan.shape.paths[it].types);
         let mut columns = vec![unread(len); types.len()];
@@ -206,19 +219,25 @@ impl Cache {
             columns[at] = Codec::rows(&[types[at]]).decode(fields[at].iter().copied()).remove(0);
         }
         let keys = key.each(&columns, len);
-        slots.slots((0..len).map(|at| keys.get(at).map_or(Interner::NULL, Slots::name)))
+        slots.slots(&Vec::from_iter((0..len).map(|at| keys.get(at).map_or(Interner::NULL, Slots::name))))
     }
 
     /// Puts copies into slots.
     pub fn fill(&mut self, plan: &Plan, path: usize, slots: &[u32], rows: &[&[u8]]) {
-        let fields = split(&plan.shape.paths[path].types, rows.to_vec(), |_| true);
+        let mut fields = split(&plan.shape.paths[path].types, rows.to_vec(), |_| true);
         for (at, child) in plan.shape.paths[path].children.iter().enumerate() {
             let referred = self.referred_slots(plan, *child, &fields, rows.len());
             slots.iter().zip(referred).for_each(|(slot, to)| self.paths[path].links[at][*slot as usize] = to);
         }
         let own = &mut self.paths[path];
-        for (column, fields) in own.columns.iter_mut().zip(&fields) {
+        for ((column, fields), is_valued) in
+            own.columns.iter_mut().zip(&mut fields).zip(&plan.interests.paths[path].is_valued)
+        {
             let Some((dictionary, by_slot)) = column else { continue };
+            if !is_valued {
+                slots.iter().zip(fields).for_each(|(slot, field)| by_slot[*slot as usize] = dictionary.presence(field));
+                continue;
+            }
             match dictionary.codes(fields) {
                 Some(codes) => slots.iter().zip(codes).for_each(|(slot, code)| by_slot[*slot as usize] = code as u16),
                 None => *column = None,

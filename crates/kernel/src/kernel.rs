@@ -123,19 +123,14 @@ impl Shards<'_> {
         out.work(&[])
     }
 
-    /// Begins to follow rows if `sign` is 1, and stops if it is -1. No fact reaches them at that moment.
-    fn follow(&mut self, path: usize, copies: &[Update], sign: i64) {
-        self.link(path, copies, &self.plan.child_keys(path, copies.iter().map(|copy| copy.row).collect()), &[sign]);
-        self.set_copies(path, copies, sign > 0);
-    }
-
     fn append(&mut self, shard: Vnode, block: Block, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (ids, rows): (Vec<RowId>, Vec<StoredRow>) = block.rows().unzip();
         let roots: Vec<usize> = self.plan.shape.roots().collect();
         let columns = self.plan.decode(&rows, &roots);
         self.pages.append(shard, block);
         roots.iter().for_each(|path| self.index_block(*path, shard, &ids, &columns, 1));
-        let (shards, concerns, picks) = (&vec![shard; rows.len()], vec![0; rows.len()], (0..rows.len() as u32).collect());
+        let (shards, concerns, picks) =
+            (&vec![shard; rows.len()], vec![0; rows.len()], (0..rows.len() as u32).collect());
         let sets = &ReaderSets::repeat(&self.plan.interests.running, 1);
         self.join(&Chunk { facts: &rows, shards, picks, concerns, sets, edited: None }, out)
     }
@@ -164,7 +159,8 @@ impl Shards<'_> {
         let mut of_fact = vec![sets.len() as u32; rows.len()];
         sets.push(&interests.running);
         updated.iter().zip(0..).for_each(|(at, set)| of_fact[*at] = set);
-        let (picks, concerns) = (0..).zip(of_fact).filter(|(_, set)| sets.has_any(*set as usize)).unzip::<u32, _, _, _>();
+        let (picks, concerns) =
+            (0..).zip(of_fact).filter(|(_, set)| sets.has_any(*set as usize)).unzip::<u32, _, _, _>();
         self.join(&Chunk { facts: &rows, shards: &shards, picks, concerns, sets: &sets, edited: None }, out)
     }
 
@@ -200,7 +196,11 @@ impl Shards<'_> {
         match phase(&records[0]) {
             (tag @ (tag::LOAD | tag::DROP), path) => {
                 let records = take_batch(&mut records, BATCH_ROWS_MAX, BATCH_BYTES_MAX, size);
-                self.follow(path, &updates(records), if tag == tag::LOAD { 1 } else { -1 });
+                // No fact reaches these copies at the moment.
+                let copies = updates(records);
+                let keys = self.plan.child_keys(path, copies.iter().map(|copy| copy.row).collect());
+                self.link(path, &copies, &keys, &[if tag == tag::LOAD { 1 } else { -1 }]);
+                self.set_copies(path, &copies, tag);
                 Ok(records.len())
             }
             (tag::CURSOR, path) => {

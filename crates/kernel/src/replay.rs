@@ -11,12 +11,14 @@ use freshet_rowstore::RowId;
 use crate::columns::{decode, take_batch};
 use crate::join::{Chunk, Edited};
 use crate::keys::StoredKeys;
-use crate::message::Update;
+use crate::message::{Update, tag};
 use crate::readers::ReaderSets;
 use crate::shards::Shards;
 
 /// Facts are replayed in chunks of so many. Each reader pays a fixed cost for each chunk.
 const CHUNK_FACTS_MAX: usize = 16 * 1024;
+/// Fewer facts than this are not worth a chunk of their own.
+const SEPARATE_FACTS_MIN: usize = 128;
 
 /// A fact to replay, and the position of the set of readers for which it is retracted. It is added for the next set.
 #[derive(Clone, Copy)]
@@ -40,18 +42,24 @@ impl Shards<'_> {
     ) -> Result<Option<Cursor>, OverBudget> {
         let (types, interest) = (&self.plan.shape.paths[path].types, &self.plan.interests.paths[path]);
         let stored = StoredKeys::new(self.numbers[path], edits.iter().map(|edit| (edit.shard, edit.key)));
-        let versions: Vec<&[u8]> = self.copies_of(&stored.hashed()).zip(edits).flat_map(|(old, it)| [old, it.row]).collect();
+        let versions: Vec<&[u8]> =
+            self.copies_of(&stored.hashed()).zip(edits).flat_map(|(old, it)| [old, it.row]).collect();
         let cursor = if self.plan.terms[path].is_some() {
             let (sets, versions, found) = self.find_passed(path, edits, &versions, from);
             self.replay(found, &sets, Edited { path, versions: &versions }, out)?
         } else {
             let sets = interest.concerned(types, &versions);
-            self.replay(self.find_referring(path, edits, &sets, from), &sets, Edited { path, versions: &versions }, out)?
+            self.replay(
+                self.find_referring(path, edits, &sets, from),
+                &sets,
+                Edited { path, versions: &versions },
+                out,
+            )?
         };
         let done = edits.partition_point(|edit| cursor.is_none_or(|(shard, _)| edit.shard < shard));
         let keys = self.plan.child_keys(path, versions[..2 * done].to_vec());
         self.link(path, &edits[..done], &keys, &[-1, 1]);
-        self.set_copies(path, &edits[..done], true);
+        self.set_copies(path, &edits[..done], tag::EDIT);
         Ok(cursor)
     }
 
@@ -117,35 +125,77 @@ impl Shards<'_> {
         edited: Edited,
         out: &mut dyn Emit,
     ) -> Result<Option<Cursor>, OverBudget> {
-        found.sort_unstable_by_key(|fact| (fact.shard, fact.id));
-        let has_any: Vec<bool> = (0..sets.len()).map(|set| sets.has_any(set)).collect();
-        for (number, mut found) in found.chunks(CHUNK_FACTS_MAX).enumerate() {
+        found.chunk_by_mut(|a, b| a.shard == b.shard).for_each(sort_by_id);
+        for (number, found) in found.chunks_mut(CHUNK_FACTS_MAX).enumerate() {
             if number > 0 && !out.has_fuel() {
                 return Ok(Some((found[0].shard, found[0].id)));
             }
-            let facts = self.pages.read(&Vec::from_iter(found.iter().map(|fact| (fact.shard, fact.id))));
-            let mut rest = &facts[..];
+            // Each bound of a window has readers of its own, who need far fewer columns than all of them together.
+            let is_window = self.plan.terms[edited.path].is_some();
+            if is_window {
+                found.sort_by_key(|fact| fact.concern);
+            }
+            let mut rest = &found[..];
             while !rest.is_empty() {
-                let facts = take_batch(&mut rest, usize::MAX, 2 * BATCH_BYTES_MAX, |fact| fact.bytes.len());
-                let found = found.split_off(..facts.len()).expect("each fact was found");
-                let (mut picks, mut concerns, mut len) = (vec![0; 2 * found.len()], vec![0; 2 * found.len()], 0);
-                for side in 0..2 {
-                    for (fact, at) in found.iter().zip(0..) {
-                        (picks[len], concerns[len]) = (at, fact.concern + side);
-                        len += usize::from(has_any[(fact.concern + side) as usize]);
-                    }
-                }
-                picks.truncate(len);
-                concerns.truncate(len);
-                out.has_read(0, facts.iter().map(|fact| fact.bytes.len()).sum());
-                // In a trial, the work that one edit causes adds up.
-                let has_one_cause = out.step().is_some() && found.iter().all(|fact| fact.concern == found[0].concern);
-                out.caused_by(has_one_cause.then(|| ChangeId::of(edited.versions[found[0].concern as usize + 1])));
-                let shards = &Vec::from_iter(found.iter().map(|fact| fact.shard));
-                self.join(&Chunk { facts, shards, picks, concerns, sets, edited: Some(edited) }, out)?;
-                out.caused_by(None);
+                let concern = rest.get(SEPARATE_FACTS_MIN).filter(|_| is_window).map_or(u32::MAX, |fact| fact.concern);
+                let part = rest.split_off(..rest.partition_point(|fact| fact.concern <= concern));
+                self.replay_chunk(part.expect("it is within the rest"), sets, edited, out)?;
             }
         }
         Ok(None)
+    }
+
+    fn replay_chunk(
+        &self,
+        mut found: &[Found],
+        sets: &ReaderSets,
+        edited: Edited,
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
+        let has_any: Vec<bool> = (0..sets.len()).map(|set| sets.has_any(set)).collect();
+        let facts = self.pages.read(&Vec::from_iter(found.iter().map(|fact| (fact.shard, fact.id))));
+        let mut rest = &facts[..];
+        while !rest.is_empty() {
+            let facts = take_batch(&mut rest, usize::MAX, 2 * BATCH_BYTES_MAX, |fact| fact.bytes.len());
+            let found = found.split_off(..facts.len()).expect("each fact was found");
+            let (mut picks, mut concerns, mut len) = (vec![0; 2 * found.len()], vec![0; 2 * found.len()], 0);
+            for side in 0..2 {
+                for (at, fact) in found.iter().enumerate() {
+                    (picks[len], concerns[len]) = (at as u32, fact.concern + side);
+                    len += usize::from(has_any[(fact.concern + side) as usize]);
+                }
+            }
+            picks.truncate(len);
+            concerns.truncate(len);
+            out.has_read(0, facts.iter().map(|fact| fact.bytes.len()).sum());
+            // In a trial, the work that one edit causes adds up.
+            let has_one_cause = out.step().is_some() && found.iter().all(|fact| fact.concern == found[0].concern);
+            out.caused_by(has_one_cause.then(|| ChangeId::of(edited.versions[found[0].concern as usize + 1])));
+            let shards = &Vec::from_iter(found.iter().map(|fact| fact.shard));
+            self.join(&Chunk { facts, shards, picks, concerns, sets, edited: Some(edited) }, out)?;
+            out.caused_by(None);
+        }
+        Ok(())
+    }
+}
+
+/// A shard's ids lie close together, so a long list takes only two or three passes of a radix sort.
+fn sort_by_id(found: &mut [Found]) {
+    const DIGIT_BITS: usize = 11;
+    if found.len() < 1 << DIGIT_BITS {
+        return found.sort_unstable_by_key(|fact| fact.id.0);
+    }
+    let differing = found.iter().fold(0, |bits, fact| bits | fact.id.0 ^ found[0].id.0);
+    let mut unsorted = found.to_vec();
+    for shift in (0..=(differing | 1).ilog2()).step_by(DIGIT_BITS) {
+        let digit = |fact: &Found| (fact.id.0 >> shift) as usize % (1 << DIGIT_BITS);
+        let (mut places, mut end) = ([0; 1 << DIGIT_BITS], 0);
+        unsorted.copy_from_slice(found);
+        unsorted.iter().for_each(|fact| places[digit(fact)] += 1);
+        places.iter_mut().for_each(|place| end += std::mem::replace(place, end));
+        for fact in &unsorted {
+            found[places[digit(fact)]] = *fact;
+            places[digit(fact)] += 1;
+        }
     }
 }

@@ -12,7 +12,7 @@ use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Tables};
 use crate::cache::Cache;
 use crate::kernel::Plan;
 use crate::keys::{Keys, StoredKeys, begins_with};
-use crate::message::Update;
+use crate::message::{Update, tag};
 
 /// The size that a kernel's cache may reach while memory is plentiful.
 const CACHE_BYTES_MAX: usize = 16 << 20;
@@ -76,15 +76,17 @@ impl<'a> Shards<'a> {
         keys.map(|key| self.copies.get(*key).expect("a shard follows every key that it refers to"))
     }
 
-    /// Stores copies, or removes them.
-    pub fn set_copies(&mut self, path: usize, updates: &[Update], are_kept: bool) {
+    /// Stores or removes copies, as the tag of their messages says.
+    pub fn set_copies(&mut self, path: usize, updates: &[Update], tag: u8) {
         let stored = StoredKeys::new(self.numbers[path], updates.iter().map(|update| (update.shard, update.key)));
         let (len, slots) = (self.copies.prefetch_keys(), &mut self.cache.borrow_mut().paths[path]);
         for (keys, updates) in stored.hashed().chunks(len).zip(updates.chunks(len)) {
             self.copies.prefetch(keys);
             for (key, update) in keys.iter().zip(updates) {
-                slots.invalidate(update.key);
-                if are_kept { self.copies.put(*key, update.row) } else { self.copies.remove(*key) }
+                if tag != tag::LOAD {
+                    slots.invalidate(update.key);
+                }
+                if tag != tag::DROP { self.copies.put(*key, update.row) } else { self.copies.remove(*key) }
             }
         }
     }

@@ -31,6 +31,8 @@ pub struct Interest {
     /// The readers of any of its columns, and those of each.
     pub readers: Readers,
     pub columns: Vec<Readers>,
+    /// For each column, whether any reader wants more of it than whether it is NULL. An inner join asks only that of a key.
+    pub is_valued: Vec<bool>,
     /// For each column, the readers that watch it as it is.
     watched_columns: Vec<Readers>,
     watches: Vec<Watch>,
@@ -53,6 +55,16 @@ fn is_cheap(expr: &Expr) -> bool {
         _ => true,
     };
     is_quick && args.iter().all(is_cheap)
+}
+
+/// Marks the columns on whose values an expression depends.
+fn mark_valued(expr: &Expr, is_valued: &mut [bool]) {
+    match &expr.kind {
+        ExprKind::Column(column) => is_valued[*column] = true,
+        ExprKind::Call(Function::IsNull, args) if args[0].as_column().is_some() => {}
+        ExprKind::Call(_, args) => args.iter().for_each(|arg| mark_valued(arg, is_valued)),
+        ExprKind::Literal(_) => {}
+    }
 }
 
 /// The path that all columns of an expression come from, or `Some(None)` for the facts.
@@ -117,11 +129,19 @@ impl Interests {
 impl Interest {
     fn new(watched: BTreeMap<Expr, [Readers; 2]>, width: usize, is_window: bool, none: &Readers) -> Self {
         let (columns, watched_columns) = (vec![none.clone(); width], vec![none.clone(); width]);
-        let mut this = Self { readers: none.clone(), columns, watched_columns, watches: Vec::new(), window: Window::default() };
+        let mut this = Self {
+            readers: none.clone(),
+            is_valued: vec![false; width],
+            columns,
+            watched_columns,
+            watches: Vec::new(),
+            window: Window::default(),
+        };
         for (expr, [readers, requiring]) in watched {
             let columns: Vec<usize> = expr.columns().into_iter().collect();
             readers.add_to(&mut this.readers.0);
             columns.iter().for_each(|column| readers.add_to(&mut this.columns[*column].0));
+            mark_valued(&expr, &mut this.is_valued);
             match expr.as_column() {
                 _ if is_window => this.window.watch(expr, readers),
                 Some(column) if requiring.is_empty() => this.watched_columns[column] = readers,
@@ -134,8 +154,10 @@ impl Interest {
     /// For each of these versions, the readers that it concerns. Each edit has its old version, and then its new one.
     pub fn concerned(&self, types: &[Type], versions: &[&[u8]]) -> ReaderSets {
         let (len, fields) = (versions.len(), split(types, versions.to_vec(), |_| true));
-        let (mut concerned, mut has_changed) = (ReaderSets::repeat(&self.readers.cleared(), len), vec![false; types.len()]);
-        let mut add = |readers: &Readers, old: usize| (old..old + 2).for_each(|at| readers.add_to(concerned.get_mut(at)));
+        let (mut concerned, mut has_changed) =
+            (ReaderSets::repeat(&self.readers.cleared(), len), vec![false; types.len()]);
+        let mut add =
+            |readers: &Readers, old: usize| (old..old + 2).for_each(|at| readers.add_to(concerned.get_mut(at)));
         for (at, fields) in fields.iter().enumerate() {
             for old in (0..len).step_by(2).filter(|old| fields[*old] != fields[old + 1]) {
                 has_changed[at] = true;
@@ -155,7 +177,8 @@ impl Interest {
         for (watch, result) in self.watches.iter().zip(&mut results) {
             if watch.columns.iter().any(|column| has_changed[*column]) {
                 // The comparison tells `-0` from `0`, and a day from 24 hours.
-                let comparator = |it: &ArrayRef| make_comparator(it, it, SortOptions::default()).expect("all types sort");
+                let comparator =
+                    |it: &ArrayRef| make_comparator(it, it, SortOptions::default()).expect("all types sort");
                 let compare = result.insert(evaluate(watch)).as_ref().map(comparator);
                 let differs = |old: &usize| compare.as_ref().is_none_or(|compare| compare(*old, old + 1).is_ne());
                 (0..len).step_by(2).filter(differs).for_each(|old| add(&watch.readers, old));

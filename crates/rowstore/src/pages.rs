@@ -68,6 +68,19 @@ impl<'a> Iterator for Page<'a> {
     type Item = StoredRow<'a>;
 
     #[inline]
+    fn nth(&mut self, skipped: usize) -> Option<StoredRow<'a>> {
+        // Most rows are short and are there once, and then each has one byte of the header.
+        let heads = self.header.get(..skipped)?;
+        let (bits, sum) = heads.iter().fold((0, 0), |(bits, sum), head| (bits | head, sum + usize::from(*head)));
+        if bits & 0x81 == 0 {
+            (self.header, self.rows) = (&self.header[skipped..], &self.rows[sum / 2..]);
+        } else {
+            (0..skipped).for_each(|_| _ = self.next());
+        }
+        self.next()
+    }
+
+    #[inline]
     fn next(&mut self) -> Option<StoredRow<'a>> {
         let head = varint::take(&mut self.header)?;
         let count = if head & 1 == 0 { 1 } else { varint::take_signed(&mut self.header)? };
@@ -163,16 +176,18 @@ impl Pages<'_> {
         keys.map(|key| self.0.get(*key).expect("an id names a stored row")).collect()
     }
 
-    /// The rows with these ids, which must ascend within each vnode.
+    /// The rows with these ids. It is quickest if they ascend.
     pub fn read(&self, ids: &[(Vnode, RowId)]) -> Vec<StoredRow<'_>> {
         let page_of = |(vnode, id): &(Vnode, RowId)| (*vnode, id.0 >> ROW_BITS);
-        let by_page = || ids.chunk_by(|a, b| page_of(a) == page_of(b));
+        let by_page = || ids.chunk_by(|a, b| page_of(a) == page_of(b) && a.1.0 < b.1.0);
         let mut rows = Vec::with_capacity(ids.len());
         for (ids, page) in by_page().zip(self.fetch(by_page().map(|ids| page_of(&ids[0])))) {
             let (mut page, mut next) = (Page::read(page), 0);
             for (_, id) in ids {
                 let place = id.0 as usize % PAGE_ROWS_MAX;
-                rows.push(page.nth(place - next).expect("an id names a stored row"));
+                let row = page.nth(place - next).expect("an id names a stored row");
+                freshet_state::prefetch(row.bytes.as_ptr());
+                rows.push(row);
                 next = place + 1;
             }
         }

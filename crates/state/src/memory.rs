@@ -13,7 +13,7 @@ pub(crate) fn block_size(bytes: usize) -> usize {
 }
 
 #[inline]
-pub(crate) fn prefetch<T>(address: *const T) {
+pub fn prefetch<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is only a hint, and is harmless at any address.
     unsafe {
