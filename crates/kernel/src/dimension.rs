@@ -4,7 +4,7 @@
 //! every row that its facts reach before the epoch or after it, in both versions.
 
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, counts};
-use freshet_plan::{Graph, NodeId, Task, Type};
+use freshet_plan::{NodeId, Type};
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, varint, vnode_of};
 use freshet_state::{Index, Key, Map, Tables};
@@ -53,14 +53,17 @@ struct Event<'a> {
 type Asked<'a> = (Request<'a>, Key<'a>, usize);
 
 impl Dimension {
-    pub fn new(graph: &Graph, id: NodeId, plan: &freshet_plan::kernel::Dimension, types: &[Type]) -> Self {
+    pub fn new<'a>(
+        id: NodeId,
+        plan: &freshet_plan::kernel::Dimension,
+        kernels: impl Iterator<Item = &'a Shape>,
+        types: &[Type],
+    ) -> Self {
         let mut lookups = Vec::new();
-        let kernels = graph.nodes.iter().filter(|(_, node)| matches!(node.task, Task::Kernel(_)));
-        for (kernel, node) in kernels.filter(|(_, node)| node.inputs.iter().any(|input| input.node == id)) {
-            let Shape { paths, .. } = Shape::of(graph, *kernel);
-            for (position, input) in node.inputs[1..].iter().enumerate().filter(|(_, input)| input.node == id) {
+        for Shape { paths, .. } in kernels {
+            for (position, path) in paths.iter().enumerate().filter(|(_, path)| path.dimension.node == id) {
                 let child = |child: &usize| (paths[*child].id, KeyProgram::new(&paths[*child].key));
-                let (path, output) = (paths[position].clone(), input.output as usize);
+                let (path, output) = (path.clone(), path.dimension.output as usize);
                 lookups.push(Lookup { output, position, children: path.children.iter().map(child).collect(), path });
             }
         }

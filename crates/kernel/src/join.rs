@@ -13,7 +13,7 @@ use crate::cache::{Cache, gather};
 use crate::columns::{split, unread};
 use crate::keys::StoredKeys;
 use crate::readers::{ReaderSets, Readers};
-use crate::shards::Shards;
+use crate::shards::{Shards, copies_of};
 
 /// A batch is cut so that its columns would take no more than this if a reader copied out all its dimension values.
 const JOINED_BYTES_MAX: usize = 8 * BATCH_BYTES_MAX;
@@ -110,7 +110,7 @@ impl Shards<'_> {
         if !missing.is_empty() {
             let key = |slot: &u32| if self.plan.terms[path].is_some() { &[] } else { own.key(*slot) };
             let stored = StoredKeys::new(self.numbers[path], shards.into_iter().zip(missing.iter().map(key)));
-            cache.fill(self.plan, path, &missing, &Vec::from_iter(self.copies_of(&stored.hashed())));
+            cache.fill(self.plan, path, &missing, &Vec::from_iter(copies_of(&self.copies, &stored.hashed())));
         }
     }
 

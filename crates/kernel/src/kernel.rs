@@ -4,7 +4,6 @@ use std::cell::RefCell;
 
 use arrow::array::ArrayRef;
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, counts};
-use freshet_plan::{Graph, NodeId, Stream};
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, varint};
 use freshet_rowstore::{Block, Presence, RowId, StoredRow};
@@ -12,7 +11,7 @@ use freshet_rowstore::{Block, Presence, RowId, StoredRow};
 use crate::cache::Cache;
 use crate::columns::{decode, take_batch};
 use crate::join::Chunk;
-use crate::keys::{KeyProgram, Keys};
+use crate::keys::KeyProgram;
 use crate::message::{Audience, FactChange, Update, tag};
 use crate::readers::ReaderSets;
 use crate::registry::{Registration, register};
@@ -47,14 +46,6 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// For each child of a path, the keys that some copies refer to.
-    pub fn child_keys(&self, path: usize, copies: Vec<&[u8]>) -> Vec<Keys> {
-        let (own, len) = (&self.shape.paths[path], copies.len());
-        let is_key = |column| own.children.iter().any(|child| self.keys[*child].columns.contains(&column));
-        let columns = decode(&own.types, copies, is_key);
-        own.children.iter().map(|child| self.keys[*child].each(&columns, len)).collect()
-    }
-
     /// Decodes what the indexes of these paths need of some facts.
     fn decode(&self, rows: &[StoredRow], paths: &[usize]) -> Vec<ArrayRef> {
         let indexed = paths.iter().map(|path| self.terms[*path].as_ref().unwrap_or(&self.keys[*path]));
@@ -64,12 +55,10 @@ impl Plan {
 }
 
 impl Kernel {
-    pub fn new(graph: &Graph, id: NodeId, append_only: bool, is_read: &dyn Fn(Stream) -> bool) -> Self {
-        let shape = Shape::of(graph, id);
+    pub fn new(shape: Shape, interests: Interests, append_only: bool) -> Self {
         let term = |term| KeyProgram::new(std::slice::from_ref(term));
         let terms = shape.paths.iter().map(|path| path.window.as_ref().map(term)).collect();
-        let (interests, keys) = (Interests::new(graph, id, &shape, is_read), shape.key_programs());
-        let plan = Plan { shape, interests, keys, terms, append_only };
+        let plan = Plan { keys: shape.key_programs(), shape, interests, terms, append_only };
         Self { cache: Cache::new(&plan).into(), plan, numbers: None, epoch: None }
     }
 }
@@ -98,7 +87,32 @@ impl Shards<'_> {
                 self.index_stored(&new, shard, &pages, 1, out)?;
             }
         }
+        for (child, path) in self.plan.shape.paths.iter().enumerate().filter(|(at, _)| registration.is_new[*at]) {
+            if let Some(parent) = path.parent.filter(|parent| !registration.is_new[*parent]) {
+                self.copies.vnodes().into_iter().try_for_each(|shard| self.link_stored(parent, child, shard, out))?;
+            }
+        }
         Ok(())
+    }
+
+    /// Notes what a shard's copies of an older path refer to on a new child of it.
+    fn link_stored(&mut self, parent: usize, child: usize, shard: Vnode, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let mut bytes = Vec::new();
+        self.copies.for_each(shard, |mut key, row| {
+            if varint::take(&mut key) == Some(self.numbers[parent]) {
+                [key, row].into_iter().for_each(|part| varint::put_bytes(&mut bytes, part));
+            }
+        });
+        let mut rest = &bytes[..];
+        while !rest.is_empty() {
+            let next =
+                || Some(Update { shard, key: varint::take_bytes(&mut rest)?, row: varint::take_bytes(&mut rest)? });
+            let copies: Vec<Update> = std::iter::from_fn(next).take(BATCH_ROWS_MAX).collect();
+            out.has_read(copies.len(), 0);
+            self.referrers.link(parent, &[child], &copies, copies.iter().map(|copy| copy.row).collect(), &[1]);
+        }
+        out.has_read(0, self.copies.size(shard) as usize);
+        out.work(&[])
     }
 
     /// Adds the facts of some pages to the indexes of these paths, or removes those of a block if `sign` is -1.
@@ -198,8 +212,9 @@ impl Shards<'_> {
                 let records = take_batch(&mut records, BATCH_ROWS_MAX, BATCH_BYTES_MAX, size);
                 // No fact reaches these copies at the moment.
                 let copies = updates(records);
-                let keys = self.plan.child_keys(path, copies.iter().map(|copy| copy.row).collect());
-                self.link(path, &copies, &keys, &[if tag == tag::LOAD { 1 } else { -1 }]);
+                let (rows, children) =
+                    (copies.iter().map(|copy| copy.row).collect(), &self.plan.shape.paths[path].children);
+                self.referrers.link(path, children, &copies, rows, &[if tag == tag::LOAD { 1 } else { -1 }]);
                 self.set_copies(path, &copies, tag);
                 Ok(records.len())
             }

@@ -20,24 +20,50 @@ mod shards;
 mod watch;
 mod window;
 
+use std::collections::BTreeMap;
+
 use freshet_operators::{Built, Input};
 use freshet_plan::{Graph, NodeId, Stream, Task};
 
-pub use crate::readers::first_concern;
+use crate::readers::Member;
 use crate::shape::Shape;
+use crate::watch::Interests;
 
-/// Makes what computes a node, if it is one of a kernel's. `is_read` tells the streams that some running node reads.
-///
-/// The operator of a [`Task::Kernel`] must be given the tables of its [`Task::Facts`].
-pub fn build(graph: &Graph, id: NodeId, inputs: &[Input], is_read: &dyn Fn(Stream) -> bool) -> Option<Built> {
-    Some(Built::Stateful(match &graph.nodes[&id].task {
-        Task::Facts(plan) => {
-            let (kernel, _) =
-                shape::kernel_reading(graph, Stream { node: id, output: 0 }).expect("facts have a kernel");
-            Box::new(facts::Facts::new(plan, Shape::of(graph, kernel), inputs[0].append_only))
-        }
-        Task::Dimension(plan) => Box::new(dimension::Dimension::new(graph, id, plan, &inputs[0].types)),
-        Task::Kernel(_) => Box::new(kernel::Kernel::new(graph, id, inputs[0].append_only, is_read)),
-        _ => return None,
-    }))
+/// The kernels of a graph, each with its readers.
+pub struct Kernels<'a> {
+    graph: &'a Graph,
+    kernels: BTreeMap<NodeId, (Shape, Vec<Member<'a>>)>,
+}
+
+impl<'a> Kernels<'a> {
+    pub fn of(graph: &'a Graph) -> Self {
+        let shaped = |(id, members): (NodeId, Vec<Member<'a>>)| (id, (Shape::of(graph, id, &members), members));
+        Self { graph, kernels: readers::by_kernel(graph).into_iter().map(shaped).collect() }
+    }
+
+    /// Makes what computes a node, if it is one of a kernel's. `is_read` tells the streams that some running node reads.
+    ///
+    /// The operator of a [`Task::Kernel`] must be given the tables of its [`Task::Facts`].
+    pub fn build(&self, id: NodeId, inputs: &[Input], is_read: &dyn Fn(Stream) -> bool) -> Option<Built> {
+        let mut shapes = self.kernels.values().map(|(shape, _)| shape);
+        Some(Built::Stateful(match &self.graph.nodes[&id].task {
+            Task::Facts(plan) => {
+                let shape = shapes.find(|shape| shape.facts == id).expect("facts have a kernel");
+                Box::new(facts::Facts::new(plan, shape.clone(), inputs[0].append_only))
+            }
+            Task::Dimension(plan) => Box::new(dimension::Dimension::new(id, plan, shapes, &inputs[0].types)),
+            Task::Kernel(_) => {
+                let (shape, members) = &self.kernels[&id];
+                let interests = Interests::new(members, shape, is_read);
+                Box::new(kernel::Kernel::new(shape.clone(), interests, inputs[0].append_only))
+            }
+            _ => return None,
+        }))
+    }
+
+    /// As [`Input::concerns`], for a node's input.
+    pub fn first_concern(&self, reader: NodeId, input: Stream) -> Option<usize> {
+        let (shape, members) = self.kernels.get(&input.node)?;
+        Some(shape.width + members.partition_point(|member| member.stream.node < reader))
+    }
 }

@@ -3,6 +3,7 @@
 //! After its own columns, each batch of a kernel has one for each reader, which tells the rows that concern it. A reader that
 //! can't tell the two versions of an edited row apart is spared that row's facts.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
@@ -24,26 +25,21 @@ impl<'a> Member<'a> {
     }
 }
 
-/// A kernel's readers, in the order of their numbers.
-pub fn members(graph: &Graph, kernel: NodeId) -> Vec<Member<'_>> {
-    let mut members = Vec::new();
-    for (&id, node) in graph.nodes.iter().filter(|(_, node)| node.inputs.iter().any(|input| input.node == kernel)) {
+/// Each kernel's readers, in the order of their numbers.
+pub fn by_kernel(graph: &Graph) -> BTreeMap<NodeId, Vec<Member<'_>>> {
+    let kernels = graph.nodes.iter().filter(|(_, node)| matches!(node.task, Task::Kernel(_)));
+    let mut by_kernel: BTreeMap<_, _> = kernels.map(|(id, _)| (*id, Vec::new())).collect();
+    for (&id, node) in &graph.nodes {
+        let Some(input) = node.inputs.iter().find(|input| by_kernel.contains_key(&input.node)) else { continue };
         let parts: Vec<(&[Expr], Vec<&Expr>)> = match &node.task {
             Task::Select(all) => all.iter().map(|it| (&it.filter[..], it.columns.iter().collect())).collect(),
             Task::Partials(all) => all.iter().map(|it| (&it.filter[..], it.aggregate.exprs().collect())).collect(),
             other => unreachable!("a {} can't read a kernel", other.kind()),
         };
         let member = |((filter, terms), output)| Member { stream: Stream { node: id, output }, filter, terms };
-        members.extend(parts.into_iter().zip(0..).map(member));
+        by_kernel.entry(input.node).or_default().extend(parts.into_iter().zip(0..).map(member));
     }
-    members
-}
-
-/// As [`freshet_operators::Input::concerns`], for a node's input.
-pub fn first_concern(graph: &Graph, reader: NodeId, input: Stream) -> Option<usize> {
-    let kernel = Some(&graph.nodes[&input.node]).filter(|node| matches!(node.task, Task::Kernel(_)))?;
-    let earlier = members(graph, input.node).iter().take_while(|member| member.stream.node < reader).count();
-    Some(kernel.outputs[0].len() + earlier)
+    by_kernel
 }
 
 /// A set of readers, with a bit for each. All sets of one kernel are equally long.

@@ -13,7 +13,7 @@ use crate::join::{Chunk, Edited};
 use crate::keys::StoredKeys;
 use crate::message::{Update, tag};
 use crate::readers::ReaderSets;
-use crate::shards::Shards;
+use crate::shards::{Shards, copies_of};
 
 /// Facts are replayed in chunks of so many. Each reader pays a fixed cost for each chunk.
 const CHUNK_FACTS_MAX: usize = 16 * 1024;
@@ -43,7 +43,7 @@ impl Shards<'_> {
         let (types, interest) = (&self.plan.shape.paths[path].types, &self.plan.interests.paths[path]);
         let stored = StoredKeys::new(self.numbers[path], edits.iter().map(|edit| (edit.shard, edit.key)));
         let versions: Vec<&[u8]> =
-            self.copies_of(&stored.hashed()).zip(edits).flat_map(|(old, it)| [old, it.row]).collect();
+            copies_of(&self.copies, &stored.hashed()).zip(edits).flat_map(|(old, it)| [old, it.row]).collect();
         let cursor = if self.plan.terms[path].is_some() {
             let (sets, versions, found) = self.find_passed(path, edits, &versions, from);
             self.replay(found, &sets, Edited { path, versions: &versions }, out)?
@@ -57,8 +57,8 @@ impl Shards<'_> {
             )?
         };
         let done = edits.partition_point(|edit| cursor.is_none_or(|(shard, _)| edit.shard < shard));
-        let keys = self.plan.child_keys(path, versions[..2 * done].to_vec());
-        self.link(path, &edits[..done], &keys, &[-1, 1]);
+        let children = &self.plan.shape.paths[path].children;
+        self.referrers.link(path, children, &edits[..done], versions[..2 * done].to_vec(), &[-1, 1]);
         self.set_copies(path, &edits[..done], tag::EDIT);
         Ok(cursor)
     }
@@ -71,7 +71,7 @@ impl Shards<'_> {
         loop {
             let stored = StoredKeys::new(self.numbers[path], front.iter().map(|(shard, key, _)| (*shard, *key)));
             let (keys, parent) = (stored.hashed(), self.plan.shape.paths[path].parent);
-            let index = if parent.is_some() { &self.referrers } else { &self.postings.index };
+            let index = if parent.is_some() { &self.referrers.index } else { &self.postings.index };
             let keys = keys.chunks(index.prefetch_keys()).inspect(|keys| index.prefetch(keys)).flatten();
             let Some(parent) = parent else {
                 let mut found = Vec::new();

@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use freshet_plan::{Expr, Graph, NodeId, Stream, Task, Type};
 
 use crate::keys::KeyProgram;
-use crate::readers::members;
+use crate::readers::Member;
 use crate::registry::PathId;
 
+#[derive(Clone)]
 pub struct Shape {
+    pub facts: NodeId,
     pub fact_types: Vec<Type>,
     /// One for each lookup.
     pub paths: Vec<Path>,
@@ -21,6 +23,8 @@ pub struct Shape {
 pub struct Path {
     /// It changes whenever anything does that the path's copies and indexes depend on.
     pub id: PathId,
+    /// The output of the dimension that serves it.
+    pub dimension: Stream,
     pub parent: Option<usize>,
     pub children: Vec<usize>,
     /// Over the facts, or over the parent's copies.
@@ -33,14 +37,8 @@ pub struct Path {
     pub first_column: usize,
 }
 
-/// The kernel that reads a stream, and the number of that input.
-pub fn kernel_reading(graph: &Graph, stream: Stream) -> Option<(NodeId, usize)> {
-    let mut kernels = graph.nodes.iter().filter(|(_, node)| matches!(node.task, Task::Kernel(_)));
-    kernels.find_map(|(id, node)| Some((*id, node.inputs.iter().position(|input| *input == stream)?)))
-}
-
 impl Shape {
-    pub fn of(graph: &Graph, kernel: NodeId) -> Self {
+    pub fn of(graph: &Graph, kernel: NodeId, members: &[Member]) -> Self {
         let node = &graph.nodes[&kernel];
         let Task::Kernel(plan) = &node.task else { unreachable!("{kernel:?} is no kernel") };
         let input_width = |stream: &Stream| {
@@ -50,7 +48,6 @@ impl Shape {
         let (types, mut width) = (&node.outputs[0], input_width(&node.inputs[0]));
         let fact_types = types[..width].to_vec();
         // The readers of stopped views count too, so that stopping one changes no copy.
-        let members = members(graph, kernel);
         let read: BTreeSet<usize> = members.iter().flat_map(|member| member.exprs()).flat_map(Expr::columns).collect();
 
         let mut paths: Vec<Path> = Vec::new();
@@ -74,10 +71,10 @@ impl Shape {
             }
             let types = copied.iter().map(|value| types[first_column + value]).collect();
             let (parent, window) = (lookup.parent, lookup.window.clone());
-            paths.push(Path { id, parent, children, key, window, copied, types, first_column });
+            paths.push(Path { id, dimension: *dimension, parent, children, key, window, copied, types, first_column });
         }
         assert_eq!(width, types.len(), "a kernel yields its facts and all values of its dimensions");
-        Self { fact_types, paths, width }
+        Self { facts: node.inputs[0].node, fact_types, paths, width }
     }
 
     /// The paths of a single lookup.

@@ -10,8 +10,9 @@ use freshet_rowstore::{Pages, Postings, Presence, Ranges, RowId};
 use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Tables};
 
 use crate::cache::Cache;
+use crate::columns::decode;
 use crate::kernel::Plan;
-use crate::keys::{Keys, StoredKeys, begins_with};
+use crate::keys::{StoredKeys, begins_with};
 use crate::message::{Update, tag};
 
 /// The size that a kernel's cache may reach while memory is plentiful.
@@ -48,11 +49,39 @@ pub struct Shards<'a> {
     pub postings: Postings<'a>,
     /// For a window, the facts by the ordinals of their terms.
     pub ranges: Ranges<'a>,
-    /// For a longer path, the keys of the parent's copies that refer to each key.
-    pub referrers: Index<'a>,
+    pub referrers: Referrers<'a>,
     pub cache: &'a RefCell<Cache>,
     /// The cache is dropped once it is larger than this.
     pub cache_bytes_max: usize,
+}
+
+/// For a path of several lookups, the keys of the parent's copies that refer to each key.
+pub struct Referrers<'a> {
+    plan: &'a Plan,
+    numbers: &'a [u64],
+    pub index: Index<'a>,
+}
+
+impl Referrers<'_> {
+    /// Notes what copies refer to on some children of their path. `versions` has one row of each copy for each of the `signs`,
+    /// which tells whether that version comes or goes.
+    pub fn link(&mut self, path: usize, children: &[usize], copies: &[Update], versions: Vec<&[u8]>, signs: &[i64]) {
+        let is_key = |column| children.iter().any(|child| self.plan.keys[*child].columns.contains(&column));
+        let (len, columns) = (versions.len(), decode(&self.plan.shape.paths[path].types, versions, is_key));
+        for &child in children {
+            let (keys, mut links) = (self.plan.keys[child].each(&columns, len), Vec::new());
+            for (first, copy) in (0..).step_by(signs.len()).zip(copies) {
+                if signs.len() == 1 || keys.get(first) != keys.get(first + 1) {
+                    links.extend((first..).zip(signs).filter_map(|(at, sign)| Some((copy, keys.get(at)?, *sign))));
+                }
+            }
+            let stored = StoredKeys::new(self.numbers[child], links.iter().map(|(copy, key, _)| (copy.shard, *key)));
+            for (keys, links) in stored.hashed().chunks(PREFETCH_KEYS).zip(links.chunks(PREFETCH_KEYS)) {
+                self.index.prefetch_for_append(keys);
+                keys.iter().zip(links).for_each(|(key, (copy, _, sign))| self.index.append(*key, copy.key, *sign));
+            }
+        }
+    }
 }
 
 impl<'a> Shards<'a> {
@@ -66,14 +95,8 @@ impl<'a> Shards<'a> {
             copies: tables.map(slot::COPIES),
             postings: Postings::new(tables.index(slot::POSTINGS)),
             ranges: Ranges(tables.index(slot::RANGES)),
-            referrers: tables.index(slot::REFERRERS),
+            referrers: Referrers { plan, numbers, index: tables.index(slot::REFERRERS) },
         }
-    }
-
-    /// The copies under these keys.
-    pub fn copies_of(&self, keys: &[Key]) -> impl Iterator<Item = &[u8]> {
-        let keys = keys.chunks(self.copies.prefetch_keys()).inspect(|keys| self.copies.prefetch(keys)).flatten();
-        keys.map(|key| self.copies.get(*key).expect("a shard follows every key that it refers to"))
     }
 
     /// Stores or removes copies, as the tag of their messages says.
@@ -87,24 +110,6 @@ impl<'a> Shards<'a> {
                     slots.invalidate(update.key);
                 }
                 if tag != tag::DROP { self.copies.put(*key, update.row) } else { self.copies.remove(*key) }
-            }
-        }
-    }
-
-    /// Notes what copies refer to. For each child, `keys` has one version of each copy for each of the `signs`, which tells
-    /// whether that version comes or goes.
-    pub fn link(&mut self, path: usize, copies: &[Update], keys: &[Keys], signs: &[i64]) {
-        for (&child, keys) in self.plan.shape.paths[path].children.iter().zip(keys) {
-            let mut links = Vec::new();
-            for (first, copy) in (0..).step_by(signs.len()).zip(copies) {
-                if signs.len() == 1 || keys.get(first) != keys.get(first + 1) {
-                    links.extend((first..).zip(signs).filter_map(|(at, sign)| Some((copy, keys.get(at)?, *sign))));
-                }
-            }
-            let stored = StoredKeys::new(self.numbers[child], links.iter().map(|(copy, key, _)| (copy.shard, *key)));
-            for (keys, links) in stored.hashed().chunks(PREFETCH_KEYS).zip(links.chunks(PREFETCH_KEYS)) {
-                self.referrers.prefetch_for_append(keys);
-                keys.iter().zip(links).for_each(|(key, (copy, _, sign))| self.referrers.append(*key, copy.key, *sign));
             }
         }
     }
@@ -169,9 +174,15 @@ impl<'a> Shards<'a> {
             keys.iter().for_each(|key| self.copies.remove(Key::new(shard, key)));
             out.has_read(keys.len(), self.copies.size(shard) as usize);
         }
-        let mut indexes = [&mut self.postings.index, &mut self.ranges.0, &mut self.referrers].into_iter();
+        let mut indexes = [&mut self.postings.index, &mut self.ranges.0, &mut self.referrers.index].into_iter();
         indexes.try_for_each(|index| purge(index, out, |key, _| begins_with(key, numbers)))
     }
+}
+
+/// The copies under these keys.
+pub fn copies_of<'a>(copies: &'a Map, keys: &[Key]) -> impl Iterator<Item = &'a [u8]> {
+    let keys = keys.chunks(copies.prefetch_keys()).inspect(|keys| copies.prefetch(keys)).flatten();
+    keys.map(|key| copies.get(*key).expect("a shard follows every key that it refers to"))
 }
 
 /// Removes the entries of an index that are unwanted, by their key and their row.

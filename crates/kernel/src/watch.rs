@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 
 use arrow::array::{Array, ArrayRef, AsArray, make_comparator};
 use arrow::compute::SortOptions;
-use freshet_plan::{Expr, ExprKind, Function, Graph, NodeId, Stream, Type};
+use freshet_plan::{Expr, ExprKind, Function, Stream, Type};
 use freshet_rows::Codec;
 use freshet_scalar::{Program, can_fail};
 
 use crate::columns::{split, unread};
-use crate::readers::{ReaderSets, Readers, members};
+use crate::readers::{Member, ReaderSets, Readers};
 use crate::shape::Shape;
 use crate::window::Window;
 
@@ -74,8 +74,7 @@ fn only_origin(shape: &Shape, expr: &Expr) -> Option<Option<usize>> {
 }
 
 impl Interests {
-    pub fn new(graph: &Graph, kernel: NodeId, shape: &Shape, is_read: &dyn Fn(Stream) -> bool) -> Self {
-        let members = members(graph, kernel);
+    pub fn new(members: &[Member], shape: &Shape, is_read: &dyn Fn(Stream) -> bool) -> Self {
         let (none, mut running) = (Readers::none(members.len()), Readers::none(members.len()));
         // By path and by expression over its copies: who watches it, and who requires it.
         let mut watched: BTreeMap<Option<usize>, BTreeMap<Expr, [Readers; 2]>> = BTreeMap::new();

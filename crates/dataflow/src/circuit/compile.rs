@@ -5,6 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use freshet_kernel::Kernels;
 use freshet_operators::{Built, Input};
 use freshet_plan::{Expr, Graph, Node, NodeId, Op, Selection, Stream, Table, Task, TeamCatalog, Type};
 use freshet_protocol::engine::Halt;
@@ -34,6 +35,7 @@ struct Compiler<'a> {
     circuit: Circuit,
     catalog: &'a TeamCatalog,
     graph: &'a Graph,
+    kernels: Kernels<'a>,
     /// The streams that a running node reads.
     read: HashSet<Stream>,
     /// The nodes whose state the running build copies from a kept checkpoint.
@@ -87,6 +89,7 @@ impl Circuit {
             circuit,
             catalog,
             graph,
+            kernels: Kernels::of(graph),
             read,
             restored,
             aliases: HashMap::default(),
@@ -181,10 +184,10 @@ impl Compiler<'_> {
                     types: self.types(*port).to_vec(),
                     append_only: self.circuit.runs(stream.node) && self.is_append_only(*stream),
                     is_clock: self.is_clock(*stream),
-                    concerns: freshet_kernel::first_concern(self.graph, id, *stream),
+                    concerns: self.kernels.first_concern(id, *stream),
                 });
                 let known: Vec<_> = known.collect();
-                let of_kernel = freshet_kernel::build(self.graph, id, &known, &|stream| self.read.contains(&stream));
+                let of_kernel = self.kernels.build(id, &known, &|stream| self.read.contains(&stream));
                 let built = of_kernel.unwrap_or_else(|| freshet_operators::build(node, &known));
                 let (role, stage, append_only) = match built {
                     Built::Stateless(transform) => {

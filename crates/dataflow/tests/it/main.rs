@@ -7,6 +7,7 @@ mod failures;
 mod full_disk;
 mod histories;
 mod hot_keys;
+mod kernel;
 mod lookups;
 mod rankings;
 mod results;

@@ -1,0 +1,121 @@
+//! The kernel against the general operators, with enough facts to fill pages, blocks and long lists of ids.
+
+use std::time::Duration;
+
+use freshet_dataflow::local::Local;
+use freshet_plan::kernel::Strategy;
+use freshet_plan::{Task, Value};
+use freshet_protocol::engine::Engine;
+use freshet_protocol::results::Source;
+use freshet_protocol::work::Operation::{Delete, Insert};
+use rand::prelude::*;
+
+use crate::Sql;
+
+const TABLES: &str = "
+    CREATE TABLE cities (id INT PRIMARY KEY, a INT, b INT);
+    CREATE TABLE zones (id INT PRIMARY KEY, city INT, a INT);
+    CREATE TABLE orders (id BIGINT PRIMARY KEY, zone INT, a INT);
+    CREATE TABLE clock (id INT PRIMARY KEY, at INT, a INT);
+    CREATE TABLE pings (o INT, zone INT, at INT, x INT)";
+
+const QUERIES: [&str; 8] = [
+    "SELECT o.a, count(*), sum(x) FROM pings p JOIN orders o ON o.id = p.o GROUP BY 1",
+    "SELECT z.a, max(o.a) FROM orders o LEFT JOIN zones z ON z.id = o.zone GROUP BY 1",
+    "SELECT z.a, sum(x * z.city) FROM pings p JOIN orders o ON o.id = p.o JOIN zones z ON z.id = o.zone GROUP BY 1",
+    "SELECT c.a, min(x) FROM pings p LEFT JOIN orders o ON o.id = p.o LEFT JOIN zones z ON z.id = o.zone
+     LEFT JOIN cities c ON c.id = z.city WHERE o.a IS DISTINCT FROM 1 GROUP BY 1",
+    "SELECT c.b, count(DISTINCT p.o) FROM pings p JOIN zones z ON z.id = p.zone JOIN cities c ON c.id = z.city
+     WHERE c.a < 3 AND p.at > (SELECT at FROM clock) - 300 GROUP BY 1",
+    "SELECT x, count(*) FROM pings WHERE at >= (SELECT at FROM clock) - 100 AND at < (SELECT at FROM clock) GROUP BY 1",
+    "SELECT o.id, c.b FROM orders o JOIN zones z ON z.id = o.zone JOIN cities c ON c.id = z.city WHERE z.a > o.a",
+    "SELECT sum(x / z.a) FROM pings p JOIN zones z ON z.id = p.zone WHERE z.id = 1",
+];
+
+fn with_strategy(mut local: Local, strategy: Strategy) -> Local {
+    local.alter(|catalog| Ok::<_, ()>(std::mem::replace(&mut catalog.strategy, strategy))).unwrap();
+    local
+}
+
+/// Writes to every table. Small keys are the busy ones, and the clock may go back.
+fn write_some(local: &mut Local, seed: u64, round: i64) {
+    let mut rng = SmallRng::seed_from_u64(seed << 32 | round as u64);
+    let key = |rng: &mut SmallRng, keys: f64| (keys * rng.random::<f64>().powi(3)) as i64;
+    for (table, keys, parents, edits) in [("cities", 6.0, 4.0, 3), ("zones", 40.0, 7.0, 12), ("orders", 3e3, 44.0, 400)]
+    {
+        for (operation, edits) in [(Insert, edits), (Delete, rng.random_range(0..edits) / 2)] {
+            let row = |_| [key(&mut rng, keys), key(&mut rng, parents), rng.random_range(0..4)];
+            let rows: Vec<_> = (0..edits).map(row).collect();
+            if !rows.is_empty() {
+                local.send(table, operation, &rows);
+            }
+        }
+    }
+    let now = 100 * round + rng.random_range(-80..80);
+    local.send("clock", if round == 9 { Delete } else { Insert }, &[[0, now, 0]]);
+    let ping = |_| [key(&mut rng, 3e3), key(&mut rng, 44.0), now + 50 - key(&mut rng, 900.0), rng.random_range(0..50)];
+    local.send("pings", Insert, &Vec::from_iter((0..if round == 1 { 40_000 } else { 500 }).map(ping)));
+}
+
+#[test]
+fn a_kernel_stays_exact_through_rollbacks_moves_spilling_and_changes_of_its_lookups() {
+    for seed in 0..2 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let tested = if seed == 0 { Local::new(1, seed) } else { Local::spilling(3, seed) };
+        let mut both =
+            [with_strategy(tested, Strategy::AlwaysKernel), with_strategy(Local::new(1, 0), Strategy::NeverKernel)];
+        both.iter_mut().for_each(|local| local.define(TABLES));
+        let mut views = Vec::new();
+        for round in 0..12 {
+            let sql = match QUERIES.get(round) {
+                Some(query) => format!("CREATE MATERIALIZED VIEW v{} AS {query}", views.push_mut(round)),
+                None => format!("DROP MATERIALIZED VIEW v{}", views.remove(rng.random_range(0..views.len()))),
+            };
+            for local in &mut both {
+                // Dimensions are edited in the very epochs in which the plan changes.
+                write_some(local, seed, 2 * round as i64);
+                local.define(&sql);
+                write_some(local, seed, 2 * round as i64 + 1);
+                local.settle();
+            }
+            let [tested, control] = &mut both;
+            match round % 4 {
+                0 => tested.checkpoint(),
+                3 => tested.rebalance(rng.random_range(1..4)),
+                _ => tested.crash(rng.random_range(1..4)),
+            }
+            assert!(tested.catalog().graph.nodes.values().any(|node| matches!(node.task, Task::Kernel(_))));
+            assert_eq!(tested.stopped(), []);
+            for name in views.iter().map(|view| format!("v{view}")) {
+                let rows = |local: &mut Local| local.rows(Source::View(local.view(&name))).map_err(|it| it.code);
+                assert_eq!(rows(tested), rows(control), "{name} in round {round} of seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_kernel_keeps_nothing_of_facts_that_have_expired_or_were_deleted() {
+    let mut local = with_strategy(Local::new(2, 0), Strategy::AlwaysKernel);
+    local.define(TABLES);
+    local.define(
+        "CREATE TABLE visits (o BIGINT, at TIMESTAMPTZ);
+         CREATE MATERIALIZED VIEW recent AS SELECT z.a, count(*) FROM visits v LEFT JOIN orders o ON o.id = v.o
+         LEFT JOIN zones z ON z.id = o.zone WHERE v.at > now() - INTERVAL '1 minute' GROUP BY 1;
+         CREATE MATERIALIZED VIEW open AS SELECT z.a, count(*) FROM orders o LEFT JOIN zones z ON z.id = o.zone GROUP BY 1",
+    );
+    local.settle();
+    let mut sizes = Vec::new();
+    for round in 1..=24 {
+        let orders = |round: i64| Vec::from_iter((1000 * round..1000 * (round + 1)).map(|id| [id, id, 0]));
+        local.send("orders", Insert, &orders(round));
+        local.send("orders", Delete, &orders(round - 1));
+        let visit = |order: &[i64; 3]| vec![Value::Int(order[0]), Value::Int(local.time().0)];
+        local.write(local.table("visits"), Insert, &Vec::from_iter(orders(round).iter().map(visit)));
+        local.seal();
+        local.pass_time(Duration::from_secs(40));
+        local.checkpoint();
+        sizes.push(local.engines().map(|engine| engine.meter().bytes).sum::<u64>());
+    }
+    assert!(sizes[20..].iter().min().unwrap() * 4 < sizes[6..10].iter().max().unwrap() * 5, "{sizes:?}");
+}
