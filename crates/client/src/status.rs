@@ -32,6 +32,8 @@ pub struct Status {
     pub gateway_usage: Usage,
     pub workers: Vec<WorkerStatus>,
     pub pools: Vec<PoolStatus>,
+    /// The teams of all pools.
+    pub teams: Vec<PoolStatus>,
     pub rebalances: Vec<Rebalance>,
     pub bottleneck: Option<String>,
     pub problems: Vec<String>,
@@ -58,6 +60,8 @@ pub struct SourceLag {
 pub struct WorkerStatus {
     pub name: String,
     pub pool: String,
+    /// The teams in which it owns vnodes.
+    pub teams: Vec<String>,
     pub state: String,
     pub vnodes: u16,
     pub weight: f64,
@@ -146,11 +150,15 @@ pub struct Placement {
     pub owners: Vec<String>,
 }
 
-/// How far one pool of workers has come.
+/// How far one pool of workers, or one of its teams, has come.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct PoolStatus {
     pub name: String,
+    /// Why a team exists.
+    pub reason: String,
+    pub views: u32,
+    pub workers: u32,
     pub state: String,
     pub visible_epoch: Epoch,
     /// How long ago `visible_epoch` was sealed.

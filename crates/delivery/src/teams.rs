@@ -20,6 +20,8 @@ use crate::{Delivery, Shared, feed};
 
 /// After a catalog could not be read.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// Subscribers are woken without waiting for a team that is this far behind another of its pool.
+const SIBLING_LAG_MAX: Duration = Duration::from_millis(600);
 /// How often the status is searched for stopped views of teams that have no worker to say so.
 const ORPHAN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -31,7 +33,8 @@ pub(crate) struct Visible {
     pub others: BTreeMap<TeamId, Sealed>,
     /// Whether any watched view has had to do with another team, or has had a backlog. Until then every ring reaches `default`.
     pub uses_teams: bool,
-    /// Counts the epochs that any feed has published.
+    /// Counts the epochs that feeds have published. Of the teams of a pool that keep pace, only the last one counts, since
+    /// most screens read several of them.
     pub publications: u64,
 }
 
@@ -42,12 +45,19 @@ impl Visible {
     }
 
     pub fn publish(&mut self, team: &TeamId, sealed: Sealed) {
+        let is_about_to_follow = |(other, shown): (&TeamId, &Sealed)| {
+            other != team
+                && other.pool() == team.pool()
+                && shown.epoch < sealed.epoch
+                && sealed.time.since(shown.time) < SIBLING_LAG_MAX
+        };
+        let is_last = !self.others.iter().chain([(&*DEFAULT_TEAM, &self.default)]).any(is_about_to_follow);
         if team.is_default() {
             self.default = sealed;
         } else {
             self.others.insert(team.clone(), sealed);
         }
-        self.publications += 1;
+        self.publications += u64::from(is_last);
     }
 }
 

@@ -58,6 +58,9 @@ pub struct Flags {
     /// Never replan running views when the statistics change. Give it to every gateway
     #[arg(long)]
     no_replan: bool,
+    /// Divide a pool into teams from this many workers on. It is for tests and measurements. Give it to every gateway
+    #[arg(long, hide = true, default_value_t = freshet_gateway::TEAMS_FROM_WORKERS as u32, value_parser = clap::value_parser!(u32).range(1..))]
+    teams_from: u32,
     /// Threads that write to subscribers. One serves about 15,000
     #[arg(long, default_value = "2")]
     threads: NonZeroUsize,
@@ -121,6 +124,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         memory_bytes,
         statement_timeout: flags.statement_timeout,
         replans: !flags.no_replan,
+        teams_from_workers: flags.teams_from as usize,
         delivery_threads: flags.threads,
         message_rate: flags.message_rate,
         demo: flags.demo_socket,

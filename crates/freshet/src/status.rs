@@ -61,6 +61,15 @@ fn describe(status: &Status) -> Result<()> {
         print(format_args!("\n{}", table::grid(["pool", "state", "visible", "behind"], pools, |column| column >= 2)))?;
     }
 
+    if status.teams.len() > status.pools.len() {
+        let teams = status.teams.iter().map(|team| {
+            let figures = [team.views.to_string(), team.workers.to_string(), format!("{} ms", team.lag_ms)];
+            [[team.name.clone(), team.reason.clone(), team.state.clone()], figures].concat()
+        });
+        let headings = ["team", "has", "state", "views", "workers", "behind"];
+        print(format_args!("\n{}", table::grid(headings, teams, |column| column >= 3)))?;
+    }
+
     let workers = status.workers.iter().map(|worker| {
         vec![
             worker.name.clone(),

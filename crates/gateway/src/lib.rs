@@ -36,6 +36,7 @@ use tokio::sync::watch;
 
 pub use access::{Grant, JwtOptions};
 pub use error::{Error, Kind, Result};
+pub use freshet_sharing::TEAMS_FROM_WORKERS;
 pub use ingest::{Acknowledgement, Admission, Destination, FUTURE_MAX, encode_keys, pack};
 pub use late::EventTimes;
 pub use limits::{Cores, MEMORY_BYTES_MIN, Memory, hold_text};
@@ -70,6 +71,8 @@ pub struct Options {
     pub statement_timeout: Duration,
     /// Whether it plans live views again as statistics come in.
     pub replans: bool,
+    /// A pool with at least so many workers is divided into teams. Only tests and measurements change it.
+    pub teams_from_workers: usize,
     /// The threads that write to subscribers. They are apart from all others, so a crowd can't slow ingestion.
     pub delivery_threads: NonZeroUsize,
     /// Messages a second to all subscribers. Beyond it, each holds more epochs.
@@ -157,7 +160,7 @@ impl Gateway {
             lags: Default::default(),
         };
         let gateway = Gateway(parts.into());
-        let replans = options.replans;
+        let (replans, teams_from_workers) = (options.replans, options.teams_from_workers);
         (gateway.clone(), async move {
             // Apart, so that waking a crowd of subscribers never delays an acknowledgement.
             let mut tasks = tokio::task::JoinSet::new();
@@ -167,6 +170,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().watch_jwt_keys());
             tasks.spawn(gateway.clone().sample_lag());
             tasks.spawn(gateway.clone().finish_moves());
+            tasks.spawn(gateway.clone().organize_teams(teams_from_workers));
             tasks.spawn(gateway.clone().replan_views(replans));
             tasks.spawn(gateway.clone().watch_swaps());
             tasks.spawn(gateway.clone().watch_policies());

@@ -41,6 +41,7 @@ impl Gateway {
         page.cluster(&status);
         page.workers(&status.cluster.workers);
         page.pools(&status.pools);
+        page.teams(&status.cluster.teams);
         page.processes(&status);
         catalog.inspect(|catalog| page.views(&status, catalog));
         catalog.filter(|_| !status.cluster.coordinator.is_empty()).inspect(|it| page.diversions(&status, it));
@@ -111,6 +112,18 @@ impl Page {
         each("worker_resident_bytes", "The part of its state that is in memory.", |it| it.resident_bytes as f64);
         each("worker_disk_bytes", "What it keeps on its local disk.", |worker| worker.disk_bytes as f64);
         each("worker_stored_bytes", "What its last checkpoint takes in the store.", |it| it.stored_bytes as f64);
+    }
+
+    fn teams(&self, teams: &[TeamStatus]) {
+        let each = |name, help, value: fn(&TeamStatus) -> f64| {
+            let values = teams.iter().map(|team| ([team.name.pool(), team.name.as_str()], value(team)));
+            self.family(name, help, ["pool", "team"], values);
+        };
+        each("team_healthy", "1 if the team is healthy.", |team| (team.state == ClusterState::Healthy).into());
+        each("team_lag_seconds", "Age of the team's newest results on this gateway.", |team| seconds(team.lag_ms));
+        each("team_workers", "The team's members.", |team| team.workers.into());
+        each("team_views", "The views that the team computes.", |team| team.views.into());
+        each("team_load", "How many workers' worth of time the team spends computing.", |team| team.load.into());
     }
 
     fn pools(&self, pools: &[TeamStatus]) {

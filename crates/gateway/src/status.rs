@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_protocol::status::{self, ClusterState, Usage};
+use freshet_protocol::status::{self, ClusterState, TeamStatus, Usage};
 use freshet_protocol::{CatalogVersion, Epoch, Name, PublicEpoch};
 
 use crate::Gateway;
@@ -22,7 +22,7 @@ pub struct Status {
     #[serde(flatten)]
     pub cluster: status::Status,
     /// Each pool, as the sum of its teams.
-    pub pools: Vec<status::TeamStatus>,
+    pub pools: Vec<TeamStatus>,
     /// The names of the views and tables that are stopped.
     pub stopped_views: Vec<String>,
     /// The same, each with its reason.
@@ -86,12 +86,14 @@ impl Gateway {
     }
 
     fn status_with(&self, source_problems: Vec<String>) -> Status {
-        let visible = self.delivery.visible();
         let (heard, has_leader, sealed) = {
             let cluster = self.uplink.cluster();
             (cluster.status().cloned(), cluster.has_leader(), cluster.sealed_epoch().unwrap_or_default())
         };
         let mut cluster = heard.as_deref().cloned().unwrap_or_default();
+        let serving = cluster.teams.iter().filter(|team| team.name.is_in_default_pool() && !team.is_in_transit);
+        let of_teams = serving.filter_map(|team| self.delivery.visible_in(&team.name));
+        let visible = of_teams.fold(self.delivery.visible(), |a, b| std::cmp::min_by_key(a, b, |it| it.epoch));
         cluster.sealed_epoch = cluster.sealed_epoch.max(sealed);
         if self.uplink.cluster().is_leader_overdue() {
             let states = cluster.teams.iter_mut().map(|team| &mut team.state).chain([&mut cluster.state]);
@@ -137,12 +139,14 @@ impl Gateway {
         cluster.problems.extend(cluster.diversions.iter().filter_map(diverted));
         let stops = stopped.list(&version.catalog, |epoch| self.uplink.public(epoch));
         cluster.problems.extend(self.delivery.disagreements());
+        let is_divided = cluster.teams.iter().any(|team| team.name.is_in_default_pool() && !team.name.is_first());
         for team in &mut cluster.teams {
+            team.reason = crate::sql::teams::reason_for(&team.name, &version.catalog);
             if let Some(visible) = self.delivery.visible_in(&team.name) {
                 team.visible_epoch = visible.epoch;
                 team.lag_ms = self.uplink.now().since(visible.time).as_millis() as u64;
             }
-            if team.name.is_default() || !has_leader {
+            if team.name.is_default() && !is_divided || !has_leader {
                 team.state = cluster.state;
             } else if team.state == ClusterState::Healthy && team.visible_epoch == Epoch(0) {
                 team.state = ClusterState::Starting;
@@ -150,6 +154,7 @@ impl Gateway {
                 team.state = ClusterState::Overloaded;
             }
         }
+        let state_of_default = cluster.state;
         let sources = self.source_lags(&version.catalog, visible.epoch);
         if cluster.state == ClusterState::Healthy && sources.iter().any(SourceLag::is_unhealthy) {
             cluster.state = ClusterState::Degraded;
@@ -157,8 +162,12 @@ impl Gateway {
         let trouble = self.uplink.store().trouble();
         cluster.problems.extend(trouble.map(|error| format!("gateway {} can't use the store: {error}", self.name)));
         cluster.epochs_mut().for_each(|epoch| epoch.0 = self.uplink.public(*epoch).0);
+        let pool = |team: &TeamStatus| {
+            let sum = TeamStatus::of_pool(&cluster.teams, team.name.as_str())?;
+            Some(TeamStatus { state: if team.name.is_default() { state_of_default } else { sum.state }, ..sum })
+        };
         Status {
-            pools: cluster.teams.clone(),
+            pools: cluster.teams.iter().filter_map(pool).collect(),
             cluster,
             stopped_views: stops.iter().map(|stop| stop.name.clone()).collect(),
             stops,

@@ -85,6 +85,7 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
 
     // A pool was one team, which has the pool's name.
     tree.edit("Replica", |replica| replica.rename("pool", "team"))?;
+    tree.edit("Pools", |pools| pools.add("teams", freshet_plan::Teams::default()))?;
 
     let mut catalog: Catalog = tree.into_type()?;
     enable_row_security(&mut catalog);
@@ -134,6 +135,9 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
 fn pools_to_teams(tree: &mut Tree) -> Result<()> {
     let replica = |pool: Name| Replica::first(&pool);
     tree.edit("KeptState", |kept| kept.rename("pool", "team"))?;
+    tree.edit("Kept", |kept| kept.add("lent_until", NONE))?;
+    tree.edit("PoolState", |pool| pool.add("ignored", BTreeMap::<(), ()>::new()))?;
+    tree.edit("PoolRules", |rules| rules.add("ignored", EMPTY).and_then(|()| rules.add("starting_share", NONE)))?;
     tree.edit("Identity", |worker| {
         let pool = worker.take("pool")?.into_type()?;
         worker.add("replica", replica(pool))
@@ -142,6 +146,7 @@ fn pools_to_teams(tree: &mut Tree) -> Result<()> {
         let mut pools: BTreeMap<Name, ReplicaState> = ledger.take("other_pools")?.into_type()?;
         pools.insert(DEFAULT_POOL.into(), ledger.take("default_pool")?.into_type()?);
         ledger.rename("pool_rules", "team_rules")?;
+        ledger.add("former_late_rows", 0u64)?;
         ledger.add("replicas", BTreeMap::from_iter(pools.into_iter().map(|(pool, state)| (replica(pool), state))))
     })
 }

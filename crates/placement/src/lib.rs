@@ -10,6 +10,7 @@
 //! [`place`] assumes that all vnodes cost the same. When measurements say otherwise, [`relieve`] moves some. If the
 //! workers are then given weights in proportion to their numbers of vnodes, [`place`] leaves that assignment as it is.
 
+mod deal;
 mod quota;
 mod skew;
 mod straw;
@@ -21,6 +22,7 @@ use freshet_protocol::{Name, Rank, VNODES, Vnode};
 use crate::quota::Quotas;
 pub use crate::skew::{Cost, EXTRA_VNODES_MAX, Relief, relieve};
 use crate::straw::Drawer;
+pub use deal::{deal, neediest};
 
 /// A worker that can be given vnodes.
 #[derive(Clone, Debug, PartialEq, Eq)]

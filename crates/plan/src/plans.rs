@@ -99,6 +99,8 @@ impl Plans {
 
 impl Catalog {
     pub fn into_team(mut self, team: &TeamId) -> TeamCatalog {
+        let ignored = self.ignored_by(team);
+        let uncounted = self.tables.keys().copied().filter(|table| self.team_counting(*table) != *team).collect();
         let Plans { mut by_team, next_node } = std::mem::take(&mut self.plans);
         let TeamPlan { mut graph, build } = by_team.remove(team).unwrap_or_default();
         graph.next = next_node;
@@ -109,7 +111,11 @@ impl Catalog {
                 Some(replicas) => {
                     replicated.extend((replicas.len() > 1).then_some(*id));
                     replicas.retain(|replica| replica.team == *team);
-                    view.created = replicas.first().map_or(view.created, |replica| replica.since);
+                    if let Some(replica) = replicas.first().filter(|replica| replica.since != view.created) {
+                        // What the view covers does not depend on when the team got it.
+                        self.origins.entry(*id).or_insert((*id, view.created));
+                        view.created = replica.since;
+                    }
                     !replicas.is_empty()
                 }
                 None => team.is_default() || view.materialized.is_none(),
@@ -119,7 +125,7 @@ impl Catalog {
             }
             is_here
         });
-        TeamCatalog { definitions: self, graph, build, elsewhere, replicated, ..TeamCatalog::default() }
+        TeamCatalog { definitions: self, graph, build, elsewhere, replicated, ignored, uncounted }
     }
 
     /// The catalog as the first of the teams that serve a view sees it.

@@ -7,9 +7,9 @@ use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::{CatalogVersion, Name, TeamId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Move};
+use crate::{Catalog, Move, Teams};
 
-/// The catalog's information about pools. It is empty in a cluster that uses only the default pool.
+/// The catalog's information about pools. It is empty in a cluster that has only the default team.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pools {
     /// What `ALTER POOL` has set.
@@ -19,6 +19,7 @@ pub struct Pools {
     pub replicas: BTreeMap<ViewId, Vec<Replica>>,
     /// The views that have a [`Purpose::Leaving`] replica.
     pub moves: BTreeMap<ViewId, Move>,
+    pub teams: Teams,
 }
 
 /// One team's computation of one view.

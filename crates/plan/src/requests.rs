@@ -91,6 +91,11 @@ pub enum Outcome<'a> {
     Forgotten,
 }
 
+/// The name that a table or a view has while it is staged.
+pub fn staged_name(name: &str, id: u32) -> String {
+    format!("{name}$new{id}")
+}
+
 /// The pools that a list like [`crate::Materialized::pools`] stands for.
 pub fn assigned_pools(pools: &[Name]) -> BTreeSet<Name> {
     if pools.is_empty() { [DEFAULT_POOL.into()].into() } else { pools.iter().cloned().collect() }
@@ -112,6 +117,12 @@ impl Catalog {
             None if self.given_up.range(request..).count() == GIVEN_UP_MAX => Outcome::Forgotten,
             None => Outcome::Applied,
         }
+    }
+
+    /// A view's name, or if it is staged, the one that the swap will give it.
+    pub fn name_after_swap(&self, view: ViewId) -> &str {
+        let name = &self.views[&view].name;
+        name.strip_suffix(&staged_name("", view.0)).filter(|_| self.is_staged(Relation::View(view))).unwrap_or(name)
     }
 
     /// Gives a view back to the pools that it was being moved from, and takes it and its indexes out of all others.

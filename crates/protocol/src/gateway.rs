@@ -43,6 +43,8 @@ pub enum Request {
     Running(RunnerId),
     /// The verdict is `Applied` if nobody has said so of this runner for too long, and `Conflict` otherwise.
     IsGone(Ticket, RunnerId),
+    /// Asks for a [loan](crate::kept::Kept::lent_until) of this team's checkpoint. It has no answer but the status.
+    Lend(TeamId),
     /// This gateway has read these tables' sources to their ends. All gateways get a [`Notice::CaughtUp`].
     CaughtUp(Vec<(TableId, CaughtUp)>),
 }
@@ -217,15 +219,15 @@ pub struct CatalogChange {
     /// Every table of the new version.
     pub tables: Vec<TableRules>,
     pub builds: BuildChanges,
-    /// Every team that has views or settings in the new version. One that has views must be open, or the verdict is
-    /// `Conflict`.
+    /// Every team that has views or settings in the new version. A first team with views must be open. Any other new team
+    /// begins from its first team's checkpoint, which must be of `base` and have no backfill. Otherwise the verdict is `Conflict`.
     pub teams: Vec<TeamRules>,
     /// The writes of its transaction, to tables as the new version has them. Both apply in one epoch, or neither does.
     pub batch: Option<Batch>,
 }
 
 /// What the coordinator must know of a team's part of the catalog.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TeamRules {
     pub name: TeamId,
     /// Those of its pool.
@@ -240,6 +242,11 @@ pub struct TeamRules {
     pub irreplaceable: Irreplaceable,
     /// Its views that read a table with a retention.
     pub forgetful: Vec<crate::kept::Forgetful>,
+    /// The tables whose input it is not sent.
+    pub ignored: std::collections::BTreeSet<TableId>,
+    /// While it is being split off its pool's first team, which still serves all its views: the share of that team's
+    /// work that it is expected to take.
+    pub starting_share: Option<f32>,
 }
 
 /// The views that can't be built again, because a retention deletes their input, and all that they read.

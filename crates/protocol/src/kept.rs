@@ -42,6 +42,9 @@ pub struct Kept {
     /// `None` if no checkpoint has had them, so that they are made from input alone.
     pub state: Option<KeptState>,
     pub input: InputAfter,
+    /// Set for a *loan*: a running team's checkpoint, from which another team may copy any view, just as `RESUME` would.
+    /// The log lists no `views` for it. The copying must begin by this time.
+    pub lent_until: Option<Timestamp>,
 }
 
 /// The checkpoint of a [`Kept`].

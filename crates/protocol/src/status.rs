@@ -20,6 +20,8 @@ pub struct Status {
     pub diversions: Vec<Diversion>,
     /// Rows sealed since the cluster was made, without the records that sources rejected.
     pub ingested_rows: u64,
+    /// The rows that each table has ever been sent.
+    pub table_rows: Vec<(TableId, u64)>,
     /// Rows that are acknowledged but not yet computed.
     pub backlog_rows: u64,
     /// As [`TeamStatus::workers_needed`].
@@ -33,7 +35,7 @@ pub struct Status {
     pub coordinator_usage: Usage,
     /// Of all pools.
     pub workers: Vec<WorkerStatus>,
-    /// Every open team. The other fields describe the default team, as far as they differ between teams.
+    /// Every open team. The other fields describe the default pool, as far as they differ between pools.
     pub teams: Vec<TeamStatus>,
     /// The latest, oldest first.
     pub rebalances: Vec<Rebalance>,
@@ -85,6 +87,17 @@ pub struct Diversion {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TeamStatus {
     pub name: TeamId,
+    /// Why it exists. The gateway fills it in.
+    pub reason: String,
+    /// How many views it computes, and how many members it has.
+    pub views: u32,
+    pub workers: u32,
+    /// How many workers' worth of time its members lately spent computing.
+    pub load: f32,
+    /// It is just being split off or closed, and no result waits for it.
+    pub is_in_transit: bool,
+    /// Whether it is running a backfill.
+    pub is_building: bool,
     pub state: ClusterState,
     /// The newest epoch whose results a gateway has, and how long ago that was sealed. The gateway fills them in.
     pub visible_epoch: Epoch,
@@ -105,8 +118,38 @@ pub struct TeamStatus {
     pub table_stops: Vec<StoppedTable>,
     /// Those of them for which it can hold no more batches, so that they are refused even without backpressure.
     pub full_tables: Vec<crate::TableId>,
-    /// The latest, oldest first. Those of the default team are in [`Status::rebalances`] instead.
+    /// The latest, oldest first. Those of the default pool are in [`Status::rebalances`] instead.
     pub rebalances: Vec<Rebalance>,
+}
+
+impl TeamStatus {
+    /// A pool as the sum of its teams, under its own name. `None` if it is not open.
+    pub fn of_pool(teams: &[TeamStatus], pool: &str) -> Option<TeamStatus> {
+        let first = teams.iter().find(|team| team.name.as_str() == pool)?;
+        let mut sum = TeamStatus { reason: String::new(), ..first.clone() };
+        for team in teams.iter().filter(|team| team.name.pool() == pool && !team.name.is_first()) {
+            sum.state = std::cmp::max_by_key(sum.state, team.state, |state| state.severity());
+            sum.rebalances.extend_from_slice(&team.rebalances);
+            sum.load += team.load;
+            if team.is_in_transit {
+                continue;
+            }
+            sum.views += team.views;
+            sum.is_building |= team.is_building;
+            sum.workers += team.workers;
+            sum.workers_needed += team.workers_needed;
+            sum.visible_epoch = sum.visible_epoch.min(team.visible_epoch);
+            sum.computed_epoch = sum.computed_epoch.min(team.computed_epoch);
+            sum.checkpoint_epoch = sum.checkpoint_epoch.min(team.checkpoint_epoch);
+            sum.lag_ms = sum.lag_ms.max(team.lag_ms);
+            sum.backlog_rows = sum.backlog_rows.max(team.backlog_rows);
+            sum.view_stops.extend_from_slice(&team.view_stops);
+            sum.table_stops.extend_from_slice(&team.table_stops);
+            sum.full_tables.extend_from_slice(&team.full_tables);
+        }
+        sum.rebalances.sort_by_key(|rebalance| rebalance.epoch);
+        Some(sum)
+    }
 }
 
 /// A view whose query fails on the present data.
@@ -144,10 +187,26 @@ pub enum ClusterState {
     Degraded,
 }
 
+impl ClusterState {
+    fn severity(self) -> u8 {
+        match self {
+            ClusterState::Healthy => 0,
+            ClusterState::Degraded => 1,
+            ClusterState::Overloaded => 2,
+            ClusterState::Rebalancing => 3,
+            ClusterState::Recovering => 4,
+            ClusterState::Starting => 5,
+            ClusterState::Unavailable => 6,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub name: Name,
     pub pool: Name,
+    /// Those in which it owns vnodes. The figures below are for all of them together.
+    pub teams: Vec<TeamId>,
     pub state: WorkerState,
     pub vnodes: u16,
     pub weight: f64,

@@ -14,6 +14,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{DEFAULT_POOL, Name};
 
+/// The fewest workers that each of a pool's teams may have, if the pool has enough of them.
+///
+/// A worker of a team of `k` owns `1 / (k * teams)` of all vnodes, and one join or leave may move `1 / workers + 5%` of them.
+pub fn team_workers_min(workers: usize, teams: usize) -> usize {
+    (20 * workers).div_ceil((20 + workers) * teams).max(2)
+}
+
 /// A first team has its pool's name, and any other has a number after that, as in `default/3`. No number is used twice.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]

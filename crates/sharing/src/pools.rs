@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Catalog, Op, Plan, Plans, Purpose, Relation, Replica, TeamPlan, View, assigned_pools};
+use freshet_plan::{Catalog, Op, Plan, Plans, Purpose, Relation, Replica, TeamPhase, TeamPlan};
 use freshet_protocol::gateway::{BuildChange, BuildChanges, Irreplaceable, TeamRules};
 use freshet_protocol::kept::Forgetful;
 use freshet_protocol::{Name, TableId, TeamId, ViewId};
 
+use crate::teams::{Loans, place_views};
 use crate::update::update_team;
 use crate::{Resumable, source_behind_reader};
 
@@ -20,6 +21,10 @@ pub enum Unplannable {
     WouldLoseRows { view: ViewId, table: TableId, pool: Name },
     /// See [`source_behind_reader`].
     SourceIsBehind { view: ViewId, source: ViewId, pool: Name },
+    /// One of its teams would have to copy the view from another, where it is stopped.
+    IsStopped { view: ViewId },
+    /// Its teams must copy views from these teams. Plan again once the log has lent a checkpoint of each.
+    LacksLoans(BTreeSet<TeamId>),
 }
 
 /// Sets the replicas and the plans of `new`, and says what the coordinator must know of them.
@@ -32,28 +37,36 @@ pub fn update_teams(
     stopped: impl Fn(&TeamId) -> Vec<ViewId>,
     kept: &[Resumable],
 ) -> Result<(BuildChanges, Vec<TeamRules>), Unplannable> {
-    place_views(old, new)?;
+    let mut loans = Loans::new(old, kept, &stopped);
+    place_views(old, new, &mut loans)?;
     let replicas = [old, &*new].into_iter().flat_map(|catalog| catalog.pools.replicas.values().flatten());
     let teams: BTreeSet<TeamId> = replicas.map(|replica| replica.team.clone()).chain([TeamId::default()]).collect();
     // A replan is cancelled in all teams at once, so no other build may have begun before it or with it.
     let is_new = |id: &ViewId| new.replicas(*id).iter().any(|replica| replica.since == new.version);
-    let may_replan = !new.views.keys().any(is_new) && !teams.iter().any(&is_building);
+    let may_replan = !new.views.keys().any(is_new)
+        && teams.iter().all(|team| !is_building(team) && old.pools.teams.ancestor(team) == *team);
     let (mut by_team, mut plans) = (BTreeMap::new(), Plans { next_node: old.plans.next_node, ..Plans::default() });
     // Every team gets a copy of the definitions, which is cheaper without the plans.
     new.plans = Plans::default();
     for team in teams {
-        let (mut before, mut after) = (old.clone().into_team(&team), new.clone().into_team(&team));
+        let (ancestor, kept) = (old.pools.teams.ancestor(&team), &loans.resumables_of(&team));
+        let (mut before, mut after) = (old.clone().into_team(&ancestor), new.clone().into_team(&team));
         if let Some((view, source)) = source_behind_reader(&before, &after, kept) {
             return Err(Unplannable::SourceIsBehind { view, source, pool: team.pool().into() });
         }
         before.graph.next = plans.next_node;
-        let mut change = update_team(&before, &mut after, is_building(&team), &stopped(&team), kept, may_replan);
+        let mut change = update_team(&before, &mut after, is_building(&team), &stopped(&ancestor), kept, may_replan);
         (plans.next_node, new.replan) = (after.graph.next, after.definitions.replan);
         if after.graph.nodes.is_empty() && !team.is_default() {
             // It has nothing left to build.
             change = if is_building(&team) { BuildChange::Cancel } else { BuildChange::Keep };
         } else {
-            plans.by_team.insert(team.clone(), TeamPlan { graph: after.graph, build: after.build });
+            let plan = TeamPlan { graph: after.graph, build: after.build };
+            if let Some(split_off) = new.pools.teams.by_id.get_mut(&team).filter(|_| ancestor != team) {
+                // A shared join goes on looking up the tables of views that have stayed behind.
+                split_off.lacks = &split_off.lacks - &plan.tables();
+            }
+            plans.by_team.insert(team.clone(), plan);
         }
         by_team.insert(team, change);
     }
@@ -61,61 +74,8 @@ pub fn update_teams(
     Ok((BuildChanges { by_team, end_together: new.is_replan(new.version) }, rules(new)))
 }
 
-fn place_views(old: &Catalog, new: &mut Catalog) -> Result<(), Unplannable> {
-    let drafted = std::mem::take(&mut new.pools.replicas);
-    let mut read_in: BTreeMap<ViewId, BTreeSet<TeamId>> = BTreeMap::new();
-    // Youngest first, so that all readers of a view come before it.
-    for (&id, view) in new.views.iter().rev() {
-        let inputs = read_in.remove(&id).unwrap_or_default().into_iter().map(|team| (team, Purpose::Input));
-        let mut purposes: BTreeMap<TeamId, Purpose> = inputs.collect();
-        if let Some(materialized) = &view.materialized {
-            let before = old.replicas(id);
-            // The change may have ended a move, so what is still leaving is judged by the draft.
-            let served = drafted.get(&id).map_or(&before[..], |replicas| replicas);
-            let served = served.iter().filter(|replica| replica.purpose != Purpose::Input);
-            purposes.extend(served.map(|replica| (replica.team.clone(), Purpose::Leaving)));
-            let named = assigned_pools(named_pools(new, view));
-            purposes.extend(named.iter().map(|pool| (TeamId::first(pool), Purpose::Serving)));
-            let mut replicas = Vec::new();
-            for (team, &purpose) in &purposes {
-                let team = team.clone();
-                if let Some(replica) = before.iter().find(|replica| replica.team == team) {
-                    replicas.push(Replica { purpose, ..replica.clone() });
-                } else if before.is_empty() {
-                    replicas.push(Replica { team, since: view.created, stored_as: id, purpose });
-                } else if let Some(table) = forgetful_table(new, &materialized.plan) {
-                    return Err(Unplannable::WouldLoseRows { view: id, table, pool: team.pool().into() });
-                } else {
-                    replicas.push(Replica { team, since: new.version, stored_as: ViewId(new.next_id), purpose });
-                    new.next_id += 1;
-                }
-            }
-            if replicas != [Replica::original(id, view.created)] {
-                new.pools.replicas.insert(id, replicas);
-            }
-        }
-        for read in &view.reads {
-            if let Relation::View(read) = read {
-                read_in.entry(*read).or_default().extend(purposes.keys().cloned());
-            }
-        }
-    }
-    let is_leaving = |replicas: &Vec<Replica>| replicas.iter().any(|replica| replica.purpose == Purpose::Leaving);
-    new.pools.moves.retain(|view, _| new.pools.replicas.get(view).is_some_and(is_leaving));
-    Ok(())
-}
-
-/// An index is kept wherever the view is that it is on.
-fn named_pools<'a>(catalog: &'a Catalog, view: &'a View) -> &'a [Name] {
-    let view = match view.reads[..] {
-        [Relation::View(indexed)] if view.index.is_some() => &catalog.views[&indexed],
-        _ => view,
-    };
-    view.materialized.as_ref().map_or(&[], |materialized| &materialized.pools)
-}
-
 /// A table with a retention that the plan reads.
-fn forgetful_table(catalog: &Catalog, plan: &Plan) -> Option<TableId> {
+pub(crate) fn forgetful_table(catalog: &Catalog, plan: &Plan) -> Option<TableId> {
     match plan.op {
         Op::Table(table) | Op::Late(table) => catalog.tables[&table].retention.map(|_| table),
         _ => plan.inputs.iter().find_map(|input| forgetful_table(catalog, input)),
@@ -193,6 +153,11 @@ fn rules(catalog: &Catalog) -> Vec<TeamRules> {
         forgetful: views.iter().filter_map(|view| describe_forgetful(catalog, *view, &name)).collect(),
         views: views.into_iter().collect(),
         replicates,
+        ignored: catalog.ignored_by(&name),
+        starting_share: catalog.pools.teams.by_id.get(&name).and_then(|team| match team.phase {
+            TeamPhase::Starting { share } => Some(share),
+            TeamPhase::Running | TeamPhase::Merging => None,
+        }),
         name,
     };
     teams.into_iter().map(rules).collect()

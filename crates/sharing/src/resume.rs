@@ -4,6 +4,8 @@
 //! their old state. From then on the view is sound but out of date, and to its readers it is like any older view. Gates
 //! bring it up to date: an append-only table's with the kept input, and any other with the difference between the
 //! relation's rows now and in the checkpoint.
+//!
+//! A team takes any running view over from another in the same way, from a loan of that team's checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +19,7 @@ use crate::sources::Context;
 use crate::update::{draft_of, forgets};
 
 /// A [`Kept`], with the catalog of its checkpoint as that team saw it.
+#[derive(Clone)]
 pub struct Resumable {
     pub kept: Kept,
     pub catalog: Option<TeamCatalog>,
@@ -81,7 +84,9 @@ pub(crate) struct Group<'a> {
 
 pub(crate) fn groups<'a>(old: &Catalog, new: &Catalog, resumables: &'a [Resumable]) -> Vec<Group<'a>> {
     let mut groups = BTreeMap::<_, Vec<ViewId>>::new();
-    for id in resumed_views(old, new) {
+    let loans = resumables.iter().filter(|it| it.kept.lent_until.is_some());
+    let borrowed = loans.flat_map(|loan| loan.kept.views.values().copied());
+    for id in BTreeSet::from_iter(resumed_views(old, new).chain(borrowed)) {
         groups
             .entry(resumables.iter().position(|it| it.kept.views.contains_key(&new.origin(id))))
             .or_default()

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_net::Clock;
 use freshet_protocol::results::Question;
-use freshet_protocol::{Epoch, Name};
+use freshet_protocol::{Epoch, Name, TeamId};
 use freshet_store::Store;
 use futures::FutureExt;
 use futures::future::{join, join_all, pending};
@@ -83,7 +83,8 @@ async fn visit(world: &World, mut dice: Dice, has_coordinator: bool) {
         let config = freshet_worker::Config { clock: clock(), ..world.scenario.worker(name, 0, 1, 1 << 30) };
         let model = Model::new(0, false, Memory::new(config.memory_budget, 0), Recorder::default());
         let slowdown = Slowdown::new(1.into());
-        let (core, jobs) = Core::new(Box::new(model), Duration::ZERO, slowdown, Recorder::default(), dice.fork());
+        let (core, jobs) =
+            Core::new(TeamId::default(), Box::new(model), Duration::ZERO, slowdown, Recorder::default(), dice.fork());
         join(freshet_worker::run(config, store, network, core, pending()), jobs).map(drop).boxed()
     };
     let read = async {

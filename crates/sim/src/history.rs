@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use freshet_protocol::gateway::{Sequence, Verdict};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::{BuildStep, Input, Operation, Work};
-use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, TableId, TeamId, Timestamp, ViewId};
 
 use crate::model::{Catalog, FRAGILE, Map, Rows};
 use crate::world::Host;
@@ -31,8 +31,8 @@ pub struct History {
     pub published: BTreeMap<(Host, usize), Epoch>,
     /// The views that a reader was told had failed, and why.
     pub failures: BTreeMap<ViewId, String>,
-    /// The real engine that next runs a job hangs, and blames this view.
-    pub doomed: Option<ViewId>,
+    /// The real engine of this team that next runs a job hangs, and blames this view.
+    pub doomed: Option<(TeamId, ViewId)>,
     /// How many backups were finished and checked.
     pub backups: usize,
     /// The fragile table's rows that were acknowledged. Its batches are not among the others: their producer judges them.

@@ -36,7 +36,7 @@ use tokio::sync::mpsc;
 pub use crate::copy::{join_while_the_store_takes_no_writes, run_beside_a_copy};
 pub use crate::drill::{DRILLS, Drill, Stall, drill};
 use crate::scenario::Scenario;
-pub use crate::sql::Changed;
+pub use crate::sql::{Changed, Regrouped};
 use crate::world::{Dice, World};
 
 /// A run in which every promise held.
@@ -117,6 +117,18 @@ pub fn run_with_stops(seed: u64, workers: Option<usize>) -> Result<usize, String
     let scenario = Scenario { spilling: seed % 2 == 1, runaways: true, ..Scenario::with_pools(&mut dice, workers) };
     simulate_real_engine(seed, scenario, dice, async |world, mut dice| {
         join(sql::stop_and_resume(world, dice.fork()), clients::back_up(world, dice)).await.0
+    })
+}
+
+/// As [`run_with_stops`], but teams are split and merged all the while. Most seeds have one pool.
+pub fn run_with_teams(seed: u64, workers: Option<usize>) -> Result<Regrouped, String> {
+    let mut dice = Dice::new(seed);
+    let workers = Some(workers.unwrap_or(dice.within(2..13)));
+    let drawn =
+        if dice.chance(0.3) { Scenario::with_pools(&mut dice, workers) } else { Scenario::draw(&mut dice, workers) };
+    let scenario = Scenario { spilling: seed % 2 == 1, runaways: true, ..drawn };
+    simulate_real_engine(seed, scenario, dice, async |world, mut dice| {
+        join(sql::split_and_merge(world, dice.fork()), clients::back_up(world, dice)).await.0
     })
 }
 

@@ -44,6 +44,9 @@ struct Flags {
     /// Stop and resume SQL views over a retention, on the real engine
     #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed"])]
     stops: bool,
+    /// Split and merge teams, on the real engine
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops"])]
+    teams: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
     workers: Option<usize>,
@@ -73,6 +76,7 @@ fn main() -> ExitCode {
         Flags { sql: true, .. } => storms_with_sql(&flags),
         Flags { changes: true, .. } => storms_with_changes(&flags),
         Flags { stops: true, .. } => storms_with_stops(&flags),
+        Flags { teams: true, .. } => storms_with_teams(&flags),
         _ => storms(&flags),
     };
     println!("{failed} of {} seeds failed", flags.count);
@@ -115,6 +119,15 @@ fn storms(flags: &Flags) -> usize {
         let (views, tables) = outcomes().fold((0, 0), |sum, it| (sum.0 + it.stops.0, sum.1 + it.stops.1));
         println!("{views} runaway views were stopped, and a table was found stopped {tables} times");
     }
+    flags.count as usize - passed.len()
+}
+
+/// Returns how many failed.
+fn storms_with_teams(flags: &Flags) -> usize {
+    let passed = flags.run(freshet_sim::run_with_teams);
+    let sum = |count: fn(&freshet_sim::Regrouped) -> usize| passed.iter().map(|(_, done)| count(done)).sum::<usize>();
+    let (splits, merges, resumed) = (sum(|it| it.splits), sum(|it| it.merges), sum(|it| it.resumed));
+    println!("there were {splits} splits and {merges} merges, and {resumed} views were resumed");
     flags.count as usize - passed.len()
 }
 

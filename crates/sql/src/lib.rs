@@ -24,7 +24,7 @@ use freshet_plan::{Catalog, Expr, Reader, Relation, Type, ZoneName};
 pub use command::*;
 use define::Definer;
 pub use define::policy_indexes::PolicyIndexes;
-pub use define::swap::{Defined, abandon_swap, define_or_stage, define_request, name_after_swap, swap};
+pub use define::swap::{Defined, abandon_swap, define_or_stage, define_request, swap};
 pub use environment::{Environment, Evaluate};
 pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;

@@ -241,6 +241,11 @@ impl Uplink {
         oldest.map(|as_of| self.now().since(as_of)).filter(|lag| *lag >= SOURCE_LAG_MIN).unwrap_or_default()
     }
 
+    /// Asks for a loan of a team's checkpoint. If the request gets through, the status will list one.
+    pub fn ask_for_loan(&self, team: TeamId) {
+        self.command(Command::Tell(Request::Lend(team)));
+    }
+
     /// Tells the coordinator that this runner lives. It must be repeated a few times a second.
     pub fn keep_running(&self, runner: RunnerId) {
         self.command(Command::Tell(Request::Running(runner)));

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use freshet_protocol::DEFAULT_POOL;
+
 use tokio::time::Instant;
 
 use super::Leader;
@@ -73,13 +75,18 @@ impl Leader {
     pub(super) fn respond_to_isolation(&mut self, now: Instant) -> Response {
         let any_gateway = self.ledger.ingested_rows == 0 || now - self.gateway_heard <= YIELD_FOR;
         let steering = &self.default_crew().steering;
-        if any_gateway && !steering.is_cut_off(now, &self.ledger.default_replica()) {
+        let (mut members, mut cut_off) = (0, 0);
+        for (crew, ledger) in self.crews_of(DEFAULT_POOL).map(|crew| (crew, self.ledger.replica(&crew.id))) {
+            members += ledger.members.workers.len();
+            cut_off += if crew.steering.is_cut_off(now, &ledger) { ledger.members.workers.len() } else { 0 };
+        }
+        if any_gateway && 2 * cut_off <= members {
             self.cut_off.offered = None;
             return Response::CarryOn;
         }
         let workers = steering.roster.in_touch(now);
         let is_served = |crew: &Crew| {
-            !crew.id.team.is_default()
+            !crew.id.team.is_in_default_pool()
                 && self.ledger.has_views(&crew.id.team)
                 && !crew.steering.is_recovering(now, &self.ledger.replica(&crew.id))
         };

@@ -59,6 +59,9 @@ impl Leader {
                 self.sealer.caught_up.hear(&tables);
                 self.notify_all(&Notice::CaughtUp(tables));
             }
+            Request::Lend(team) => {
+                self.crews.entry(Replica::of(&team)).and_modify(|crew| crew.is_asked_to_lend = true);
+            }
             Request::Running(runner) => self.runners.hear(now, runner, peer),
             Request::IsGone(ticket, runner) => {
                 let is_gone = self.runners.is_gone(now, runner, &self.gateways);

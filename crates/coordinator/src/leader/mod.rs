@@ -4,6 +4,7 @@
 //! [`Leader::committed`] carries it out once it is durable. One entry is in flight at a time.
 
 mod cut_off;
+mod dealing;
 mod door;
 mod gateways;
 mod runners;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use freshet_protocol::gateway::Verdict;
 use freshet_protocol::status::{Timings, Usage};
 use freshet_protocol::team::Replica;
-use freshet_protocol::{Extent, Message, Peer, Term, Timestamp};
+use freshet_protocol::{DEFAULT_POOL, Extent, Message, Peer, Term, Timestamp};
 use tokio::time::Instant;
 
 use crate::Config;
@@ -53,6 +54,7 @@ pub struct Leader {
     crews: BTreeMap<Replica, Crew>,
     /// The teams that a worker has called for, and that the next entry is to open.
     unopened: BTreeSet<Replica>,
+    dealers: dealing::Dealers,
     pub door: door::Door,
     gateways: BTreeSet<Peer>,
     /// When any of them was last heard from.
@@ -103,6 +105,7 @@ impl Leader {
             cut_off: CutOff::new(now, ledger.yielded),
             ledger,
             config,
+            dealers: Default::default(),
             door: door::Door::default(),
             gateways: BTreeSet::new(),
             runners: runners::Runners::default(),
@@ -207,10 +210,13 @@ impl Leader {
             self.hang_ups.push(peer.clone());
             self.outbox.push((peer, Message::Knock(identity.incarnation)));
         }
+        self.deal(now);
         self.observe(now);
         self.acknowledge(now);
         note(&mut self.timings.admission_ms, self.sealer.waited(now));
-        note(&mut self.timings.compute_ms, self.crews[&Replica::default()].admission.backlog_age(now));
+        let serving = self.crews_of(DEFAULT_POOL).filter(|crew| !self.ledger.replica(&crew.id).is_starting());
+        let backlog_age = serving.map(|crew| crew.admission.backlog_age(now)).max().unwrap_or_default();
+        note(&mut self.timings.compute_ms, backlog_age);
         let due = now - self.bulletin >= BULLETIN_INTERVAL;
         if due {
             self.bulletin = now;
@@ -223,6 +229,7 @@ impl Leader {
                     crew.steering.roster.dismiss(self.ledger.replica(&crew.id).members, true);
                 }
             }
+            self.order_seats();
             self.send_status(now);
             self.ask_to_wait();
             self.timings = Timings::default();
@@ -286,9 +293,12 @@ impl Leader {
                     let _span = tracing::info_span!("seal", epoch = %seal.work.epoch).entered();
                     tracing::debug!(inputs = seal.work.inputs.len(), "sealed");
                     for crew in self.crews.values_mut().filter(|crew| self.ledger.is_open(&crew.id)) {
-                        let work = self.ledger.replica(&crew.id).work(seal.work.epoch);
+                        let work = self.ledger.replica(&crew.id).admitted_work(seal.work.epoch);
                         crew.admission.sealed(now, &work);
                         crew.tracer.sealed(now, self.proposed, &work);
+                    }
+                    if seal.teams.is_some() {
+                        self.staff_new_teams(now);
                     }
                     if seal.builds.values().any(|(step, _)| step.last) {
                         // So that whoever finds the new views ready can also learn what they cover.
@@ -357,6 +367,8 @@ mod tests {
                     settings,
                     views,
                     versions: Default::default(),
+                    ignored: Default::default(),
+                    starting_share: None,
                     replicates: false,
                     forgetful: Vec::new(),
                     irreplaceable,
@@ -387,6 +399,8 @@ mod tests {
             settings: Default::default(),
             views: [ViewId(1)].into_iter().collect(),
             versions: Default::default(),
+            ignored: Default::default(),
+            starting_share: None,
             replicates: false,
             forgetful: Vec::new(),
             irreplaceable: Default::default(),

@@ -13,11 +13,13 @@ pub struct Sizing {
     /// How many workers' worth of time the members lately spent computing.
     busy_workers: Option<f64>,
     observed: Instant,
+    /// For how long it has measured.
+    measured: Duration,
 }
 
 impl Sizing {
     pub fn new(now: Instant) -> Sizing {
-        Sizing { busy_workers: None, observed: now }
+        Sizing { busy_workers: None, observed: now, measured: Duration::ZERO }
     }
 
     /// `busy_workers` is the sum of the members' busy shares, or `None` during a recovery or a handover.
@@ -25,8 +27,14 @@ impl Sizing {
         let elapsed = now - std::mem::replace(&mut self.observed, now);
         if let Some(latest) = busy_workers {
             let average = self.busy_workers.get_or_insert(latest);
-            *average += (latest - *average) * elapsed.div_duration_f64(SMOOTHING).min(1.0);
+            self.measured += elapsed;
+            *average += (latest - *average) * elapsed.div_duration_f64(SMOOTHING.min(self.measured)).min(1.0);
         }
+    }
+
+    /// How many workers' worth of time the members lately spent computing, once that has been measured.
+    pub fn load(&self) -> Option<f64> {
+        self.busy_workers
     }
 
     /// Nobody knows how much more the producers of an overloaded team would send, but it needs more than it has.

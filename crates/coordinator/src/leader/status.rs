@@ -7,7 +7,7 @@ use freshet_protocol::status::{
     BuildStatus, ClusterState, FailingView, Status, TeamStatus, Timings, WorkerState, WorkerStatus,
 };
 use freshet_protocol::team::Replica;
-use freshet_protocol::{Epoch, Name, ViewId, version};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Name, ViewId, version};
 use tokio::time::Instant;
 
 use super::Leader;
@@ -35,13 +35,14 @@ impl Leader {
     }
 
     pub(super) fn status(&self, now: Instant) -> Status {
-        let (ledger, default) = (&self.ledger.default_replica(), self.default_crew());
+        let (ledger, default) = (&self.ledger, || self.crews_of(DEFAULT_POOL));
         let (mut workers, mut teams) = (Vec::new(), Vec::new());
         for crew in self.open_crews() {
             let own = crew.worker_statuses(now, &self.ledger.replica(&crew.id));
             teams.push(self.team_status(now, crew, &own));
             workers.extend(own);
         }
+        let workers = by_process(workers);
         let of_workers = self.connected_workers();
         let of_workers = of_workers.flat_map(|known| [known.vitals.problem.clone(), known.disk_problem()]).flatten();
         let shortages = self.open_crews().filter_map(|crew| crew.steering.shortage().cloned());
@@ -54,25 +55,32 @@ impl Leader {
         ];
         let of_coordinators = own.into_iter().flatten().chain(self.standby_problems.values().cloned());
         let problems: BTreeSet<_> = of_workers.chain(shortages).chain(of_coordinators).collect();
-        let of_default = teams.iter().find(|team| team.name.is_default()).expect("there is a default pool");
+        let of_default = TeamStatus::of_pool(&teams, DEFAULT_POOL).expect("there is a default team");
+        for team in teams.iter_mut().filter(|team| team.name.is_in_default_pool()) {
+            team.rebalances.clear();
+        }
         Status {
             state: of_default.state,
             workers_needed: of_default.workers_needed,
             epoch_interval_ms: self.strictest_crew(now).admission.interval.as_millis() as u32,
             sealed_epoch: ledger.sealed().epoch,
-            computed_epoch: default.admission.computed(),
-            checkpoint_epoch: ledger.checkpoint.epoch,
-            late_rows: default.late_rows,
+            computed_epoch: of_default.computed_epoch,
+            checkpoint_epoch: of_default.checkpoint_epoch,
+            late_rows: ledger.former_late_rows + default().map(|crew| crew.late_rows).sum::<u64>(),
             diversions: self.ledger.tables.values().filter_map(|table| table.diversion).collect(),
             ingested_rows: ledger.ingested_rows,
-            backlog_rows: default.admission.backlog_rows(),
-            timings: Timings { checkpoint_ms: default.checkpoint_ms, ..self.timings },
+            table_rows: ledger.tables.iter().map(|(id, table)| (*id, table.rows)).collect(),
+            backlog_rows: of_default.backlog_rows,
+            timings: Timings {
+                checkpoint_ms: default().map(|crew| crew.checkpoint_ms).max().unwrap_or(0),
+                ..self.timings
+            },
             format: version::FORMAT,
             coordinator: self.config.name.clone(),
             coordinator_usage: self.usage,
             bottleneck: self.bottleneck(now, &workers),
             workers,
-            rebalances: default.steering.rebalances(ledger),
+            rebalances: of_default.rebalances,
             build: self.build_status(),
             coverage: ledger.coverage.clone(),
             kept: ledger.keep.iter().cloned().collect(),
@@ -100,7 +108,7 @@ impl Leader {
 
     fn team_status(&self, now: Instant, crew: &Crew, workers: &[WorkerStatus]) -> TeamStatus {
         let ledger = self.ledger.replica(&crew.id);
-        let is_default = crew.id.team.is_default();
+
         let state = self.state(now, crew, workers);
         let is_overloaded = state == ClusterState::Overloaded
             && crew.admission.restraint(now) != Some(Restraint::Checkpoint)
@@ -108,6 +116,12 @@ impl Leader {
         let stopped_tables = ledger.members.stopped_tables.iter().map(|stop| stop.table);
         TeamStatus {
             name: crew.id.team.clone(),
+            reason: String::new(),
+            views: ledger.rules_of(&crew.id.team).map_or(0, |rules| rules.views.iter().count() as u32),
+            workers: ledger.members.workers.len() as u32,
+            load: crew.sizing.load().unwrap_or(0.0) as f32,
+            is_in_transit: ledger.is_starting() || ledger.is_closing(),
+            is_building: ledger.is_building(),
             visible_epoch: Epoch(0),
             lag_ms: crew.admission.backlog_age(now).as_millis() as u64,
             state,
@@ -119,12 +133,13 @@ impl Leader {
             view_stops: ledger.members.stopped.clone(),
             table_stops: ledger.members.stopped_tables.clone(),
             full_tables: stopped_tables.filter(|table| ledger.state.held.is_full(*table)).collect(),
-            rebalances: if is_default { Vec::new() } else { crew.steering.rebalances(&ledger) },
+            rebalances: crew.steering.rebalances(&ledger),
         }
     }
 
     fn state(&self, now: Instant, crew: &Crew, workers: &[WorkerStatus]) -> ClusterState {
-        let members = self.ledger.replica(&crew.id).members;
+        let ledger = self.ledger.replica(&crew.id);
+        let members = ledger.members;
         let owners = || workers.iter().filter(|worker| worker.vnodes > 0);
         let is_in_trial = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_for_trial);
         let failed = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure) && !is_in_trial;
@@ -134,9 +149,12 @@ impl Leader {
             true => self.sealer.waited(now),
             false => crew.admission.backlog_age(now),
         };
-        if members.workers.is_empty() || is_first {
+        let is_deserted = || self.crews_of(crew.id.team.pool()).all(|crew| crew.steering.roster.in_touch(now) == 0);
+        if ledger.is_starting() || ledger.is_closing() {
+            ClusterState::Rebalancing
+        } else if members.workers.is_empty() || is_first {
             ClusterState::Starting
-        } else if !self.is_sure(now) || workers.iter().all(|worker| worker.state == WorkerState::Down) {
+        } else if !self.is_sure(now) || is_deserted() {
             ClusterState::Unavailable
         } else if failed || owners().any(|worker| worker.state == WorkerState::Down) {
             ClusterState::Recovering
@@ -156,6 +174,26 @@ impl Leader {
             ClusterState::Healthy
         }
     }
+}
+
+/// Adds up the seats of each worker. Its state is that of the seat with the most vnodes, or else that of its first.
+fn by_process(mut seats: Vec<WorkerStatus>) -> Vec<WorkerStatus> {
+    seats.sort_by(|a, b| (&a.pool, &a.name, b.vnodes).cmp(&(&b.pool, &b.name, a.vnodes)));
+    seats.dedup_by(|seat, sum| {
+        let is_same = (&seat.pool, &seat.name) == (&sum.pool, &sum.name);
+        if is_same && seat.vnodes > 0 {
+            sum.teams.append(&mut seat.teams);
+            sum.teams.sort();
+            sum.vnodes = sum.vnodes.saturating_add(seat.vnodes);
+            sum.busy = (sum.busy + seat.busy).min(1.0);
+            sum.state_bytes += seat.state_bytes;
+            sum.resident_bytes += seat.resident_bytes;
+            sum.stored_bytes += seat.stored_bytes;
+            sum.has_spare_room &= seat.has_spare_room;
+        }
+        is_same
+    });
+    seats
 }
 
 impl Crew {
@@ -183,6 +221,7 @@ impl Crew {
             WorkerStatus {
                 name: known.identity.name.clone(),
                 pool: self.id.team.pool().into(),
+                teams: owner.iter().map(|_| self.id.team.clone()).collect(),
                 state,
                 vnodes: owner.map_or(0, |(_, count)| count),
                 weight,
@@ -199,6 +238,7 @@ impl Crew {
         statuses.extend(owners.into_values().map(|(worker, vnodes)| WorkerStatus {
             name: worker.name.clone(),
             pool: self.id.team.pool().into(),
+            teams: vec![self.id.team.clone()],
             state: WorkerState::Down,
             vnodes,
             weight: 0.0,
@@ -225,7 +265,7 @@ impl Leader {
         let crew = self.strictest_crew(now);
         let queued =
             self.sealer.waited(now) > OVERLOADED_AFTER / 2 || crew.admission.standstill(now) > OVERLOADED_AFTER;
-        let workers = workers.iter().filter(|worker| *worker.pool == *crew.id.team.pool());
+        let workers = workers.iter().filter(|worker| worker.teams.contains(&crew.id.team));
         Some(match crew.admission.restraint(now).or(queued.then_some(Restraint::Compute))? {
             Restraint::Memory(worker)
                 if crew.steering.roster.get(&worker).is_some_and(|it| it.vitals.is_cache_full) =>

@@ -1,7 +1,8 @@
 //! Which teams there are, and what they decide together.
 //!
-//! A team is opened when its first worker calls, and closed once it has neither workers nor views. One that falls too
-//! far behind begins again with its views stopped, so that the log need not be kept for it.
+//! A pool's first team is opened when its first worker calls, and closed once it has neither workers nor views. Other teams
+//! come and go with the catalog. One that falls too far behind begins again with its views stopped, so that the log need
+//! not be kept for it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::results::Failure;
 use freshet_protocol::stop::StoppedTable;
 use freshet_protocol::team::Replica;
-use freshet_protocol::{Epoch, Message, Peer};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Message, Peer};
 use tokio::time::Instant;
 
 use super::Leader;
@@ -20,6 +21,10 @@ use crate::log::{Ledger, Record, ReplicaRecord, Seal};
 
 /// A team without views is closed after its last worker has been away for this long.
 const CLOSE_AFTER: Duration = Duration::from_secs(10);
+/// A team that the catalog no longer has goes on answering for this long, for the reads that were under way.
+const CLOSING_TIME: Duration = Duration::from_secs(5);
+/// A team that is being split off has this long to catch up by itself. Then producers are held back until it has.
+const STARTING_PATIENCE: Duration = Duration::from_secs(10);
 /// An epoch adds at most this much to a team's lag. Sealed time jumps after an outage or a restore, and when a leader takes
 /// over whose clock is ahead. None of that must get views stopped.
 const EPOCH_LAG_MAX: Duration = Duration::from_secs(5);
@@ -45,13 +50,17 @@ impl Leader {
             return true;
         }
         let (worker, own) = (identity.name.clone(), identity.replica.clone());
-        let has_namesake = self.crews.values().filter(|crew| crew.id != own).any(|crew| {
+        let has_namesake = self.crews.values().filter(|crew| crew.id.team.pool() != own.team.pool()).any(|crew| {
             let roster = &crew.steering.roster;
             roster.get(&worker).is_some_and(|known| roster.is_alive(now, known))
         });
         let had_met_member = self.has_met_member(&own);
         let Some(crew) = self.crews.get_mut(&own) else {
-            self.unopened.insert(own);
+            if own.team.is_first() {
+                self.unopened.insert(own);
+            } else {
+                self.dealers.attend_to(own.team.pool());
+            }
             return false;
         };
         let is_welcome = !has_namesake && crew.report(now, &self.ledger.replica(&own), peer, report);
@@ -61,6 +70,16 @@ impl Leader {
             self.announce_members(&own, &self.gateways.iter().cloned().collect::<Vec<_>>());
         }
         is_welcome
+    }
+
+    /// Gives a crew to each team that a new catalog has split off.
+    pub(super) fn staff_new_teams(&mut self, now: Instant) {
+        for ledger in self.ledger.replicas().filter(|ledger| !ledger.id.team.is_first()) {
+            self.crews.entry(ledger.id.clone()).or_insert_with(|| {
+                tracing::info!(team = %ledger.id, checkpoint = %ledger.checkpoint.epoch, "split a team off");
+                Crew::new(&self.config, now, self.term, &ledger)
+            });
+        }
     }
 
     pub(super) fn default_crew(&self) -> &Crew {
@@ -88,6 +107,11 @@ impl Leader {
             builder.state_bytes = crew.steering.roster.iter().map(|known| known.vitals.state_bytes).sum();
         }
 
+        // All teams get the same epochs, so those are as long as any team that sets the pace needs them.
+        let interval = self.crews_of(DEFAULT_POOL).map(|crew| crew.admission.interval).max().unwrap_or_default();
+        for crew in self.crews.values_mut().filter(|crew| crew.id.team.is_in_default_pool()) {
+            crew.admission.interval = interval;
+        }
         let replicates = |crew: &&Crew| self.ledger.rules_of(&crew.id.team).is_some_and(|rules| rules.replicates);
         let replicas = self.crews.values().filter(replicates);
         self.sealer.replica_computed = replicas.map(|crew| crew.admission.computed()).max().unwrap_or_default();
@@ -96,8 +120,15 @@ impl Leader {
 
     /// The teams whose pace producers must keep.
     pub(super) fn pacing_crews(&self, now: Instant) -> impl Iterator<Item = &Crew> {
-        let holds_back =
-            |crew: &&Crew| self.ledger.has_views(&crew.id.team) && self.ledger.settings_of(&crew.id.team).backpressure;
+        let is_excused = move |crew: &Crew| {
+            let ledger = self.ledger.replica(&crew.id);
+            ledger.is_starting() && (crew.furthest <= ledger.state.forked || now - crew.opened < STARTING_PATIENCE)
+        };
+        let holds_back = move |crew: &&Crew| {
+            self.ledger.has_views(&crew.id.team)
+                && self.ledger.settings_of(&crew.id.team).backpressure
+                && !is_excused(crew)
+        };
         let crews = std::iter::once(self.default_crew()).chain(self.crews.values().filter(holds_back));
         crews.map(move |crew| self.stand_in(now, crew).unwrap_or(crew))
     }
@@ -112,15 +143,18 @@ impl Leader {
     }
 
     /// While a team with replicated views recovers from the loss of a worker, producers keep the pace of a replica. If they
-    /// were held back, the replica would have nothing fresh to serve.
+    /// were held back, the replica would have nothing fresh to serve. The same goes for the other teams of its pool.
     fn stand_in(&self, now: Instant, crew: &Crew) -> Option<&Crew> {
         let replicates = |crew: &Crew| self.ledger.rules_of(&crew.id.team).is_some_and(|rules| rules.replicates);
         let is_recovering = |crew: &Crew| crew.steering.is_recovering(now, &self.ledger.replica(&crew.id));
         let is_brief = crew.admission.backlog_age(now) < STAND_IN_MAX && crew.admission.short_of_memory.is_none();
-        if !replicates(crew) || !is_brief || !is_recovering(crew) {
+        if !is_brief || !is_recovering(crew) {
             return None;
         }
-        self.crews.values().find(|other| replicates(other) && !is_recovering(other) && other.admission.room(now) > 0)
+        let is_sibling =
+            |other: &Crew| other.id.team.pool() == crew.id.team.pool() && self.ledger.has_views(&other.id.team);
+        let can_stand_in = |other: &Crew| replicates(crew) && replicates(other) || is_sibling(other);
+        self.crews.values().find(|other| can_stand_in(other) && !is_recovering(other) && other.admission.room(now) > 0)
     }
 
     /// The teams' records for the next entry. `seal` is the epoch that it seals, if any.
@@ -152,6 +186,9 @@ impl Leader {
                 continue;
             }
             let crew = self.crews.get_mut(&name).expect("it was just listed");
+            if std::mem::take(&mut crew.is_asked_to_lend) {
+                records.push(Record::Replica(name.clone(), ReplicaRecord::Lent));
+            }
             // That is not worth an entry of its own, and a `DROP` comes with a seal.
             let reached = seal.and_then(|_| self.ledger.replica(&name).note_reached(crew.admission.computed()));
             records.extend(reached.map(|record| Record::Replica(name.clone(), record)));
@@ -171,12 +208,16 @@ impl Leader {
             return None;
         }
         let (crew, ledger) = (&self.crews[name], self.ledger.replica(name));
+        if let Some(since) = crew.closing_since {
+            return (now - since > CLOSING_TIME).then_some(ReplicaRecord::Closed);
+        }
         // The checkpoint that the team would begin from must not be of a time when it had views that are now gone.
         let fork = self.ledger.default_replica().checkpoint.epoch;
         if fork < ledger.state.emptied {
             return None;
         }
-        if !self.ledger.has_views(&name.team) && crew.steering.roster.is_deserted(now, CLOSE_AFTER) {
+        let is_alone = self.crews_of(name.team.pool()).count() == 1;
+        if is_alone && !self.ledger.has_views(&name.team) && crew.steering.roster.is_deserted(now, CLOSE_AFTER) {
             return Some(ReplicaRecord::Closed);
         }
         // A team without views loses nothing by beginning again, from a checkpoint that has what it could not apply.

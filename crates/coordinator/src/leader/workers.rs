@@ -1,6 +1,7 @@
 //! The leader's side of its conversation with the workers of one team.
 
 use freshet_protocol::control::{Identity, Order, Report};
+use freshet_protocol::status::Cause;
 use freshet_protocol::step::Fuel;
 use freshet_protocol::team::Replica;
 use freshet_protocol::{Epoch, Peer, Rank, Term};
@@ -40,6 +41,11 @@ pub struct Crew {
     pub late_rows: u64,
     /// How long its last checkpoint took, from the order to the entry.
     pub checkpoint_ms: u32,
+    /// When this leader began to look after it, and when it first found it [closing](ReplicaLedger::is_closing).
+    pub opened: Instant,
+    pub closing_since: Option<Instant>,
+    /// A gateway has asked for a loan of its checkpoint.
+    pub is_asked_to_lend: bool,
 }
 
 impl Crew {
@@ -48,7 +54,10 @@ impl Crew {
             .with_checkpoint_interval(config.checkpoint_interval);
         for work in ledger.epochs_after(ledger.checkpoint.epoch) {
             // The backlog keeps its age, or each change of leader would admit a few more seconds of input.
-            admission.inherit(now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now), &work);
+            admission.inherit(
+                now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now),
+                &ledger.admitted_work(work.epoch),
+            );
         }
         let mut crew = Crew {
             tracer: Tracer::new(ledger.id.team.clone(), now),
@@ -63,6 +72,9 @@ impl Crew {
             furthest: ledger.checkpoint.epoch,
             late_rows: ledger.checkpoint.late_rows,
             checkpoint_ms: 0,
+            opened: now,
+            closing_since: None,
+            is_asked_to_lend: false,
         };
         crew.steering.dispatched = crew.dispatchable(ledger);
         crew
@@ -120,10 +132,14 @@ impl Crew {
                 self.changing_members = false;
                 let changes = self.steering.catch_up.as_ref().map_or(&[][..], |catch_up| &catch_up.rebalances);
                 self.tracer.generation_began(now, changes);
+                if changes.iter().any(|change| change.cause == Cause::Skew) {
+                    // The team may have given views away, so its earlier load says nothing.
+                    self.sizing = Sizing::new(now);
+                }
                 self.start_generation(now, ledger);
             }
             ReplicaRecord::Rebalanced(_) => self.settling = false,
-            ReplicaRecord::Reached(_) | ReplicaRecord::Rewound => {}
+            ReplicaRecord::Reached(_) | ReplicaRecord::Rewound | ReplicaRecord::Lent => {}
             ReplicaRecord::Opened(_) | ReplicaRecord::Closed => unreachable!("the leader makes and drops pools itself"),
         }
     }
@@ -198,6 +214,7 @@ impl Crew {
         // Members may be ahead of a leader that is deposed and does not know it yet.
         let computed = done.into_iter().min().flatten().unwrap_or_default();
         let computed = computed.clamp(ledger.checkpoint.epoch, ledger.sealed().epoch);
+        self.closing_since = self.closing_since.or(ledger.is_closing().then_some(now));
         self.furthest = self.furthest.max(computed);
         self.late_rows = self.late_rows.max(late_rows);
 

@@ -95,6 +95,8 @@ pub enum ReplicaRecord {
     Reached(CatalogVersion),
     /// The checkpoint within an epoch is given up, so the next generation starts from the last whole epoch's.
     Rewound,
+    /// Its checkpoint is kept for a while, as a [loan](freshet_protocol::kept::Kept::lent_until).
+    Lent,
 }
 
 /// Greater is better.

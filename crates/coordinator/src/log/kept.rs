@@ -7,10 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::kept::{Forgetful, InputAfter, Kept, KeptId, KeptState, Resumed};
+use freshet_protocol::team::Replica;
 use freshet_protocol::{TableId, TeamId, Timestamp, ViewId};
 use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, Ledger, ReplicaLedger};
+
+/// A gateway has at least half of this time to plan with a loan.
+const LOAN_TIME: Duration = Duration::from_secs(30);
 
 /// All that the ledger keeps for forgetful views.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,7 +37,15 @@ impl Keep {
 
     /// Whether a build can still have what it was planned with.
     pub fn has(&self, resumed: &Resumed) -> bool {
-        resumed.views.iter().all(|(origin, id)| self.iter().any(|it| it.id == *id && it.views.contains_key(origin)))
+        resumed.views.iter().all(|(origin, id)| {
+            self.iter().any(|it| it.id == *id && (it.lent_until.is_some() || it.views.contains_key(origin)))
+        })
+    }
+}
+
+impl Checkpoint {
+    fn kept_state(&self, team: &TeamId) -> KeptState {
+        KeptState { team: team.clone(), epoch: self.epoch, catalog: self.catalog, built: self.built }
     }
 }
 
@@ -69,11 +81,15 @@ impl Ledger {
         let unsaved = views.filter(|view| !saved.contains_key(&view.origin));
         let mut unsaved: BTreeMap<ViewId, &Forgetful> = unsaved.map(|view| (view.origin, view)).collect();
         keep.items.retain_mut(|(kept, _)| {
+            let is_being_copied = self.builds.values().any(|build| build.restoring.contains(&kept.id));
+            if let Some(until) = kept.lent_until {
+                return is_being_copied || self.sealed().time < until;
+            }
             let mut tables = BTreeSet::<TableId>::new();
             kept.views.retain(|origin, _| unsaved.remove(origin).map(|view| tables.extend(&view.logged)).is_some());
             kept.input.0.retain(|table, _| tables.contains(table));
             // One team may have saved the views while another is still copying them.
-            !kept.views.is_empty() || self.builds.values().any(|build| build.restoring.contains(&kept.id))
+            !kept.views.is_empty() || is_being_copied
         });
 
         let mut new = BTreeMap::new();
@@ -82,10 +98,7 @@ impl Ledger {
             let is_new = origin == view.view && view.since == self.sealed().catalog.version;
             let (kept, _) = new.entry((last.map(|(_, team, _)| team), is_new && last.is_none())).or_insert_with(|| {
                 keep.next_id += 1;
-                let state = last.map(|(_, team, checkpoint)| {
-                    let Checkpoint { epoch, catalog, built, .. } = **checkpoint;
-                    KeptState { team: team.clone(), epoch, catalog, built }
-                });
+                let state = last.map(|(_, team, checkpoint)| checkpoint.kept_state(team));
                 let kept = Kept { id: KeptId(keep.next_id), state, ..Kept::default() };
                 (kept, last.map(|(.., checkpoint)| Arc::clone(checkpoint)))
             });
@@ -104,6 +117,27 @@ impl Ledger {
         }
         keep.items.extend(new.into_values());
         self.keep = keep;
+    }
+
+    /// Keeps a replica's checkpoint and all input since, unless a loan that has the same views will last long enough.
+    pub(super) fn lend(&mut self, replica: &Replica) {
+        let (checkpoint, now) = (Arc::clone(self.replica(replica).checkpoint), self.sealed().time);
+        let state = checkpoint.kept_state(&replica.team);
+        let will_do = |kept: &Kept| {
+            let is_alike = |other: &KeptState| (&other.team, other.built) == (&state.team, state.built);
+            kept.lent_until > Some(now + LOAN_TIME / 2) && kept.state.as_ref().is_some_and(is_alike)
+        };
+        if !self.keep.iter().any(will_do) {
+            self.keep.next_id += 1;
+            let kept = Kept {
+                id: KeptId(self.keep.next_id),
+                views: BTreeMap::new(),
+                state: Some(state),
+                input: InputAfter(self.tables.keys().map(|table| (*table, self.time_of(&checkpoint))).collect()),
+                lent_until: Some(now + LOAN_TIME),
+            };
+            self.keep.items.push((kept, Some(checkpoint)));
+        }
     }
 
     /// A time that divides the epochs up to a team's checkpoint from the later ones.

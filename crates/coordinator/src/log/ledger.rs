@@ -70,6 +70,8 @@ pub struct Ledger {
     /// The newest of any team.
     pub generation: Generation,
     pub ingested_rows: u64,
+    /// The late rows that teams have counted which are closed now.
+    pub former_late_rows: u64,
     /// See [`Seal::window`].
     pub window: u64,
 }

@@ -1,8 +1,9 @@
 //! What the log says of each team. All teams follow the same epochs, each with its own members and checkpoints.
 //!
-//! - The default team always exists. Any other begins from a checkpoint of the default team, since the input of keyed
-//!   tables is not kept, and from then on shares only the objects of that checkpoint with it.
-//! - A team takes no view before it has an epoch without any, in which it drops the default team's state.
+//! - The default team always exists. Another pool's first team begins from a checkpoint of it, since the input of keyed
+//!   tables is not kept. It takes no view before it has an epoch without any, in which it drops the default team's state.
+//! - Any other team is split off a first team by a catalog. It begins from that team's checkpoint, which is of the catalog
+//!   before, and runs even the epochs in between under the new one. The two catalogs differ only in their teams.
 //! - No epoch leaves the ledger before every team has a checkpoint at or after it.
 
 use std::borrow::Cow;
@@ -16,7 +17,7 @@ use freshet_protocol::status::Rebalance;
 use freshet_protocol::stop::{Culprit, StoppedTable};
 use freshet_protocol::team::Replica;
 use freshet_protocol::work::{BuildStep, Work};
-use freshet_protocol::{CatalogVersion, Epoch, TableId, TeamId, ViewId};
+use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, TableId, TeamId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use super::held::Held;
@@ -64,6 +65,8 @@ pub struct ReplicaState {
     pub dropped: Vec<(Epoch, ViewId)>,
     /// As the last [`ReplicaRecord::Reached`].
     pub reached: CatalogVersion,
+    /// [`TeamRules::ignored`] from each version on in which it changed, back to that of its checkpoint.
+    pub ignored: BTreeMap<CatalogVersion, BTreeSet<TableId>>,
 }
 
 /// The ledger as one replica sees it: the common epochs, and its own members and checkpoint.
@@ -88,6 +91,16 @@ impl<'a> ReplicaLedger<'a> {
     /// Any epoch since the team's checkpoint, as the team runs it.
     pub fn work(&self, epoch: Epoch) -> Cow<'a, Work> {
         self.own_part(self.ledger.work(epoch))
+    }
+
+    /// As [`Self::work`], but with the rows that the team ignores. Admission measures every team's pace in the rows of
+    /// whole epochs, since those are what it limits.
+    pub fn admitted_work(&self, epoch: Epoch) -> Cow<'a, Work> {
+        let (mut own, whole) = (self.work(epoch), self.ledger.work(epoch));
+        if let Some((_, ignored)) = self.state.ignored.range(..=own.catalog.version).next_back() {
+            own.to_mut().inputs.extend(whole.inputs.iter().filter(|input| ignored.contains(&input.table)));
+        }
+        own
     }
 
     /// As the team runs them.
@@ -118,6 +131,16 @@ impl<'a> ReplicaLedger<'a> {
 
     pub fn build(&self) -> Option<&'a Build> {
         self.ledger.builds.get(&self.id.team)
+    }
+
+    /// Whether it is being split off, so that its first team still serves all its views.
+    pub fn is_starting(&self) -> bool {
+        self.rules_of(&self.id.team).is_some_and(|rules| rules.starting_share.is_some())
+    }
+
+    /// Whether it was split off, and the catalog no longer has it.
+    pub fn is_closing(&self) -> bool {
+        !self.id.team.is_first() && self.rules_of(&self.id.team).is_none()
     }
 
     pub fn is_building(&self) -> bool {
@@ -170,7 +193,7 @@ impl<'a> ReplicaLedger<'a> {
     }
 
     /// Adds the step of the team's build, and the held input of tables that are being resumed. Leaves out the input of
-    /// stopped tables and builds.
+    /// stopped tables and builds, and of the tables that the team ignores.
     fn own_part(&self, work: &'a Work) -> Cow<'a, Work> {
         let mut own = match self.ledger.steps.get(&work.epoch).and_then(|steps| steps.get(&self.id.team)) {
             Some(step) => Cow::Owned(Work {
@@ -192,6 +215,18 @@ impl<'a> ReplicaLedger<'a> {
             if let Some(step) = &mut own.build {
                 step.inputs.retain(|input| !self.members.has_stopped_table(input.table));
             }
+        }
+        if work.catalog.version < self.checkpoint.catalog.version {
+            let own = own.to_mut();
+            (own.catalog, own.built) = (self.checkpoint.catalog, self.checkpoint.built);
+        }
+        let ignored = self.state.ignored.range(..=own.catalog.version).next_back().map(|(_, tables)| tables);
+        let has_ended = self.is_closing() && work.epoch >= self.state.emptied;
+        let is_ignored = |table| has_ended || ignored.is_some_and(|ignored| ignored.contains(&table));
+        if own.inputs.iter().any(|input| is_ignored(input.table)) {
+            let own = own.to_mut();
+            own.inputs.retain(|input| !is_ignored(input.table));
+            own.quiet = own.inputs.is_empty() && own.build.is_none();
         }
         own
     }
@@ -249,6 +284,12 @@ impl Ledger {
 
     /// Whether the next epoch may give the team a view.
     pub fn can_take_views(&self, team: &TeamId) -> bool {
+        if !team.is_first() && self.replicas_of(team).next().is_none() {
+            let version = self.sealed().catalog.version;
+            let is_current =
+                |it: ReplicaLedger| (it.checkpoint.catalog.version, it.checkpoint.built) == (version, version);
+            return self.replicas_of(&team.first_of_pool()).any(is_current);
+        }
         team.is_default() || self.replicas_of(team).any(|replica| replica.state.forked < self.sealed().epoch)
     }
 
@@ -313,6 +354,16 @@ impl Ledger {
                 new.irreplaceable.tables.extend(tables);
             }
         }
+        for rules in rules {
+            if !rules.name.is_first() && self.replicas_of(&rules.name).next().is_none() {
+                self.split_off(rules, work.catalog);
+            }
+            for ReplicaState { ignored, .. } in self.replicas.of_team(&rules.name) {
+                if *ignored.values().next_back().unwrap_or(&BTreeSet::new()) != rules.ignored {
+                    ignored.insert(work.catalog.version, rules.ignored.clone());
+                }
+            }
+        }
         for old in before.iter().filter(|old| !old.views.is_empty()) {
             let left = self.rules_of(&old.name).map(|rules| rules.views.clone()).unwrap_or_default();
             for replica in self.replicas.of_team(&old.name) {
@@ -322,6 +373,36 @@ impl Ledger {
                 }
             }
         }
+    }
+
+    /// Opens a team from its first team's checkpoint. What is stopped there has no state in it, and so stays stopped.
+    fn split_off(&mut self, rules: &TeamRules, catalog: CatalogRef) {
+        let first = self.replica(&Replica::first(rules.name.pool())).state;
+        let checkpoint = Checkpoint {
+            catalog,
+            built: catalog.version,
+            late_rows: 0,
+            essential_bytes: 0,
+            ..Checkpoint::clone(&first.checkpoint)
+        };
+        let concerns_it =
+            |stop: &&Failure| rules.views.iter().any(|view| [view, view.narrowing()].contains(&stop.view));
+        let members = Members {
+            stopped: first.members.stopped.iter().filter(concerns_it).cloned().collect(),
+            stopped_since: first.members.stopped_since.clone(),
+            stopped_tables: first.members.stopped_tables.clone(),
+            trial: first.members.trial.clone(),
+            ..Members::default()
+        };
+        let state = ReplicaState {
+            opened: self.next_entry,
+            forked: checkpoint.epoch,
+            checkpoint: checkpoint.into(),
+            members: members.into(),
+            held: first.held.fork(),
+            ..ReplicaState::default()
+        };
+        self.replicas.0.insert(Replica::of(&rules.name), state);
     }
 
     /// From this epoch on, the team's build of that version makes nothing for older views.
@@ -356,8 +437,10 @@ impl Ledger {
                 };
                 self.replicas.0.insert(name.clone(), replica);
             }
+            ReplicaRecord::Lent => self.lend(name),
             ReplicaRecord::Closed => {
-                self.replicas.0.remove(name);
+                let closed = self.replicas.0.remove(name).filter(|_| name.team.is_in_default_pool());
+                self.former_late_rows += closed.map_or(0, |replica| replica.checkpoint.late_rows);
                 self.builds.remove(&name.team);
             }
             ReplicaRecord::Rewound => self.replicas.0.get_mut(name).expect(OPEN).partial = None,
@@ -369,6 +452,9 @@ impl Ledger {
                 (replica.checkpoint, replica.partial) = (Arc::clone(checkpoint), None);
                 replica.held.saved(checkpoint.epoch);
                 replica.dropped.retain(|(epoch, _)| *epoch > checkpoint.epoch);
+                while replica.ignored.keys().nth(1).is_some_and(|next| *next <= checkpoint.catalog.version) {
+                    replica.ignored.pop_first();
+                }
             }
             ReplicaRecord::Members(members) => {
                 assert!(members.generation > self.generation, "generation {} is not new", members.generation);
@@ -414,6 +500,8 @@ mod tests {
                 settings,
                 views,
                 versions: Default::default(),
+                ignored: Default::default(),
+                starting_share: None,
                 replicates: false,
                 forgetful: Vec::new(),
                 irreplaceable: Default::default(),
@@ -471,6 +559,8 @@ mod tests {
                 settings,
                 views: Default::default(),
                 versions: Default::default(),
+                ignored: Default::default(),
+                starting_share: None,
                 replicates: false,
                 forgetful: Vec::new(),
             });

@@ -550,6 +550,8 @@ async fn coverage_outlives_its_views() {
         settings: Default::default(),
         views: Default::default(),
         versions: [CatalogVersion(2)].into(),
+        ignored: Default::default(),
+        starting_share: None,
         replicates: false,
         forgetful: Vec::new(),
         irreplaceable: Default::default(),
@@ -591,7 +593,17 @@ impl Keeping {
     async fn set_views(&mut self, forgetful: Vec<Forgetful>) {
         let (name, views) = (TeamId::default(), forgetful.iter().map(|view| view.view).collect());
         let (settings, versions, irreplaceable) = Default::default();
-        let rules = TeamRules { name, settings, views, versions, replicates: false, irreplaceable, forgetful };
+        let rules = TeamRules {
+            name,
+            settings,
+            views,
+            versions,
+            ignored: Default::default(),
+            starting_share: None,
+            replicates: false,
+            irreplaceable,
+            forgetful,
+        };
         let extent = self.0.segment(self.0.ledger.sealed().epoch).await;
         let seal = Seal { teams: Some(vec![rules]), ..self.0.next_seal(extent) };
         self.0.append(vec![Record::Seal(seal)]).await.unwrap();

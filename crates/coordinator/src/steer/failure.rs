@@ -16,7 +16,7 @@ use super::{Known, Roster};
 use crate::log::{Checkpoint, Members, ReplicaLedger};
 
 /// A new leader gives the members this long to find it, or the failure timeout if that is longer.
-const RECONNECT_GRACE: Duration = Duration::from_millis(1500);
+pub const RECONNECT_GRACE: Duration = Duration::from_millis(1500);
 /// When most members are gone, the first workers to come back are not given everything until no more have come for
 /// this long, or the wait has lasted the longer time.
 const GATHER: Duration = Duration::from_millis(400);
@@ -217,7 +217,8 @@ impl Doctor {
             workers.extend(newcomers);
             if workers.is_empty() {
                 // Better a worker that has just failed than none.
-                let is_usable = |known: &&Known| known.is_reachable() && !known.has_hung_disk();
+                let is_usable =
+                    |known: &&Known| known.is_reachable() && !known.has_hung_disk() && roster.is_dealt(known);
                 let alive = roster.iter().filter(|known| roster.is_alive(now, known)).filter(is_usable);
                 workers.extend(alive.map(|known| known.identity.clone()));
             }
@@ -417,8 +418,10 @@ fn spill(own: f64, takers: f64) -> Order {
 
 /// All workers that could be given state if need be, even the slow and the banned.
 fn takers<'a>(now: Instant, roster: &'a Roster, members: &'a Members) -> impl Iterator<Item = Identity> + 'a {
-    let is_staying =
-        |known: &&Known| known.is_reachable() && !known.progress.draining || members.workers.contains(&known.identity);
+    let is_staying = |known: &&Known| {
+        known.is_reachable() && !known.progress.draining && roster.is_dealt(known)
+            || members.workers.contains(&known.identity)
+    };
     let working = roster.iter().filter(move |known| roster.is_alive(now, known) && !known.has_hung_disk());
     working.filter(is_staying).map(|known| known.identity.clone())
 }

@@ -5,6 +5,7 @@
 //! go on; then one more checkpoint is taken, at which nobody has to step back, and the pause is only its last changes.
 
 mod assign;
+mod dealer;
 mod failure;
 mod mirrors;
 mod moving;
@@ -32,8 +33,10 @@ use freshet_protocol::{Epoch, Generation, Name, Term};
 use tokio::time::Instant;
 
 pub use assign::assignment;
+pub use dealer::{Dealer, Demand, Hand};
+pub use failure::RECONNECT_GRACE;
 pub use parts::RunOrders;
-pub use roster::{Known, Roster};
+pub use roster::{Deal, Known, Roster};
 pub use target::Target;
 
 use crate::Config;
@@ -298,7 +301,8 @@ impl Steering {
 
     fn advance_move(&mut self, now: Instant, ledger: &ReplicaLedger, may_pause: bool, lags: bool) {
         let wanted = || self.doctor.wanted(now, &self.roster, ledger.members);
-        let must_yield = |target: &Target| target.is_for_skew() && !Target::is_met(ledger.members, &wanted());
+        let must_yield =
+            |target: &Target| target.is_for_skew(ledger.members) && !Target::is_met(ledger.members, &wanted());
         let is_off = |moving: &mut Move| {
             !moving.target.is_possible(now, &self.roster) || moving.last_epoch.is_none() && must_yield(&moving.target)
         };
@@ -359,7 +363,11 @@ impl Steering {
         let may_begin =
             self.catch_up.as_ref().is_none_or(|it| !it.after_failure && ledger.members.workers.iter().any(is_slow));
         if (may_begin || steps_back) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
-            let cause = |known: &Known| if known.progress.draining { Cause::Leave } else { Cause::Slow };
+            let cause = |known: &Known| match known {
+                _ if known.progress.draining => Cause::Leave,
+                _ if self.roster.is_dealt(known) => Cause::Slow,
+                _ => Cause::Skew,
+            };
             let target = Target::new(ledger.members, wanted, Vec::new(), cause, &self.roster);
             self.begin_move(now, ledger, target, steps_back);
         }
@@ -401,7 +409,9 @@ impl Steering {
             && members().any(|known| known.vitals.wants_checkpoint);
         self.replay_cost.observe(now, members().map(|known| known.vitals.pace.busy).fold(0.0, f32::max));
         let unsaved_epochs = self.dispatched.0.saturating_sub(ledger.checkpoint.epoch.0);
+        // A split and a loan wait for a checkpoint that has the newest views whole.
         let can_wait = !frees
+            && ledger.checkpoint.built >= ledger.sealed().ready_in(&ledger.id.team)
             && !self.is_rebalancing()
             && now - self.last_save < self.config.checkpoint_interval_max
             && self.replay_cost.is_low(unsaved_epochs, admission.latency());

@@ -109,6 +109,8 @@ mod tests {
             settings,
             views,
             versions: Default::default(),
+            ignored: Default::default(),
+            starting_share: None,
             replicates: false,
             forgetful: Vec::new(),
             irreplaceable,

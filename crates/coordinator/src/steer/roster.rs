@@ -49,6 +49,8 @@ pub struct Known {
     pub speed: Speed,
     /// The share of the last second or two that it spent computing.
     pub busy: f32,
+    /// The memory that its process holds for other teams.
+    pub other_seats_bytes: u64,
     reachability: Reachability,
     /// When it was last dialed to time its answer, and whether that is still awaited.
     timed_knock: Option<(Instant, bool)>,
@@ -74,6 +76,11 @@ impl Known {
             self.timed_knock = Some((now, true));
         }
         is_due
+    }
+
+    /// Whether it is running, and its team would rather do without it.
+    pub fn is_kept_out(&self, now: Instant) -> bool {
+        self.peer.is_some() && (self.is_banned(now) || self.speed.is_slow() || self.has_hung_disk())
     }
 
     pub fn is_reachable(&self) -> bool {
@@ -107,7 +114,19 @@ impl Known {
     }
 }
 
+/// What the [dealer](super::Dealer) of a pool with several teams has decided, as one of them needs to know it.
+#[derive(Default)]
+pub struct Deal {
+    /// The workers that are meant for other teams.
+    pub elsewhere: BTreeSet<Name>,
+    /// The workers that come from another team, and so join for the sake of the load.
+    pub transferred: BTreeSet<Name>,
+    /// For a first team: the workers whose processes must not exit yet, since they serve other teams.
+    pub still_serving: BTreeSet<Name>,
+}
+
 pub struct Roster {
+    pub deal: Deal,
     pub failure_timeout: Duration,
     workers: BTreeMap<Name, Known>,
     names: BTreeMap<Peer, Name>,
@@ -120,6 +139,7 @@ pub struct Roster {
 impl Roster {
     pub fn new(failure_timeout: Duration, now: Instant) -> Roster {
         Roster {
+            deal: Deal::default(),
             failure_timeout,
             workers: BTreeMap::new(),
             names: BTreeMap::new(),
@@ -209,6 +229,7 @@ impl Roster {
             heard: now,
             unanswered: None,
             busy: 0.0,
+            other_seats_bytes: 0,
             predecessor: before.as_ref().filter(|_| !same).map(|it| (it.identity.incarnation, it.progress.clone())),
             vitals: Vitals::default(),
             // A process that has restarted at its old address must be able to take its old place at once.
@@ -324,9 +345,25 @@ impl Roster {
         self.outbox.extend(self.names.keys().map(|peer| (peer.clone(), Order::Tick { sure, stamp })));
     }
 
+    pub fn set_deal(&mut self, now: Instant, deal: Deal) {
+        if deal.elsewhere.symmetric_difference(&self.deal.elsewhere).any(|worker| self.workers.contains_key(worker)) {
+            self.changed = now;
+        }
+        self.deal = deal;
+    }
+
+    /// Whether it is meant for this team.
+    pub fn is_dealt(&self, known: &Known) -> bool {
+        !self.deal.elsewhere.contains(&known.identity.name)
+    }
+
     /// Whether it may be made a member now.
     pub fn is_eligible(&self, now: Instant, known: &Known) -> bool {
-        self.is_alive(now, known) && known.is_reachable() && !known.is_banned(now) && !known.has_hung_disk()
+        self.is_alive(now, known)
+            && known.is_reachable()
+            && !known.is_banned(now)
+            && !known.has_hung_disk()
+            && self.is_dealt(known)
     }
 
     /// The workers that should be the members. Slow ones are better than none.
@@ -340,6 +377,7 @@ impl Roster {
     pub fn dismiss(&mut self, members: &Members, all: bool) {
         let holds = |known: &Known| members.workers.contains(&known.identity);
         let free = self.workers.values().filter(|known| known.progress.draining && (all || !holds(known)));
+        let free = free.filter(|known| !self.deal.still_serving.contains(&known.identity.name));
         self.outbox.extend(free.filter_map(|known| Some((known.peer.clone()?, Order::Exit))));
     }
 

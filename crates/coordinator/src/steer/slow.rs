@@ -217,7 +217,11 @@ fn worst_linked(workers: &[&Known]) -> Option<u64> {
 
 /// `backlog_age` leaves out a backlog that a new generation is working off, and `any_backlog_age` does not.
 pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_backlog_age: Duration) {
-    let reporting = || roster.iter().filter(|known| roster.is_alive(now, known) && known.vitals.pace.effort > 0.0);
+    let reporting = || {
+        roster
+            .iter()
+            .filter(|known| roster.is_alive(now, known) && roster.is_dealt(known) && known.vitals.pace.effort > 0.0)
+    };
     // A worker that has been relieved has only short jobs, which are never preempted, so it seems faster than it would be.
     let efforts = || reporting().filter(|known| !known.speed.slow).map(|known| known.vitals.pace.effort).collect();
     if reporting().next().is_none() {

@@ -246,6 +246,8 @@ fn a_full_worker_stops_an_irreplaceable_view_only_with_its_checkpoint_and_input_
         settings: Default::default(),
         views: views(),
         versions: Default::default(),
+        ignored: Default::default(),
+        starting_share: None,
         replicates: false,
         forgetful: vec![Forgetful { view, origin: view, logged: vec![table], ..Forgetful::default() }],
         irreplaceable: Irreplaceable { views: views(), tables: [table].into() },

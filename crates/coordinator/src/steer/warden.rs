@@ -78,7 +78,9 @@ impl Known {
     }
 
     pub fn is_short_of_memory(&self) -> bool {
-        self.vitals.is_cache_full || self.charged_bytes() as f64 > self.identity.memory_budget as f64 * MEMORY_SHARE_MAX
+        self.vitals.is_cache_full
+            || (self.charged_bytes() + self.other_seats_bytes) as f64
+                > self.identity.memory_budget as f64 * MEMORY_SHARE_MAX
     }
 
     /// The figures of which one falls while a shortage is passing by itself.
@@ -381,7 +383,7 @@ impl Warden {
         // A worker that is joining, or that has been relieved for being slow, will take its share again, if it can be dialed.
         let may_help = |known: &Known| {
             let is_willing = roster.is_alive(now, known) && known.is_reachable() && !known.progress.draining;
-            is_willing && !members.workers.contains(&known.identity)
+            is_willing && roster.is_dealt(known) && !members.workers.contains(&known.identity)
         };
         let is_to_blame = !hogs.is_empty()
             && self.shrunk.is_none_or(|shrunk| now - shrunk > SHORT_HANDED_FOR)
@@ -510,7 +512,17 @@ mod tests {
     fn with_dropped_view() -> Ledger {
         let (name, views) = (TeamId::default(), [ViewId(1)].into_iter().collect());
         let (settings, versions, forgetful, irreplaceable) = Default::default();
-        let rules = TeamRules { name, settings, views, versions, replicates: false, forgetful, irreplaceable };
+        let rules = TeamRules {
+            name,
+            settings,
+            views,
+            versions,
+            ignored: Default::default(),
+            starting_share: None,
+            replicates: false,
+            forgetful,
+            irreplaceable,
+        };
         let mut ledger = Ledger { team_rules: vec![rules], ..Ledger::default() };
         for number in [1, 2] {
             let mut work = Work { epoch: Epoch(number), ..Work::default() };
@@ -584,6 +596,8 @@ mod tests {
             settings: Default::default(),
             views,
             versions: Default::default(),
+            ignored: Default::default(),
+            starting_share: None,
             replicates: false,
             forgetful: Vec::new(),
             irreplaceable: Default::default(),
@@ -607,6 +621,8 @@ mod tests {
             settings,
             views,
             versions: Default::default(),
+            ignored: Default::default(),
+            starting_share: None,
             replicates: false,
             forgetful: Vec::new(),
             irreplaceable,

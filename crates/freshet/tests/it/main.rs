@@ -30,6 +30,7 @@ mod s3;
 mod spilling;
 mod stores;
 mod support;
+mod teams;
 mod transactions;
 mod tutorial;
 mod upgrade;

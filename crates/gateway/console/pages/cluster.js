@@ -15,6 +15,7 @@ const SLOW_EPOCHS_SHOWN = 3;
 export function clusterPage() {
   const [glance, map, causes, moves, stalls, paces] = [history(), vnodeMap(), h("div.columns"), h("div"), h("div"), h("div")];
   const crew = workers({ point: map.point });
+  const division = h("div");
 
   function draw() {
     [glance, map, crew].forEach((part) => part.draw());
@@ -23,10 +24,12 @@ export function clusterPage() {
     patch(stalls, slowEpochs(cluster.status));
     patch(paces, cluster.status.pools.length > 1 && pools(cluster.status));
     paces.hidden = cluster.status.pools.length <= 1;
+    division.hidden = cluster.status.teams.length <= cluster.status.pools.length;
+    patch(division, !division.hidden && teams(cluster.status));
     patch(moves, rebalances(cluster.status));
   }
 
-  const [left, right] = [h("div.stack", glance.element, paces, causes, stalls, crew.element), h("div.stack", map.element, moves)];
+  const [left, right] = [h("div.stack", glance.element, paces, division, causes, stalls, crew.element), h("div.stack", map.element, moves)];
   return { element: h("div.split", left, right), draw };
 }
 
@@ -75,11 +78,29 @@ function pools({ pools, workers }) {
   return card("Pools", h("span.faint", "each follows the log at its own pace"), h("table", headings, pools.map(row)));
 }
 
-function slowEpochs({ slow_epochs }) {
-  const rows = ({ epoch, pool, rows, sealed_at, duration_ms, critical_path }) => [
+function teams({ teams }) {
+  const row = ({ name, reason, state, views, workers, load, lag_ms }) =>
     h(
       "tr",
-      h("td", h("b", `Epoch ${grouped(epoch)}`), ` in ${pool}, ${grouped(rows)} rows, at ${new Date(sealed_at / 1000).toLocaleTimeString()}`),
+      h("td", name),
+      h("td", reason),
+      h("td", h(`span.pill.${toneOf(state)}`, state)),
+      [grouped(views), grouped(workers), load.toFixed(1)].map((text) => h("td.number", text)),
+      h(lag_ms > LAG_MS_MAX ? "td.number.bad.toned" : "td.number", duration(lag_ms)),
+    );
+  const headings = h(
+    "tr",
+    ["name", "has", "state"].map((text) => h("th", text)),
+    ["views", "workers", "busy workers", "behind"].map((text) => h("th.number", text)),
+  );
+  return card("Teams", h("span.faint", "made by table, and given workers by load"), h("table", headings, teams.map(row)));
+}
+
+function slowEpochs({ slow_epochs }) {
+  const rows = ({ epoch, team, rows, sealed_at, duration_ms, critical_path }) => [
+    h(
+      "tr",
+      h("td", h("b", `Epoch ${grouped(epoch)}`), ` in ${team}, ${grouped(rows)} rows, at ${new Date(sealed_at / 1000).toLocaleTimeString()}`),
       h("td.number", h("b", duration(duration_ms))),
     ),
     ...critical_path

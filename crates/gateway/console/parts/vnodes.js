@@ -1,4 +1,4 @@
-// The map of the 4,096 vnodes, each in its owner's colour.
+// The map of the vnodes, each in its owner's colour.
 //
 // A worker's vnodes lie together. One that moves first takes its new colour where it lies, which shows who gave how
 // much, and then glides to its new owner.
@@ -7,8 +7,7 @@ import { cluster } from "../lib/cluster.js";
 import { card, h, patch } from "../lib/dom.js";
 import { byName, grouped } from "../lib/format.js";
 
-const SIDE = 64;
-const CELL = 12;
+const SIZE = 768;
 const LINGER_MS = 2000;
 const GLIDE_MS = 900;
 const GOLDEN_ANGLE = 137.508;
@@ -20,14 +19,14 @@ export function colourOf(worker) {
 }
 
 export function vnodeMap() {
-  const size = SIDE * CELL;
-  const canvas = h("canvas", { width: size, height: size, role: "img", "aria-label": "The vnodes, by worker" });
-  const caption = h("span.faint");
+  const canvas = h("canvas", { width: SIZE, height: SIZE, role: "img", "aria-label": "The vnodes, by worker" });
+  const [title, caption] = [h("span", "4,096 vnodes"), h("span.faint")];
+  let side = 64;
   let [owners, from, to, moved, movedAt, pointed, frame] = [[], [], [], 0, -Infinity, null, 0];
 
   canvas.onpointermove = ({ offsetX, offsetY }) => {
-    const [column, row] = [offsetX, offsetY].map((offset) => Math.floor((offset / canvas.clientWidth) * SIDE));
-    point(owners[to.indexOf(row * SIDE + column)]);
+    const [column, row] = [offsetX, offsetY].map((offset) => Math.floor((offset / canvas.clientWidth) * side));
+    point(owners[to.indexOf(row * side + column)]);
   };
   canvas.onpointerleave = () => point(null);
 
@@ -39,9 +38,11 @@ export function vnodeMap() {
 
   function draw() {
     const changes = cluster.owners.filter((owner, vnode) => owner !== owners[vnode]).length;
-    if (changes > 0) {
-      const [isFirst, isLingering] = [owners.length === 0, performance.now() < movedAt + LINGER_MS];
+    if (changes > 0 || owners.length !== cluster.owners.length) {
+      const [isFirst, isLingering] = [owners.length !== cluster.owners.length, performance.now() < movedAt + LINGER_MS];
       owners = cluster.owners;
+      side = Math.ceil(Math.sqrt(owners.length));
+      patch(title, `${grouped(owners.length)} vnodes`);
       [from, to] = [isLingering ? from : to, places(owners)];
       if (isFirst) from = to;
       else [moved, movedAt] = [changes, performance.now()];
@@ -53,17 +54,17 @@ export function vnodeMap() {
 
   function paint() {
     const time = Math.min(1, Math.max(0, (performance.now() - movedAt - LINGER_MS) / GLIDE_MS));
-    const between = (a, b) => (a + (b - a) * time * time * (3 - 2 * time)) * CELL;
+    const between = (a, b) => (a + (b - a) * time * time * (3 - 2 * time)) * (SIZE / side);
     const down = new Set(cluster.status.workers.filter(({ state }) => state === "down").map(({ name }) => name));
     const context = canvas.getContext("2d");
-    context.clearRect(0, 0, size, size);
+    context.clearRect(0, 0, SIZE, SIZE);
     for (const [owner, vnodes] of Map.groupBy(owners.keys(), (vnode) => owners[vnode])) {
       context.fillStyle = colourOf(owner);
       context.globalAlpha = down.has(owner) || (pointed && pointed !== owner) ? 0.15 : 1;
       for (const vnode of vnodes) {
-        const x = between(from[vnode] % SIDE, to[vnode] % SIDE);
-        const y = between(Math.floor(from[vnode] / SIDE), Math.floor(to[vnode] / SIDE));
-        context.fillRect(x + 1, y + 1, CELL - 2, CELL - 2);
+        const x = between(from[vnode] % side, to[vnode] % side);
+        const y = between(Math.floor(from[vnode] / side), Math.floor(to[vnode] / side));
+        context.fillRect(x + 1, y + 1, (SIZE / side) * 0.83, (SIZE / side) * 0.83);
       }
     }
     cancelAnimationFrame(frame);

@@ -43,14 +43,14 @@ export function workers({ point, brief = false }) {
   }
 
   function row(worker) {
-    const { name, pool, state, busy, vnodes, state_bytes, resident_bytes, disk_bytes, stored_bytes, usage } = worker;
-    const isUp = state !== "down";
+    const { name, pool, teams, state, busy, vnodes, state_bytes, resident_bytes, disk_bytes, stored_bytes, usage } = worker;
+    const [isUp, place] = [state !== "down", teams.join(", ") || pool];
     const sizes = [String(vnodes), ...[state_bytes, resident_bytes, disk_bytes, stored_bytes, usage.memory_bytes].map(bytes)];
     // Not on the whole row: a pointer that rests on a button would dim the map just when there is a move to watch.
     const pointing = { onpointerenter: () => point(name), onpointerleave: () => point(null) };
     return h(
       "tr",
-      h("td", pointing, h("span.swatch", { style: `background: ${colourOf(name)}` }), name, pool !== "default" && h("span.faint", ` in ${pool}`)),
+      h("td", pointing, h("span.swatch", { style: `background: ${colourOf(name)}` }), name, place !== "default" && h("span.faint", ` in ${place}`)),
       h("td", holdsBack(worker) ? h("span.pill.bad", "holds back") : h(`span.pill.${toneOf(state)}`, state)),
       h(brief ? "td" : "td.barred", isUp && bar(busy, percent(busy), busy > BUSY_SHARE ? "bad" : "")),
       !brief && sizes.map((text) => h("td.number", isUp && text)),

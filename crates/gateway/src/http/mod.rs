@@ -66,18 +66,30 @@ fn routes(gateway: Gateway, options: &Options) -> Router {
         .with_state(gateway)
 }
 
+/// `owners` has the vnodes of all of the pool's teams, one team after another.
 async fn placement(State(gateway): State<Gateway>, parameters: parameters::Parameters) -> Result<Json<Value>> {
-    let pool = parameters.text("pool").unwrap_or(DEFAULT_POOL);
-    let placement = {
-        let cluster = gateway.uplink.cluster();
-        if pool != DEFAULT_POOL && cluster.computed_epoch(&TeamId::first(pool)).is_none() {
-            return Err(invalid(format!("the pool \"{pool}\" has no worker")));
+    let (pool, cluster) = (parameters.text("pool").unwrap_or(DEFAULT_POOL), gateway.uplink.cluster());
+    if pool != DEFAULT_POOL
+        && (!freshet_plan::is_pool_name(pool) || cluster.computed_epoch(&TeamId::first(pool)).is_none())
+    {
+        return Err(invalid(format!("the pool \"{pool}\" has no worker")));
+    }
+    let (mut newest, mut all_owners, mut teams) = (None, Vec::new(), Vec::new());
+    for (Replica { team, .. }, placement) in &cluster.placements {
+        if team.pool() == pool && cluster.computed_epoch(team).is_some() && !placement.names.is_empty() {
+            let owners: Vec<&str> = placement.owners.iter().map(|rank| &*placement.names[rank.index()]).collect();
+            let epoch = cluster.numbering.public(placement.epoch);
+            teams.push(json!({"name": team, "epoch": epoch, "owners": owners}));
+            newest = newest.max(Some(epoch));
+            all_owners.extend(owners);
         }
-        cluster.placements.get(&Replica::first(pool)).cloned().filter(|placement| !placement.names.is_empty())
-    };
-    let placement = placement.ok_or_else(|| Error::unavailable("no vnodes have been placed yet"))?;
-    let owners: Vec<&str> = placement.owners.iter().map(|rank| &*placement.names[rank.index()]).collect();
-    Ok(Json(json!({"epoch": gateway.uplink.public(placement.epoch), "owners": owners})))
+    }
+    let epoch = newest.ok_or_else(|| Error::unavailable("no vnodes have been placed yet"))?;
+    let mut answer = json!({"epoch": epoch, "owners": all_owners});
+    if teams.len() > 1 {
+        answer["teams"] = teams.into();
+    }
+    Ok(Json(answer))
 }
 
 async fn drain(State(gateway): State<Gateway>, name: Result<Path<String>, PathRejection>) -> Result<Json<Value>> {

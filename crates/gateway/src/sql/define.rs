@@ -12,6 +12,7 @@ use freshet_protocol::{CatalogVersion, Epoch, TableId, TeamId, ViewId};
 use freshet_sharing::Resumable;
 use freshet_sql::{Condition, Defined, Statement};
 use freshet_store::Block;
+use freshet_uplink::Uplink;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
@@ -28,8 +29,8 @@ const CONFLICTS_MAX: u32 = 200;
 const BACKOFF_MAX_MS: u64 = 50;
 /// The hint for a change whose outcome is unknown.
 const UNKNOWN: &str = "The change may or may not have been made. Look first, or use IF NOT EXISTS and IF EXISTS.";
-/// The code with which a draft asks for what the log has kept of stopped views. No client sees it.
-const LACKS_KEPT: &str = "lacks_kept";
+/// The code with which a draft asks for what the log has kept of stopped views, or has lent. No client sees it.
+pub(super) const LACKS_KEPT: &str = "lacks_kept";
 
 pub trait Change: Fn(&mut Catalog) -> Result<bool> + Send + 'static {}
 
@@ -232,7 +233,9 @@ impl Gateway {
             let whole = if may_be_whole { whole_tables(&self.uplink, &old.catalog).await? } else { BTreeSet::new() };
             let work = {
                 let (old, sealed, kept) = (old.clone(), sealed.clone(), std::mem::take(&mut kept));
-                move || draft(&old, change, &sealed, &status, &kept, &whole)
+
+                let uplink = self.uplink.clone();
+                move || draft(&old, change, &sealed, &status, &kept, &whole, &uplink)
             };
             let draft = match planner {
                 Planner::Own => self.sql.administration.run(work).await,
@@ -312,6 +315,7 @@ fn draft(
     status: &Status,
     kept: &[Resumable],
     whole: &BTreeSet<TableId>,
+    uplink: &Uplink,
 ) -> Result<Option<Draft>> {
     let mut new = old.catalog.clone();
     new.version = old.catalog.version.next();
@@ -326,7 +330,9 @@ fn draft(
     new.epochs.insert(old.catalog.version, old.since);
     forget_unmentioned_epochs(&mut new);
     new.coverage = coverage(&old.catalog, &new, whole, status);
-    let (changes, teams) = super::pools::plan(&old.catalog, &mut new, sealed, status, kept)?;
+
+    let (changes, teams) =
+        super::pools::plan(&old.catalog, &mut new, sealed, status, kept, |team| uplink.ask_for_loan(team))?;
     let mut needs_idle: BTreeSet<TeamId> = changes.starting().cloned().collect();
     let gets_view = |team: &&TeamId| {
         new.views.keys().any(|id| new.replicas(*id).iter().any(|it| it.team == **team && it.since == new.version))

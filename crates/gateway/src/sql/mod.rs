@@ -24,6 +24,7 @@ mod select;
 mod snapshot;
 mod stored;
 mod swap;
+pub(crate) mod teams;
 mod threads;
 mod transaction;
 mod visible;

@@ -17,8 +17,10 @@ use futures::TryFutureExt;
 use tokio::time::{sleep, timeout};
 
 use super::Planner;
+use super::define::LACKS_KEPT;
 use super::select::patiently;
 use super::swap::placed_with;
+use crate::stops::Stopped;
 use crate::{Error, Gateway, Kind, Result};
 
 /// How long an old pool has to come as far as the epoch at which the new ones took over. A pool that is further behind
@@ -26,6 +28,8 @@ use crate::{Error, Gateway, Kind, Result};
 const OLD_POOL_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Other gateways have this long to hear the same from both pools.
 const HANDOVER_GRACE: Duration = Duration::from_secs(1);
+/// A team takes a view over from another once it is at most this far behind that one.
+const HANDOVER_LAG_MAX: Duration = Duration::from_millis(250);
 /// How long a pool has to lift an old stop. Even an idle pool takes several checkpoints in this time.
 const LIFT_WAIT_MAX: Duration = Duration::from_secs(40);
 /// After a move could not be ended.
@@ -44,6 +48,7 @@ pub(super) fn plan(
     sealed: &Sealed,
     status: &Status,
     kept: &[Resumable],
+    ask_for_loan: impl Fn(TeamId),
 ) -> Result<(BuildChanges, Vec<TeamRules>)> {
     let lacks_workers = |pool: &&Name| lacks_workers(status, pool);
     let (named, inherited) = pools_of_new_views(old, new);
@@ -69,12 +74,20 @@ pub(super) fn plan(
         old.stopped_in(team).into_keys().chain(narrowings).collect()
     };
     let is_building = |team: &TeamId| sealed.building.contains_key(team);
-    freshet_sharing::update_teams(old, new, is_building, stopped, kept).map_err(|reason| refusal(new, reason))
+    freshet_sharing::update_teams(old, new, is_building, stopped, kept)
+        .map_err(|reason| refusal(new, reason, ask_for_loan))
 }
 
-fn refusal(catalog: &Catalog, reason: Unplannable) -> Error {
-    let name = |view| freshet_sql::name_after_swap(catalog, view);
+fn refusal(catalog: &Catalog, reason: Unplannable, ask_for_loan: impl Fn(TeamId)) -> Error {
+    let name = |view| catalog.name_after_swap(view);
     let (message, hint) = match reason {
+        Unplannable::LacksLoans(lenders) => {
+            lenders.into_iter().for_each(ask_for_loan);
+            return Error::new(Kind::Unavailable, LACKS_KEPT, "a team has yet to save a view that another must copy");
+        }
+        Unplannable::IsStopped { view } => {
+            (format!("\"{}\" is stopped, and another team would have to copy it", name(view)), "Resume it first.")
+        }
         Unplannable::WouldLoseRows { view, table, pool } => (
             format!(
                 "the pool \"{pool}\" would have to build \"{}\" again, and \"{}\" has a retention, \
@@ -120,7 +133,7 @@ fn pools_of_new_views<'a>(old: &Catalog, new: &'a Catalog) -> (BTreeSet<&'a Name
             if old.views.get(id).is_some_and(|before| has_pool(before, pool)) {
                 continue;
             }
-            if by_name.get(freshet_sql::name_after_swap(new, *id)).is_some_and(|before| has_pool(before, pool)) {
+            if by_name.get(new.name_after_swap(*id)).is_some_and(|before| has_pool(before, pool)) {
                 inherited.insert(pool);
             } else {
                 named.insert(pool);
@@ -144,19 +157,21 @@ fn departures(catalog: &Catalog) -> BTreeSet<(ViewId, TeamId)> {
 impl Gateway {
     /// Waits until these teams have built the views of a version, and gives an epoch at which they have.
     pub(super) async fn built_in(&self, teams: &[TeamId], version: CatalogVersion) -> Epoch {
-        let mut epochs = Vec::new();
+        // The teams of one pool have different views, and any one pool will do.
+        let mut epochs = BTreeMap::<&str, Epoch>::new();
         for team in teams {
             let gone = self.uplink.until(|cluster| {
                 cluster
                     .newest()
                     .filter(|newest| will_never_show(cluster.status().map(|it| &**it), newest, team, version))
             });
-            epochs.push(tokio::select! {
+            let built = tokio::select! {
                 visible = self.delivery.until_visible_in(team, |visible| visible.ready_in(team) >= version) => visible.epoch,
                 sealed = gone => sealed.epoch,
-            });
+            };
+            epochs.entry(team.pool()).and_modify(|epoch| *epoch = built.max(*epoch)).or_insert(built);
         }
-        epochs.into_iter().min().unwrap_or_default()
+        epochs.into_values().min().unwrap_or_default()
     }
 
     /// A team lifts the stop of a view that has left it with its next checkpoint. If the view came back before that, it
@@ -278,7 +293,7 @@ impl Gateway {
             let moving: BTreeSet<ViewId> = departures(&version.catalog).into_iter().map(|(view, _)| view).collect();
             let moves: Vec<_> =
                 moving.into_iter().map(|view| (view, version.catalog.replicas(view).to_vec())).collect();
-            if !moves.is_empty() && !self.finish(moves).await {
+            if !moves.is_empty() && !self.finish(&version.catalog, moves).await {
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
@@ -287,9 +302,12 @@ impl Gateway {
     }
 
     /// Ends those of the moves that are due, and tells whether those were all.
-    async fn finish(&self, moves: Vec<(ViewId, Vec<Replica>)>) -> bool {
-        let count = moves.len();
-        let due: Vec<_> = moves.into_iter().filter(|(_, replicas)| self.has_arrived(replicas)).collect();
+    async fn finish(&self, catalog: &Catalog, moves: Vec<(ViewId, Vec<Replica>)>) -> bool {
+        let (count, stopped) = (moves.len(), self.stopped(catalog));
+        let due: Vec<_> = moves
+            .into_iter()
+            .filter(|(view, replicas)| self.has_arrived(replicas) && !would_stop(*view, replicas, &stopped))
+            .collect();
         if due.is_empty() {
             return false;
         }
@@ -310,7 +328,10 @@ impl Gateway {
             if !gateway.failed_moves(catalog).is_empty() {
                 return Err(Error::unavailable("a move has failed, and must be given up first"));
             }
-            let mut has_changed = false;
+            let (mut has_changed, stopped) = (false, gateway.stopped(catalog));
+            if due.iter().any(|(view, replicas)| would_stop(*view, replicas, &stopped)) {
+                return Err(Error::unavailable("a team has just stopped a view that it was taking over"));
+            }
             for (view, judged) in &due {
                 // One that has been moved again meanwhile is judged anew.
                 if let Some(replicas) = catalog.pools.replicas.get_mut(view).filter(|replicas| *replicas == judged) {
@@ -323,14 +344,26 @@ impl Gateway {
         self.change_catalog(Planner::Own, end_moves).await.is_ok() && are_all
     }
 
-    /// Whether every team that a view names has built it.
+    /// Whether every team that is to serve a view has built it, and has caught up with any that it replaces in its pool.
     fn has_arrived(&self, replicas: &[Replica]) -> bool {
-        serving(replicas).all(|replica| {
-            self.delivery
-                .visible_in(&replica.team)
-                .is_some_and(|visible| visible.ready_in(&replica.team) >= replica.since)
+        serving(replicas).all(|new| {
+            let Some(visible) = self.delivery.visible_in(&new.team) else { return false };
+            let mut of_old = replaced_by(new, replicas).filter_map(|old| self.delivery.visible_in(&old.team));
+            visible.ready_in(&new.team) >= new.since
+                && of_old.all(|old| old.time.since(visible.time) <= HANDOVER_LAG_MAX)
         })
     }
+}
+
+/// The replicas that a view is leaving for another team of the same pool.
+fn replaced_by<'a>(new: &'a Replica, replicas: &'a [Replica]) -> impl Iterator<Item = &'a Replica> {
+    replicas.iter().filter(|old| old.purpose == Purpose::Leaving && old.team.pool() == new.team.pool())
+}
+
+/// Whether a view that runs in its old team is stopped in the new one. Such a move is taken back, and must not end.
+fn would_stop(view: ViewId, replicas: &[Replica], stopped: &Stopped) -> bool {
+    let is_stopped = |replica: &Replica| stopped.is_in_team(view, &replica.team);
+    serving(replicas).any(|new| is_stopped(new) && !replaced_by(new, replicas).all(is_stopped))
 }
 
 /// Whether the log has ended a team's build of a version, and the team is closed or given up. A team is closed only when its
@@ -378,6 +411,7 @@ mod tests {
             let member = WorkerStatus {
                 name: "s1".into(),
                 pool: "side".into(),
+                teams: Vec::new(),
                 state: WorkerState::Down,
                 vnodes: 4096,
                 weight: 0.0,
@@ -389,9 +423,15 @@ mod tests {
                 stored_bytes: 0,
                 usage: Usage { cpu_ms, ..Usage::default() },
             };
-            let refusal =
-                plan(&old, &mut new, &Sealed::default(), &Status { workers: vec![member], ..Status::default() }, &[])
-                    .unwrap_err();
+            let refusal = plan(
+                &old,
+                &mut new,
+                &Sealed::default(),
+                &Status { workers: vec![member], ..Status::default() },
+                &[],
+                drop,
+            )
+            .unwrap_err();
             assert_eq!(matches!(refusal.kind, Kind::Invalid), is_denied);
         }
     }

@@ -126,7 +126,7 @@ impl Gateway {
         if !begins || catalog.views.values().all(|view| view.materialized.is_none()) {
             return Ok(());
         }
-        let samples = self.collect_samples().await;
+        let samples = self.collect_samples(catalog).await;
         let status = self.uplink.cluster().status().cloned();
         let is_quiet = status.is_some_and(|status| {
             status.timings.compute_ms <= EPOCH_MS_MAX && status.workers.iter().all(|worker| worker.busy <= BUSY_MAX)
@@ -231,12 +231,21 @@ impl Gateway {
         has_room && !is_building
     }
 
-    async fn collect_samples(&self) -> Samples {
+    /// Several teams may read one table, so its samples are taken from only one of them.
+    async fn collect_samples(&self, catalog: &Catalog) -> Samples {
         let mut merged = Samples::default();
         let epoch = self.uplink.until(|cluster| cluster.newest()).await.epoch;
-        for answer in self.uplink.ask(Question::Samples { epoch }).await.answers {
-            if let Reply::Samples(samples) = answer.reply {
-                merged.merge(&samples);
+        for team in catalog.plans.by_team.keys().filter(|team| team.is_in_default_pool()) {
+            let uplink = self.uplink.among([team.clone()]);
+            let answers = tokio::select! {
+                asked = uplink.ask(Question::Samples { epoch }) => asked.answers,
+                none = uplink.until(|cluster| cluster.computed_epoch(team).is_none().then(Vec::new)) => none,
+            };
+            for answer in answers {
+                if let Reply::Samples(mut samples) = answer.reply {
+                    samples.tables.retain(|table, _| catalog.team_counting(*table) == *team);
+                    merged.merge(&samples);
+                }
             }
         }
         merged

@@ -122,7 +122,7 @@ impl Gateway {
                 Some(staged) => assigned_pools(&staged.to).contains(team.name.pool()),
                 None => catalog.is_staged(Relation::View(view)) && (is_own_stop(view) || !was_stopped(view)),
             };
-            let name = freshet_sql::name_after_swap(catalog, catalog.stopped_in(team).into_keys().find(fails)?);
+            let name = catalog.name_after_swap(catalog.stopped_in(team).into_keys().find(fails)?);
             Some(format!("the pool \"{}\" has stopped \"{name}\", or something that it reads", team.name.pool()))
         })
     }

@@ -165,6 +165,7 @@ pub fn options(listen: SocketAddr) -> Options {
         memory_bytes: 4 << 30,
         statement_timeout: Duration::from_secs(60),
         replans: true,
+        teams_from_workers: freshet_gateway::TEAMS_FROM_WORKERS,
         delivery_threads,
         demo: None,
         clock: Clock::System,

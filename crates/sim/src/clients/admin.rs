@@ -107,6 +107,8 @@ pub(super) async fn alter(world: &World, uplink: &Uplink, change: impl FnOnce(&m
             settings: *settings,
             views: views().map(|view| view.id).collect(),
             versions: views().map(|view| view.created).collect(),
+            ignored: Default::default(),
+            starting_share: None,
             replicates: views().any(|view| view.pools.count_ones() > 1),
             forgetful: Vec::new(),
             irreplaceable: freshet_protocol::gateway::Irreplaceable {

@@ -13,7 +13,7 @@ use futures::future::join;
 use tokio::time::Instant;
 
 use super::subscriber::{self, Showing};
-use super::{Client, TABLES, Tables, VIEWS};
+use super::{Client, TABLES, Tables, VIEWS, View};
 use crate::world::{Dice, World};
 
 /// As in a gateway: how long a move waits for the old pools, and then for other gateways to hear from both.
@@ -59,17 +59,18 @@ pub async fn change_views(world: &World, mut dice: Dice) -> Changed {
         client.check_all().await;
         last.set(Some(client.acknowledged));
     };
-    let ((), showings) = join(change, subscriber::follow(world, dice, &last)).await;
-    judge(&showings, &client.timeline, &swaps);
+    let views = VIEWS.each_ref();
+    let ((), showings) = join(change, subscriber::follow(world, dice, &views, &last)).await;
+    judge(&views, &showings, &client.timeline, &swaps);
     Changed { swaps: swaps.len(), messages: showings.len(), ..changed }
 }
 
 /// Every message must leave the subscriber with the right rows, and only a swap may cost it a second snapshot.
-fn judge(showings: &[Showing], timeline: &[(Epoch, Tables)], swaps: &[Epoch]) {
+pub(super) fn judge(followed: &[&View], showings: &[Showing], timeline: &[(Epoch, Tables)], swaps: &[Epoch]) {
     let empty = Tables::default();
     for Showing { epoch, views, .. } in showings {
         let tables = timeline.iter().rfind(|(since, _)| since <= epoch).map_or(&empty, |(_, tables)| tables);
-        for view in &VIEWS {
+        for view in followed {
             let mut expected = (view.answer)(tables);
             expected.sort();
             assert!(views[view.name] == expected, "a subscriber holds wrong rows of {} at epoch {epoch}", view.name);
@@ -83,7 +84,7 @@ fn judge(showings: &[Showing], timeline: &[(Epoch, Tables)], swaps: &[Epoch]) {
 
 impl Client<'_> {
     /// One or more of the scenario's pools, as a view names them.
-    fn draw_pools(&mut self) -> String {
+    pub(super) fn draw_pools(&mut self) -> String {
         let all = &self.world.scenario.pools;
         let chosen: usize = self.dice.within(1..1 << all.len());
         let names = all.iter().enumerate().filter(|(position, _)| chosen >> position & 1 == 1);
@@ -93,6 +94,11 @@ impl Client<'_> {
     async fn move_view(&mut self) {
         let (view, pools) = (VIEWS[self.dice.within(0..VIEWS.len())].name, self.draw_pools());
         self.define(&format!("ALTER MATERIALIZED VIEW {view} SET (pool = '{pools}')")).await;
+        self.until_handed_over().await;
+        self.end_moves().await;
+    }
+
+    pub(super) async fn until_handed_over(&mut self) {
         let (built, leaving) = (self.acknowledged, self.pools_that(|purpose| purpose == Purpose::Leaving));
         while !self.have_computed(&self.pools_that(|purpose| purpose != Purpose::Leaving), built) {
             self.write().await;
@@ -105,6 +111,9 @@ impl Client<'_> {
         while handed_over.elapsed() < HANDOVER_GRACE {
             self.write().await;
         }
+    }
+
+    pub(super) async fn end_moves(&mut self) {
         self.change_catalog(|catalog| {
             for replicas in catalog.pools.replicas.values_mut() {
                 replicas.retain(|replica| replica.purpose != Purpose::Leaving);

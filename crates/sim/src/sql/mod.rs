@@ -6,6 +6,7 @@
 mod changes;
 mod stops;
 mod subscriber;
+mod teams;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,15 +15,16 @@ use freshet_plan::{Catalog, Relation, Stops, Type, Value};
 use freshet_protocol::gateway::{Sequence, TableRules, Verdict, Write};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
-use freshet_protocol::{Epoch, TableId, TeamId};
+use freshet_protocol::{CatalogRef, Epoch, TableId, TeamId, ViewId};
 use freshet_rows::{Changes, Codec, array_of, encode_slice};
-use freshet_sharing::Resumable;
+use freshet_sharing::{Resumable, Unplannable};
 use freshet_store::Block;
 use freshet_uplink::{Unread, Upload};
 use tokio::time::{sleep, timeout};
 
 pub use self::changes::{Changed, change_views};
 pub use self::stops::stop_and_resume;
+pub use self::teams::{Regrouped, split_and_merge};
 use crate::world::{Dice, World};
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -39,6 +41,8 @@ type Rows = Vec<Vec<i64>>;
 struct Tables {
     zones: BTreeMap<i64, i64>,
     moves: Vec<[i64; 2]>,
+    /// Only the runs with teams have this table.
+    calls: Vec<[i64; 2]>,
     /// Whether `by_zone` has been replaced by a view with `min` in place of `max`.
     shows_least: bool,
 }
@@ -158,16 +162,16 @@ impl Client<'_> {
         stops: &Stops,
         kept: &[Resumable],
     ) -> Epoch {
+        let old = self.catalog.clone();
         let mut new = Catalog { version: self.catalog.version.next(), ..self.catalog.clone() };
         change(&mut new);
         new.note_redefinitions(&self.catalog);
         new.epochs.insert(self.catalog.version, self.catalog_since);
         assert!(!freshet_sharing::lacks_kept(&self.catalog, &new, kept), "nothing is kept of a stopped view");
-        let stopped = |_: &TeamId| stops.views.keys().copied().collect();
-        let (build, mut pools) = freshet_sharing::update_teams(&self.catalog, &mut new, |_| false, stopped, kept)
-            .unwrap_or_else(|_| panic!("no view over a retention is moved"));
-        // One halt is to stop a view, without a trial.
-        pools.iter_mut().for_each(|pool| pool.irreplaceable = Default::default());
+        let stopped = |team: &TeamId| {
+            let is_here = |view: &ViewId| old.replicas(*view).iter().any(|replica| replica.team == *team);
+            stops.views.keys().copied().filter(is_here).collect()
+        };
         let rules = |(id, table): (&TableId, &freshet_plan::Table)| TableRules {
             holds_errors: false,
             id: *id,
@@ -176,39 +180,60 @@ impl Client<'_> {
             resumed: Default::default(),
             watermark_delay: None,
         };
-        loop {
-            let uplink = self.world.uplink(&mut self.dice);
-            let newest = uplink.cluster().newest();
-            if let Some(newest) = newest.filter(|newest| newest.has_built(new.version)) {
+        // It is planned afresh for each attempt, since a loan may have ended. Any one of the attempts may succeed.
+        let new = loop {
+            let (uplink, status) = (self.world.uplink(&mut self.dice), self.world.status().unwrap_or_default());
+            let newest = uplink.cluster().newest().unwrap_or_default();
+            if newest.has_built(new.version)
+                && let Some(made) = self.read_catalog(newest.catalog).await
+            {
                 self.acknowledged = self.acknowledged.max(newest.epoch);
                 self.catalog_since = newest.catalog.since;
-                break;
+                break made;
             }
-            // Once it has been made, this is a conflict.
-            let (block, tables) = (Block::pack(&new.encode()), new.tables.iter().map(rules).collect());
-            timeout(PATIENCE, uplink.alter(self.catalog.version, block, tables, build.clone(), pools.clone(), None))
-                .await
-                .ok();
+            let loans = self.read_kept(status.kept.iter().filter(|kept| kept.lent_until.is_some())).await;
+            let (mut new, kept) = (new.clone(), [kept, &loans.unwrap_or_default()].concat());
+            match freshet_sharing::update_teams(&old, &mut new, |_| false, stopped, &kept) {
+                _ if newest.catalog.version == new.version => {}
+                Ok((build, mut teams)) => {
+                    // One halt is to stop a view, without a trial.
+                    teams.iter_mut().for_each(|team| team.irreplaceable = Default::default());
+                    let (block, tables) = (Block::pack(&new.encode()), new.tables.iter().map(rules).collect());
+                    timeout(PATIENCE, uplink.alter(old.version, block, tables, build, teams, None)).await.ok();
+                }
+                Err(Unplannable::LacksLoans(lenders)) => lenders.into_iter().for_each(|team| uplink.ask_for_loan(team)),
+                Err(reason) => panic!("it can't be planned: {reason:?}"),
+            }
             self.pause().await;
-        }
+            if new.pools.teams.made > 0 {
+                self.write().await;
+            }
+        };
         tracing::info!(version = %new.version, since = %self.catalog_since, replicas = ?new.pools.replicas, "CATALOG");
         self.catalog = new;
         self.catalog_since
     }
 
+    async fn read_catalog(&mut self, catalog: CatalogRef) -> Option<Catalog> {
+        let uplink = self.world.uplink(&mut self.dice);
+        let bytes = timeout(PATIENCE, uplink.store().read_one(catalog.extent?)).await.ok()?.ok()?;
+        Some(Catalog::decode(&bytes).expect("a client wrote it"))
+    }
+
     async fn write(&mut self) {
         let (name, operation) = self.dice.pick(&[
-            ("moves", Operation::Insert),
+            (if self.catalog.find("calls").is_some() { "calls" } else { "moves" }, Operation::Insert),
             ("moves", Operation::Insert),
             ("ports", Operation::Insert),
             ("ports", Operation::Delete),
         ]);
-        let (most, values) = if name == "moves" { (20, 1000) } else { (4, 5) };
+        let (most, values) = if name != "ports" { (20, 1000) } else { (4, 5) };
         let rows = (0..self.dice.within(1..most)).map(|_| [self.dice.within(0..PORTS), self.dice.within(0..values)]);
         let rows: Vec<[i64; 2]> = rows.collect();
         for &[port, value] in &rows {
             match (name, operation) {
                 ("moves", _) => self.tables.moves.push([port, value]),
+                ("calls", _) => self.tables.calls.push([port, value]),
                 (_, Operation::Delete) => _ = self.tables.zones.remove(&port),
                 _ => _ = self.tables.zones.insert(port, value),
             }

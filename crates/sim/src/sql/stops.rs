@@ -1,13 +1,10 @@
 //! Stops and resumes views over a short retention, while batches come. They must always cover all batches.
 
-use std::collections::BTreeMap;
-
-use freshet_plan::{Catalog, Relation, Stops};
-use freshet_protocol::status::Status;
+use freshet_plan::{Catalog, Relation};
+use freshet_protocol::kept::Kept;
 use freshet_sharing::Resumable;
-use tokio::time::timeout;
 
-use super::{Client, PATIENCE, TABLES, VIEWS};
+use super::{Client, TABLES, VIEWS};
 use crate::world::{Dice, World};
 
 /// Returns how many views it has resumed, once the storm is over, every view is right, and nothing is kept any more.
@@ -28,7 +25,7 @@ pub async fn stop_and_resume(world: &World, dice: Dice) -> usize {
         client.pause().await;
         let view = &VIEWS[client.dice.within(0..VIEWS.len())];
         match (client.dice.within(0..40), client.catalog.find(view.name)) {
-            (0..3, Some(Relation::View(id))) => world.recorder.history().doomed = Some(id),
+            (0..3, Some(Relation::View(id))) => world.recorder.history().doomed = Some((pool.clone(), id)),
             (3..5, _) => resumed += client.resume().await,
             (5..12, _) => _ = client.check(view).await,
             _ => {}
@@ -50,15 +47,10 @@ pub async fn stop_and_resume(world: &World, dice: Dice) -> usize {
 
 impl Client<'_> {
     /// Resumes the stopped views in one request, as a gateway does, and says how many they were.
-    async fn resume(&mut self) -> usize {
+    pub(super) async fn resume(&mut self) -> usize {
         let Some(status) = self.world.status() else { return 0 };
-        let Ok(Some(kept)) = timeout(PATIENCE, self.read_kept(&status)).await else { return 0 };
-        let mut stops = Stops::default();
-        for pool in &status.teams {
-            for (view, failure) in self.catalog.stopped_in(pool) {
-                stops.views.insert(view, BTreeMap::from([(pool.name.pool().into(), failure)]));
-            }
-        }
+        let Some(kept) = self.read_kept(status.kept.iter()).await else { return 0 };
+        let stops = self.stops();
         let names = stops.views.keys().map(|view| &self.catalog.views[view].name);
         let sql: String = names.map(|name| format!("ALTER MATERIALIZED VIEW {name} RESUME;")).collect();
         if !sql.is_empty() {
@@ -70,13 +62,12 @@ impl Client<'_> {
         stops.views.len()
     }
 
-    async fn read_kept(&mut self, status: &Status) -> Option<Vec<Resumable>> {
-        let (uplink, mut all) = (self.world.uplink(&mut self.dice), Vec::new());
-        for kept in status.kept.iter().cloned() {
+    pub(super) async fn read_kept(&mut self, kept: impl Iterator<Item = &Kept>) -> Option<Vec<Resumable>> {
+        let mut all = Vec::new();
+        for kept in kept.cloned() {
             let mut catalog = None;
             if let Some(state) = &kept.state {
-                let bytes = uplink.store().read_one(state.catalog.extent?).await.ok()?;
-                catalog = Some(Catalog::decode(&bytes).expect("a client wrote it").into_team(&state.team));
+                catalog = Some(self.read_catalog(state.catalog).await?.into_team(&state.team));
             }
             all.push(Resumable { kept, catalog });
         }

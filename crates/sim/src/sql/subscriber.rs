@@ -12,7 +12,7 @@ use freshet_protocol::{Epoch, PublicEpoch};
 use freshet_uplink::Uplink;
 use tokio::time::{sleep, timeout};
 
-use super::{Rows, VIEWS};
+use super::{Rows, View};
 use crate::world::{Dice, World};
 
 /// It stays on one gateway for up to this long, which is also how it leaves one that has died.
@@ -29,7 +29,7 @@ pub struct Showing {
 }
 
 /// Returns once `last` is set, and the subscriber has come to that epoch.
-pub async fn follow(world: &World, mut dice: Dice, last: &Cell<Option<Epoch>>) -> Vec<Showing> {
+pub async fn follow(world: &World, mut dice: Dice, views: &[&View], last: &Cell<Option<Epoch>>) -> Vec<Showing> {
     let (mut replica, mut showings) = (Replica::default(), Vec::<Showing>::new());
     while last.get().is_none_or(|last| showings.last().is_none_or(|shown| shown.epoch < last)) {
         // Each visit finds a gateway that has watched nothing, so the workers must supply all that it has missed.
@@ -38,7 +38,7 @@ pub async fn follow(world: &World, mut dice: Dice, last: &Cell<Option<Epoch>>) -
             freshet_delivery::start(uplink.clone(), MESSAGES_A_SECOND, Budget::new(MEMORY_BYTES));
         tokio::select! {
             biased;
-            _ = timeout(dice.span(VISIT_MAX), visit(&uplink, &delivery, &mut replica, &mut showings)) => {}
+            _ = timeout(dice.span(VISIT_MAX), visit(&uplink, &delivery, views, &mut replica, &mut showings)) => {}
             _ = delivering => {}
         }
         sleep(dice.millis(0..=1000)).await;
@@ -46,8 +46,14 @@ pub async fn follow(world: &World, mut dice: Dice, last: &Cell<Option<Epoch>>) -
     showings
 }
 
-async fn visit(uplink: &Uplink, delivery: &Delivery, replica: &mut Replica, showings: &mut Vec<Showing>) {
-    let views = VIEWS.iter().map(|view| view.name.into()).collect();
+async fn visit(
+    uplink: &Uplink,
+    delivery: &Delivery,
+    views: &[&View],
+    replica: &mut Replica,
+    showings: &mut Vec<Showing>,
+) {
+    let views = views.iter().map(|view| view.name.into()).collect();
     let interest = Interest { views, after: replica.epoch().map(PublicEpoch), ..Interest::default() };
     tracing::info!(after = replica.epoch(), "SUBSCRIBE");
     // A gateway without a leader refuses, and so does one that has not heard of the views yet.

@@ -9,7 +9,7 @@ use freshet_protocol::control::Pace;
 use freshet_protocol::engine::{Engine, Halt, Inspection};
 use freshet_protocol::results::Failure;
 use freshet_protocol::stop::{Culprit, Evidence, Occupation, Suspect};
-use freshet_protocol::{Epoch, ViewId};
+use freshet_protocol::{Epoch, TeamId, ViewId};
 use freshet_worker::{Compute, Job};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -96,6 +96,7 @@ pub struct Core {
 impl Core {
     /// The future runs the jobs, each of which takes up to `job_cost`. The process dies when it ends.
     pub fn new(
+        team: TeamId,
         mut engine: Box<dyn Simulated>,
         job_cost: Duration,
         slowdown: Slowdown,
@@ -130,8 +131,8 @@ impl Core {
                     let Some(halt) = watch.run_away(runaway, &mut dice).await else { return };
                     model.halt = Some(halt);
                 }
-                let doomed = recorder.history().doomed.take();
-                if let Some(view) = doomed {
+                let doomed = recorder.history().doomed.take_if(|(doomed, _)| *doomed == team);
+                if let Some((_, view)) = doomed {
                     watch.run_away((Epoch(0), view, Runaway::Hangs), &mut dice).await;
                 }
                 job(&mut *engine);

@@ -56,7 +56,14 @@ impl Seats {
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) -> BoxFuture<'static, Exit> {
         let (engine, slowdown) = (self.engine(&config), self.slowdown.clone());
-        let (core, jobs) = Core::new(engine, self.scenario.job_cost, slowdown, self.recorder.clone(), self.dice.fork());
+        let (core, jobs) = Core::new(
+            config.replica.team.clone(),
+            engine,
+            self.scenario.job_cost,
+            slowdown,
+            self.recorder.clone(),
+            self.dice.fork(),
+        );
         let run = freshet_worker::run(config, self.store.clone(), network, core, shutdown);
         // An engine that dies takes the whole process with it.
         select(run.boxed(), jobs.map(|()| Exit::EngineLost).boxed()).map(|ended| ended.factor_first().0).boxed()

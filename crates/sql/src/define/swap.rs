@@ -10,7 +10,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Catalog, Column, GivenUp, PendingSwap, Relation, StagedMove, Stops, Table, View, assigned_pools};
+use freshet_plan::{
+    Catalog, Column, GivenUp, PendingSwap, Relation, StagedMove, Stops, Table, View, assigned_pools, staged_name,
+};
 use freshet_protocol::{Name, TableId, ViewId};
 
 use super::Definer;
@@ -166,16 +168,6 @@ fn set_pools(catalog: &mut Catalog, view: ViewId, pools: Vec<Name>) {
     if let Some(materialized) = catalog.views.get_mut(&view).and_then(|view| view.materialized.as_mut()) {
         materialized.pools = pools;
     }
-}
-
-fn staged_name(name: &str, id: u32) -> String {
-    format!("{name}$new{id}")
-}
-
-/// A view's name, or if it is staged, the one that the swap will give it.
-pub fn name_after_swap(catalog: &Catalog, view: ViewId) -> &str {
-    let name = &catalog.views[&view].name;
-    name.strip_suffix(&staged_name("", view.0)).filter(|_| catalog.is_staged(Relation::View(view))).unwrap_or(name)
 }
 
 /// Applies the pending request, whose views must have been backfilled. After an error the caller must discard the

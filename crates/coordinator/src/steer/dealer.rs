@@ -1,0 +1,280 @@
+//! Deals one pool's workers out to its teams. None of it is durable: a new leader starts from who the members are.
+//!
+//! Each worker has one *home* team. A joiner goes to the team that needs it most, so a join or a leave moves vnodes only
+//! within one team. Workers change teams at once if a team has lost most of its own, and otherwise only for a lasting gain.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use freshet_placement::{deal, neediest};
+use freshet_protocol::Name;
+use freshet_protocol::team::{Replica, team_workers_min};
+use tokio::time::Instant;
+
+/// Workers change teams for load only if the busiest team's workers have this many times as much to do as they would then.
+const GAIN_MIN: f64 = 1.2;
+/// And only if that has been so for this long. The time doubles with each deal in a row, so that a wrong model can't flap.
+const PATIENCE: Duration = Duration::from_secs(8);
+const DOUBLINGS_MAX: u32 = 4;
+/// Deals are in a row if there is less than this between them.
+const DEALS_FORGOTTEN_AFTER: Duration = Duration::from_secs(300);
+/// Until some team's workers are this busy, their time is mostly the fixed cost of epochs, and says little about the load.
+const BUSY_MIN: f64 = 0.25;
+/// A team whose workers can't hold its state has its weight raised by this factor, this often.
+const SHORTAGE_FACTOR: f64 = 1.5;
+const SHORTAGE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What is known of a team just now.
+pub struct Demand {
+    pub replica: Replica,
+    pub members: BTreeSet<Name>,
+    /// As [`freshet_protocol::gateway::TeamRules::starting_share`].
+    pub starting_share: Option<f32>,
+    /// In workers' worth of time. `None` while it is recovering or moving vnodes.
+    pub load: Option<f64>,
+    pub lacks_memory: bool,
+}
+
+/// A worker that the leader knows.
+pub struct Hand {
+    pub name: Name,
+    /// Whether its team can count on it. One that is down, slow or leaving keeps its home, in case it comes back.
+    pub is_fit: bool,
+}
+
+#[derive(Default)]
+pub struct Dealer {
+    homes: BTreeMap<Name, Replica>,
+    /// Each team's share of the work, as last measured or estimated.
+    weights: BTreeMap<Replica, f64>,
+    /// The workers that have come to their home from another team.
+    pub transferred: BTreeSet<Name>,
+    /// The pool has under two workers a team, so all of them serve every team.
+    is_shared: bool,
+    uneven_since: Option<Instant>,
+    /// How many deals for load there have been in a row, and when the last was.
+    deals: Option<(u32, Instant)>,
+    raised: Option<Instant>,
+}
+
+impl Dealer {
+    pub fn home(&self, worker: &Name) -> Option<&Replica> {
+        self.homes.get(worker)
+    }
+
+    /// Whether the worker should be a member of the team.
+    pub fn deals(&self, worker: &Name, team: &Replica) -> bool {
+        self.is_shared && self.weights.contains_key(team) || self.home(worker) == Some(team)
+    }
+
+    /// The first of `teams` is the pool's first team. The workers of one machine are next to each other among the `hands`.
+    /// Until `has_heard_all`, a team's workers may only have yet to call, so none is replaced.
+    pub fn review(&mut self, now: Instant, teams: &[Demand], hands: &[Hand], has_heard_all: bool) {
+        self.follow_teams(teams);
+        let known: BTreeSet<&Name> = hands.iter().map(|hand| &hand.name).collect();
+        self.homes.retain(|worker, home| known.contains(worker) && self.weights.contains_key(home));
+        let fit: Vec<&Name> = hands.iter().filter(|hand| hand.is_fit).map(|hand| &hand.name).collect();
+        self.transferred = fit.iter().filter(|it| self.transferred.contains(**it)).map(|it| Name::clone(it)).collect();
+        self.is_shared = has_heard_all && fit.len() < 2 * teams.len();
+
+        let size = |team: &Demand| fit.iter().filter(|worker| self.home(worker) == Some(&team.replica)).count();
+        let mut sizes: Vec<usize> = teams.iter().map(size).collect();
+        let mut weights: Vec<f64> = teams.iter().map(|team| self.weights[&team.replica]).collect();
+        let least = team_workers_min(fit.len(), teams.len()).min(fit.len() / teams.len());
+        for hand in hands {
+            if !self.homes.contains_key(&hand.name) {
+                let home = first_home(&hand.name, teams, &weights, &sizes, least);
+                sizes[home] += usize::from(hand.is_fit);
+                self.homes.insert(hand.name.clone(), teams[home].replica.clone());
+            }
+        }
+        if !has_heard_all {
+            return;
+        }
+        let is_depleted = deal(fit.len(), &weights).iter().zip(&sizes).any(|(due, size)| 2 * size < *due);
+        if self.raise_for_memory(now, teams, &mut weights)
+            || is_depleted
+            || self.adopt_loads(now, teams, &mut weights, &sizes, least)
+        {
+            let due = deal(fit.len(), &weights);
+            tracing::info!(pool = %teams[0].replica, from = ?sizes, to = ?due, "dealing workers out to teams");
+            self.transfer(teams, &fit, sizes, &due);
+            self.weights = teams.iter().map(|team| team.replica.clone()).zip(weights).collect();
+            self.uneven_since = None;
+        }
+    }
+
+    /// A new team takes its weight from the first team, and one that has ended gives it back.
+    fn follow_teams(&mut self, teams: &[Demand]) {
+        let first = &teams[0];
+        if self.weights.is_empty() {
+            let staffed = teams.iter().filter(|team| team.starting_share.is_none());
+            self.weights = staffed.map(|team| (team.replica.clone(), team.members.len().max(1) as f64)).collect();
+        }
+        let ended = self.weights.extract_if(.., |id, _| teams.iter().all(|team| team.replica != *id));
+        let whole = ended.map(|(_, weight)| weight).sum::<f64>() + self.weights[&first.replica];
+        let mut left = whole;
+        for team in teams {
+            self.weights.entry(team.replica.clone()).or_insert_with(|| {
+                let weight = whole * team.starting_share.map_or(0.0, f64::from);
+                left -= weight;
+                weight
+            });
+        }
+        self.weights.insert(first.replica.clone(), left.max(0.0));
+    }
+
+    fn raise_for_memory(&mut self, now: Instant, teams: &[Demand], weights: &mut [f64]) -> bool {
+        let is_due = self.raised.is_none_or(|raised| now - raised >= SHORTAGE_INTERVAL);
+        if self.is_shared || !is_due || !teams.iter().any(|team| team.lacks_memory) {
+            return false;
+        }
+        self.raised = Some(now);
+        let total: f64 = weights.iter().sum();
+        for (team, weight) in teams.iter().zip(weights) {
+            *weight *= if team.lacks_memory { SHORTAGE_FACTOR } else { 1.0 } / total;
+        }
+        true
+    }
+
+    /// Whether a deal has been worth its pause for long enough. If so, the measured loads become the weights.
+    fn adopt_loads(
+        &mut self,
+        now: Instant,
+        teams: &[Demand],
+        weights: &mut Vec<f64>,
+        sizes: &[usize],
+        least: usize,
+    ) -> bool {
+        let highest = |loads: &[f64], sizes: &[usize]| {
+            loads.iter().zip(sizes).map(|(load, size)| load / (*size).max(1) as f64).fold(0.0, f64::max)
+        };
+        let measured: Option<Vec<f64>> = teams.iter().map(|team| team.load).collect();
+        let loads = measured.map(|loads| if highest(&loads, sizes) >= BUSY_MIN { loads } else { weights.clone() });
+        let is_uneven = |loads: &Vec<f64>| {
+            let due = deal(sizes.iter().sum(), loads);
+            highest(loads, sizes) > GAIN_MIN * highest(loads, &due) || sizes.iter().any(|size| *size < least)
+        };
+        let Some(loads) = loads.filter(|loads| !self.is_shared && is_uneven(loads)) else {
+            self.uneven_since = None;
+            return false;
+        };
+        let deals = self.deals.filter(|(_, last)| now - *last < DEALS_FORGOTTEN_AFTER).map_or(0, |(deals, _)| deals);
+        if now - *self.uneven_since.get_or_insert(now) < PATIENCE * (1 << deals.min(DOUBLINGS_MAX)) {
+            return false;
+        }
+        (self.deals, *weights) = (Some((deals + 1, now)), loads);
+        true
+    }
+
+    /// Moves the fewest workers that give each team its `due`. They go in runs, so that a machine serves few teams.
+    fn transfer(&mut self, teams: &[Demand], fit: &[&Name], mut sizes: Vec<usize>, due: &[usize]) {
+        for &worker in fit.iter().rev() {
+            let from = teams.iter().position(|team| team.replica == self.homes[worker]).expect("a home is a team");
+            if let Some(to) = (0..teams.len()).find(|to| sizes[*to] < due[*to]).filter(|_| sizes[from] > due[from]) {
+                sizes[from] -= 1;
+                sizes[to] += 1;
+                self.homes.insert(worker.clone(), teams[to].replica.clone());
+                self.transferred.insert(worker.clone());
+            }
+        }
+    }
+}
+
+/// A member stays where it is. In a split it is a member of the first team too, which it is about to leave.
+fn first_home(worker: &Name, teams: &[Demand], weights: &[f64], sizes: &[usize], least: usize) -> usize {
+    let among =
+        |may_take: &dyn Fn(usize) -> bool| neediest((0..teams.len()).filter(|team| may_take(*team)), weights, sizes);
+    among(&|team| team > 0 && teams[team].members.contains(worker))
+        .or(teams[0].members.contains(worker).then_some(0))
+        .or_else(|| among(&|team| sizes[team] < least))
+        .or_else(|| among(&|_| true))
+        .expect("a pool has a team")
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::TeamId;
+
+    use super::*;
+
+    /// A pool of 24 workers that has just split two teams off.
+    struct Bench {
+        now: Instant,
+        dealer: Dealer,
+        teams: Vec<Demand>,
+        hands: Vec<Hand>,
+    }
+
+    impl Bench {
+        fn new() -> Bench {
+            let hands =
+                Vec::from_iter((0..24).map(|number| Hand { name: format!("w{number:02}").into(), is_fit: true }));
+            let team = |number, members, starting_share| {
+                let replica = Replica::of(&TeamId::numbered("default", number));
+                Demand { replica, members, starting_share, load: Some(0.0), lacks_memory: false }
+            };
+            let all = hands.iter().map(|hand| hand.name.clone()).collect();
+            let teams = vec![team(0, all, None), team(1, [].into(), Some(0.5)), team(2, [].into(), Some(0.25))];
+            let mut bench = Bench { now: Instant::now(), dealer: Dealer::default(), teams, hands };
+            bench.run(1);
+            bench
+        }
+
+        /// Says how often a worker has changed teams.
+        fn run(&mut self, seconds: u32) -> usize {
+            let second = |_| {
+                let before = self.dealer.homes.clone();
+                self.now += Duration::from_secs(1);
+                self.dealer.review(self.now, &self.teams, &self.hands, true);
+                before.iter().filter(|(worker, home)| self.dealer.home(worker) != Some(home)).count()
+            };
+            (0..seconds).map(second).sum()
+        }
+
+        fn load(&mut self, loads: [f64; 3]) {
+            self.teams.iter_mut().zip(loads).for_each(|(team, load)| team.load = Some(load));
+        }
+
+        fn sizes(&self) -> Vec<usize> {
+            let size = |team: &Demand| {
+                self.hands.iter().filter(|it| it.is_fit && self.dealer.deals(&it.name, &team.replica)).count()
+            };
+            self.teams.iter().map(size).collect()
+        }
+    }
+
+    #[test]
+    fn workers_follow_a_lasting_load_and_not_a_swinging_one() {
+        let mut bench = Bench::new();
+        assert_eq!(bench.sizes(), [6, 12, 6]);
+        for _ in 0..50 {
+            bench.load([6.0, 3.0, 3.0]);
+            assert_eq!(bench.run(5), 0);
+            bench.load([3.1, 5.8, 3.1]);
+            assert_eq!(bench.run(20), 0);
+        }
+        bench.load([6.0, 3.0, 3.0]);
+        assert_eq!((bench.run(600), bench.sizes()), (6, vec![12, 6, 6]));
+    }
+
+    #[test]
+    fn a_leave_and_a_join_move_no_other_worker() {
+        let mut bench = Bench::new();
+        bench.load([3.0, 6.0, 3.0]);
+        bench.hands[0].is_fit = false;
+        assert_eq!((bench.run(100), bench.sizes()), (0, vec![5, 12, 6]));
+        bench.hands.push(Hand { name: "joiner".into(), is_fit: true });
+        assert_eq!((bench.run(100), bench.sizes()), (0, vec![6, 12, 6]));
+    }
+
+    #[test]
+    fn no_team_is_left_without_workers() {
+        let mut bench = Bench::new();
+        for (survivors, sizes) in [(12, [3, 6, 3]), (6, [2, 2, 2]), (5, [5, 5, 5]), (1, [1, 1, 1])] {
+            bench.hands[survivors..].iter_mut().for_each(|hand| hand.is_fit = false);
+            bench.run(1);
+            assert_eq!(bench.sizes(), sizes);
+        }
+    }
+}

@@ -1,0 +1,351 @@
+//! Decides when a pool's teams are split and merged. Every gateway has an [`Organizer`], and the first to act wins.
+//!
+//! A table's *weight* is the number of views that have it as their facts, times the rows that it has ever had. That is
+//! only a guess at its cost, but it is the same on all gateways and changes slowly, so teams do not flap. The measured
+//! load decides how many workers each team gets, which is cheap to correct.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use freshet_plan::{Catalog, Purpose, Relation, Replica, Team, TeamPhase};
+use freshet_protocol::results::Failure;
+use freshet_protocol::status::{ClusterState, Status, TeamStatus, WorkerState, WorkerStatus};
+use freshet_protocol::team::team_workers_min;
+use freshet_protocol::{CatalogVersion, Name, TableId, TeamId, Timestamp, ViewId};
+
+use super::facts::Facts;
+use super::placing::has_sink;
+
+/// A pool with fewer workers is one team.
+pub const TEAMS_FROM_WORKERS: usize = 20;
+/// A pool has no more teams than this, and no more than this many for each [`TEAMS_FROM_WORKERS`] workers.
+const TEAMS_MAX: usize = 12;
+const TEAMS_AT_FIRST: usize = 5;
+/// Every table counts as having so many more rows. Views on empty tables are thus divided by their numbers, before the load comes.
+const PRESUMED_ROWS: f64 = 1e6;
+/// A team keeps its copy of a keyed table that it has no use for yet, unless that has had more rows than this.
+const SPARE_ROWS_MAX: u64 = 1_000_000;
+/// A table gets a team if its weight would keep the smallest team this busy, relative to the others.
+const SPLIT_ABOVE: f64 = 0.75;
+/// It loses the team below this, if the measured load agrees.
+const MERGE_BELOW: f64 = 0.25;
+/// A split must have been due for this long, so that a run of DDL or of joins ends first.
+const SPLIT_PATIENCE: Duration = Duration::from_secs(1);
+/// A merge must have been due for this long, since lost workers often come back.
+const MERGE_PATIENCE: Duration = Duration::from_secs(60);
+/// Or for this long, if the pool has under half of the workers that teams need.
+const SHRUNK_PATIENCE: Duration = Duration::from_secs(10);
+/// After a split or a merge has been taken back.
+const REST: Duration = Duration::from_secs(600);
+
+/// A change of one pool's teams.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Regrouping {
+    /// The catalog that it was worked out for.
+    base: CatalogVersion,
+    pool: Name,
+    step: Step,
+    resting_until: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Step {
+    /// Each new team, with the views that it is to serve.
+    Split(Vec<(Team, Vec<ViewId>)>),
+    /// The views that the teams have `stopped` stay stopped.
+    Merge { teams: Vec<TeamId>, stopped: Vec<Failure> },
+    /// The first team could not take the views of these teams, so they keep them.
+    CancelMerge(Vec<TeamId>),
+}
+
+impl Regrouping {
+    /// Changes the draft of the next catalog, and says so, unless another change has come first.
+    pub fn apply(&self, catalog: &mut Catalog) -> bool {
+        if catalog.version != self.base.next() {
+            return false;
+        }
+        let first = TeamId::first(&self.pool);
+        catalog.pools.teams.resting_until = self.resting_until;
+        let set_phase = |catalog: &mut Catalog, teams: &[TeamId], phase| {
+            for team in teams {
+                catalog.pools.teams.by_id.get_mut(team).expect("it is of this catalog").phase = phase;
+            }
+        };
+        match &self.step {
+            Step::Split(teams) => {
+                for (team, views) in teams {
+                    catalog.pools.teams.made += 1;
+                    let id = TeamId::numbered(&self.pool, catalog.pools.teams.made);
+                    for view in views {
+                        let mut replicas = catalog.replicas(*view).into_owned();
+                        let old = replicas.iter_mut().find(|it| it.team == first).expect("the first team serves it");
+                        let new = Replica { team: id.clone(), ..*old };
+                        old.purpose = Purpose::Leaving;
+                        replicas.push(new);
+                        catalog.pools.replicas.insert(*view, replicas);
+                    }
+                    catalog.pools.teams.by_id.insert(id, team.clone());
+                }
+            }
+            Step::Merge { teams, stopped } => {
+                set_phase(catalog, teams, TeamPhase::Merging);
+                catalog.left_stopped.extend(stopped.iter().map(|failure| (failure.view, failure.clone())));
+            }
+            Step::CancelMerge(teams) => {
+                set_phase(catalog, teams, TeamPhase::Running);
+                for replicas in catalog.pools.replicas.values_mut() {
+                    let is_leaving = |it: &&mut Replica| it.purpose == Purpose::Leaving && teams.contains(&it.team);
+                    if let Some(old) = replicas.iter_mut().find(is_leaving) {
+                        old.purpose = Purpose::Serving;
+                        replicas.retain(|replica| replica.team != first);
+                    }
+                }
+            }
+        }
+        true
+    }
+}
+
+impl std::fmt::Display for Regrouping {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (verb, count) = match &self.step {
+            Step::Split(teams) => ("splitting off", teams.len()),
+            Step::Merge { teams, .. } => ("merging", teams.len()),
+            Step::CancelMerge(teams) => ("giving up the merge of", teams.len()),
+        };
+        write!(f, "{verb} {count} of the teams of the pool {}", self.pool)
+    }
+}
+
+/// Watches the pools, and proposes a [`Regrouping`] once it has been due for long enough.
+#[derive(Clone)]
+pub struct Organizer {
+    /// It is [`TEAMS_FROM_WORKERS`], except in tests.
+    from_workers: usize,
+    /// By pool: how long the change that is due must wait, and since when it has.
+    due: BTreeMap<Name, (Duration, Timestamp)>,
+}
+
+impl Organizer {
+    pub fn new(from_workers: usize) -> Organizer {
+        Organizer { from_workers, due: BTreeMap::new() }
+    }
+
+    /// A quick test that spares small clusters the [review](Self::review).
+    pub fn is_needed(&self, status: &Status) -> bool {
+        !self.due.is_empty()
+            || status.workers.len() >= self.from_workers
+            || status.teams.iter().any(|team| !team.name.is_first())
+    }
+
+    pub fn review(&mut self, now: Timestamp, catalog: &Catalog, status: &Status) -> Option<Regrouping> {
+        let (before, resting_until) = (std::mem::take(&mut self.due), catalog.pools.teams.resting_until);
+        let mut chosen = None;
+        for first in status.teams.iter().filter(|team| team.name.is_first()) {
+            let pool = Pool::new(catalog, status, first, self.from_workers);
+            let name = Name::from(pool.name);
+            let regrouping =
+                |step, resting_until| Regrouping { base: catalog.version, pool: name.clone(), step, resting_until };
+            if let Some(step) = pool.take_back() {
+                return Some(regrouping(step, now + REST));
+            }
+            let Some((step, patience)) = pool.due_step() else { continue };
+            let since = before.get(&name).filter(|(waited_for, _)| *waited_for == patience).map_or(now, |it| it.1);
+            if now.since(since) >= patience && now >= resting_until && pool.is_ready_for(&step) {
+                chosen = Some(regrouping(step, resting_until));
+            }
+            self.due.insert(name, (patience, since));
+        }
+        chosen
+    }
+}
+
+/// One pool, as a catalog and a status describe it.
+struct Pool<'a> {
+    name: &'a str,
+    catalog: &'a Catalog,
+    status: &'a Status,
+    first: &'a TeamStatus,
+    /// Those that are running, and mean to stay.
+    workers: Vec<&'a WorkerStatus>,
+    from_workers: usize,
+}
+
+/// The views that one team serves, and that have one table of facts.
+struct Group {
+    team: TeamId,
+    /// `None` for views that must stay where they are.
+    facts: Option<TableId>,
+    views: Vec<ViewId>,
+    /// Of the pool's weight.
+    share: f64,
+}
+
+impl<'a> Pool<'a> {
+    fn new(catalog: &'a Catalog, status: &'a Status, first: &'a TeamStatus, from_workers: usize) -> Self {
+        let name = first.name.pool();
+        let stays =
+            |it: &&WorkerStatus| *it.pool == *name && !matches!(it.state, WorkerState::Down | WorkerState::Draining);
+        Pool { name, catalog, status, first, workers: status.workers.iter().filter(stays).collect(), from_workers }
+    }
+
+    fn teams(&self) -> impl Iterator<Item = (&TeamId, &Team)> {
+        self.catalog.pools.teams.of_pool(self.name)
+    }
+
+    fn statuses(&self) -> impl Iterator<Item = &TeamStatus> {
+        self.status.teams.iter().filter(|team| team.name.pool() == self.name)
+    }
+
+    fn stopped_in(&self, team: &TeamId) -> BTreeMap<ViewId, Failure> {
+        let status = self.status.teams.iter().find(|status| status.name == *team);
+        status.map(|status| self.catalog.stopped_in(status)).unwrap_or_default()
+    }
+
+    fn rows(&self, table: TableId) -> u64 {
+        self.status.table_rows.iter().find(|(id, _)| *id == table).map_or(0, |(_, rows)| *rows)
+    }
+
+    /// Nobody has asked for a split or a merge, so one that gets a view stopped is taken back while the old team still runs it.
+    fn take_back(&self) -> Option<Step> {
+        let has_failed = |from: &TeamId, to: &TeamId| {
+            let (stopped_before, stopped) = (self.stopped_in(from), self.stopped_in(to));
+            let leaves =
+                |view| self.catalog.replicas(view).iter().any(|it| it.team == *from && it.purpose == Purpose::Leaving);
+            stopped.into_keys().any(|view| leaves(view) && !stopped_before.contains_key(&view))
+        };
+        self.teams().find_map(|(id, team)| match team.phase {
+            TeamPhase::Starting { .. } if has_failed(&self.first.name, id) => {
+                Some(Step::Merge { teams: vec![id.clone()], stopped: Vec::new() })
+            }
+            TeamPhase::Merging if has_failed(id, &self.first.name) => Some(Step::CancelMerge(vec![id.clone()])),
+            _ => None,
+        })
+    }
+
+    /// With how long it must have been due.
+    fn due_step(&self) -> Option<(Step, Duration)> {
+        if self.workers.len() < self.from_workers {
+            let teams = self.teams().filter(|(_, team)| team.phase != TeamPhase::Merging).map(|(id, _)| id.clone());
+            let patience = if 2 * self.workers.len() < self.from_workers { SHRUNK_PATIENCE } else { MERGE_PATIENCE };
+            return self.merge(teams.collect()).filter(|_| !self.workers.is_empty()).zip(Some(patience));
+        }
+        if self.teams().any(|(_, team)| team.phase != TeamPhase::Running) {
+            return None;
+        }
+        let groups = self.groups();
+        self.split(&groups)
+            .zip(Some(SPLIT_PATIENCE))
+            .or_else(|| self.merge(self.needless_teams(&groups)).zip(Some(MERGE_PATIENCE)))
+    }
+
+    fn is_ready_for(&self, step: &Step) -> bool {
+        let is_well = |team: &TeamStatus| {
+            let mut stopped_tables = team.table_stops.iter().filter(|stop| stop.is_stopped());
+            matches!(team.state, ClusterState::Healthy | ClusterState::Overloaded | ClusterState::Rebalancing)
+                && !stopped_tables.any(|stop| self.catalog.tables.contains_key(&stop.table))
+        };
+        let has_room = !matches!(step, Step::Split(_)) || self.workers.iter().all(|worker| worker.has_spare_room);
+        has_room && !self.first.is_building && self.catalog.pending.is_none() && self.statuses().all(is_well)
+    }
+
+    /// The heaviest comes first.
+    fn groups(&self) -> Vec<Group> {
+        let (facts, stopped) = (Facts::of(self.catalog), self.stopped_in(&self.first.name));
+        let (mut groups, mut total) = (BTreeMap::<_, (Vec<ViewId>, f64)>::new(), 0.0);
+        for &view in self.catalog.views.keys() {
+            let replicas = self.catalog.replicas(view);
+            let serves = |replica: &&Replica| replica.purpose == Purpose::Serving && replica.team.pool() == self.name;
+            let Some(Replica { team, .. }) = replicas.iter().find(serves) else { continue };
+            let table = facts.main(view, |table| self.rows(table));
+            let is_moving = replicas.iter().any(|replica| replica.purpose == Purpose::Leaving);
+            let must_stay = is_moving || stopped.contains_key(&view) || has_sink(self.catalog, view, self.name);
+            let (views, weight) = groups.entry((team.clone(), table.filter(|_| !must_stay))).or_default();
+            let rows = table.map_or(0, |table| self.rows(table)) as f64 + PRESUMED_ROWS;
+            views.push(view);
+            *weight += rows;
+            total += rows;
+        }
+        let group =
+            |((team, facts), (views, weight)): (_, (_, f64))| Group { team, facts, views, share: weight / total };
+        let mut groups: Vec<Group> = groups.into_iter().map(group).collect();
+        groups.sort_by(|a, b| b.share.total_cmp(&a.share));
+        groups
+    }
+
+    /// The share of the pool's workers that each of so many teams has at least.
+    fn smallest_share(&self, teams: usize) -> f64 {
+        // With a lower threshold, a small pool is divided as a large one would be.
+        let workers = self.workers.len() * TEAMS_FROM_WORKERS / self.from_workers;
+        team_workers_min(workers, teams) as f64 / workers as f64
+    }
+
+    fn teams_max(&self) -> usize {
+        (self.workers.len() * TEAMS_AT_FIRST / self.from_workers).min(TEAMS_MAX)
+    }
+
+    /// Gives teams to as many of the first team's heaviest tables as deserve one, and leaves that team enough to do.
+    fn split(&self, groups: &[Group]) -> Option<Step> {
+        let of_first = || groups.iter().filter(|group| group.team.is_first());
+        let has_team = |table| self.teams().any(|(_, team)| team.facts == table);
+        let candidates: Vec<_> =
+            of_first().filter_map(|group| Some((group.facts.filter(|table| !has_team(*table))?, group))).collect();
+        let (present, first_share) = (self.teams().count() + 1, of_first().map(|group| group.share).sum::<f64>());
+        let is_worthwhile = |count: &usize| {
+            let shares = || candidates[..*count].iter().map(|(_, group)| group.share);
+            let mut shares = shares().chain([first_share - shares().sum::<f64>()]);
+            shares.all(|share| share >= SPLIT_ABOVE * self.smallest_share(present + count))
+        };
+        let count = (1..=candidates.len().min(self.teams_max().saturating_sub(present))).rfind(is_worthwhile)?;
+        let is_busy = |table: &TableId| {
+            let has_team = has_team(*table) || candidates[..count].iter().any(|(facts, _)| facts == table);
+            self.catalog.tables[table].key.is_some() && (has_team || self.rows(*table) > SPARE_ROWS_MAX)
+        };
+        let busy: BTreeSet<TableId> = self.catalog.tables.keys().copied().filter(is_busy).collect();
+        let team = |&(facts, group): &(TableId, &Group)| {
+            let used = self.catalog.relations_behind(group.views.iter().copied().map(Relation::View));
+            let lacks = busy.iter().copied().filter(|table| !used.contains(&Relation::Table(*table))).collect();
+            let phase = TeamPhase::Starting { share: (group.share / first_share) as f32 };
+            (Team { facts, lacks, phase }, group.views.clone())
+        };
+        Some(Step::Split(candidates[..count].iter().map(team).collect()))
+    }
+
+    /// The teams that have too little to do or for which the pool has become too small, and those whose table has more
+    /// views in the first team than in them. The last are split off again afterwards, with all of those.
+    fn needless_teams(&self, groups: &[Group]) -> Vec<TeamId> {
+        let share =
+            |counts: &dyn Fn(&Group) -> bool| groups.iter().filter(|it| counts(it)).map(|it| it.share).sum::<f64>();
+        let mut teams: Vec<_> = self.teams().map(|(id, team)| (id, team, share(&|group| group.team == *id))).collect();
+        teams.sort_by(|a, b| b.2.total_cmp(&a.2));
+        let light = MERGE_BELOW * self.smallest_share(teams.len() + 1);
+        let load: f32 = self.statuses().map(|team| team.load).sum();
+        let is_needless = |&(rank, (id, team, own)): &(usize, (&TeamId, &Team, f64))| {
+            let is_idle =
+                self.statuses().any(|it| it.name == *id && f64::from(it.load) <= 2.0 * light * f64::from(load));
+            let strays = share(&|group| group.team.is_first() && group.facts == Some(team.facts));
+            // One team more than a split would make is let be, so that a single worker's leaving merges nothing.
+            own < light && is_idle || rank >= self.teams_max() || strays > own
+        };
+        teams.into_iter().enumerate().filter(is_needless).map(|(_, (id, ..))| id.clone()).collect()
+    }
+
+    fn merge(&self, teams: Vec<TeamId>) -> Option<Step> {
+        let stops =
+            BTreeMap::from_iter(self.status.teams.iter().map(|team| (&team.name, self.catalog.stopped_in(team))));
+        let is_stopped_everywhere = |view: ViewId| {
+            let has_stopped = |replica: &Replica| stops.get(&replica.team).is_some_and(|it| it.contains_key(&view));
+            let replicas = self.catalog.replicas(view);
+            !replicas.is_empty() && replicas.iter().all(has_stopped)
+        };
+        // A view that is stopped only for its source is resumed with that.
+        let is_cause = |failure: &&Failure| {
+            let is_stopped_source = |source| matches!(source, Relation::View(view) if is_stopped_everywhere(view));
+            is_stopped_everywhere(failure.view)
+                && !self.catalog.sources_of(failure.view).into_iter().any(is_stopped_source)
+        };
+        let stopped = teams.iter().filter_map(|team| stops.get(team)).flat_map(BTreeMap::values);
+        let stopped = stopped.filter(is_cause).cloned().collect();
+        (!teams.is_empty()).then_some(Step::Merge { teams, stopped })
+    }
+}
