@@ -23,7 +23,7 @@ use freshet_state::{Memory, State, Unreadable};
 
 use crate::backlog::Backlogs;
 use crate::blame::{self, CreditedReader, Limits, Probe};
-use crate::circuit::{Circuit, NeededState, TOO_MANY_ROWS, broken, bug, kept_tables, narrowed};
+use crate::circuit::{Circuit, NeededState, Spares, TOO_MANY_ROWS, broken, bug, kept_tables, narrowed};
 use crate::history::History;
 use crate::ledger;
 use crate::run::{Flight, Room, Run};
@@ -155,7 +155,10 @@ impl Lane {
             let stopped = self.left_out(&self.catalog);
             let mut samples = self.circuit.samples.take();
             samples.retain(|table| self.catalog.tables.contains_key(&table));
-            self.circuit = Circuit::compile(&self.catalog, work.built, &stopped, &narrowed, work.is_restoring())?;
+            // A new generation may have cut an epoch short, and left its rows in the operators.
+            let spares = if self.previous.is_some() { Spares::of(&mut self.circuit) } else { Spares::default() };
+            self.circuit =
+                Circuit::compile(&self.catalog, work.built, &stopped, &narrowed, work.is_restoring(), spares)?;
             self.circuit.samples.replace(samples);
             if self.circuit.narrowings != narrowed {
                 narrowed::write(&mut self.state, work.epoch, &self.circuit.narrowings);

@@ -32,7 +32,9 @@ impl LeanCatalog {
     pub fn follow(&mut self, built: CatalogVersion, team: &TeamId) -> Result<bool, Halt> {
         let is_running = |built| self.decoded.build.as_ref().is_some_and(|build| build.version > built);
         let has_changed = is_running(built) != is_running(self.built);
-        if has_changed {
+        if has_changed && !is_running(built) {
+            Arc::make_mut(&mut self.decoded).build.iter_mut().for_each(|build| build.graph = Graph::default());
+        } else if has_changed {
             self.decoded = decode(&self.encoded, team, built)?;
         }
         self.built = built;
@@ -43,10 +45,11 @@ impl LeanCatalog {
 fn decode(encoded: &[u8], team: &TeamId, built: CatalogVersion) -> Result<Arc<TeamCatalog>, Halt> {
     let catalog = Catalog::decode(encoded).map_err(|error| Halt::Malformed(format!("the catalog: {error}")))?;
     let mut catalog = catalog.into_team(team);
+    let no_plan = Arc::new(Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: Vec::new() });
     for view in catalog.views.values_mut() {
         view.sql = String::new();
         if let Some(materialized) = &mut view.materialized {
-            materialized.plan = Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: Vec::new() };
+            materialized.plan = Arc::clone(&no_plan);
         }
     }
     if let Some(build) = catalog.build.as_mut().filter(|build| build.version <= built) {

@@ -203,11 +203,11 @@ fn catalog_of(plan: &Plan) -> (TeamCatalog, BTreeMap<Source, TableId>) {
         let unused = TableId(RESULT.0 + 1 + tables.len() as u32);
         let table = *tables.entry(source).or_insert(unused);
         catalog.definitions.tables.insert(table, table_of(&node.outputs[0]));
-        node.task = Task::Op(Op::Table(table));
+        Arc::make_mut(node).task = Task::Op(Op::Table(table));
     }
     let sink = catalog.graph.nodes.keys().next_back().map(|last| freshet_plan::NodeId(last.0 + 1));
     let node = Node { task: Task::Sink(RESULT), inputs: vec![result], outputs: Vec::new(), reason: None };
-    catalog.graph.nodes.insert(sink.expect("a query has a node"), node);
+    catalog.graph.nodes.insert(sink.expect("a query has a node"), node.into());
     let (name, sql, definition, columns, reads, created) = Default::default();
     catalog
         .views

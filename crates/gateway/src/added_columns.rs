@@ -59,7 +59,7 @@ fn last_columns_read(catalog: &Catalog, plan: &Plan) -> BTreeMap<TableId, usize>
             }
             Op::View(id) if seen.insert(*id) => {
                 let view = catalog.views.get(id).and_then(|view| view.materialized.as_ref());
-                unvisited.extend(view.map(|view| (&view.plan, whole(&view.plan))));
+                unvisited.extend(view.map(|view| (&*view.plan, whole(&view.plan))));
             }
             Op::Join(join) => {
                 let (left, right) = (&plan.inputs[0], &plan.inputs[1]);

@@ -68,6 +68,7 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     tree.edit("Catalog", |catalog| catalog.take("script").map(drop))?;
     tree.edit("PendingSwap", |pending| pending.add("runner", NONE))?;
 
+    tree.edit("Graph", |graph| graph.add("crowded", EMPTY))?;
     // The next change of the catalog asks the log.
     tree.edit("Catalog", |catalog| catalog.add("coverage", freshet_plan::Coverage::default()))?;
     tree.edit("Catalog", |catalog| catalog.add("strategy", freshet_plan::kernel::Strategy::default()))?;

@@ -1,6 +1,7 @@
 //! The catalog: everything that DDL has created. Each version is stored whole, and never changes afterwards.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::results::{Failure, Source};
@@ -226,7 +227,7 @@ pub struct FormerName {
 /// What a materialized view has beyond a plain view's definition.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Materialized {
-    pub plan: Plan,
+    pub plan: Arc<Plan>,
     /// The columns that identify a row. The list is empty if the view has at most one row, and `None` if no key is
     /// known.
     pub key: Option<Vec<usize>>,
@@ -493,7 +494,7 @@ impl Catalog {
 
     /// The append-only tables that a materialized view's own plan reads.
     pub fn logged_tables(&self, view: ViewId) -> BTreeSet<TableId> {
-        let mut unvisited: Vec<&Plan> = self.views[&view].materialized.iter().map(|view| &view.plan).collect();
+        let mut unvisited: Vec<&Plan> = self.views[&view].materialized.iter().map(|view| &*view.plan).collect();
         let mut tables = BTreeSet::new();
         while let Some(plan) = unvisited.pop() {
             if let Op::Table(table) | Op::Late(table) = plan.op {

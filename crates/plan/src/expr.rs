@@ -120,10 +120,17 @@ impl Expr {
 
     /// The columns that the expression reads.
     pub fn columns(&self) -> std::collections::BTreeSet<usize> {
+        let mut columns = std::collections::BTreeSet::new();
+        self.for_each_column(&mut |index, _| _ = columns.insert(index));
+        columns
+    }
+
+    /// Visits each reference to a column, with its type.
+    pub fn for_each_column(&self, visit: &mut impl FnMut(usize, Type)) {
         match &self.kind {
-            ExprKind::Column(index) => [*index].into(),
-            ExprKind::Literal(_) => [].into(),
-            ExprKind::Call(_, args) => args.iter().flat_map(Expr::columns).collect(),
+            ExprKind::Column(index) => visit(*index, self.ty),
+            ExprKind::Literal(_) => {}
+            ExprKind::Call(_, args) => args.iter().for_each(|arg| arg.for_each_column(visit)),
         }
     }
 

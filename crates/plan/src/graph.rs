@@ -1,6 +1,7 @@
 //! The physical dataflow graph, which computes all views of a pool.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use freshet_protocol::ViewId;
 use serde::{Deserialize, Serialize};
@@ -35,12 +36,15 @@ pub struct Stream {
 /// An acyclic graph of physical operators.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Graph {
-    pub nodes: BTreeMap<NodeId, Node>,
+    /// They are shared, so that a graph is quick to copy.
+    pub nodes: BTreeMap<NodeId, Arc<Node>>,
     /// The fingerprint of each node that later views may share.
     pub contents: BTreeMap<NodeId, Fingerprint>,
     /// A node's id is a part of the hash that places its keys. Each node that has taken over another's state is listed
     /// here, with the id that it must go on using for that.
     pub placed_as: BTreeMap<NodeId, NodeId>,
+    /// The rewrites that the planner has found to be wanted by too many views. The next `CREATE` need not try them.
+    pub crowded: BTreeSet<Fingerprint>,
     /// No node so far has had this id, or a greater one.
     pub next: NodeId,
 }

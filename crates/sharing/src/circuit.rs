@@ -180,6 +180,7 @@ pub fn fuse(circuit: &Circuit, next: &mut NodeId, kernel_ids: &mut BTreeMap<Node
     kernels.wire(&mut nodes);
     nodes.extend(selects.into_nodes(Task::Select, Selection::types));
     nodes.extend(partials.into_nodes(Task::Partials, |_| Partial::TYPES.to_vec()));
+    let nodes = nodes.into_iter().map(|(id, node)| (id, node.into())).collect();
     Graph { nodes, next: *next, ..Graph::default() }
 }
 
@@ -191,7 +192,7 @@ pub fn split(graph: &Graph) -> Circuit {
             Task::Partials(members) => (node.inputs[0], Via::Partial(members[output].clone())),
             _ => (*stream, Via::Whole),
         };
-        match &graph.nodes[&from.node] {
+        match &*graph.nodes[&from.node] {
             Node { task: Task::Kernel(kernel), inputs, .. } => wiring::edge(graph, inputs, kernel, via),
             _ => Edge { output: from.output, via, ..Edge::whole(from.node) },
         }

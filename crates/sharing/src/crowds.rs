@@ -22,6 +22,11 @@ pub enum Rewrite {
 }
 
 impl Rewrite {
+    /// Names this rewrite of one source.
+    fn of(self, source: Fingerprint) -> Fingerprint {
+        Fingerprint(source.0 ^ self as u128)
+    }
+
     fn uses_max(self) -> usize {
         match self {
             Self::AggregateBeforeLookups => 4,
@@ -35,14 +40,15 @@ impl Rewrite {
 
 #[derive(Default)]
 pub struct Crowds {
-    crowded: BTreeSet<(Rewrite, Fingerprint)>,
+    /// As [`freshet_plan::Graph::crowded`].
+    pub crowded: BTreeSet<Fingerprint>,
     /// The distinct sources that each has made.
     uses: BTreeMap<(Rewrite, Fingerprint), BTreeSet<Fingerprint>>,
 }
 
 impl Crowds {
     pub fn allow(&self, rewrite: Rewrite, source: Fingerprint) -> bool {
-        !self.crowded.contains(&(rewrite, source))
+        !self.crowded.contains(&rewrite.of(source))
     }
 
     pub fn count(&mut self, rewrite: Rewrite, source: Fingerprint, made: Fingerprint) {
@@ -57,7 +63,7 @@ impl Crowds {
         let uses = std::mem::take(&mut self.uses).into_iter();
         for ((rewrite, source), made) in uses {
             if made.len() > rewrite.uses_max() || rewrite == Rewrite::AggregateBeforeLookups && is_stored(source) {
-                self.crowded.insert((rewrite, source));
+                self.crowded.insert(rewrite.of(source));
             }
         }
         self.crowded.len() > before

@@ -69,6 +69,9 @@ pub fn narrowings(
     stopped: &BTreeSet<ViewId>,
     before: &BTreeSet<NodeId>,
 ) -> BTreeMap<NodeId, Narrowing> {
+    if stopped.is_empty() && before.is_empty() {
+        return BTreeMap::new();
+    }
     let graphs: Vec<&Graph> = std::iter::once(graph).chain(build).collect();
     let mut required = upstream(&graphs, |view| stopped.contains(&view.narrowing()));
     required.extend(before);
@@ -180,7 +183,7 @@ impl<'a> Wants<'a> {
     }
 
     fn node(&self, id: NodeId) -> Option<&'a freshet_plan::Node> {
-        self.graphs.iter().find_map(|graph| graph.nodes.get(&id))
+        self.graphs.iter().find_map(|graph| graph.nodes.get(&id)).map(|node| &**node)
     }
 
     /// The number of a join's left columns, and for each side whether a filter on its output may be applied to that

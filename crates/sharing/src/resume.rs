@@ -52,7 +52,7 @@ pub fn source_behind_reader(old: &Catalog, new: &Catalog, resumables: &[Resumabl
         let resumable = resumables.iter().find(|it| it.kept.views.contains_key(&new.origin(view)))?;
         resumable.kept.state.as_ref().map(|state| state.epoch)
     };
-    let plan_of = |view| new.views.get(&view)?.materialized.as_ref().map(|view| &view.plan);
+    let plan_of = |view| new.views.get(&view)?.materialized.as_ref().map(|view| &*view.plan);
     let has_watermark = |relation| match relation {
         Relation::Table(table) => new.tables[&table].watermark.is_some(),
         Relation::View(view) => plan_of(view).is_some_and(reads_clock),
@@ -234,7 +234,7 @@ impl Group<'_> {
 
 /// Each view that a view's plan reads, once for each place in which it does.
 fn views_read(catalog: &Catalog, view: ViewId) -> Vec<ViewId> {
-    let mut unvisited = Vec::from_iter(catalog.views[&view].materialized.as_ref().map(|view| &view.plan));
+    let mut unvisited = Vec::from_iter(catalog.views[&view].materialized.as_ref().map(|view| &*view.plan));
     let mut views = Vec::new();
     while let Some(plan) = unvisited.pop() {
         if let Op::View(view) = plan.op {

@@ -3,15 +3,18 @@
 //! Here a column is known not by its position but by a [`Name`], which stays the same whichever other columns a join
 //! comes to keep. So a view's fingerprints do not depend on other views, and its state outlives any replanning.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashMap;
 use freshet_plan::kernel::Strategy;
-use freshet_plan::{Aggregate, Expr, ExprKind, Fingerprint, JoinKey, JoinKind, Op, Ranking, Task, Type};
+use freshet_plan::{Aggregate, Expr, Fingerprint, JoinKey, JoinKind, Op, Ranking, Task, Type};
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
-use indexmap::IndexMap;
 use serde::Serialize;
 
 use crate::crowds::Crowds;
+
+/// A map in the order of insertion. Its keys are hashes already, so it needs no costly hasher.
+pub type IndexMap<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
 
 /// What stands in `ExprKind::Column`: a position in the leftmost source, or a hash for a column that was joined to it.
 pub type Name = usize;
@@ -23,18 +26,15 @@ pub type Conjuncts = BTreeSet<Expr>;
 
 pub fn fingerprint(value: &impl Serialize) -> Fingerprint {
     freshet_limits::interruption_point();
-    Fingerprint(xxhash_rust::xxh3::xxh3_128(&postcard::to_stdvec(value).expect("plans are plain data")))
+    Fingerprint(xxhash_rust::xxh3::xxh3_128(
+        &postcard::to_extend(value, Vec::with_capacity(512)).expect("plans are plain data"),
+    ))
 }
 
 pub fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Columns {
     let mut columns = Columns::new();
-    let mut unread: Vec<&Expr> = exprs.into_iter().collect();
-    while let Some(expr) = unread.pop() {
-        match &expr.kind {
-            ExprKind::Column(name) => drop(columns.insert(*name, expr.ty)),
-            ExprKind::Literal(_) => {}
-            ExprKind::Call(_, args) => unread.extend(args),
-        }
+    for expr in exprs {
+        expr.for_each_column(&mut |name, ty| _ = columns.insert(name, ty));
     }
     columns
 }
@@ -265,7 +265,7 @@ impl Sources {
     /// Puts the lookups that add the most columns last. In a chain of joins, each keeps all columns of those before it.
     pub fn order_lookups(&mut self) {
         // A dimension's width includes that of its own lookups, whose dimensions are deeper and so are counted first.
-        let (mut widths, mut deepest_first) = (HashMap::<Fingerprint, usize>::new(), Vec::new());
+        let (mut widths, mut deepest_first) = (HashMap::<Fingerprint, usize>::default(), Vec::new());
         for (contents, source) in &self.sources {
             if let Source::Dimension { types, depth, .. } = source {
                 widths.insert(*contents, types.len());

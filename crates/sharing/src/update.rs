@@ -71,6 +71,9 @@ pub(crate) fn update_team(
     };
 
     let (mut change, mut narrows) = (Change::of(&old.graph, old.graph.next, new), false);
+    if old.views.keys().any(|view| !new.views.contains_key(view)) || new.strategy != old.strategy {
+        change.crowded.clear();
+    }
     let (build, verdict) = match running {
         Some(build) if fresh.is_empty() && is_unwanted(build) => {
             change = Change::of(&build.graph, old.graph.next, new);
@@ -159,6 +162,7 @@ struct Change {
     contents: BTreeMap<NodeId, Fingerprint>,
     placed_as: BTreeMap<NodeId, NodeId>,
     kernel_ids: BTreeMap<NodeId, NodeId>,
+    crowded: BTreeSet<Fingerprint>,
     next: NodeId,
 }
 
@@ -169,6 +173,7 @@ impl Change {
             contents: graph.contents.clone(),
             placed_as: graph.placed_as.clone(),
             kernel_ids: BTreeMap::new(),
+            crowded: graph.crowded.clone(),
             next,
         }
     }
@@ -217,7 +222,9 @@ impl Change {
         let replanned: Vec<ViewId> = replanned.map(|(id, _)| id).collect();
         self.reserve_stars(catalog, &replanned);
         let mut context = self.context(catalog);
+        context.crowds.crowded = std::mem::take(&mut self.crowded);
         let together = draft_of(catalog, &replanned, &mut context);
+        self.crowded.clone_from(&context.crowds.crowded);
         let mut ids: HashMap<Fingerprint, NodeId> =
             self.contents.iter().map(|(id, contents)| (*contents, *id)).collect();
         for parted in self.parted(&together, &ids) {
@@ -318,6 +325,7 @@ impl Change {
         Graph {
             contents: contents.map(|(id, contents)| (*id, *contents)).collect(),
             placed_as: placed_as.map(|(id, former)| (*id, *former)).collect(),
+            crowded: self.crowded.clone(),
             ..fuse(circuit, &mut self.next, &mut self.kernel_ids)
         }
     }
@@ -399,7 +407,7 @@ pub(crate) fn draft_of(catalog: &Catalog, views: &[ViewId], context: &mut Contex
 
 /// Oldest first, so each comes after those that it reads.
 fn materialized(catalog: &Catalog) -> impl Iterator<Item = (ViewId, &Plan)> {
-    catalog.views.iter().filter_map(|(id, view)| Some((*id, &view.materialized.as_ref()?.plan)))
+    catalog.views.iter().filter_map(|(id, view)| Some((*id, &*view.materialized.as_ref()?.plan)))
 }
 
 pub(crate) fn forgets(catalog: &Catalog, plan: &Plan) -> bool {

@@ -15,6 +15,7 @@ use freshet_rows::lookup::IndexLayout;
 use freshet_sharing::narrowing::narrowings;
 
 use super::narrowed::Narrowings;
+use super::reuse::{self, Origin, Spares};
 use super::{
     BUG, Circuit, Entrance, Kind, Operators, Output, Port, Role, STRANDED, TOO_DEEP, Vertex, broken, built_for,
     kept_tables, node_of, select, wanting,
@@ -40,6 +41,9 @@ struct Compiler<'a> {
     read: HashSet<Stream>,
     /// The nodes whose state the running build copies from a kept checkpoint.
     restored: BTreeSet<NodeId>,
+    /// As [`reuse::readers`].
+    readers: HashMap<NodeId, u64>,
+    spares: Spares,
     /// The nodes that only name a relation, and where its changes appear.
     aliases: HashMap<NodeId, (Source, Port)>,
     /// For the nodes that were planned before their table got more columns: where just their own columns appear.
@@ -54,6 +58,7 @@ impl Circuit {
         stopped: &BTreeSet<ViewId>,
         narrowed: &Narrowings,
         is_restoring: bool,
+        spares: Spares,
     ) -> Result<Circuit, Halt> {
         let (graph, nodes) = select::nodes(catalog, built, stopped);
         let build = catalog.build.as_ref().filter(|build| build.version > built);
@@ -92,6 +97,8 @@ impl Circuit {
             kernels: Kernels::of(graph),
             read,
             restored,
+            readers: reuse::readers(graph, &nodes),
+            spares,
             aliases: HashMap::default(),
             trimmed: HashMap::default(),
         };
@@ -177,7 +184,8 @@ impl Compiler<'_> {
             }
             _ => {
                 let is_read = |output| self.read.contains(&Stream { node: id, output });
-                let pruned = (!(0..node.outputs.len() as u32).all(is_read)).then(|| node.for_outputs(is_read));
+                let pruned =
+                    (!(0..node.outputs.len() as u32).all(is_read)).then(|| Arc::new(node.for_outputs(is_read)));
                 let node = pruned.as_ref().unwrap_or(node);
                 let known = node.inputs.iter().zip(&inputs);
                 let known = known.map(|(stream, port)| Input {
@@ -188,7 +196,10 @@ impl Compiler<'_> {
                 });
                 let known: Vec<_> = known.collect();
                 let of_kernel = self.kernels.build(id, &known, &|stream| self.read.contains(&stream));
-                let built = of_kernel.unwrap_or_else(|| freshet_operators::build(node, &known));
+                let origin = |&readers| Origin { readers, node: Arc::clone(node), inputs: known.clone() };
+                let origin = self.readers.get(&id).map(origin);
+                let spare = origin.as_ref().and_then(|origin| self.spares.take(origin)).map(Built::Stateless);
+                let built = of_kernel.or(spare).unwrap_or_else(|| freshet_operators::build(node, &known));
                 let (role, stage, append_only) = match built {
                     Built::Stateless(transform) => {
                         (Role::Stateless(transform), stage.unwrap_or(0), known.iter().all(|input| input.append_only))
@@ -200,6 +211,7 @@ impl Compiler<'_> {
                 };
                 let inputs = self.narrow(id, inputs, &known);
                 let vertex = self.add(id, role, stage, inputs, &node.outputs);
+                self.circuit.origins.extend(origin.map(|origin| (vertex, origin)));
                 let narrowing = self.circuit.narrowings.get(&id).filter(|_| !self.restored.contains(&id));
                 self.circuit.purges.extend(narrowing.map(|narrowing| Purge::new(vertex, narrowing)));
                 self.circuit.vertices[vertex].kind = Kind::of(&node.task);

@@ -7,9 +7,11 @@
 mod compile;
 pub mod narrowed;
 mod needed;
+mod reuse;
 mod select;
 
 pub use needed::NeededState;
+pub use reuse::Spares;
 pub use select::trim;
 
 use std::cell::{OnceCell, RefCell};
@@ -127,6 +129,8 @@ pub struct Circuit {
     /// The vertices that may be called without records, by stage.
     stages: Vec<Operators>,
     by_node: HashMap<NodeId, usize>,
+    /// The vertices that the next circuit may use again.
+    origins: Vec<(usize, reuse::Origin)>,
 }
 
 #[derive(Clone, Default)]

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashSet;
 use freshet_plan::{Graph, NodeId, Op, Task, TeamCatalog};
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, ViewId};
@@ -82,7 +83,7 @@ fn needed(graph: &Graph, stopped: &BTreeSet<ViewId>, later: &[NodeId]) -> Vec<No
     let roots: Vec<NodeId> = roots.copied().collect();
     let dependencies = in_order(graph, &sinks, &roots, |task, input, _| task.depends_on(input));
     // A shared dimension must also come after each of its stars that runs.
-    let running: BTreeSet<NodeId> = dependencies.into_iter().collect();
+    let running: HashSet<NodeId> = dependencies.into_iter().collect();
     in_order(graph, &sinks, &roots, |_, _, from| running.contains(&from))
 }
 
@@ -94,7 +95,7 @@ fn in_order(
     roots: &[NodeId],
     follows: impl Fn(&Task, usize, NodeId) -> bool,
 ) -> Vec<NodeId> {
-    let (mut order, mut seen) = (Vec::new(), BTreeSet::new());
+    let (mut order, mut seen) = (Vec::new(), HashSet::default());
     let mut stack: Vec<_> = roots.iter().rev().map(|id| (*id, false)).collect();
     while let Some((id, inputs_done)) = stack.pop() {
         if inputs_done {

@@ -154,7 +154,7 @@ fn catalog() -> Catalog {
         index: None,
         materialized: Some(Materialized {
             pools: Vec::new(),
-            plan: Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: TYPES.into() },
+            plan: Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: TYPES.into() }.into(),
             key: (id % 2 == 0).then(|| vec![0]),
         }),
     };

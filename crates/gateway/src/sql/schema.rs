@@ -66,7 +66,10 @@ impl Schema {
                 {
                     plan.op = Op::View(old);
                 }
-                _ => *plan = view.materialized.as_ref().expect("plans read only materialized views").plan.clone(),
+                _ => {
+                    *plan =
+                        view.materialized.as_ref().expect("plans read only materialized views").plan.as_ref().clone()
+                }
             }
         }
         plan.inputs.iter_mut().for_each(|input| self.resolve_views(input));

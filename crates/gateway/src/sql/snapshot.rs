@@ -223,7 +223,7 @@ impl Session {
 
 /// Whether any of these is a view that can change without a write, since it or a view behind it uses `now()`.
 fn follows_clock(catalog: &Catalog, relations: &[Relation]) -> bool {
-    let plan_of = |id| Some(&catalog.views.get(id)?.materialized.as_ref()?.plan);
+    let plan_of = |id| Some(&*catalog.views.get(id)?.materialized.as_ref()?.plan);
     let views = catalog.views.keys().filter(|id| relations.contains(&Relation::View(**id)));
     let (mut unvisited, mut seen): (Vec<&Plan>, _) = (views.filter_map(plan_of).collect(), BTreeSet::new());
     while let Some(plan) = unvisited.pop() {

@@ -12,12 +12,13 @@ use freshet_plan::{
     TotalsCall, Type, Value,
 };
 use freshet_scalar::can_fail;
-use indexmap::IndexMap;
 
 use crate::circuit::{Edge, Part, Via};
 use crate::demand::{Place, Read, Shapes};
 use crate::shared_rankings::{merge, shared_rankings};
-use crate::sources::{Columns, Conjuncts, Name, Query, Rows, Source, Sources, aliased, columns_of, fingerprint};
+use crate::sources::{
+    Columns, Conjuncts, IndexMap, Name, Query, Rows, Source, Sources, aliased, columns_of, fingerprint,
+};
 use crate::star::{Arm, SharedDimension, Star};
 
 /// Nodes by their contents, each after its inputs. Two nodes with the same contents have the same state, whatever
@@ -30,7 +31,7 @@ const UNNAMED: Name = Name::MAX >> 1;
 /// The nodes that these sources need.
 pub fn draft(sources: &Sources, shapes: &Shapes, roots: impl IntoIterator<Item = Fingerprint>) -> Draft {
     let shared_rankings = shared_rankings(sources, shapes);
-    let mut drafter = Drafter { sources, shapes, shared_rankings, taps: HashMap::new(), draft: Draft::new() };
+    let mut drafter = Drafter { sources, shapes, shared_rankings, taps: HashMap::new(), draft: Draft::default() };
     roots.into_iter().for_each(|root| _ = drafter.tap_of(Place::Source(root)));
     drafter.draft
 }

@@ -58,7 +58,7 @@ impl Definer<'_> {
             columns,
             reads: vec![relation],
             created: self.catalog.version,
-            materialized: Some(Materialized { plan, key: None, pools }),
+            materialized: Some(Materialized { plan: plan.into(), key: None, pools }),
             index: Some(indexed.to_vec()),
         })
     }

@@ -238,7 +238,11 @@ impl<'a> Definer<'a> {
             columns,
             reads,
             created: self.catalog.version,
-            materialized: optimized.map(|optimized| Materialized { plan: optimized.plan, key: optimized.key, pools }),
+            materialized: optimized.map(|optimized| Materialized {
+                plan: optimized.plan.into(),
+                key: optimized.key,
+                pools,
+            }),
             index: None,
         };
         match replaced {

@@ -109,7 +109,7 @@ impl Definer<'_> {
         }
         let mut materialized = old.materialized.clone();
         if let Some((materialized, optimized)) = materialized.as_mut().zip(bound.optimized) {
-            materialized.plan = optimized.plan;
+            materialized.plan = optimized.plan.into();
             materialized.key = optimized.key;
         }
         let definition = Definition { named: self.catalog.version, declared: bound.declared, ..old.definition.clone() };
@@ -132,7 +132,9 @@ impl Definer<'_> {
         let origin = (self.catalog.origin(old), self.catalog.covers_as_of(old));
         let mut view = View { reads, created: self.catalog.version, ..self.catalog.views[&old].clone() };
         view.definition.named = self.catalog.version;
-        view.materialized.iter_mut().for_each(|materialized| renumber(&mut materialized.plan, &self.with_same_rows));
+        view.materialized
+            .iter_mut()
+            .for_each(|materialized| renumber(std::sync::Arc::make_mut(&mut materialized.plan), &self.with_same_rows));
         let new = self.succeed(old, view);
         self.with_same_rows.insert(old, new);
         self.catalog.origins.insert(new, origin);

@@ -183,7 +183,7 @@ impl Definer<'_> {
                 self.readers.entry(*read).or_default().push(*new);
             }
             if let Some(materialized) = &mut view.materialized {
-                renumber(&mut materialized.plan, &new_ids);
+                renumber(std::sync::Arc::make_mut(&mut materialized.plan), &new_ids);
                 let failure = left_stopped.remove(old).map(|failure| (*new, Failure { view: *new, ..failure }));
                 self.catalog.left_stopped.extend(failure);
             }
