@@ -354,9 +354,4 @@ impl Operator for Facts {
     fn wake(&self) -> Wake {
         if self.expiry.is_some() { Wake::EveryEpoch } else { Wake::OnInput }
     }
-
-    /// This is how its kernel learns what kind of facts it gets.
-    fn is_append_only(&self) -> bool {
-        self.identity.is_none()
-    }
 }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use arrow::array::ArrayRef;
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, counts};
-use freshet_protocol::{Epoch, Vnode};
+use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, varint};
 use freshet_rowstore::{Block, Presence, RowId, StoredRow};
 
@@ -31,8 +31,6 @@ pub struct Kernel {
     /// For each path, its number in the state. It is known from the first call on.
     numbers: Option<Vec<u64>>,
     cache: RefCell<Cache>,
-    /// Of the last call.
-    epoch: Option<Epoch>,
 }
 
 /// All that a kernel knows without its state.
@@ -59,7 +57,7 @@ impl Kernel {
         let term = |term| KeyProgram::new(std::slice::from_ref(term));
         let terms = shape.paths.iter().map(|path| path.window.as_ref().map(term)).collect();
         let plan = Plan { keys: shape.key_programs(), shape, interests, terms, append_only };
-        Self { cache: Cache::new(&plan).into(), plan, numbers: None, epoch: None }
+        Self { cache: Cache::new(&plan).into(), plan, numbers: None }
     }
 }
 
@@ -260,10 +258,6 @@ impl Operator for Kernel {
             Shards::open(&self.plan, &registration.numbers, &self.cache, context.tables).adapt(&registration, out)?;
             self.numbers = Some(registration.numbers);
         }
-        // Between the steps of an epoch some shards may be ahead of others, and then their copies differ.
-        if self.epoch.replace(context.epoch) == Some(context.epoch) {
-            self.cache = Cache::new(&self.plan).into();
-        }
         let numbers = self.numbers.as_deref().unwrap_or_default();
         let mut shards = Shards::open(&self.plan, numbers, &self.cache, context.tables);
         records.sort_by_cached_key(|record| {
@@ -280,6 +274,10 @@ impl Operator for Kernel {
                 has_fuel = out.has_fuel();
             }
             rest.iter().for_each(|record| out.defer(record.vnode, &[record.bytes]));
+        }
+        // Until a later step, some shards are ahead of others, and their copies differ.
+        if !records.is_empty() && out.has_backlog() {
+            self.cache.replace(Cache::new(&self.plan));
         }
         Ok(())
     }

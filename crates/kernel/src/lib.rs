@@ -33,29 +33,36 @@ use crate::watch::Interests;
 pub struct Kernels<'a> {
     graph: &'a Graph,
     kernels: BTreeMap<NodeId, (Shape, Vec<Member<'a>>)>,
+    /// For each [`Task::Facts`] that has been built, whether its input is append-only.
+    append_only: BTreeMap<NodeId, bool>,
 }
 
 impl<'a> Kernels<'a> {
     pub fn of(graph: &'a Graph) -> Self {
         let shaped = |(id, members): (NodeId, Vec<Member<'a>>)| (id, (Shape::of(graph, id, &members), members));
-        Self { graph, kernels: readers::by_kernel(graph).into_iter().map(shaped).collect() }
+        Self {
+            graph,
+            kernels: readers::by_kernel(graph).into_iter().map(shaped).collect(),
+            append_only: BTreeMap::new(),
+        }
     }
 
     /// Makes what computes a node, if it is one of a kernel's. `is_read` tells the streams that some running node reads.
     ///
     /// The operator of a [`Task::Kernel`] must be given the tables of its [`Task::Facts`].
-    pub fn build(&self, id: NodeId, inputs: &[Input], is_read: &dyn Fn(Stream) -> bool) -> Option<Built> {
+    pub fn build(&mut self, id: NodeId, inputs: &[Input], is_read: &dyn Fn(Stream) -> bool) -> Option<Built> {
         let mut shapes = self.kernels.values().map(|(shape, _)| shape);
         Some(Built::Stateful(match &self.graph.nodes[&id].task {
             Task::Facts(plan) => {
                 let shape = shapes.find(|shape| shape.facts == id).expect("facts have a kernel");
+                self.append_only.insert(id, inputs[0].append_only);
                 Box::new(facts::Facts::new(plan, shape.clone(), inputs[0].append_only))
             }
             Task::Dimension(plan) => Box::new(dimension::Dimension::new(id, plan, shapes, &inputs[0].types)),
             Task::Kernel(_) => {
                 let (shape, members) = &self.kernels[&id];
                 let interests = Interests::new(members, shape, is_read);
-                Box::new(kernel::Kernel::new(shape.clone(), interests, inputs[0].append_only))
+                Box::new(kernel::Kernel::new(shape.clone(), interests, self.append_only[&shape.facts]))
             }
             _ => return None,
         }))

@@ -1,7 +1,7 @@
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::{FilterBuilder, take};
-use arrow::datatypes::Int64Type;
+use arrow::datatypes::{DataType, Int64Type};
 use freshet_plan::{Type, Value};
 
 use crate::{array_of, value_at};
@@ -59,12 +59,16 @@ impl Batch {
     /// Estimates the size of the batch's rows in bytes. If its columns are slices of longer arrays, only the sliced
     /// part counts.
     pub fn bytes(&self) -> usize {
-        let variable = |column: &ArrayRef| {
-            let of_text = column.as_string_opt::<i32>().map(|texts| texts.value_offsets());
-            let offsets = of_text.or_else(|| Some(column.as_binary_opt::<i32>()?.value_offsets()))?;
-            Some((offsets.last()? - offsets.first()?) as usize)
+        let span = |offsets: &[i32]| (offsets[offsets.len() - 1] - offsets[0]) as usize;
+        let bytes = |column: &ArrayRef| match column.data_type() {
+            DataType::Null => 0,
+            DataType::Boolean => self.len().div_ceil(8),
+            DataType::Dictionary(..) => 4 * self.len(),
+            DataType::Utf8 => 8 * self.len() + span(column.as_string::<i32>().value_offsets()),
+            DataType::Binary => 8 * self.len() + span(column.as_binary::<i32>().value_offsets()),
+            _ => 8 * self.len(),
         };
-        8 * self.len() * self.columns.len() + self.columns.iter().filter_map(variable).sum::<usize>()
+        self.columns.iter().map(bytes).sum()
     }
 
     /// The bytes of the columns that only repeat an earlier one. They take no memory until the rows are copied.

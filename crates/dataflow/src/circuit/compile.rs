@@ -63,7 +63,13 @@ impl Circuit {
         let (graph, nodes) = select::nodes(catalog, built, stopped);
         let build = catalog.build.as_ref().filter(|build| build.version > built);
         let seeds = build.iter().flat_map(|build| &build.seeds);
-        let restored: BTreeSet<NodeId> = seeds.flat_map(|seed| seed.nodes.values()).copied().collect();
+        let mut restored: BTreeSet<NodeId> = seeds.flat_map(|seed| seed.nodes.values()).copied().collect();
+        for (id, node) in &graph.nodes {
+            // A kernel's state comes back with its facts.
+            if matches!(node.task, Task::Kernel(_)) && restored.contains(&node.inputs[0].node) {
+                restored.insert(*id);
+            }
+        }
         let build = build.map(|build| &build.graph);
         // A restored join may have been narrowed, and need not serve the views that it was shared with in any case.
         let narrowings =

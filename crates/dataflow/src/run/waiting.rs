@@ -130,7 +130,8 @@ impl Run<'_> {
             return false;
         }
         let this = &self.circuit.vertices[vertex];
-        let is_plain = batch.columns.iter().all(|column| column.as_any_dictionary_opt().is_none());
+        let is_plain = self.circuit.vertices[this.inputs[0].vertex].kind != crate::circuit::Kind::Kernel
+            && batch.columns.iter().all(|column| column.as_any_dictionary_opt().is_none());
         is_plain
             && match self.task_of(vertex) {
                 Some(Task::Op(Op::Project(_)) | Task::Select(_)) => true,
