@@ -12,7 +12,7 @@ use freshet_plan::Type;
 use freshet_protocol::work::{Input, Operation};
 use freshet_protocol::{Epoch, ViewId, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Changes, Codec, key_hash, varint, vnode_of_hash};
-use freshet_state::{Key, Tables, Update};
+use freshet_state::{Key, PREFETCH_KEYS, Tables, Update};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
@@ -153,13 +153,15 @@ struct Write<'a> {
     vnode: Vnode,
     key: Key<'a>,
     row: &'a [u8],
+    record: &'a [u8],
 }
 
 impl<'a> Write<'a> {
     fn read(&Record { vnode, mut bytes }: &Record<'a>) -> Self {
+        let record = bytes;
         let stamp = varint::take(&mut bytes).expect("a write has a stamp");
         let key = varint::take_bytes(&mut bytes).expect("a write has a key");
-        Self { stamp, vnode, key: Key::new(vnode, key), row: bytes }
+        Self { stamp, vnode, key: Key::new(vnode, key), row: bytes, record }
     }
 }
 
@@ -223,9 +225,10 @@ impl Operator for KeyedTable {
             _ => {}
         }
         let (mut keys, keys_at_once) = (Vec::new(), context.tables.map(0).prefetch_keys());
-        for writes in last_writes(records).chunks(BATCH_ROWS_MAX / 2) {
-            let mut changes = Changes::default();
-            for writes in writes.chunks(keys_at_once) {
+        for mut rest in last_writes(records).chunks(BATCH_ROWS_MAX / 2) {
+            let (mut changes, mut len) = (Changes::default(), PREFETCH_KEYS);
+            while !rest.is_empty() && out.has_fuel() {
+                let (writes, mut old_bytes) = (rest.split_off(..len.min(rest.len())).expect("there are so many"), 1);
                 keys.clear();
                 keys.extend(writes.iter().map(|write| write.key));
                 // It is open for a few keys at a time, so that lookups on another thread get their turn.
@@ -234,6 +237,7 @@ impl Operator for KeyedTable {
                 for write in writes {
                     let new = Some(write.row).filter(|_| !is_delete(write.stamp));
                     rows.update(write.key, |old, stored| {
+                        old_bytes += old.map_or(0, <[u8]>::len);
                         if old == new {
                             return Update::Keep;
                         }
@@ -247,8 +251,13 @@ impl Operator for KeyedTable {
                         out.emit(0, std::mem::take(&mut changes).to_batch(&self.codec))?;
                     }
                 }
+                // The rows that are fetched from disk stay in memory, so few are fetched at once if they are wide.
+                len = (writes.len() * BATCH_BYTES_MAX / old_bytes).clamp(1, keys_at_once);
             }
             out.emit(0, changes.to_batch(&self.codec))?;
+            for write in rest {
+                out.defer(write.vnode, &[write.record]);
+            }
         }
         Ok(())
     }

@@ -185,7 +185,7 @@ impl Lane {
         }
         let mut flight = Flight::new(work, step, self.fuel, &self.payload_bytes);
         if flight.has_earlier_steps {
-            for (node, queue) in Queue::load_all(self.state.tables(unfinished::node(work.epoch), step)) {
+            for (node, queue) in Queue::load_all(unfinished::open(&mut self.state, work.epoch)) {
                 flight.queues.insert(self.circuit.find(node).expect("an epoch goes on with the same circuit"), queue);
             }
         }
@@ -306,9 +306,6 @@ impl Lane {
             if flight.is_ending() {
                 changes::publish(&mut self.state, &self.circuit, epoch, &mut self.history);
             }
-        }
-        if !flight.is_undivided() || !flight.queues.is_empty() {
-            self.state.drop_node_at(unfinished::node(epoch), epoch.into());
         }
         let next = Next::Done { late_rows: std::mem::take(&mut flight.late_rows), remaining: flight.remaining() };
         if flight.is_ending() {

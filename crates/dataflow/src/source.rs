@@ -8,7 +8,7 @@ use arrow::compute::concat;
 use arrow::datatypes::TimestampMicrosecondType;
 use bytes::Bytes;
 use freshet_operators::OverBudget;
-use freshet_protocol::work::{Input, Operation};
+use freshet_protocol::work::Input;
 use freshet_protocol::{Epoch, Timestamp};
 use freshet_rows::{BATCH_ROWS_MAX, Batch, decode_slice};
 
@@ -60,7 +60,6 @@ impl Run<'_> {
             }
             let columns = self.decode(first, entrance)?;
             if entrance.keyed {
-                self.flight.clears |= input.operation == Operation::Clear;
                 let writes = keyed::writes(input, columns);
                 for writes in writes.chunks() {
                     self.take_input(&writes, |run, writes| {

@@ -139,6 +139,10 @@ impl Compiler<'_> {
         let keyed = table.key.is_some();
         let vertex = self.add(node_of(self.catalog, Source::Table(id)), role, keyed.into(), Vec::new(), outputs);
         self.circuit.vertices[vertex].table = Some(id);
+        if keyed && self.circuit.depth() == 1 {
+            // A barrier must follow its stage, by which it can say that it has work left.
+            self.circuit.stages.push(Operators::default());
+        }
         let late = column.map(|column| {
             let source = self.add(NAMELESS, Role::Source(None), 0, Vec::new(), outputs);
             let bag = Role::Bag(Bag::new(&types, None, None));

@@ -36,8 +36,6 @@ pub struct Flight {
     pub has_earlier_steps: bool,
     /// A stage of it has left work, so another round will follow.
     pub is_behind: bool,
-    /// It has read a write that clears a table.
-    pub clears: bool,
     /// What each stage may send, and what the running one has left of that.
     pub fuel: Fuel,
     pub(super) fuel_left: Fuel,
@@ -118,7 +116,7 @@ impl Flight {
     pub fn begin_later_step(&mut self, step: Step, fuel: Fuel) {
         assert!(step > self.step, "step {step} follows {}", self.step);
         (self.step, self.has_earlier_steps, self.fuel, self.fuel_left) = (step, true, fuel, fuel);
-        (self.is_opening, self.is_behind, self.clears) = (false, false, false);
+        (self.is_opening, self.is_behind) = (false, false);
     }
 
     pub fn remaining(&self) -> Remaining {

@@ -26,10 +26,8 @@ impl Run<'_> {
         self.flight.is_behind || for_all_input && !self.flight.step.is_of_last_part()
     }
 
-    /// No barrier follows the last stage, so that may defer work only if another round is due anyway.
     pub(super) fn may_defer(&self, vertex: usize) -> bool {
         self.circuit.paces[vertex] != Pace::AtOnce
-            && (self.circuit.vertices[vertex].stage < self.circuit.depth() || self.flight.is_behind)
     }
 
     pub(super) fn has_queue(&self, vertex: usize) -> bool {
@@ -70,9 +68,9 @@ impl Run<'_> {
     }
 
     fn store_queue(&mut self, vertex: usize, state: &mut State) {
-        let (node, step) = (unfinished::node(self.flight.epoch), self.flight.step);
+        let step = self.flight.step;
         if let Some(queue) = self.flight.queues.get_mut(&vertex) {
-            queue.store(self.circuit.vertices[vertex].node, step, state.tables(node, step));
+            queue.store(self.circuit.vertices[vertex].node, step, unfinished::open(state, step.epoch));
         }
     }
 
@@ -97,7 +95,7 @@ impl Run<'_> {
         fuel: &mut Fuel,
         vnode_fuel: impl Fn(Option<u8>) -> Fuel,
     ) -> Vec<u8> {
-        let tables = state.tables(unfinished::node(self.flight.epoch), self.flight.step);
+        let tables = unfinished::open(state, self.flight.epoch);
         let queue: &mut Queue = self.flight.queues.entry(vertex).or_default();
         queue.take(self.circuit.vertices[vertex].node, tables, fuel, vnode_fuel)
     }
@@ -156,7 +154,11 @@ impl Run<'_> {
                 break;
             }
             self.read_records(Records::new(&page), &mut records)?;
-            for Record { mut bytes, .. } in records {
+            for Record { vnode, mut bytes } in records {
+                if self.flight.fuel_left.is_empty() {
+                    self.defer(vertex, vnode, bytes);
+                    continue;
+                }
                 let done = varint::take(&mut bytes).expect("deferred rows start with a number");
                 let rows = Changes::from_iter(Changes::read(bytes)).to_batch(&codec);
                 self.begin_step(rows.len());
@@ -170,13 +172,11 @@ impl Run<'_> {
 
     /// Ends a stage: stores what its vertices have deferred, and tells all lanes if that needs another round.
     pub(super) fn announce_leftovers(&mut self, stage: usize, state: &mut State) {
-        let (due, depth) = (self.due_queues(stage), self.circuit.depth());
+        let due = self.due_queues(stage);
         for &vertex in &due {
             self.store_queue(vertex, state);
         }
-        let speaks_for_last =
-            stage + 1 == depth && (self.flight.clears && stage == 0 || !self.due_queues(depth).is_empty());
-        if stage < depth && (speaks_for_last || !due.is_empty()) {
+        if !due.is_empty() {
             let node = unfinished::node(self.flight.epoch);
             self.flight.send(self.layout, (node, node), None, stage + 1, |outbox| outbox.send(Vnode::SHARED, &[]));
             self.flight.is_behind = true;

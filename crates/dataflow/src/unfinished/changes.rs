@@ -39,7 +39,7 @@ pub fn copy_step(state: &mut State, relation: &Vertex, step: Step) {
 }
 
 fn open(state: &mut State, epoch: Epoch) -> Map<'_> {
-    state.tables(super::node(epoch), epoch).map(CHANGES_SLOT)
+    super::open(state, epoch).map(CHANGES_SLOT)
 }
 
 /// Gives the history the net changes of an epoch whose steps have all been copied.

@@ -12,6 +12,7 @@ pub mod queue;
 
 use freshet_plan::NodeId;
 use freshet_protocol::Epoch;
+use freshet_state::{State, Tables};
 
 /// Those of tables and views are below this, and the ledger's is above the last.
 const FIRST_NODE: u32 = 7 << 29;
@@ -21,4 +22,10 @@ const NODES: u64 = 1 << 28;
 /// The name of an epoch's own state. A record for it says that the epoch needs another round.
 pub fn node(epoch: Epoch) -> NodeId {
     NodeId(FIRST_NODE + (epoch.0 % NODES) as u32)
+}
+
+/// An epoch's own tables. They last until its end, even if an earlier attempt at the epoch has left them marked as dropped.
+pub fn open(state: &mut State, epoch: Epoch) -> Tables<'_> {
+    state.drop_node_at(node(epoch), epoch.into());
+    state.tables(node(epoch), epoch)
 }
