@@ -25,22 +25,25 @@ pub struct Budget {
 }
 
 impl Default for Budget {
-    /// An ordinary stage fits in the reserves, which give a channel 1.8 MB among 4 workers, and 110 kB among 300.
+    /// An ordinary stage fits in the reserves, which give a channel 900 kB among 4 workers, and 50 kB among 300.
     fn default() -> Self {
         Self { reserved: 64 * 1024 * 1024, lendable: 64 * 1024 * 1024 }
     }
 }
 
 impl Budget {
-    /// The reserve of each channel of a stage. All possible stages need one, but few dataflows have more than
-    /// eight. So the first 8 stages share two thirds of a link's part, the next 16 a quarter, and the others the rest.
-    pub(crate) fn reserve(&self, route: &Route, stage: Stage) -> u64 {
+    /// The reserve of each channel of a stage and hop. All possible stages need one, but few dataflows have more than 16.
+    /// So the first 16 stages share two thirds of a link's part, the next 16 a quarter, and the others the rest. Where there
+    /// are shortcuts, they have half of the budget.
+    pub(crate) fn reserve(&self, route: &Route, stage: Stage, hop: u8) -> u64 {
         let parts = match stage.0 {
-            0..8 => 12,
-            8..24 => 64,
-            24.. => u64::from(Stage::COUNT - 24) * 12,
+            0..16 => 24,
+            16..32 => 64,
+            32.. => u64::from(Stage::COUNT - 32) * 12,
         };
-        (self.reserved / route.inbound_max().max(1) as u64 / parts).max(1)
+        let links = if hop == route.hops() { route.members() - 1 } else { route.inbound_max() };
+        let halves = 1 + u64::from(route.has_shortcuts());
+        (self.reserved / halves / links.max(1) as u64 / parts).max(1)
     }
 }
 
@@ -127,7 +130,7 @@ impl Ledger {
 
     /// How many more bytes the channel's sender has been told that it may send.
     pub fn available(&self, channel: Channel) -> u64 {
-        let reserve = || self.budget.reserve(&self.route, channel.stage);
+        let reserve = || self.budget.reserve(&self.route, channel.stage, channel.hop);
         self.accounts.get(&channel).map_or_else(reserve, |account| account.granted - account.received)
     }
 
@@ -193,7 +196,7 @@ impl Ledger {
     /// Changes an account, and updates the totals and sets that are derived from it.
     fn update(&mut self, channel: Channel, change: impl FnOnce(&mut Account)) {
         let account = self.accounts.entry(channel).or_insert_with(|| {
-            let reserve = self.budget.reserve(&self.route, channel.stage);
+            let reserve = self.budget.reserve(&self.route, channel.stage, channel.hop);
             Account { reserve, limit: reserve, granted: reserve, ..Account::default() }
         });
         self.lent -= account.loan();

@@ -9,12 +9,14 @@ use crate::ExchangeError;
 use crate::credit::{Budget, Channel, Ledger};
 use crate::frame::{self, Cargo, FRAME_BYTES_MAX, Header, Label, Rest};
 use crate::parcel::{Allowance, Piece};
-use crate::route::{Link, Route};
+use crate::route::{Link, Route, SHORTCUT_MEMBERS_MAX};
 use crate::shuffle::{Arrivals, Shuffle};
 
 /// How many epochs a peer may have open at one stage. Barriers need no credit, so nothing else bounds them. This is far
 /// more than the coordinator admits, and a frame beyond it is an error.
 const OPEN_EPOCHS_MAX: usize = 4096;
+/// From this size on, relaying a payload costs more CPU time than a frame of its own.
+const SHORTCUT_BYTES_MIN: u64 = 12 * 1024;
 
 /// One worker's end of all shuffles of one generation.
 pub struct Exchange {
@@ -31,7 +33,15 @@ pub struct Exchange {
     /// The outbound channels that may have a frame to send.
     stirred: BTreeSet<Channel>,
     queued: u64,
-    traffic: u64,
+    traffic: Traffic,
+}
+
+/// The size of the payloads that a worker has sent or taken. What it relays does not count, so the route hardly matters.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub bytes: u64,
+    /// The part that hubs would relay, if the route had any.
+    pub bytes_for_hubs: u64,
 }
 
 /// The epochs that are open at one stage.
@@ -65,7 +75,7 @@ impl Exchange {
             unfinished: BTreeMap::new(),
             stirred: BTreeSet::new(),
             queued: 0,
-            traffic: 0,
+            traffic: Traffic::default(),
             route,
         }
     }
@@ -78,10 +88,10 @@ impl Exchange {
         let open = self.stages.entry(stage).or_default();
         assert!(epoch > open.sent, "epoch {epoch} follows {} at stage {stage}", open.sent);
         open.sent = epoch;
-        self.traffic += payloads.iter().map(|payload| payload.len() as u64).sum::<u64>();
+        self.count_traffic(payloads.iter().map(|payload| payload.len() as u64));
         self.shuffle(epoch, stage).sent = true;
         for (bytes, rank) in payloads.into_iter().zip(0..).filter(|(bytes, _)| !bytes.is_empty()) {
-            self.forward(epoch, stage, 0, Piece { origin: self.me, destination: Rank(rank), bytes, charged_to: None });
+            self.dispatch(epoch, stage, Rank(rank), bytes);
         }
         self.stir(stage, 0);
         if self.stages[&stage].due() == Some(epoch) {
@@ -92,7 +102,7 @@ impl Exchange {
     /// Handles a frame that the [`Exchange::poll_frame`] of member `from` produced for this worker.
     pub fn receive(&mut self, from: Rank, frame: Bytes) -> Result<(), ExchangeError> {
         let (Header { grants, cargo }, body) = frame::decode(&frame)?;
-        if grants.iter().any(|grant| self.outbound.binary_search(&Link { hop: grant.hop, peer: from }).is_err()) {
+        if grants.iter().any(|grant| !self.is_among(&self.outbound, Link { hop: grant.hop, peer: from })) {
             return Err(ExchangeError::Misrouted);
         }
         if let Some(cargo) = cargo {
@@ -134,15 +144,15 @@ impl Exchange {
     /// been taken.
     pub fn take(&mut self, epoch: Epoch, stage: Stage) -> Option<Arrivals> {
         let open = self.stages.get_mut(&stage).filter(|open| open.due() == Some(epoch))?;
-        let shuffle = open.shuffles.get_mut(&epoch).filter(|shuffle| shuffle.has_all_for(self.route.hops()))?;
+        let shuffle = open.shuffles.get_mut(&epoch).filter(|shuffle| shuffle.has_own_input())?;
         let arrivals = shuffle.take();
-        self.traffic += arrivals.bytes();
         if shuffle.is_over() {
             open.shuffles.remove(&epoch);
         }
         if let Some(next) = open.due() {
             self.admit(next, stage);
         }
+        self.count_traffic(arrivals.piece_sizes());
         Some(arrivals)
     }
 
@@ -152,8 +162,8 @@ impl Exchange {
         self.queued
     }
 
-    /// The bytes of the payloads that were sent or taken here since the last call.
-    pub fn take_traffic(&mut self) -> u64 {
+    /// The traffic since the last call.
+    pub fn take_traffic(&mut self) -> Traffic {
         std::mem::take(&mut self.traffic)
     }
 
@@ -175,6 +185,39 @@ impl Exchange {
         oldest_of_each.min().map_or_else(Vec::new, |(_, _, peers)| peers.into_iter().collect())
     }
 
+    fn count_traffic(&mut self, sizes: impl Iterator<Item = u64>) {
+        for bytes in sizes {
+            self.traffic.bytes += bytes;
+            if bytes < SHORTCUT_BYTES_MIN || self.route.members() > SHORTCUT_MEMBERS_MAX {
+                self.traffic.bytes_for_hubs += bytes;
+            }
+        }
+    }
+
+    /// Whether this is one of the sorted `links`, or a shortcut.
+    fn is_among(&self, links: &[Link], link: Link) -> bool {
+        links.binary_search(&link).is_ok() || self.route.shortcut(self.me, link.peer) == Some(link)
+    }
+
+    /// Starts one of this worker's payloads on its way. If it takes the shortcut, a notice takes its place on the route, so
+    /// that the barriers there still tell the destination what to wait for.
+    fn dispatch(&mut self, epoch: Epoch, stage: Stage, destination: Rank, bytes: Bytes) {
+        let mut piece = Piece { origin: self.me, destination, bytes, is_notice: false, charged_to: None };
+        // A payload beyond the reserve would wait for credit at every hop.
+        let is_large = piece.len() >= SHORTCUT_BYTES_MIN || piece.len() > self.budget.reserve(&self.route, stage, 0);
+        if is_large
+            && let Some(shortcut) = self.route.shortcut(self.me, destination)
+            && self.onward(destination, 0).is_some_and(|link| link.peer != destination)
+        {
+            let notice = Piece { bytes: Bytes::from_static(&[0]), is_notice: true, ..piece };
+            let payload = std::mem::replace(&mut piece, notice);
+            self.queued += payload.len();
+            self.shuffle(epoch, stage).parcels.entry(shortcut).or_default().push(payload);
+            self.stirred.insert(Channel::new(shortcut, stage));
+        }
+        self.forward(epoch, stage, 0, piece);
+    }
+
     fn shuffle(&mut self, epoch: Epoch, stage: Stage) -> &mut Shuffle {
         let shuffles = &mut self.stages.entry(stage).or_default().shuffles;
         shuffles.entry(epoch).or_insert_with(|| Shuffle::new(&self.inbound, &self.outbound))
@@ -193,17 +236,23 @@ impl Exchange {
 
     fn check(&self, channel: Channel, cargo: &Cargo, bytes: u64) -> Result<(), ExchangeError> {
         let &Cargo { epoch, stage, hop, .. } = cargo;
+        let is_shortcut = hop == self.route.hops();
         let is_on_route = |label: &Label| {
+            if is_shortcut {
+                return (label.origin, label.destination, label.is_notice) == (channel.peer, self.me, false);
+            }
             label.origin.max(label.destination).index() < self.route.members()
+                && (!label.is_notice || self.route.shortcut(label.origin, label.destination).is_some())
                 && (0..=hop).fold(label.origin, |at, hop| self.route.next(at, label.destination, hop)) == self.me
         };
         if stage.0 >= Stage::COUNT {
             return Err(ExchangeError::Malformed);
         }
-        if self.inbound.binary_search(&channel.link()).is_err() || !cargo.labels.iter().all(is_on_route) {
+        if !self.is_among(&self.inbound, channel.link()) || !cargo.labels.iter().all(is_on_route) {
             return Err(ExchangeError::Misrouted);
         }
         let is_expected = self.stages.get(&stage).is_none_or(|open| match open.shuffles.get(&epoch) {
+            Some(shuffle) if is_shortcut => !shuffle.taken && !shuffle.came_by_shortcut.contains(&channel.peer),
             Some(shuffle) => shuffle.awaits(channel.link()),
             None => epoch > open.sent && open.shuffles.len() < OPEN_EPOCHS_MAX,
         });
@@ -219,7 +268,9 @@ impl Exchange {
             Rest::Barrier => {
                 self.unfinished.remove(&channel);
                 self.ledger.receive(channel, body.len() as u64, 0);
-                if self.shuffle(epoch, stage).close(channel.link()) {
+                if hop == self.route.hops() {
+                    self.shuffle(epoch, stage).came_by_shortcut.insert(channel.peer);
+                } else if self.shuffle(epoch, stage).close(channel.link()) {
                     self.stir(stage, hop + 1);
                 }
             }
@@ -229,12 +280,12 @@ impl Exchange {
             }
         }
         let is_due = self.stages.get(&stage).and_then(OpenEpochs::due) == Some(epoch);
-        if is_due && rest != Rest::Barrier && hop + 1 == self.route.hops() {
+        if is_due && rest != Rest::Barrier && hop + 1 >= self.route.hops() {
             self.ledger.exempt_backlog(channel);
         }
-        for Label { origin, destination, len } in labels {
+        for Label { origin, destination, len, is_notice } in labels {
             let mut piece =
-                Piece { origin, destination, bytes: body.split_to(len as usize), charged_to: Some(channel) };
+                Piece { origin, destination, bytes: body.split_to(len as usize), is_notice, charged_to: Some(channel) };
             if is_due && destination == self.me {
                 piece.charged_to = None;
                 self.ledger.release(channel, piece.len());
@@ -263,7 +314,7 @@ impl Exchange {
         let shuffle = self.stages.get_mut(&stage).and_then(|open| open.shuffles.get_mut(&epoch));
         shuffle.expect("a due epoch is open").release_arrived(&mut self.ledger);
         for (&channel, &unfinished) in &self.unfinished {
-            if (unfinished, channel.stage, channel.hop + 1) == (epoch, stage, self.route.hops()) {
+            if (unfinished, channel.stage) == (epoch, stage) && channel.hop + 1 >= self.route.hops() {
                 self.ledger.exempt_backlog(channel);
             }
         }
@@ -283,12 +334,13 @@ impl Exchange {
         let (Channel { stage, hop, .. }, link) = (channel, channel.link());
         let shuffles = &mut self.stages.get_mut(&stage)?.shuffles;
         let (&epoch, shuffle) = shuffles.iter_mut().find(|(_, shuffle)| shuffle.parcels.contains_key(&link))?;
-        let complete = shuffle.has_all_for(hop);
+        // A shortcut carries only this worker's own payload.
+        let complete = hop == self.route.hops() || shuffle.has_all_for(hop);
         let parcel = shuffle.parcels.get_mut(&link)?;
         if !complete && !shuffle.pressed && parcel.bytes() < FRAME_BYTES_MAX {
             return None;
         }
-        let fresh = || Allowance::new(self.budget.reserve(&self.route, stage));
+        let fresh = || Allowance::new(self.budget.reserve(&self.route, stage, hop));
         let (pieces, rest) = self.allowances.entry(channel).or_insert_with(fresh).spend(parcel, complete)?;
         if rest == Rest::Barrier {
             shuffle.parcels.remove(&link);

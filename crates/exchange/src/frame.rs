@@ -48,6 +48,8 @@ pub struct Label {
     pub origin: Rank,
     pub destination: Rank,
     pub len: u32,
+    /// As [`crate::parcel::Piece::is_notice`].
+    pub is_notice: bool,
 }
 
 pub fn encode(header: &Header, pieces: &[Bytes]) -> Bytes {

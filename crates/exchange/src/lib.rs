@@ -4,6 +4,7 @@
 //! An [`Exchange`] is a pure state machine: frames go in and come out, and it knows nothing of sockets, time or rows.
 //! - A stage with little data costs one frame on each link, which carries the data, the barrier and any grants
 //!   together.
+//! - Hubs relay only small payloads, where the route has shortcuts for the large ones.
 //! - A stage's *due* epoch is the oldest that this worker has sent and not yet taken. It is assembled as its bytes
 //!   arrive. All other bytes from peers stay within the [`Budget`], however many peers there are.
 //! - It can't deadlock. Each stage has its own channel on each link, which carries epochs in order and has credit that
@@ -24,7 +25,7 @@ mod shuffle;
 use freshet_protocol::{Epoch, Stage};
 
 pub use crate::credit::Budget;
-pub use crate::exchange::Exchange;
+pub use crate::exchange::{Exchange, Traffic};
 pub use crate::route::Route;
 pub use crate::routing::Routing;
 pub use crate::shuffle::Arrivals;

@@ -14,6 +14,8 @@ pub struct Piece {
     pub origin: Rank,
     pub destination: Rank,
     pub bytes: Bytes,
+    /// It only says that the payload takes the shortcut. It has one byte, so that it needs credit like any other.
+    pub is_notice: bool,
     /// The inbound channel whose credit the piece occupies on this worker. `None` if it occupies none, as this worker's
     /// own bytes do not.
     pub charged_to: Option<Channel>,
@@ -25,7 +27,12 @@ impl Piece {
     }
 
     pub fn label(&self) -> Label {
-        Label { origin: self.origin, destination: self.destination, len: self.bytes.len() as u32 }
+        Label {
+            origin: self.origin,
+            destination: self.destination,
+            len: self.bytes.len() as u32,
+            is_notice: self.is_notice,
+        }
     }
 }
 

@@ -3,6 +3,9 @@
 //!
 //! The *hubs* reach each other through a [`Grid`]. If some members are not hubs, there are two more hops. In the first,
 //! those members send all their output to their hub. In the last, they get all their input from it.
+//!
+//! Relaying a large payload costs more than a message of its own would. So a route with hubs, and with few enough members,
+//! also has a *shortcut* from each member to every other. A shortcut carries a frame only when it has such a payload.
 
 use std::sync::Arc;
 
@@ -10,6 +13,9 @@ use freshet_protocol::Rank;
 use freshet_protocol::control::Topology;
 
 use crate::grid::Grid;
+
+/// Shortcuts are dialed when they are first needed. With more members than this, a burst would open too many at once.
+pub(crate) const SHORTCUT_MEMBERS_MAX: usize = 64;
 
 /// The paths between the members of one generation. All members must use the same route.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,8 +63,20 @@ impl Route {
         self.grid.hops + 2 * self.spokes
     }
 
-    /// The members that `me` exchanges frames with, in both directions. The list is sorted, and does not include `me`.
+    pub(crate) fn has_shortcuts(&self) -> bool {
+        self.spokes > 0 && self.members() <= SHORTCUT_MEMBERS_MAX
+    }
+
+    /// The shortcut between `me` and `peer`, if there is one. It counts as a hop after the last.
+    pub(crate) fn shortcut(&self, me: Rank, peer: Rank) -> Option<Link> {
+        (self.has_shortcuts() && peer != me && peer.index() < self.members()).then(|| Link { hop: self.hops(), peer })
+    }
+
+    /// The members that `me` may exchange frames with, in both directions. The list is sorted, and does not include `me`.
     pub fn peers(&self, me: Rank) -> Vec<Rank> {
+        if self.has_shortcuts() {
+            return (0..self.members() as u16).map(Rank).filter(|peer| *peer != me).collect();
+        }
         let mut peers: Vec<Rank> = self.outbound(me).chain(self.inbound(me)).map(|link| link.peer).collect();
         peers.sort_unstable();
         peers.dedup();

@@ -1,12 +1,17 @@
 //! The kinds of route. More hops mean fewer messages, but the same bytes are sent more often.
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use freshet_protocol::Rank;
 use freshet_protocol::control::Topology;
 use serde::{Deserialize, Serialize};
 
-/// Up to this many members, each sends directly to every other.
+/// From this many members on, hubs within machines save two thirds of the messages or more.
+const HUB_MEMBERS_MIN: usize = 6;
+/// A hub may serve this many members, however small the cluster is.
+const GROUP_MEMBERS: usize = 8;
+/// Up to this many members, no hop between machines is added to save messages.
 const DIRECT_MEMBERS_MAX: usize = 32;
 /// Up to this many members, one relay on each path is enough. With more members, a second relay saves more messages
 /// than it costs.
@@ -52,7 +57,8 @@ impl Routing {
     /// `machines` names each member's machine.
     pub fn for_latency(machines: &[impl Ord]) -> Routing {
         match machines.len() {
-            ..=DIRECT_MEMBERS_MAX => Self::Direct,
+            ..HUB_MEMBERS_MIN => Self::Direct,
+            members if members <= DIRECT_MEMBERS_MAX && !are_shared(machines) => Self::Direct,
             _ if groups(machines).len() <= DIRECT_HUBS_MAX => Self::Hubs,
             _ => Self::HubGrid,
         }
@@ -87,17 +93,21 @@ impl Routing {
     }
 }
 
+fn are_shared(machines: &[impl Ord]) -> bool {
+    BTreeSet::from_iter(machines).len() * MACHINE_MEMBERS_MIN <= machines.len()
+}
+
 /// Divides the members into groups that each get a hub. A group is one machine's members where possible, since a
-/// message within a machine costs far less. No group is larger than the square root of the cluster's size, at which a
+/// message within a machine costs far less. In a large cluster no group is larger than the square root of its size, at which a
 /// hub has as many members to serve as other hubs to talk to.
 fn groups(machines: &[impl Ord]) -> Vec<Vec<Rank>> {
     let mut ranks: Vec<Rank> = (0..machines.len() as u16).map(Rank).collect();
     ranks.sort_by_key(|rank| &machines[rank.index()]);
     let mut by_machine: Vec<&[Rank]> = ranks.chunk_by(|a, b| machines[a.index()] == machines[b.index()]).collect();
-    if by_machine.len() * MACHINE_MEMBERS_MIN > ranks.len() {
+    if !are_shared(machines) {
         by_machine = vec![&ranks];
     }
-    let size_max = (ranks.len() - 1).isqrt() + 1;
+    let size_max = GROUP_MEMBERS.max((ranks.len() - 1).isqrt() + 1);
     let evenly = |members: &[Rank]| members.len().div_ceil(members.len().div_ceil(size_max));
     by_machine.into_iter().flat_map(|members| members.chunks(evenly(members))).map(<[Rank]>::to_vec).collect()
 }

@@ -1,7 +1,7 @@
 //! One stage of one epoch, as one worker sees it: whose barriers are missing, what it must relay, and what has arrived
 //! for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use freshet_protocol::Rank;
@@ -10,6 +10,7 @@ use crate::credit::Ledger;
 use crate::parcel::{Parcel, Piece};
 use crate::route::Link;
 
+#[derive(Default)]
 pub struct Shuffle {
     /// Whether this worker has sent its own output.
     pub sent: bool,
@@ -23,18 +24,25 @@ pub struct Shuffle {
     pub parcels: BTreeMap<Link, Parcel>,
     /// The pieces for this worker.
     arrived: Vec<Piece>,
+    /// The members that have said that their payloads take the shortcut, and those whose payloads have come that way.
+    /// Either may be first.
+    announced: BTreeSet<Rank>,
+    pub came_by_shortcut: BTreeSet<Rank>,
 }
 
 impl Shuffle {
     pub fn new(inbound: &[Link], outbound: &[Link]) -> Self {
         let parcels = outbound.iter().map(|&link| (link, Parcel::default())).collect();
-        Self { sent: false, taken: false, pressed: false, missing: inbound.to_vec(), parcels, arrived: Vec::new() }
+        Self { missing: inbound.to_vec(), parcels, ..Self::default() }
     }
 
-    /// Whether everything that this worker will send in `hop` is here. For the hop after the last, that means its own
-    /// input.
+    /// Whether everything that this worker will send in `hop` is here.
     pub fn has_all_for(&self, hop: u8) -> bool {
         self.sent && self.missing.first().is_none_or(|link| link.hop >= hop)
+    }
+
+    pub fn has_own_input(&self) -> bool {
+        self.sent && self.missing.is_empty() && self.announced.is_subset(&self.came_by_shortcut)
     }
 
     pub fn awaits(&self, link: Link) -> bool {
@@ -47,13 +55,20 @@ impl Shuffle {
         self.missing.iter().all(|missing| missing.hop != link.hop)
     }
 
-    /// The peers whose barriers are missing in the earliest incomplete hop. The senders of later hops may only be
-    /// waiting for the same peers.
+    /// The peers whose barriers are missing in the earliest incomplete hop, or on a shortcut. The senders of later hops may
+    /// only be waiting for the same peers.
     pub fn laggards(&self) -> impl Iterator<Item = Rank> {
-        self.missing.iter().take_while(|link| link.hop == self.missing[0].hop).map(|link| link.peer)
+        self.missing
+            .iter()
+            .take_while(|link| link.hop == self.missing[0].hop)
+            .map(|link| link.peer)
+            .chain(self.announced.difference(&self.came_by_shortcut).copied())
     }
 
     pub fn keep(&mut self, piece: Piece) {
+        if piece.is_notice {
+            self.announced.insert(piece.origin);
+        }
         self.arrived.push(piece);
     }
 
@@ -68,6 +83,7 @@ impl Shuffle {
 
     pub fn take(&mut self) -> Arrivals {
         self.taken = true;
+        self.arrived.retain(|piece| !piece.is_notice);
         Arrivals(std::mem::take(&mut self.arrived))
     }
 
@@ -80,9 +96,13 @@ impl Shuffle {
 pub struct Arrivals(Vec<Piece>);
 
 impl Arrivals {
+    pub(crate) fn piece_sizes(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().map(Piece::len)
+    }
+
     /// The total size of the payloads.
     pub fn bytes(&self) -> u64 {
-        self.0.iter().map(Piece::len).sum()
+        self.piece_sizes().sum()
     }
 
     /// The non-empty payloads, in the order of their senders' ranks. A payload that came in several pieces is copied,

@@ -16,8 +16,10 @@ use freshet_worker::DiskCache;
 use libmimalloc_sys as mimalloc;
 use rustix::process::{parent_process_death_signal, set_parent_process_death_signal};
 
-/// How often the resident memory is checked.
+/// How often the resident memory is checked, near the budget.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Further from it, the next check comes when a process that grew this fast would reach it.
+const GROWTH_BYTES_PER_MS: u64 = 8 << 20;
 /// How far a worker's heap may exceed the budget before it allocates in the swap file's arena.
 const HEAP_SLACK_BYTES: u64 = 80 << 20;
 /// How far its resident size may exceed the budget. The rest of the 200 MiB is for what it takes between two checks.
@@ -59,8 +61,8 @@ pub fn become_frugal_gateway_at(bytes: u64) -> std::io::Result<()> {
 
 fn when_resident(bytes: u64, act: fn()) -> std::io::Result<()> {
     let watch = move || {
-        while freshet_net::resident_bytes().is_none_or(|resident| resident < bytes) {
-            std::thread::sleep(CHECK_INTERVAL);
+        while let room @ 1.. = bytes.saturating_sub(freshet_net::resident_bytes().unwrap_or(0)) {
+            std::thread::sleep(CHECK_INTERVAL.max(Duration::from_millis(room / GROWTH_BYTES_PER_MS)));
         }
         act();
     };

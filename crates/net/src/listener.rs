@@ -15,11 +15,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use tokio_rustls::TlsStream;
 
 use crate::Network;
 use crate::tcp::{CONNECT_TIMEOUT, Incoming, Tcp, configured};
-use crate::tls::Tls;
+use crate::tls::{Stream, Tls};
 
 /// The pause after a failed `accept`. The usual cause is a lack of file descriptors, which takes a moment to pass.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
@@ -109,7 +108,7 @@ impl Listener {
 }
 
 /// Connects to the endpoint with this address.
-pub async fn dial(tls: &Tls, address: &str) -> io::Result<TlsStream<TcpStream>> {
+pub async fn dial(tls: &Tls, address: &str) -> io::Result<Stream> {
     let (socket, path) = address.split_once('/').unwrap_or((address, ""));
     let length = u8::try_from(path.len()).map_err(io::Error::other)?;
     let mut stream = tls.connect(configured(TcpStream::connect(socket).await?)?).await?;

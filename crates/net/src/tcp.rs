@@ -11,9 +11,8 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
-use tokio_rustls::TlsStream;
 
-use crate::tls::Tls;
+use crate::tls::{Stream, Tls};
 use crate::{Event, Transport, listener, wire};
 
 /// The most messages that may wait to be sent to one peer. Bulk data is either limited by credits or sent only on
@@ -31,7 +30,7 @@ const KEEPALIVE: Duration = Duration::from_secs(10);
 type Serial = u64;
 
 pub enum Incoming {
-    Accepted(Box<TlsStream<TcpStream>>),
+    Accepted(Box<Stream>),
     Event(Serial, Event),
 }
 
@@ -63,7 +62,7 @@ impl Tcp {
         Tcp { tls, connections: HashMap::new(), last_serial: 0, incoming, to_incoming, overflowed: Vec::new() }
     }
 
-    fn open(&mut self, peer: Peer, stream: impl Future<Output = io::Result<TlsStream<TcpStream>>> + Send + 'static) {
+    fn open(&mut self, peer: Peer, stream: impl Future<Output = io::Result<Stream>> + Send + 'static) {
         self.last_serial += 1;
         let (serial, incoming, other) = (self.last_serial, self.to_incoming.clone(), peer.clone());
         let (queue, mut outgoing) = mpsc::channel(OUTGOING_MESSAGES_MAX);

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use freshet_protocol::version::{FORMAT, Format, revision};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer, ServerName};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
@@ -26,6 +27,12 @@ const ED25519_PREFIX: [u8; 16] = *b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65
 
 /// The shortest time between two log lines about refused handshakes. A refused node retries several times a second.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// rustls asks for only 4 KiB at a time, which without a buffer would each be a system call.
+const SOCKET_READ_BYTES: usize = 32 * 1024;
+
+/// A connection after its handshake.
+pub type Stream = TlsStream<BufReader<TcpStream>>;
 
 #[derive(Clone)]
 pub struct Tls {
@@ -72,12 +79,14 @@ impl Tls {
         Ok(Tls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
     }
 
-    pub async fn connect(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    pub async fn connect(&self, stream: TcpStream) -> io::Result<Stream> {
+        let stream = BufReader::with_capacity(SOCKET_READ_BYTES, stream);
         let name = ServerName::try_from(NODE).expect("it is a valid name");
         Ok(self.connector.connect(name, stream).await.inspect_err(report_mismatch)?.into())
     }
 
-    pub async fn accept(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    pub async fn accept(&self, stream: TcpStream) -> io::Result<Stream> {
+        let stream = BufReader::with_capacity(SOCKET_READ_BYTES, stream);
         Ok(self.acceptor.accept(stream).await.inspect_err(report_mismatch)?.into())
     }
 }

@@ -1,7 +1,8 @@
 //! Chooses the exchange's route by how much it carries.
 //!
-//! Hubs save messages, which is what a large cluster's stages mostly wait for. But all bytes of a group pass through one
-//! thread of its hub, so under heavy traffic the grid is better. A change is a move in which no vnode moves.
+//! Hubs save messages, which is what a large cluster's stages mostly wait for. But a group's bytes, except those that take
+//! shortcuts, pass through one thread of its hub, so under heavy traffic the grid is better.
+//! A change is a move in which no vnode moves.
 
 use std::time::Duration;
 
@@ -50,7 +51,7 @@ impl Traffic {
         }
         let mut by_hub = vec![0u64; members.workers.len()];
         for (worker, hub) in members.workers.iter().zip(Routing::Hubs.topology(&machines(&members.workers)).hub_of) {
-            let own = roster.process(worker).map_or(0, |known| known.vitals.exchange_bytes_per_second);
+            let own = roster.process(worker).map_or(0, |known| known.vitals.hub_bytes_per_second);
             by_hub[hub.index()] = by_hub[hub.index()].saturating_add(own);
         }
         self.note(now, by_hub.into_iter().max().unwrap_or(0));
@@ -89,7 +90,7 @@ mod tests {
                 now += REVIEW_INTERVAL;
                 traffic.note(now, busiest);
             }
-            assert_eq!((traffic.routing(&["m"; 300]), traffic.routing(&["m"; 8])), (routing, Routing::Direct));
+            assert_eq!((traffic.routing(&["m"; 300]), traffic.routing(&["m"; 5])), (routing, Routing::Direct));
         }
     }
 }

@@ -23,7 +23,7 @@ fn an_empty_stage_is_one_tiny_frame_for_each_peer() {
 fn ordinary_traffic_needs_no_more_frames_and_no_round_trips() {
     for (members, routing, hops, peers) in [(4, Direct, 1u8, 3), (16, Grid2, 2, 6), (27, Grid3, 3, 6)] {
         // Over the run, each channel carries many times its reserve.
-        let budget = Budget { reserved: 1_000_000, lendable: 0 };
+        let budget = Budget { reserved: 2_000_000, lendable: 0 };
         let mut cluster = Cluster::new(route(members, routing), budget, epochs(100, 3), Box::new(|_, _, _, _| 600));
         assert_eq!(cluster.run_in_step(1), 300 * usize::from(hops));
         assert_eq!(cluster.frames, 300 * (members * peers) as u64);
@@ -39,6 +39,29 @@ fn a_member_behind_a_hub_sends_and_gets_one_frame_a_stage() {
         assert_eq!(cluster.run_in_step(1), 6 * hops);
         assert_eq!(cluster.frames, 6 * 36 * (2 * 4 + between_hubs));
     }
+}
+
+#[test]
+fn only_a_large_payload_takes_a_frame_of_its_own_past_the_hubs() {
+    let cost = |large: usize| {
+        let sizes = Box::new(move |_, _, from, to| if (from, to) == (10, 17) { large } else { 50 });
+        let mut cluster = Cluster::new(route(20, Hubs), Budget::default(), epochs(1, 1), sizes);
+        assert_eq!(cluster.run_in_step(1), 3);
+        (cluster.frames, cluster.frame_bytes)
+    };
+    let ((frames, bytes), relayed, direct) = (cost(50), cost(10_050), cost(20_050));
+    assert_eq!([frames, relayed.0, direct.0], [44, 44, 45]);
+    assert_eq!([relayed.1, direct.1].map(|more| (more - bytes + 500) / 1000), [3 * 10, 20]);
+}
+
+#[test]
+fn a_small_team_has_hubs_only_where_they_add_no_hop_between_machines() {
+    let routing =
+        |members: usize, machines| Routing::for_latency(&Vec::from_iter((0..members).map(|rank| rank % machines)));
+    assert_eq!(
+        [routing(5, 1), routing(6, 1), routing(24, 4), routing(24, 24), routing(40, 40)],
+        [Direct, Hubs, Hubs, Direct, Hubs]
+    );
 }
 
 #[test]

@@ -24,7 +24,7 @@ fn each_breach_has_its_error() {
     let repeated = ExchangeError::OutOfOrder { epoch: Epoch(1), stage: Stage(1) };
     assert_eq!(receiver.receive(Rank(1), frame.clone()), Err(repeated));
 
-    let mut frugal = Exchange::new(Rank(0), route(2, Routing::Direct), Budget { reserved: 120, lendable: 0 });
+    let mut frugal = Exchange::new(Rank(0), route(2, Routing::Direct), Budget { reserved: 240, lendable: 0 });
     assert_eq!(frugal.receive(Rank(1), frame), Err(ExchangeError::CreditExceeded { bytes: 100, available: 10 }));
 }
 
