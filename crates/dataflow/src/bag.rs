@@ -4,22 +4,24 @@
 //! how often it occurs.
 
 use freshet_operators::{Outbox, Record, counts};
-use freshet_plan::Type;
+use freshet_plan::{Placement, Type};
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::lookup::IndexLayout;
-use freshet_rows::{Batch, Codec, Rows, varint, vnode_of};
+use freshet_rows::{Batch, Codec, Partitioner, Rows, varint};
 use freshet_state::{Key, Tables, Update};
 
 /// Places a relation's rows by its key, so that a row stays in its vnode as it changes. Without one, by all columns.
 pub struct Placer {
     columns: Vec<usize>,
     codec: Codec,
+    partitioner: Partitioner,
 }
 
 impl Placer {
-    pub fn new(types: &[Type], key: Option<&[usize]>) -> Self {
+    pub fn new(types: &[Type], key: Option<&[usize]>, placement: Placement) -> Self {
         let columns = key.map_or_else(|| (0..types.len()).collect(), <[usize]>::to_vec);
-        Self { codec: Codec::keys(&columns.iter().map(|column| types[*column]).collect::<Vec<_>>()), columns }
+        let codec = Codec::keys(&columns.iter().map(|column| types[*column]).collect::<Vec<_>>());
+        Self { partitioner: Partitioner::new(placement, codec.fields()), codec, columns }
     }
 
     pub fn keys(&self, batch: &Batch) -> Rows {
@@ -28,7 +30,7 @@ impl Placer {
     }
 
     pub fn vnodes(&self, batch: &Batch) -> Vec<Vnode> {
-        self.keys(batch).iter().map(vnode_of).collect()
+        self.keys(batch).iter().map(|key| self.partitioner.vnode(key)).collect()
     }
 }
 
@@ -44,8 +46,8 @@ pub struct Bag {
 pub type Change<'a> = (Vnode, &'a [u8], i64);
 
 impl Bag {
-    pub fn new(types: &[Type], key: Option<&[usize]>, layout: Option<IndexLayout>) -> Self {
-        let placer = Placer::new(types, layout.as_ref().map(|layout| &layout.key[..]).or(key));
+    pub fn new(types: &[Type], key: Option<&[usize]>, layout: Option<IndexLayout>, placement: Placement) -> Self {
+        let placer = Placer::new(types, layout.as_ref().map(|layout| &layout.key[..]).or(key), placement);
         Self { placer, codec: Codec::rows(types), layout, silent_until: Epoch(0) }
     }
 

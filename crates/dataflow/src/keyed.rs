@@ -59,7 +59,11 @@ pub struct KeyedTable {
 impl KeyedTable {
     pub fn new(types: &[Type], key: &[usize]) -> Self {
         let column_codecs = types.chunks(1).map(Codec::rows).collect();
-        Self { placer: Placer::new(types, Some(key)), codec: Codec::rows(types), column_codecs }
+        Self {
+            placer: Placer::new(types, Some(key), freshet_plan::Placement::BY_HASH),
+            codec: Codec::rows(types),
+            column_codecs,
+        }
     }
 
     /// The row that an update makes of `old`. Without an old row, the kept columns are as the update has them: NULL.

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use freshet_protocol::results::{Found, OnError, Reply, Source};
 use freshet_protocol::{Epoch, Vnode};
+use freshet_rows::Changes;
 use freshet_rows::lookup::{Collector, IndexLayout, IndexRange, Lookup};
-use freshet_rows::{Changes, vnode_of};
 use freshet_state::{Index, Key, Map, ResidentTable, Rows, Tables};
 
 use crate::answer::refusal;
@@ -70,7 +70,7 @@ pub fn answer(lanes: &mut [Lane], source: Source, epoch: Epoch, lookups: &[Bytes
 fn take_back(changes: &Unjournaled, layout: &IndexLayout, wanted: &[Wanted]) -> Vec<(Vec<u8>, Changes)> {
     let keys = wanted.iter().flat_map(|wanted| &wanted.keys);
     let mut by_key: BTreeMap<_, _> = keys.clone().map(|key| (key.clone(), Changes::default())).collect();
-    for vnode in keys.map(|key| vnode_of(key)).collect::<BTreeSet<_>>() {
+    for vnode in keys.map(|key| layout.partitioner.vnode(key)).collect::<BTreeSet<_>>() {
         let (mut of_vnode, mut key) = (Changes::default(), Vec::new());
         changes.take_back(vnode, &mut of_vnode);
         for (entry, count) in of_vnode.iter() {
@@ -95,7 +95,7 @@ pub fn divide(
     for (position, bytes) in (0..).zip(lookups) {
         let lookup = Lookup::decode(bytes, &layout.rows)?;
         for key in layout.keys(&lookup)? {
-            let Some(wanted) = lane_of(vnode_of(&key)).map(|lane| &mut by_lane[lane]) else { continue };
+            let Some(wanted) = lane_of(layout.partitioner.vnode(&key)).map(|lane| &mut by_lane[lane]) else { continue };
             match wanted.last_mut() {
                 Some(last) if last.position == position => last.keys.push(key),
                 _ => wanted.push(Wanted { position, lookup: lookup.clone(), keys: vec![key] }),
@@ -137,7 +137,7 @@ impl<'a> Store<'a> {
                 (Vec::from_iter(layout.ranges(lookup)), Collector::new(lookup.clone(), layout.rows.clone()));
             let mut reader = Reader { layout, ranges: &ranges, collector, bytes: 0 };
             for key in keys {
-                reader.read(self, Key::new(vnode_of(key), key), &corrections[&key[..]]);
+                reader.read(self, Key::new(layout.partitioner.vnode(key), key), &corrections[&key[..]]);
             }
             read_in_all += reader.bytes;
             if reader.bytes > READ_BYTES_MAX {

@@ -59,6 +59,15 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
         source.add("binary", NONE)
     })?;
 
+    // Every relation was spread over all vnodes.
+    tree.edit("Materialized", |view| view.add("placement", freshet_plan::Placement::BY_HASH))?;
+    tree.edit("Graph", |graph| {
+        use freshet_plan::{NodeId, Placement};
+        let seeds: BTreeMap<NodeId, NodeId> = graph.take("placed_as")?.into_type()?;
+        let placements = seeds.into_iter().map(|(node, seed)| (node, Placement::on_all_vnodes(seed.0)));
+        graph.add("placed_as", BTreeMap::from_iter(placements))
+    })?;
+
     // Views and policies were in UTC.
     for ty in ["Definition", "Policy"] {
         tree.edit(ty, |it| it.add("time_zone", ZoneName::default()))?;

@@ -5,7 +5,7 @@
 //! concatenate, and a receiver need not touch a record until just before its operator does.
 
 use bytes::Bytes;
-use freshet_plan::NodeId;
+use freshet_plan::{NodeId, Placement};
 use freshet_protocol::{Epoch, Rank, Vnode};
 use freshet_rows::{Malformed, key_hash, varint, vnode_of_hash};
 use freshet_scalar::Error;
@@ -81,7 +81,7 @@ impl Payloads {
 /// Where a sending half writes.
 pub struct Outbox<'a> {
     node: NodeId,
-    placed_as: NodeId,
+    placed_as: Placement,
     owners: &'a [Rank],
     local: Option<Vnode>,
     neighbours: Neighbours<'a>,
@@ -110,12 +110,13 @@ impl<'a> Outbox<'a> {
         payloads: &'a mut Payloads,
         errors: &'a mut dyn Errors,
     ) -> Self {
-        Self { node, placed_as: node, owners, local, neighbours: Neighbours::default(), payloads, errors, sent: 0 }
+        let placed_as = Placement::on_all_vnodes(node.0);
+        Self { node, placed_as, owners, local, neighbours: Neighbours::default(), payloads, errors, sent: 0 }
     }
 
-    /// Has [`Outbox::own_vnode`] place keys as it does for another node.
+    /// Without this, the node uses all vnodes, with its id as the seed.
     #[must_use]
-    pub fn placed_as(self, placed_as: NodeId) -> Self {
+    pub fn placed_as(self, placed_as: Placement) -> Self {
         Self { placed_as, ..self }
     }
 
@@ -187,7 +188,12 @@ impl<'a> Outbox<'a> {
     /// Places a key differently for each node, so that many nodes with the same few keys still use all workers.
     #[inline]
     pub fn own_vnode(&self, key: &[u8]) -> Vnode {
-        vnode_of_hash(key_hash(key) ^ u64::from(self.placed_as.0).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+        vnode_of_hash(key_hash(key) ^ u64::from(self.placed_as.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+
+    /// Where the node keeps its keys.
+    pub fn placement(&self) -> Placement {
+        self.placed_as
     }
 
     /// How many workers there are in this generation.

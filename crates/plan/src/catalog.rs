@@ -233,6 +233,8 @@ pub struct Materialized {
     pub key: Option<Vec<usize>>,
     /// The pools that the view is assigned to, sorted. If the list is empty, the view is in the default pool.
     pub pools: Vec<Name>,
+    /// Where the view's rows are kept.
+    pub placement: crate::Placement,
 }
 
 /// A table or a view.

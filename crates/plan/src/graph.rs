@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::kernel::{Dimension, Facts, Kernel};
 use crate::star::{DimensionIndex, FactIndex, StarJoin};
-use crate::{Aggregate, AggregateCall, AggregateFunction, Expr, Op, SortKey, TopN, Type, Value};
+use crate::{Aggregate, AggregateCall, AggregateFunction, Expr, Op, Placement, SortKey, TopN, Type, Value};
 
 /// Identifies a node and its state. An id is never reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,19 +40,19 @@ pub struct Graph {
     pub nodes: BTreeMap<NodeId, Arc<Node>>,
     /// The fingerprint of each node that later views may share.
     pub contents: BTreeMap<NodeId, Fingerprint>,
-    /// A node's id is a part of the hash that places its keys. Each node that has taken over another's state is listed
-    /// here, with the id that it must go on using for that.
-    pub placed_as: BTreeMap<NodeId, NodeId>,
     /// The rewrites that the planner has found to be wanted by too many views. The next `CREATE` need not try them.
     pub crowded: BTreeSet<Fingerprint>,
+    /// Where nodes keep their keys. One that is not listed uses all vnodes, with its id as the seed. One that takes over
+    /// another's state also takes over its placement.
+    pub placed_as: BTreeMap<NodeId, Placement>,
     /// No node so far has had this id, or a greater one.
     pub next: NodeId,
 }
 
 impl Graph {
-    /// The id by which a node places its keys.
-    pub fn placed_as(&self, node: NodeId) -> NodeId {
-        self.placed_as.get(&node).copied().unwrap_or(node)
+    /// Where a node keeps its keys.
+    pub fn placed_as(&self, node: NodeId) -> Placement {
+        self.placed_as.get(&node).copied().unwrap_or(Placement::on_all_vnodes(node.0))
     }
 }
 

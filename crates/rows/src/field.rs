@@ -28,11 +28,13 @@ impl Field {
 
     /// The single byte that encodes NULL. No encoded value begins with `0x00` or `0xff`, whether ascending or
     /// descending.
+    #[inline(always)]
     pub(crate) fn null(self) -> u8 {
         if self.nulls_first { 0x00 } else { 0xff }
     }
 
     /// The mask that every byte of a value is XORed with. Inverting the bytes reverses their order.
+    #[inline(always)]
     pub(crate) fn mask(self) -> u8 {
         if self.descending { 0xff } else { 0x00 }
     }

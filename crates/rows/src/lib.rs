@@ -5,7 +5,7 @@
 //! - [`Changes`] is a sequence of encoded rows with their counts. Results are sent in this form.
 //! - [`lookup`] filters and sorts encoded rows without decoding them.
 //! - [`mod@array`] and [`jsonb`] encode nested values, and [`numeric`] numbers of any length.
-//! - [`vnode_of`] assigns an encoded key to a vnode.
+//! - [`vnode_of`] assigns an encoded key to a vnode, and a [`Partitioner`] keeps small relations on few of them.
 //! - [`encode_slice`] and [`decode_slice`] implement the format in which input batches are stored.
 
 pub mod array;
@@ -18,6 +18,7 @@ mod hash;
 pub mod jsonb;
 pub mod lookup;
 pub mod numeric;
+mod partitioner;
 mod slice;
 mod values;
 pub mod varint;
@@ -28,6 +29,7 @@ pub use codec::{Codec, Rows};
 pub use distinct::Distinct;
 pub use field::Field;
 pub use hash::{key_hash, vnode_of, vnode_of_hash};
+pub use partitioner::Partitioner;
 pub use slice::{decode_slice, encode_slice};
 pub use values::{array_of, data_type, value_at};
 

@@ -21,6 +21,7 @@ mod explain;
 mod kernel;
 pub mod narrowing;
 mod normalize;
+mod placements;
 mod pools;
 mod predicates;
 mod resume;

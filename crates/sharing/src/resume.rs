@@ -101,7 +101,7 @@ pub(crate) struct Site<'a> {
     /// The circuits for after the build and during it. Both have every view's sink, the group's still without an input.
     pub circuit: &'a mut Circuit,
     pub scaffolding: &'a mut Circuit,
-    pub placed_as: &'a mut BTreeMap<NodeId, NodeId>,
+    pub placed_as: &'a mut BTreeMap<NodeId, freshet_plan::Placement>,
     pub next: &'a mut NodeId,
     pub resumed: &'a mut Resumed,
 }

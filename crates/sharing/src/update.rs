@@ -23,6 +23,7 @@ use crate::draft::{Draft, draft};
 use crate::kernel::coverage::{self, Store};
 use crate::narrowing::without_narrowed;
 use crate::normalize;
+use crate::placements::place_aggregates;
 use crate::predicates::{ALTERNATIVES_MAX, alternatives};
 use crate::resume::{Group, Resumable, Site, groups};
 use crate::scaffolding::{erect, narrowest, start, without_gates};
@@ -132,6 +133,7 @@ pub(crate) fn update_team(
 
     let mut circuit = std::mem::take(&mut change.circuit);
     prune(&mut circuit, |_, task| is_live(task));
+    place_aggregates(&circuit, old.graph.next, &mut change.placed_as);
     let build = build.map(|(version, mut scaffolding, seeds)| {
         prune(&mut scaffolding, |id, task| is_live(task) || circuit.contains_key(&id));
         Build { version, graph: change.graph(&scaffolding), seeds }
@@ -160,9 +162,9 @@ pub fn can_merge_stores(catalog: &Catalog, graph: &Graph, stopped: &BTreeSet<Vie
 struct Change {
     circuit: Circuit,
     contents: BTreeMap<NodeId, Fingerprint>,
-    placed_as: BTreeMap<NodeId, NodeId>,
     kernel_ids: BTreeMap<NodeId, NodeId>,
     crowded: BTreeSet<Fingerprint>,
+    placed_as: BTreeMap<NodeId, freshet_plan::Placement>,
     next: NodeId,
 }
 

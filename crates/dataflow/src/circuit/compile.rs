@@ -7,7 +7,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use freshet_kernel::Kernels;
 use freshet_operators::{Built, Input};
-use freshet_plan::{Expr, Graph, Node, NodeId, Op, Selection, Stream, Table, Task, TeamCatalog, Type};
+use freshet_plan::{Expr, Graph, Node, NodeId, Op, Placement, Selection, Stream, Table, Task, TeamCatalog, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Stage, TableId, ViewId};
@@ -145,7 +145,7 @@ impl Compiler<'_> {
         }
         let late = column.map(|column| {
             let source = self.add(NAMELESS, Role::Source(None), 0, Vec::new(), outputs);
-            let bag = Role::Bag(Bag::new(&types, None, None));
+            let bag = Role::Bag(Bag::new(&types, None, None, Placement::BY_HASH));
             let bag =
                 self.add(node_of(self.catalog, Source::Late(id)), bag, 1, vec![Port { vertex: source, index: 0 }], &[]);
             self.circuit.expiring.push((bag, Retention(table.retention)));
@@ -176,7 +176,8 @@ impl Compiler<'_> {
             Task::Op(Op::View(view)) => self.alias(id, Source::View(view)),
             Task::Sink(view) => {
                 let layout = IndexLayout::of(self.catalog, Source::View(view));
-                let bag = Bag::new(self.types(inputs[0]), self.key(Source::View(view)), layout);
+                let placement = self.catalog.placement(Source::View(view));
+                let bag = Bag::new(self.types(inputs[0]), self.key(Source::View(view)), layout, placement);
                 let sink = self.add(node_of(self.catalog, Source::View(view)), Role::Bag(bag), deeper, inputs, &[]);
                 self.circuit.vertices[sink].view = Some(view);
                 self.circuit.vertices[sink].history = self.catalog.views[&view].index.is_none().then_some(view);
@@ -282,7 +283,9 @@ impl Compiler<'_> {
         };
         let gate = match logged {
             Some(_) => Gate::Logged { is_open: !self.circuit.is_restoring },
-            None => Gate::Stored { source, placer: Placer::new(&types, self.key(source)) },
+            None => {
+                Gate::Stored { source, placer: Placer::new(&types, self.key(source), self.catalog.placement(source)) }
+            }
         };
         let stage = self.circuit.vertices[input.vertex].stage;
         let vertex = self.add(id, Role::Gate(gate), stage, vec![input], &[types]);

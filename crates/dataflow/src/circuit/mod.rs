@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use freshet_operators::{Operator, Transform, Wake};
-use freshet_plan::{Graph, NodeId, Op, Seed, Stream, Table, Task, TeamCatalog, Type};
+use freshet_plan::{Graph, NodeId, Op, Placement, Seed, Stream, Table, Task, TeamCatalog, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::stop::Culprit;
@@ -144,7 +144,7 @@ pub struct Vertex {
     /// Names its state and its records.
     pub node: NodeId,
     /// As [`Graph::placed_as`].
-    pub placed_as: NodeId,
+    pub placed_as: Placement,
     pub stage: usize,
     pub inputs: Vec<Port>,
     pub outputs: Vec<Output>,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_limits::{adjust_held_bytes, held_bytes};
 use freshet_operators::{Neighbours, Outbox, Pairing, Payloads};
-use freshet_plan::NodeId;
+use freshet_plan::{NodeId, Placement};
 use freshet_protocol::engine::Layout;
 use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::work::Work;
@@ -143,7 +143,7 @@ impl Flight {
     pub(super) fn send(
         &mut self,
         layout: &Layout,
-        (node, placed_as): (NodeId, NodeId),
+        (node, placed_as): (NodeId, Placement),
         input: Option<usize>,
         stage: usize,
         write: impl FnOnce(&mut Outbox),

@@ -15,6 +15,7 @@ use freshet_limits::interruption_point;
 use freshet_operators::{
     ChangeId, Context, Emit, Errors, Outbox, OverBudget, Pairing, Record, Records, StepSize, Wake, Watermarks,
 };
+use freshet_plan::Placement;
 use freshet_protocol::Vnode;
 use freshet_protocol::engine::Layout;
 use freshet_protocol::step::Fuel;
@@ -191,7 +192,7 @@ impl<'a> Run<'a> {
         self.check_batches()?;
         let raised = std::mem::take(&mut self.flight.raised);
         if !raised.is_empty() {
-            self.flight.send(self.layout, (ledger::NODE, ledger::NODE), None, circuit.depth(), |outbox| {
+            self.flight.send(self.layout, (ledger::NODE, Placement::BY_HASH), None, circuit.depth(), |outbox| {
                 raised.send(circuit, outbox)
             });
         }

@@ -178,7 +178,9 @@ impl Run<'_> {
         }
         if !due.is_empty() {
             let node = unfinished::node(self.flight.epoch);
-            self.flight.send(self.layout, (node, node), None, stage + 1, |outbox| outbox.send(Vnode::SHARED, &[]));
+            self.flight.send(self.layout, (node, freshet_plan::Placement::BY_HASH), None, stage + 1, |outbox| {
+                outbox.send(Vnode::SHARED, &[])
+            });
             self.flight.is_behind = true;
         }
         self.flight.fuel_left = self.flight.fuel;

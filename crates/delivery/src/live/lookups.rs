@@ -12,8 +12,8 @@ use freshet_live::{Arrangement, Probe, Query};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, Found, OnError, Question, Reply, Source, ViewError};
 use freshet_protocol::{Epoch, TeamId, Vnode};
+use freshet_rows::Changes;
 use freshet_rows::lookup::{Collected, Collector, Lookup, Visible};
-use freshet_rows::{Changes, vnode_of};
 use freshet_uplink::{Contents, Unread};
 use tokio::sync::oneshot;
 
@@ -143,7 +143,8 @@ impl Shared {
         })?;
         let place = Place { source: best.stored_in, teams: best.route.teams().collect(), on_error };
         let encoded = Bytes::from(asked.encode());
-        let vnodes: Vec<Vnode> = best.layout.keys(&asked)?.iter().map(|key| vnode_of(key)).collect();
+        let vnodes: Vec<Vnode> =
+            best.layout.keys(&asked)?.iter().map(|key| best.layout.partitioner.vnode(key)).collect();
         let (epoch, parts) = loop {
             let (reply, parts) = oneshot::channel();
             let request = KeyRequest {

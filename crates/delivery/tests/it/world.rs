@@ -153,6 +153,7 @@ fn catalog() -> Catalog {
         created: CatalogVersion(1),
         index: None,
         materialized: Some(Materialized {
+            placement: freshet_plan::Placement::BY_HASH,
             pools: Vec::new(),
             plan: Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: TYPES.into() }.into(),
             key: (id % 2 == 0).then(|| vec![0]),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, BooleanArray};
 use foldhash::fast::FixedState;
 use freshet_plan::Value;
-use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, varint};
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, Partitioner, varint};
 use freshet_state::Update;
 use indexmap::IndexMap;
 
@@ -38,8 +38,9 @@ impl Distinct {
 impl Operator for Distinct {
     fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
         let records = batch.columns[0].as_binary::<i32>();
+        let partitioner = Partitioner::new(outbox.placement(), self.key.fields());
         for record in (0..batch.len()).map(|row| records.value(row)) {
-            outbox.send(outbox.own_vnode(take_bytes(&mut &*record)), &[record]);
+            outbox.send(partitioner.vnode(take_bytes(&mut &*record)), &[record]);
         }
     }
 

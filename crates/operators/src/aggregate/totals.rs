@@ -4,8 +4,7 @@ use std::hash::BuildHasher;
 
 use arrow::array::AsArray;
 use foldhash::fast::FixedState;
-use freshet_protocol::{VNODES, Vnode};
-use freshet_rows::{BATCH_ROWS_MAX, Batch, varint};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Partitioner, varint};
 use freshet_state::{Key, Map, Tables, Update, compare};
 use hashbrown::HashTable;
 
@@ -55,15 +54,12 @@ impl Operator for Totals {
 
     fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
         let records = batch.columns[0].as_binary::<i32>();
-        // An aggregate with rankings keeps its groups in the vnodes from this one on.
-        let origin = self.rankings.first().map(|_| outbox.own_vnode(&[]));
+        let partitioner = Partitioner::new(outbox.placement(), self.schema.key.fields());
         for record in (0..batch.len()).map(|row| records.value(row)) {
             let key = take_bytes(&mut &*record);
-            let mut vnode = outbox.own_vnode(key);
-            if let Some(origin) = origin {
-                let salts = if key.len() <= SHORT_KEY_BYTES { self.salts.min(SHORT_KEY_SALTS) } else { self.salts };
-                vnode = Vnode(((origin.index() + vnode.index() % salts) % VNODES) as u16);
-            }
+            let salts = if key.len() <= SHORT_KEY_BYTES { self.salts.min(SHORT_KEY_SALTS) } else { self.salts };
+            let vnode =
+                if self.rankings.is_empty() { partitioner.vnode(key) } else { partitioner.vnode_within(key, salts) };
             outbox.send(vnode, &[record]);
         }
     }

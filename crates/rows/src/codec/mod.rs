@@ -11,7 +11,7 @@
 
 mod decode;
 mod encode;
-mod scalar;
+pub(crate) mod scalar;
 
 use arrow::array::ArrayRef;
 use freshet_plan::{Type, Value};

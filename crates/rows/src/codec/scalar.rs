@@ -20,8 +20,8 @@ const SMALL_MAX: u8 = 221;
 /// A larger integer begins with this plus its length in bytes.
 const LARGE_BASE: u8 = SMALL_BASE + SMALL_MAX;
 const PRESENT: u8 = 0x01;
-const TEXT_END: u8 = 0x01;
-const TEXT_SHIFT: u8 = 2;
+pub const TEXT_END: u8 = 0x01;
+pub const TEXT_SHIFT: u8 = 2;
 const DAY_MICROS: i128 = 86_400_000_000;
 
 #[inline(always)]

@@ -1,9 +1,10 @@
 //! How workers store the rows of a view, an index or a keyed table, and which part of them a lookup has to read.
 
-use freshet_plan::{Catalog, Type};
+use freshet_plan::{Catalog, Placement, Type};
 use freshet_protocol::results::Source;
 
 use super::{Lookup, RowLayout, is_comparable, successor};
+use crate::{Field, Partitioner};
 
 /// A lookup that names more keys than this is cheaper as a scan.
 const KEYS_MAX: usize = 4096;
@@ -17,6 +18,8 @@ pub struct IndexLayout {
     pub rows: RowLayout,
     pub key: Vec<usize>,
     pub sorted: Vec<usize>,
+    /// Finds the vnode of a key.
+    pub partitioner: Partitioner,
 }
 
 /// The part of one key's entries that a lookup reads, and in which direction.
@@ -59,7 +62,12 @@ impl IndexLayout {
         };
         let types: Vec<Type> = columns.iter().map(|column| column.ty).collect();
         let is_usable = !key.is_empty() && key.iter().chain(&sorted).all(|column| is_comparable(types[*column]));
-        is_usable.then(|| IndexLayout { rows: RowLayout::new(&types), key, sorted })
+        is_usable.then(|| IndexLayout::new(&types, key, sorted, catalog.placement(source)))
+    }
+
+    pub(super) fn new(types: &[Type], key: Vec<usize>, sorted: Vec<usize>, placement: Placement) -> IndexLayout {
+        let fields: Vec<Field> = key.iter().map(|column| Field::key(types[*column])).collect();
+        IndexLayout { rows: RowLayout::new(types), key, sorted, partitioner: Partitioner::new(placement, &fields) }
     }
 
     /// Appends what is stored for a row under its key: the `sorted` columns, and then the whole row.
@@ -132,8 +140,7 @@ mod tests {
 
     #[test]
     fn lookup_fills_workers() {
-        let layout =
-            IndexLayout { rows: RowLayout::new(&[Type::Text, Type::Int4]), key: vec![0, 1], sorted: Vec::new() };
+        let layout = IndexLayout::new(&[Type::Text, Type::Int4], vec![0, 1], Vec::new(), Placement::BY_HASH);
         let keys = |name_bytes: usize, numbers: u16| {
             let values = [vec![vec![b'x'; name_bytes]], (0..numbers).map(|n| n.to_be_bytes().to_vec()).collect()];
             let conditions = (0..).zip(values).map(|(column, values)| Condition { column, test: Test::OneOf(values) });

@@ -55,7 +55,6 @@ mod tests {
     use freshet_plan::Type;
 
     use super::*;
-    use crate::lookup::RowLayout;
 
     #[test]
     fn hidden_key_by_time() {
@@ -65,7 +64,8 @@ mod tests {
         // `Some(true)` if the reader's conditions are asked, and `Some(false)` if only the policy's are.
         let asks = |conditions: &[Condition], is_partial, key: &[usize], sorted: &[usize]| {
             let visible = Visible { conditions: conditions.to_vec(), is_partial };
-            let layout = IndexLayout { rows: RowLayout::new(&[Type::Int4; 3]), key: key.into(), sorted: sorted.into() };
+            let layout =
+                IndexLayout::new(&[Type::Int4; 3], key.into(), sorted.into(), freshet_plan::Placement::BY_HASH);
             let mut lookup = visible.lookup();
             lookup.conditions.extend([is(id, 7), is(owner, 9)]);
             let asked = visible.confine(&lookup, &layout)?;

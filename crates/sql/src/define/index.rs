@@ -58,7 +58,12 @@ impl Definer<'_> {
             columns,
             reads: vec![relation],
             created: self.catalog.version,
-            materialized: Some(Materialized { plan: plan.into(), key: None, pools }),
+            materialized: Some(Materialized {
+                plan: plan.into(),
+                key: None,
+                pools,
+                placement: freshet_plan::Placement::BY_HASH,
+            }),
             index: Some(indexed.to_vec()),
         })
     }

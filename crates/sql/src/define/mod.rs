@@ -4,6 +4,7 @@
 mod alter;
 mod history;
 mod index;
+mod placement;
 mod policy;
 pub mod policy_indexes;
 mod pools;
@@ -239,6 +240,7 @@ impl<'a> Definer<'a> {
             reads,
             created: self.catalog.version,
             materialized: optimized.map(|optimized| Materialized {
+                placement: placement::of_new_view(self.catalog, &optimized.plan, predecessor),
                 plan: optimized.plan.into(),
                 key: optimized.key,
                 pools,

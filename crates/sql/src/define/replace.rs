@@ -109,6 +109,7 @@ impl Definer<'_> {
         }
         let mut materialized = old.materialized.clone();
         if let Some((materialized, optimized)) = materialized.as_mut().zip(bound.optimized) {
+            materialized.placement = super::placement::of_new_view(self.catalog, &optimized.plan, Some(&old));
             materialized.plan = optimized.plan.into();
             materialized.key = optimized.key;
         }

@@ -1,0 +1,58 @@
+//! Over how many vnodes an operator or a view spreads its keys.
+//!
+//! Every worker that owns some of a relation's vnodes is called for it in each epoch, and that call costs as much as some tens
+//! of rows. So a small relation belongs on few vnodes, however many workers there are. `freshet_rows::Partitioner` finds the
+//! vnode of a key.
+
+use freshet_protocol::VNODES;
+use freshet_protocol::results::Source;
+use serde::{Deserialize, Serialize};
+
+use crate::Catalog;
+
+/// The relations that are computed from one table use about this many vnodes between them, at least.
+const SHARED_VNODES: usize = 512;
+
+/// It is chosen when the state is first built, and can never change after that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// A part of the hash, so that many relations with the same few keys still use all workers.
+    pub seed: u32,
+    /// Keys of which there can be only few are on this many vnodes. It is a power of two.
+    pub vnodes_min: u16,
+    /// Keys of which there can be very many are on this many. It is a power of two.
+    pub vnodes_max: u16,
+}
+
+impl Placement {
+    /// That of tables and indexes, and of all views of format 2.
+    pub const BY_HASH: Self = Self::on_all_vnodes(0);
+
+    pub const fn on_all_vnodes(seed: u32) -> Self {
+        Self { seed, vnodes_min: VNODES as u16, vnodes_max: VNODES as u16 }
+    }
+
+    /// For a relation that is known to have few rows.
+    pub const fn on_one_vnode(seed: u32) -> Self {
+        Self { seed, vnodes_min: 1, vnodes_max: 1 }
+    }
+
+    /// For one of so many relations that are computed from the same table. The more they are, the smaller is the share of the
+    /// work that any one of them can have, and the fewer vnodes does it need for the workers' loads to be even.
+    pub fn one_of(relations: usize, seed: u32) -> Self {
+        let vnodes_min =
+            if relations <= 2 { VNODES } else { (SHARED_VNODES / relations).next_power_of_two().min(VNODES) };
+        Self { vnodes_min: vnodes_min as u16, ..Self::on_all_vnodes(seed) }
+    }
+}
+
+impl Catalog {
+    /// Where a relation's rows are kept.
+    pub fn placement(&self, source: Source) -> Placement {
+        let Source::View(view) = source else { return Placement::BY_HASH };
+        self.views
+            .get(&view)
+            .and_then(|view| view.materialized.as_ref())
+            .map_or(Placement::BY_HASH, |view| view.placement)
+    }
+}
