@@ -64,6 +64,7 @@ nav:
       - docs/explanation/how-it-works.md
       - docs/explanation/query-costs.md
       - docs/explanation/plans.md
+      - docs/explanation/teams.md
       - docs/explanation/memory-and-disk.md
       - docs/explanation/stops.md
       - docs/explanation/benchmarks.md

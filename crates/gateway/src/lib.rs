@@ -114,6 +114,7 @@ pub struct Parts {
     /// Why there is no leader, if the store says.
     complaint: watch::Sender<Option<String>>,
     lags: metrics::Lags,
+    teams_from_workers: usize,
 }
 
 impl Deref for Gateway {
@@ -158,9 +159,10 @@ impl Gateway {
             followers: Default::default(),
             complaint: Default::default(),
             lags: Default::default(),
+            teams_from_workers: options.teams_from_workers,
         };
         let gateway = Gateway(parts.into());
-        let (replans, teams_from_workers) = (options.replans, options.teams_from_workers);
+        let replans = options.replans;
         (gateway.clone(), async move {
             // Apart, so that waking a crowd of subscribers never delays an acknowledgement.
             let mut tasks = tokio::task::JoinSet::new();
@@ -170,7 +172,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().watch_jwt_keys());
             tasks.spawn(gateway.clone().sample_lag());
             tasks.spawn(gateway.clone().finish_moves());
-            tasks.spawn(gateway.clone().organize_teams(teams_from_workers));
+            tasks.spawn(gateway.clone().organize_teams());
             tasks.spawn(gateway.clone().replan_views(replans));
             tasks.spawn(gateway.clone().watch_swaps());
             tasks.spawn(gateway.clone().watch_policies());

@@ -266,6 +266,8 @@ pub enum Cause {
     Recovered,
     /// The worker had more load or state than the others, or much less.
     Skew,
+    /// The worker has been dealt to another team.
+    Team,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

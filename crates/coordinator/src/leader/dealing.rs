@@ -111,9 +111,15 @@ impl Leader {
         };
         let has_other_seat =
             |worker: &&Name| is_first && self.crews_of(pool).skip(1).any(|other| other.is_connected(worker));
+        let others = self.crews_of(pool).filter(|other| other.id != crew.id);
         Deal {
             elsewhere: names().filter(|worker| !dealer.deals(worker, &crew.id) && !is_lent(worker)).cloned().collect(),
-            transferred: dealer.transferred.clone(),
+            transferred: others
+                .flat_map(|other| &self.ledger.replica(&other.id).members.workers)
+                .map(|member| &member.name)
+                .chain(&dealer.transferred)
+                .cloned()
+                .collect(),
             still_serving: names().filter(has_other_seat).cloned().collect(),
         }
     }

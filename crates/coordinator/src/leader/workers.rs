@@ -132,7 +132,7 @@ impl Crew {
                 self.changing_members = false;
                 let changes = self.steering.catch_up.as_ref().map_or(&[][..], |catch_up| &catch_up.rebalances);
                 self.tracer.generation_began(now, changes);
-                if changes.iter().any(|change| change.cause == Cause::Skew) {
+                if changes.iter().any(|change| change.cause == Cause::Team) {
                     // The team may have given views away, so its earlier load says nothing.
                     self.sizing = Sizing::new(now);
                 }

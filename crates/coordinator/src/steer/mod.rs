@@ -301,8 +301,7 @@ impl Steering {
 
     fn advance_move(&mut self, now: Instant, ledger: &ReplicaLedger, may_pause: bool, lags: bool) {
         let wanted = || self.doctor.wanted(now, &self.roster, ledger.members);
-        let must_yield =
-            |target: &Target| target.is_for_skew(ledger.members) && !Target::is_met(ledger.members, &wanted());
+        let must_yield = |target: &Target| target.is_for_skew() && !Target::is_met(ledger.members, &wanted());
         let is_off = |moving: &mut Move| {
             !moving.target.is_possible(now, &self.roster) || moving.last_epoch.is_none() && must_yield(&moving.target)
         };
@@ -366,7 +365,7 @@ impl Steering {
             let cause = |known: &Known| match known {
                 _ if known.progress.draining => Cause::Leave,
                 _ if self.roster.is_dealt(known) => Cause::Slow,
-                _ => Cause::Skew,
+                _ => Cause::Team,
             };
             let target = Target::new(ledger.members, wanted, Vec::new(), cause, &self.roster);
             self.begin_move(now, ledger, target, steps_back);

@@ -119,7 +119,7 @@ impl Known {
 pub struct Deal {
     /// The workers that are meant for other teams.
     pub elsewhere: BTreeSet<Name>,
-    /// The workers that come from another team, and so join for the sake of the load.
+    /// The workers that are members of other teams or come from one, and so are not new to the pool.
     pub transferred: BTreeSet<Name>,
     /// For a first team: the workers whose processes must not exit yet, since they serve other teams.
     pub still_serving: BTreeSet<Name>,

@@ -120,7 +120,7 @@ impl Target {
         let names: BTreeSet<Name> = names.into_iter().collect();
         let new = workers.iter().filter(|worker| !names.contains(&worker.name)).map(|worker| {
             let recovered = roster.process(worker).is_some_and(|known| known.speed.was_ever_slow());
-            let cause = if roster.deal.transferred.contains(&worker.name) { Cause::Skew } else { Cause::Join };
+            let cause = if roster.deal.transferred.contains(&worker.name) { Cause::Team } else { Cause::Join };
             (if recovered { Cause::Recovered } else { cause }, worker.name.clone())
         });
         let changes = gone.chain(new).collect();
@@ -140,8 +140,8 @@ impl Target {
     }
 
     /// Whether it only evens out the load, which can wait for any change of members.
-    pub fn is_for_skew(&self, before: &Members) -> bool {
-        self.changes.iter().any(|(cause, _)| *cause == Cause::Skew) && self.workers == before.workers
+    pub fn is_for_skew(&self) -> bool {
+        self.changes.iter().any(|(cause, _)| *cause == Cause::Skew)
     }
 
     pub fn is_met(members: &Members, wanted: &[Identity]) -> bool {
@@ -203,7 +203,7 @@ impl Target {
             cause: *cause,
             worker: worker.clone(),
             vnodes_moved: match cause {
-                Cause::Skew if self.is_for_skew(before) => self.moves(before).count() as u16,
+                Cause::Skew => self.moves(before).count() as u16,
                 _ => moved.get(worker).copied().unwrap_or(0),
             },
             bytes_moved: 0,

@@ -139,6 +139,7 @@ impl Gateway {
             let epoch = self.wait_for_copies(&before.catalog).await.map_or(epoch, |copied| copied.max(epoch));
             let epoch = self.until_resumed(&defined.resumed, epoch).await?;
             let epoch = epoch.max(self.resume_each(running, &defined.to_resume).await?);
+            self.wait_for_teams(&before.catalog).await;
             let epoch = self.index_policies_soon(running).await.map_or(epoch, |indexed| indexed.max(epoch));
             self.resume_indexes(running, &defined.resumed)
                 .await

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use freshet_delivery::Version;
 use freshet_plan::{Catalog, GivenUp, Move, Outcome, Purpose, Replica, View};
 use freshet_protocol::gateway::{BuildChanges, Sealed, TeamRules};
 use freshet_protocol::status::{ClusterState, Status, TeamStatus, Usage, WorkerState, WorkerStatus};
@@ -28,6 +29,8 @@ use crate::{Error, Gateway, Kind, Result};
 const OLD_POOL_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Other gateways have this long to hear the same from both pools.
 const HANDOVER_GRACE: Duration = Duration::from_secs(1);
+/// Every catalog costs all workers a pause, so moves that are due wait this long after the last one for the others.
+const GATHERING_MAX: Duration = Duration::from_secs(5);
 /// A team takes a view over from another once it is at most this far behind that one.
 const HANDOVER_LAG_MAX: Duration = Duration::from_millis(250);
 /// How long a pool has to lift an old stop. Even an idle pool takes several checkpoints in this time.
@@ -293,7 +296,7 @@ impl Gateway {
             let moving: BTreeSet<ViewId> = departures(&version.catalog).into_iter().map(|(view, _)| view).collect();
             let moves: Vec<_> =
                 moving.into_iter().map(|view| (view, version.catalog.replicas(view).to_vec())).collect();
-            if !moves.is_empty() && !self.finish(&version.catalog, moves).await {
+            if !moves.is_empty() && !self.finish(&version, moves).await {
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
@@ -302,13 +305,14 @@ impl Gateway {
     }
 
     /// Ends those of the moves that are due, and tells whether those were all.
-    async fn finish(&self, catalog: &Catalog, moves: Vec<(ViewId, Vec<Replica>)>) -> bool {
-        let (count, stopped) = (moves.len(), self.stopped(catalog));
+    async fn finish(&self, version: &Version, moves: Vec<(ViewId, Vec<Replica>)>) -> bool {
+        let (count, stopped) = (moves.len(), self.stopped(&version.catalog));
         let due: Vec<_> = moves
             .into_iter()
             .filter(|(view, replicas)| self.has_arrived(replicas) && !would_stop(*view, replicas, &stopped))
             .collect();
-        if due.is_empty() {
+        let since = self.uplink.cluster().at_or_after(version.since).map(|sealed| sealed.time).unwrap_or_default();
+        if due.is_empty() || due.len() < count && self.uplink.now().since(since) < GATHERING_MAX {
             return false;
         }
         let handover = async {

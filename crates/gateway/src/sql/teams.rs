@@ -5,17 +5,43 @@ use std::time::Duration;
 use freshet_plan::{Catalog, TeamPhase};
 use freshet_protocol::TeamId;
 use freshet_sharing::Organizer;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Planner;
 use crate::{Gateway, Result};
 
-const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// A request that adds so many views waits for their teams, for at most this long.
+const MANY_VIEWS: usize = 100;
+const SPLIT_WAIT_MAX: Duration = Duration::from_secs(15);
 
 impl Gateway {
-    /// It never returns. A pool has teams from so many workers on.
-    pub(crate) async fn organize_teams(self, from_workers: usize) {
-        let mut organizer = Organizer::new(from_workers);
+    /// A request that makes many views is most likely followed by their load, which one team might not keep up with. So it
+    /// returns only once the teams that it calls for are at work. `before` is the catalog that it began from.
+    pub(super) async fn wait_for_teams(&self, before: &Catalog) {
+        let (organizer, held) = (Organizer::new(self.teams_from_workers), self.delivery.catalogs().held());
+        if held.catalog.views.len() < before.views.len() + MANY_VIEWS {
+            return;
+        }
+        let is_splitting = || {
+            let (organizer, status) = (organizer.clone(), self.uplink.cluster().status().cloned());
+            async move {
+                let Some(status) = status.filter(|status| organizer.is_needed(status)) else { return Ok(false) };
+                let (version, now) = (self.delivery.catalogs().newest().await?, self.uplink.now());
+                self.sql.replanning.run(move || Ok(organizer.is_splitting(now, &version.catalog, &status))).await
+            }
+        };
+        let wait = async {
+            while is_splitting().await.unwrap_or(false) {
+                sleep(REVIEW_INTERVAL).await;
+            }
+        };
+        timeout(SPLIT_WAIT_MAX, wait).await.ok();
+    }
+
+    /// It never returns.
+    pub(crate) async fn organize_teams(self) {
+        let mut organizer = Organizer::new(self.teams_from_workers);
         loop {
             sleep(REVIEW_INTERVAL).await;
             if let Err(error) = self.regroup_if_due(&mut organizer).await {

@@ -124,11 +124,13 @@ pub struct Organizer {
     from_workers: usize,
     /// By pool: how long the change that is due must wait, and since when it has.
     due: BTreeMap<Name, (Duration, Timestamp)>,
+    /// The catalog of the last review.
+    version: CatalogVersion,
 }
 
 impl Organizer {
     pub fn new(from_workers: usize) -> Organizer {
-        Organizer { from_workers, due: BTreeMap::new() }
+        Organizer { from_workers, due: BTreeMap::new(), version: CatalogVersion(0) }
     }
 
     /// A quick test that spares small clusters the [review](Self::review).
@@ -138,9 +140,23 @@ impl Organizer {
             || status.teams.iter().any(|team| !team.name.is_first())
     }
 
+    /// Whether some pool is about to split teams off, or is doing so.
+    pub fn is_splitting(&self, now: Timestamp, catalog: &Catalog, status: &Status) -> bool {
+        status.teams.iter().filter(|team| team.name.is_first()).any(|first| {
+            let pool = Pool::new(catalog, status, first, self.from_workers);
+            let is_split = |(step, _): (Step, _)| matches!(step, Step::Split(_)) && pool.is_ready_for(&step);
+            let is_shedding_workers = pool.workers.iter().any(|worker| worker.teams.len() > 1)
+                && pool.workers.len() >= self.from_workers
+                || pool.statuses().any(|team| team.is_in_transit);
+            now >= catalog.pools.teams.resting_until && pool.due_step().is_some_and(is_split)
+                || pool.teams().any(|(_, team)| matches!(team.phase, TeamPhase::Starting { .. }) || is_shedding_workers)
+        })
+    }
+
     pub fn review(&mut self, now: Timestamp, catalog: &Catalog, status: &Status) -> Option<Regrouping> {
         let (before, resting_until) = (std::mem::take(&mut self.due), catalog.pools.teams.resting_until);
-        let mut chosen = None;
+        let (mut chosen, is_new_catalog) =
+            (None, std::mem::replace(&mut self.version, catalog.version) != catalog.version);
         for first in status.teams.iter().filter(|team| team.name.is_first()) {
             let pool = Pool::new(catalog, status, first, self.from_workers);
             let name = Name::from(pool.name);
@@ -150,7 +166,11 @@ impl Organizer {
                 return Some(regrouping(step, now + REST));
             }
             let Some((step, patience)) = pool.due_step() else { continue };
-            let since = before.get(&name).filter(|(waited_for, _)| *waited_for == patience).map_or(now, |it| it.1);
+            let starts_anew = is_new_catalog && matches!(step, Step::Split(_));
+            let since = before
+                .get(&name)
+                .filter(|(waited_for, _)| *waited_for == patience && !starts_anew)
+                .map_or(now, |it| it.1);
             if now.since(since) >= patience && now >= resting_until && pool.is_ready_for(&step) {
                 chosen = Some(regrouping(step, resting_until));
             }
