@@ -265,22 +265,34 @@ impl Shared {
     fn write(&self, root: File, path: &str, payload: &PutPayload, demand: Demand, replaces: bool) -> io::Result<bool> {
         let bulky = [(Kind::Segment, "batches"), (Kind::State, "checkpoints")];
         let (space, bytes) = (Space::of(&root)?, payload.content_length() as u64 + demand.following);
-        if let Some((kind, what)) = bulky.into_iter().find(|(kind, _)| path.starts_with(kind.folder()))
+        let bulk = bulky.into_iter().find(|(kind, _)| path.starts_with(kind.folder()));
+        let refusal = |what| io::Error::other(format!("No space left on device for {what}"));
+        if let Some((kind, what)) = bulk
             && (kind == Kind::Segment && space.lacks_inodes
                 || !leaves_reserve(kind, demand.frees_room, bytes, space.usable(), space.total))
         {
-            return Err(io::Error::other(format!("No space left on device for {what}")));
+            return Err(refusal(what));
         }
+        // Other workers may have been promised the same room. Whoever then finds too little left gives its part back.
+        let keeps_floor = || match bulk {
+            Some((Kind::State, what)) if space.free < AMPLE_BYTES => {
+                let left = Space::of(&root)?;
+                leaves_reserve(Kind::State, demand.frees_room, 0, left.usable(), left.total)
+                    .then_some(())
+                    .ok_or_else(|| refusal(what))
+            }
+            _ => Ok(()),
+        };
         space.make_room(&root, bytes);
         let (folder, name) = match path.split_once('/') {
             Some((folder, name)) => (self.folder(&root, folder)?, name),
-            None => (root, path),
+            None => (root.try_clone()?, path),
         };
         let draft = format!("{name}{DRAFT_MARK}{}", rand::random::<u64>());
         let mut file = open_in(&folder, &draft, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
         let written = payload.iter().try_for_each(|piece| file.write_all(piece)).and_then(|()| (self.sync)(&file));
         drop(file);
-        let named = written.and_then(|()| match replaces {
+        let named = written.and_then(|()| keeps_floor()).and_then(|()| match replaces {
             true => Ok(renameat(&folder, &draft, &folder, name)?),
             false => Ok(linkat(&folder, &draft, &folder, name, AtFlags::empty())?),
         });
