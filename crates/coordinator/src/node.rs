@@ -102,6 +102,8 @@ impl Node {
         let (collecting, compacting, paging) = (Fuse::terminated(), Fuse::terminated(), Fuse::terminated());
         let reading = Fuse::terminated();
         pin_mut!(collecting, compacting, paging, reading);
+        // A store that throttles gets fewer entries, with more batches in each.
+        let mut append_at = Instant::now();
         let mut compact_at = Instant::now() + collect_interval;
         let mut collector = Some(Collector::new(self.log.clone(), orphan_epochs));
         let (mut collect_began, mut collect_at) = (Instant::now(), Instant::now() + collect_interval);
@@ -124,7 +126,8 @@ impl Node {
                         (leader.usage, leader.store_trouble) = ((self.usage)(&store), store.trouble());
                         leader.bookmark_trouble = store.bookmark_trouble(&self.config.name);
                     }
-                    if appending.is_terminated() && let Some(entry) = leader.propose(now, self.clock.now()) {
+                    if appending.is_terminated() && now >= append_at && let Some(entry) = leader.propose(now, self.clock.now()) {
+                        append_at = now + store.pace();
                         let (log, position) = (self.log.clone(), leader.ledger().position());
                         appending = async move { Ok(log.append(position, &entry).await?.then_some(entry)) }.boxed().fuse();
                     }

@@ -144,7 +144,7 @@ async fn follow(
                 return Ok((std::mem::take(ledger), nonce));
             }
         }
-        _ = timeout(FOLLOW_INTERVAL, dead.changed()).await;
+        _ = timeout(FOLLOW_INTERVAL.max(log.store.pace()), dead.changed()).await;
     }
 }
 

@@ -149,6 +149,18 @@ impl Store {
         self.0.writes.trouble().or_else(|| self.0.reads.trouble())
     }
 
+    /// The time to leave between requests whose work can be gathered into fewer. It is zero unless the store has lately
+    /// said that it gets too many.
+    pub fn pace(&self) -> Duration {
+        self.0.writes.pace().max(self.0.reads.pace())
+    }
+
+    /// For how long a bucket has answered no read, although one is overdue and has been sent again. A directory's reads
+    /// are not sent again, so one that is late says nothing.
+    pub fn silence(&self) -> Duration {
+        if self.is_directory() { Duration::ZERO } else { self.0.reads.silence() }
+    }
+
     /// The latest error, if all writes have failed for this long. A write that is only slow has not failed.
     pub fn write_failure(&self, duration: Duration) -> Option<String> {
         self.0.writes.trouble_for(duration)

@@ -27,6 +27,9 @@ const BYTES_PER_SECOND_SLOWEST: f64 = 10e3;
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(5);
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// The longest [`Lane::pace`], which is reached when half of the requests are throttled. It ends this long after the last.
+const PACE_MAX: Duration = Duration::from_millis(500);
+const PACED_FOR: Duration = Duration::from_secs(4);
 
 /// The retry policy and the statistics for one kind of request, reads or writes, whose latencies are similar.
 pub(crate) struct Lane {
@@ -37,25 +40,56 @@ pub(crate) struct Lane {
 #[derive(Default)]
 struct Record {
     requests: u64,
-    /// When each request in flight began, oldest first. A request holds its own entry, so some of these have ended.
-    open: Vec<Weak<Instant>>,
+    /// The requests in flight, oldest first. A request holds its own entry, so some of these have ended.
+    open: Vec<Weak<Open>>,
     /// A moving average of the latency of successful attempts, less the extra time for their size.
     typical: Duration,
     trouble: Option<String>,
     /// The first and the last failure since the last success. An attempt that is retried with more time is not counted.
     failures: Option<(Instant, Instant)>,
+    /// A moving average of the share of the attempts that were throttled.
+    throttled_share: f64,
+    /// When the last of those was, and the pace that it left.
+    throttled: Option<(Instant, Duration)>,
+    succeeded: Option<Instant>,
+}
+
+/// A request in flight.
+struct Open {
+    began: Instant,
+    /// The extra time for its size.
+    allowance: Duration,
+}
+
+/// Whether the store has answered that it gets too many requests. Its client tells the status only in this text.
+fn is_throttling(error: &str) -> bool {
+    ["status code: 503", "status code: 429"].iter().any(|status| error.contains(status))
 }
 
 impl Record {
     /// Returns how many requests are in flight with this one.
-    fn add_open(&mut self, began: &Arc<Instant>) -> u32 {
+    fn add_open(&mut self, open: &Arc<Open>) -> u32 {
         self.open.retain(|request| request.strong_count() > 0);
-        self.open.push(Arc::downgrade(began));
+        self.open.push(Arc::downgrade(open));
         self.open.len() as u32
     }
 
     fn oldest_open(&self) -> Option<Instant> {
-        self.open.iter().find_map(Weak::upgrade).map(|began| *began)
+        self.open.iter().find_map(Weak::upgrade).map(|open| open.began)
+    }
+
+    fn note_answer(&mut self, is_throttled: bool) {
+        self.throttled_share = (self.throttled_share * 7.0 + f64::from(is_throttled)) / 8.0;
+        if is_throttled {
+            let wanted = PACE_MAX.mul_f64((self.throttled_share * 2.0).min(1.0));
+            self.throttled = Some((Instant::now(), wanted.max(self.pace())));
+        }
+    }
+
+    /// It shrinks steadily, so that the rate of requests comes back to the quota from below.
+    fn pace(&self) -> Duration {
+        let left = |since: Instant| PACED_FOR.saturating_sub(since.elapsed()).div_duration_f64(PACED_FOR);
+        self.throttled.map_or(Duration::ZERO, |(since, pace)| pace.mul_f64(left(since)))
     }
 }
 
@@ -74,6 +108,17 @@ impl Lane {
 
     pub fn requests(&self) -> u64 {
         self.record().requests
+    }
+
+    pub fn pace(&self) -> Duration {
+        self.record().pace()
+    }
+
+    /// For how long a request has been overdue, while no other has succeeded either.
+    pub fn silence(&self) -> Duration {
+        let record = self.record();
+        let due = record.open.iter().filter_map(Weak::upgrade).map(|open| open.began + open.allowance).min();
+        due.map_or(Duration::ZERO, |due| record.succeeded.map_or(due, |succeeded| succeeded.max(due)).elapsed())
     }
 
     pub fn trouble(&self) -> Option<String> {
@@ -116,8 +161,8 @@ impl Lane {
             let (started, request) = (Instant::now(), request());
             async move { (timeout(limit, request).await, started.elapsed()) }
         };
-        let began = Arc::new(Instant::now());
-        let crowd = 1 + (1 + self.record().add_open(&began)) / CROWD;
+        let open = Arc::new(Open { began: Instant::now(), allowance });
+        let crowd = 1 + (1 + self.record().add_open(&open)) / CROWD;
         let mut patience = (HEDGE_AFTER_MIN + 3 * self.record().typical + allowance) * crowd;
         let (mut attempts, mut backoff) = (FuturesUnordered::new(), BACKOFF_MIN);
         attempts.push(attempt(limit));
@@ -133,6 +178,8 @@ impl Lane {
                             let mut record = self.record();
                             record.typical = (record.typical * 7 + took.saturating_sub(allowance)) / 8;
                             (record.trouble, record.failures) = (None, None);
+                            record.succeeded = Some(Instant::now());
+                            record.note_answer(false);
                             return value;
                         }
                         Ok(Err(error)) => error.to_string(),
@@ -141,6 +188,7 @@ impl Lane {
                             format!("no answer in {took:.0?}")
                         }
                     };
+                    self.record().note_answer(is_throttling(&error));
                     if !may_be_slow {
                         let now = Instant::now();
                         self.record().failures.get_or_insert((now, now)).1 = now;
@@ -183,6 +231,28 @@ mod tests {
         assert!(lane.has_given_up());
         lane.persist(0, || async { Ok(()) }).await;
         assert!(lane.delay(Duration::ZERO).is_none() && !lane.has_given_up());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_throttling_slows_the_pace_and_only_for_a_while() {
+        for (error, is_paced) in [("connection reset", false), ("non-2xx status code: 503 Service Unavailable", true)] {
+            let lane = Lane::new(true);
+            let refuse = || async { Err(object_store::Error::Generic { store: "test", source: error.into() }) };
+            timeout(Duration::from_secs(2), lane.persist::<(), _>(0, refuse)).await.unwrap_err();
+            assert_eq!((lane.pace() > PACE_MAX / 2, lane.pace().is_zero()), (is_paced, !is_paced));
+            tokio::time::sleep(PACED_FOR).await;
+            assert!(lane.pace().is_zero());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_is_not_silent_while_a_large_request_has_time_or_others_succeed() {
+        let (lane, second) = (Lane::new(true), Duration::from_secs(1));
+        let mut hung = Box::pin(lane.persist::<(), _>(2 * BYTES_PER_SECOND_MIN as usize, std::future::pending));
+        timeout(3 * second, &mut hung).await.unwrap_err();
+        assert_eq!(lane.silence(), second);
+        lane.persist(0, || async { Ok(()) }).await;
+        assert!(lane.silence().is_zero());
     }
 
     /// It also covers `slow_upload_wedges_gateway`.

@@ -119,7 +119,7 @@ impl Segments {
                 }
             };
             self.in_flight.push_back(write.boxed());
-            self.next_start = now + SEGMENT_INTERVAL;
+            self.next_start = now + SEGMENT_INTERVAL.max(self.store.pace());
         }
     }
 

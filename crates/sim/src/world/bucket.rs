@@ -168,7 +168,9 @@ impl Client {
         sleep(fate.answer_after).await;
         match outcome.filter(|_| !fate.fails) {
             Some(outcome) => outcome.await.expect("memory does not panic"),
-            None => Err(Error::Generic { store: "simulated", source: "the request failed".into() }),
+            None => {
+                Err(Error::Generic { store: "simulated", source: "the request failed with status code: 503".into() })
+            }
         }
     }
 }
