@@ -352,6 +352,7 @@ impl Engine for Dataflow {
         let lanes = self.lanes.len();
         let outcomes = self.each(|index, lane| {
             let mut own = loads.iter().filter(|load| is_for_lane(load, index, lanes));
+            lane.state.clear(&Vec::from_iter(own.clone().filter(|load| load.fresh).map(|load| load.vnode)));
             own.try_for_each(|load| lane.load(load.vnode, load.fresh, &load.sections))
         });
         outcomes.into_iter().collect()

@@ -60,7 +60,7 @@ pub trait Engine: Send {
     fn save(&mut self, after: Step, upto: Step, whole: &[Vnode]) -> Vec<(Vnode, Bytes)>;
 
     /// As [`Engine::save`], but an engine that is short of memory also flushes some vnodes to sorted runs. During a
-    /// move (`is_moving`) it flushes only if it must, because the new owners have to load those vnodes again.
+    /// move (`is_moving`) it flushes only if it must, because the new owners have to fetch those runs.
     fn save_and_flush(&mut self, after: Step, upto: Step, whole: &[Vnode], _is_moving: bool) -> Capture {
         Capture { sections: self.save(after, upto, whole), ..Capture::default() }
     }

@@ -79,9 +79,9 @@ pub struct RunChange {
 /// The engine's part of a checkpoint in which it may flush.
 #[derive(Default)]
 pub struct Capture {
-    /// As [`crate::engine::Engine::save`] gives them. Those of flushed vnodes are whole, but for what the jobs write.
+    /// As [`crate::engine::Engine::save`] gives them. Those of the `flushed` vnodes are whole, but for what the jobs write.
     pub sections: Vec<(Vnode, Bytes)>,
-    /// The vnodes that are flushed. Their chains start afresh.
+    /// The vnodes that are saved whole because they are flushed. Their chains start afresh.
     pub flushed: Vec<Vnode>,
     /// They must have ended before the checkpoint is complete.
     pub jobs: Vec<RunJob>,

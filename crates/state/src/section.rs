@@ -5,6 +5,7 @@
 //! saving never has to wait for epochs in flight.
 //!
 //! Of a vnode's sorted runs a section holds only the descriptions, as [`RunEdit`]s. The records apply on top of the runs.
+//! A run that replaces no other has taken over all that earlier records said of its tables.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +21,7 @@ use crate::record::{Malformed, Reader, Record, tag, write_unsigned};
 use crate::shard::Shard;
 use crate::sorted::RunEdit;
 use crate::state::{SLOTS, State, flags};
-use crate::table::{Kind, TableName};
+use crate::table::{Kind, TableName, VnodeSet};
 
 /// What a change takes in a journal, by which their number is guessed.
 const TYPICAL_CHANGE_BYTES: usize = 40;
@@ -55,8 +56,8 @@ impl State {
         sections.into_iter().map(|(vnode, section)| (vnode, section.into())).collect()
     }
 
-    /// As [`State::save`], with the `flushed` vnodes whole too. But what those hold of the `large` tables is set aside
-    /// in sections of its own, which are returned second.
+    /// As [`State::save`], but all that the `flushed` vnodes hold of the `large` tables is set aside in sections of its
+    /// own, which are returned second. A whole section then leaves it out.
     pub(crate) fn describe(
         &self,
         after: Step,
@@ -65,7 +66,7 @@ impl State {
         flushed: &[Vnode],
         large: &BTreeSet<TableName>,
     ) -> [Vec<(Vnode, Vec<u8>)>; 2] {
-        let whole: Vec<_> = whole.iter().chain(flushed).copied().filter(|it| self.vnodes.owned[it.index()]).collect();
+        let whole: Vec<_> = whole.iter().copied().filter(|it| self.vnodes.owned[it.index()]).collect();
         let (is_whole, is_flushed) = (flags(&whole), flags(flushed));
         let mut sections = vec![[Section::default(), Section::default()]; VNODES + 1];
         for (vnode, [section, set_aside]) in Vnode::all().zip(&mut sections) {
@@ -87,17 +88,18 @@ impl State {
                 for (vnode, record) in net(changes, table.journal.bytes_between(after, upto) / TYPICAL_CHANGE_BYTES) {
                     record.write(sections[vnode.index()][0].of(name));
                 }
-                if whole.is_empty() {
+                let is_large = large.contains(&name);
+                if whole.is_empty() && (flushed.is_empty() || !is_large) {
                     continue;
                 }
-                let is_large = large.contains(&name);
                 let part = |vnode: Vnode| usize::from(is_large && is_flushed[vnode.index()]);
+                let is_dumped = |vnode: Vnode| is_whole[vnode.index()] || part(vnode) == 1;
                 for (vnode, shard) in table.shards.iter() {
-                    if is_whole[vnode.index()] && !shard.is_empty() {
+                    if is_dumped(vnode) && !shard.is_empty() {
                         dump(shard, name.kind(), sections[vnode.index()][part(vnode)].of(name));
                     }
                 }
-                let later: Vec<_> = table.journal.after(upto).filter(|change| is_whole[change.vnode.index()]).collect();
+                let later: Vec<_> = table.journal.after(upto).filter(|change| is_dumped(change.vnode)).collect();
                 for change in later.iter().rev() {
                     change.inverse.write(sections[change.vnode.index()][part(change.vnode)].of(name));
                 }
@@ -126,20 +128,19 @@ impl State {
         sections: &[Bytes],
         is_wanted: impl Fn(freshet_plan::NodeId) -> bool,
     ) -> Result<(), Malformed> {
-        if fresh && self.size(vnode) > 0 {
-            for mut table in self.nodes.values().flat_map(|node| node.tables()) {
-                table.clear(&self.vnodes, vnode);
-            }
-        }
         if fresh {
-            self.forget_runs(vnode);
+            self.clear(&[vnode]);
         }
-        let mut stretches = Vec::new();
+        let mut stretches: Vec<Stretch> = Vec::new();
         for section in sections {
             let mut input = Reader(section);
             while let Some(&tag) = input.0.first() {
                 if tag == tag::RUN {
-                    self.load_run(vnode, &mut input)?;
+                    let flushed = self.load_run(vnode, &mut input)?;
+                    stretches.retain(|stretch| flushed.binary_search(&stretch.table).is_err());
+                    if !fresh {
+                        self.drop_shards(vnode, &flushed);
+                    }
                 } else {
                     stretches.push(Stretch::read(&mut input)?);
                 }
@@ -157,15 +158,37 @@ impl State {
         Ok(())
     }
 
-    /// A flush starts its vnode's chain afresh, and a merge changes no contents. So nothing cached becomes stale.
-    fn load_run(&mut self, vnode: Vnode, input: &mut Reader) -> Result<(), Malformed> {
+    /// Empties these vnodes. That visits every table, so it is much quicker for many at once than for each.
+    pub fn clear(&mut self, vnodes: &[Vnode]) {
+        if vnodes.iter().any(|vnode| self.size(*vnode) > 0) {
+            let gone = VnodeSet::of(vnodes.iter().copied());
+            for mut table in self.nodes.values().flat_map(|node| node.tables()) {
+                table.clear(&self.vnodes, &gone);
+            }
+        }
+        for &vnode in vnodes {
+            self.forget_runs(vnode);
+        }
+    }
+
+    /// What these tables hold of a vnode in memory is now in its newest run.
+    fn drop_shards(&mut self, vnode: Vnode, tables: &[TableName]) {
+        for &name in tables {
+            self.nodes[&name.node()].table(name).take_shard(&self.vnodes, vnode);
+        }
+        self.vnodes.disk.invalidate_vnode(vnode);
+    }
+
+    /// Returns the tables that were flushed, in order. A merge has none, since it changes no contents.
+    fn load_run(&mut self, vnode: Vnode, input: &mut Reader) -> Result<Vec<TableName>, Malformed> {
         let edit = RunEdit::read(input).ok_or(Malformed("a sorted run's description makes no sense"))?;
         let replaced = self.vnodes.disk.apply(vnode, &edit)?;
         for summary in edit.run.iter().flat_map(|run| run.tables()) {
             self.nodes.entry(summary.table.node()).or_default();
         }
         self.account(vnode, edit.run.as_deref(), &replaced);
-        Ok(())
+        let flushed = edit.run.iter().filter(|_| edit.replaces.is_empty());
+        Ok(flushed.flat_map(|run| run.tables()).map(|summary| summary.table).collect())
     }
 }
 

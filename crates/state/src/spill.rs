@@ -219,27 +219,31 @@ impl State {
     /// As [`State::save`], and flushes some vnodes if memory is short. The owner holds `other_bytes` of the budget.
     ///
     /// Nothing leaves memory before [`State::adopt`], so the checkpoint may be abandoned.
+    ///
+    /// During a move it flushes only if it must, and does not save those vnodes whole. So their copies at the new owners
+    /// catch up by the changes alone.
     pub fn save_and_flush(
         &self,
         after: impl Into<Step>,
         upto: impl Into<Step>,
         whole: &[Vnode],
         other_bytes: u64,
-        only_if_urgent: bool,
+        is_moving: bool,
     ) -> Capture {
         let (after, upto, survey) = (after.into(), upto.into(), self.survey(other_bytes));
-        let can_wait = only_if_urgent && survey.pinned_bytes <= self.share(URGENT_PERCENT);
+        let can_wait = is_moving && survey.pinned_bytes <= self.share(URGENT_PERCENT);
         let (flushed, tables) = match self.plan_flush(&survey) {
             _ if can_wait => (Vec::new(), &survey.large_tables),
             largest if largest.is_empty() => (self.superseded_vnodes(), &survey.spilled_tables),
             largest => (largest, &survey.large_tables),
         };
-        let [sections, set_aside] = self.describe(after, upto, whole, &flushed, tables);
+        let restarted = if is_moving { Vec::new() } else { flushed.clone() };
+        let [sections, set_aside] = self.describe(after, upto, &[whole, &restarted].concat(), &flushed, tables);
         let sections = sections.into_iter().map(|(vnode, section)| (vnode, section.into())).collect();
         let tables = self.nodes.values().flat_map(Node::tables);
         let journal_bytes = tables.map(|table| table.journal.bytes_between(after, upto) as u64).sum();
         if set_aside.is_empty() {
-            return Capture { sections, flushed, journal_bytes, ..Capture::default() };
+            return Capture { sections, flushed: restarted, journal_bytes, ..Capture::default() };
         }
         let job_bytes = set_aside.iter().map(|(_, section)| section.len() as u64).sum();
         let flush = |(vnode, section): (Vnode, Vec<u8>)| {
@@ -251,7 +255,7 @@ impl State {
             flushes.sort_by_key(|flush| out.group_of(flush.vnode));
             flushes.into_iter().map(|flush| flush.run(&live, out)).collect()
         });
-        Capture { sections, flushed, jobs: vec![job], job_bytes, journal_bytes }
+        Capture { sections, flushed: restarted, jobs: vec![job], job_bytes, journal_bytes }
     }
 
     pub(crate) fn live_tables(&self) -> LiveTables {

@@ -9,7 +9,7 @@ use freshet_protocol::step::Step;
 use freshet_protocol::{VNODES, Vnode};
 
 use crate::shared::{OpenTable, OwnedTable, SharedTable};
-use crate::table::{Kind, Table, TableName, Vnodes};
+use crate::table::{Kind, Table, TableName, VnodeSet, Vnodes};
 use crate::{Bag, Index, Map};
 
 /// How many tables of each kind a node may have.
@@ -157,13 +157,14 @@ impl State {
     pub fn restart(&mut self, checkpoint: impl Into<Step>, keep: &[Vnode], owned: impl Fn(Vnode) -> bool) {
         let (checkpoint, kept) = (checkpoint.into(), flags(keep));
         (self.running, self.oldest) = (Step::default(), checkpoint);
+        let gone = VnodeSet::of(Vnode::all().chain([Vnode::SHARED]).filter(|vnode| !kept[vnode.index()]));
         Vnode::all().for_each(|vnode| self.vnodes.owned[vnode.index()] = owned(vnode));
         for node in self.nodes.values_mut() {
             // Even an older mark may be wrong by now: the node may have been born since, in epochs not run here.
             node.dropped = None;
             for mut table in node.tables() {
                 table.undo(&self.vnodes, checkpoint);
-                table.retain(&self.vnodes, |vnode| kept[vnode.index()]);
+                table.clear(&self.vnodes, &gone);
             }
         }
         for vnode in Vnode::all().filter(|vnode| !kept[vnode.index()]) {
@@ -189,7 +190,8 @@ impl State {
 
     fn discard_node(&mut self, node: NodeId) {
         if let Some(node) = self.nodes.remove(&node) {
-            node.tables().for_each(|mut table| table.retain(&self.vnodes, |_| false));
+            let all = VnodeSet::of(Vnode::all().chain([Vnode::SHARED]));
+            node.tables().for_each(|mut table| table.clear(&self.vnodes, &all));
         }
     }
 

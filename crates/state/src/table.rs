@@ -115,9 +115,33 @@ pub(crate) struct Table {
 
 /// What a table has in sorted runs.
 struct StoredPart {
-    /// A bit for each vnode whose runs may hold some of it.
-    vnodes: [u64; VNODES / 64 + 1],
+    /// Those whose runs may hold some of it.
+    vnodes: VnodeSet,
     bytes: u64,
+}
+
+/// A bit for each vnode, [`Vnode::SHARED`] included.
+pub(crate) struct VnodeSet([u64; VNODES / 64 + 1]);
+
+impl VnodeSet {
+    pub fn of(vnodes: impl IntoIterator<Item = Vnode>) -> VnodeSet {
+        let mut set = VnodeSet([0; _]);
+        vnodes.into_iter().for_each(|vnode| set.insert(vnode));
+        set
+    }
+
+    fn insert(&mut self, vnode: Vnode) {
+        self.0[vnode.index() / 64] |= 1 << (vnode.index() % 64);
+    }
+
+    #[inline]
+    fn contains(&self, vnode: Vnode) -> bool {
+        self.0[vnode.index() / 64] >> (vnode.index() % 64) & 1 == 1
+    }
+
+    fn subtract(&mut self, other: &VnodeSet) {
+        self.0.iter_mut().zip(other.0).for_each(|(word, other)| *word &= !other);
+    }
 }
 
 #[derive(Default)]
@@ -154,7 +178,7 @@ impl Table {
     /// Whether this vnode's may.
     #[inline]
     pub fn is_stored(&self, vnode: Vnode) -> bool {
-        self.stored.as_ref().is_some_and(|stored| stored.vnodes[vnode.index() / 64] >> (vnode.index() % 64) & 1 == 1)
+        self.stored.as_ref().is_some_and(|stored| stored.vnodes.contains(vnode))
     }
 
     pub fn stored_bytes(&self) -> u64 {
@@ -162,8 +186,8 @@ impl Table {
     }
 
     pub fn gain_stored(&mut self, vnode: Vnode, bytes: u64) {
-        let stored = self.stored.get_or_insert_with(|| Box::new(StoredPart { vnodes: [0; _], bytes: 0 }));
-        stored.vnodes[vnode.index() / 64] |= 1 << (vnode.index() % 64);
+        let stored = self.stored.get_or_insert_with(|| Box::new(StoredPart { vnodes: VnodeSet::of([]), bytes: 0 }));
+        stored.vnodes.insert(vnode);
         stored.bytes = stored.bytes.saturating_add(bytes);
     }
 
@@ -241,28 +265,21 @@ impl Table {
         occupied
     }
 
-    fn take_shard(&mut self, vnodes: &Vnodes, vnode: Vnode) -> Option<Shard> {
+    pub fn take_shard(&mut self, vnodes: &Vnodes, vnode: Vnode) -> Option<Shard> {
         let shard = self.shards.remove(vnode)?;
         self.weight.adjust(shard.weight(), Weight::default());
         vnodes.sizes[vnode.index()].update(|size| size - shard.weight().size);
         Some(shard)
     }
 
-    /// Empties a vnode. Its sorted runs must be forgotten too.
-    pub fn clear(&mut self, vnodes: &Vnodes, vnode: Vnode) {
-        self.take_shard(vnodes, vnode);
+    /// Empties these vnodes. Their sorted runs must be forgotten too.
+    pub fn clear(&mut self, vnodes: &Vnodes, gone: &VnodeSet) {
+        let occupied: Vec<_> = self.shards.vnodes().iter().copied().filter(|vnode| gone.contains(*vnode)).collect();
+        for vnode in occupied {
+            self.take_shard(vnodes, vnode);
+        }
         if let Some(stored) = &mut self.stored {
-            stored.vnodes[vnode.index() / 64] &= !(1 << (vnode.index() % 64));
-        }
-    }
-
-    pub fn retain(&mut self, vnodes: &Vnodes, keep: impl Fn(Vnode) -> bool) {
-        let mut gone: Vec<_> = self.shards.vnodes().iter().copied().filter(|vnode| !keep(*vnode)).collect();
-        if self.has_spilled() {
-            gone.extend(Vnode::all().filter(|vnode| !keep(*vnode)));
-        }
-        for vnode in gone {
-            self.clear(vnodes, vnode);
+            stored.vnodes.subtract(gone);
         }
     }
 

@@ -296,7 +296,9 @@ impl Cluster {
         }
         let share = *[0.0, 0.0, 0.5, 1.0].choose(&mut self.rng).expect("there are some");
         let whole: Vec<_> = all_vnodes().filter(|_| self.rng.random_bool(share)).collect();
-        let saves = self.engines.iter_mut().map(|engine| engine.save_and_flush(self.checkpoint, upto, &whole, false));
+        let is_moving = upto.0 % 3 == 1;
+        let saves =
+            self.engines.iter_mut().map(|engine| engine.save_and_flush(self.checkpoint, upto, &whole, is_moving));
         let captures: Vec<_> = saves.collect();
         let flushed: BTreeSet<Vnode> = captures.iter().flat_map(|capture| &capture.flushed).copied().collect();
         self.sections.retain(|vnode, _| whole.binary_search(vnode).is_err() && !flushed.contains(vnode));

@@ -215,6 +215,12 @@ impl Disk {
         std::mem::replace(stack, Stack { valid_from, bags_valid_from: valid_from, ..Stack::default() }).runs
     }
 
+    /// Forgets what is cached of a vnode that has runs.
+    pub fn invalidate_vnode(&mut self, vnode: Vnode) {
+        self.stacks[vnode.index()].valid_from = self.records.get_mut().log.end();
+        self.invalidate_bags(vnode);
+    }
+
     /// Forgets what is cached of a vnode's bags.
     pub fn invalidate_bags(&mut self, vnode: Vnode) {
         self.stacks[vnode.index()].bags_valid_from = self.records.get_mut().log.end();

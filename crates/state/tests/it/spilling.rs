@@ -30,12 +30,17 @@ struct Host {
     runs: Vec<Extent>,
     /// Merges that have ended, and are in no checkpoint yet.
     merged: Vec<RunChange>,
+    is_moving: bool,
+    /// It follows every checkpoint, as the new owner in a move does.
+    copy: State,
 }
 
 impl Host {
     fn new(budget: u64) -> Self {
         let (state, store, checkpoint, chains, runs, merged) = Default::default();
-        let mut host = Self { state, budget, store, checkpoint, chains, runs, merged };
+        let mut host =
+            Self { state, budget, store, checkpoint, chains, runs, merged, is_moving: false, copy: State::default() };
+        host.copy.spill_beyond(budget, Arc::new(host.store.clone()));
         host.replace_state();
         host
     }
@@ -52,16 +57,21 @@ impl Host {
 
     /// `meanwhile` runs between the save and its commit, and says whether that comes.
     fn save(&mut self, upto: Epoch, whole: &[Vnode], meanwhile: impl FnOnce(&mut State) -> bool) {
-        let capture = self.state.save_and_flush(self.checkpoint, upto, whole, 0, false);
+        let capture = self.state.save_and_flush(self.checkpoint, upto, whole, 0, self.is_moving);
         let mut changes = std::mem::take(&mut self.merged);
         changes.extend(capture.jobs.into_iter().flat_map(|job| job(&mut self.store).unwrap()));
         if !meanwhile(&mut self.state) {
             return;
         }
         self.chains.retain(|vnode, _| !whole.contains(vnode) && !capture.flushed.contains(vnode));
+        let older: BTreeMap<_, _> = self.chains.iter().map(|(vnode, chain)| (*vnode, chain.len())).collect();
         let edits = changes.iter().map(|change| (change.vnode, change.section.clone()));
         for (vnode, section) in capture.sections.into_iter().chain(edits) {
             self.chains.entry(vnode).or_default().push(section);
+        }
+        for vnode in VNODES {
+            let (chain, older) = (self.chains.get(&vnode).map_or(&[][..], Vec::as_slice), older.get(&vnode));
+            self.copy.load(vnode, older.is_none(), &chain[*older.unwrap_or(&0)..]).unwrap();
         }
         for change in &changes {
             self.runs.retain(|extent| !change.removed.contains(extent));
@@ -183,12 +193,16 @@ fn play(seed: u64) -> u64 {
         match rng.random_range(0..12) {
             0..7 => {
                 let whole: Vec<_> = VNODES.into_iter().filter(|_| rng.random_bool(0.2)).collect();
+                host.is_moving = rng.random_bool(0.5);
                 host.save(some_epoch, &whole, |state| {
                     if rng.random_bool(0.5) {
                         advance(state, &mut models, rng);
                     }
                     rng.random_bool(0.9)
                 });
+                let saved = &models[host.checkpoint.0 as usize];
+                check_some_keys(&mut host.copy, saved, host.checkpoint, rng);
+                assert!(rng.random_bool(0.8) || Model::read(&mut host.copy, host.checkpoint) == *saved, "seed {seed}");
             }
             7 => {
                 host.state.restart(host.checkpoint, &VNODES, |_| true);
