@@ -175,6 +175,8 @@ pub struct Vitals {
     pub costliest_view: f32,
     /// How long the store has kept it waiting.
     pub store_wait_ms: u32,
+    /// For how long the store has answered none of its reads, although it has repeated them.
+    pub store_silence_ms: u32,
     /// Why the store refuses its writes, if it keeps doing so.
     pub store_refusal: Option<String>,
     /// Such as a damaged object, by name.
@@ -253,9 +255,12 @@ pub enum Order {
 pub struct SaveOrder {
     /// It is taken once this step has finished. That is the end of an epoch, or where all members have [paused](Progress::paused).
     pub step: Step,
-    /// Whether chains may be merged and rewritten. Not in a move, whose new owners would have to read them again, nor after
-    /// the store has refused a checkpoint.
+    /// Whether chains and runs may be merged and rewritten. Not at the end of a move, nor after the store has refused a
+    /// checkpoint.
     pub compact: bool,
+    /// The vnodes of the last [`Order::Arrange`] are being preloaded. They are not rewritten, or their new owners would
+    /// have to read them again.
+    pub is_moving: bool,
     /// The members upload one after another over this long, so that the epochs' reads do not queue behind a burst.
     pub spread: Duration,
 }

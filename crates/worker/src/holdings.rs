@@ -150,6 +150,13 @@ impl Holdings {
         self.held.values().filter(|held| held.owned).flat_map(|held| &held.chain.runs).copied()
     }
 
+    /// Where the sorted runs are of the owned vnodes that this assignment gives to others.
+    pub fn runs_given_up(&self, assignment: &Assignment) -> impl Iterator<Item = Extent> {
+        let goes = |vnode: &Vnode| assignment.owners.get(vnode.index()).is_some_and(|owner| *owner != assignment.me);
+        let given_up = self.held.iter().filter(move |(vnode, held)| held.owned && goes(vnode));
+        given_up.flat_map(|(_, held)| &held.chain.runs).copied()
+    }
+
     pub fn owned_chains(&self) -> BTreeMap<Vnode, Chain> {
         self.held.iter().filter(|(_, held)| held.owned).map(|(&vnode, held)| (vnode, held.chain.clone())).collect()
     }

@@ -229,6 +229,8 @@ impl Worker {
             upto: member.save_ordered,
             late_rows: member.pipeline.late_rows(member.save_ordered),
             chain_links_max: order.compact.then_some(links_max),
+            is_moving: order.is_moving,
+            other_members: member.assignment.topology.hub_of.len() - 1,
             merged: member.merging.as_ref().map(|merging| merging.changes.clone()).unwrap_or_default(),
             merging_since: member.merging.as_ref().map(|merging| merging.since),
             chains: self.holdings.owned_chains(),

@@ -423,6 +423,7 @@ impl Worker {
             slow_links: self.member.iter().flat_map(|member| member.peers.slow_links()).collect(),
             echo: self.leader_tick.map(|(stamp, came)| Echo { stamp, age_ms: (now - came).as_millis() as u64 }),
             store_wait_ms: (now - waiting.max(self.awoke)).as_millis() as u32,
+            store_silence_ms: self.store.silence().min(now - self.awoke).as_millis() as u32,
             store_refusal: self.store.write_failure(REFUSAL_MIN),
             usage: self.compute.usage(&self.store),
             ..self.vitals.clone()

@@ -74,6 +74,10 @@ impl Worker {
             trial: assignment.trial.clone(),
             built,
         };
+        if members == 1 {
+            self.cache_orders.stop_mirroring();
+        }
+        self.cache_orders.keep_mirroring(self.holdings.runs_given_up(&assignment));
         self.chores = [Chore::Restart(layout, self.holdings.start(&assignment))].into();
         let mut member = Member::new(assignment, self.member.as_ref(), self.config.exchange, &self.store);
         self.early.retain(|envelope| envelope.generation >= generation);

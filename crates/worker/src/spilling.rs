@@ -62,6 +62,14 @@ impl CacheOrders {
         Poll::Ready(())
     }
 
+    /// A worker is the likely successor of the vnodes that it gives up. So these runs stay until it hears what to mirror.
+    pub fn keep_mirroring(&mut self, runs: impl Iterator<Item = Extent>) {
+        self.mirrored.extend(runs);
+        self.mirrored.sort_unstable();
+        self.mirrored.dedup();
+        self.told = None;
+    }
+
     pub fn stop_mirroring(&mut self) {
         self.mirrored.clear();
         self.reading_mirrored = None;

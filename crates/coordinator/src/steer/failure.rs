@@ -437,8 +437,9 @@ fn budget(workers: &[Identity]) -> u64 {
 
 fn store_waits<'a>(roster: &Roster, members: &'a Members) -> Vec<Wait<'a>> {
     let wait = |(worker, machine): (&Identity, _)| {
-        let waited = roster.process(worker).map_or(0, |known| known.vitals.store_wait_ms);
-        Wait { incarnation: worker.incarnation, machine, waited: Duration::from_millis(waited.into()) }
+        let waits = roster.process(worker).map(|known| [known.vitals.store_wait_ms, known.vitals.store_silence_ms]);
+        let [waited, silence] = waits.unwrap_or_default().map(|millis| Duration::from_millis(millis.into()));
+        Wait { incarnation: worker.incarnation, machine, waited, silence }
     };
     members.workers.iter().zip(machines(&members.workers)).map(wait).collect()
 }

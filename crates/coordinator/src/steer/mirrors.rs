@@ -33,8 +33,9 @@ pub struct Mirrors {
 }
 
 impl Mirrors {
-    /// A checkpoint is in the log. A team whose state fits in memory has nothing to mirror.
-    pub fn follow(&mut self, now: Instant, roster: &mut Roster, ledger: &ReplicaLedger) {
+    /// A checkpoint is in the log. A team whose state fits in memory has nothing to mirror. During a move, the owners
+    /// keep the arrangement that was made for it.
+    pub fn follow(&mut self, now: Instant, roster: &mut Roster, ledger: &ReplicaLedger, is_moving: bool) {
         let workers = &ledger.members.workers;
         let has_runs = roster.any_has_runs(workers);
         if workers.len() < 2 || !has_runs && workers.len() > ARRANGED_MEMBERS_MAX {
@@ -44,7 +45,9 @@ impl Mirrors {
             let others = workers.iter().filter(|other| other.name != owner.name).cloned().collect();
             let without_owner = Target::new(ledger.members, others, Vec::new(), |_| Cause::Crash, roster);
             let gains = without_owner.gains(ledger.members);
-            roster.order_member(owner, Order::Arrange(gains.values().cloned().collect()));
+            if !is_moving {
+                roster.order_member(owner, Order::Arrange(gains.values().cloned().collect()));
+            }
             for (successor, vnodes) in gains {
                 self.by_successor.entry(successor).or_default().extend(vnodes);
             }

@@ -69,6 +69,8 @@ const SETTLE_MAX: Duration = Duration::from_secs(2);
 /// are made only while that is less than this, or while results are at least [`LATE`] anyway.
 const OPTIONAL_PAUSE_MAX: Duration = Duration::from_millis(1200);
 const LATE: Duration = Duration::from_secs(2);
+/// Nor are they made until this long after the store has kept a member waiting for that long, since they add to its load.
+const STORE_CALM: Duration = Duration::from_secs(10);
 /// A team without backpressure that is this far behind takes new workers at once, and computes its unsaved epochs again.
 const FAR_BEHIND: Duration = Duration::from_secs(10);
 /// The successors of a member begin to load its vnodes once it has been silent for this share of the failure timeout.
@@ -104,6 +106,8 @@ pub struct Steering {
     /// How long the last checkpoint took, apart from the time that its uploads were spread over.
     save_took: Duration,
     replay_cost: ReplayCost,
+    /// When the store last kept a member waiting for [`OPTIONAL_PAUSE_MAX`].
+    store_lagged: Option<Instant>,
     preloads: Preloads,
     mirrors: Mirrors,
     suspects: BTreeSet<Name>,
@@ -130,6 +134,7 @@ impl Steering {
             // One is due at once, or leaders that keep dying young would never get to order any.
             last_save: now.checked_sub(config.checkpoint_interval).unwrap_or(now),
             replay_cost: ReplayCost::unknown(now),
+            store_lagged: None,
             preloads: Preloads::new(term),
             mirrors: Mirrors::default(),
             suspects: BTreeSet::new(),
@@ -231,7 +236,8 @@ impl Steering {
                         if self.catch_up.as_ref().is_some_and(|catch_up| admission.computed() >= catch_up.epoch) {
                             records.extend(self.finish_catch_up(now));
                         } else if records.is_empty() {
-                            let may_pause = self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE;
+                            let may_pause = self.is_store_calm(now, ledger)
+                                && (self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE);
                             let lags = !ledger.settings().backpressure && admission.backlog_age(now) > FAR_BEHIND;
                             self.advance_move(now, ledger, may_pause, lags);
                             self.review_suspects(now, ledger);
@@ -299,20 +305,35 @@ impl Steering {
         Some(ReplicaRecord::Rebalanced(rebalances))
     }
 
+    fn is_store_calm(&mut self, now: Instant, ledger: &ReplicaLedger) -> bool {
+        let waits = |known: &Known| Duration::from_millis(known.vitals.store_wait_ms.into()) > OPTIONAL_PAUSE_MAX;
+        if ledger.members.workers.iter().filter_map(|worker| self.roster.process(worker)).any(waits) {
+            self.store_lagged = Some(now);
+        }
+        self.store_lagged.is_none_or(|lagged| now - lagged > STORE_CALM)
+    }
+
     fn advance_move(&mut self, now: Instant, ledger: &ReplicaLedger, may_pause: bool, lags: bool) {
         let wanted = || self.doctor.wanted(now, &self.roster, ledger.members);
-        let must_yield = |target: &Target| target.is_for_skew() && !Target::is_met(ledger.members, &wanted());
+        // One that only waits is planned anew, with whoever has come, is to go or has fallen behind since.
+        let has_new_joiner =
+            || wanted().iter().any(|it| !ledger.members.workers.contains(it) && !self.hurried.contains(&it.name));
+        let must_yield = |moving: &Move| match moving.early_for.as_ref().filter(|_| self.catch_up.is_some()) {
+            Some(planned) => *planned != wanted() || lags && has_new_joiner(),
+            None => moving.target.is_for_skew() && !Target::is_met(ledger.members, &wanted()),
+        };
         let is_off = |moving: &mut Move| {
-            !moving.target.is_possible(now, &self.roster) || moving.last_epoch.is_none() && must_yield(&moving.target)
+            !moving.target.is_possible(now, &self.roster) || moving.last_epoch.is_none() && must_yield(moving)
         };
         if self.moving.take_if(is_off).is_some() {
-            self.choose_preloads(ledger);
+            self.keep_preloads_of_joiners(now, ledger);
         }
         let is_save_refused = self.is_save_refused(ledger);
         match &mut self.moving {
             Some(moving @ Move { last_epoch: None, .. }) => {
                 match moving.preload(now, &self.roster, &self.preloads, ledger.members) {
                     Preload::Underway => {}
+                    Preload::Done if moving.early_for.is_some() && self.catch_up.is_some() => {}
                     Preload::Done => {
                         moving.preloaded.get_or_insert(now);
                         moving.last_epoch = self.saving.is_none().then_some(self.dispatched);
@@ -347,7 +368,7 @@ impl Steering {
                 && !wanted.is_empty()
                 && let Some(relief) = self.skew.review(now, &self.roster, ledger.members)
             {
-                self.begin_move(now, ledger, Target::relieving(ledger.members, relief), false);
+                self.begin_move(now, ledger, Target::relieving(ledger.members, relief));
             }
             return;
         }
@@ -361,26 +382,41 @@ impl Steering {
         };
         let may_begin =
             self.catch_up.as_ref().is_none_or(|it| !it.after_failure && ledger.members.workers.iter().any(is_slow));
-        if (may_begin || steps_back) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
+        // Joiners have nothing else to do, so they load meanwhile.
+        let has_joiner = wanted.iter().any(|worker| !ledger.members.workers.contains(worker));
+        if (may_begin || has_joiner) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| match known {
                 _ if known.progress.draining => Cause::Leave,
                 _ if self.roster.is_dealt(known) => Cause::Slow,
                 _ => Cause::Team,
             };
             let target = Target::new(ledger.members, wanted, Vec::new(), cause, &self.roster);
-            self.begin_move(now, ledger, target, steps_back);
+            let early_for = (!may_begin && !steps_back).then(|| self.doctor.wanted(now, &self.roster, ledger.members));
+            let moving = self.begin_move(now, ledger, target);
+            (moving.steps_back, moving.early_for) = (steps_back, early_for);
         }
     }
 
-    fn begin_move(&mut self, now: Instant, ledger: &ReplicaLedger, target: Target, steps_back: bool) {
+    fn begin_move(&mut self, now: Instant, ledger: &ReplicaLedger, target: Target) -> &mut Move {
         let round = self.preloads.next_round();
         self.roster.take_loaded_bytes();
         // The move pauses while the new owners read the last checkpoints, so those should be quick to read.
-        for (owner, groups) in target.losses(ledger.members) {
-            self.roster.order(&owner, Order::Arrange(groups.into_values().collect()));
+        let mut losses = target.losses(ledger.members);
+        for owner in &ledger.members.workers {
+            let groups = losses.remove(&owner.name).unwrap_or_default();
+            self.roster.order_member(owner, Order::Arrange(groups.into_values().collect()));
         }
-        self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None, steps_back });
+        self.moving = Some(Move {
+            target,
+            began: now,
+            round,
+            last_epoch: None,
+            preloaded: None,
+            steps_back: false,
+            early_for: None,
+        });
         self.choose_preloads(ledger);
+        self.moving.as_mut().expect("it has just begun")
     }
 
     /// Whether the store keeps refusing the checkpoint that is being written.
@@ -429,7 +465,8 @@ impl Steering {
         if self.saving.map_or(due || paused.is_some(), is_superseded) && self.dispatched > ledger.checkpoint.epoch {
             let save = SaveOrder {
                 step: paused.unwrap_or(self.dispatched.max(ledger.newest_checkpoint().step().epoch).into()),
-                compact: self.moving.is_none() && self.saving.is_none(),
+                compact: self.moving.as_ref().is_none_or(|it| it.preloaded.is_none()) && self.saving.is_none(),
+                is_moving: self.moving.is_some(),
                 spread: match paused.is_some() || self.is_handing_over() || admission.needs_checkpoint() {
                     true => Duration::ZERO,
                     false => uploads.min(interval * 2 / 3),
@@ -451,7 +488,7 @@ impl Steering {
             self.roster.order(name, Order::Committed(*part));
         }
         self.preloads.follow(&mut self.roster, ledger.checkpoint);
-        self.mirrors.follow(now, &mut self.roster, ledger);
+        self.mirrors.follow(now, &mut self.roster, ledger, self.moving.is_some());
     }
 
     /// A generation is in the log, and its members have been told.
@@ -461,7 +498,14 @@ impl Steering {
         self.mirrors = Mirrors::default();
         self.suspects.clear();
         self.skew.note_placement(now);
-        self.choose_preloads(ledger);
+        self.keep_preloads_of_joiners(now, ledger);
+    }
+
+    /// If their move has been called off, the next one will give them most of the same vnodes.
+    fn keep_preloads_of_joiners(&mut self, now: Instant, ledger: &ReplicaLedger) {
+        let joiners = self.roster.wanted(now).into_iter().filter(|worker| !ledger.members.workers.contains(worker));
+        let joiners: BTreeSet<Name> = joiners.map(|worker| worker.name).collect();
+        self.preloads.invite(self.preloads.of(|host| joiners.contains(host)), &mut self.roster, ledger.checkpoint);
     }
 
     /// The new owners of a planned move, or else the successors of those who may be about to be given up.

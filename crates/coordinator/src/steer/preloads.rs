@@ -32,6 +32,15 @@ impl Preloads {
         self.by_host.keys().chain(dismissed).for_each(|host| self.send(host, roster, checkpoint));
     }
 
+    /// The vnodes that those hosts have been invited to.
+    pub fn of(&self, is_host: impl Fn(&Name) -> bool) -> BTreeMap<Name, Vec<Vnode>> {
+        self.by_host
+            .iter()
+            .filter(|(host, _)| is_host(host))
+            .map(|(host, vnodes)| (host.clone(), vnodes.clone()))
+            .collect()
+    }
+
     /// Brings them all to a new checkpoint.
     pub fn follow(&mut self, roster: &mut Roster, checkpoint: &Checkpoint) {
         (self.previous, self.round) = (self.round, self.next_round());

@@ -11,6 +11,10 @@ use tokio::time::Instant;
 
 /// A worker that the store has kept waiting this long, while it serves most others, is cut off from it.
 pub const STORE_WAIT_MAX: Duration = Duration::from_secs(3);
+/// So is one that has had no answer at all for this long, while the store has served the leader and all others promptly.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// Members are reviewed only between the leader's writes. So a longer gap between two reviews is a slow write.
+const PROMPT_WRITE: Duration = Duration::from_millis(400);
 /// A request is overdue after this long.
 const OVERDUE: Duration = Duration::from_secs(1);
 /// What one longest wait adds up to, so that a single wait is judged as it would be alone.
@@ -33,6 +37,8 @@ pub struct Wait<'a> {
     pub incarnation: u64,
     pub machine: &'a str,
     pub waited: Duration,
+    /// For how long none of its reads has been answered.
+    pub silence: Duration,
 }
 
 /// For how long in all a member has had a request overdue, and when last.
@@ -46,6 +52,8 @@ struct Arrears {
 #[derive(Default)]
 pub struct StoreWaits {
     reviewed: Option<Instant>,
+    /// For how long the store has served the leader promptly.
+    prompt_for: Duration,
     arrears: BTreeMap<u64, Arrears>,
     /// Who was put out lately, and when.
     put_out: BTreeMap<u64, Instant>,
@@ -67,6 +75,7 @@ impl StoreWaits {
     pub fn review(&mut self, now: Instant, waits: &[Wait]) -> Vec<Rank> {
         let overdue: Vec<_> = (0..).map(Rank).zip(waits).filter(|(_, wait)| wait.waited > OVERDUE).collect();
         let elapsed = self.reviewed.replace(now).map_or(Duration::ZERO, |before| now - before);
+        self.prompt_for = if elapsed < PROMPT_WRITE { self.prompt_for + elapsed } else { Duration::ZERO };
         self.arrears.retain(|_, arrears| now - arrears.last < FORGET_AFTER);
         self.put_out.retain(|_, when| now - *when < PROBATION);
         self.doubted.take_if(|since| now - *since > DOUBT_FOR);
@@ -94,14 +103,16 @@ impl StoreWaits {
         // An overloaded store need not keep many waiting at once. It may as well keep one after another waiting.
         let is_widespread = machines(overdue.iter().map(|(_, wait)| *wait)) > bad_paths_max
             || self.served_late.len() > LATE_MACHINES_MAX;
-        let is_cut_off = |&Wait { incarnation, waited, .. }: &Wait| {
+        let is_cut_off = |&Wait { incarnation, waited, silence, .. }: &Wait| {
             let on_probation = self.put_out.contains_key(&incarnation);
             if is_widespread || self.doubted.is_some() && !on_probation {
                 return self.doubted.map_or(waited, |since| waited.min(now - since)) > DOUBTFUL_WAIT_MAX;
             }
             // Shorter waits count only against a member that is alone in having them.
             let allowed = if on_probation { ARREARS_MAX / 4 } else { ARREARS_MAX };
-            waited > STORE_WAIT_MAX || self.arrears.len() == 1 && self.arrears[&incarnation].total > allowed
+            let is_unanswered = silence.min(self.prompt_for) > SILENCE_MAX;
+            waited > STORE_WAIT_MAX
+                || self.arrears.len() == 1 && (is_unanswered || self.arrears[&incarnation].total > allowed)
         };
         let cut_off: Vec<Rank> = overdue.iter().filter(|(_, wait)| is_cut_off(wait)).map(|(rank, _)| *rank).collect();
         for rank in &cut_off {
@@ -130,7 +141,12 @@ mod tests {
         let mut moments =
             turns.iter().flat_map(|&(member, millis)| (0..=millis / STEP).map(move |n| (member, n * STEP)));
         moments.any(|(member, waited)| {
-            let mut waits = [0, 1, 2, 3].map(|incarnation| Wait { incarnation, machine: "m", waited: Duration::ZERO });
+            let mut waits = [0, 1, 2, 3].map(|incarnation| Wait {
+                incarnation,
+                machine: "m",
+                waited: Duration::ZERO,
+                silence: Duration::ZERO,
+            });
             waits[member].waited = Duration::from_millis(waited);
             now += Duration::from_millis(STEP);
             !judge.review(now, &waits).is_empty()
@@ -151,6 +167,21 @@ mod tests {
         assert!(!blames(&[(1, 1500), (0, 2200), (0, 2200)].repeat(10)));
     }
 
+    #[test]
+    fn one_without_any_answer_is_put_out_after_a_second_unless_the_leader_waits_too() {
+        let put_out_after = |step: usize| {
+            let (start, mut judge) = (Instant::now(), StoreWaits::default());
+            (0..5000).step_by(step).map(Duration::from_millis).find(|&elapsed| {
+                let wait = |incarnation| {
+                    let waited = if incarnation == 0 { elapsed } else { Duration::ZERO };
+                    Wait { incarnation, machine: "m", waited, silence: waited }
+                };
+                !judge.review(start + elapsed, &[0, 1, 2, 3].map(wait)).is_empty()
+            })
+        };
+        assert_eq!([100, 500].map(|step| put_out_after(step).unwrap().as_millis()), [1100, 3500]);
+    }
+
     /// How many of twelve members are put out, if each on its own machine is served after so many seconds.
     fn put_out(served_after: [u64; 12]) -> usize {
         let (start, mut judge) = (Instant::now(), StoreWaits::default());
@@ -160,6 +191,7 @@ mod tests {
                 incarnation: member as u64,
                 machine: &machines[member],
                 waited: if elapsed.as_secs() < served_after[member] { elapsed } else { Duration::ZERO },
+                silence: Duration::ZERO,
             };
             judge.review(start + elapsed, &(0..12).map(wait).collect::<Vec<_>>());
         }
@@ -183,6 +215,7 @@ mod tests {
                 incarnation: member as u64,
                 machine: &machines[member],
                 waited: Duration::from_millis(if member == waiter { step * 100 } else { 0 }),
+                silence: Duration::ZERO,
             };
             let now = start + Duration::from_millis(review * 100);
             assert_eq!(judge.review(now, &(0..12).map(wait).collect::<Vec<_>>()), []);

@@ -296,7 +296,7 @@ impl Cluster {
         }
         let share = *[0.0, 0.0, 0.5, 1.0].choose(&mut self.rng).expect("there are some");
         let whole: Vec<_> = all_vnodes().filter(|_| self.rng.random_bool(share)).collect();
-        let is_moving = upto.0 % 3 == 1;
+        let is_moving = upto.epoch.0 % 3 == 1;
         let saves =
             self.engines.iter_mut().map(|engine| engine.save_and_flush(self.checkpoint, upto, &whole, is_moving));
         let captures: Vec<_> = saves.collect();

@@ -15,7 +15,7 @@ use super::{DiskCache, IS_BACKGROUND};
 /// With nothing to download, the disk is looked at this often.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 /// One round downloads about this much, which is in memory meanwhile, in ranges of at most this size.
-const ROUND_BYTES: u64 = 8 << 20;
+const ROUND_BYTES: u64 = 24 << 20;
 const RANGE_BYTES_MAX: u32 = 1 << 20;
 /// Files that no node uses are looked for this often, and removed when they are found twice running. In between, a
 /// dead neighbour's runs can be taken over by its successors.
@@ -116,7 +116,8 @@ impl Keeper {
         self.is_mirroring |= spare.saturating_sub(bytes_of(&wanted.mirrored)) > capacity / MIRROR_FREE_SHARE;
 
         let outcome = self.download(cache, &own);
-        let is_done = own.is_empty() || outcome.is_err();
+        let is_done = outcome.as_ref().map_or(true, |taken| *taken == own.len());
+        let has_failed = outcome.is_err();
         let obstacle = match outcome {
             Err(Obstacle::Disk(error)) => Some(cache.folder.check().err().unwrap_or(error)),
             // A worker that has been relieved of its runs must not seem cured for that.
@@ -137,7 +138,7 @@ impl Keeper {
         }
         drop(shared);
         if !own.is_empty() {
-            return !is_done;
+            return !has_failed;
         }
         let mirrored = self.missing(cache, mirrored);
         !mirrored.is_empty() && may_mirror_more && self.download(cache, &mirrored).is_ok()
@@ -182,8 +183,8 @@ impl Keeper {
         }
     }
 
-    /// Downloads the first of these extents, as many as one round may.
-    fn download(&mut self, cache: &DiskCache, missing: &[Extent]) -> Result<(), Obstacle> {
+    /// Downloads the first of these extents, as many as one round may, and returns how many.
+    fn download(&mut self, cache: &DiskCache, missing: &[Extent]) -> Result<usize, Obstacle> {
         let (mut ranges, mut bytes, mut taken) = (Vec::new(), 0, 0);
         for extent in missing.iter().map(|extent| widen(*extent, PAGE_BYTES)) {
             if bytes >= ROUND_BYTES {
@@ -204,7 +205,7 @@ impl Keeper {
             taken += 1;
         }
         if ranges.is_empty() {
-            return Ok(());
+            return Ok(taken);
         }
         let read = cache.download(&ranges).or(Err(Obstacle::Store))?;
         for (range, bytes) in ranges.iter().zip(read) {
@@ -213,7 +214,7 @@ impl Keeper {
         for extent in &missing[..taken] {
             self.present.entry(extent.object).or_default().insert(*extent);
         }
-        Ok(())
+        Ok(taken)
     }
 }
 

@@ -13,12 +13,15 @@ pub struct Arrangement {
     /// By vnode. Those that were never listed are in group zero.
     groups: Arc<Vec<u32>>,
     last_group: u32,
+    /// The last group before the latest lists.
+    last_older_group: u32,
 }
 
 impl Arrangement {
     /// Makes a new group of each list of vnodes. The vnodes that are not listed stay in theirs.
     pub fn regroup(&mut self, lists: &[Vec<Vnode>]) {
         let groups = Arc::make_mut(&mut self.groups);
+        self.last_older_group = self.last_group;
         for list in lists {
             self.last_group = self.last_group.wrapping_add(1);
             for vnode in list {
@@ -26,6 +29,11 @@ impl Arrangement {
                 groups[vnode.index()] = self.last_group;
             }
         }
+    }
+
+    /// Whether the vnode was in one of the latest lists.
+    pub fn is_newly_grouped(&self, vnode: Vnode) -> bool {
+        self.group_of(vnode) > self.last_older_group
     }
 
     /// Vnodes with equal numbers belong side by side.

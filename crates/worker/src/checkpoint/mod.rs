@@ -73,6 +73,10 @@ pub struct Save {
     /// This worker's share of the store's room, if that has a limit.
     pub room: Option<Room>,
     pub arrangement: Arrangement,
+    /// As [`freshet_protocol::control::SaveOrder::is_moving`].
+    pub is_moving: bool,
+    /// They would share this worker's vnodes if it were lost.
+    pub other_members: usize,
     pub sweep: Sweep,
     /// Whether it is a step of a sweep, or leads to one. The store keeps some room for those alone.
     pub frees_room: bool,
@@ -112,6 +116,11 @@ pub struct Adoption {
 }
 
 impl Save {
+    /// Whether its next owner is preloading it. All of those need the shared vnode.
+    fn is_leaving(&self, vnode: Vnode) -> bool {
+        self.is_moving && (vnode == Vnode::SHARED || self.arrangement.is_newly_grouped(vnode))
+    }
+
     /// The room for what need not be written, beside this many bytes that must.
     fn spare_room(&self, needed_bytes: u64) -> u64 {
         let bytes = |room: Room| if self.frees_room { room.for_freeing } else { room.for_checkpoint };
@@ -141,12 +150,17 @@ impl Save {
         if !writes_shared {
             self.chains.insert(Vnode::SHARED, Chain::EMPTY);
         }
+        let leaving = self.chains.keys().filter(|vnode| **vnode != Vnode::SHARED && self.is_leaving(**vnode)).count();
+        if leaving > 0 && self.chains.keys().all(|vnode| self.is_leaving(*vnode)) {
+            self.chain_links_max = None;
+        }
         let mut whole = self.choose_rewrites(|vnode| engine.size(vnode), engine.dropped_bytes());
         if writes_shared && self.chains.get(&Vnode::SHARED).is_none_or(|chain| chain.links.is_empty()) {
             whole.push(Vnode::SHARED);
         }
         whole.sort_unstable();
-        let capture = engine.save_and_flush(self.after, self.upto, &whole, self.chain_links_max.is_none());
+        let capture =
+            engine.save_and_flush(self.after, self.upto, &whole, leaving > 0 || self.chain_links_max.is_none());
         let sections = BTreeMap::from_iter(capture.sections);
         whole.extend(capture.flushed);
         whole.sort_unstable();
@@ -159,7 +173,7 @@ impl Save {
         let state_bytes = self.chains.keys().map(|vnode| engine.size(*vnode)).sum();
         let is_cheaper = |links_max| merge::is_cheaper_than_rewriting(self.changed_bytes, state_bytes, links_max);
         Captured {
-            may_merge: self.chain_links_max.is_some_and(is_cheaper),
+            may_merge: leaving == 0 && self.chain_links_max.is_some_and(is_cheaper),
             save: self,
             sections,
             flushes: capture.jobs,

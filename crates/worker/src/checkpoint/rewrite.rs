@@ -2,12 +2,17 @@
 //!
 //! A chain comes due only when about as much has been added to it as a rewrite costs.
 
+use std::ops::RangeInclusive;
+
 use freshet_protocol::Vnode;
 
 use super::Save;
 
 /// What a chain may hold beyond its vnode, for each byte of that. More makes loads slower, and less makes more rewrites.
-const WASTE_MAX: f64 = 1.25;
+/// Within these limits it is as much as lets each successor load [`SUCCESSOR_BYTES`] of a lost worker's chains.
+const WASTE_MAX: RangeInclusive<f64> = 1.25..=3.0;
+/// Unpacked. It takes one thread about a third of a second.
+const SUCCESSOR_BYTES: f64 = 48e6;
 /// And this much more in any case.
 const SLACK_BYTES: f64 = 8.0 * 1024.0;
 /// A chain that began this many epochs ago is rewritten however lean it is, since it keeps whole objects alive.
@@ -23,8 +28,13 @@ const URGENT: f64 = 1.25;
 /// The most overdue first.
 pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
     let (mut overdue, mut overdue_bytes, mut is_urgent) = (Vec::new(), 0u64, false);
-    for (&vnode, chain) in save.chains.iter().filter(|(_, chain)| !chain.links.is_empty()) {
-        let waste = (chain.bytes as f64 - size(vnode) as f64) / (WASTE_MAX * size(vnode) as f64 + SLACK_BYTES);
+    let state_bytes: u64 = save.chains.keys().map(|vnode| size(*vnode)).sum();
+    let affordable = SUCCESSOR_BYTES * save.other_members.min(save.chains.len()) as f64 / state_bytes.max(1) as f64;
+    let waste_max = (affordable - 1.0).clamp(*WASTE_MAX.start(), *WASTE_MAX.end());
+    for (&vnode, chain) in
+        save.chains.iter().filter(|(vnode, chain)| !chain.links.is_empty() && !save.is_leaving(**vnode))
+    {
+        let waste = (chain.bytes as f64 - size(vnode) as f64) / (waste_max * size(vnode) as f64 + SLACK_BYTES);
         let length = chain.links.len() as f64 / links_max as f64;
         let age = (save.upto.epoch.0 - chain.since.0) as f64 / CHAIN_EPOCHS_MAX;
         // Limits differ between vnodes, or all would come due in the same checkpoint.
@@ -60,13 +70,31 @@ mod tests {
 
     /// How many of so many vnodes are rewritten, if each has a chain of so many bytes.
     fn rewritten(vnodes: usize, bytes: u64, size: u64, changed_bytes: u64) -> usize {
+        due(&save_of(vnodes, bytes, changed_bytes), 64, |_| size).len()
+    }
+
+    fn save_of(vnodes: usize, bytes: u64, changed_bytes: u64) -> Save {
         let link = Extent { object: ObjectKey { kind: Kind::State, born: Epoch(1), nonce: 0 }, offset: 0, len: 1 };
         let chains = Vnode::all()
             .take(vnodes)
             .map(|vnode| (vnode, Chain { since: Epoch(1), bytes, links: vec![link], runs: Vec::new() }))
             .collect();
-        let save = Save { after: Epoch(1).into(), upto: Epoch(2).into(), chains, changed_bytes, ..Save::default() };
-        due(&save, 64, |_| size).len()
+        Save { after: Epoch(1).into(), upto: Epoch(2).into(), chains, changed_bytes, ..Save::default() }
+    }
+
+    #[test]
+    fn more_successors_can_load_more_waste() {
+        let rewritten =
+            |other_members| due(&Save { other_members, ..save_of(100, 3 * MIB, 100 * MIB) }, 64, |_| MIB).len();
+        assert_eq!([1, 20].map(rewritten), [100, 0]);
+    }
+
+    #[test]
+    fn a_move_spares_only_the_vnodes_that_leave() {
+        let mut save = Save { is_moving: true, ..save_of(3, 9 * MIB, 2 * MIB) };
+        save.arrangement.regroup(&[vec![Vnode(0), Vnode(1), Vnode(2)]]);
+        save.arrangement.regroup(&[vec![Vnode(0)], vec![Vnode(2)]]);
+        assert_eq!(due(&save, 64, |_| MIB), [Vnode(1)]);
     }
 
     #[test]
