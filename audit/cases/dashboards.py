@@ -16,7 +16,9 @@ from rig import Cluster, bug, main, options, spawn, until
 COURIER = Path(__file__).resolve().parents[2] / "workloads" / "courier"
 EDITS = [f"UPDATE {table} SET {column} = md5({column})"
          for table, column in [("cities", "city_name"), ("zones", "zone_name"), ("merchants", "brand"), ("couriers", "fleet")]]
-PROVOKING_MAX_S = 150
+RATED_PINGS = "FROM pings JOIN ratings USING (order_id) JOIN zones USING (zone_id) JOIN cities USING (city_code) GROUP BY 1, 2"
+SHARERS = f"""CREATE MATERIALIZED VIEW narrow AS SELECT city_name, zone_name, max(battery * stars) {RATED_PINGS};
+    CREATE MATERIALIZED VIEW wide AS SELECT city_name, zone_name, max(concat(ping_id, lat, lon, sent_at, comment, rated_at)) {RATED_PINGS}"""
 STILL_MAX_S = 20  # Far longer than any of these epochs needs, so that only a wedge counts.
 
 
@@ -51,22 +53,10 @@ def watch(cluster, within):
     return round(longest, 1), saw_backfill, cluster.status().get("stopped_views", [])
 
 
-def edit_dimensions(cluster):
-    for edit in EDITS:
-        cluster.run(edit, timeout=70)
-
-
 def provoke_replan(cluster):
-    """Views are planned again only once edits have replayed many times all rows. Edits dimensions until that has happened."""
-    is_building, deadline = lambda: cluster.status().get("build"), time.time() + PROVOKING_MAX_S
-    while time.time() < deadline:
-        burst_ends = time.time() + 10
-        while time.time() < burst_ends and not is_building():
-            edit_dimensions(cluster)
-            cluster.sql("SELECT count(*) FROM cities", timeout=70)
-        if until(is_building, 8):  # A quiet cluster needs a quarter of the replays.
-            return
-    raise AssertionError("no replan began")
+    """Drops a view for which a shared join was wide, so that the join is built again."""
+    cluster.run("DROP MATERIALIZED VIEW wide", timeout=70)
+    assert until(lambda: cluster.status().get("build"), 8), "no replan began"
 
 
 def edit_during_backfill(cluster, rounds, edits):
@@ -82,7 +72,7 @@ def edit_during_backfill(cluster, rounds, edits):
 
 def replanned(workers, rounds):
     with Cluster(workers=workers, flags={"worker": ["--memory", "2GiB"]}) as cluster:
-        cluster.run((COURIER / "schema.sql").read_text() + courier("views.py"), timeout=120)
+        cluster.run((COURIER / "schema.sql").read_text() + courier("views.py") + SHARERS, timeout=120)
         load(cluster, 240_000)
         cluster.run("SELECT count(*) FROM cities", timeout=70)
         provoke_replan(cluster)

@@ -18,6 +18,7 @@ from .pools import PLACES, agreeing, move, open_pools
 
 PRODUCER = "lending"
 SCARCE = "32MiB"
+REPLANS_MAX = 5
 
 
 async def open_library(traffic, loans_in_batch):
@@ -61,20 +62,6 @@ async def megabytes_on_disk(traffic):
     return sum(max(worker["state_bytes"] - worker["resident_bytes"], 0) for worker in workers) >> 20
 
 
-async def next_replan(cluster):
-    """Waits until a gateway logs that it has begun a replan, and gives the gateway."""
-
-    def replans(name):
-        return (cluster.folder / f"{name}.log").read_bytes().count(b"planning the views again")
-
-    before = {name: replans(name) for name in ("g1", "g2")}
-    while True:
-        for name, count in before.items():
-            if replans(name) > count:
-                return name
-        await sleep(0.02)
-
-
 async def sees_backfill(traffic):
     """Returns as soon as the status shows a backfill, or after some seconds without one."""
     for _ in range(150):
@@ -91,13 +78,21 @@ async def plans(traffic, views):
 
 
 async def during_replans(cluster, traffic, rng):
-    """The tables grow until the views are planned again. Nodes die in the backfill that follows."""
+    """A DROP has a shared join built again without the dropped view's columns. Nodes die in that backfill."""
     traffic.churning = False
-    views = await open_library(traffic, 10_000)
-    first_plans = await plans(traffic, views)
-    while await plans(traffic, views) == first_plans:
-        gateway = await next_replan(cluster)
-        victims = rng.sample([gateway, await leader(traffic), *WORKERS], 2)
+    await open_library(traffic, 10_000)
+    joined = "FROM loans a JOIN loans b USING (loan) JOIN branches ON branches.branch = a.branch GROUP BY 1"
+    await traffic.clients.create(narrow := View("narrow", f"SELECT borough, count(*) AS n {joined}"))
+    traffic.watch(narrow, transport="lines")
+    is_replanned = False
+    for number in itertools.count():
+        if is_replanned and traffic.record.counts["backfills harmed"] or number == REPLANS_MAX:
+            break
+        columns = "max(a.member + a.title + a.days + b.member + b.title + b.days) AS most"
+        await traffic.clients.create(wide := View(f"wide{number}", f"SELECT borough, {columns} {joined}"))
+        wide_plans = await plans(traffic, ["narrow"])
+        victims = rng.sample(["g1", "g2", await leader(traffic), *WORKERS], 2)
+        await traffic.clients.drop(wide)
         doomed, had_begun = [cluster.running[name] for name in victims], await sees_backfill(traffic)
         goes_on = asyncio.create_task(sees_backfill(traffic))  # It first runs once the victims are dead.
         await cluster.crash(*victims, seconds=0.5)
@@ -107,8 +102,10 @@ async def during_replans(cluster, traffic, rng):
         await rng.choice([cluster.blackout, lambda: cluster.freeze(rng.choice(WORKERS), seconds=2)])()
         while (await status(traffic)).get("build"):  # A CREATE would cancel the replan.
             await sleep(0.1)
-        await traffic.clients.create(after := View("after_the_replan", library.QUERIES["strangers"]))
+        is_replanned |= await plans(traffic, ["narrow"]) != wide_plans
+        await traffic.clients.create(after := View(f"after_replan{number}", library.QUERIES["strangers"]))
         await traffic.clients.drop(after)
+    assert is_replanned, "no replan has ended"
     assert traffic.record.counts["backfills harmed"], "no fault fell inside a backfill"
     traffic.churning = True
     await sleep(5)

@@ -15,7 +15,6 @@ use freshet_protocol::engine::{ConcurrentReader, Engine, Halt, Layout, Load, Met
 use freshet_protocol::kept::KeptId;
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
-use freshet_protocol::samples::Samples;
 use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::stop::Trial;
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
@@ -395,11 +394,6 @@ impl Engine for Dataflow {
                 lookup::answer(&mut self.lanes, *source, *epoch, lookups, *on_error)
             }
             Question::SmallViews { views, epoch } => Reply::small_views(views, *epoch, |page| self.answer(page)),
-            Question::Samples { .. } => {
-                let mut samples = Samples::default();
-                self.lanes.iter().for_each(|lane| lane.circuit.samples.borrow().add_to(&mut samples));
-                Reply::Samples(samples)
-            }
             Question::Keep { .. } => Reply::Kept,
             &Question::Backlog { id, epoch, asked } => {
                 Reply::Backlog(crate::backlog::answer(&mut self.lanes, id, epoch, asked))

@@ -153,13 +153,10 @@ impl Lane {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
             let narrowed = narrowed::read(&mut self.state, work.epoch);
             let stopped = self.left_out(&self.catalog);
-            let mut samples = self.circuit.samples.take();
-            samples.retain(|table| self.catalog.tables.contains_key(&table));
             // A new generation may have cut an epoch short, and left its rows in the operators.
             let spares = if self.previous.is_some() { Spares::of(&mut self.circuit) } else { Spares::default() };
             self.circuit =
                 Circuit::compile(&self.catalog, work.built, &stopped, &narrowed, work.is_restoring(), spares)?;
-            self.circuit.samples.replace(samples);
             if self.circuit.narrowings != narrowed {
                 narrowed::write(&mut self.state, work.epoch, &self.circuit.narrowings);
             }

@@ -29,7 +29,6 @@ mod meter;
 mod one_shot;
 mod restore;
 mod run;
-mod sampling;
 mod shared_sources;
 mod source;
 mod unfinished;

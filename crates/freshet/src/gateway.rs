@@ -55,8 +55,8 @@ pub struct Flags {
     /// How long one statement may compute. Waiting for the cluster or for the client does not count
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     statement_timeout: Duration,
-    /// Never replan running views when the statistics change. Give it to every gateway
-    #[arg(long)]
+    /// It has no effect, since no plan depends on statistics
+    #[arg(hide = true, long)]
     no_replan: bool,
     /// Divide a pool into teams from this many workers on. It is for tests and measurements. Give it to every gateway
     #[arg(long, hide = true, default_value_t = freshet_gateway::TEAMS_FROM_WORKERS as u32, value_parser = clap::value_parser!(u32).range(1..))]
@@ -123,7 +123,6 @@ pub async fn run(flags: Flags) -> Result<()> {
         connections_max: flags.max_connections.map_or((files - FILES_RESERVED.min(files / 2)) as usize, Into::into),
         memory_bytes,
         statement_timeout: flags.statement_timeout,
-        replans: !flags.no_replan,
         teams_from_workers: flags.teams_from as usize,
         delivery_threads: flags.threads,
         message_rate: flags.message_rate,

@@ -69,8 +69,6 @@ pub struct Options {
     pub memory_bytes: usize,
     /// How long one statement may compute. Waiting for the cluster, for a core or for its client does not count.
     pub statement_timeout: Duration,
-    /// Whether it plans live views again as statistics come in.
-    pub replans: bool,
     /// A pool with at least so many workers is divided into teams. Only tests and measurements change it.
     pub teams_from_workers: usize,
     /// The threads that write to subscribers. They are apart from all others, so a crowd can't slow ingestion.
@@ -162,7 +160,6 @@ impl Gateway {
             teams_from_workers: options.teams_from_workers,
         };
         let gateway = Gateway(parts.into());
-        let replans = options.replans;
         (gateway.clone(), async move {
             // Apart, so that waking a crowd of subscribers never delays an acknowledgement.
             let mut tasks = tokio::task::JoinSet::new();
@@ -173,7 +170,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().sample_lag());
             tasks.spawn(gateway.clone().finish_moves());
             tasks.spawn(gateway.clone().organize_teams());
-            tasks.spawn(gateway.clone().replan_views(replans));
+            tasks.spawn(gateway.clone().tend_plans());
             tasks.spawn(gateway.clone().watch_swaps());
             tasks.spawn(gateway.clone().watch_policies());
             tasks.spawn(gateway.clone().watch_complaints());

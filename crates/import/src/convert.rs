@@ -78,6 +78,12 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     tree.edit("PendingSwap", |pending| pending.add("runner", NONE))?;
 
     tree.edit("Graph", |graph| graph.add("crowded", EMPTY))?;
+    // No plan depends on statistics any more. A replan that they have begun goes on.
+    tree.edit("Catalog", |catalog| {
+        catalog.take("statistics")?;
+        catalog.take("replan")?;
+        catalog.add("replan", NONE)
+    })?;
     // The next change of the catalog asks the log.
     tree.edit("Catalog", |catalog| catalog.add("coverage", freshet_plan::Coverage::default()))?;
     tree.edit("Catalog", |catalog| catalog.add("strategy", freshet_plan::kernel::Strategy::default()))?;
@@ -98,6 +104,10 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     tree.edit("Pools", |pools| pools.add("teams", freshet_plan::Teams::default()))?;
 
     let mut catalog: Catalog = tree.into_type()?;
+    if let Some(old::catalog::Replan::Begun { version, .. }) = &old.replan {
+        let version = Tree::of(version).into_type()?;
+        catalog.replan = Some(freshet_plan::Replan { version, earlier_strategy: catalog.strategy });
+    }
     enable_row_security(&mut catalog);
     crate::finite_times::require(&mut catalog);
     Ok(catalog)

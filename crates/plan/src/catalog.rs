@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::kernel::Strategy;
 use crate::{
     Column, Coverage, GivenUp, Op, PendingSwap, Plan, Plans, Policy, Pools, PostgresDatabase, PostgresSource,
-    RowSecurity, Statistics, TableSource, Token, ZoneName,
+    RowSecurity, TableSource, Token, ZoneName,
 };
 
 /// One version of the cluster's tables, views, access rules and dataflow graphs.
@@ -66,9 +66,7 @@ pub struct Catalog {
     pub sinks: crate::Sinks,
     pub coverage: Coverage,
     pub strategy: Strategy,
-    /// The table statistics with which the views were last planned.
-    pub statistics: Statistics,
-    /// The outcome of the last attempt to plan the views again with new statistics.
+    /// The last replan that has begun and was not cancelled.
     pub replan: Option<Replan>,
     /// How the pools compute the views. All fields above are definitions, from which the planner derives this.
     pub plans: Plans,
@@ -265,14 +263,13 @@ pub struct Dropped {
     pub name_was_taken: bool,
 }
 
-/// The state of a replan, which is a backfill that changes how views are computed but not their results.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Replan {
-    /// The replan's backfill began in this version, and may have ended since. Cancelling it restores the earlier
-    /// statistics.
-    Begun { version: CatalogVersion, earlier_statistics: Statistics },
-    /// The replan for these statistics was cancelled, because the workers had no room for it.
-    DidNotFit(Statistics),
+/// A backfill that changes how views are computed, but not their results.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Replan {
+    /// It began in this version, and may have ended since.
+    pub version: CatalogVersion,
+    /// Cancelling it restores this.
+    pub earlier_strategy: Strategy,
 }
 
 /// Appended to a table's name, this gives the name of the relation that holds its late rows.
@@ -326,25 +323,22 @@ impl Catalog {
         }
     }
 
-    /// Records that the views are planned again with these statistics, in a backfill that has this catalog's version.
-    pub fn begin_replan(&mut self, statistics: Statistics) {
-        let earlier_statistics = std::mem::replace(&mut self.statistics, statistics);
-        self.replan = Some(Replan::Begun { version: self.version, earlier_statistics });
+    /// Records that the views are planned again by this strategy, in a backfill that has this catalog's version.
+    pub fn begin_replan(&mut self, strategy: Strategy) {
+        let earlier_strategy = std::mem::replace(&mut self.strategy, strategy);
+        self.replan = Some(Replan { version: self.version, earlier_strategy });
     }
 
     /// Whether the backfill with this version is a replan.
     pub fn is_replan(&self, build: CatalogVersion) -> bool {
-        matches!(self.replan, Some(Replan::Begun { version, .. }) if version == build)
+        self.replan.is_some_and(|replan| replan.version == build)
     }
 
-    /// If the `running` backfill is a replan, restores the earlier statistics, which cancels it. Returns whether it was
-    /// a replan.
+    /// Cancels the `running` backfill if it is a replan. Returns whether it was.
     pub fn cancel_replan(&mut self, running: CatalogVersion) -> bool {
-        let is_replan = self.is_replan(running);
-        if is_replan && let Some(Replan::Begun { earlier_statistics, .. }) = self.replan.take() {
-            self.statistics = earlier_statistics;
-        }
-        is_replan
+        let Some(replan) = self.replan.take_if(|replan| replan.version == running) else { return false };
+        self.strategy = replan.earlier_strategy;
+        true
     }
 
     /// The table or view of this name, unless it is only staged.

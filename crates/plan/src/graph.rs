@@ -140,11 +140,6 @@ pub enum Task {
 }
 
 impl Task {
-    /// Whether the task is part of a star join.
-    pub fn is_of_star(&self) -> bool {
-        matches!(self, Self::FactIndex(_) | Self::StarRows | Self::DimensionIndex(_) | Self::StarJoin(_))
-    }
-
     /// Whether every reader of this node depends on the input with this number.
     ///
     /// The exception is a [`DimensionIndex`] that several stars share. Each star's input affects only that star's

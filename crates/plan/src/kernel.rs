@@ -40,8 +40,8 @@ pub struct Facts {
 pub struct Expiry {
     /// A time, over the facts. It can't fail.
     pub term: Expr,
-    /// Non-decreasing functions of `now()`, which is their column 0. No reader wants a fact whose term is NULL, or is
-    /// below all of them.
+    /// Non-decreasing functions of `now()`, which is their column 0. No edit or window concerns a fact whose term is NULL,
+    /// or is below all of them.
     pub bounds: Vec<Expr>,
 }
 

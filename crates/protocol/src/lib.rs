@@ -17,7 +17,6 @@ mod objects;
 pub mod peer;
 pub mod results;
 pub mod runs;
-pub mod samples;
 pub mod status;
 pub mod step;
 pub mod stop;

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::backlog::{BacklogId, BacklogQuestion, BacklogReply};
-use crate::samples::Samples;
 use crate::{Epoch, Generation, Rank, TableId, ViewId, ViewSet, Vnode};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,8 +34,6 @@ pub enum Question {
     /// Some rows at `epoch` of a keyed view, an index or a keyed table. Each is a `freshet_rows::lookup::Lookup` that
     /// names the keys to look under.
     Lookups { source: Source, epoch: Epoch, lookups: Vec<Bytes>, on_error: OnError },
-    /// What this worker has seen of each table's changes, once `epoch` has finished.
-    Samples { epoch: Epoch },
     /// What each operator has done here, once `epoch` has finished.
     Profile { epoch: Epoch },
     /// Keeps `epoch` readable for a while, as the page of a read that has more to come does.
@@ -55,7 +52,7 @@ impl Question {
     pub fn epoch(&self) -> Epoch {
         match *self {
             Question::Changes { upto, .. } | Question::ChangesPage { upto, .. } => upto,
-            Question::Samples { epoch } | Question::Profile { epoch } | Question::Keep { epoch } => epoch,
+            Question::Profile { epoch } | Question::Keep { epoch } => epoch,
             Question::KeepChanges { epoch, .. } | Question::Backlog { epoch, .. } => epoch,
             Question::Contents { epoch, .. } | Question::SmallViews { epoch, .. } | Question::Lookups { epoch, .. } => {
                 epoch
@@ -144,7 +141,6 @@ pub enum Reply {
     /// By the lookup's position in the question, which may be listed once for each of the worker's threads. Of one that is not listed this worker has no rows. If the relation has
     /// failed or is in error, the reply is the one to [`Question::Contents`].
     Lookups(Vec<(u32, Found)>),
-    Samples(Samples),
     Profile(Vec<OperatorProfile>),
     Kept,
     Backlog(BacklogReply),
@@ -189,7 +185,7 @@ impl Reply {
             Reply::InError(_) | Reply::LargePage(_) | Reply::Lookups(_) | Reply::SmallViews { .. } => {
                 Shortfall::Nothing
             }
-            Reply::ChangesPage { .. } | Reply::Samples(_) | Reply::Profile(_) | Reply::Kept => Shortfall::Nothing,
+            Reply::ChangesPage { .. } | Reply::Profile(_) | Reply::Kept => Shortfall::Nothing,
             Reply::Backlog(_) => Shortfall::Nothing,
             Reply::TooOld | Reply::Superseded => Shortfall::TooOld,
         }

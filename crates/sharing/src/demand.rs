@@ -1,23 +1,20 @@
 //! Decides what each join keeps: the columns that any reader needs, of the rows that any reader may want.
 //!
 //! With one reader this puts its filters back below the join, where they were. The lookups of a source with many readers
-//! become one [`Star`]. Those of a source with few form a chain of joins, in which each join can drop the rows that
+//! become one [kernel](crate::kernel). Those of a source with few form a chain of joins, in which each join can drop the rows that
 //! nobody wants. The lookups that are likely to drop the most come first, and otherwise those in narrow tables.
 //! A reader asks nothing of the chain after the last lookup that it needs.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 
 use freshet_plan::kernel::Strategy;
 use freshet_plan::{Expr, Fingerprint, JoinKey, JoinKind};
 use freshet_scalar::can_fail;
 
-use crate::kernel::KernelShape;
+use crate::kernel::SourceKernels;
 use crate::predicates::{implied, is_not_null, selectivity};
 use crate::sources::{Columns, Conjuncts, Join, Rows, Source, Sources, aliased, columns_of};
-use crate::star::{SharedDimension, Star};
 
-/// A star join has a fixed cost of three stages, and stores the facts once for each lookup. It pays with so many readers.
-const STAR_READERS_MIN: usize = 4;
 /// A kernel has a fixed cost of three stages, and copies all columns of its dimensions. It pays with so many readers.
 pub const KERNEL_READERS_MIN: usize = 4;
 
@@ -25,10 +22,7 @@ pub const KERNEL_READERS_MIN: usize = 4;
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct Read {
     pub rows: Rows,
-    /// What it computes of each row, besides the filter. It has no bearing on what a join keeps.
-    #[serde(skip)]
-    pub terms: Vec<Expr>,
-    /// The columns of the terms.
+    /// The columns that it needs beside those of the filter.
     pub columns: Columns,
     /// As [`freshet_plan::Selection::lenient`].
     pub lenient: bool,
@@ -36,14 +30,7 @@ pub struct Read {
 
 impl Read {
     pub fn new<'a>(rows: &Rows, terms: impl IntoIterator<Item = &'a Expr>) -> Self {
-        let terms: Vec<Expr> = terms.into_iter().cloned().collect();
-        Self { rows: rows.clone(), columns: columns_of(&terms), terms, lenient: false }
-    }
-
-    /// Makes it read these columns as they are.
-    pub fn add_columns(&mut self, columns: Columns) {
-        self.terms.extend(columns.iter().map(|(name, ty)| Expr::column(*name, *ty)));
-        self.columns.extend(columns);
+        Self { rows: rows.clone(), columns: columns_of(terms), lenient: false }
     }
 
     /// The lookups that it needs, as positions in [`Sources::lookups`].
@@ -63,8 +50,9 @@ impl Read {
         let source = self.rows.source;
         match self.last_lookup(sources, &shapes.chain_order).and_then(|last| sources.lookups.get_index(last)) {
             None => Place::Source(source),
-            Some(_) if shapes.stars.contains_key(&source) => Place::Star(source),
-            Some(_) if shapes.kernels.contains_key(&source) => Place::Kernel(source),
+            Some(_) if shapes.kernels.contains_key(&source) => {
+                Place::Kernel(source, shapes.kernels[&source].serving(sources, self))
+            }
             Some((alias, _)) => Place::Lookup(*alias),
         }
     }
@@ -76,10 +64,8 @@ pub enum Place {
     Source(Fingerprint),
     /// After the lookup with this alias, in a chain of joins.
     Lookup(Fingerprint),
-    /// After the star join of this source.
-    Star(Fingerprint),
-    /// In the kernel whose facts are this source.
-    Kernel(Fingerprint),
+    /// In the kernel whose facts are this source, and that is [`SourceKernels::serving`] the read.
+    Kernel(Fingerprint, Option<Fingerprint>),
 }
 
 /// A join as it will run.
@@ -106,11 +92,7 @@ pub struct Shapes {
     /// Of each join by its fingerprint, and of each lookup in a chain by its alias.
     pub joins: HashMap<Fingerprint, Shape>,
     /// By source.
-    pub stars: HashMap<Fingerprint, Star>,
-    /// By source.
-    pub kernels: HashMap<Fingerprint, KernelShape>,
-    /// By [`crate::star::Arm::index`].
-    pub dimensions: BTreeMap<Fingerprint, SharedDimension>,
+    pub kernels: HashMap<Fingerprint, SourceKernels>,
 }
 
 pub fn shapes(sources: &Sources) -> Shapes {
@@ -125,24 +107,7 @@ pub fn shapes(sources: &Sources) -> Shapes {
     ordered.sort_by_key(|(_, source)| if let Source::Dimension { depth, .. } = source { *depth } else { 0 });
     for (&contents, source) in ordered {
         let lookups = chains.remove(&contents).unwrap_or_default();
-        // All stars that look this source up have been planned by now.
-        for dimension in shapes.dimensions.values_mut().filter(|dimension| dimension.read.rows.source == contents) {
-            dimension.clients.sort_unstable();
-            demand.add(dimension.read.clone());
-        }
-        if sources.has_kernels() {
-            shapes.kernels.extend(demand.kernel(contents, &lookups).map(|kernel| (contents, kernel)));
-        } else if let Some(star) = demand.star(contents, &lookups) {
-            for (number, arm) in star.arms.iter().enumerate() {
-                let empty =
-                    || SharedDimension { read: arm.dimension.clone(), values: Columns::new(), clients: Vec::new() };
-                let dimension = shapes.dimensions.entry(arm.index).or_insert_with(empty);
-                dimension.read.add_columns(arm.values.clone());
-                dimension.values.extend(&arm.values);
-                dimension.clients.push((contents, number));
-            }
-            shapes.stars.insert(contents, star);
-        }
+        shapes.kernels.extend(demand.kernel(contents, &lookups).map(|kernel| (contents, kernel)));
         for index in demand.order_chain(contents, lookups).into_iter().rev() {
             shapes.joins.extend(demand.lookup(index).map(|shape| (shape.alias, shape)));
         }
@@ -197,7 +162,7 @@ impl Demand<'_> {
     }
 
     /// Takes all reads of these lookups of a source, if a kernel is the better way to serve them.
-    fn kernel(&mut self, source: Fingerprint, lookups: &[usize]) -> Option<KernelShape> {
+    fn kernel(&mut self, source: Fingerprint, lookups: &[usize]) -> Option<SourceKernels> {
         let sources = self.sources;
         let reads = || lookups.iter().filter_map(|last| self.reads.get(&(source, Some(*last)))).flatten();
         let slides =
@@ -212,28 +177,9 @@ impl Demand<'_> {
         };
         let reads: Vec<Read> =
             lookups.iter().filter_map(|last| self.reads.remove(&(source, Some(*last)))).flatten().collect();
-        let kernel = KernelShape::plan(sources, source, &reads, reason);
-        self.add(kernel.facts.clone());
+        let kernel = SourceKernels::plan(sources, source, reads, reason);
+        kernel.0.values().for_each(|shape| self.add(shape.facts.clone()));
         Some(kernel)
-    }
-
-    /// Takes all reads of these lookups of a source, if a star join is the better way to serve them.
-    fn star(&mut self, source: Fingerprint, lookups: &[usize]) -> Option<Star> {
-        let reads = || lookups.iter().filter_map(|last| self.reads.get(&(source, Some(*last)))).flatten();
-        let used: BTreeSet<usize> = reads().flat_map(|read| read.lookups(self.sources)).collect();
-        let slides = used.iter().any(|index| self.sources.lookups[*index].window.is_some());
-        if !slides && (reads().count() < STAR_READERS_MIN || used.len() < 2) {
-            return None;
-        }
-        let reads: Vec<Read> =
-            lookups.iter().filter_map(|last| self.reads.remove(&(source, Some(*last)))).flatten().collect();
-        let star = Star::plan(self.sources, source, &reads);
-        self.add(star.facts.clone());
-        for arm in &star.arms {
-            self.add(arm.facts.clone());
-            self.add(arm.dimension.clone());
-        }
-        Some(star)
     }
 
     fn lookup(&mut self, index: usize) -> Option<Shape> {
@@ -289,10 +235,6 @@ impl Demand<'_> {
                 Some(inner) => right.columns.insert(inner, ty),
                 None => left.columns.insert(name, ty),
             };
-        }
-        for side in [&mut left, &mut right] {
-            // A join keeps the columns themselves, and not just what its keys make of them.
-            side.add_columns(side.columns.clone());
         }
         self.add(left.clone());
         self.add(right.clone());

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{Catalog, Expr, Graph, NodeId, Op, Partial, Selection, Stream, Task, TeamCatalog};
+use freshet_plan::{
+    Catalog, Expr, ExprKind, Function, Graph, NodeId, Op, Partial, Selection, Stream, Task, TeamCatalog,
+};
 use freshet_protocol::ViewId;
 use freshet_protocol::results::OperatorProfile;
-
-use crate::draft::is_concern;
 
 /// Describes an operator in one line, given how many columns its first input has.
 pub type Describe = fn(&Catalog, &Op, usize) -> String;
@@ -114,6 +114,11 @@ impl Explainer<'_> {
         }
         node.dependencies().filter(|_| views.is_some()).for_each(|input| self.add(*input, depth));
     }
+}
+
+/// Whether it only routes the rows of a star join, which views of format 2 may still have.
+fn is_concern(conjunct: &Expr) -> bool {
+    matches!(conjunct.kind, ExprKind::Call(Function::Concerns(_), _))
 }
 
 fn figures(profile: &OperatorProfile) -> String {

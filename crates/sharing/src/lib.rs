@@ -2,8 +2,8 @@
 //!
 //! Views pass through these modules in turn:
 //! 1. `normalize` rewrites each plan, by itself, over `sources`: relations named by a fingerprint of their contents.
-//! 2. `demand` decides which rows and columns each join must keep to serve all its readers, and `shared_rankings` which
-//!    aggregates are kept as one.
+//! 2. `demand` decides which lookups go to a `kernel`, and which rows and columns each join must keep to serve all its
+//!    readers. `shared_rankings` decides which aggregates are kept as one.
 //! 3. `draft` turns the sources into a `circuit` of nodes, with filters and pre-aggregations on its edges.
 //! 4. `update` gives each node the id of an older one with the same contents, or has it built on `scaffolding`.
 //! 5. `circuit` fuses the edges that leave one node into one operator, which shares predicates and groupings.
@@ -16,7 +16,6 @@ mod circuit;
 mod crowds;
 mod demand;
 mod draft;
-mod estimates;
 mod explain;
 mod kernel;
 pub mod narrowing;
@@ -28,7 +27,6 @@ mod resume;
 mod scaffolding;
 mod shared_rankings;
 mod sources;
-mod star;
 mod teams;
 mod update;
 
@@ -38,7 +36,7 @@ pub use explain::{Describe, explain, explain_with};
 pub use pools::{Unplannable, update_teams};
 pub use resume::{Resumable, lacks_kept, source_behind_reader};
 pub use teams::{Organizer, Regrouping, TEAMS_FROM_WORKERS};
-pub use update::{can_merge_stores, plans, update, update_resuming};
+pub use update::{can_merge_stores, update, update_resuming};
 
 /// The graph of one query by itself, and the stream of its result. Tables and views stay leaves, for the caller to feed.
 pub fn lower(plan: &Plan) -> (Graph, Stream) {

@@ -200,11 +200,6 @@ impl Sources {
         self.retentions.get(&source).is_some_and(|it| self.context.stored_tables.contains(&it.table))
     }
 
-    /// TEMPORARY
-    pub fn has_kernels(&self) -> bool {
-        self.strategy != Strategy::Cheapest || std::env::var_os("FRESHET_KERNEL").is_some()
-    }
-
     /// Returns its alias.
     pub fn add_lookup(&mut self, lookup: Lookup) -> Fingerprint {
         let alias = fingerprint(&lookup);
@@ -226,11 +221,6 @@ impl Sources {
         self.origins.get(&name).filter(|origin| origin.0 == alias).map(|origin| origin.1)
     }
 
-    /// The column's name in the dimension that these lookups lead to, one after another, if it comes from there.
-    pub fn along(&self, aliases: &[Fingerprint], name: Name) -> Option<Name> {
-        aliases.iter().try_fold(name, |name, alias| self.on_the_right(*alias, name))
-    }
-
     /// The lookup of this source that a column comes from, and the column's name in its dimension.
     pub fn looked_up(&self, source: Fingerprint, name: Name) -> Option<(Fingerprint, Name)> {
         self.origins
@@ -243,23 +233,6 @@ impl Sources {
     pub fn lookups_for(&self, source: Fingerprint, columns: &Columns) -> BTreeSet<usize> {
         let aliases = columns.keys().filter_map(|name| self.looked_up(source, *name));
         aliases.filter_map(|(alias, _)| self.lookups.get_index_of(&alias)).collect()
-    }
-
-    /// How many lookups lead, one after another, from this source to its furthest dimension.
-    pub fn nesting(&self, source: Fingerprint) -> usize {
-        let (mut reached, mut nesting) = (BTreeSet::from([source]), 0);
-        loop {
-            reached = self
-                .lookups
-                .values()
-                .filter(|lookup| reached.contains(&lookup.source))
-                .map(|lookup| lookup.dimension)
-                .collect();
-            if reached.is_empty() {
-                return nesting;
-            }
-            nesting += 1;
-        }
     }
 
     /// Puts the lookups that add the most columns last. In a chain of joins, each keeps all columns of those before it.

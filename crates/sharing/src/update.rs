@@ -4,7 +4,8 @@
 //! its state, and the others are built: those of the new views, but also any join that older views now share with
 //! them. So the order in which views are created makes no difference to the graph.
 //!
-//! New statistics have all views planned afresh in the same way. Going back to the earlier ones cancels that build.
+//! The exception is a view over a table whose rows have begun to expire. It keeps its nodes, and comes to share the facts of
+//! older views as [`coverage`] describes.
 //!
 //! A DROP removes the nodes that no view reads any more. If the joins that are left keep much that only the dropped
 //! views wanted, narrower ones are built in their place. No view needs that, so it is a replan too, and can be cancelled.
@@ -12,7 +13,9 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use freshet_plan::{Build, Catalog, Fingerprint, Graph, NodeId, Op, Plan, Relation, Seed, Task, TeamCatalog, View};
+use freshet_plan::{
+    Build, Catalog, Coverage, Expr, Fingerprint, Graph, NodeId, Op, Plan, Relation, Seed, Task, TeamCatalog, Type, View,
+};
 use freshet_protocol::gateway::BuildChange;
 use freshet_protocol::kept::Resumed;
 use freshet_protocol::{TableId, ViewId};
@@ -24,11 +27,10 @@ use crate::kernel::coverage::{self, Store};
 use crate::narrowing::without_narrowed;
 use crate::normalize;
 use crate::placements::place_aggregates;
-use crate::predicates::{ALTERNATIVES_MAX, alternatives};
+use crate::predicates::{ALTERNATIVES_MAX, alternatives, null};
 use crate::resume::{Group, Resumable, Site, groups};
 use crate::scaffolding::{erect, narrowest, start, without_gates};
-use crate::sources::{Context, Sources, fingerprint};
-use crate::star::Star;
+use crate::sources::{Context, Sources};
 
 /// As [`update_resuming`] where nothing is kept.
 pub fn update(old: &TeamCatalog, new: &mut TeamCatalog, old_build_running: bool, stopped: &[ViewId]) -> BuildChange {
@@ -67,7 +69,7 @@ pub(crate) fn update_team(
         if builds_views(old, build.version) {
             !builds_views(new, build.version)
         } else {
-            new.statistics != old.statistics || old.is_replan(build.version) && !new.is_replan(build.version)
+            old.is_replan(build.version) && !new.is_replan(build.version)
         }
     };
 
@@ -100,10 +102,11 @@ pub(crate) fn update_team(
             (Some((build.version, scaffolding, build.seeds.clone())), verdict)
         }
         _ => {
-            change.merge_stores(new, &old.with_readers(stopped));
+            coverage::widen(&mut change.circuit, old, new, &mut change.next);
+            change.merge_stores(new, &new.coverage, &old.with_readers(stopped));
             let groups = groups(old, new, kept);
             let resumed_views: BTreeSet<ViewId> = groups.iter().flat_map(|group| &group.views).copied().collect();
-            let scaffolding = if !fresh.is_empty() || new.statistics != old.statistics {
+            let scaffolding = if !fresh.is_empty() || new.strategy != old.strategy {
                 change.add_bare_sinks(new, &resumed_views);
                 let fresh: Vec<ViewId> = fresh.iter().copied().filter(|id| !resumed_views.contains(id)).collect();
                 Some(change.replan(new, &fresh, &(&old.with_readers(stopped) | &resumed_views)))
@@ -131,6 +134,7 @@ pub(crate) fn update_team(
         }
     };
 
+    change.pad_withdrawn_columns(new);
     let mut circuit = std::mem::take(&mut change.circuit);
     prune(&mut circuit, |_, task| is_live(task));
     place_aggregates(&circuit, old.graph.next, &mut change.placed_as);
@@ -140,22 +144,14 @@ pub(crate) fn update_team(
     });
     (new.graph, new.build) = (change.graph(&circuit), build);
     if narrows {
-        let statistics = new.statistics.clone();
-        new.begin_replan(statistics);
+        new.begin_replan(old.strategy);
     }
     verdict
 }
 
-/// A digest of how the views that can be planned again would be, by the catalog's statistics.
-pub fn plans(catalog: &Catalog) -> Fingerprint {
-    let views = materialized(catalog).filter(|(_, plan)| !forgets(catalog, plan)).map(|(id, _)| id);
-    let draft = draft_of(catalog, &views.collect::<Vec<_>>(), &mut Context::default());
-    fingerprint(&draft.keys().collect::<BTreeSet<_>>())
-}
-
 /// Whether a new version of the catalog would have some views share their facts that do not yet. No build may be running.
-pub fn can_merge_stores(catalog: &Catalog, graph: &Graph, stopped: &BTreeSet<ViewId>) -> bool {
-    Change::of(graph, graph.next, catalog).merge_stores(catalog, stopped)
+pub fn can_merge_stores(catalog: &Catalog, coverage: &Coverage, graph: &Graph, stopped: &BTreeSet<ViewId>) -> bool {
+    Change::of(graph, graph.next, catalog).merge_stores(catalog, coverage, stopped)
 }
 
 #[derive(Clone)]
@@ -177,6 +173,26 @@ impl Change {
             kernel_ids: BTreeMap::new(),
             crowded: graph.crowded.clone(),
             next,
+        }
+    }
+
+    /// A request that is given up takes back the columns that it has added. Stores that already have them get NULLs instead.
+    fn pad_withdrawn_columns(&mut self, catalog: &Catalog) {
+        let too_wide = self.circuit.iter().filter_map(|(id, part)| {
+            let Task::Op(Op::Table(table) | Op::Late(table)) = part.task else { return None };
+            Some((*id, catalog.tables.get(&table)?.columns.len())).filter(|(_, width)| *width < part.outputs[0].len())
+        });
+        for (id, width) in Vec::from_iter(too_wide) {
+            let (table, Part { task, outputs, .. }) = (self.next.take(), self.circuit[&id].clone());
+            let column = |(at, ty): (usize, &Type)| if at < width { Expr::column(at, *ty) } else { null(*ty) };
+            let padding = Task::Op(Op::Project(outputs[0].iter().enumerate().map(column).collect()));
+            self.circuit.insert(table, Part::new(task, Vec::new(), vec![outputs[0][..width].to_vec()]));
+            self.circuit.insert(id, Part::new(padding, vec![Edge::whole(table)], outputs));
+            // They would lack the values of a column that is added in the same place.
+            let is_padded = |node: NodeId| upstream([node], &self.circuit).contains(&id);
+            self.contents.retain(|node, _| {
+                self.circuit.get(node).is_none_or(|part| matches!(part.task, Task::Sink(_)) || !is_padded(*node))
+            });
         }
     }
 
@@ -222,7 +238,6 @@ impl Change {
         let replanned = materialized(catalog)
             .filter(|(id, plan)| fresh.binary_search(id).is_ok() || !stopped.contains(id) && catalog.can_rebuild(plan));
         let replanned: Vec<ViewId> = replanned.map(|(id, _)| id).collect();
-        self.reserve_stars(catalog, &replanned);
         let mut context = self.context(catalog);
         context.crowds.crowded = std::mem::take(&mut self.crowded);
         let together = draft_of(catalog, &replanned, &mut context);
@@ -247,15 +262,9 @@ impl Change {
         // If the joins that are there will do, the fresh views are built on narrower ones.
         context.completed_tables.extend(catalog.tables.keys());
         let alone = draft_of(catalog, fresh, &mut context);
-        let draft = if !together.values().any(|part| part.task.is_of_star()) {
-            narrowest(together, alone, &missing)
-        } else if missing.iter().all(|contents| alone.contains_key(contents)) {
-            alone
-        } else {
-            together
-        };
+        let draft = narrowest(together, alone, &missing);
         let mut scaffolding = erect(older, draft, &missing, &ids, &mut self.next);
-        // This comes before the gates are counted, so that no table is read for a star that nothing is built on.
+        // This comes before the gates are counted, so that no table is read for a join that nothing is built on.
         prune(&mut scaffolding, |id, task| matches!(task, Task::Sink(_)) || self.circuit.contains_key(&id));
         scaffolding
     }
@@ -265,7 +274,7 @@ impl Change {
         let is_aged = |table: &TableId| !catalog.can_replay(&Op::Table(*table));
         let stores = self.contents.keys().filter_map(|id| Store::of(&self.circuit, *id));
         let completed_tables: BTreeSet<_> =
-            stores.filter(Store::takes_any_view).map(|it| it.table).filter(is_aged).collect();
+            stores.filter(|store| store.takes_any_view(catalog)).map(|it| it.table).filter(is_aged).collect();
         let is_popular = |table: &TableId| {
             let joins_it = |view: &&View| view.reads.len() > 1 && view.reads.contains(&Relation::Table(*table));
             completed_tables.contains(table) || catalog.views.values().filter(joins_it).count() > KERNEL_READERS_MIN
@@ -275,12 +284,12 @@ impl Change {
     }
 
     /// Has views over a retention share their facts, where that needs no build. Returns whether any have moved.
-    fn merge_stores(&mut self, catalog: &Catalog, stopped: &BTreeSet<ViewId>) -> bool {
+    fn merge_stores(&mut self, catalog: &Catalog, coverage: &Coverage, stopped: &BTreeSet<ViewId>) -> bool {
         if self.circuit.keys().filter_map(|id| Store::of(&self.circuit, *id)).count() < 2 {
             return false;
         }
         let running = self.running(|view| catalog.views.contains_key(view) && !stopped.contains(view));
-        coverage::merge(&mut self.circuit, catalog, running)
+        coverage::merge(&mut self.circuit, coverage, running)
     }
 
     /// The nodes that these views depend on.
@@ -304,16 +313,6 @@ impl Change {
             readers.iter().any(|reader| input(reader).is_none_or(|id| Some(&id) != ids.get(from)))
         });
         readers.into_iter().flat_map(|(from, readers)| readers.into_iter().chain([from])).collect()
-    }
-
-    /// A star join's nodes keep their state when they get other readers, but their columns and bits change. So the ones
-    /// that are read by a view which is not planned again must be left to it.
-    fn reserve_stars(&mut self, catalog: &Catalog, replanned: &[ViewId]) {
-        let stays = |task: &Task| matches!(task, Task::Sink(view) if catalog.views.contains_key(view) && replanned.binary_search(view).is_err());
-        let sinks = self.circuit.iter().filter(|(_, part)| stays(&part.task)).map(|(id, _)| *id);
-        for id in upstream(sinks, &self.circuit).into_iter().filter(|id| self.circuit[id].task.is_of_star()) {
-            self.contents.remove(&id);
-        }
     }
 
     fn forget_stopped(&mut self, stopped: &BTreeSet<ViewId>) {
@@ -373,7 +372,7 @@ fn is_dropped(graph: &Graph, node: NodeId, catalog: &Catalog) -> bool {
 fn weight(circuit: &Circuit, id: &NodeId) -> usize {
     let part = &circuit[id];
     let columns = match &part.task {
-        Task::Op(Op::Join(_)) | Task::Facts(_) => part.outputs[0].len(),
+        Task::Op(Op::Join(_)) | Task::Facts(_) | Task::Dimension(_) => part.outputs[0].len(),
         Task::FactIndex(index) => index.columns.len(),
         _ => return 0,
     };
@@ -394,10 +393,8 @@ pub(crate) fn draft_of(catalog: &Catalog, views: &[ViewId], context: &mut Contex
         let mut crowds = std::mem::take(&mut sources.context.crowds);
         sources.order_lookups();
         let shapes = LazyCell::new(|| shapes(&sources));
-        let has_lookups_stored = |source| {
-            shapes.stars.get(&source).is_some_and(Star::looks_up_by_key)
-                || shapes.kernels.get(&source).is_some_and(|kernel| kernel.looks_up_by_key(&sources))
-        };
+        let has_lookups_stored =
+            |source| shapes.kernels.get(&source).is_some_and(|kernel| kernel.look_up_by_key(&sources));
         let drafted = (!crowds.thin(has_lookups_stored)).then(|| draft(&sources, &shapes, sinks));
         drop(shapes);
         *context = Context { crowds, ..sources.context };

@@ -12,10 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use clap::Parser;
 use freshet_dataflow::Dataflow;
-use freshet_plan::{Catalog, NodeId, Statistics, Task, TeamCatalog};
+use freshet_plan::{Catalog, NodeId, Task, TeamCatalog};
 use freshet_protocol::engine::{Engine, Layout, Next};
 use freshet_protocol::results::{OperatorProfile, Question, Reply};
-use freshet_protocol::samples::Samples;
 use freshet_protocol::step::Step;
 use freshet_protocol::trace::Hotspot;
 use freshet_protocol::work::{BuildStep, Input, Operation, Slice, Work};
@@ -52,12 +51,6 @@ struct Flags {
     /// Write a digest of each view's changes to this file. Two plans of one view must give the same.
     #[arg(long)]
     digests: Option<PathBuf>,
-    /// Write the statistics that the run has gathered to this file.
-    #[arg(long)]
-    save_statistics: Option<PathBuf>,
-    /// Plan the views by the statistics of an earlier run, as a cluster would once it has learned them.
-    #[arg(long)]
-    statistics: Option<PathBuf>,
     /// Print the plan of this view.
     #[arg(long)]
     explain: Vec<String>,
@@ -171,9 +164,6 @@ impl Bench {
             (None, None) => flags.mix.script(),
         };
         freshet_sql::define(&mut catalog, &freshet_sql::parse(&script).unwrap()).unwrap();
-        if let Some(file) = &flags.statistics {
-            catalog.statistics.learn(&postcard::from_bytes(&std::fs::read(file).unwrap()).unwrap());
-        }
         freshet_sharing::update(&TeamCatalog::default(), &mut catalog, false, &[]);
         let (members, encoded) = (flags.members, Bytes::from(catalog.clone().into_cluster().encode()));
         // Equal shares in no pattern, as in a cluster.
@@ -363,14 +353,6 @@ impl Bench {
         if let Some(file) = &self.flags.digests {
             let line = |(view, digest)| format!("{} {digest:016x}\n", self.catalog.views[view].name);
             std::fs::write(file, self.digests.iter().map(line).collect::<String>()).unwrap();
-        }
-        if let Some(file) = &self.flags.save_statistics {
-            let mut samples = Samples::default();
-            for engine in &mut self.engines {
-                let Reply::Samples(own) = engine.answer(&Question::Samples { epoch: Epoch(0) }) else { panic!() };
-                samples.merge(&own);
-            }
-            std::fs::write(file, postcard::to_stdvec(&Statistics::of(&samples.tables)).unwrap()).unwrap();
         }
         let profiles = self.profiles();
         if let Some(file) = &self.flags.profile {

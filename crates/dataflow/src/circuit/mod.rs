@@ -36,7 +36,6 @@ use crate::gate::{Gate, LoggedGate};
 use crate::late::Retention;
 use crate::ledger::Ledger;
 use crate::meter::Costs;
-use crate::sampling::Samplers;
 use crate::unfinished::pace::Pace;
 
 /// The code and the message for a view that can't be computed.
@@ -112,8 +111,6 @@ pub struct Circuit {
     pub costs: Costs,
     /// The operators whose receiving halves have left something to send.
     pub unsent: RefCell<BTreeSet<usize>>,
-    /// They are handed on from one circuit to the next.
-    pub samples: RefCell<Samplers>,
     pub entrances: BTreeMap<TableId, Entrance>,
     pub gates: Vec<usize>,
     pub sinks: BTreeMap<ViewId, usize>,

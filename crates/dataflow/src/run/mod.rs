@@ -249,13 +249,6 @@ impl<'a> Run<'a> {
                 if out.has_backlog() {
                     out.run.flight.pairings.insert(vertex, out.pairing);
                 }
-                let replayed_rows = match this.kind {
-                    Kind::FactIndex => out.rows,
-                    // A join emits each stored row twice: with the old version of the edited row, and with the new one.
-                    Kind::Join => out.rows.saturating_sub(records.len() as u64) / 2,
-                    _ => 0,
-                };
-                self.circuit.samples.borrow_mut().replayed_rows += replayed_rows;
                 if operator.has_unsent() {
                     self.circuit.unsent.borrow_mut().insert(vertex);
                 }
@@ -288,11 +281,6 @@ impl<'a> Run<'a> {
     pub fn emit(&mut self, output: Port, batch: &Batch) -> Result<(), OverBudget> {
         let readers = &self.circuit.vertices[output.vertex].outputs[output.index].readers;
         self.circuit.costs.count_output(output.vertex, batch.len());
-        if let Some(table) = self.circuit.vertices[output.vertex].table {
-            let (types, key) =
-                (&self.circuit.entrances[&table].types, self.circuit.catalog.tables[&table].key.as_deref());
-            self.circuit.samples.borrow_mut().observe(table, types, key, batch);
-        }
         if batch.is_empty() { Ok(()) } else { readers.iter().try_for_each(|reader| self.push(*reader, batch)) }
     }
 
@@ -537,10 +525,6 @@ impl Emit for Emitter<'_, '_> {
 
     fn replaying(&mut self, rows: usize) {
         self.replayed_rows += rows;
-        if self.run.circuit.vertices[self.vertex].kind == Kind::Kernel {
-            // Each fact is retracted and added.
-            self.run.circuit.samples.borrow_mut().replayed_rows += rows as u64 / 2;
-        }
     }
 
     fn has_read(&mut self, rows: usize, bytes: usize) {

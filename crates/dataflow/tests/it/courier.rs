@@ -4,7 +4,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use freshet_dataflow::local::Local;
-use freshet_plan::{Catalog, ColumnStatistics, Statistics, TableStatistics, Type, Value};
+use freshet_plan::kernel::Strategy;
+use freshet_plan::{Catalog, Type, Value};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 use rand::rngs::SmallRng;
@@ -48,16 +49,6 @@ fn send_rows(local: &mut Local, seed: u64) {
     }
 }
 
-/// What a cluster learns of Courier: its facts are many, and its dimensions are few and often edited.
-fn statistics(catalog: &Catalog) -> Statistics {
-    let tables = catalog.tables.iter().map(|(id, table)| {
-        let (rows, edits) = if table.key.is_some() { (1 << 10, 1 << 16) } else { (1 << 22, 0) };
-        let columns = table.columns.iter().map(|_| ColumnStatistics { distinct: rows.min(1 << 10), edits });
-        (*id, TableStatistics { rows, columns: columns.collect() })
-    });
-    Statistics(tables.collect())
-}
-
 /// Also covers `edit_during_replan_wedges`. The search for a runaway once took so long that it called for the next search
 /// at once, and the epoch never ended.
 #[test]
@@ -72,7 +63,7 @@ fn replan_wedges() {
     }
 
     let begin = |catalog: &mut Catalog| {
-        catalog.begin_replan(statistics(catalog));
+        catalog.begin_replan(Strategy::NeverKernel);
         Ok::<_, ()>(())
     };
     let old_nodes = replanned.catalog().graph.nodes.clone();

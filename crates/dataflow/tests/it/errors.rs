@@ -193,7 +193,7 @@ fn a_replan_neither_loses_an_error_nor_keeps_one() {
 }
 
 #[test]
-fn a_reader_of_a_star_join_fails_alone_names_its_columns_and_heals() {
+fn a_reader_of_a_kernel_fails_alone_names_its_columns_and_heals() {
     let mut local = Local::new(2, 0);
     local.define(
         "CREATE TABLE facts (a INT, u INT, w INT);
@@ -204,7 +204,7 @@ fn a_reader_of_a_star_join_fails_alone_names_its_columns_and_heals() {
         format!("CREATE MATERIALIZED VIEW v{n} AS SELECT sum((a + y + x) / (z - {n})) FROM {joined};")
     };
     local.define(&(0..12).map(view).collect::<String>());
-    assert!(local.catalog().graph.nodes.values().any(|node| node.task.is_of_star()));
+    assert!(local.catalog().graph.nodes.values().any(|node| matches!(node.task, freshet_plan::Task::Kernel(_))));
     local.insert("facts", &[[100, 1, 2]]);
     local.insert("u", &[[1, 20]]);
     local.insert("w", &[[2, 0, 3]]);

@@ -1,5 +1,6 @@
 use freshet_dataflow::local::Local;
-use freshet_plan::{ColumnStatistics, Statistics, TableStatistics, Value};
+use freshet_plan::Value;
+use freshet_plan::kernel::Strategy;
 use freshet_protocol::ViewId;
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
@@ -25,32 +26,21 @@ fn an_exploding_join_is_stopped_by_name() {
     assert_eq!(local.select("total").unwrap(), [[5000]]);
 }
 
-fn begin_replan(local: &mut Local, statistics: Statistics) {
+fn begin_replan(local: &mut Local, strategy: Strategy) {
     let begin = |catalog: &mut freshet_plan::Catalog| {
-        catalog.begin_replan(statistics);
+        catalog.begin_replan(strategy);
         Ok::<_, ()>(())
     };
     local.alter(begin).unwrap();
-}
-
-/// For tables of shops and of sales, in turn.
-fn often_edited(local: &Local) -> Statistics {
-    let column = |distinct, edits| ColumnStatistics { distinct, edits };
-    let shops = TableStatistics { rows: 2, columns: vec![column(2, 0), column(2, 1 << 30)] };
-    let sales = TableStatistics { rows: 1 << 20, columns: vec![column(1 << 20, 0), column(2, 0)] };
-    Statistics(local.catalog().tables.keys().copied().zip([shops, sales].into_iter().cycle()).collect())
 }
 
 /// Begins a replan from a plan that sums the sales first to one that joins them all, for which the budget is too small.
 fn begin_costly_replan(seed: u64) -> Local {
     let mut local = Local::with_budget(1, seed, 256 << 10);
     local.define(
-        "CREATE TABLE shops (shop INT PRIMARY KEY, rent INT); CREATE TABLE sales (sale INT PRIMARY KEY, shop INT);
+        "CREATE TABLE shops (shop INT PRIMARY KEY, rent INT); CREATE TABLE sales (sale INT, shop INT);
          CREATE MATERIALIZED VIEW by_rent AS SELECT rent, count(sale) FROM sales JOIN shops USING (shop) GROUP BY 1",
     );
-    local.settle();
-    let often_edited = often_edited(&local);
-    begin_replan(&mut local, often_edited);
     local.settle();
     local.insert("shops", &[[0, 5], [1, 5]]);
     for batch in 0..200 {
@@ -58,7 +48,7 @@ fn begin_costly_replan(seed: u64) -> Local {
         local.seal();
     }
     local.checkpoint();
-    begin_replan(&mut local, Statistics::default());
+    begin_replan(&mut local, Strategy::AlwaysKernel);
     local
 }
 
@@ -130,21 +120,18 @@ fn late_stop_of_replan_stops_its_other_views_no_more() {
     let mut local = Local::with_budget(1, 0, 256 << 10);
     for name in ["many", "few"] {
         local.define(&format!(
-            "CREATE TABLE {name}_shops (shop INT PRIMARY KEY, rent INT); CREATE TABLE {name}_sales (sale INT PRIMARY KEY, shop INT);
+            "CREATE TABLE {name}_shops (shop INT PRIMARY KEY, rent INT); CREATE TABLE {name}_sales (sale INT, shop INT);
              CREATE MATERIALIZED VIEW {name} AS SELECT rent, count(sale) FROM {name}_sales JOIN {name}_shops USING (shop) GROUP BY 1"
         ));
         local.settle();
     }
-    let often_edited = often_edited(&local);
-    begin_replan(&mut local, often_edited);
-    local.settle();
     ["many_shops", "few_shops", "few_sales"].into_iter().for_each(|table| local.insert(table, &[[0, 0]]));
     for batch in 0..200 {
         local.insert("many_sales", &(0..500).map(|n| [batch * 500 + n, 0]).collect::<Vec<_>>());
         local.seal();
     }
     local.checkpoint();
-    begin_replan(&mut local, Statistics::default());
+    begin_replan(&mut local, Strategy::AlwaysKernel);
     local.settle();
     assert_eq!(local.select("few").unwrap(), [[0, 1]]);
     assert_eq!(local.select("many").unwrap_err().code, "out_of_memory");

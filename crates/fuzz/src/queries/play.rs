@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use freshet_dataflow::local::{Local, Unread};
 use freshet_plan::kernel::Strategy;
-use freshet_plan::{Catalog, ColumnStatistics, Op, Plan, Relation, Statistics, TableStatistics, Task, Type, Value};
+use freshet_plan::{Catalog, Comparison, Expr, ExprKind, Function, Node, Op, Plan, Relation, Task, Type, Value};
 use freshet_protocol::results::{Failure, Source};
-use freshet_protocol::{CatalogVersion, Epoch, ViewId};
+use freshet_protocol::{Epoch, ViewId};
 use freshet_rows::Codec;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::oracle::{Expected, Oracle};
@@ -103,7 +102,7 @@ impl Player<'_> {
                 Step::Stop { views, after_checkpoint } => self.stop(views, *after_checkpoint)?,
                 Step::Resume { together } => self.resume(*together)?,
                 Step::Seal(minutes) => self.seal(*minutes)?,
-                Step::Learn(seed) => self.learn(*seed)?,
+                Step::Replan(seed) => self.replan(*seed)?,
                 Step::CancelReplan => self.cancel_replan()?,
                 Step::Shake => self.local.shake(),
                 Step::Compare => self.compare()?,
@@ -160,26 +159,31 @@ impl Player<'_> {
         }
         let seed = self.scenario.seed;
         Ok(self.local.alter(|catalog| {
-            catalog.strategy = strategy(seed, catalog.version);
+            catalog.strategy = strategy(seed, catalog.version.0);
             define(catalog, &script)
         })?)
     }
 
     /// Counts, for each epoch, the operators that only some plans have. That shows whether a campaign has reached them.
     fn count_plans(&mut self) {
-        for node in self.local.catalog().graph.nodes.values() {
+        let nodes = &self.local.catalog().graph.nodes;
+        let reads_kernel = |node: &Node| matches!(nodes[&node.inputs[0].node].task, Task::Kernel(_));
+        let epoch = Expr::column(0, Type::Int8);
+        let is_coverage = |test: &Expr| matches!(&test.kind, ExprKind::Call(Function::Compare(Comparison::GtEq), sides) if sides[0] == epoch);
+        for node in nodes.values() {
             let kind = match &node.task {
                 Task::Kernel(kernel) if kernel.lookups.iter().any(|it| it.parent.is_some()) => "kernels with paths",
                 Task::Kernel(_) => "kernels without paths",
                 Task::Dimension(dimension) if dimension.key_columns == 0 => "sliding windows",
                 Task::Dimension(_) if node.outputs.len() > 1 => "shared dimensions",
                 Task::Facts(facts) if facts.expiry.is_some() => "facts that expire",
+                Task::Partials(members)
+                    if members.iter().any(|it| it.filter.iter().any(is_coverage)) && reads_kernel(node) =>
+                {
+                    "views that cover a part of their facts"
+                }
                 Task::Stamp => "facts with their epochs",
                 Task::Op(Op::Join(_)) if node.reason.is_some() => "lookups by a general join",
-                Task::StarJoin(_) => "star joins",
-                Task::FactIndex(index) if index.key.is_empty() => "sliding windows",
-                Task::FactIndex(index) if !index.expiry.is_empty() => "facts that expire",
-                Task::DimensionIndex(index) if index.lookups.len() > 1 => "shared dimensions",
                 Task::Totals(_) if node.reason.is_some() => "deferred lookups",
                 Task::Totals(totals) if totals.only_counted => "distinct values that are only counted",
                 Task::Totals(totals) if totals.rankings.len() > 1 => "shared rankings",
@@ -189,23 +193,15 @@ impl Player<'_> {
         }
     }
 
-    /// The statistics have nothing to do with the rows. They are drawn so that every kind of plan is chosen now and then.
-    fn learn(&mut self, seed: u64) -> Result<(), Stop> {
+    fn replan(&mut self, seed: u64) -> Result<(), Stop> {
         self.finish_build()?;
-        let mut rng = SmallRng::seed_from_u64(seed);
-        let mut figure = |choices: &[u64]| *choices.choose(&mut rng).expect("there are choices");
-        let mut statistics = Statistics::default();
-        for (id, table) in &self.local.catalog().tables {
-            let column = |_| ColumnStatistics {
-                distinct: figure(&[1, 2, 4, 4, 8, 5000]),
-                edits: figure(&[0, 1, 1000, 1 << 30]),
-            };
-            let columns = table.columns.iter().map(column).collect();
-            statistics.0.insert(*id, TableStatistics { rows: figure(&[4, 4, 16, 1 << 20]), columns });
+        let strategy = strategy(self.scenario.seed, seed);
+        if strategy == self.local.catalog().strategy {
+            return Ok(());
         }
         self.tally.add("replans", 1);
         self.local.alter(|catalog| {
-            catalog.begin_replan(statistics);
+            catalog.begin_replan(strategy);
             Ok(())
         })
     }
@@ -396,16 +392,12 @@ impl Player<'_> {
     }
 }
 
-/// A quarter of all scenarios have each strategy. The rest change it from one request to the next, so that older views move
+/// A fifth of all scenarios have each strategy. The rest change it from one request to the next, so that older views move
 /// between kernels and general operators.
-fn strategy(seed: u64, version: CatalogVersion) -> Strategy {
+fn strategy(seed: u64, occasion: u64) -> Strategy {
     const STRATEGIES: [Strategy; 3] = [Strategy::Cheapest, Strategy::AlwaysKernel, Strategy::NeverKernel];
-    // TEMPORARY
-    if std::env::var_os("FRESHET_KERNEL").is_none() {
-        return Strategy::Cheapest;
-    }
     let draw = |seed: u64, choices| SmallRng::seed_from_u64(seed.rotate_left(17)).random_range(0..choices);
-    STRATEGIES.get(draw(!seed, 4)).copied().unwrap_or_else(|| STRATEGIES[draw(seed ^ version.0 << 32, 3)])
+    STRATEGIES.get(draw(!seed, 5)).copied().unwrap_or_else(|| STRATEGIES[draw(seed ^ occasion << 32, 3)])
 }
 
 /// Those that its SQL names, directly or through others.

@@ -65,9 +65,9 @@ pub(super) enum Step {
     Seal(u64),
     /// A checkpoint, a move or a crash, in the middle of the sealed epochs.
     Shake,
-    /// Has the views planned again, by statistics that are made up from this seed.
-    Learn(u64),
-    /// Goes back to the statistics before the last [`Step::Learn`], if its backfill is still running.
+    /// Has the views planned again, by a strategy that is drawn with this seed.
+    Replan(u64),
+    /// Goes back to the strategy before the last [`Step::Replan`], if its backfill is still running.
     CancelReplan,
     /// Runs the sealed epochs to their end, and compares them.
     Compare,
@@ -147,7 +147,7 @@ impl Scenario {
             Step::Stop { views, after_checkpoint } => format!("-- stop {views:?}, checkpoint: {after_checkpoint}"),
             Step::Resume { together } => format!("-- resume, together: {together}"),
             Step::Seal(minutes) => format!("-- seal, {minutes} minutes later"),
-            Step::Learn(seed) => format!("-- learn statistics {seed}"),
+            Step::Replan(seed) => format!("-- replan {seed}"),
             Step::CancelReplan => "-- cancel the replan".to_owned(),
             Step::Shake => "-- shake".to_owned(),
             Step::Compare => "-- compare".to_owned(),

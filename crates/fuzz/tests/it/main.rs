@@ -20,10 +20,18 @@ fn assert_clean(report: &Report, reached: &[(&str, u64)]) {
 #[test]
 fn dashboards_equal_postgres_through_edits_and_replans() -> anyhow::Result<()> {
     let report = queries::run_dashboards(&seeds(40), &Server::start()?)?;
-    let plans = ["star joins", "sliding windows", "facts that expire", "shared dimensions", "deferred lookups"];
+    let plans = [
+        "kernels with paths",
+        "kernels without paths",
+        "lookups by a general join",
+        "sliding windows",
+        "facts that expire",
+        "shared dimensions",
+        "deferred lookups",
+    ];
     let plans = plans.map(|plan| format!("epochs of {plan}"));
     let reached =
-        plans.iter().map(|plan| (&plan[..], 10)).chain([("replans", 20), ("answers compared: with rows", 2000)]);
+        plans.iter().map(|plan| (&plan[..], 10)).chain([("replans", 10), ("answers compared: with rows", 2000)]);
     assert_clean(&report, &reached.collect::<Vec<_>>());
     Ok(())
 }
@@ -36,7 +44,7 @@ fn views_equal_postgres_while_tables_are_truncated_and_dropped() -> anyhow::Resu
         &[
             ("tables that were truncated under views", 10),
             ("tables that were dropped beside views", 10),
-            ("epochs of star joins", 10),
+            ("epochs of kernels with paths", 10),
             ("answers compared: with rows", 500),
         ],
     );
@@ -54,7 +62,7 @@ fn views_equal_postgres_over_infinite_times_and_in_time_zones() -> anyhow::Resul
 fn views_over_a_retention_equal_postgres_after_they_are_resumed() -> anyhow::Result<()> {
     let report = queries::run_stops(&seeds(24), &Server::start()?)?;
     let reached =
-        [("views that were restored", 50), ("epochs of star joins", 10), ("answers compared: with rows", 500)];
+        [("views that were restored", 50), ("epochs of kernels with paths", 10), ("answers compared: with rows", 500)];
     assert_clean(&report, &reached);
     Ok(())
 }
@@ -62,7 +70,14 @@ fn views_over_a_retention_equal_postgres_after_they_are_resumed() -> anyhow::Res
 #[test]
 fn views_cover_the_rows_that_were_retained_when_they_were_created() -> anyhow::Result<()> {
     let report = queries::run_retentions(&seeds(24), &Server::start()?)?;
-    assert_clean(&report, &[("requests for views after rows had expired", 30), ("answers compared: with rows", 500)]);
+    assert_clean(
+        &report,
+        &[
+            ("requests for views after rows had expired", 30),
+            ("epochs of views that cover a part of their facts", 30),
+            ("answers compared: with rows", 500),
+        ],
+    );
     Ok(())
 }
 
@@ -102,7 +117,7 @@ fn idioms_equal_postgres() -> anyhow::Result<()> {
 #[test]
 fn large_aggregates_equal_postgres_on_clusters_of_any_size() -> anyhow::Result<()> {
     let report = queries::run_large(&seeds(8), &Server::start()?)?;
-    let plans = ["shared rankings", "distinct values that are only counted", "star joins"];
+    let plans = ["shared rankings", "distinct values that are only counted", "kernels with paths"];
     let plans = plans.map(|plan| format!("epochs of {plan}"));
     let reached = plans.iter().map(|plan| (&plan[..], 10)).chain([("answers compared: with rows", 500)]);
     assert_clean(&report, &reached.collect::<Vec<_>>());

@@ -68,7 +68,7 @@ pub(crate) struct Limits {
     templates: point::Templates,
     /// For the changes of the catalog that are no statements.
     administration: Cores,
-    /// For planning the views again by new statistics.
+    /// For changing the plans of running views.
     replanning: Cores,
     /// The statements that may start a build take turns here, and not in a race.
     building: Mutex<()>,

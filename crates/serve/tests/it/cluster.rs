@@ -164,7 +164,6 @@ pub fn options(listen: SocketAddr) -> Options {
         connections_max: 500,
         memory_bytes: 4 << 30,
         statement_timeout: Duration::from_secs(60),
-        replans: true,
         teams_from_workers: freshet_gateway::TEAMS_FROM_WORKERS,
         delivery_threads,
         demo: None,

@@ -80,43 +80,31 @@ async fn deep_sql_is_an_error_and_not_a_crash() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn views_are_planned_again_once_a_dimension_is_seen_to_be_edited() {
-    let view = |group| {
-        format!(
-            "CREATE MATERIALIZED VIEW by_{group} AS SELECT {group}, count(*), sum(sale) FROM sales JOIN shops USING (shop) GROUP BY 1;"
-        )
-    };
-    let tables = "CREATE TABLE shops (shop INT PRIMARY KEY, rent INT);
-        CREATE TABLE sales (sale INT PRIMARY KEY, shop INT);";
-    let cluster = Cluster::start(&(tables.to_owned() + &view("rent"))).await;
-    let is_deferred = async || {
-        let plan = cluster.select("EXPLAIN ANALYZE MATERIALIZED VIEW by_rent", 0).await.to_string();
-        assert!(plan.contains("rows in"), "{plan}");
-        plan.contains("aggregates before joining shops")
-    };
-    assert!(!is_deferred().await);
-    cluster.sql("INSERT INTO sales SELECT n, n % 4 FROM generate_series(1, 200000) n").await;
-    let edit_all = async |rent: u32| {
-        let epoch =
-            cluster.sql(&format!("INSERT INTO shops SELECT shop, {rent} FROM generate_series(0, 3) shop")).await;
-        assert_eq!(cluster.select("SELECT * FROM by_rent", epoch).await, json!([[rent, 200_000, 20_000_100_000_u64]]));
-    };
-    let replanned = async {
-        let mut edits = 0;
-        while !is_deferred().await {
-            edit_all(edits).await;
-            edits += 1;
+async fn views_over_a_retention_come_to_share_their_facts_and_keep_what_each_covers() {
+    let tables = "CREATE TABLE shops (shop INT PRIMARY KEY, rent INT); INSERT INTO shops VALUES (1, 10);
+        CREATE TABLE sales (shop INT, n INT) WITH (retention = '1 second')";
+    let cluster = Cluster::start(tables).await;
+    // The window gives even one view a kernel.
+    let query =
+        "SELECT rent, sum(n) FROM sales JOIN shops USING (shop) WHERE n >= (SELECT min(shop) FROM shops) GROUP BY 1";
+    for (view, n) in [("a", 1), ("b", 2), ("c", 4)] {
+        while cluster.select("SELECT count(*) FROM sales", 0).await != json!([[0]]) {
             tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         }
-        assert!(edits > 8, "a replan must wait until the replays have cost as much as it does");
-        edit_all(9).await;
+        cluster.sql(&format!("CREATE MATERIALIZED VIEW {view} AS {query}")).await;
+        cluster.sql(&format!("INSERT INTO sales VALUES (1, {n})")).await;
+    }
+    let merged = async {
+        while !cluster.select("EXPLAIN MATERIALIZED VIEW c", 0).await.to_string().contains("Facts  (shared by 3 views)")
+        {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
     };
-    tokio::time::timeout(std::time::Duration::from_secs(120), replanned).await.expect("a replan");
-    let epoch = cluster.sql("INSERT INTO shops VALUES (0, 1)").await;
-    assert_eq!(
-        cluster.select("SELECT * FROM by_rent ORDER BY 1", epoch).await,
-        json!([[1, 50_000, 5_000_100_000_u64], [9, 150_000, 15_000_000_000_u64]])
-    );
+    tokio::time::timeout(std::time::Duration::from_secs(120), merged).await.expect("one store");
+    let epoch = cluster.sql("INSERT INTO shops VALUES (1, 20)").await;
+    for (view, sum) in [("a", 7), ("b", 6), ("c", 4)] {
+        assert_eq!(cluster.select(&format!("SELECT * FROM {view}"), epoch).await, json!([[20, sum]]));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,9 +13,9 @@ use crate::sources::{Conjuncts, Rows, columns_of, fingerprint};
 
 impl Drafter<'_> {
     /// The facts, joined to just the dimensions that this read needs.
-    pub(super) fn kernel(&mut self, read: &Read) -> Tap {
+    pub(super) fn kernel(&mut self, read: &Read, place: Place) -> Tap {
         let (sources, source) = (self.sources, read.rows.source);
-        let mut tap = self.tap_of(Place::Kernel(source)).clone();
+        let mut tap = self.tap_of(place).clone();
         let mut columns = columns_of(&read.rows.filter);
         columns.extend(&read.columns);
         let origins: Vec<_> = columns.keys().map(|name| origin(sources, source, *name)).collect();
@@ -41,8 +41,8 @@ impl Drafter<'_> {
     }
 
     /// The store of a kernel's facts, without any lookup.
-    pub(super) fn facts(&mut self, source: Fingerprint) -> Tap {
-        let (sources, shape) = (self.sources, &self.shapes.kernels[&source]);
+    pub(super) fn facts(&mut self, source: Fingerprint, window: Option<Fingerprint>) -> Tap {
+        let (sources, shape) = (self.sources, &self.shapes.kernels[&source].0[&window]);
         let retention = sources.retentions.get(&source);
         let (input, columns, contents): (_, Vec<_>, _) =
             if retention.is_some_and(|it| !sources.context.completed_tables.contains(&it.table)) {

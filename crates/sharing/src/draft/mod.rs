@@ -3,13 +3,11 @@
 mod kernel;
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
 use freshet_plan::kernel::Lookup;
-use freshet_plan::star::{DimensionIndex, FactIndex, HEADER, Readers, StarJoin, StarLookup, StoredColumn, Watch};
 use freshet_plan::{
-    Aggregate, Expr, ExprKind, Fingerprint, Function, Join, JoinKey, Op, Partial, Ranking, Selection, Task, Totals,
-    TotalsCall, Type, Value,
+    Aggregate, Expr, Fingerprint, Join, JoinKey, Op, Partial, Ranking, Selection, Task, Totals, TotalsCall, Type,
 };
 use freshet_scalar::can_fail;
 
@@ -19,7 +17,6 @@ use crate::shared_rankings::{merge, shared_rankings};
 use crate::sources::{
     Columns, Conjuncts, IndexMap, Name, Query, Rows, Source, Sources, aliased, columns_of, fingerprint,
 };
-use crate::star::{Arm, SharedDimension, Star};
 
 /// Nodes by their contents, each after its inputs. Two nodes with the same contents have the same state, whatever
 /// their inputs are.
@@ -44,8 +41,6 @@ struct Tap {
     columns: Vec<(Name, Type)>,
     /// Conjuncts that its readers need not check.
     holds: Conjuncts,
-    /// Of a star join, the position of its header.
-    header: Option<usize>,
     /// As [`Edge::lookups`].
     lookups: Vec<(Lookup, Fingerprint)>,
     /// The columns that those add, each with its number.
@@ -114,7 +109,6 @@ impl Drafter<'_> {
             output: output as u32,
             columns,
             holds: Conjuncts::new(),
-            header: None,
             lookups: Vec::new(),
             looked_up: Vec::new(),
         }
@@ -129,10 +123,9 @@ impl Drafter<'_> {
         others: &Columns,
     ) -> (Edge<Fingerprint>, Partial) {
         let (mut read, mut aggregate) = (Read::new(rows, aggregate.exprs()), aggregate.clone());
-        if self.shapes.kernels.contains_key(&rows.source) {
-            read.columns.extend(others);
-        }
-        let (tap, filter) = self.read(&read);
+        let place = read.tap(self.sources, self.shapes);
+        read.columns.extend(others);
+        let (tap, filter) = self.read(&read, place);
         aggregate.exprs_mut().for_each(|expr| *expr = tap.place(expr));
         (tap.edge(Via::Whole), Partial { filter, aggregate, append_only, is_distinct: false })
     }
@@ -150,10 +143,7 @@ impl Drafter<'_> {
             (edge, (partial, ranking.clone()))
         });
         let (edges, placed): (Vec<_>, Vec<_>) = placed.unzip();
-        let concerns: Vec<Expr> =
-            placed.iter().flat_map(|(partial, _)| &partial.filter).filter(|it| is_concern(it)).cloned().collect();
-        let (mut partial, rankings) = merge(placed);
-        partial.filter.extend(any_concern(concerns));
+        let (partial, rankings) = merge(placed);
         let part = totals(vec![(edges[0].clone(), partial)], rankings, false);
         // Which of the members' calls are merged depends on what the join before it has already filtered.
         let node = fingerprint(&(&members, &part.task));
@@ -193,94 +183,7 @@ impl Drafter<'_> {
             .contains_key(&name)
             .then(|| "too few views share this lookup for a kernel to pay".to_owned());
         self.draft.insert(node, Part { reason, ..Part::new(task, inputs.into(), outputs) });
-        Tap {
-            node,
-            output: 0,
-            columns,
-            holds: shape.holds.clone(),
-            header: None,
-            lookups: Vec::new(),
-            looked_up: Vec::new(),
-        }
-    }
-
-    fn star(&mut self, source: Fingerprint) -> Tap {
-        let star = &self.shapes.stars[&source];
-        let name = |column: &Expr| (column.as_column().unwrap_or(UNNAMED), column.ty);
-        let mut columns: Vec<_> = star.columns.iter().map(name).chain(HEADER.map(|ty| (UNNAMED, ty))).collect();
-        let (mut inputs, mut lookups) = (vec![self.star_rows(source)], Vec::new());
-        for (number, arm) in star.arms.iter().enumerate() {
-            let dimension = &self.shapes.dimensions[&arm.index];
-            let client = dimension.clients.iter().position(|client| *client == (source, number)).expect("it is listed");
-            inputs.push(Edge { output: client as u32, ..Edge::whole(self.dimension_index(arm.index)) });
-            columns.extend(dimension.values.iter().map(|(name, ty)| (aliased(arm.alias, *name), *ty)));
-            lookups.push(star_lookup(star, arm, dimension));
-        }
-        let (task, types) = (Task::StarJoin(StarJoin { lookups }), columns.iter().map(|column| column.1).collect());
-        let node = self.add(fingerprint(&("star join", source)), task, inputs, types).from;
-        self.draft[&node].reason = Some(star.reason.clone());
-        Tap {
-            looked_up: Vec::new(),
-            node,
-            output: 0,
-            columns,
-            holds: star.holds.clone(),
-            header: Some(star.columns.len()),
-            lookups: Vec::new(),
-        }
-    }
-
-    /// A star's new facts and its replayed ones.
-    fn star_rows(&mut self, source: Fingerprint) -> Edge<Fingerprint> {
-        let (star, node) = (&self.shapes.stars[&source], fingerprint(&("star rows", source)));
-        if self.draft.contains_key(&node) {
-            return Edge::whole(node);
-        }
-        let types: Vec<Type> = star.columns.iter().map(|column| column.ty).chain(HEADER).collect();
-        let header = [star.arms.len() as i64].into_iter().chain(Readers::ALL.halves()).zip(HEADER);
-        let header = header.map(|(value, ty)| Expr::literal(Value::Int(value), ty));
-        let mut rows = vec![self.select(&star.facts, &star.columns.iter().cloned().chain(header).collect::<Vec<_>>())];
-        for (arm, cause) in star.arms.iter().zip(0..) {
-            let stored: Vec<Expr> = arm.stored.keys().cloned().collect();
-            let inputs = vec![self.select(&arm.facts, &stored), self.dimension(&arm.dimension, arm, &arm.values)];
-            let contents = ("facts", arm.alias, &arm.facts, &stored, &arm.order, &arm.expiry);
-            rows.push(self.add(
-                fingerprint(&contents),
-                Task::FactIndex(fact_index(star, arm, cause)),
-                inputs,
-                types.clone(),
-            ));
-        }
-        self.add(node, Task::StarRows, rows, types)
-    }
-
-    /// The key of a lookup's dimension, and then these values.
-    fn dimension(&mut self, read: &Read, arm: &Arm, values: &Columns) -> Edge<Fingerprint> {
-        let values = values.iter().map(|(name, ty)| Expr::column(*name, *ty));
-        self.select(read, &arm.dimension_key.iter().cloned().chain(values).collect::<Vec<_>>())
-    }
-
-    fn dimension_index(&mut self, index: Fingerprint) -> Fingerprint {
-        let (stars, dimension) = (&self.shapes.stars, &self.shapes.dimensions[&index]);
-        let node = fingerprint(&("dimension", index, &dimension.values));
-        if self.draft.contains_key(&node) {
-            return node;
-        }
-        let arms = dimension.clients.iter().map(|(source, number)| (&stars[source], &stars[source].arms[*number]));
-        let lookups: Vec<_> = arms.clone().map(|(star, arm)| star_lookup(star, arm, dimension)).collect();
-        let (_, any_arm) = arms.clone().next().expect("it has a client");
-        let mut inputs = vec![self.dimension(&dimension.read, any_arm, &dimension.values)];
-        inputs.extend(dimension.clients.iter().map(|(source, _)| self.star_rows(*source)));
-        let outputs = vec![DimensionIndex::TYPES.to_vec(); lookups.len()];
-        self.draft.insert(
-            node,
-            Part::new(
-                Task::DimensionIndex(DimensionIndex { key_columns: any_arm.key.len(), lookups }),
-                inputs,
-                outputs,
-            ),
-        );
-        node
+        Tap { node, output: 0, columns, holds: shape.holds.clone(), lookups: Vec::new(), looked_up: Vec::new() }
     }
 
     /// Adds a node with one output, and returns an edge from it.
@@ -296,18 +199,12 @@ impl Drafter<'_> {
     }
 
     /// Where a read is served, and what is left of its filter there.
-    fn read(&mut self, read: &Read) -> (Cow<'_, Tap>, Vec<Expr>) {
-        let (sources, shapes) = (self.sources, self.shapes);
-        let tap = match read.tap(sources, shapes) {
-            Place::Kernel(_) => Cow::Owned(self.kernel(read)),
+    fn read(&mut self, read: &Read, place: Place) -> (Cow<'_, Tap>, Vec<Expr>) {
+        let tap = match place {
+            Place::Kernel(..) => Cow::Owned(self.kernel(read, place)),
             place => Cow::Borrowed(self.tap_of(place)),
         };
-        let mut filter: Vec<Expr> =
-            read.rows.filter.difference(&tap.holds).map(|conjunct| tap.place(conjunct)).collect();
-        if let Some(header) = tap.header {
-            let halves = shapes.stars[&read.rows.source].bit(sources, read).halves().into_iter().zip(header + 1..);
-            filter.extend(halves.filter(|(bits, _)| *bits != 0).map(|(bits, column)| concern(bits, column)));
-        }
+        let filter = read.rows.filter.difference(&tap.holds).map(|conjunct| tap.place(conjunct)).collect();
         (tap, filter)
     }
 
@@ -316,7 +213,7 @@ impl Drafter<'_> {
     }
 
     fn select(&mut self, read: &Read, columns: &[Expr]) -> Edge<Fingerprint> {
-        let (tap, filter) = self.read(read);
+        let (tap, filter) = self.read(read, read.tap(self.sources, self.shapes));
         let columns = columns.iter().map(|expr| tap.place(expr)).collect();
         let selection = Selection { lenient: read.lenient && filter.iter().any(can_fail), filter, columns };
         let is_whole = selection.filter.is_empty()
@@ -330,67 +227,12 @@ impl Drafter<'_> {
             let tap = match place {
                 Place::Source(contents) => self.source(contents),
                 Place::Lookup(alias) => self.join(alias),
-                Place::Star(source) => self.star(source),
-                Place::Kernel(source) => self.facts(source),
+                Place::Kernel(source, window) => self.facts(source, window),
             };
             self.taps.insert(place, tap);
         }
         &self.taps[&place]
     }
-}
-
-fn star_lookup(star: &Star, arm: &Arm, dimension: &SharedDimension) -> StarLookup {
-    let needed_by = |name: &Name| {
-        let watches = arm.watches.iter().filter(|watch| watch.expr.columns().contains(name));
-        Readers(watches.fold(0, |all, watch| all | watch.readers.0))
-    };
-    StarLookup {
-        key: arm.key.iter().map(|key| position_of(&star.columns, key)).collect(),
-        values: dimension.values.iter().map(|(name, ty)| (*ty, needed_by(name))).collect(),
-        readers: arm.readers,
-    }
-}
-
-fn fact_index(star: &Star, arm: &Arm, cause: u32) -> FactIndex {
-    let stored: Vec<Expr> = arm.stored.keys().cloned().collect();
-    let column = |(expr, readers): (&Expr, &Readers)| StoredColumn {
-        position: position_of(&star.columns, expr),
-        readers: *readers,
-    };
-    let watch = |watch: &Watch| Watch { expr: watch.expr.remap(&|name| arm.values.range(..name).count()), ..*watch };
-    FactIndex {
-        cause,
-        key: arm.key.iter().map(|key| position_of(&stored, key)).collect(),
-        order: arm.order.as_ref().map(|order| position_of(&stored, order)),
-        expiry: arm.expiry.iter().cloned().collect(),
-        columns: arm.stored.iter().map(column).collect(),
-        watches: arm.watches.iter().map(watch).collect(),
-    }
-}
-
-/// The condition that a row of a star join concerns a reader with one of these bits, in this column of its header.
-fn concern(bits: i64, column: usize) -> Expr {
-    Expr::call(Function::Concerns(bits), vec![Expr::column(column, Type::Int8)], Type::Bool)
-}
-
-pub fn is_concern(conjunct: &Expr) -> bool {
-    matches!(conjunct.kind, ExprKind::Call(Function::Concerns(_), _))
-}
-
-/// The condition that one of these [`concern`]s holds, if there are any.
-fn any_concern(concerns: Vec<Expr>) -> Option<Expr> {
-    let mut by_column: BTreeMap<usize, i64> = BTreeMap::new();
-    for Expr { kind, .. } in concerns {
-        if let ExprKind::Call(Function::Concerns(bits), args) = kind {
-            *by_column.entry(args[0].as_column().expect("a column of the header")).or_default() |= bits;
-        }
-    }
-    let mut halves: Vec<Expr> = by_column.into_iter().map(|(column, bits)| concern(bits, column)).collect();
-    if halves.len() > 1 { Some(Expr::call(Function::Or, halves, Type::Bool)) } else { halves.pop() }
-}
-
-fn position_of(exprs: &[Expr], wanted: &Expr) -> usize {
-    exprs.iter().position(|expr| expr == wanted).expect("a star keeps what its readers need")
 }
 
 fn totals(

@@ -8,11 +8,11 @@
 use std::collections::BTreeMap;
 
 use freshet_plan::kernel::{Expiry, Facts};
-use freshet_plan::{Catalog, Comparison, Expr, Function, NodeId, Op, Task, Type, Value};
+use freshet_plan::{Catalog, Comparison, Coverage, Expr, Function, NodeId, Op, Task, Type, Value};
 use freshet_protocol::{CatalogVersion, TableId};
 
 use super::wiring::lookup_and_position;
-use crate::circuit::{Circuit, Edge, Via};
+use crate::circuit::{Circuit, Edge, Part, Via};
 
 /// The position of the epoch in a complete store. The table's columns follow it.
 const EPOCH: usize = 0;
@@ -47,8 +47,9 @@ impl<'a> Store<'a> {
     }
 
     /// Whether it could take any view of its table that is yet to be created.
-    pub fn takes_any_view(&self) -> bool {
-        self.is_complete && self.expiry.is_none()
+    pub fn takes_any_view(&self, catalog: &Catalog) -> bool {
+        let has_all_columns = catalog.tables.get(&self.table).is_some_and(|it| self.positions.len() > it.columns.len());
+        self.is_complete && self.expiry.is_none() && has_all_columns
     }
 
     /// Whether it has all facts that the readers of the other may want.
@@ -62,6 +63,7 @@ impl<'a> Store<'a> {
         self.is_complete
             && self.table == other.table
             && self.as_of <= other.as_of
+            && other.positions.iter().all(|position| *position < self.positions.len())
             && self.expiry.is_none_or(expires_later)
     }
 }
@@ -93,14 +95,14 @@ impl Move {
 /// Moves the readers of each store to the oldest one that includes it, and says whether there were any.
 ///
 /// Only the stores that are `running` have state.
-pub fn merge(circuit: &mut Circuit, catalog: &Catalog, running: impl IntoIterator<Item = NodeId>) -> bool {
+pub fn merge(circuit: &mut Circuit, coverage: &Coverage, running: impl IntoIterator<Item = NodeId>) -> bool {
     let mut stores: Vec<Store> = running.into_iter().filter_map(|id| Store::of(circuit, id)).collect();
-    stores.sort_by_key(|store| (store.as_of, !store.takes_any_view(), store.id));
+    stores.sort_by_key(|store| (store.as_of, !store.is_complete, store.expiry.is_some(), store.id));
     let move_of = |(at, store): (usize, &Store)| {
         let older = stores[..at].iter().find(|older| older.includes(store))?;
         let mut filter = None;
         if older.as_of != store.as_of {
-            let first = catalog.coverage.first_epochs.get(&(store.as_of, store.table))?;
+            let first = coverage.first_epochs.get(&(store.as_of, store.table))?;
             let sides = vec![Expr::column(EPOCH, Type::Int8), Expr::literal(Value::Int(first.0 as i64), Type::Int8)];
             filter = Some(Expr::call(Function::Compare(Comparison::GtEq), sides, Type::Bool));
         }
@@ -112,28 +114,28 @@ pub fn merge(circuit: &mut Circuit, catalog: &Catalog, running: impl IntoIterato
             found.apply(edge);
         }
     }
-    for (from, Move { to, .. }) in &moves {
-        widen(circuit, *to, *from);
-    }
     !moves.is_empty()
 }
 
-/// Gives a complete store the columns that were added to its table before the `later` store was planned.
-fn widen(circuit: &mut Circuit, store: NodeId, later: NodeId) {
-    let (stamp, mut table) = (circuit[&store].inputs[0].from, circuit[&later].inputs[0].from);
-    if circuit[&table].task == Task::Stamp {
-        table = circuit[&table].inputs[0].from;
-    }
-    let types = [&[Type::Int8], &circuit[&table].outputs[0][..]].concat();
-    if types.len() <= circuit[&stamp].outputs[0].len() {
-        return;
-    }
-    for (id, part) in
-        circuit.iter_mut().filter(|(id, part)| **id == stamp || part.inputs.iter().any(|it| it.from == stamp))
-    {
-        part.outputs = vec![types.clone()];
-        if *id == stamp {
-            part.inputs[0].from = table;
+/// Gives complete stores the columns that their tables get with the `new` catalog.
+///
+/// A store that already lacks a column has missed values of it, and so stays as it is.
+pub fn widen(circuit: &mut Circuit, old: &Catalog, new: &Catalog, next: &mut NodeId) {
+    let stamps = Vec::from_iter(circuit.iter().filter(|(_, part)| part.task == Task::Stamp).map(|(id, _)| *id));
+    for stamp in stamps {
+        let input = &circuit[&circuit[&stamp].inputs[0].from];
+        let Task::Op(Op::Table(table)) = input.task else { continue };
+        let (Some(before), Some(after)) = (old.tables.get(&table), new.tables.get(&table)) else { continue };
+        if input.outputs[0].len() != before.columns.len() || after.columns.len() <= before.columns.len() {
+            continue;
         }
+        let (wider, types) = (next.take(), Vec::from_iter(after.columns.iter().map(|column| column.ty)));
+        for (id, part) in circuit.iter_mut() {
+            if *id == stamp || part.inputs.iter().any(|edge| edge.from == stamp) {
+                part.outputs = vec![[&[Type::Int8], &types[..]].concat()];
+            }
+        }
+        circuit.entry(stamp).and_modify(|part| part.inputs[0].from = wider);
+        circuit.insert(wider, Part::new(Task::Op(Op::Table(table)), Vec::new(), vec![types]));
     }
 }

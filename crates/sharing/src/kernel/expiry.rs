@@ -9,26 +9,38 @@ use freshet_scalar::despite_clock_changes;
 use crate::demand::Read;
 use crate::sources::{Name, Sources};
 
-/// `None` unless, by one of these lookups, all readers want only the facts that are newer than some function of `now()`.
-pub fn common(sources: &Sources, lookups: &BTreeSet<Fingerprint>, reads: &[Read]) -> Option<Expiry> {
-    lookups.iter().find_map(|alias| {
-        let window = sources.lookups[alias].window.as_ref().filter(|window| window.is_clock)?;
-        let bounds: BTreeSet<Expr> =
-            reads.iter().map(|read| lower_bound(sources, *alias, read)).collect::<Option<_>>()?;
-        Some(Expiry { term: window.term.clone(), bounds: bounds.into_iter().collect() })
-    })
+/// The alias of a window over `now()` by which this reader is done with the oldest facts, if it has one.
+pub fn window(sources: &Sources, read: &Read) -> Option<Fingerprint> {
+    let lookups = read.lookups(sources).into_iter().filter_map(|index| sources.lookups.get_index(index));
+    let clocks = lookups.filter(|(_, lookup)| lookup.window.as_ref().is_some_and(|window| window.is_clock));
+    clocks.map(|(alias, _)| *alias).filter(|alias| final_bounds(sources, *alias, read).is_some()).min()
 }
 
-fn lower_bound(sources: &Sources, alias: Fingerprint, read: &Read) -> Option<Expr> {
-    read.rows.filter.iter().find_map(|conjunct| {
-        let ExprKind::Call(Function::Compare(Comparison::Gt | Comparison::GtEq), sides) = &conjunct.kind else {
-            return None;
-        };
+/// `None` unless all readers are done with the oldest facts by the first one's [`window`].
+pub fn common(sources: &Sources, reads: &[Read]) -> Option<Expiry> {
+    let (alias, mut bounds) = (window(sources, reads.first()?)?, BTreeSet::new());
+    for read in reads {
+        bounds.extend(final_bounds(sources, alias, read)?.iter().map(despite_clock_changes));
+    }
+    Some(Expiry { term: sources.lookups[&alias].window.as_ref()?.term.clone(), bounds: bounds.into_iter().collect() })
+}
+
+/// Bounds that never fall, such that a fact below all of them makes no further difference to the reader.
+fn final_bounds(sources: &Sources, alias: Fingerprint, read: &Read) -> Option<Vec<Expr>> {
+    let bound = |conjunct: &Expr| {
+        let ExprKind::Call(Function::Compare(comparison), sides) = &conjunct.kind else { return None };
         let inner: Option<BTreeMap<Name, Name>> =
             sides[1].columns().into_iter().map(|name| Some((name, sources.on_the_right(alias, name)?))).collect();
         let inner = inner.filter(|inner| !inner.is_empty())?;
-        Some(sides[1].remap(&|name| inner[&name])).filter(never_falls).as_ref().map(despite_clock_changes)
-    })
+        Some((matches!(comparison, Comparison::Gt | Comparison::GtEq), sides[1].remap(&|name| inner[&name])))
+    };
+    let bounds: Vec<(bool, Expr)> = read.rows.filter.iter().filter_map(bound).collect();
+    if let Some((_, lower)) = bounds.iter().find(|(is_lower, bound)| *is_lower && never_falls(bound)) {
+        return Some(vec![lower.clone()]);
+    }
+    // A fact below an upper bound stays in the window, so only an edit of another lookup could concern it.
+    let is_final = read.lookups(sources).len() == 1 && bounds.iter().all(|(_, bound)| never_falls(bound));
+    (is_final && !bounds.is_empty()).then(|| bounds.into_iter().map(|(_, bound)| bound).collect())
 }
 
 /// Whether this function of `now()` is known never to decrease, except when the clocks of a time zone are changed.

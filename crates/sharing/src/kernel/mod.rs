@@ -9,7 +9,7 @@ pub mod coverage;
 mod expiry;
 pub mod wiring;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::kernel::Expiry;
 use freshet_plan::{Expr, Fingerprint};
@@ -36,9 +36,35 @@ pub struct KernelShape {
     pub reason: &'static str,
 }
 
-impl KernelShape {
+/// The kernels of one source. There is just one, under `None`, unless every reader is done with old facts by some window.
+/// Each of those windows then has a kernel under its alias, since a kernel forgets facts by only one term.
+pub struct SourceKernels(pub BTreeMap<Option<Fingerprint>, KernelShape>);
+
+impl SourceKernels {
     /// Each read must need at least one lookup of the source.
-    pub fn plan(sources: &Sources, source: Fingerprint, reads: &[Read], reason: &'static str) -> Self {
+    pub fn plan(sources: &Sources, source: Fingerprint, reads: Vec<Read>, reason: &'static str) -> Self {
+        let windows: Option<Vec<_>> = reads.iter().map(|read| expiry::window(sources, read)).collect();
+        let mut groups = BTreeMap::<_, Vec<Read>>::new();
+        for (number, read) in reads.into_iter().enumerate() {
+            groups.entry(windows.as_ref().map(|windows| windows[number])).or_default().push(read);
+        }
+        let plan = |(window, reads): (_, Vec<Read>)| (window, KernelShape::plan(sources, source, &reads, reason));
+        Self(groups.into_iter().map(plan).collect())
+    }
+
+    /// Which of them serves one of the reads that they were planned for.
+    pub fn serving(&self, sources: &Sources, read: &Read) -> Option<Fingerprint> {
+        if self.0.contains_key(&None) { None } else { expiry::window(sources, read) }
+    }
+
+    /// Whether they have any lookup but sliding windows.
+    pub fn look_up_by_key(&self, sources: &Sources) -> bool {
+        self.0.values().flat_map(|kernel| &kernel.lookups).any(|alias| sources.lookups[alias].window.is_none())
+    }
+}
+
+impl KernelShape {
+    fn plan(sources: &Sources, source: Fingerprint, reads: &[Read], reason: &'static str) -> Self {
         let is_own = |name: Name| sources.looked_up(source, name).is_none();
         let own_filter = |read: &Read| {
             read.rows.filter.iter().filter(|conjunct| conjunct.columns().into_iter().all(is_own)).cloned().collect()
@@ -55,14 +81,8 @@ impl KernelShape {
         columns.retain(|name, _| is_own(*name));
         columns.extend(columns_of(lookups.iter().flat_map(|alias| sources.lookups[alias].fact_side())));
         columns.extend(sources.key(source).unwrap_or_default());
-        let mut facts = Read { lenient: true, ..Read::new(&Rows { source, filter }, []) };
-        facts.add_columns(columns);
-        Self { facts, holds, expiry: expiry::common(sources, &lookups, reads), lookups, reason }
-    }
-
-    /// Whether it has any lookup but sliding windows.
-    pub fn looks_up_by_key(&self, sources: &Sources) -> bool {
-        self.lookups.iter().any(|alias| sources.lookups[alias].window.is_none())
+        let facts = Read { rows: Rows { source, filter }, columns, lenient: true };
+        Self { facts, holds, expiry: expiry::common(sources, reads), lookups, reason }
     }
 }
 

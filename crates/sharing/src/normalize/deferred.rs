@@ -1,10 +1,8 @@
-//! Defers some of an aggregate's lookups: the facts are first aggregated by those lookups' keys into *cells*, and the
-//! dimensions are joined to the cells. The literature calls this eager aggregation.
+//! Defers an aggregate's lookups: the facts are first aggregated by the lookups' keys into *cells*, and the dimensions are
+//! joined to the cells. The literature calls this eager aggregation.
 //!
-//! An edit of a dimension row then costs that row's cells, and not all of its facts. The price is that every cell which
-//! changes in an epoch passes through a join. So a lookup is deferred in two cases:
-//! - The statistics say that replaying its facts costs more than that, as `estimates` works out.
-//! - An append-only table has only a few aggregates with lookups. If they defer all, its facts need not be stored at all.
+//! The price is that every cell which changes in an epoch passes through a join. So it is done only where an append-only
+//! table has just a few aggregates with lookups. Its facts then need not be stored at all, as they would in a kernel.
 //!
 //! Only what gives exactly the same answer and the same errors either way is split: nothing that is evaluated before the
 //! deferred lookups can fail, and no sum is rounded or can overflow before the end.
@@ -18,7 +16,6 @@ use indexmap::IndexSet;
 
 use super::Normalizer;
 use crate::crowds::Rewrite;
-use crate::estimates::{Estimator, Path};
 use crate::predicates::{conjuncts, or_null};
 use crate::sources::{Conjuncts, Name, Rows, Source, columns_of};
 
@@ -52,29 +49,16 @@ struct Cut {
 }
 
 impl Normalizer<'_> {
-    /// Adds the first stage of an aggregate without DISTINCT calls, if deferring any of its lookups pays.
+    /// Adds the first stage of an aggregate without DISTINCT calls, if deferring its lookups pays.
     pub(super) fn defer_lookups(&mut self, rows: &Rows, aggregate: &Aggregate) -> Option<Staged> {
-        let (paths, cut, is_whole) = match self.defer_all(rows, aggregate) {
-            Some((paths, cut)) => (paths, cut, true),
-            None if self.sources.has_kernels() => return None,
-            None => self.defer_edited(rows, aggregate).map(|(paths, cut)| (paths, cut, false))?,
-        };
+        let (aliases, cut) = self.defer_all(rows, aggregate)?;
         let Cut { filter, first, second_filter, mut second, results, keys } = cut;
         let cells = self.plain_totals(Rows { source: rows.source, filter }, first);
-        let reason = if is_whole {
-            self.sources.context.crowds.count(Rewrite::AggregateBeforeLookups, rows.source, cells);
-            "few views look anything up from these rows, so they aggregate first and the rows need not be stored"
-                .to_owned()
-        } else {
-            let estimator = Estimator::new(self.sources, self.catalog);
-            let dimensions: Vec<String> = paths.iter().map(|path| estimator.describe(path)).collect();
-            format!(
-                "it aggregates before joining {}, so that an edit costs its groups and not its facts",
-                dimensions.join(" and ")
-            )
-        };
-        self.sources.reasons.insert(cells, reason);
-        let lookups: Vec<_> = paths.iter().zip(keys).collect();
+        self.sources.context.crowds.count(Rewrite::AggregateBeforeLookups, rows.source, cells);
+        let reason =
+            "few views look anything up from these rows, so they aggregate first and no kernel need store the rows";
+        self.sources.reasons.insert(cells, reason.to_owned());
+        let lookups: Vec<_> = aliases.into_iter().zip(keys).collect();
         let filter =
             second_filter.iter().map(|conjunct| self.over_cells(conjunct, rows.source, cells, &lookups)).collect();
         for expr in second.exprs_mut() {
@@ -83,7 +67,7 @@ impl Normalizer<'_> {
         Some(Staged { rows: Rows { source: cells, filter }, aggregate: second, results })
     }
 
-    fn defer_all(&mut self, rows: &Rows, aggregate: &Aggregate) -> Option<(Vec<Path>, Cut)> {
+    fn defer_all(&mut self, rows: &Rows, aggregate: &Aggregate) -> Option<(Vec<Fingerprint>, Cut)> {
         let lookups = self.sources.lookups_for(rows.source, &columns_of(rows.filter.iter().chain(aggregate.exprs())));
         let unfiltered = Rows { source: rows.source, filter: Conjuncts::new() };
         if lookups.is_empty()
@@ -95,43 +79,20 @@ impl Normalizer<'_> {
         {
             return None;
         }
-        let alias = |index: usize| vec![*self.sources.lookups.get_index(index).expect("it was just found").0];
-        let mut paths: Vec<Path> = lookups.into_iter().map(alias).collect();
-        paths.sort_unstable();
-        let cut = self.cut(rows, aggregate, &paths)?;
+        let alias = |index: usize| *self.sources.lookups.get_index(index).expect("it was just found").0;
+        let mut aliases: Vec<Fingerprint> = lookups.into_iter().map(alias).collect();
+        aliases.sort_unstable();
+        let cut = self.cut(rows, aggregate, &aliases)?;
         // A column that is grouped by only because it is needed after the lookups may leave one cell for each fact.
         let keys = cut.keys.iter().flatten().filter_map(|key| key.left.as_column()).collect::<Vec<_>>();
         let is_coarse = |(position, expr)| keys.contains(&position) || aggregate.group.contains(expr);
-        cut.first.group.iter().enumerate().all(is_coarse).then_some((paths, cut))
-    }
-
-    /// Defers the most edited dimensions, one after another, for as long as that pays.
-    fn defer_edited(&mut self, rows: &Rows, aggregate: &Aggregate) -> Option<(Vec<Path>, Cut)> {
-        let columns = columns_of(rows.filter.iter().chain(aggregate.exprs()));
-        let candidates = Estimator::new(self.sources, self.catalog).edited_dimensions(rows.source, &columns);
-        let (mut best, mut best_saving, mut replays) = (None::<(Vec<Path>, Cut)>, 0.0, 0.0);
-        for (path, more_replays) in candidates {
-            let mut paths = best.as_ref().map_or_else(Vec::new, |(paths, _)| paths.clone());
-            if !paths.iter().any(|outer| path.starts_with(outer)) {
-                paths.retain(|inner| !inner.starts_with(&path));
-                paths.push(path);
-                paths.sort_unstable();
-            }
-            let Some(cut) = self.cut(rows, aggregate, &paths) else { continue };
-            let saving =
-                Estimator::new(self.sources, self.catalog).saving(rows.source, &cut.first, replays + more_replays);
-            if saving > best_saving {
-                (best, best_saving) = (Some((paths, cut)), saving);
-                replays += more_replays;
-            }
-        }
-        best
+        cut.first.group.iter().enumerate().all(is_coarse).then_some((aliases, cut))
     }
 
     /// `None` if the aggregate can't be cut before these lookups.
-    fn cut(&mut self, rows: &Rows, aggregate: &Aggregate, paths: &[Path]) -> Option<Cut> {
-        let keys: Vec<Vec<JoinKey>> = paths.iter().map(|path| self.keys_over_facts(path)).collect();
-        let is_deferred = |name: Name| paths.iter().any(|path| self.sources.along(path, name).is_some());
+    fn cut(&mut self, rows: &Rows, aggregate: &Aggregate, aliases: &[Fingerprint]) -> Option<Cut> {
+        let keys: Vec<Vec<JoinKey>> = aliases.iter().map(|alias| self.sources.lookups[alias].keys.clone()).collect();
+        let is_deferred = |name: Name| self.sources.looked_up(rows.source, name).is_some();
         let is_early = |expr: &Expr| !expr.columns().into_iter().any(is_deferred) && !can_fail(expr);
         let (filter, second_filter): (Conjuncts, Conjuncts) = rows.filter.iter().cloned().partition(is_early);
         if self.slides(&Rows { source: rows.source, filter: second_filter.clone() })
@@ -189,33 +150,19 @@ impl Normalizer<'_> {
         })
     }
 
-    /// The keys of the last lookup of a path, with their left sides over the source that the path starts from.
-    fn keys_over_facts(&mut self, path: &Path) -> Vec<JoinKey> {
-        let (last, before) = path.split_last().expect("a path has a lookup");
-        let mut keys = self.sources.lookups[last].keys.clone();
-        for key in &mut keys {
-            key.left = before.iter().rev().fold(key.left.clone(), |expr, alias| self.sources.rename(*alias, &expr));
-        }
-        keys
-    }
-
     /// Makes the columns of deferred lookups those of the same lookups from the cells.
     fn over_cells(
         &mut self,
         expr: &Expr,
         facts: Fingerprint,
         cells: Fingerprint,
-        lookups: &[(&Path, Vec<JoinKey>)],
+        lookups: &[(Fingerprint, Vec<JoinKey>)],
     ) -> Expr {
         let mut moved = BTreeMap::new();
         for (name, ty) in columns_of([expr]) {
-            if self.sources.looked_up(facts, name).is_none() {
-                continue;
-            }
-            let found =
-                lookups.iter().find_map(|(path, keys)| Some((path.last()?, keys, self.sources.along(path, name)?)));
-            let (alias, keys, inner) = found.expect("other lookups' columns are grouped by");
-            let dimension = self.sources.lookups[alias].dimension;
+            let Some((alias, inner)) = self.sources.looked_up(facts, name) else { continue };
+            let (_, keys) = lookups.iter().find(|lookup| lookup.0 == alias).expect("all lookups are deferred");
+            let dimension = self.sources.lookups[&alias].dimension;
             let Source::Dimension { table, .. } = self.sources.sources[&dimension] else {
                 unreachable!("it is a dimension")
             };

@@ -4,9 +4,11 @@ use freshet_plan::{Counting, Expr, Ranking, SortKey, Task, TopN};
 
 use super::Normalizer;
 use crate::crowds::Rewrite;
-use crate::estimates::Estimator;
 use crate::predicates::or_null;
 use crate::sources::{Query, Source, columns_of};
+
+/// Over how many vnodes a ranking's groups are spread. Each worker that has one passes its own first rows to the top-N.
+const RANKING_SALTS: u16 = 48;
 
 impl Normalizer<'_> {
     /// At least those rows of the input that the top-N yields or skips.
@@ -52,8 +54,7 @@ impl Normalizer<'_> {
         };
         let order = top.order.iter().map(|key| SortKey { expr: key.expr.substitute(&as_received), ..*key }).collect();
         let checks = input.columns.iter().filter(|column| freshet_scalar::can_fail(column)).cloned().collect();
-        let (first_rows, first) = &parts[0];
-        let salts = Estimator::new(self.sources, self.catalog).salts(first_rows.source, &first.group);
+        let (first, salts) = (&parts[0].1, RANKING_SALTS);
         let having = Expr::all(input.rows.filter.iter().cloned().collect());
         let ranking =
             Ranking { calls: (0..first.calls.len()).collect(), presence: None, having, order, rows, salts, checks };

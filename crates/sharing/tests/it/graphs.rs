@@ -23,7 +23,7 @@ fn create(index: usize) -> String {
 }
 
 fn is_join(task: &Task) -> bool {
-    matches!(task, Task::Op(Op::Join(_)))
+    matches!(task, Task::Op(Op::Join(_)) | Task::Kernel(_))
 }
 
 fn explain(cluster: &Cluster, view: &str) -> String {
@@ -35,8 +35,8 @@ fn views_made_one_by_one_share_as_much_as_those_made_together() {
     let together = Cluster::new(1, &(TABLES.to_owned() + &(0..VIEWS.len()).map(create).collect::<String>()));
     let mut one_by_one = Cluster::new(1, TABLES);
     (0..VIEWS.len()).for_each(|index| one_by_one.define(&create(index)));
-    assert_eq!(together.count(is_join), 0);
-    assert_eq!(together.count(|task| matches!(task, Task::FactIndex(_))), 2);
+    assert_eq!(together.count(is_join), 1);
+    assert_eq!(together.count(|task| matches!(task, Task::Facts(_))), 1);
     assert_eq!(one_by_one.count(|_| true), together.count(|_| true));
     for view in ["v0", "v1", "v2", "v3"] {
         assert_eq!(explain(&one_by_one, view), explain(&together, view));

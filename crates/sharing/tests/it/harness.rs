@@ -1,7 +1,7 @@
 //! A cluster in one thread that takes SQL.
 
 use freshet_dataflow::local::Local;
-use freshet_plan::{Catalog, NodeId, Relation, TableStatistics, Task, TeamCatalog, Value};
+use freshet_plan::{NodeId, Relation, Task, TeamCatalog, Value};
 use freshet_protocol::engine::Engine;
 use freshet_protocol::results::{Question, Reply, Source};
 use freshet_protocol::work::Operation;
@@ -70,14 +70,6 @@ impl Cluster {
             texts.collect::<Vec<_>>().join(",")
         };
         rows.iter().flat_map(|(row, count)| vec![print(row); *count as usize]).collect::<Vec<_>>().join("; ")
-    }
-
-    /// Has the views planned again with these statistics of a table.
-    pub fn learn(&mut self, table: &str, statistics: TableStatistics) {
-        let table = self.table(table);
-        self.0.settle();
-        let learn = |catalog: &mut Catalog| Ok::<_, ()>(catalog.statistics.0.insert(table, statistics));
-        self.0.alter(learn).unwrap();
     }
 
     /// How many rows these operators have yielded since the dataflow last changed.

@@ -61,7 +61,7 @@ fn all_spellings_of_a_window_share_one_copy_of_the_facts() {
         "WHERE sold_at = (SELECT at FROM clock)",
     ];
     let mut cluster = with_views(windows.map(|window| format!("SELECT ticket FROM sales {window}")));
-    assert_eq!(cluster.count(|task| matches!(task, Task::FactIndex(_))), 1);
+    assert_eq!(cluster.count(|task| matches!(task, Task::Facts(_))), 1);
     let read_all = |cluster: &mut Cluster| ["v0", "v1", "v2", "v3", "v4"].map(|view| cluster.read(view));
     assert_eq!(read_all(&mut cluster), [""; 5]);
     cluster.write("clock", Insert, "1,2027-01-02 10:00");
@@ -89,7 +89,7 @@ fn a_joined_clock_may_have_any_number_of_rows() {
 fn a_window_over_a_term_that_fails_fails_only_its_own_view() {
     let query = |term| format!("SELECT ticket FROM sales WHERE {term} > (SELECT min(rent) FROM shops)");
     let mut cluster = with_views(["100 / item", "ticket * 20"].map(query));
-    assert_eq!(cluster.count(|task| matches!(task, Task::FactIndex(_))), 2);
+    assert_eq!(cluster.count(|task| matches!(task, Task::Facts(_))), 1);
     assert_eq!(cluster.read("v0"), "1; 3");
     cluster.write("sales", Insert, "4,1,0");
     assert_eq!([cluster.read("v0"), cluster.read("v1")], ["division_by_zero", "3; 4"]);

@@ -436,7 +436,6 @@ impl Engine for Model {
             }
             Question::ChangesPage { .. }
             | Question::Lookups { .. }
-            | Question::Samples { .. }
             | Question::Keep { .. }
             | Question::KeepChanges { .. }
             | Question::Backlog { .. }

@@ -88,10 +88,10 @@ fn follow_the_clocks(watermark: &str) {
     let ddl = Vec::from_iter(ddl.unwrap().into_iter().map(|statement| statement.in_time_zone(zone.clone())));
     local.alter(|catalog| freshet_sql::define(catalog, &ddl)).unwrap();
     let indexes = local.catalog().graph.nodes.values().filter_map(|node| match &node.task {
-        Task::FactIndex(index) => Some(index.expiry.len()),
+        Task::Facts(facts) => Some(facts.expiry.is_some()),
         _ => None,
     });
-    assert!(indexes.min() > Some(0), "old rows must expire");
+    assert!(indexes.min() == Some(true), "old rows must expire");
 
     let table = *local.catalog().tables.keys().next().unwrap();
     for day in ["2027-03-27", "2027-10-30"] {

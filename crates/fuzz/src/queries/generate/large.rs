@@ -123,7 +123,7 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
             views += FAMILY_VIEWS;
         }
         steps.extend(rng.random_bool(0.2).then(|| Step::Drop(format!("v{}", rng.random_range(0..views)))));
-        steps.extend(rng.random_bool(0.1).then(|| Step::Learn(rng.random())));
+        steps.extend(rng.random_bool(0.1).then(|| Step::Replan(rng.random())));
         let minutes = rng.random_range(0..=8);
         minute += minutes as i64;
         steps.push(Step::Seal(minutes));

@@ -49,7 +49,7 @@ fn scenario_of(seed: u64, only_idioms: bool) -> Scenario {
             steps.push(Step::Create(views.create(&mut rng)));
         }
         steps.extend(rng.random_bool(0.25).then(|| Step::Drop(views.drop(&mut rng))));
-        steps.extend(rng.random_bool(0.2).then(|| Step::Learn(rng.random())));
+        steps.extend(rng.random_bool(0.2).then(|| Step::Replan(rng.random())));
         let minutes = rng.random_range(0..=8);
         minute += minutes as i64;
         steps.push(Step::Seal(minutes));

@@ -10,7 +10,7 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
     for step in std::mem::take(&mut scenario.steps) {
         let is_seal = matches!(step, Step::Seal(_));
         // A table that goes at once goes in the middle of a backfill.
-        let is_dropped = matches!(step, Step::Create(_) | Step::Learn(_)) && early.random_bool(0.2) && seed % 2 == 1;
+        let is_dropped = matches!(step, Step::Create(_) | Step::Replan(_)) && early.random_bool(0.2) && seed % 2 == 1;
         scenario.steps.push(step);
         scenario.steps.extend(is_dropped.then(|| Step::DropTable(early.random_range(0..scenario.tables.len()))));
         if is_seal && rng.random_bool(0.25) {
