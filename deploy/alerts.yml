@@ -39,6 +39,17 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The source of table {{ $labels.table }} has not been read to its end for over a minute." }
 
+      - alert: FreshetSinkBehind
+        expr: min by (sink) (freshet_sink_lag_seconds) > 900 unless on (sink) freshet_sink_state{state="paused"}
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "Sink {{ $labels.sink }} is over 15 minutes behind." }
+
+      - alert: FreshetSinkStopped
+        expr: max by (sink) (freshet_sink_state{state="stopped"}) > 0
+        labels: { severity: critical }
+        annotations: { summary: "Sink {{ $labels.sink }} has stopped." }
+
       - alert: FreshetWorkerBusy
         expr: max(avg_over_time(freshet_worker_busy_ratio[10m])) > 0.7
         for: 10m

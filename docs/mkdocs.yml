@@ -39,6 +39,7 @@ nav:
       - docs/how-to/postgres-source.md
       - docs/how-to/subscribe.md
       - docs/how-to/live-queries.md
+      - docs/how-to/sinks.md
       - docs/how-to/time.md
       - docs/how-to/bad-data.md
       - docs/how-to/changes.md
@@ -58,6 +59,7 @@ nav:
       - docs/reference/sql-differences.md
       - docs/reference/postgres.md
       - docs/reference/transactions.md
+      - docs/reference/sinks.md
       - docs/reference/limits.md
       - docs/reference/glossary.md
   - Explanation:

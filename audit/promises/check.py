@@ -19,6 +19,7 @@ sys.dont_write_bytecode = True
 sys.path.append(str(HERE.parent / "cases"))
 
 import appearances  # noqa: F401 (it adds its scenarios)
+import egress  # noqa: F401 (it adds its scenarios)
 import hardships  # noqa: F401 (it adds its scenarios)
 import judge
 import record

@@ -33,6 +33,7 @@ mod polls;
 mod recall;
 mod relay;
 mod ring;
+pub mod sink_backlog;
 mod snapshot;
 mod subscribe;
 mod subscription;

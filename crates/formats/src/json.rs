@@ -39,16 +39,23 @@ impl JsonRows {
     /// Appends one row as a JSON array.
     pub fn write_row(&self, row: usize, out: &mut Vec<u8>) {
         out.push(b'[');
-        for (position, column) in self.columns.iter().enumerate() {
+        for position in 0..self.columns.len() {
             if position > 0 {
                 out.push(b',');
             }
-            match &column.nulls {
-                Some(nulls) if nulls.is_null(row) => out.extend_from_slice(b"null"),
-                _ => (column.write)(row, out),
-            }
+            self.write_value(row, position, out);
         }
         out.push(b']');
+    }
+
+    /// Appends a row's value in the column at this position.
+    #[inline]
+    pub fn write_value(&self, row: usize, position: usize, out: &mut Vec<u8>) {
+        let column = &self.columns[position];
+        match &column.nulls {
+            Some(nulls) if nulls.is_null(row) => out.extend_from_slice(b"null"),
+            _ => (column.write)(row, out),
+        }
     }
 }
 

@@ -43,7 +43,7 @@ pub struct Flags {
     /// Let web pages of these origins use the gateway, such as https://board.example.com, or * for any
     #[arg(long, value_delimiter = ',', value_name = "ORIGINS")]
     allow_origin: Vec<String>,
-    /// A folder with a file for each password or key that a table fed from Kafka or PostgreSQL names
+    /// A folder with a file for each password or key that a source or a sink names
     #[arg(long, value_name = "DIR")]
     secrets: Option<PathBuf>,
     /// The most clients at once [default: as many as the limit on open files allows]

@@ -13,6 +13,7 @@ mod limits;
 mod listener;
 mod live;
 mod metrics;
+pub mod sinks;
 pub mod sources;
 mod sql;
 mod status;
@@ -109,6 +110,7 @@ pub struct Parts {
     pub source_problems: sources::Problems,
     pub caught_up: sources::CaughtUp,
     followers: sources::Followers,
+    pub sinks: sinks::Runners,
     /// Why there is no leader, if the store says.
     complaint: watch::Sender<Option<String>>,
     lags: metrics::Lags,
@@ -155,6 +157,7 @@ impl Gateway {
             source_problems: Default::default(),
             caught_up: Default::default(),
             followers: Default::default(),
+            sinks: Default::default(),
             complaint: Default::default(),
             lags: Default::default(),
             teams_from_workers: options.teams_from_workers,

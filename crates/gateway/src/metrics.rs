@@ -43,6 +43,7 @@ impl Gateway {
         page.pools(&status.pools);
         page.teams(&status.cluster.teams);
         page.processes(&status);
+        page.sinks(&status.sinks);
         catalog.inspect(|catalog| page.views(&status, catalog));
         catalog.filter(|_| !status.cluster.coordinator.is_empty()).inspect(|it| page.diversions(&status, it));
         TextEncoder::new().encode_to_string(&page.0.gather()).expect("empty families are not gathered")
@@ -135,6 +136,15 @@ impl Page {
         each("pool_backlog_rows", "Rows acknowledged but not yet computed by the pool.", |pool| {
             pool.backlog_rows as f64
         });
+    }
+
+    fn sinks(&self, sinks: &[crate::sinks::SinkStatus]) {
+        let states = sinks.iter().map(|sink| ([&*sink.name, sink.state], 1.0));
+        self.family("sink_state", "1 for the state that the sink is in.", ["sink", "state"], states);
+        let bytes = sinks.iter().map(|sink| ([&sink.name], sink.backlog_bytes as f64));
+        self.family("sink_backlog_bytes", "The size of the changes that the sink has yet to send.", ["sink"], bytes);
+        let lags = sinks.iter().map(|sink| ([&sink.name], seconds(sink.lag_ms)));
+        self.family("sink_lag_seconds", "The age of the oldest change that the sink has yet to send.", ["sink"], lags);
     }
 
     fn processes(&self, status: &Status) {

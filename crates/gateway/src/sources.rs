@@ -177,18 +177,27 @@ impl Gateway {
         };
         let admit = self.followers.admit.get().and_then(Weak::upgrade);
         let Some(admit) = admit.filter(|_| statements.iter().any(may_follow)) else { return Ok(Vec::new()) };
-        let (before, statements, gateway) = (catalogs.confirmed().await?, statements.clone(), self.clone());
+        let Some((before, after)) = self.propose(running, statements).await? else { return Ok(Vec::new()) };
+        let tables = new_followers(&before.catalog, &after);
+        admit(after, tables).await
+    }
+
+    /// The newest catalog, and what DDL would make of it. `None` if the statements will fail when they are run.
+    pub(crate) async fn propose(
+        &self,
+        running: &Running,
+        statements: &Arc<[Statement]>,
+    ) -> Result<Option<(Arc<freshet_delivery::Version>, Catalog)>> {
+        let (before, statements, gateway) =
+            (self.delivery.catalogs().confirmed().await?, statements.clone(), self.clone());
         let propose = move || {
             let (mut after, stops) = (before.catalog.clone(), gateway.stopped(&before.catalog).into_stops());
             after.version = after.version.next();
+            after.sinks.adopt(gateway.uplink.store().cluster_id().0);
             let is_valid = freshet_sql::define_request(&mut after, &statements, &stops).is_ok();
-            Ok(is_valid.then(|| (new_followers(&before.catalog, &after), after)))
+            Ok(is_valid.then_some((before, after)))
         };
-        match running.compute(propose).await? {
-            Some((tables, after)) => admit(after, tables).await,
-            // The statements give their error when they are run.
-            None => Ok(Vec::new()),
-        }
+        running.compute(propose).await
     }
 
     /// An epoch from which all tables behind these relations have had their first copy from PostgreSQL. Fails if one has

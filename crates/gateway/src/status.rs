@@ -32,6 +32,7 @@ pub struct Status {
     pub lag_ms: u64,
     /// Each table that Kafka or PostgreSQL feeds.
     pub sources: Vec<SourceLag>,
+    pub sinks: Vec<crate::sinks::SinkStatus>,
     /// As of `visible_epoch`.
     pub catalog_version: CatalogVersion,
     pub gateway: Name,
@@ -172,6 +173,7 @@ impl Gateway {
             stopped_views: stops.iter().map(|stop| stop.name.clone()).collect(),
             stops,
             sources,
+            sinks: self.sink_statuses(&version.catalog),
             is_behind_cluster,
             visible_epoch: self.uplink.public(visible.epoch),
             lag_ms: self.uplink.now().since(visible.time).as_millis() as u64,

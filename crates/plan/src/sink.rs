@@ -7,7 +7,7 @@ use freshet_protocol::backlog::BacklogId;
 use freshet_protocol::{CatalogVersion, Name, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, PostgresDatabase, SchemaRegistry};
+use crate::{Column, PostgresDatabase, SchemaRegistry, Type};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sinks {
@@ -17,6 +17,14 @@ pub struct Sinks {
 }
 
 impl Sinks {
+    /// The columns of `SHOW SINKS`.
+    pub fn shown_columns() -> Vec<Column> {
+        let texts = ["name", "views", "destination", "state"].map(|name| (name, Type::Text));
+        let numbers = ["sent_epoch", "backlog_bytes", "lag_ms"].map(|name| (name, Type::Int8));
+        let columns = texts.into_iter().chain(numbers).chain([("problem", Type::Text)]);
+        columns.map(|(name, ty)| Column { name: name.to_owned(), ty }).collect()
+    }
+
     /// Makes the sinks this cluster's, and halts them if they were another's. Tells whether it has halted any.
     pub fn adopt(&mut self, cluster: u64) -> bool {
         let were_foreign = std::mem::replace(&mut self.cluster, cluster) != cluster;

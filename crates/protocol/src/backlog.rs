@@ -17,13 +17,16 @@ pub enum BacklogQuestion {
     /// Asks for a [`Survey`] of the epochs that follow `after`. The log has recorded that those up to `sent` have
     /// arrived, so the workers may delete them.
     Survey { after: Epoch, sent: Epoch },
-    /// Asks for about `bytes_max` of the net change in `after + 1 ..= upto`, as whole vnodes from `from` upwards.
-    Page { after: Epoch, upto: Epoch, from: Vnode, bytes_max: u64 },
+    /// Asks for the changes of as many whole epochs of `after + 1 ..= upto` as fit into `bytes_max`.
+    Epochs { after: Epoch, upto: Epoch, bytes_max: u64 },
+    /// Asks for about `bytes_max` of the net change in `after + 1 ..= upto`, as whole vnodes of `from .. until`.
+    Page { after: Epoch, upto: Epoch, from: Vnode, until: Vnode, bytes_max: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum BacklogReply {
     Survey(Survey),
+    Epochs(BacklogEpochs),
     Page(BacklogPage),
     /// The backlog has not begun, or has been dropped, or the snapshot that was asked for is still being copied.
     NotReady,
@@ -74,8 +77,14 @@ impl Gap {
 pub struct BacklogPage {
     /// Ascending. Each has net changes in the order of their bytes, as `freshet_rows::Changes`.
     pub vnodes: Vec<(Vnode, Bytes)>,
-    /// Where the following page starts.
+    /// The first vnode that was asked for and did not fit.
     pub next: Option<Vnode>,
-    /// The first epoch after `upto` in which one of the page's vnodes may have changes.
-    pub later: Option<Epoch>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BacklogEpochs {
+    /// Each has its epoch and that epoch's time. They are not netted, and a vnode may have several for one epoch.
+    pub entries: Vec<((Epoch, Timestamp), Vnode, Bytes)>,
+    /// The first epoch that was left out, if any was, and its time.
+    pub next: Option<(Epoch, Timestamp)>,
 }

@@ -231,6 +231,8 @@ pub struct Meter {
     pub essential_bytes: u64,
     /// Memory is filling with what only a checkpoint can free, so the next should come early.
     pub wants_checkpoint: bool,
+    /// Sinks have changes that they may send only once a checkpoint has them.
+    pub has_news_for_sinks: bool,
     /// The views that read the most blocks of sorted runs since the last call, and how many.
     pub misses: Vec<(ViewId, u32)>,
     /// The views to stop if the state must shrink: the few that hold a large part of it. There may be none.

@@ -1,4 +1,4 @@
-//! Runs a gateway: one [`Gateway`], with its two front ends and its sources around it.
+//! Runs a gateway: one [`Gateway`], with its two front ends, its sources and its sinks around it.
 
 use std::time::Duration;
 
@@ -28,6 +28,7 @@ pub async fn serve(options: Options, store: Store, network: Network, shutdown: i
         .map(|listener| freshet_pgwire::Server::new(gateway.clone(), listener, &options));
     // A task of its own, so that accepting connections never delays a source.
     let sources = AbortOnDropHandle::new(tokio::spawn(freshet_sources::run(gateway.clone(), options.secrets.clone())));
+    let sinks = freshet_sinks::start(gateway.clone(), options.secrets.clone()).map_err(StartError::Threads)?;
     let http = http::Server::new(gateway, listen(options.listen)?, &options)?;
     tracing::info!(address = %options.listen, "listening");
     if exposed.is_some() && options.tls.is_none() {
@@ -39,6 +40,7 @@ pub async fn serve(options: Options, store: Store, network: Network, shutdown: i
     tokio::select! {
         _ = join(http.run(shutdown, GRACE), pg) => Ok(()),
         () = background => unreachable!("it runs for as long as the gateway is held"),
+        ended = sinks => panic!("the sinks have ended: {ended:?}"),
         ended = sources => panic!("the sources have ended: {ended:?}"),
     }
 }

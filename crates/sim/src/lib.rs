@@ -120,6 +120,14 @@ pub fn run_with_stops(seed: u64, workers: Option<usize>) -> Result<usize, String
     })
 }
 
+/// As [`run_with_sql`], with a sink of each view. Gives how many spans of their backlogs were read and checked.
+pub fn run_with_sinks(seed: u64, workers: Option<usize>) -> Result<usize, String> {
+    let mut dice = Dice::new(seed);
+    let workers = Some(workers.unwrap_or(dice.within(1..6)));
+    let scenario = Scenario { spilling: seed % 2 == 1, runaways: seed % 4 >= 2, ..Scenario::draw(&mut dice, workers) };
+    simulate_real_engine(seed, scenario, dice, sql::send_views)
+}
+
 /// As [`run_with_stops`], but teams are split and merged all the while. Most seeds have one pool.
 pub fn run_with_teams(seed: u64, workers: Option<usize>) -> Result<Regrouped, String> {
     let mut dice = Dice::new(seed);

@@ -47,6 +47,9 @@ struct Flags {
     /// Split and merge teams, on the real engine
     #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops"])]
     teams: bool,
+    /// Read sinks' backlogs while their SQL views fail, and are replaced or stopped, on the real engine
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops", "teams"])]
+    sinks: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
     workers: Option<usize>,
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
         Flags { drill: true, .. } => drills(&flags),
         Flags { sql: true, .. } => storms_with_sql(&flags),
         Flags { changes: true, .. } => storms_with_changes(&flags),
+        Flags { sinks: true, .. } => storms_with_sinks(&flags),
         Flags { stops: true, .. } => storms_with_stops(&flags),
         Flags { teams: true, .. } => storms_with_teams(&flags),
         _ => storms(&flags),
@@ -135,6 +139,12 @@ fn storms_with_teams(flags: &Flags) -> usize {
 fn storms_with_stops(flags: &Flags) -> usize {
     let passed = flags.run(freshet_sim::run_with_stops);
     println!("{} views were resumed", passed.iter().map(|(_, resumed)| resumed).sum::<usize>());
+    flags.count as usize - passed.len()
+}
+
+fn storms_with_sinks(flags: &Flags) -> usize {
+    let passed = flags.run(freshet_sim::run_with_sinks);
+    println!("{} spans were checked", passed.iter().map(|(_, spans)| spans).sum::<usize>());
     flags.count as usize - passed.len()
 }
 

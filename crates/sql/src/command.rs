@@ -12,6 +12,8 @@ pub enum Command {
     Select(Select),
     Write(Write),
     Explain(Explain),
+    /// `SHOW SINKS`, whose rows only a gateway knows. They have the [`freshet_plan::Sinks::shown_columns`].
+    ShowSinks,
     /// `SET`, `BEGIN`, `COMMIT` and their like, which concern only the session.
     Nothing,
 }

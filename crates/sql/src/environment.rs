@@ -52,6 +52,7 @@ impl Environment<'_> {
         let columns = match command {
             Command::Select(select) => select.columns,
             Command::Explain(_) => vec![Column { name: "QUERY PLAN".to_owned(), ty: Type::Text }],
+            Command::ShowSinks => freshet_plan::Sinks::shown_columns(),
             _ => Vec::new(),
         };
         Ok(Description { parameters, columns })

@@ -67,7 +67,7 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         }
         Syntax::SetViewOptions(_) | Syntax::AlterPool(_) | Syntax::Resume(..) => Ok(Command::Define),
         Syntax::Alter(_) | Syntax::Truncate(_) => Ok(Command::Define),
-        Syntax::Policy(_) => Ok(Command::Define),
+        Syntax::Policy(_) | Syntax::Sink(_) => Ok(Command::Define),
         Syntax::Query(query) => {
             let query = binder.query(query)?;
             select(context, binder.in_listed_order(query)).map(Command::Select)
@@ -86,6 +86,7 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
             Some(Relation::View(id)) => explained(binder.view_query(&catalog.views[&id])?),
             _ => Err(Condition::UNDEFINED_TABLE.error(format!("view \"{name}\" does not exist"))),
         },
+        Syntax::Show(name) if name == "sinks" => Ok(Command::ShowSinks),
         Syntax::Show(name) => {
             select(context, binder.query(&*parse_query(&show(context, name)?)?)?).map(Command::Select)
         }

@@ -8,7 +8,6 @@
 //! - Batches are offered in the order in which they were handed in, and only once their segment is durable.
 //! - A question's answers all come from one generation, one from each member that was asked.
 
-mod backlog;
 mod caught_up;
 mod cluster;
 mod contents;
@@ -41,7 +40,6 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout};
 
-pub use backlog::{BacklogError, Backlogs, Outstanding, Span, SpanReader};
 pub use cluster::{Cluster, Placement};
 pub use contents::{Contents, Unread};
 pub use retained::RetainedSlices;

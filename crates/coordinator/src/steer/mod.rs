@@ -438,14 +438,15 @@ impl Steering {
         let changed = ledger.sealed().catalog.since;
         let may_have_dropped = changed > Epoch(0) && ledger.checkpoint.epoch.0 < changed.0 + FREEING_EPOCHS;
         let frees = may_have_dropped || members().any(|known| known.vitals.is_merging || known.is_short_of_memory());
-        let has_news = admission.has_unsaved() || frees;
+        let is_awaited = frees || members().any(|known| known.vitals.has_news_for_sinks);
+        let has_news = admission.has_unsaved() || is_awaited;
         let interval = if has_news { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
         let is_wanted = now - self.last_save >= PRESSED_CHECKPOINT_INTERVAL.max(uploads)
             && members().any(|known| known.vitals.wants_checkpoint);
         self.replay_cost.observe(now, members().map(|known| known.vitals.pace.busy).fold(0.0, f32::max));
         let unsaved_epochs = self.dispatched.0.saturating_sub(ledger.checkpoint.epoch.0);
         // A split and a loan wait for a checkpoint that has the newest views whole.
-        let can_wait = !frees
+        let can_wait = !is_awaited
             && ledger.checkpoint.built >= ledger.sealed().ready_in(&ledger.id.team)
             && !self.is_rebalancing()
             && now - self.last_save < self.config.checkpoint_interval_max

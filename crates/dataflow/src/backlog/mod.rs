@@ -91,6 +91,8 @@ struct Backlog {
     following: Following,
     /// The owned vnodes before this position have their differences.
     compared: usize,
+    /// The last epoch that may have added something.
+    newest: Epoch,
     /// As a gateway last said.
     sent: Epoch,
     /// The position of the owned vnode to delete from next, and how many of them may still have entries up to `sent`.
@@ -120,6 +122,7 @@ impl Backlogs {
                 stage: vertex.map_or(0, |vertex| vertex.stage),
                 following,
                 compared: 0,
+                newest: epoch,
                 sent: Epoch(0),
                 deleting: 0,
                 undeleted: 0,
@@ -152,6 +155,11 @@ impl Backlogs {
         self.all.is_empty()
     }
 
+    /// Whether there may be unsent changes.
+    pub fn have_news(&self) -> bool {
+        self.all.iter().any(|backlog| backlog.newest > backlog.sent)
+    }
+
     /// Whether a node's state must be kept.
     pub fn needs(&self, node: NodeId) -> bool {
         self.all.iter().any(|backlog| {
@@ -177,6 +185,7 @@ impl Backlogs {
         for backlog in self.all.iter_mut().filter(|backlog| backlog.view == view && backlog.following.is_running) {
             let mut queues = Queues::open(state.tables(node_of_rows(backlog.id), at.0));
             for changes in changes.chunk_by(|a, b| a.0 == b.0) {
+                backlog.newest = at.0;
                 let mut rows = Changes::with_capacity(changes.iter().map(|(_, row, _)| row.len() + 3).sum());
                 for (_, row, count) in changes {
                     rows.push(row, *count);

@@ -1,10 +1,13 @@
 //! The stored form of a backlog: for each vnode, queues of entries in the order of their epochs.
 
 use freshet_protocol::{Epoch, Timestamp, Vnode};
-use freshet_state::{Key, Map, Tables};
+use freshet_state::{Key, Map, Tables, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{decode, encode};
+use crate::ledger::decode;
+
+/// Rows of up to this size are stored behind their label. Larger ones are stored apart, so that a search reads little.
+const INLINE_BYTES_MAX: usize = 512;
 
 /// A vnode has one queue of each kind.
 #[derive(Clone, Copy)]
@@ -36,7 +39,7 @@ struct Ends {
     bytes: u64,
 }
 
-/// It is stored apart from its entry's rows, so that a search reads little.
+/// What is known of an entry beside its rows.
 #[derive(Serialize, Deserialize)]
 pub struct Label {
     pub epoch: Epoch,
@@ -56,6 +59,14 @@ fn name(kind: Kind, number: u64) -> [u8; 8] {
     (number << 1 | kind as u64).to_be_bytes()
 }
 
+fn put(map: &mut Map, key: Key, head: &impl Serialize, tail: &[u8]) {
+    map.update(key, |_, value| {
+        postcard::to_io(head, &mut *value).expect("it is plain data");
+        value.extend_from_slice(tail);
+        Update::Put
+    });
+}
+
 impl<'a> Queues<'a> {
     pub fn open(tables: Tables<'a>) -> Self {
         Queues { heads: tables.map(0), labels: tables.map(1), rows: tables.map(2) }
@@ -66,15 +77,18 @@ impl<'a> Queues<'a> {
     }
 
     pub fn set_head(&mut self, vnode: Vnode, head: &Head) {
-        self.heads.put(Key::new(vnode, &vnode.0.to_be_bytes()), &encode(head));
+        put(&mut self.heads, Key::new(vnode, &vnode.0.to_be_bytes()), head, &[]);
     }
 
     pub fn push(&mut self, vnode: Vnode, kind: Kind, (epoch, time): (Epoch, Timestamp), rows: &[u8]) {
         let mut head = self.head(vnode);
         let ends = &mut head.ends[kind as usize];
         let label = Label { epoch, time, start: ends.bytes, end: ends.bytes + rows.len() as u64 };
-        self.labels.put(Key::new(vnode, &name(kind, ends.next)), &encode(&label));
-        self.rows.put(Key::new(vnode, &name(kind, ends.next)), rows);
+        let (name, is_inline) = (name(kind, ends.next), rows.len() <= INLINE_BYTES_MAX);
+        put(&mut self.labels, Key::new(vnode, &name), &label, if is_inline { rows } else { &[] });
+        if !is_inline {
+            self.rows.put(Key::new(vnode, &name), rows);
+        }
         (ends.next, ends.bytes) = (ends.next + 1, label.end);
         self.set_head(vnode, &head);
     }
@@ -84,11 +98,20 @@ impl<'a> Queues<'a> {
     }
 
     pub fn rows(&self, vnode: Vnode, kind: Kind, number: u64) -> &[u8] {
-        self.rows.get(Key::new(vnode, &name(kind, number))).expect("a queue has no holes")
+        let name = name(kind, number);
+        let stored = self.labels.get(Key::new(vnode, &name)).expect("a queue has no holes");
+        let (label, rest) = postcard::take_from_bytes::<Label>(stored).expect("it begins with a label");
+        if label.is_inline() { rest } else { self.rows.get(Key::new(vnode, &name)).expect("a label has its rows") }
     }
 
     /// The numbers and labels of the entries that follow an epoch.
-    pub fn after(&self, vnode: Vnode, head: &Head, kind: Kind, after: Epoch) -> impl Iterator<Item = (u64, Label)> {
+    pub fn after(
+        &self,
+        vnode: Vnode,
+        head: &Head,
+        kind: Kind,
+        after: Epoch,
+    ) -> impl Iterator<Item = (u64, Label)> + use<'_, 'a> {
         let Ends { first, next, .. } = head.ends[kind as usize];
         // An exponential search, since what is read is nearly always at the front.
         let (mut low, mut high) = (first, next);
@@ -110,15 +133,27 @@ impl<'a> Queues<'a> {
                     break;
                 }
                 self.labels.remove(Key::new(vnode, &name(kind, ends.first)));
-                self.rows.remove(Key::new(vnode, &name(kind, ends.first)));
+                if !label.is_inline() {
+                    self.rows.remove(Key::new(vnode, &name(kind, ends.first)));
+                }
                 (ends.first, head.deleted, has_changed) = (ends.first + 1, head.deleted.max(label.epoch), true);
-                has_room = may_go_on((label.end - label.start) as usize);
+                has_room = may_go_on(label.bytes() as usize);
             }
         }
         if has_changed {
             self.set_head(vnode, &head);
         }
         has_room
+    }
+}
+
+impl Label {
+    fn is_inline(&self) -> bool {
+        self.bytes() <= INLINE_BYTES_MAX as u64
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.end - self.start
     }
 }
 

@@ -1,10 +1,14 @@
 //! Answers gateways' questions about a backlog.
 
-use freshet_protocol::backlog::{BacklogId, BacklogPage, BacklogQuestion, BacklogReply, Gap, Survey};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use bytes::Bytes;
+use freshet_protocol::backlog::{BacklogEpochs, BacklogId, BacklogPage, BacklogQuestion, BacklogReply, Gap, Survey};
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::Changes;
 
-use super::queue::{KINDS, Kind, Queues};
+use super::queue::{KINDS, Kind, Label, Queues};
 use super::{Backlogs, Following, node_of_gaps, node_of_rows};
 use crate::lane::Lane;
 use crate::ledger::HOME;
@@ -12,6 +16,8 @@ use crate::ledger::HOME;
 /// Once a backlog is partly on disk, each vnode and each entry counts as so many more bytes of a page. Epochs wait for
 /// a page, so this bounds its reads of the disk.
 const DISK_READ_BYTES: u64 = 4096;
+/// What an entry takes in a reply, beside its rows.
+const ENTRY_REPLY_BYTES: u64 = 20;
 /// A vnode's changes are netted on the way whenever they have doubled, and are at least this large.
 const UNNETTED_BYTES_MIN: usize = 1 << 20;
 
@@ -22,7 +28,9 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
         Some(following) if following.is_lost => return BacklogReply::Lost,
         Some(following) => following,
     };
-    let (BacklogQuestion::Survey { after, .. } | BacklogQuestion::Page { after, .. }) = question;
+    let (BacklogQuestion::Survey { after, .. }
+    | BacklogQuestion::Epochs { after, .. }
+    | BacklogQuestion::Page { after, .. }) = question;
     for lane in lanes.iter_mut() {
         let Backlogs { all, owned } = lane.circuit.backlogs.get_mut();
         let Some(backlog) = all.iter_mut().find(|backlog| backlog.id == id) else { continue };
@@ -41,8 +49,11 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
             gaps.and_then(|gaps| Reader::open(lanes, id, epoch, following, after).survey(gaps))
                 .map(BacklogReply::Survey)
         }
-        BacklogQuestion::Page { upto, from, bytes_max, .. } => {
-            Reader::open(lanes, id, epoch, following, after).page(upto, from, bytes_max)
+        BacklogQuestion::Epochs { upto, bytes_max, .. } => {
+            Reader::open(lanes, id, epoch, following, after).epochs(upto, bytes_max).map(BacklogReply::Epochs)
+        }
+        BacklogQuestion::Page { upto, from, until, bytes_max, .. } => {
+            Reader::open(lanes, id, epoch, following, after).page(upto, from, until, bytes_max)
         }
     };
     reply.unwrap_or(BacklogReply::Sent)
@@ -111,27 +122,57 @@ impl<'a> Reader<'a> {
         Some(survey)
     }
 
-    fn page(&self, upto: Epoch, from: Vnode, bytes_max: u64) -> Option<BacklogReply> {
+    /// Merges the queues by their labels, and copies rows only once it knows which epochs fit.
+    fn epochs(&self, upto: Epoch, bytes_max: u64) -> Option<BacklogEpochs> {
+        let (mut rests, mut fronts, mut next) = (Vec::new(), BinaryHeap::new(), None);
+        let front =
+            |(number, label): (u64, Label), rest| Reverse(((label.epoch, label.time), rest, number, label.bytes()));
+        for (vnode, queues) in self.vnodes(Vnode(0)) {
+            let head = Some(queues.head(vnode)).filter(|head| head.deleted <= self.after)?;
+            let due = self.following.due_in(&head).filter(|switch| switch.epoch > self.after);
+            next = next.or(due.map(|switch| (switch.epoch, switch.time)));
+            for kind in KINDS {
+                let mut rest = queues.after(vnode, &head, kind, self.after);
+                if let Some(first) = rest.next() {
+                    fronts.push(front(first, rests.len()));
+                    rests.push((queues, vnode, kind, rest));
+                }
+            }
+        }
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        while let Some(Reverse((at, rest, number, entry_bytes))) = fronts.pop() {
+            bytes += entry_bytes + ENTRY_REPLY_BYTES + self.read_bytes;
+            if bytes > bytes_max || at.0 > upto {
+                next = next.into_iter().chain([at]).min();
+                break;
+            }
+            taken.push((at, rest, number));
+            fronts.extend(rests[rest].3.next().map(|entry| front(entry, rest)));
+        }
+        let entries =
+            taken.into_iter().filter(|(at, ..)| next.is_none_or(|next| at.0 < next.0)).map(|(at, rest, number)| {
+                let (queues, vnode, kind, _) = rests[rest];
+                (at, vnode, Bytes::copy_from_slice(queues.rows(vnode, kind, number)))
+            });
+        Some(BacklogEpochs { entries: entries.collect(), next })
+    }
+
+    fn page(&self, upto: Epoch, from: Vnode, until: Vnode, bytes_max: u64) -> Option<BacklogReply> {
         let (mut page, mut bytes) = (BacklogPage::default(), 0);
-        for (vnode, queues) in self.vnodes(from) {
+        for (vnode, queues) in self.vnodes(from).take_while(|(vnode, _)| *vnode < until) {
             if bytes > bytes_max {
                 page.next = Some(vnode);
                 break;
             }
             let head = Some(queues.head(vnode)).filter(|head| head.deleted <= self.after)?;
-            let mut note_later = |epoch| page.later = Some(page.later.map_or(epoch, |later: Epoch| later.min(epoch)));
-            match self.following.due_in(&head) {
-                Some(switch) if switch.epoch > upto => note_later(switch.epoch),
-                Some(switch) if switch.epoch > self.after => return Some(BacklogReply::NotReady),
-                _ => {}
+            if self.following.due_in(&head).is_some_and(|switch| self.after < switch.epoch && switch.epoch <= upto) {
+                return Some(BacklogReply::NotReady);
             }
             let (mut rows, mut netted_bytes) = (Changes::default(), 0);
             for kind in KINDS {
-                for (number, label) in queues.after(vnode, &head, kind, self.after) {
-                    if label.epoch > upto {
-                        note_later(label.epoch);
-                        break;
-                    }
+                for (number, _) in
+                    queues.after(vnode, &head, kind, self.after).take_while(|(_, label)| label.epoch <= upto)
+                {
                     let entry = queues.rows(vnode, kind, number);
                     for (row, count) in Changes::read(entry) {
                         rows.push(row, count);

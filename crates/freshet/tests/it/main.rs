@@ -27,6 +27,7 @@ mod replication;
 mod requests;
 mod runaways;
 mod s3;
+mod sinks;
 mod spilling;
 mod stores;
 mod support;

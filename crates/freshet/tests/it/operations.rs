@@ -31,6 +31,8 @@ async fn promtool_accepts_the_metrics_the_alerts_and_the_dashboard() {
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let options = format!("kafka_brokers = '{}', kafka_topic = 'events'", silent.local_addr().unwrap());
     cluster.client().sql(&format!("CREATE TABLE fed (n INT) WITH ({options})")).await.unwrap();
+    let sink = format!("CREATE SINK s FROM v WITH (parquet_path = '{}')", directory.path().display());
+    cluster.client().sql(&sink).await.unwrap();
     // A view has a cost only once it has had work.
     let began = std::time::Instant::now();
     let metrics = loop {

@@ -19,6 +19,9 @@ const STATEMENTS: &[&str] = &[
     "EXPLAIN SELECT t0.*, unnest(ARRAY[1, 2]) FROM t0 NATURAL JOIN t0 \"T\" WINDOW w AS (ORDER BY c0 GROUPS 1 PRECEDING)",
     "CREATE TABLE u (a INT NOT NULL DEFAULT 1, b VARCHAR(3), c TIMESTAMP(3), d DECIMAL(38, 38)) WITH (retention = '1 day')",
     "CREATE MATERIALIZED VIEW w (a) AS SELECT * FROM generate_series(1, 1000, 7) GROUP BY CUBE (1) FETCH FIRST 1 ROW WITH TIES",
+    "CREATE SINK IF NOT EXISTS s FROM v0, public.v1 WITH (postgres_url = 'postgresql://u@h:1/d', snapshot = false)",
+    "CREATE SINK s FROM v0 WITH (parquet_path = 's3://b/p', max_backlog = INTERVAL '1 day', commit_interval = '1.5 s')",
+    "ALTER SINK IF EXISTS s SET (webhook_url = 'http://h/'); ALTER SINK s PAUSE; ALTER SINK s RESUME FROM NOW; DROP SINK s",
     "SET search_path = public; BEGIN; SHOW timezone",
 ];
 

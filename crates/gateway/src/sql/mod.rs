@@ -283,6 +283,7 @@ impl Session {
         let gateway = self.gateway.clone();
         let version = async || gateway.delivery.catalogs().newest().await.ok();
         self.notices.extend(gateway.admit_tables(running, &statements).await?);
+        gateway.admit_sinks(running, &statements).await?;
         let before = version().await;
         self.is_in_doubt = true;
         let defined = gateway.define(running, statements, scope, commit).await;
@@ -355,6 +356,9 @@ impl Session {
             Command::Explain(Explain::Analysis(view)) => {
                 let text = gateway.analyze_view(&version.catalog, view, epoch).await;
                 Rows::of_text(epoch, "QUERY PLAN", &text)
+            }
+            Command::ShowSinks => {
+                Rows::new(epoch, freshet_plan::Sinks::shown_columns(), vec![gateway.show_sinks(schema.catalog())])
             }
             Command::Define | Command::Nothing => return Ok(Outcome::Done { epoch, rows: 0 }),
         };

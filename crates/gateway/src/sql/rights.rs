@@ -18,7 +18,7 @@ pub(super) fn permit(grant: &Grant, catalog: &Catalog, command: &Command) -> Res
     match command {
         Command::Select(select) => may_read(&select.plan),
         Command::Write(write) => grant.may_ingest(&catalog.tables[&write.table].name).and(may_read(&write.plan)),
-        Command::Define | Command::Explain(_) => grant.may_administer(),
+        Command::Define | Command::Explain(_) | Command::ShowSinks => grant.may_administer(),
         Command::Nothing => Ok(()),
     }
 }

@@ -123,14 +123,14 @@ impl Client<'_> {
     }
 
     /// Has `by_zone` give the least weight in place of the greatest, or the other way round. `busiest` reads that view.
-    async fn replace_view(&mut self) -> Epoch {
+    pub(super) async fn replace_view(&mut self) -> Epoch {
         let query = VIEWS[0].query.replace("max", if self.tables.shows_least { "max" } else { "min" });
         let sql = format!("CREATE OR REPLACE MATERIALIZED VIEW by_zone AS {query}");
         self.swap_in(&sql, |tables| tables.shows_least = !tables.shows_least).await
     }
 
     /// Runs a request that replaces views, and gives the epoch of its swap. `effect` is what that does to the answers.
-    async fn swap_in(&mut self, sql: &str, effect: impl FnOnce(&mut Tables)) -> Epoch {
+    pub(super) async fn swap_in(&mut self, sql: &str, effect: impl FnOnce(&mut Tables)) -> Epoch {
         self.define(sql).await;
         let built = self.acknowledged;
         while !self.have_computed(&self.pools_that(|_| true), built) {

@@ -4,6 +4,7 @@
 //! hold, and computes each answer from that.
 
 mod changes;
+mod sinks;
 mod stops;
 mod subscriber;
 mod teams;
@@ -23,6 +24,7 @@ use freshet_uplink::{Unread, Upload};
 use tokio::time::{sleep, timeout};
 
 pub use self::changes::{Changed, change_views};
+pub use self::sinks::send_views;
 pub use self::stops::stop_and_resume;
 pub use self::teams::{Regrouped, split_and_merge};
 use crate::world::{Dice, World};
@@ -56,7 +58,7 @@ struct View {
 const VIEWS: [View; 4] = [
     View {
         name: "by_zone",
-        query: "SELECT zone, count(*), max(tons) FROM moves JOIN ports ON id = port GROUP BY zone",
+        query: "SELECT zone, count(*), max(tons) AS tons FROM moves JOIN ports ON id = port GROUP BY zone",
         answer: Tables::by_zone,
     },
     View {

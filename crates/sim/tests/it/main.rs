@@ -58,6 +58,11 @@ fn a_subscriber_is_right_while_views_are_moved_and_replaced() {
 }
 
 #[test]
+fn a_sinks_backlog_has_each_epochs_changes_once() {
+    assert_all_pass(0..8, |seed| freshet_sim::run_with_sinks(seed, None));
+}
+
+#[test]
 fn views_over_a_retention_lose_nothing_by_a_stop() {
     assert_all_pass(0..12, |seed| run_with_stops(seed, None));
 }

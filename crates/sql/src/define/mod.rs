@@ -11,6 +11,8 @@ mod pools;
 mod replace;
 mod resume;
 mod row_security;
+mod sink;
+mod sink_options;
 mod source;
 pub mod swap;
 mod table;
@@ -62,6 +64,8 @@ pub struct Definer<'a> {
     placed: BTreeSet<ViewId>,
     to_resume: Vec<ViewId>,
     history_at_stake: BTreeMap<TableId, String>,
+    /// What `DROP .. CASCADE` has dropped. Sinks go with it, unless other views have taken the names by the end.
+    cascaded: BTreeSet<Relation>,
 }
 
 /// A view's query after binding, and after planning if that was asked for.
@@ -101,6 +105,7 @@ impl<'a> Definer<'a> {
             placed: BTreeSet::new(),
             to_resume: Vec::new(),
             history_at_stake: BTreeMap::new(),
+            cascaded: BTreeSet::new(),
         }
     }
 
@@ -118,6 +123,7 @@ impl<'a> Definer<'a> {
             policy::check_policies(self.catalog)?;
             self.check_no_new_view_reads_resumed_table()?;
             self.forget_what_is_gone();
+            self.redirect_sinks()?;
             self.catalog.note_row_security_of_sources();
             Ok(has_changed)
         })
@@ -145,6 +151,7 @@ impl<'a> Definer<'a> {
             }),
             Syntax::CreateIndex(create) => self.create_index(&create),
             Syntax::Policy(policy) => self.policy(&policy, statement),
+            Syntax::Sink(sink) => self.sink(&sink),
             Syntax::Drop(drop) => self.drop(&drop),
             Syntax::SetViewOptions(set) => self.set_view_options(&set),
             Syntax::AlterPool(set) => self.alter_pool(&set),
@@ -355,6 +362,7 @@ impl<'a> Definer<'a> {
                 }
             }
         }
+        self.cascaded.extend(doomed.iter().filter(|_| drop.cascade));
         for relation in doomed.iter() {
             self.remove(*relation);
         }

@@ -21,9 +21,12 @@ use crate::{Condition, Result};
 
 const INVALID: Condition = Condition::INVALID_PARAMETER;
 
-/// Each option's name, the Kafka client setting that it maps to (if any), and its allowed values (empty if any value
+/// An option's name, the Kafka client setting that it maps to (if any), and its allowed values (empty if any value
 /// will do).
-const OPTIONS: &[(&str, &str, &[&str])] = &[
+pub(super) type Known = (&'static str, &'static str, &'static [&'static str]);
+
+/// The options that sources and sinks have in common.
+pub(super) const CONNECTION_OPTIONS: &[Known] = &[
     ("kafka_topic", "", &[]),
     ("kafka_brokers", "bootstrap.servers", &[]),
     ("kafka_security_protocol", "security.protocol", &["PLAINTEXT", "SSL", "SASL_PLAINTEXT", "SASL_SSL"]),
@@ -34,14 +37,16 @@ const OPTIONS: &[(&str, &str, &[&str])] = &[
     ("kafka_ssl_certificate_pem", "ssl.certificate.pem", &[]),
     ("kafka_ssl_key_secret", "ssl.key.pem", &[]),
     ("format", "", &["json", "avro"]),
-    ("envelope", "", &["none", "debezium", "debezium_flattened"]),
-    ("binary_handling_mode", "", &["bytes", "base64", "base64-url-safe", "hex"]),
     ("schema_registry", "", &[]),
     ("schema_registry_username", "", &[]),
     ("schema_registry_password_secret", "", &[]),
     ("postgres_url", "", &[]),
-    ("postgres_table", "", &[]),
     ("postgres_password_secret", "", &[]),
+];
+const SOURCE_OPTIONS: &[Known] = &[
+    ("envelope", "", &["none", "debezium", "debezium_flattened"]),
+    ("binary_handling_mode", "", &["bytes", "base64", "base64-url-safe", "hex"]),
+    ("postgres_table", "", &[]),
 ];
 /// The settings whose values must not be stored in the catalog. Their options name a secret that the gateways hold.
 const SECRETS: &[&str] = &["sasl.password", "ssl.key.pem"];
@@ -49,7 +54,7 @@ const SECRETS: &[&str] = &["sasl.password", "ssl.key.pem"];
 const URL_SETTINGS: &[&str] = &["user", "sslmode", "sslrootcert"];
 const SSL_MODES: &[&str] = &["disable", "prefer", "require", "verify-full"];
 
-type Options = BTreeMap<&'static str, String>;
+pub(super) type Options = BTreeMap<&'static str, String>;
 
 /// Whether the option belongs to a source, so that [`source`] has to check it.
 pub fn is_source_option(option: &SqlOption) -> bool {
@@ -62,7 +67,8 @@ pub fn is_source_option(option: &SqlOption) -> bool {
 /// dead-letter table, and a PostgreSQL source for its replication slot. The source may add a column of its own to the
 /// table.
 pub fn source(options: &[SqlOption], table: &mut Table, catalog: &Catalog, number: u32) -> Result<Option<TableSource>> {
-    let options = read_options(options)?;
+    let options = Vec::from_iter(options.iter().filter(|option| is_source_option(option)).cloned());
+    let options = read_options(&options, &[CONNECTION_OPTIONS, SOURCE_OPTIONS].concat())?;
     if options.is_empty() {
         Ok(None)
     } else if options.keys().any(|name| name.starts_with("postgres_")) {
@@ -72,13 +78,13 @@ pub fn source(options: &[SqlOption], table: &mut Table, catalog: &Catalog, numbe
     }
 }
 
-fn read_options(options: &[SqlOption]) -> Result<Options> {
+pub(super) fn read_options(options: &[SqlOption], known: &[Known]) -> Result<Options> {
     let mut read = Options::new();
-    for option in options.iter().filter(|option| is_source_option(option)) {
+    for option in options {
         let SqlOption::KeyValue { key, value } = option else { continue };
         let name = identifier(key);
-        let Some(&(name, _, choices)) = OPTIONS.iter().find(|(known, ..)| *known == name) else {
-            let known: Vec<_> = OPTIONS.iter().map(|(known, ..)| *known).collect();
+        let Some(&(name, _, choices)) = known.iter().find(|(known, ..)| *known == name) else {
+            let known: Vec<_> = known.iter().map(|(known, ..)| *known).collect();
             return Err(INVALID
                 .error(format!("unrecognized option {name}"))
                 .hint(format!("There are {}.", known.join(", "))));
@@ -101,8 +107,17 @@ fn read_options(options: &[SqlOption]) -> Result<Options> {
     Ok(read)
 }
 
-fn kafka(mut options: Options, table: &mut Table, errors: TableId) -> Result<KafkaSource> {
-    let of_client = OPTIONS.iter().filter(|(_, setting, _)| !setting.is_empty());
+/// How to reach a topic, with fields as in [`KafkaSource`].
+pub(super) struct Topic {
+    pub topic: String,
+    pub settings: BTreeMap<String, String>,
+    pub secrets: BTreeMap<String, String>,
+    pub registry: Option<SchemaRegistry>,
+}
+
+/// Takes the options that it uses. `user` is what the topic is for, as an error names it.
+pub(super) fn topic(options: &mut Options, user: &str) -> Result<Topic> {
+    let of_client = CONNECTION_OPTIONS.iter().filter(|(_, setting, _)| !setting.is_empty());
     let mut settings: BTreeMap<_, _> =
         of_client.filter_map(|(name, setting, _)| Some(((*setting).to_owned(), options.remove(name)?))).collect();
     let uses_sasl = settings.get("security.protocol").is_some_and(|protocol| protocol.starts_with("SASL"));
@@ -113,12 +128,17 @@ fn kafka(mut options: Options, table: &mut Table, errors: TableId) -> Result<Kaf
     INVALID.unless(uses_tls || count("ssl.") == 0, "the kafka_ssl options need a kafka_security_protocol with SSL")?;
     let secrets = SECRETS.iter().filter_map(|setting| settings.remove_entry(*setting)).collect();
     let Some(topic) = options.remove("kafka_topic").filter(|_| settings.contains_key("bootstrap.servers")) else {
-        return Err(INVALID.error("a table that is fed from Kafka needs both kafka_brokers and kafka_topic"));
+        return Err(INVALID.error(format!("{user} needs both kafka_brokers and kafka_topic")));
     };
 
-    let registry = registry(&mut options)?;
-    let is_avro = options.get("format").is_some_and(|format| format == "avro");
+    let registry = registry(options)?;
+    let is_avro = options.remove("format").is_some_and(|format| format == "avro");
     INVALID.unless(is_avro == registry.is_some(), "format = 'avro' and schema_registry go together")?;
+    Ok(Topic { topic, settings, secrets, registry })
+}
+
+fn kafka(mut options: Options, table: &mut Table, errors: TableId) -> Result<KafkaSource> {
+    let Topic { topic, settings, secrets, registry } = topic(&mut options, "a table that is fed from Kafka")?;
     let envelope = match options.get("envelope").map(String::as_str) {
         Some("debezium") => Envelope::Debezium,
         Some("debezium_flattened") => Envelope::Flattened,
@@ -150,7 +170,7 @@ fn registry(options: &mut Options) -> Result<Option<SchemaRegistry>> {
     Ok(Some(SchemaRegistry { url: url.trim_end_matches('/').to_owned(), login }))
 }
 
-fn parse_url(option: &str, text: &str, schemes: [&str; 2], secret_option: &str) -> Result<Url> {
+pub(super) fn parse_url(option: &str, text: &str, schemes: [&str; 2], secret_option: &str) -> Result<Url> {
     let url = Url::parse(text).ok().filter(|url| schemes.contains(&url.scheme()) && url.has_host());
     let url = url.ok_or_else(|| INVALID.error(format!("{option} must be a URL such as {}://host/..", schemes[0])))?;
     if url.password().is_some() {
@@ -175,23 +195,7 @@ fn postgres(mut options: Options, table: &Table, catalog: &Catalog, number: u32)
             .hint("Give it the primary key that it has there."));
     }
 
-    let url = parse_url("postgres_url", &url, ["postgresql", "postgres"], "postgres_password_secret")?;
-    let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
-    let mut settings: BTreeMap<String, String> = url.query_pairs().into_owned().collect();
-    let are_known = settings.keys().all(|setting| URL_SETTINGS.contains(&setting.as_str()));
-    INVALID.unless(are_known, format_args!("a postgres_url may set only {}", URL_SETTINGS.join(", ")))?;
-    let is_mode = settings.get("sslmode").is_none_or(|mode| SSL_MODES.contains(&mode.as_str()));
-    INVALID.unless(is_mode, format_args!("sslmode must be one of {}", SSL_MODES.join(", ")))?;
-    let user = settings.entry("user".to_owned()).or_insert_with(|| decoded(url.username())).clone();
-    INVALID.unless(!user.is_empty(), "a postgres_url needs a user, as in postgresql://user@host/database")?;
-    let mut database = PostgresDatabase {
-        slot: number,
-        host: url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_ascii_lowercase(),
-        port: url.port().unwrap_or(5432),
-        name: Some(decoded(url.path().trim_start_matches('/'))).filter(|name| !name.is_empty()).unwrap_or(user),
-        settings,
-        password_secret,
-    };
+    let mut database = database(&url, password_secret, number)?;
     let mut others = catalog.sources.keys().filter_map(|id| Some(&catalog.followed(*id)?.database));
     let is_same = |other: &&PostgresDatabase| {
         other.host == database.host && other.port == database.port && other.name == database.name
@@ -202,6 +206,26 @@ fn postgres(mut options: Options, table: &Table, catalog: &Catalog, number: u32)
     let (schema, table) = qualified_name(&name)
         .ok_or_else(|| INVALID.error("postgres_table must be a table's name, as in 'public.ports'"))?;
     Ok(PostgresSource { database, schema, table })
+}
+
+pub(super) fn database(url: &str, password_secret: Option<String>, slot: u32) -> Result<PostgresDatabase> {
+    let url = parse_url("postgres_url", url, ["postgresql", "postgres"], "postgres_password_secret")?;
+    let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let mut settings: BTreeMap<String, String> = url.query_pairs().into_owned().collect();
+    let are_known = settings.keys().all(|setting| URL_SETTINGS.contains(&setting.as_str()));
+    INVALID.unless(are_known, format_args!("a postgres_url may set only {}", URL_SETTINGS.join(", ")))?;
+    let is_mode = settings.get("sslmode").is_none_or(|mode| SSL_MODES.contains(&mode.as_str()));
+    INVALID.unless(is_mode, format_args!("sslmode must be one of {}", SSL_MODES.join(", ")))?;
+    let user = settings.entry("user".to_owned()).or_insert_with(|| decoded(url.username())).clone();
+    INVALID.unless(!user.is_empty(), "a postgres_url needs a user, as in postgresql://user@host/database")?;
+    Ok(PostgresDatabase {
+        slot,
+        host: url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_ascii_lowercase(),
+        port: url.port().unwrap_or(5432),
+        name: Some(decoded(url.path().trim_start_matches('/'))).filter(|name| !name.is_empty()).unwrap_or(user),
+        settings,
+        password_secret,
+    })
 }
 
 /// Reads `table` or `schema.table` as SQL does: in lower case, unless it is in double quotes.

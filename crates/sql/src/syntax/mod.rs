@@ -10,6 +10,7 @@ mod directive;
 mod policy;
 mod pools;
 mod resume;
+mod sink;
 mod tokens;
 
 use freshet_plan::{Catalog, cut_name};
@@ -24,6 +25,7 @@ pub use ddl::{CreateIndex, CreateTable, CreateView, DropRelations, RelationKind}
 pub use directive::{CopyFormat, Directive, Subscribe};
 pub use policy::{PolicyAction, PolicyStatement};
 pub use pools::SetOptions;
+pub use sink::{SinkAction, SinkStatement};
 pub use tokens::words;
 pub use tokens::{Offsets, tokenize};
 
@@ -42,6 +44,7 @@ pub enum Syntax {
     /// `ALTER .. RESUME` of the table or materialized view with this name, and whether it has `CASCADE`.
     Resume(RelationKind, String, bool),
     Policy(PolicyStatement),
+    Sink(SinkStatement),
     Query(Box<ast::Query>),
     Insert(Box<ast::Insert>),
     Update(Box<ast::Update>),
@@ -71,6 +74,7 @@ impl Syntax {
                 new.chain([name]).collect()
             }
             Self::Policy(statement) => vec![&mut statement.relation],
+            Self::Sink(SinkStatement { action: SinkAction::Create { views, .. }, .. }) => views.iter_mut().collect(),
             _ => Vec::new(),
         };
         names.into_iter().for_each(|name| *name = catalog.whole_name(name).to_owned());
@@ -101,6 +105,7 @@ impl Syntax {
             Self::Resume(RelationKind::Table, ..) => "ALTER TABLE",
             Self::Resume(..) => "ALTER MATERIALIZED VIEW",
             Self::Policy(statement) => statement.tag(),
+            Self::Sink(statement) => statement.tag(),
             Self::Query(_) => "SELECT",
             Self::Insert(_) => "INSERT",
             Self::Update(_) => "UPDATE",
@@ -182,6 +187,9 @@ fn statement(parser: &mut Parser) -> Result<Syntax> {
     }
     if let Some(statement) = policy::statement(parser)? {
         return Ok(Syntax::Policy(statement));
+    }
+    if let Some(statement) = sink::statement(parser)? {
+        return Ok(Syntax::Sink(statement));
     }
     if let Some(alter) = pools::alter(parser)? {
         return Ok(alter);

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 
 const NAMES: [&str; 4] = ["a", "a__dbt_tmp", "b", "c"];
 /// `X` and `Y` stand for names.
-const STATEMENTS: [&str; 21] = [
+const STATEMENTS: [&str; 23] = [
     "CREATE TABLE X (id INT PRIMARY KEY, owner TEXT)",
     "CREATE TABLE X (id INT, owner TEXT) WITH (retention = '1 day')",
     "CREATE OR REPLACE VIEW X AS SELECT id, owner FROM Y",
@@ -30,6 +30,8 @@ const STATEMENTS: [&str; 21] = [
     "ALTER TABLE X ADD note TEXT",
     "ALTER TABLE X DROP note",
     "TRUNCATE X",
+    "CREATE SINK s FROM X WITH (parquet_path = '/files')",
+    "DROP SINK s",
     "DROP TABLE X CASCADE",
     "DROP VIEW X CASCADE",
     "DROP MATERIALIZED VIEW X CASCADE",
@@ -45,6 +47,10 @@ fn apply(catalog: &Catalog, sql: &str) -> Option<(Catalog, bool)> {
     }
     PolicyIndexes::of(&new).apply(&mut new).unwrap();
     assert!(PolicyIndexes::of(&new).are_in_place(), "{sql}");
+    for (_, followed) in new.sinks.followed() {
+        assert_eq!(new.views[&followed.view].columns, followed.columns, "{sql}");
+    }
+    assert!(sql.contains("DROP") || new.sinks.by_name.len() >= catalog.sinks.by_name.len(), "{sql}");
     Some((new, !defined.history_at_stake.is_empty()))
 }
 

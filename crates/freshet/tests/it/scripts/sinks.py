@@ -1,0 +1,321 @@
+"""Checks of sinks, each on a cluster and destinations of its own. Usage: sinks.py BINARY CHECK"""
+
+import contextlib
+import io
+import json
+import re
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+ROOT = Path(__file__).resolve().parents[5]
+sys.path += [str(ROOT / "audit" / folder) for folder in ("cases", "promises")]
+
+import fastavro  # noqa: E402
+import psycopg  # noqa: E402
+import rig  # noqa: E402
+from destinations import (  # noqa: E402
+    Broker,
+    Receiver,
+    Registry,
+    have_sent,
+    parquet_rows,
+    postgres_options,
+    show_sinks,
+)
+from rig import until  # noqa: E402
+from sources import Postgres  # noqa: E402
+
+# A value of every type, as PostgreSQL prints it.
+VALUES = {
+    "BOOLEAN": "true", "SMALLINT": "-3", "BIGINT": "9007199254740993", "REAL": "1.5", "FLOAT8": "-Infinity", "NUMERIC(6,2)": "12.30",
+    "NUMERIC": "0.000000000000000000000000000000000000000001", "TEXT": "a\tb\\N\n'é\"", "BYTEA": "\\x00ff", "DATE": "2026-01-31",
+    "UUID": "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", "TIME": "23:59:59.5", "TIMESTAMP": "2026-01-31 01:02:03.000004",
+    "TIMESTAMPTZ": "2026-01-31 01:02:03+00", "INTERVAL": "1 mon -2 days +03:00:00", "JSONB": '{"a": [1, null]}', "JSON": '{"b":  2}',
+    "TEXT[]": '{a,NULL,"b c"}',
+}
+
+
+@contextlib.contextmanager
+def cluster_with(secret="", **how):
+    """It has the keyed table t, and the view v of all its rows."""
+    with tempfile.TemporaryDirectory() as secrets, rig.Cluster(flags={"gateway": ["--secrets", secrets]}, **how) as cluster:
+        Path(secrets, "hook").write_text(secret + "\n")
+        cluster.run("CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW v AS SELECT id, n FROM t")
+        yield cluster
+
+
+def send(cluster, *statements):
+    """Runs each statement in an epoch of its own, and waits until all sinks have sent that."""
+    for statement in statements:
+        cluster.run(statement)
+    assert have_sent(cluster), show_sinks(cluster)
+
+
+def refused(cluster, statement, sqlstate, words=""):
+    with psycopg.connect(cluster.dsn(), autocommit=True) as link:
+        try:
+            link.execute(statement)
+        except psycopg.Error as error:
+            assert error.sqlstate == sqlstate and words in str(error), (statement, error.sqlstate, str(error))
+        else:
+            raise AssertionError(f"{statement} was accepted")
+
+
+def comes_to(cluster, sink, state, words=""):
+    shown = lambda: show_sinks(cluster)[sink]  # noqa: E731
+    assert until(lambda: shown()["state"] == state and words in str(shown()["problem"]), 90), shown()
+
+
+def equal(got, expected):
+    assert got == expected, f"\n{got}\nis not\n{expected}"
+
+
+def create_all_types(cluster):
+    columns = ", ".join(f"c{at} {name}" for at, name in enumerate(VALUES))
+    values = ", ".join("'" + value.replace("'", "''") + "'" for value in VALUES.values())
+    cluster.run(f"CREATE TABLE typed (id INT PRIMARY KEY, {columns}); CREATE MATERIALIZED VIEW all_types AS SELECT * FROM typed")
+    cluster.run(f"INSERT INTO typed VALUES (1, {values}), (2{', NULL' * len(VALUES)})")
+
+
+def taken(receiver, name):
+    """The rows before and after each event that has arrived since the last call."""
+    events = [event["data"] for _, event in dict(receiver.accepted(name)).items()]
+    receiver.requests[:] = [request for request in receiver.requests if request[0] != f"/{name}"]
+    return [tuple(event[side] and tuple(event[side].values()) for side in ("before", "after")) for event in events]
+
+
+def statements():
+    with Receiver() as receiver, cluster_with(receiver.secret, token="administrator-of-the-test") as cluster:
+        hook = receiver.options("s")
+        cluster.run("CREATE MATERIALIZED VIEW bag AS SELECT n FROM t")
+        for options, sqlstate, words in [
+            ("iceberg_catalog = 'http://127.0.0.1/', iceberg_table = 'a.b'", "0A000", "Iceberg"),
+            ("emit = 'inserts'", "22023", "needs a destination"),
+            (f"{hook}, emit = 'all'", "22023", "changes, inserts"),
+            (f"{hook}, kafka_topic = 't'", "22023", "not an option of a webhook sink"),
+            (f"{hook}, colour = 'red'", "22023", "unrecognized"),
+            (f"{hook}, max_backlog = '0 seconds'", "22023", "max_backlog"),
+            (f"webhook_url = '{receiver.url}', webhook_signing_secret = '../hook'", "22023", "secret's name"),
+            (f"webhook_url = '{receiver.url}', webhook_signing_secret = 'none'", "08001", "no secret"),
+            (f"webhook_url = 'http://{cluster.host}:10999/key'", "08001", "refused"),
+            (f"parquet_path = '{cluster.folder}/missing'", "08001", "missing"),
+        ]:
+            refused(cluster, f"CREATE SINK s FROM v WITH ({options})", sqlstate, words)
+        refused(cluster, f"CREATE SINK s FROM t WITH ({hook})", "42809")
+        refused(cluster, f"CREATE SINK s FROM nothing WITH ({hook})", "42P01")
+        refused(cluster, f"CREATE SINK s FROM v, bag WITH ({hook})", "0A000")
+        refused(cluster, f"CREATE SINK s FROM bag WITH (kafka_brokers = '{cluster.host}:10999', kafka_topic = 't')", "42P10")
+        refused(cluster, "ALTER SINK s PAUSE", "42704")
+        equal(show_sinks(cluster), {})
+
+        cluster.run(f"BEGIN; CREATE SINK s FROM v WITH ({hook}); INSERT INTO t VALUES (1, 1); COMMIT")
+        send(cluster, f"CREATE SINK IF NOT EXISTS s FROM bag WITH ({hook})")
+        equal(taken(receiver, "s"), [(None, (1, 1))])
+        refused(cluster, f"CREATE SINK s FROM v WITH ({hook})", "42710")
+        refused(cluster, "ALTER SINK s SET (emit = 'inserts')", "22023")
+        refused(cluster, "DROP MATERIALIZED VIEW v", "2BP01", 'sink "s"')
+        refused(cluster, "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, n, 1 AS one FROM t", "2BP01", "columns")
+        token = cluster.ask("POST", "/v1/tokens", json.dumps({"name": "reader", "subscribe": ["*"]}), "application/json")[1]["token"]
+        for statement in ("SHOW SINKS", "DROP SINK s", "ALTER SINK s PAUSE", f"CREATE SINK mine FROM v WITH ({hook})"):
+            equal(cluster.sql(statement, token=token)[0], 403)
+        with psycopg.connect(cluster.dsn()) as link:
+            equal(link.execute("SHOW SINKS", prepare=True).fetchone()[:4], ("s", "v", "webhook", "running"))
+        cluster.run("DROP TABLE t CASCADE; DROP SINK IF EXISTS other")
+        equal(show_sinks(cluster), {})
+
+
+def backlog():
+    with Receiver() as receiver, cluster_with(receiver.secret, gateways=2) as cluster:
+        cluster.run("INSERT INTO t VALUES (1, 1)")
+        send(cluster, f"CREATE SINK s FROM v WITH ({receiver.options('s')}, snapshot = false)")
+        receiver.status = 307
+        cluster.run("INSERT INTO t VALUES (2, 2)")
+        comes_to(cluster, "s", "waiting", "307")
+        cluster.run("ALTER SINK s PAUSE")
+        cluster.run("DELETE FROM t WHERE id = 2")
+        cluster.restart()
+        assert cluster.settles(60)
+        for via in ("g1", "g2"):
+            assert until(lambda via=via: show_sinks(cluster, via=via).get("s", {}).get("backlog_bytes"), 60)
+        assert 'freshet_sink_state{sink="s",state="paused"} 1' in cluster.open("GET", "/metrics").read().decode()
+        receiver.status = 204
+        equal(receiver.requests, [])
+        send(cluster, f"ALTER SINK s SET (webhook_url = '{receiver.url}/moved')", "ALTER SINK s RESUME")
+        equal(taken(receiver, "moved"), [(None, (2, 2)), ((2, 2), None)])
+
+        cluster.run("ALTER SINK s PAUSE; ALTER SINK s SET (max_backlog = '2 seconds')")
+        cluster.run("INSERT INTO t VALUES (3, 3)")
+        comes_to(cluster, "s", "stopped", "max_backlog")
+        refused(cluster, "ALTER SINK s RESUME", "55000", "max_backlog")
+        send(cluster, "ALTER SINK s SET (max_backlog = INTERVAL '1 day'); ALTER SINK s RESUME FROM NOW", "UPDATE t SET n = 4 WHERE id = 3")
+        equal(taken(receiver, "moved"), [((3, 3), (3, 4))])
+
+
+def changing_views():
+    with Receiver() as receiver, cluster_with(receiver.secret) as cluster:
+        cluster.run("INSERT INTO t VALUES (1, 1)")
+        send(cluster, f"""CREATE MATERIALIZED VIEW shares AS SELECT id, 12 / n AS share FROM t;
+            CREATE SINK s FROM shares WITH ({receiver.options('s')})""")
+        equal(taken(receiver, "s"), [(None, (1, 12))])
+        cluster.run("UPDATE t SET n = 0")
+        comes_to(cluster, "s", "waiting", "in error")
+        send(cluster, "UPDATE t SET n = 2", "INSERT INTO t VALUES (2, 12)")
+        equal(taken(receiver, "s"), [((1, 12), (1, 6)), (None, (2, 1))])
+        comes_to(cluster, "s", "running")
+
+        send(
+            cluster,
+            "ALTER SINK s PAUSE",
+            "CREATE OR REPLACE MATERIALIZED VIEW shares AS SELECT id, 14 / n AS share FROM t",
+            "CREATE MATERIALIZED VIEW next AS SELECT id, 16 / n AS share FROM t",
+            "ALTER MATERIALIZED VIEW shares RENAME TO former",
+            "ALTER MATERIALIZED VIEW next RENAME TO shares",
+            "DROP MATERIALIZED VIEW former",
+            "DELETE FROM t WHERE id = 2",
+            "DROP MATERIALIZED VIEW shares; CREATE MATERIALIZED VIEW shares AS SELECT id, 18 / n AS share FROM t",
+            "TRUNCATE t",
+            "ALTER SINK s RESUME",
+        )
+        equal(taken(receiver, "s"), [((1, 6), (1, 7)), ((1, 7), (1, 8)), ((2, 1), None), ((1, 8), (1, 9)), ((1, 9), None)])
+
+
+def postgres():
+    with Postgres() as server, cluster_with() as cluster:
+        to = postgres_options(server)
+        for columns, sqlstate in [
+            ("id INT PRIMARY KEY, n SMALLINT", "42804"), ("id INT PRIMARY KEY", "42804"),
+            ("id INT PRIMARY KEY, n INT, more INT NOT NULL", "42804"), ("id INT, n INT", "42P10"),
+        ]:
+            server.sql(f"DROP TABLE IF EXISTS v; CREATE TABLE v ({columns})")
+            refused(cluster, f"CREATE SINK s FROM v WITH ({to})", sqlstate)
+        server.sql("DROP TABLE v; CREATE TABLE v (note TEXT DEFAULT 'x', n NUMERIC CHECK (n < 9), id BIGINT PRIMARY KEY); INSERT INTO v VALUES ('', 0, 0)")
+        refused(cluster, f"CREATE SINK s FROM v WITH ({to})", "55000", "would delete")
+        equal(server.sql("DELETE FROM v; SELECT to_regclass('freshet_sinks')"), "")
+
+        create_all_types(cluster)
+        odd = '"by ""n""; --"'
+        cluster.run(f"""CREATE MATERIALIZED VIEW {odd} AS SELECT n AS {odd}, count(*) FROM t GROUP BY n;
+            CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t; INSERT INTO t VALUES (1, NULL), (2, 2), (3, NULL)""")
+        send(
+            cluster,
+            f"CREATE SINK s FROM v, {odd}, total, all_types WITH ({to})",
+            f"CREATE SINK log FROM v WITH ({postgres_options(server, 'Log')}, emit = 'inserts')",
+        )
+        refused(cluster, f"CREATE SINK again FROM v WITH ({to})", "42710")
+        texts = ", ".join(f"c{at}::text" for at in range(len(VALUES)))
+        got = server.sql(f"SET TimeZone = 'UTC'; SELECT json_agg(json_build_array({texts}) ORDER BY id) FROM all_types")
+        equal(json.loads(got), [list(VALUES.values()), [None] * len(VALUES)])
+
+        def tables():
+            return server.sql(f"SELECT id, n FROM v ORDER BY 1; TABLE {odd} ORDER BY 1; TABLE total").split()
+
+        send(cluster, "DELETE FROM t WHERE id < 3", "INSERT INTO t VALUES (2, 5)")
+        equal(tables(), ["2|5", "3|", "5|1", "|1", "2"])
+        equal(server.sql('SELECT id, n FROM "Log".v ORDER BY 1, 2').split(), ["1|", "2|2", "2|5", "3|"])
+        cluster.run("INSERT INTO t VALUES (4, 9)")
+        comes_to(cluster, "s", "waiting", "v_n_check")
+        equal(tables(), ["2|5", "3|", "5|1", "|1", "2"])
+        send(cluster, "UPDATE t SET n = 5")
+        equal(tables(), ["2|5", "3|5", "4|5", "5|3", "3"])
+
+        # As if the database had been put back to an earlier state.
+        server.sql("""UPDATE freshet_sinks SET receipt = jsonb_set(receipt::jsonb, '{commits}', '1')""")
+        cluster.run("DELETE FROM t WHERE id = 2")
+        comes_to(cluster, "s", "waiting", "lacks changes")
+        send(cluster, f"DROP SINK s; CREATE SINK s FROM v, {odd}, total WITH ({to})")
+        equal(tables(), ["3|5", "4|5", "5|2", "2"])
+
+
+def kafka():
+    with Broker() as broker, Registry() as registry, cluster_with() as cluster:
+        create_all_types(cluster)
+        avro = f"format = 'avro', schema_registry = '{registry.url}'"
+        cluster.run('CREATE MATERIALIZED VIEW spaced AS SELECT id AS "the id" FROM t')
+        refused(cluster, f"CREATE SINK s FROM spaced WITH ({broker.options('s')}, {avro})", "42804")
+        refused(cluster, f"CREATE SINK s FROM v WITH (kafka_brokers = '{cluster.host}:10999', kafka_topic = 's')", "08001", "refused")
+        sinks = {envelope: f"envelope = '{envelope}'" for envelope in ("upsert", "debezium", "none")}
+        sinks |= {f"avro_{name}": f"{options}, {avro}" for name, options in sinks.items()} | {"inserts": "emit = 'inserts'"}
+        creations = [f"CREATE SINK {name} FROM v WITH ({broker.options(name)}, {options})" for name, options in sinks.items()]
+        creations.append(f"CREATE SINK typed FROM all_types WITH ({broker.options('typed')}, {avro})")
+        send(cluster, *creations, "INSERT INTO t VALUES (1, 1)", "UPDATE t SET n = 2", "DELETE FROM t")
+
+        def decode(data):
+            if data and data[0] == 0:
+                return fastavro.schemaless_reader(io.BytesIO(data[5:]), registry.schemas[int.from_bytes(data[1:5])])
+            return data and json.loads(data)
+
+        def values(topic):
+            records = {id: (decode(key), decode(value)) for id, key, value in broker.records(topic)}.values()
+            return [value for key, value in records if key == {"id": 1}]
+
+        one, two = {"id": 1, "n": 1}, {"id": 1, "n": 2}
+        equal(values("inserts"), [one])
+        for prefix in ("", "avro_"):
+            equal(values(f"{prefix}upsert"), [one, two, None])
+            equal(values(f"{prefix}none"), [row | {"_diff": diff} for row in (one, two) for diff in (1, -1)])
+            changes = [(it["op"], it["before"], it["after"]) for it in values(f"{prefix}debezium")]
+            equal(changes, [("c", None, one), ("u", one, two), ("d", two, None)])
+        check_typed(values("typed")[0], array="['a', None, 'b c']")
+
+        # More records than the producer can queue.
+        send(cluster, f"""CREATE MATERIALIZED VIEW many AS SELECT * FROM generate_series(1, 150000) n;
+            CREATE SINK many FROM many WITH ({broker.options('many')}, emit = 'inserts')""")
+        equal(len({value for _, _, value in broker.records("many")}), 150000)
+
+
+def check_typed(row, array):
+    """Compares what a Python library has decoded with VALUES."""
+    in_python = {"BOOLEAN": "True", "FLOAT8": "-inf", "BYTEA": "b'\\x00\\xff'", "TIME": "23:59:59.500000", "TEXT[]": array}
+    expected = VALUES | in_python | {"TIMESTAMPTZ": VALUES["TIMESTAMPTZ"] + ":00"}
+    equal([str(row[f"c{at}"]) for at in range(len(VALUES))], list(expected.values()))
+
+
+def parquet():
+    with cluster_with() as cluster:
+        create_all_types(cluster)
+        cluster.run("CREATE MATERIALIZED VIEW bag AS SELECT n FROM t; INSERT INTO t VALUES (1, 7), (2, 7), (3, 7)")
+        for view in ("all_types", "bag"):
+            (cluster.folder / view).mkdir()
+            cluster.run(f"CREATE SINK {view} FROM {view} WITH (parquet_path = '{cluster.folder / view}', commit_interval = '1 second')")
+        send(cluster)
+        check_typed(next(row for row in parquet_rows(cluster.folder / "all_types") if row["id"] == 1), array=VALUES["TEXT[]"])
+        cluster.restart("g1")
+        assert cluster.settles(60)
+        send(cluster, "DELETE FROM t WHERE id > 1")
+        rows = parquet_rows(cluster.folder / "bag")
+        equal([(row["n"], row["_diff"]) for row in rows], [(7, 1)] * 3 + [(7, -1)] * 2)
+        equal([row["_id"] for row in rows], sorted({row["_id"] for row in rows}))
+
+
+def guide():
+    """Runs the commands of the guide, with these destinations in place of its own."""
+    page = (ROOT / "docs/how-to/sinks.md").read_text()
+    with Receiver() as receiver, Postgres() as server, Broker() as broker, tempfile.TemporaryDirectory() as folder:
+        secrets, lake = Path(folder, "secrets"), Path(folder, "lake")
+        secrets.mkdir()
+        lake.mkdir()
+        (secrets / "pg").write_text("unused")
+        ours = [receiver.url, f"postgres@127.0.0.1:{server.port}/postgres", broker.address, str(lake)]
+        for shown, real in zip(["https://example.com", "freshet@db:5432/shop", "kafka:9092", "s3://lake/by_port"], ours, strict=True):
+            page = page.replace(shown, real)
+        with rig.Cluster(flags={"gateway": ["--secrets", secrets]}) as cluster:
+            for language, code in re.findall(r"```(\w+)\n(.*?)```", page, re.DOTALL):
+                if language == "sh":
+                    subprocess.run(["bash", "-euc", code], cwd=folder, check=True)
+                    receiver.secret = (secrets / "hook").read_text().strip()
+                elif language == "json":
+                    [(_, event)] = dict(receiver.accepted("alerts")).items()
+                    equal(event["data"] | {"epoch": 3001}, json.loads(code)["data"])
+                else:
+                    cluster.run(code)
+                    assert "CREATE SINK" not in code or have_sent(cluster), show_sinks(cluster)
+        equal(server.sql("TABLE live.by_port"), "Oslo|1")
+        equal(broker.records("ports")[0][1:], (b'{"port":"Oslo"}', b'{"port":"Oslo","trucks":1}'))
+        equal([(row["port"], row["_diff"]) for row in parquet_rows(lake)], [("Oslo", 1)])
+
+
+rig.options.bin = sys.argv[1]
+globals()[sys.argv[2]]()

@@ -1,0 +1,114 @@
+//! What the rest of a gateway knows of sinks: how far they have come, and whether a new one can work.
+//! The crate `sinks` does the sending.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+
+use freshet_plan::{Catalog, Sink, SinkHalt, Sinks, Value};
+use freshet_protocol::{Epoch, PublicEpoch, Timestamp};
+use freshet_rows::Batch;
+use freshet_sql::Statement;
+use futures::future::BoxFuture;
+
+use crate::sql::Running;
+use crate::{Gateway, Result};
+
+/// Checks that the destination of the sink with this name can take its rows. It leaves the destination as it was.
+pub type Check = dyn Fn(String, Sink) -> BoxFuture<'static, Result<()>> + Send + Sync;
+
+/// What the crate `sinks` tells a gateway.
+#[derive(Default)]
+pub struct Runners {
+    /// It holds the gateway, so that crate owns it.
+    pub check: OnceLock<Weak<Check>>,
+    /// By the number of the run. Every gateway reads these from the log, whichever of them does the sending.
+    pub reports: Mutex<BTreeMap<u32, Report>>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Report {
+    /// The destination has all changes up to this epoch.
+    pub sent: Epoch,
+    pub backlog_bytes: u64,
+    /// The time of the oldest unsent change.
+    pub oldest: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct SinkStatus {
+    pub name: String,
+    /// `running`, `waiting`, `paused` or `stopped`.
+    pub state: &'static str,
+    pub sent_epoch: PublicEpoch,
+    pub backlog_bytes: u64,
+    /// The age of the oldest unsent change.
+    pub lag_ms: u64,
+    /// It may quote a value, and the status has it among the problems of those who may see that.
+    #[serde(skip)]
+    problem: Option<String>,
+}
+
+/// How each problem of a sink begins.
+pub fn problem_prefix(sink: &str) -> String {
+    format!("sink \"{sink}\" ")
+}
+
+impl Gateway {
+    /// Refuses DDL that gives a sink a destination which can't take its rows. Nothing has been applied by then.
+    pub(crate) async fn admit_sinks(&self, running: &Running, statements: &Arc<[Statement]>) -> Result<()> {
+        let is_wanted = statements.iter().any(|statement| matches!(statement.tag(), "CREATE SINK" | "ALTER SINK"));
+        let Some(check) = self.sinks.check.get().and_then(Weak::upgrade).filter(|_| is_wanted) else { return Ok(()) };
+        let Some((before, mut after)) = self.propose(running, statements).await? else { return Ok(()) };
+        if after.pending.as_ref().is_some_and(|pending| pending.version == after.version) {
+            after = running.compute(move || Ok(freshet_sql::swap(&mut after).map(|()| after)?)).await?;
+        }
+        for (name, sink) in after.sinks.by_name.into_iter().filter(|(_, sink)| sink.run.is_ok()) {
+            let is_same = |old: &Sink| (old.run, &old.settings.destination) == (sink.run, &sink.settings.destination);
+            if !before.catalog.sinks.by_name.get(&name).is_some_and(is_same) {
+                check(name, sink).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn sink_statuses(&self, catalog: &Catalog) -> Vec<SinkStatus> {
+        let (problems, is_foreign) =
+            (self.problems_of_sources(), catalog.sinks.cluster != self.uplink.store().cluster_id().0);
+        let status = |(name, sink): (&String, &Sink)| {
+            let run = if is_foreign { Err(SinkHalt::Restored) } else { sink.run };
+            let report = run.ok().and_then(|run| self.sinks.reports.lock().unwrap().get(&run.number).copied());
+            let Report { sent, backlog_bytes, oldest } = report.unwrap_or_default();
+            let problem = problems.iter().find(|problem| problem.starts_with(&problem_prefix(name))).cloned();
+            let state = match run {
+                Err(SinkHalt::Restored) => "paused",
+                Err(_) => "stopped",
+                Ok(_) if sink.is_paused => "paused",
+                Ok(_) if problem.is_some() => "waiting",
+                Ok(_) => "running",
+            };
+            let lag_ms = oldest.map_or(0, |time| self.uplink.now().since(time).as_millis() as u64);
+            SinkStatus {
+                name: name.clone(),
+                state,
+                sent_epoch: self.uplink.public(sent),
+                backlog_bytes,
+                lag_ms,
+                problem,
+            }
+        };
+        catalog.sinks.by_name.iter().map(status).collect()
+    }
+
+    /// The rows of `SHOW SINKS`.
+    pub(crate) fn show_sinks(&self, catalog: &Catalog) -> Batch {
+        let row = |(status, sink): (SinkStatus, &Sink)| {
+            let views = Vec::from_iter(sink.views.iter().map(|view| &*view.name)).join(", ");
+            let texts = [status.name, views, sink.settings.destination.kind().into(), status.state.into()];
+            let numbers = [status.sent_epoch.0, status.backlog_bytes, status.lag_ms].map(|it| Value::Int(it as i64));
+            let problem = status.problem.map_or(Value::Null, Value::Text);
+            (texts.map(Value::Text).into_iter().chain(numbers).chain([problem]).collect(), 1)
+        };
+        let rows = Vec::from_iter(self.sink_statuses(catalog).into_iter().zip(catalog.sinks.by_name.values()).map(row));
+        Batch::from_values(&Vec::from_iter(Sinks::shown_columns().iter().map(|column| column.ty)), &rows)
+    }
+}

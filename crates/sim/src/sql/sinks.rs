@@ -1,0 +1,145 @@
+//! Reads sinks' backlogs in tiny pages, through any gateway and with long pauses, while their views fail and heal, and are
+//! either replaced or stopped and resumed. What was read must add up to each view's answer at every single epoch.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+
+use freshet_delivery::sink_backlog::Backlogs;
+use freshet_plan::{Relation, Sink, Type, Value};
+use freshet_protocol::Epoch;
+use freshet_protocol::backlog::Gap;
+use freshet_rows::{Changes, Codec};
+use futures::FutureExt;
+use futures::future::{join, join_all};
+use tokio::time::{sleep, timeout};
+
+use super::{Client, PATIENCE, TABLES, Tables, VIEWS, View};
+use crate::world::{Dice, World};
+
+/// It is in error while [`is_in_error`].
+const SHARES: View = View {
+    name: "shares",
+    query: "SELECT id, 12 / zone FROM ports WHERE id < 3",
+    answer: |tables| tables.zones.range(..3).map(|(id, zone)| vec![*id, 12 / zone]).collect(),
+};
+
+fn is_in_error(view: &View, tables: &Tables) -> bool {
+    view.name == SHARES.name && tables.zones.range(..3).any(|(_, zone)| *zone == 0)
+}
+
+/// What a sink's destination holds.
+#[derive(Default)]
+struct Received {
+    began: Epoch,
+    upto: Epoch,
+    /// By the last epoch of their span.
+    changes: BTreeMap<Epoch, Changes>,
+    gaps: BTreeMap<Epoch, Gap>,
+}
+
+/// Returns how many spans were read, once the storm is over and every sink has caught up.
+pub async fn send_views(world: &World, mut dice: Dice) -> usize {
+    let (mut client, has_stops) = (Client::new(world, dice.fork()), world.scenario.runaways);
+    client.expects_stops = has_stops;
+    client.define(TABLES).await;
+    let views = Vec::from_iter(VIEWS.iter().chain([&SHARES]));
+    for View { name, query, .. } in &views {
+        let statements = [
+            format!("CREATE MATERIALIZED VIEW {name} AS {query}"),
+            format!("CREATE SINK {name} FROM {name} WITH (parquet_path = '/unused')"),
+        ];
+        for request in statements.chunks(dice.within(1..3)) {
+            client.write().await;
+            client.define(&request.join(";")).await;
+        }
+    }
+    let (sinks, last, are_read) = (client.catalog.sinks.by_name.clone(), Cell::new(None), Cell::new(false));
+    let change = async {
+        while world.is_stormy() {
+            client.write().await;
+            let view = client.catalog.find(client.dice.pick(&views).name);
+            match (client.dice.within(0..30), view) {
+                (0, Some(Relation::View(id))) if has_stops => {
+                    world.recorder.history().doomed = Some((Default::default(), id))
+                }
+                (1, _) if has_stops => _ = client.resume().await,
+                (0, _) => _ = client.replace_view().await,
+                (1, _) => _ = client.swap_in("TRUNCATE moves", |tables| tables.moves.clear()).await,
+                _ => {}
+            }
+        }
+        world.recorder.history().doomed = None;
+        while is_in_error(&SHARES, &client.tables) {
+            client.write().await;
+        }
+        last.set(Some(client.acknowledged));
+        while !are_read.get() {
+            client.resume().await;
+            client.pause().await;
+        }
+    };
+    let readers = join_all(views.iter().map(|view| read(world, dice.fork(), &sinks[view.name], &last)));
+    let ((), all) = join(change, readers.inspect(|_| are_read.set(true))).await;
+    for (view, received) in views.iter().zip(&all) {
+        judge(view, received, &client.timeline, has_stops);
+    }
+    all.iter().map(|received| received.changes.len()).sum()
+}
+
+/// Returns once `last` is set, and the destination has that epoch.
+async fn read(world: &World, mut dice: Dice, sink: &Sink, last: &Cell<Option<Epoch>>) -> Received {
+    let mut received = Received::default();
+    while last.get().is_none_or(|last| received.upto < last) {
+        let longest = if dice.chance(0.1) { 20_000 } else { 500 };
+        sleep(dice.millis(0..=longest)).await;
+        let mut backlogs = Backlogs::new(&world.uplink(&mut dice), sink.pool.clone(), vec![sink.views[0].backlog]);
+        backlogs.page_bytes = dice.pick(&[500, 5000, 1 << 20, 1 << 30]);
+        let (upto, epochs) = (received.upto, dice.within(1..1000));
+        let round = async {
+            let outstanding = backlogs.survey(upto, upto).await.expect("the backlog is whole");
+            let (span, mut changes) =
+                (outstanding.span(upto.next().max(outstanding.survey.began), epochs)?, BTreeMap::new());
+            let mut reader = backlogs.read(0, &outstanding, span);
+            while let Some(piece) = reader.next().await.expect("the backlog is whole") {
+                let of_span: &mut Changes = changes.entry(piece.span.upto).or_default();
+                of_span.extend(piece.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)));
+            }
+            let (mut reader, mut merged) = (backlogs.read(0, &outstanding, span).merged(), Changes::default());
+            while let Some(piece) = reader.next().await.expect("the backlog is whole") {
+                merged.extend(piece.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)));
+            }
+            assert!(
+                merged.consolidate() == Changes::net(changes.values().flat_map(Changes::iter)),
+                "{span:?} differs when merged"
+            );
+            Some((span.upto, changes, outstanding.survey))
+        };
+        if let Ok(Some((upto, changes, survey))) = timeout(PATIENCE, round).await {
+            (received.began, received.upto) = (survey.began, upto);
+            received.changes.extend(changes);
+            received.gaps.extend(survey.gaps.into_iter().filter(|gap| gap.start <= upto).map(|gap| (gap.start, gap)));
+        }
+    }
+    received
+}
+
+fn judge(view: &View, received: &Received, timeline: &[(Epoch, Tables)], has_stops: bool) {
+    let (mut held, mut has_begun, name) = (Changes::default(), false, view.name);
+    for epoch in (received.began.0..=received.upto.0).map(Epoch) {
+        let tables = &timeline.iter().rfind(|(since, _)| *since <= epoch).expect("a batch came first").1;
+        if received.gaps.values().any(|gap| gap.contains(epoch)) {
+            assert!(!received.changes.contains_key(&epoch), "{name} was sent at epoch {epoch}, which is in a gap");
+            assert!(has_stops || !has_begun || is_in_error(view, tables), "{name} has a needless gap at epoch {epoch}");
+            continue;
+        }
+        assert!(!is_in_error(view, tables), "{name} was sent at epoch {epoch}, where it is in error");
+        has_begun = true;
+        held = Changes::net(held.iter().chain(received.changes.get(&epoch).into_iter().flat_map(Changes::iter)));
+        let encode = |row: Vec<i64>| {
+            Codec::rows(&vec![Type::Int8; row.len()]).encode_values(&Vec::from_iter(row.into_iter().map(Value::Int)))
+        };
+        let expected = Vec::from_iter((view.answer)(tables).into_iter().map(encode));
+        let expected = Changes::net(expected.iter().map(|row| (&row[..], 1)));
+        assert!(held == expected, "the destination of {name} has wrong rows at epoch {epoch}");
+    }
+}

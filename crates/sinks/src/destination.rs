@@ -1,0 +1,137 @@
+//! What all destinations have in common.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use freshet_gateway::{Error, Kind};
+use freshet_plan::{Sink, SinkDestination, SinkRun};
+use freshet_sources::Context;
+use freshet_sql::Condition;
+use serde::{Deserialize, Serialize};
+
+use crate::events::{Chunk, Position};
+use crate::lease::Progress;
+use crate::{kafka, parquet, postgres, webhook};
+
+/// How long a statement waits for a destination to be checked.
+const CHECK_TIME_MAX: Duration = Duration::from_secs(20);
+
+/// An open connection to a destination. After an error it is dropped, and another goes on from the [`Target::progress`].
+/// Opening one brings that progress up to what the destination has.
+pub trait Destination: Send {
+    /// Whether it takes the net change of many epochs. It then gets one span between two commits.
+    fn merges_epochs(&self) -> bool {
+        false
+    }
+
+    /// It may commit on the way, and then advances the progress.
+    fn write(&mut self, chunk: &Chunk) -> impl Future<Output = Result<()>> + Send;
+
+    /// Makes all that was written durable, together with this position.
+    fn commit(&mut self, position: Position) -> impl Future<Output = Result<()>> + Send;
+}
+
+/// One run of one sink.
+pub struct Target<'a> {
+    pub context: &'a Context,
+    pub name: &'a str,
+    pub sink: &'a Sink,
+    pub run: SinkRun,
+    pub progress: &'a Mutex<Progress>,
+}
+
+/// What a destination stores with each commit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub cluster: String,
+    pub run: u32,
+    pub commits: u64,
+    pub position: Position,
+}
+
+impl Target<'_> {
+    fn cluster(&self) -> String {
+        self.context.gateway.uplink.store().cluster_id().to_string()
+    }
+
+    /// A name for the run that no run of any cluster shares.
+    pub fn writer(&self) -> String {
+        format!("{}-{}", self.cluster(), self.run.number)
+    }
+
+    pub fn known(&self) -> Progress {
+        *self.progress.lock().unwrap()
+    }
+
+    /// The receipt for the next commit.
+    pub fn receipt(&self, position: Position) -> Receipt {
+        Receipt { cluster: self.cluster(), run: self.run.number, commits: self.known().commits + 1, position }
+    }
+
+    pub fn advance(&self, position: Position, commits: u64) {
+        self.progress.lock().unwrap().advance(position, commits);
+    }
+
+    fn is_own(&self, receipt: &Receipt) -> bool {
+        receipt.cluster == self.cluster() && receipt.run == self.run.number
+    }
+
+    /// Fails if another run has taken the destination over. A run that has never committed may do that itself.
+    pub fn check_not_superseded(&self, found: Option<&Receipt>) -> Result<()> {
+        let Some(other) = found.filter(|receipt| !self.is_own(receipt)) else { return Ok(()) };
+        let is_successor = other.cluster == self.cluster() && other.run > self.run.number;
+        let may_take_over = self.known().commits == 0 && !is_successor;
+        ensure!(may_take_over, "another sink, of the cluster {}, has taken the destination over", other.cluster);
+        Ok(())
+    }
+
+    /// Goes on from the newest receipt in the destination.
+    pub fn resume_from(&self, found: Option<&Receipt>) -> Result<()> {
+        self.check_not_superseded(found)?;
+        let own = found.filter(|receipt| self.is_own(receipt));
+        let (position, commits) = own.map(|receipt| (receipt.position, receipt.commits)).unwrap_or_default();
+        let is_whole = commits >= self.known().commits;
+        ensure!(is_whole, "the destination lacks changes that were sent to it. Drop the sink and create it again");
+        self.advance(position, commits);
+        Ok(())
+    }
+}
+
+/// An error that a statement reports as a column that does not fit.
+pub fn mismatch(message: String) -> anyhow::Error {
+    let error = freshet_sql::Error::new(Condition::DATATYPE_MISMATCH, message);
+    Error::from(error).hint("Change the view's columns, or the destination's.").into()
+}
+
+/// Fails if a view has a column of a name that the destination adds.
+pub fn check_names_are_free(sink: &Sink, added: &[&str]) -> Result<()> {
+    match sink.views.iter().flat_map(|view| &view.columns).find(|column| added.contains(&&*column.name)) {
+        Some(column) => Err(mismatch(format!("the sink adds a column \"{}\" of its own", column.name))),
+        None => Ok(()),
+    }
+}
+
+/// As [`freshet_gateway::sinks::Check`].
+pub async fn check(context: Context, name: String, sink: Sink) -> Result<(), Error> {
+    let (run, progress) = (sink.run.expect("a halted sink is not checked"), &Mutex::default());
+    let target = &Target { context: &context, name: &name, sink: &sink, run, progress };
+    let check = async {
+        match &sink.settings.destination {
+            SinkDestination::Webhook(to) => webhook::Webhook::open(target, to).await?.check().await,
+            SinkDestination::Postgres(to) => postgres::check(target, to).await,
+            SinkDestination::Kafka(to) => kafka::check(target, to).await,
+            SinkDestination::Parquet(to) => parquet::check(target, to).await,
+        }
+    };
+    let outcome =
+        tokio::time::timeout(CHECK_TIME_MAX, check).await.unwrap_or_else(|_| Err(anyhow!("it does not answer")));
+    outcome.map_err(|error| {
+        error.downcast().unwrap_or_else(|error| {
+            let message = format!("sink \"{name}\" can't use its destination: {error:#}");
+            let error = Error::new(Kind::Invalid, "sqlclient_unable_to_establish_sqlconnection", message);
+            Error { sqlstate: "08001", ..error }
+                .hint("Nothing was changed. Check the sink's options and the destination.")
+        })
+    })
+}

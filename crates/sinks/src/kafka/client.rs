@@ -1,0 +1,165 @@
+//! Connects to the brokers with librdkafka, whose calls block.
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use freshet_plan::KafkaSink;
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::message::{BorrowedMessage, DeliveryResult};
+use rdkafka::producer::ProducerContext;
+use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
+
+use crate::destination::Target;
+
+/// How long any one call may take.
+pub const WAIT_MAX: Duration = Duration::from_secs(30);
+const METADATA_WAIT_MAX: Duration = Duration::from_secs(5);
+const POLL_WAIT: Duration = Duration::from_millis(100);
+
+/// Keeps the last error that librdkafka has reported. A call that fails mostly says only that it has timed out.
+#[derive(Clone, Default)]
+pub struct LastError(Arc<Mutex<Option<String>>>);
+
+impl ClientContext for LastError {
+    fn error(&self, error: KafkaError, reason: &str) {
+        let code = error.rdkafka_error_code();
+        if !matches!(code, Some(RDKafkaErrorCode::AllBrokersDown | RDKafkaErrorCode::PartitionEOF)) {
+            *self.0.lock().unwrap() = Some(reason.to_owned());
+        }
+    }
+
+    fn log(&self, _: rdkafka::config::RDKafkaLogLevel, _: &str, _: &str) {}
+}
+
+impl ConsumerContext for LastError {}
+
+impl ProducerContext for LastError {
+    type DeliveryOpaque = ();
+
+    fn delivery(&self, outcome: &DeliveryResult, (): ()) {
+        if let Err((error, _)) = outcome {
+            self.0.lock().unwrap().get_or_insert_with(|| error.to_string());
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Brokers {
+    pub config: ClientConfig,
+    pub last_error: LastError,
+}
+
+impl Brokers {
+    pub async fn new(target: &Target<'_>, to: &KafkaSink) -> Result<Brokers> {
+        let mut config = ClientConfig::from_iter(to.settings.clone());
+        for (setting, secret) in &to.secrets {
+            config.set(setting, target.context.secret(secret).await.map_err(anyhow::Error::msg)?);
+        }
+        config.set("client.id", "freshet");
+        if !to.settings.contains_key("ssl.ca.pem") {
+            // OpenSSL is compiled in, and does not know where this system keeps its certificates.
+            config.set("ssl.ca.location", "probe");
+        }
+        Ok(Brokers { config, last_error: LastError::default() })
+    }
+
+    /// Runs blocking calls on another thread.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        calls: impl FnOnce(&Brokers) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let brokers = self.clone();
+        tokio::task::spawn_blocking(move || calls(&brokers)).await?.map_err(|error| self.explain(error))
+    }
+
+    pub fn explain(&self, error: anyhow::Error) -> anyhow::Error {
+        match self.last_error.0.lock().unwrap().take() {
+            Some(cause) => anyhow!("{error}: {cause}"),
+            None => anyhow!("{error}"),
+        }
+    }
+
+    fn consumer(&self, isolation: &str) -> Result<BaseConsumer<LastError>> {
+        let mut config = self.config.clone();
+        // It never joins the group, but librdkafka assigns partitions only if there is one.
+        config.set("group.id", "freshet").set("enable.auto.commit", "false").set("isolation.level", isolation);
+        config
+            .set("enable.partition.eof", "true")
+            .set("queued.max.messages.kbytes", "8192")
+            .set("fetch.wait.max.ms", "50");
+        Ok(config.set("fetch.queue.backoff.ms", "10").create_with_context(self.last_error.clone())?)
+    }
+
+    /// The numbers of a topic's partitions. There are none if it does not exist.
+    fn partitions(&self, topic: &str) -> Result<Vec<i32>> {
+        let consumer = self.consumer("read_committed")?;
+        // Errors are reported only to a consumer that is polled.
+        let metadata =
+            consumer.fetch_metadata(Some(topic), METADATA_WAIT_MAX).inspect_err(|_| _ = consumer.poll(POLL_WAIT))?;
+        let found = metadata.topics().first().context("the broker has left out the topic")?;
+        match found.error().map(RDKafkaErrorCode::from) {
+            None | Some(RDKafkaErrorCode::UnknownTopicOrPartition) => {
+                Ok(found.partitions().iter().map(|it| it.id()).collect())
+            }
+            Some(code) => Err(anyhow!("topic {topic}: {code}")),
+        }
+    }
+
+    /// Creates a topic unless it exists, or only asks whether that would work. -1 partitions are the brokers' default.
+    pub async fn create_topic(
+        &self,
+        name: &str,
+        partitions: i32,
+        settings: &[(&str, &str)],
+        only_checks: bool,
+    ) -> Result<()> {
+        let owned = name.to_owned();
+        if !self.run(move |brokers| brokers.partitions(&owned)).await?.is_empty() {
+            return Ok(());
+        }
+        let topic =
+            NewTopic { config: settings.to_vec(), ..NewTopic::new(name, partitions, TopicReplication::Fixed(-1)) };
+        let options = AdminOptions::new().request_timeout(Some(WAIT_MAX)).validate_only(only_checks);
+        let admin: AdminClient<_> = self.config.create_with_context(self.last_error.clone())?;
+        let created = admin.create_topics([&topic], &options);
+        match created.await?.pop() {
+            Some(Err((_, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => {
+                Err(anyhow!("can't create the topic {name}: {code}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Visits a topic's committed records. Unless it `waits` for the open transactions, it ends before the oldest of them.
+    pub fn read_topic(
+        &self,
+        topic: &str,
+        waits: bool,
+        mut visit: impl FnMut(&BorrowedMessage) -> Result<()>,
+    ) -> Result<()> {
+        // A reader of committed records would be told of an end before the oldest open transaction.
+        let (consumer, ends) = (self.consumer("read_committed")?, self.consumer("read_uncommitted")?);
+        let partitions = self.partitions(topic)?;
+        ensure!(!partitions.is_empty(), "the topic {topic} does not exist yet");
+        for partition in partitions {
+            let (end, began) = (ends.fetch_watermarks(topic, partition, WAIT_MAX)?.1, Instant::now());
+            while waits && consumer.fetch_watermarks(topic, partition, WAIT_MAX)?.1 < end {
+                ensure!(began.elapsed() < WAIT_MAX, "another producer's transaction is open in the topic {topic}");
+                std::thread::sleep(POLL_WAIT);
+            }
+            let mut assignment = TopicPartitionList::new();
+            assignment.add_partition_offset(topic, partition, Offset::Beginning)?;
+            consumer.assign(&assignment)?;
+            loop {
+                match consumer.poll(WAIT_MAX).with_context(|| format!("the topic {topic} can't be read"))? {
+                    Err(KafkaError::PartitionEOF(ended)) if ended == partition => break,
+                    record => visit(&record?)?,
+                }
+            }
+        }
+        Ok(())
+    }
+}

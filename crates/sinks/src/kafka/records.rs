@@ -1,0 +1,152 @@
+//! The keys and values of the records that stand for events.
+
+use std::io::Write;
+
+use anyhow::Result;
+use freshet_formats::JsonRows;
+use freshet_plan::{KafkaSink, SinkEnvelope, SinkView, Type, visible};
+
+use super::avro::{self, Avro};
+use crate::destination::{Target, check_names_are_free};
+use crate::events::{Chunk, Event};
+use crate::json::Members;
+
+/// The field that says whether a row came (1) or went (-1).
+pub const DIFF: &str = "_diff";
+
+pub struct Record {
+    pub id: String,
+    pub key: Option<Vec<u8>>,
+    pub value: Option<Vec<u8>>,
+}
+
+/// What a key or a value says.
+#[derive(Clone, Copy)]
+pub enum Content<'a> {
+    Key(usize),
+    /// A row, and its [`DIFF`] if the sink sends those.
+    Row(usize, Option<i32>),
+    Change(&'a Event),
+}
+
+/// The columns of a record's key. Changes of a view without a key go by the whole row, so that they stay in order.
+pub fn key_of(target: &Target) -> Option<Vec<usize>> {
+    let SinkView { key, columns, .. } = &target.sink.views[0];
+    key.clone().or_else(|| (!target.sink.settings.only_inserts).then(|| (0..visible(columns).len()).collect()))
+}
+
+pub fn has_diff(target: &Target, to: &KafkaSink) -> bool {
+    to.envelope == SinkEnvelope::None && !target.sink.settings.only_inserts
+}
+
+/// Debezium's letter for what an event does.
+pub fn operation(event: &Event) -> &'static str {
+    match (event.before, event.after) {
+        (None, _) => "c",
+        (_, None) => "d",
+        _ => "u",
+    }
+}
+
+pub async fn check(target: &Target<'_>, to: &KafkaSink) -> Result<()> {
+    if has_diff(target, to) {
+        check_names_are_free(target.sink, &[DIFF])?;
+    }
+    match &to.registry {
+        Some(registry) => avro::check(target, to, registry).await,
+        None => Ok(()),
+    }
+}
+
+pub struct Encoder<'a> {
+    envelope: SinkEnvelope,
+    has_diff: bool,
+    /// Whether keys that are equal in SQL may differ for Kafka, as 1.0 and 1.00 do.
+    has_spellings: bool,
+    key: Option<Members>,
+    row: Members,
+    /// The view's name, in JSON.
+    view: String,
+    avro: Option<Avro<'a>>,
+}
+
+impl<'a> Encoder<'a> {
+    pub async fn new(target: &'a Target<'a>, to: &KafkaSink) -> Result<Self> {
+        let avro = match &to.registry {
+            Some(registry) => Some(Avro::register(target, to, registry).await?),
+            None => None,
+        };
+        let view = &target.sink.views[0];
+        Ok(Encoder {
+            envelope: to.envelope,
+            has_diff: has_diff(target, to),
+            has_spellings: !view.key.iter().flatten().all(|at| {
+                matches!(view.columns[*at].ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Text | Type::Uuid)
+            }),
+            key: key_of(target).map(|key| Members::of(view, key)),
+            row: Members::all(view),
+            view: serde_json::to_string(&view.name)?,
+            avro,
+        })
+    }
+
+    pub fn encode(&self, chunk: &Chunk) -> Result<Vec<Record>> {
+        let (rows, avro) = (
+            JsonRows::new(chunk.columns, chunk.types),
+            self.avro.as_ref().map(|avro| avro.encoder(chunk)).transpose()?,
+        );
+        let encode = |content| avro.as_ref().map_or_else(|| self.json(chunk, &rows, content), |avro| avro(content));
+        let mut records = Vec::with_capacity(chunk.events.len());
+        let mut push = |id, row, value: Option<_>| {
+            let key = self.key.is_some().then(|| encode(Content::Key(row))).transpose()?;
+            records.push(Record { id, key, value: value.map(encode).transpose()? });
+            anyhow::Ok(())
+        };
+        let is_respelled = |event: &Event| {
+            let rows = event.before.zip(event.after).filter(|_| self.has_spellings);
+            rows.is_some_and(|(before, after)| encode(Content::Key(before)).ok() != encode(Content::Key(after)).ok())
+        };
+        for event in &chunk.events {
+            match self.envelope {
+                SinkEnvelope::Upsert if is_respelled(event) => {
+                    for (id, row, diff) in chunk.flatten(event) {
+                        push(id, row, (diff > 0).then_some(Content::Row(row, None)))?;
+                    }
+                }
+                SinkEnvelope::Upsert => {
+                    push(chunk.id(event), event.row(), event.after.map(|row| Content::Row(row, None)))?
+                }
+                SinkEnvelope::Debezium => push(chunk.id(event), event.row(), Some(Content::Change(event)))?,
+                SinkEnvelope::None => {
+                    for (id, row, diff) in chunk.flatten(event) {
+                        push(id, row, Some(Content::Row(row, self.has_diff.then_some(diff))))?;
+                    }
+                }
+            }
+        }
+        Ok(records)
+    }
+
+    fn json(&self, chunk: &Chunk, rows: &JsonRows, content: Content) -> Result<Vec<u8>> {
+        let mut out = Vec::with_capacity(128);
+        match content {
+            Content::Key(row) => self.key.as_ref().expect("the records have keys").write(rows, Some(row), &mut out),
+            Content::Row(row, diff) => {
+                self.row.write(rows, Some(row), &mut out);
+                if let Some(diff) = diff {
+                    out.pop();
+                    write!(out, r#","{DIFF}":{diff}}}"#)?;
+                }
+            }
+            Content::Change(event) => {
+                out.extend_from_slice(br#"{"before":"#);
+                self.row.write(rows, event.before, &mut out);
+                out.extend_from_slice(br#","after":"#);
+                self.row.write(rows, event.after, &mut out);
+                let (view, epoch, op, ts_ms) = (&self.view, chunk.epoch.0, operation(event), chunk.time.0 / 1000);
+                write!(out, r#","source":{{"table":{view},"epoch":{epoch}}},"op":"{op}","ts_ms":{ts_ms}}}"#)?;
+            }
+        }
+        Ok(out)
+    }
+}

@@ -1,0 +1,190 @@
+//! Sends one run: waits for its lease, and then moves its backlogs to the destination, through any failure of either.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::Result;
+use freshet_delivery::sink_backlog::{BacklogError, Backlogs, Outstanding, Span};
+use freshet_gateway::Planner;
+use freshet_gateway::sinks::problem_prefix;
+use freshet_plan::{Catalog, Sink, SinkDestination, SinkHalt};
+use freshet_protocol::Epoch;
+use freshet_sources::Context;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::destination::{Destination, Target};
+use crate::events::{Chunk, Decoded, Position};
+use crate::lease::Lease;
+use crate::{kafka, parquet, postgres, webhook};
+
+/// How often a sink that has sent everything looks for a new checkpoint.
+const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// How often the backlog is measured, and the workers are told what they may delete.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+const SURVEY_WAIT_MAX: Duration = Duration::from_secs(30);
+/// A sink gets this fraction of its `max_backlog` to come back under that. So neither a long shutdown of the cluster nor a
+/// wrong clock discards changes that the destination would take at once.
+const GRACE_DIVISOR: u32 = 100;
+/// The wait after a failure doubles between these.
+const BACKOFF_MIN: Duration = Duration::from_millis(250);
+const BACKOFF_MAX: Duration = Duration::from_secs(5);
+/// One round sends about this much of a long backlog, so that a failure does not undo hours of work.
+const ROUND_BYTES: u64 = 128 << 20;
+
+/// It never ends. `definitions` has the run's newest definition.
+pub async fn run(context: Context, name: String, number: u32, mut definitions: watch::Receiver<Sink>) {
+    let lease = Lease::new(context.gateway.clone(), number);
+    loop {
+        let acquired = lease.acquire().await;
+        let work = async {
+            loop {
+                let sink = definitions.borrow_and_update().clone();
+                let ids = sink.views.iter().map(|view| view.backlog).collect();
+                let run = sink.run.expect("a halted sink has no runner");
+                let runner = Runner {
+                    backlogs: Backlogs::new(&context.gateway.uplink, sink.pool.clone(), ids),
+                    target: Target { context: &context, name: &name, sink: &sink, run, progress: &lease.progress },
+                    lease: &lease,
+                };
+                context.report(Vec::new());
+                tokio::select! {
+                    Ok(()) = definitions.changed() => {}
+                    never = runner.watch_backlog() => match never {},
+                    never = runner.send_and_retry(), if !sink.is_paused => match never {},
+                }
+            }
+        };
+        tokio::select! {
+            // A gateway that was frozen must notice that its lease has ended before it sends more.
+            biased;
+            () = lease.hold(acquired) => context.report(Vec::new()),
+            () = work => {}
+        }
+    }
+}
+
+struct Runner<'a> {
+    target: Target<'a>,
+    backlogs: Backlogs,
+    lease: &'a Lease,
+}
+
+impl Runner<'_> {
+    async fn survey(&self) -> Result<Outstanding, BacklogError> {
+        self.backlogs.survey(self.target.known().position.sent, self.lease.logged()).await
+    }
+
+    fn report(&self, reason: Option<String>) {
+        let problem = |reason| format!("{}is waiting: {reason}", problem_prefix(self.target.name));
+        self.target.context.report(reason.map(problem).into_iter().collect());
+    }
+
+    /// Measures the backlog whatever the destination does, and halts the sink if the backlog is too old or lost.
+    async fn watch_backlog(&self) -> Infallible {
+        let (gateway, run) = (&self.target.context.gateway, self.target.run);
+        let (max_backlog, mut within_limit) = (self.target.sink.settings.max_backlog, Instant::now());
+        loop {
+            let Ok(surveyed) = timeout(SURVEY_WAIT_MAX, self.survey()).await else {
+                self.report(Some(format!("the workers of the pool {} do not answer", self.target.sink.pool)));
+                continue;
+            };
+            let halt = match surveyed {
+                Ok(Outstanding { survey, .. }) => {
+                    let mut progress = self.target.progress.lock().unwrap();
+                    (progress.backlog_bytes, progress.oldest) = (survey.bytes, survey.oldest.map(|(_, time)| time));
+                    let age = progress.oldest.map(|time| gateway.uplink.now().since(time));
+                    if age <= Some(max_backlog) {
+                        within_limit = Instant::now();
+                    }
+                    (within_limit.elapsed() > max_backlog / GRACE_DIVISOR).then_some(SinkHalt::MaxBacklog)
+                }
+                Err(BacklogError::Lost) => Some(SinkHalt::BacklogLost),
+                Err(BacklogError::Sent) => None,
+            };
+            if let Some(halt) = halt {
+                let change = move |catalog: &mut Catalog| {
+                    let sink = catalog.sinks.by_name.values_mut().find(|sink| sink.run == Ok(run));
+                    Ok(sink.map(|sink| sink.run = Err(halt)).is_some())
+                };
+                _ = gateway.change_catalog(Planner::Own, change).await;
+            }
+            sleep(SURVEY_INTERVAL).await;
+        }
+    }
+
+    async fn send_and_retry(&self) -> Infallible {
+        let mut backoff = BACKOFF_MIN;
+        loop {
+            let before = self.target.known().position;
+            let Err(error) = self.open_and_send().await;
+            self.report(Some(format!("{error:#}")));
+            backoff = if self.target.known().position > before { BACKOFF_MIN } else { (backoff * 2).min(BACKOFF_MAX) };
+            sleep(backoff).await;
+        }
+    }
+
+    async fn open_and_send(&self) -> Result<Infallible> {
+        let target = &self.target;
+        match &target.sink.settings.destination {
+            SinkDestination::Webhook(to) => self.send(webhook::Webhook::open(target, to).await?).await,
+            SinkDestination::Postgres(to) => self.send(postgres::Postgres::open(target, to).await?).await,
+            SinkDestination::Kafka(to) => self.send(kafka::Kafka::open(target, to).await?).await,
+            SinkDestination::Parquet(to) => self.send(parquet::Parquet::open(target, to).await?).await,
+        }
+    }
+
+    async fn send(&self, mut destination: impl Destination) -> Result<Infallible> {
+        loop {
+            let (began, checkpoint) = (Instant::now(), self.backlogs.checkpoint().await);
+            let outstanding = self.survey().await?;
+            let span = next_span(&outstanding);
+            if let Some(span) = span {
+                self.send_span(&mut destination, &outstanding, span).await?;
+                destination.commit(Position::end_of(span.upto)).await?;
+                self.target.advance(Position::end_of(span.upto), 0);
+            }
+            let is_in_gap = outstanding.survey.gaps.iter().any(|gap| gap.end.is_none());
+            self.report(is_in_gap.then(|| "a view that it sends is in error, stopped or being backfilled".to_owned()));
+            if span.map(|span| span.upto) == outstanding.ready {
+                tokio::time::sleep_until(began + self.target.sink.settings.commit_interval * u32::from(span.is_some()))
+                    .await;
+                while self.backlogs.checkpoint().await <= checkpoint {
+                    sleep(CHECKPOINT_POLL_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    async fn send_span(&self, destination: &mut impl Destination, outstanding: &Outstanding, span: Span) -> Result<()> {
+        let (Target { sink, context, .. }, writer) = (&self.target, &self.target.writer());
+        let last = self.target.known().position;
+        for (view, definition) in sink.views.iter().enumerate().filter(|_| span.after < span.upto) {
+            let reader = self.backlogs.read(view, outstanding, span);
+            let mut reader = if destination.merges_epochs() { reader.merged() } else { reader };
+            while let Some(piece) = reader.next().await? {
+                let (span, time, decoded) = (piece.span, piece.time, Decoded::new(definition, &piece));
+                let (epoch, columns, types) =
+                    (context.gateway.uplink.public(span.upto), &decoded.columns, &decoded.types);
+                let from = if span.upto == last.epoch { last.place + 1 } else { 0 };
+                for events in decoded.chunks(from, sink.settings.only_inserts) {
+                    destination.write(&Chunk { view, span, epoch, time, writer, columns, types, events }).await?;
+                    if self.target.known().position > last {
+                        self.report(None);
+                    }
+                    // The lease is renewed on this task.
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The epochs to send next. It is empty, and ends at the newest that is ready, if nothing has changed.
+fn next_span(outstanding: &Outstanding) -> Option<Span> {
+    let ready = outstanding.ready?;
+    let first = outstanding.survey.oldest.map_or(Epoch(u64::MAX), |(epoch, _)| epoch);
+    let rounds = outstanding.survey.bytes.div_ceil(ROUND_BYTES).max(1);
+    outstanding.span(first, ready.0.saturating_sub(first.0) / rounds + 1).or(Some(Span { after: ready, upto: ready }))
+}
