@@ -61,6 +61,9 @@ struct Flags {
     /// Epochs of events that come before those, and are not timed.
     #[arg(long, default_value_t = 0)]
     warm_epochs: u64,
+    /// The events in each of those, if they are not as many as in the others.
+    #[arg(long)]
+    warm_epoch_events: Option<u64>,
     #[arg(long, default_value_t = 400_000)]
     epoch_events: u64,
     #[arg(long, default_value_t = 8192)]
@@ -206,7 +209,11 @@ impl Bench {
     /// The first epoch builds the views, the second fills the dimensions, and the rest have the events.
     /// With a table to `edit`, the epoch has only that edit.
     fn seal(&mut self, epoch: u64, edit: Option<&str>) -> (Work, Vec<Bytes>) {
-        let first = epoch.saturating_sub(3) * self.flags.epoch_events;
+        let Flags { warm_epochs, warm_epoch_events, epoch_events, .. } = self.flags;
+        let [first, end] = [epoch.saturating_sub(3), epoch.saturating_sub(2)].map(|epochs| {
+            let warm = epochs.min(warm_epochs);
+            warm * warm_epoch_events.unwrap_or(epoch_events) + (epochs - warm) * epoch_events
+        });
         // The clock follows Tidewater's event time, so that windows over `now()` slide as they would in a paced run.
         let now = time::START + first as i64 * (time::MINUTE / 2_000_000);
         let watermark = Timestamp(now - 16 * time::MINUTE);
@@ -233,7 +240,7 @@ impl Bench {
                 2 => self.events.initial_rows(definition),
                 _ if edit == Some(&definition.name) => self.events.edit(definition),
                 _ if edit.is_some() => None,
-                _ => self.events.rows(index, definition, first, first + self.flags.epoch_events),
+                _ => self.events.rows(index, definition, first, end),
             };
             let Some(columns) = columns else { continue };
             for start in (0..columns[0].len()).step_by(self.flags.slice_rows) {
