@@ -24,6 +24,8 @@ use crate::shards::slot;
 const SHARD_BYTES: u64 = 16 << 20;
 /// How many shards there are for facts that may be retracted. State depends on it.
 const HASHED_SHARDS: u64 = 256;
+/// Appended facts that no key places are dealt to the workers in runs of so many.
+const DEALT_ROWS: usize = 1024;
 
 pub struct Facts {
     shape: Shape,
@@ -34,6 +36,7 @@ pub struct Facts {
     /// For each path, how many distinct keys its batches have had lately.
     spread: Vec<u64>,
     batches: u64,
+    dealt_runs: usize,
     /// For each path, its number in the state. It is known from the first call on.
     numbers: Option<Vec<u64>>,
     open: Option<Vnode>,
@@ -91,6 +94,7 @@ impl Facts {
                 .map(|it| Expiry { term: program(&it.term), bounds: it.bounds.iter().map(program).collect() }),
             spread: vec![0; shape.paths.len()],
             batches: 0,
+            dealt_runs: 0,
             numbers: None,
             open: None,
             shape,
@@ -130,15 +134,22 @@ impl Facts {
             }
         }
         self.batches += 1;
-        if let Some(path) = keyed.max_by_key(|path| self.spread[*path]) {
-            let distinct = self.keys[path].distinct(&batch.columns, &vnodes);
-            let (mut sizes, mut targets) = (vec![0; distinct.shards.len()], distinct.shards.clone());
+        let distinct =
+            keyed.max_by_key(|path| self.spread[*path]).map(|it| self.keys[it].distinct(&batch.columns, &vnodes));
+        // Facts with a hot key, or with none, stay where they are. Only those of a large batch are dealt out.
+        for run in vnodes.chunks_exact_mut(DEALT_ROWS) {
+            self.dealt_runs += 1;
+            run.fill(outbox.distant_vnode(self.dealt_runs));
+        }
+        if let Some(distinct) = distinct {
+            let (mut sizes, mut targets) = (vec![0; distinct.shards.len()], vec![None; distinct.shards.len()]);
             distinct.of_row.iter().for_each(|key| sizes[*key as usize] += 1);
-            // The facts of a hot key stay where they are.
             let size_max = 3 + batch.len() / (8 * outbox.workers());
             let cold = distinct.valid().filter(|(at, ..)| sizes[*at] <= size_max);
-            cold.for_each(|(at, _, key)| targets[at] = vnode_of(key));
-            vnodes = distinct.of_row.iter().map(|key| targets[*key as usize]).collect();
+            cold.for_each(|(at, _, key)| targets[at] = Some(vnode_of(key)));
+            for (vnode, key) in vnodes.iter_mut().zip(distinct.of_row) {
+                *vnode = targets[key as usize].unwrap_or(*vnode);
+            }
         }
         let mut head = Vec::new();
         for ((vnode, row), count) in vnodes.into_iter().zip(rows.iter()).zip(&batch.counts) {

@@ -167,7 +167,7 @@ impl Shards<'_> {
             }
             picks.truncate(len);
             concerns.truncate(len);
-            out.has_read(0, facts.iter().map(|fact| fact.bytes.len()).sum());
+            out.has_read(facts.len(), facts.iter().map(|fact| fact.bytes.len()).sum());
             // In a trial, the work that one edit causes adds up.
             let has_one_cause = out.step().is_some() && found.iter().all(|fact| fact.concern == found[0].concern);
             out.caused_by(has_one_cause.then(|| ChangeId::of(edited.versions[found[0].concern as usize + 1])));
