@@ -14,7 +14,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use freshet_plan::{
-    Build, Catalog, Coverage, Expr, Fingerprint, Graph, NodeId, Op, Plan, Relation, Seed, Task, TeamCatalog, Type, View,
+    Build, Catalog, Coverage, Fingerprint, Graph, NodeId, Op, Plan, Relation, Seed, Task, TeamCatalog, View,
 };
 use freshet_protocol::gateway::BuildChange;
 use freshet_protocol::kept::Resumed;
@@ -27,7 +27,7 @@ use crate::kernel::coverage::{self, Store};
 use crate::narrowing::without_narrowed;
 use crate::normalize;
 use crate::placements::place_aggregates;
-use crate::predicates::{ALTERNATIVES_MAX, alternatives, null};
+use crate::predicates::{ALTERNATIVES_MAX, alternatives};
 use crate::resume::{Group, Resumable, Site, groups};
 use crate::scaffolding::{erect, narrowest, start, without_gates};
 use crate::sources::{Context, Sources};
@@ -134,7 +134,6 @@ pub(crate) fn update_team(
         }
     };
 
-    change.pad_withdrawn_columns(new);
     let mut circuit = std::mem::take(&mut change.circuit);
     prune(&mut circuit, |_, task| is_live(task));
     place_aggregates(&circuit, old.graph.next, &mut change.placed_as);
@@ -173,26 +172,6 @@ impl Change {
             kernel_ids: BTreeMap::new(),
             crowded: graph.crowded.clone(),
             next,
-        }
-    }
-
-    /// A request that is given up takes back the columns that it has added. Stores that already have them get NULLs instead.
-    fn pad_withdrawn_columns(&mut self, catalog: &Catalog) {
-        let too_wide = self.circuit.iter().filter_map(|(id, part)| {
-            let Task::Op(Op::Table(table) | Op::Late(table)) = part.task else { return None };
-            Some((*id, catalog.tables.get(&table)?.columns.len())).filter(|(_, width)| *width < part.outputs[0].len())
-        });
-        for (id, width) in Vec::from_iter(too_wide) {
-            let (table, Part { task, outputs, .. }) = (self.next.take(), self.circuit[&id].clone());
-            let column = |(at, ty): (usize, &Type)| if at < width { Expr::column(at, *ty) } else { null(*ty) };
-            let padding = Task::Op(Op::Project(outputs[0].iter().enumerate().map(column).collect()));
-            self.circuit.insert(table, Part::new(task, Vec::new(), vec![outputs[0][..width].to_vec()]));
-            self.circuit.insert(id, Part::new(padding, vec![Edge::whole(table)], outputs));
-            // They would lack the values of a column that is added in the same place.
-            let is_padded = |node: NodeId| upstream([node], &self.circuit).contains(&id);
-            self.contents.retain(|node, _| {
-                self.circuit.get(node).is_none_or(|part| matches!(part.task, Task::Sink(_)) || !is_padded(*node))
-            });
         }
     }
 

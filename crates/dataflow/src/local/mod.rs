@@ -111,6 +111,10 @@ impl Local {
         let result = change(&mut catalog)?;
         let stopped: Vec<_> = self.stopped().into_iter().chain(self.catalog().left_stopped.keys().copied()).collect();
         self.log.alter(catalog, &stopped, &self.cluster.keep.resumables(&self.log));
+        // A new reader of a stopped view is stopped from the start, and what it covers must be kept for it.
+        let is_new = |view: &ViewId| self.catalog().covers_as_of(*view) == self.catalog().version;
+        let born_stopped = self.stops().views.into_keys().filter(is_new).collect();
+        self.cluster.keep.add(&self.log, &born_stopped, Epoch(0), &BTreeMap::new(), &[]);
         Ok(result)
     }
 

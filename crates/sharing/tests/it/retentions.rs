@@ -66,36 +66,3 @@ fn a_store_takes_new_lookups_and_new_columns_and_outlives_its_first_view() {
         assert_eq!([cluster.read("tips"), cluster.read("v5")], ["jam,9,5,1", "rome,4"]);
     }
 }
-
-#[test]
-fn a_store_goes_on_when_a_new_column_is_taken_back() {
-    for is_built in [false, true] {
-        let mut cluster = aged(0);
-        cluster.define("CREATE MATERIALIZED VIEW w AS SELECT 1::bigint");
-        let query = "SELECT sum(tip + rent) FROM sales JOIN shops USING (shop)";
-        let alter = "ALTER TABLE sales ADD COLUMN tip INT; ALTER TABLE shops ADD COLUMN rent INT";
-        let request =
-            freshet_sql::parse(&format!("{alter}; CREATE OR REPLACE MATERIALIZED VIEW w AS {query}")).unwrap();
-        cluster.0.settle();
-        cluster.0.alter(|catalog| freshet_sql::define_or_stage(catalog, &request)).unwrap();
-        if is_built {
-            cluster.0.settle();
-        }
-        let give_up = |catalog: &mut _| {
-            freshet_sql::abandon_swap(catalog, String::new());
-            Ok::<_, ()>(())
-        };
-        cluster.0.alter(give_up).unwrap();
-        cluster.write("sales", Insert, "1,1,1");
-        cluster.write("shops", Insert, "1,rome");
-        assert_eq!(cluster.read("v7"), "rome,2");
-
-        cluster.define(alter);
-        cluster.write("shops", Insert, "1,rome,10");
-        cluster.0.settle();
-        create_later(&mut cluster, "tips", query, "1,1,1,5");
-        stores(&mut cluster);
-        cluster.write("shops", Insert, "1,lima,20");
-        assert_eq!([cluster.read("tips"), cluster.read("v7")], ["25", "lima,3"]);
-    }
-}
