@@ -60,6 +60,11 @@ impl Question {
         }
     }
 
+    /// Whether it needs the state as it was at its epoch. A sink's backlog has its old epochs in the present state.
+    pub fn reads_past_state(&self) -> bool {
+        !self.is_about_changes() && !matches!(self, Question::Backlog { .. })
+    }
+
     /// Whether it asks about changes, which workers keep for a minute. All else is read from their state.
     pub fn is_about_changes(&self) -> bool {
         matches!(self, Question::Changes { .. } | Question::ChangesPage { .. } | Question::KeepChanges { .. })

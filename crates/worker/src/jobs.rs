@@ -203,7 +203,11 @@ impl Worker {
         }
         task(move |engine| {
             let answer = |(peer, Query { id, question, .. })| {
-                let reply = if !live && question.epoch() < readable { Reply::TooOld } else { engine.answer(&question) };
+                let reply = if question.reads_past_state() && question.epoch() < readable {
+                    Reply::TooOld
+                } else {
+                    engine.answer(&question)
+                };
                 (peer, question.epoch(), Answer { id, done, reply })
             };
             Outcome::Answered(due.into_iter().map(answer).collect())

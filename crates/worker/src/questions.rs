@@ -112,7 +112,7 @@ impl Questions {
         self.pins.retain(|_, pin| now - pin.last < idle_max && now - pin.first < age_max(pin));
         let queries =
             self.waiting.iter().map(|(_, query)| query).chain(self.being_read.iter().map(|(_, query, _)| query));
-        let reads = queries.filter(|query| !query.question.is_about_changes());
+        let reads = queries.filter(|query| query.question.reads_past_state());
         reads.map(|query| query.question.epoch()).chain(self.pins.keys().next().copied()).min()
     }
 }

@@ -91,6 +91,8 @@ impl Gateway {
     ) -> Result<Epoch> {
         let builds = statements.iter().any(|statement| {
             matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX" | "ALTER MATERIALIZED VIEW")
+            // It brings its views back to their pool's first team.
+            || statement.tag() == "CREATE SINK"
         });
         let before = self.delivery.catalogs().newest().await?;
         let is_alone = statements.len() == 1 && commit.is_none();

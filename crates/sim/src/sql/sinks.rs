@@ -3,6 +3,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use freshet_delivery::sink_backlog::Backlogs;
 use freshet_plan::{Relation, Sink, Type, Value};
@@ -15,6 +16,9 @@ use tokio::time::{sleep, timeout};
 
 use super::{Client, PATIENCE, TABLES, Tables, VIEWS, View};
 use crate::world::{Dice, World};
+
+/// A slow destination takes this long for each span, so that later checkpoints overtake it.
+const SLOW_SPAN: Duration = Duration::from_secs(15);
 
 /// It is in error while [`is_in_error`].
 const SHARES: View = View {
@@ -88,17 +92,19 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
 
 /// Returns once `last` is set, and the destination has that epoch.
 async fn read(world: &World, mut dice: Dice, sink: &Sink, last: &Cell<Option<Epoch>>) -> Received {
-    let mut received = Received::default();
+    let (mut received, is_slow) = (Received::default(), dice.chance(0.3));
     while last.get().is_none_or(|last| received.upto < last) {
         let longest = if dice.chance(0.1) { 20_000 } else { 500 };
         sleep(dice.millis(0..=longest)).await;
         let mut backlogs = Backlogs::new(&world.uplink(&mut dice), sink.pool.clone(), vec![sink.views[0].backlog]);
         backlogs.page_bytes = dice.pick(&[500, 5000, 1 << 20, 1 << 30]);
-        let (upto, epochs) = (received.upto, dice.within(1..1000));
+        let upto = received.upto;
+        let (delay, epochs) = if is_slow { (SLOW_SPAN, 1 << 32) } else { (Duration::ZERO, dice.within(1..1000)) };
         let round = async {
             let outstanding = backlogs.survey(upto, upto).await.expect("the backlog is whole");
             let (span, mut changes) =
                 (outstanding.span(upto.next().max(outstanding.survey.began), epochs)?, BTreeMap::new());
+            sleep(delay).await;
             let mut reader = backlogs.read(0, &outstanding, span);
             while let Some(piece) = reader.next().await.expect("the backlog is whole") {
                 let of_span: &mut Changes = changes.entry(piece.span.upto).or_default();
@@ -114,7 +120,7 @@ async fn read(world: &World, mut dice: Dice, sink: &Sink, last: &Cell<Option<Epo
             );
             Some((span.upto, changes, outstanding.survey))
         };
-        if let Ok(Some((upto, changes, survey))) = timeout(PATIENCE, round).await {
+        if let Ok(Some((upto, changes, survey))) = timeout(PATIENCE + delay, round).await {
             (received.began, received.upto) = (survey.began, upto);
             received.changes.extend(changes);
             received.gaps.extend(survey.gaps.into_iter().filter(|gap| gap.start <= upto).map(|gap| (gap.start, gap)));

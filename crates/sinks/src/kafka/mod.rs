@@ -29,7 +29,6 @@ const RECEIPTS_TOPIC: &str = "freshet_sinks";
 const RECEIPTS_SETTINGS: [(&str, &str); 2] = [("cleanup.policy", "compact"), ("segment.ms", "600000")];
 /// A long span is committed in parts of this duration, since the brokers abort a transaction after a minute.
 const TRANSACTION_TIME: Duration = Duration::from_secs(5);
-const LOOKUP_INTERVAL: Duration = Duration::from_millis(500);
 const QUEUE_WAIT: Duration = Duration::from_millis(2);
 /// A rewrite deletes the topic's keys in transactions of this size.
 const STALE_KEYS_BYTES_MAX: usize = 16 << 20;
@@ -129,20 +128,10 @@ impl<'a> Kafka<'a> {
 
     /// Waits until at most so many records are on their way.
     async fn drain_to(&self, records: i32) -> Result<()> {
-        let (began, mut looked_up) = (Instant::now(), Instant::now());
+        let began = Instant::now();
         while self.producer.in_flight_count() > records {
             if began.elapsed() > WAIT_MAX {
                 return Err(self.brokers.explain(anyhow::anyhow!("the brokers do not take its records")));
-            }
-            if looked_up.elapsed() > LOOKUP_INTERVAL {
-                // With Tansu, librdkafka may never look a topic's leaders up by itself.
-                for topic in [self.topic, RECEIPTS_TOPIC].map(str::to_owned) {
-                    let producer = self.producer.clone();
-                    self.brokers
-                        .run(move |_| Ok(producer.client().fetch_metadata(Some(&topic), WAIT_MAX).map(drop)?))
-                        .await?;
-                }
-                looked_up = Instant::now();
             }
             tokio::time::sleep(QUEUE_WAIT).await;
         }
