@@ -188,7 +188,8 @@ impl Slots {
 
     fn footprint(&self) -> usize {
         let each = size_of::<(bool, Range<usize>, u32)>() + 2 * self.columns.len() + 4 * self.links.len();
-        self.keys.footprint() + self.bytes.capacity() + self.rows.capacity() * each
+        let dictionaries: usize = self.columns.iter().flatten().map(|(it, _)| it.values.footprint()).sum();
+        dictionaries + self.keys.footprint() + self.bytes.capacity() + self.rows.capacity() * each
     }
 }
 
@@ -244,9 +245,14 @@ impl Cache {
             }
         }
         for (&slot, row) in slots.iter().zip(rows) {
-            own.rows[slot as usize] = own.bytes.len()..own.bytes.len() + row.len();
+            let place = &mut own.rows[slot as usize];
+            if place.len() < row.len() {
+                place.start = own.bytes.len();
+                own.bytes.resize(place.start + row.len(), 0);
+            }
+            place.end = place.start + row.len();
+            own.bytes[place.clone()].copy_from_slice(row);
             own.is_filled[slot as usize] = true;
-            own.bytes.extend_from_slice(row);
             own.widest = own.widest.max(row.len());
         }
     }

@@ -7,12 +7,12 @@ use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, R
 use freshet_plan::{NodeId, Type};
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, varint, vnode_of};
-use freshet_state::{Index, Key, Map, Tables};
+use freshet_state::{Index, Key, Map};
 
 use crate::columns::decode;
-use crate::keys::{KeyProgram, begins_with};
+use crate::keys::KeyProgram;
 use crate::message::{Audience, Messages, Request, Update, tag};
-use crate::registry::{PathId, register};
+use crate::registry::{PathId, PlanChange, adapt, register};
 use crate::shape::{Path, Shape};
 
 /// The slots of its maps.
@@ -73,36 +73,43 @@ impl Dimension {
         Self { key: Codec::keys(key), types: values.to_vec(), lookups, numbers: None }
     }
 
-    /// Brings the state into line with the plan, and returns the lookups' numbers.
-    fn adapt(&self, tables: Tables, out: &mut dyn Emit) -> Result<Vec<u64>, OverBudget> {
-        // A child may end in this dimension too, so its id is inverted.
+    /// The ids of its lookups, and then those of their children. A child may end here too, so its id is inverted.
+    fn ids(&self) -> Vec<PathId> {
         let children = self.lookups.iter().flat_map(|lookup| &lookup.children).map(|(id, _)| !id);
-        let ids: Vec<PathId> = self.lookups.iter().map(|lookup| lookup.path.id).chain(children).collect();
-        let registration = register(tables.map(REGISTRY), &ids);
-        let (rows, mut followers) = (tables.map(ROWS), tables.index(FOLLOWERS));
-        if !registration.retired.is_empty() {
-            crate::shards::purge(&mut followers, out, |_, follower| begins_with(follower, &registration.retired))?;
-        }
+        self.lookups.iter().map(|lookup| lookup.path.id).chain(children).collect()
+    }
+
+    /// Brings a vnode into line with the plan.
+    fn adapt(
+        &self,
+        (rows, followers): (&Map, &mut Index),
+        numbers: &[u64],
+        (vnode, change): (Vnode, &PlanChange),
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
+        change.purge(followers, vnode, out, |_, follower| follower);
 
         // A new path that goes on from an older one is requested for all rows that are followed already.
-        let mut are_new = &registration.is_new[self.lookups.len()..];
+        let mut are_new = &change.is_new[self.lookups.len()..];
         for (at, lookup) in self.lookups.iter().enumerate() {
             let are_new = are_new.split_off(..lookup.children.len()).expect("each child is registered");
-            if registration.is_new[at] || !are_new.contains(&true) {
+            if change.is_new[at] || !are_new.contains(&true) {
                 continue;
             }
-            for vnode in followers.vnodes() {
-                let mut events = Vec::new();
-                for (key, listed) in followers.scan(vnode) {
+            let (listed, mut events) = (Vec::from_iter(followers.scan(vnode)), Vec::new());
+            for listed in listed.chunks(rows.prefetch_keys()) {
+                rows.prefetch(&Vec::from_iter(listed.iter().map(|(key, _)| Key::new(vnode, key))));
+                for &(key, of_key) in listed {
                     let new = rows.get(Key::new(vnode, key)).unwrap_or_default();
-                    let listed = listed.iter().map(|(follower, _)| read_follower(follower));
-                    let own = listed.filter(|(number, _)| *number == registration.numbers[at]);
+                    let own =
+                        of_key.iter().map(|(it, _)| read_follower(it)).filter(|(number, _)| *number == numbers[at]);
                     events.extend(own.map(|(_, shard)| Event { shard, key, old: &[], new }));
                 }
-                self.announce(lookup, None, &events, |child| are_new[child], out)?;
             }
+            out.has_read(listed.len(), rows.size(vnode) as usize);
+            self.announce(lookup, None, &events, |child| are_new[child], out)?;
         }
-        Ok(registration.numbers[..self.lookups.len()].to_vec())
+        Ok(())
     }
 
     /// Counts the references of requests that all add some, or all take some away.
@@ -239,10 +246,10 @@ fn net<'a>(mut changes: Vec<(Key<'a>, &'a [u8], i64)>) -> Vec<(Key<'a>, &'a [u8]
 }
 
 impl Operator for Dimension {
-    /// A record begins with the number of its input.
+    /// A record begins with the number of its input, counted from one.
     fn push(&mut self, input: usize, batch: &Batch, outbox: &mut Outbox) {
         let mut head = Vec::new();
-        varint::put(&mut head, input as u64);
+        varint::put(&mut head, input as u64 + 1);
         if let Some(output) = input.checked_sub(1) {
             if let Ok(lookup) = self.lookups.binary_search_by_key(&output, |lookup| lookup.output) {
                 Audience::Dimension(self.lookups[lookup].position).forward(batch, &head, outbox);
@@ -260,13 +267,18 @@ impl Operator for Dimension {
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (mut rows, mut followers, mut due) = (context.tables.map(ROWS), context.tables.index(FOLLOWERS), None);
         if self.numbers.is_none() {
-            self.numbers = Some(self.adapt(context.tables, out)?);
+            let (numbers, change) = register(context.tables.map(REGISTRY), &self.ids());
+            (self.numbers, due) = (Some(numbers), Some((change, followers.vnodes())));
         }
         let numbers = self.numbers.as_deref().unwrap_or_default();
+        let records = adapt(due, records, out, |vnode, change, out| {
+            self.adapt((&rows, &mut followers), numbers, (vnode, change), out)
+        })?;
         let (mut changes, mut coming, mut leaving) = (Vec::new(), Vec::new(), Vec::new());
         for &Record { vnode, mut bytes } in &*records {
-            let input = varint::take(&mut bytes).expect("a record names its input") as usize;
+            let input = varint::take(&mut bytes).expect("a record names its input") as usize - 1;
             if let Some(output) = input.checked_sub(1) {
                 let (request, lookup) = (Request::read(bytes), self.lookups.partition_point(|it| it.output < output));
                 let asked = if request.references < 0 { &mut leaving } else { &mut coming };
@@ -277,7 +289,6 @@ impl Operator for Dimension {
                 changes.push((Key::new(vnode, key), bytes, count));
             }
         }
-        let (mut rows, mut followers) = (context.tables.map(ROWS), context.tables.index(FOLLOWERS));
         self.follow((&rows, &mut followers), numbers, &coming, out)?;
         for edits in net(changes).chunks(BATCH_ROWS_MAX) {
             self.edit((&mut rows, &followers), numbers, edits, out)?;

@@ -15,7 +15,7 @@ use freshet_state::{Key, Map, Tables};
 use crate::columns::{decode, take_batch};
 use crate::keys::KeyProgram;
 use crate::message::{Audience, FactChange, Messages, Request, tag};
-use crate::registry::register;
+use crate::registry::{PlanChange, adapt, register};
 use crate::shape::Shape;
 use crate::shards::slot;
 
@@ -201,18 +201,16 @@ impl Facts {
         Ok(())
     }
 
-    /// Requests the rows of new paths for the facts that are stored. The plan changes only once all epochs have finished.
-    fn adapt(&mut self, tables: Tables, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let registration = register(tables.map(slot::FACTS_REGISTRY), &self.shape.ids());
-        self.numbers = Some(registration.numbers);
-        let new = self.shape.roots().filter(|path| registration.is_new[*path]);
-        let pages = Pages(tables.map(slot::PAGES));
-        for shard in new.clone().next().map(|_| pages.0.vnodes()).unwrap_or_default() {
-            for part in pages.all(shard, self.identity.is_none()) {
-                let rows: Vec<StoredRow> = pages.rows(shard, &part).into_iter().map(|(_, row)| row).collect();
-                out.has_read(rows.len(), weight(&rows) as usize);
-                self.request(tables, new.clone(), (&vec![shard; rows.len()], &rows), self.references(), out)?;
-            }
+    /// Requests the rows of new paths for a shard's facts. The kernel has stored those of all earlier epochs, and no others.
+    fn adapt(&self, tables: Tables, shard: Vnode, change: &PlanChange, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (new, pages) = (self.shape.roots().filter(|path| change.is_new[*path]), Pages(tables.map(slot::PAGES)));
+        if new.clone().next().is_none() {
+            return Ok(());
+        }
+        for part in pages.all(shard, self.identity.is_none()) {
+            let rows: Vec<StoredRow> = pages.rows(shard, &part).into_iter().map(|(_, row)| row).collect();
+            out.has_read(rows.len(), weight(&rows) as usize);
+            self.request(tables, new.clone(), (&vec![shard; rows.len()], &rows), self.references(), out)?;
         }
         Ok(())
     }
@@ -330,6 +328,10 @@ impl Facts {
                 expiring.discard(key, &entry, 1);
                 let fill = Fill::of(&fills, shard);
                 Fill { bytes: fill.bytes - weight(&rows), ..fill }.store(&mut fills, shard);
+                if !out.has_fuel() {
+                    // The rest can wait for a later call.
+                    return messages.flush(out);
+                }
             }
         }
         messages.flush(out)
@@ -338,6 +340,8 @@ impl Facts {
 
 impl Operator for Facts {
     fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
+        // A record begins with its count, and zero would mean something else.
+        let batch = &batch.filter(&batch.counts.iter().map(|count| *count != 0).collect::<Vec<bool>>().into());
         let rows = Codec::rows(&self.shape.fact_types).encode(&batch.columns, batch.len());
         match &self.identity {
             Some(identity) => self.send_changes(identity, batch, &rows, outbox),
@@ -346,9 +350,12 @@ impl Operator for Facts {
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let mut due = None;
         if self.numbers.is_none() {
-            self.adapt(context.tables, out)?;
+            let (numbers, change) = register(context.tables.map(slot::FACTS_REGISTRY), &self.shape.ids());
+            (self.numbers, due) = (Some(numbers), Some((change, context.tables.map(slot::PAGES).vnodes())));
         }
+        let records = adapt(due, records, out, |shard, change, out| self.adapt(context.tables, shard, change, out))?;
         if self.identity.is_some() {
             return self.receive_changes(context.tables, records, out);
         }

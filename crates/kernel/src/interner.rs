@@ -22,7 +22,7 @@ pub struct Interner {
 
 impl Default for Interner {
     fn default() -> Self {
-        let (buckets, hasher) = (vec![(0, 0); 64], RandomState::default());
+        let (buckets, hasher) = (vec![(0, 0); 4], RandomState::default());
         let mut this = Self { buckets, bytes: Vec::new(), offsets: vec![0], seed: hasher.hash_one(0), hasher };
         this.insert(Self::NULL);
         this

@@ -14,7 +14,7 @@ use crate::join::Chunk;
 use crate::keys::KeyProgram;
 use crate::message::{Audience, FactChange, Update, tag};
 use crate::readers::ReaderSets;
-use crate::registry::{Registration, register};
+use crate::registry::{PlanChange, adapt, register};
 use crate::shape::Shape;
 use crate::shards::{Shards, slot};
 use crate::watch::Interests;
@@ -74,20 +74,20 @@ fn updates<'a>(records: &[Record<'a>]) -> Vec<Update<'a>> {
 }
 
 impl Shards<'_> {
-    /// Brings the state into line with the plan. The copies of new paths come as messages.
-    fn adapt(&mut self, registration: &Registration, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        if !registration.retired.is_empty() {
-            self.retire(&registration.retired, out)?;
+    /// Brings a shard into line with the plan. The copies of new paths come as messages.
+    fn adapt(&mut self, shard: Vnode, change: &PlanChange, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        if !change.retired.is_empty() {
+            self.retire(shard, change, out);
         }
-        let new: Vec<usize> = self.plan.shape.roots().filter(|path| registration.is_new[*path]).collect();
-        for shard in new.first().map(|_| self.pages.0.vnodes()).unwrap_or_default() {
+        let new: Vec<usize> = self.plan.shape.roots().filter(|path| change.is_new[*path]).collect();
+        if !new.is_empty() {
             for pages in self.pages.all(shard, self.plan.append_only) {
                 self.index_stored(&new, shard, &pages, 1, out)?;
             }
         }
-        for (child, path) in self.plan.shape.paths.iter().enumerate().filter(|(at, _)| registration.is_new[*at]) {
-            if let Some(parent) = path.parent.filter(|parent| !registration.is_new[*parent]) {
-                self.copies.vnodes().into_iter().try_for_each(|shard| self.link_stored(parent, child, shard, out))?;
+        for (child, path) in self.plan.shape.paths.iter().enumerate().filter(|(at, _)| change.is_new[*at]) {
+            if let Some(parent) = path.parent.filter(|parent| !change.is_new[*parent]) {
+                self.link_stored(parent, child, shard, out)?;
             }
         }
         Ok(())
@@ -253,13 +253,15 @@ impl Operator for Kernel {
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let mut due = None;
         if self.numbers.is_none() {
-            let registration = register(context.tables.map(slot::REGISTRY), &self.plan.shape.ids());
-            Shards::open(&self.plan, &registration.numbers, &self.cache, context.tables).adapt(&registration, out)?;
-            self.numbers = Some(registration.numbers);
+            let (numbers, change) = register(context.tables.map(slot::REGISTRY), &self.plan.shape.ids());
+            // A shard without facts has no copies either.
+            (self.numbers, due) = (Some(numbers), Some((change, context.tables.map(slot::PAGES).vnodes())));
         }
         let numbers = self.numbers.as_deref().unwrap_or_default();
         let mut shards = Shards::open(&self.plan, numbers, &self.cache, context.tables);
+        let records = adapt(due, records, out, |shard, change, out| shards.adapt(shard, change, out))?;
         records.sort_by_cached_key(|record| {
             let (tag, path) = phase(record);
             // A replay that was cut short goes on where its path has its turn.
@@ -276,9 +278,10 @@ impl Operator for Kernel {
             rest.iter().for_each(|record| out.defer(record.vnode, &[record.bytes]));
         }
         // Until a later step, some shards are ahead of others, and their copies differ.
-        if !records.is_empty() && out.has_backlog() {
+        if !records.is_empty() && out.has_backlog() || self.cache.borrow().footprint() > shards.cache_bytes_max {
             self.cache.replace(Cache::new(&self.plan));
         }
+        context.tables.hold_cache(self.cache.borrow().footprint());
         Ok(())
     }
 

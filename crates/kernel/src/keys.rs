@@ -154,8 +154,3 @@ impl StoredKeys {
         self.ends.iter().map(key).collect()
     }
 }
-
-/// Whether these bytes begin with one of the numbers.
-pub fn begins_with(mut bytes: &[u8], numbers: &[u64]) -> bool {
-    varint::take(&mut bytes).is_some_and(|number| numbers.contains(&number))
-}

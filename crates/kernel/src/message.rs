@@ -110,19 +110,19 @@ impl<'a> Request<'a> {
 /// The first byte of a message for a kernel. It works on an epoch's messages in this order.
 pub mod tag {
     /// An [`super::Update`] with a row that the shard begins to follow, as it was before the epoch.
-    pub const LOAD: u8 = 0;
+    pub const LOAD: u8 = 1;
     /// A replay that was cut short: its path, the id from which it goes on, and its edits.
-    pub const CURSOR: u8 = 1;
+    pub const CURSOR: u8 = 2;
     /// An [`super::Update`] with a row's new version.
-    pub const EDIT: u8 = 2;
+    pub const EDIT: u8 = 3;
     /// A block of appended facts.
-    pub const BLOCK: u8 = 3;
+    pub const BLOCK: u8 = 4;
     /// Some [`super::FactChange`]s. They are netted, and in the order of their hashes and counts.
-    pub const CHANGES: u8 = 4;
+    pub const CHANGES: u8 = 5;
     /// The number of a block that has expired.
-    pub const FORGET: u8 = 5;
+    pub const FORGET: u8 = 6;
     /// An [`super::Update`] with the last version of a row that the shard no longer follows.
-    pub const DROP: u8 = 6;
+    pub const DROP: u8 = 7;
 }
 
 /// A version of the copy that a shard has for a key.
@@ -170,16 +170,16 @@ pub struct FactChange<'a> {
 
 impl<'a> FactChange<'a> {
     pub fn write(self, out: &mut Vec<u8>) {
-        out.extend_from_slice(&self.hash.to_le_bytes());
         varint::put_signed(out, self.row.count);
+        out.extend_from_slice(&self.hash.to_le_bytes());
         varint::put_bytes(out, self.row.bytes);
     }
 
     /// Those that were written one after another.
     pub fn read(shard: Vnode, mut bytes: &'a [u8]) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {
-            let hash = u32::from_le_bytes(bytes.split_off(..4)?.try_into().ok()?);
             let count = varint::take_signed(&mut bytes)?;
+            let hash = u32::from_le_bytes(bytes.split_off(..4)?.try_into().ok()?);
             Some(Self { shard, hash, row: StoredRow { count, bytes: varint::take_bytes(&mut bytes)? } })
         })
     }

@@ -1,23 +1,30 @@
-//! Tells an operator how the plan has changed since its state was written.
+//! Brings an operator's state into line with a plan that has other paths than the last.
 //!
 //! What is stored for a path begins with a small number. The registry lists the paths and their numbers, in the shared vnode.
+//! When they change, each vnode is *adapted* before it gets any other record. That takes as many steps as it needs.
 
+use freshet_operators::{Emit, OverBudget, Record};
 use freshet_protocol::Vnode;
-use freshet_state::{Key, Map};
+use freshet_rows::varint;
+use freshet_state::{Index, Key, Map};
+use serde::{Deserialize, Serialize};
 
 /// See [`crate::shape::Path::id`].
 pub type PathId = u128;
 
-pub struct Registration {
-    /// For each of the plan's paths, its number, and whether nothing is stored for it yet.
-    pub numbers: Vec<u64>,
+/// A deferred [`PlanChange`] begins with this byte, and no other record of the three operators does.
+const ADAPT: u8 = 0;
+
+#[derive(Serialize, Deserialize)]
+pub struct PlanChange {
+    /// For each of the plan's paths, whether nothing is stored for it yet.
     pub is_new: Vec<bool>,
-    /// The numbers of the paths that the plan no longer has. What is stored for those must be removed in this call.
+    /// The numbers of the paths that the plan no longer has.
     pub retired: Vec<u64>,
 }
 
-/// Makes these the current paths. The numbers depend only on the series of plans.
-pub fn register(mut registry: Map, paths: &[PathId]) -> Registration {
+/// Makes these the current paths, and returns their numbers. Those depend only on the series of plans.
+pub fn register(mut registry: Map, paths: &[PathId]) -> (Vec<u64>, PlanChange) {
     let key = Key::new(Vnode::SHARED, &[]);
     let read = |bytes| postcard::from_bytes(bytes).expect("a registry was stored");
     let known: Vec<(PathId, u64)> = registry.get(key).map(read).unwrap_or_default();
@@ -26,9 +33,64 @@ pub fn register(mut registry: Map, paths: &[PathId]) -> Registration {
     let numbers: Vec<u64> = paths.iter().filter_map(|path| number_of(path).or_else(|| unused.next())).collect();
     let current: Vec<(&PathId, &u64)> = paths.iter().zip(&numbers).collect();
     registry.put(key, &postcard::to_stdvec(&current).expect("it is plain data"));
-    Registration {
-        is_new: paths.iter().map(|path| number_of(path).is_none()).collect(),
-        retired: known.iter().filter(|(id, _)| !paths.contains(id)).map(|(_, number)| *number).collect(),
-        numbers,
+    let is_new = paths.iter().map(|path| number_of(path).is_none()).collect();
+    let retired = known.iter().filter(|(id, _)| !paths.contains(id)).map(|(_, number)| *number).collect();
+    (numbers, PlanChange { is_new, retired })
+}
+
+impl PlanChange {
+    /// Whether these bytes begin with the number of a retired path.
+    pub fn has_retired(&self, mut bytes: &[u8]) -> bool {
+        varint::take(&mut bytes).is_some_and(|number| self.retired.contains(&number))
     }
+
+    /// Removes the entries of retired paths from a vnode. `numbered` picks the key or the row, whichever has the number.
+    pub fn purge(
+        &self,
+        index: &mut Index,
+        vnode: Vnode,
+        out: &mut dyn Emit,
+        numbered: for<'a> fn(&'a [u8], &'a [u8]) -> &'a [u8],
+    ) {
+        if self.retired.is_empty() {
+            return;
+        }
+        let mut retired = Vec::new();
+        index.for_each_term(vnode, u64::MAX, |key, row, count| {
+            if self.has_retired(numbered(key.bytes(), row)) {
+                retired.push((key.bytes().to_vec(), row.to_vec(), count));
+            }
+        });
+        out.has_read(retired.len(), index.size(vnode) as usize);
+        retired.iter().for_each(|(key, row, count)| index.discard(Key::new(vnode, key), row, *count));
+    }
+}
+
+/// Adapts the vnodes that are `due` for a change of the plan, and those that earlier steps have left.
+///
+/// Returns the other records. If the fuel runs out first, they are deferred too.
+pub fn adapt<'r, 'b>(
+    due: Option<(PlanChange, Vec<Vnode>)>,
+    records: &'r mut [Record<'b>],
+    out: &mut dyn Emit,
+    mut adapt_one: impl FnMut(Vnode, &PlanChange, &mut dyn Emit) -> Result<(), OverBudget>,
+) -> Result<&'r mut [Record<'b>], OverBudget> {
+    let is_change = |record: &Record| record.bytes[0] == ADAPT;
+    let left = records.iter().filter(|record| is_change(record)).count();
+    if left > 0 {
+        records.sort_by_key(|record| !is_change(record));
+    }
+    let (left, others) = records.split_at_mut(left);
+    let encode = |(change, vnodes)| (postcard::to_extend(&change, vec![ADAPT]).expect("it is plain data"), vnodes);
+    let due = due.filter(|(change, _)| change.is_new.contains(&true) || !change.retired.is_empty());
+    let (bytes, vnodes): (Vec<u8>, Vec<Vnode>) = due.map(encode).unwrap_or_default();
+    let mut changes = vnodes.into_iter().map(|vnode| Record { vnode, bytes: &bytes }).chain(left.iter().copied());
+    while let Some(Record { vnode, bytes }) = changes.next() {
+        adapt_one(vnode, &postcard::from_bytes(&bytes[1..]).expect("a change was encoded"), out)?;
+        if !out.has_fuel() {
+            changes.chain(others.iter().copied()).for_each(|record| out.defer(record.vnode, &[record.bytes]));
+            return Ok(&mut []);
+        }
+    }
+    Ok(others)
 }

@@ -17,6 +17,7 @@ use crate::shards::{Shards, copies_of};
 
 /// Facts are replayed in chunks of so many. Each reader pays a fixed cost for each chunk.
 const CHUNK_FACTS_MAX: usize = 16 * 1024;
+const SPILLED_CHUNK_FACTS_MAX: usize = 2048;
 /// Fewer facts than this are not worth a chunk of their own.
 const SEPARATE_FACTS_MIN: usize = 128;
 
@@ -126,7 +127,10 @@ impl Shards<'_> {
         out: &mut dyn Emit,
     ) -> Result<Option<Cursor>, OverBudget> {
         found.chunk_by_mut(|a, b| a.shard == b.shard).for_each(sort_by_id);
-        for (number, found) in found.chunks_mut(CHUNK_FACTS_MAX).enumerate() {
+        let chunk_facts = if self.have_spilled { SPILLED_CHUNK_FACTS_MAX } else { CHUNK_FACTS_MAX };
+        // Each step lists the facts anew, so it must get through a fair part of them.
+        let chunk_facts = chunk_facts.min((out.fuel().rows as usize).max(found.len() / 4 + 1));
+        for (number, found) in found.chunks_mut(chunk_facts).enumerate() {
             if number > 0 && !out.has_fuel() {
                 return Ok(Some((found[0].shard, found[0].id)));
             }
@@ -153,7 +157,10 @@ impl Shards<'_> {
         out: &mut dyn Emit,
     ) -> Result<(), OverBudget> {
         let has_any: Vec<bool> = (0..sets.len()).map(|set| sets.has_any(set)).collect();
-        let facts = self.pages.read(&Vec::from_iter(found.iter().map(|fact| (fact.shard, fact.id))));
+        let (facts, page_bytes) = self.pages.read(&Vec::from_iter(found.iter().map(|fact| (fact.shard, fact.id))));
+        // A page that comes from disk stays in memory until the step ends.
+        let bytes = if self.have_spilled { page_bytes } else { facts.iter().map(|fact| fact.bytes.len()).sum() };
+        out.has_read(facts.len(), bytes);
         let mut rest = &facts[..];
         while !rest.is_empty() {
             let facts = take_batch(&mut rest, usize::MAX, 2 * BATCH_BYTES_MAX, |fact| fact.bytes.len());
@@ -167,7 +174,6 @@ impl Shards<'_> {
             }
             picks.truncate(len);
             concerns.truncate(len);
-            out.has_read(facts.len(), facts.iter().map(|fact| fact.bytes.len()).sum());
             // In a trial, the work that one edit causes adds up.
             let has_one_cause = out.step().is_some() && found.iter().all(|fact| fact.concern == found[0].concern);
             out.caused_by(has_one_cause.then(|| ChangeId::of(edited.versions[found[0].concern as usize + 1])));

@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 
 use arrow::array::ArrayRef;
-use freshet_operators::{Emit, OverBudget};
+use freshet_operators::Emit;
 use freshet_protocol::Vnode;
 use freshet_rowstore::{Pages, Postings, Presence, Ranges, RowId};
 use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Tables};
@@ -12,8 +12,9 @@ use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Tables};
 use crate::cache::Cache;
 use crate::columns::decode;
 use crate::kernel::Plan;
-use crate::keys::{StoredKeys, begins_with};
+use crate::keys::StoredKeys;
 use crate::message::{Update, tag};
+use crate::registry::PlanChange;
 
 /// The size that a kernel's cache may reach while memory is plentiful.
 const CACHE_BYTES_MAX: usize = 16 << 20;
@@ -53,6 +54,7 @@ pub struct Shards<'a> {
     pub cache: &'a RefCell<Cache>,
     /// The cache is dropped once it is larger than this.
     pub cache_bytes_max: usize,
+    pub have_spilled: bool,
 }
 
 /// For a path of several lookups, the keys of the parent's copies that refer to each key.
@@ -90,7 +92,8 @@ impl<'a> Shards<'a> {
             plan,
             numbers,
             cache,
-            cache_bytes_max: if tables.have_spilled() { CACHE_BYTES_MAX / 8 } else { CACHE_BYTES_MAX },
+            cache_bytes_max: CACHE_BYTES_MAX.min(tables.cache_room()),
+            have_spilled: tables.have_spilled(),
             pages: Pages(tables.map(slot::PAGES)),
             copies: tables.map(slot::COPIES),
             postings: Postings::new(tables.index(slot::POSTINGS)),
@@ -166,16 +169,15 @@ impl<'a> Shards<'a> {
         }
     }
 
-    /// Removes all that is stored for the paths with these numbers.
-    pub fn retire(&mut self, numbers: &[u64], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        for shard in self.copies.vnodes() {
-            let mut keys = Vec::new();
-            self.copies.for_each(shard, |key, _| keys.extend(begins_with(key, numbers).then(|| key.to_vec())));
-            keys.iter().for_each(|key| self.copies.remove(Key::new(shard, key)));
-            out.has_read(keys.len(), self.copies.size(shard) as usize);
+    /// Removes all that a shard has stored for retired paths.
+    pub fn retire(&mut self, shard: Vnode, change: &PlanChange, out: &mut dyn Emit) {
+        let mut keys = Vec::new();
+        self.copies.for_each(shard, |key, _| keys.extend(change.has_retired(key).then(|| key.to_vec())));
+        out.has_read(keys.len(), self.copies.size(shard) as usize);
+        keys.iter().for_each(|key| self.copies.remove(Key::new(shard, key)));
+        for index in [&mut self.postings.index, &mut self.ranges.0, &mut self.referrers.index] {
+            change.purge(index, shard, out, |key, _| key);
         }
-        let mut indexes = [&mut self.postings.index, &mut self.ranges.0, &mut self.referrers.index].into_iter();
-        indexes.try_for_each(|index| purge(index, out, |key, _| begins_with(key, numbers)))
     }
 }
 
@@ -183,22 +185,4 @@ impl<'a> Shards<'a> {
 pub fn copies_of<'a>(copies: &'a Map, keys: &[Key]) -> impl Iterator<Item = &'a [u8]> {
     let keys = keys.chunks(copies.prefetch_keys()).inspect(|keys| copies.prefetch(keys)).flatten();
     keys.map(|key| copies.get(*key).expect("a shard follows every key that it refers to"))
-}
-
-/// Removes the entries of an index that are unwanted, by their key and their row.
-pub fn purge(
-    index: &mut Index,
-    out: &mut dyn Emit,
-    is_unwanted: impl Fn(&[u8], &[u8]) -> bool,
-) -> Result<(), OverBudget> {
-    for vnode in index.vnodes() {
-        let mut unwanted = Vec::new();
-        index.for_each_term(vnode, u64::MAX, |key, row, count| {
-            unwanted.extend(is_unwanted(key.bytes(), row).then(|| (key.bytes().to_vec(), row.to_vec(), count)));
-        });
-        out.has_read(unwanted.len(), index.size(vnode) as usize);
-        unwanted.iter().for_each(|(key, row, count)| index.discard(Key::new(vnode, key), row, *count));
-        out.work(&[])?;
-    }
-    Ok(())
 }

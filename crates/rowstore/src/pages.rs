@@ -176,12 +176,13 @@ impl Pages<'_> {
         keys.map(|key| self.0.get(*key).expect("an id names a stored row")).collect()
     }
 
-    /// The rows with these ids. It is quickest if they ascend.
-    pub fn read(&self, ids: &[(Vnode, RowId)]) -> Vec<StoredRow<'_>> {
+    /// The rows with these ids, and the size of their pages. It is quickest if they ascend.
+    pub fn read(&self, ids: &[(Vnode, RowId)]) -> (Vec<StoredRow<'_>>, usize) {
         let page_of = |(vnode, id): &(Vnode, RowId)| (*vnode, id.0 >> ROW_BITS);
         let by_page = || ids.chunk_by(|a, b| page_of(a) == page_of(b) && a.1.0 < b.1.0);
-        let mut rows = Vec::with_capacity(ids.len());
+        let (mut rows, mut bytes) = (Vec::with_capacity(ids.len()), 0);
         for (ids, page) in by_page().zip(self.fetch(by_page().map(|ids| page_of(&ids[0])))) {
+            bytes += page.len();
             let (mut page, mut next) = (Page::read(page), 0);
             for (_, id) in ids {
                 let place = id.0 as usize % PAGE_ROWS_MAX;
@@ -191,7 +192,7 @@ impl Pages<'_> {
                 next = place + 1;
             }
         }
-        rows
+        (rows, bytes)
     }
 
     /// Announces calls of [`Pages::add`] with these hashes.

@@ -29,6 +29,8 @@ const STEADY_FLUSH_PERCENT: u64 = 35;
 const CACHED_PERCENT: u64 = 78;
 /// But they may always have this much.
 const CACHE_PERCENT_MIN: u64 = 16;
+/// The operators' own caches may take this much of that.
+const OPERATOR_CACHES_PERCENT: u64 = 5;
 /// Past this a checkpoint should come early, and a flush does not wait for the end of a move.
 const URGENT_PERCENT: u64 = 65;
 /// The smallest tables are never flushed, as long as they take no more than this together.
@@ -119,6 +121,10 @@ impl State {
         self.budget_bytes() / 100 * percent
     }
 
+    pub(crate) fn operator_cache_bytes_max(&self) -> usize {
+        self.share(OPERATOR_CACHES_PERCENT) as usize
+    }
+
     /// As [`State::share`], for what something may keep in any case. It shrinks faster than the fixed memory grows, or
     /// these allowances together would come to fill the budget, and producers would be held back for good.
     fn allowance(&self, percent: u64, fixed_bytes: u64) -> u64 {
@@ -163,10 +169,12 @@ impl State {
     pub fn balance_memory(&mut self, other_bytes: u64) -> Memory {
         let survey = self.survey(other_bytes);
         let left = self.share(CACHED_PERCENT).saturating_sub(survey.pinned_bytes);
-        self.vnodes.disk.limit_caches(left.max(self.allowance(CACHE_PERCENT_MIN, survey.fixed_bytes)) as usize);
+        let of_operators: usize = self.vnodes.operator_caches.get_mut().values().sum();
+        let room = left.max(self.allowance(CACHE_PERCENT_MIN, survey.fixed_bytes)) as usize;
+        self.vnodes.disk.limit_caches(room.saturating_sub(of_operators));
         let can_be_freed = self.excess(&survey) + survey.journal_bytes;
         Memory {
-            resident_bytes: survey.pinned_bytes - other_bytes + self.vnodes.disk.cache_bytes() as u64,
+            resident_bytes: survey.pinned_bytes - other_bytes + (self.vnodes.disk.cache_bytes() + of_operators) as u64,
             essential_bytes: (survey.pinned_bytes - other_bytes).saturating_sub(survey.journal_bytes),
             stored_bytes: survey.stored_bytes,
             wants_checkpoint: survey.pinned_bytes > self.share(URGENT_PERCENT)

@@ -85,6 +85,7 @@ pub struct Tables<'a> {
     node: &'a Node,
     vnodes: &'a Vnodes,
     step: Step,
+    cache_bytes_max: usize,
 }
 
 impl<'a> Tables<'a> {
@@ -119,6 +120,18 @@ impl<'a> Tables<'a> {
         !self.vnodes.disk.stacks.is_empty() && self.node.tables().any(|table| table.has_spilled())
     }
 
+    /// How much memory the node may hold in a cache of its own: what the others leave, or else an equal part.
+    pub fn cache_room(&self) -> usize {
+        let caches = self.vnodes.operator_caches.borrow();
+        let others: usize = caches.iter().filter(|(node, _)| **node != self.id).map(|(_, bytes)| bytes).sum();
+        self.cache_bytes_max.saturating_sub(others).max(self.cache_bytes_max / caches.len().max(1))
+    }
+
+    /// Counts the node's cache against the budget, until the operators are next made anew.
+    pub fn hold_cache(&self, bytes: usize) {
+        self.vnodes.operator_caches.borrow_mut().insert(self.id, bytes);
+    }
+
     /// Whether the vnode is owned here. [`Vnode::SHARED`] always is.
     pub fn owns(&self, vnode: Vnode) -> bool {
         self.vnodes.owned[vnode.index()]
@@ -149,7 +162,8 @@ impl State {
     pub fn tables(&mut self, node: NodeId, step: impl Into<Step>) -> Tables<'_> {
         self.vnodes.disk.trim();
         let step = self.resolve(step.into());
-        Tables { id: node, node: self.nodes.entry(node).or_default(), vnodes: &self.vnodes, step }
+        let cache_bytes_max = self.operator_cache_bytes_max();
+        Tables { id: node, node: self.nodes.entry(node).or_default(), vnodes: &self.vnodes, step, cache_bytes_max }
     }
 
     /// Steps back to `checkpoint` and empties all vnodes but those in `keep`, be it [`Vnode::SHARED`]. Those that are
@@ -182,6 +196,7 @@ impl State {
     /// Older sections may bring a dropped node back, so this is due in a generation's first epoch too.
     pub fn retain_nodes(&mut self, step: impl Into<Step>, live: impl Fn(NodeId) -> bool) {
         let step = self.resolve(step.into());
+        self.vnodes.operator_caches.get_mut().clear();
         for (id, node) in &mut self.nodes {
             // A node that was undone to before its first epoch is not live for a while, and then is again.
             node.dropped = if live(*id) { None } else { node.dropped.or(Some(step)) };

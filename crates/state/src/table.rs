@@ -1,7 +1,7 @@
 //! What maps and indexes have in common: shards, a journal, and the bookkeeping of their sizes.
 
-use std::cell::Cell;
-use std::collections::VecDeque;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_plan::NodeId;
@@ -91,12 +91,20 @@ pub(crate) struct Vnodes {
     /// The length of the last section of changes.
     pub last_changes: Box<[Cell<usize>]>,
     pub disk: Disk,
+    /// As each node has told [`crate::Tables::hold_cache`].
+    pub operator_caches: RefCell<BTreeMap<NodeId, usize>>,
 }
 
 impl Default for Vnodes {
     fn default() -> Self {
         let zeros = || vec![Cell::new(0); VNODES + 1].into();
-        Self { owned: vec![true; VNODES + 1].into(), sizes: zeros(), last_changes: zeros(), disk: Disk::default() }
+        Self {
+            owned: vec![true; VNODES + 1].into(),
+            sizes: zeros(),
+            last_changes: zeros(),
+            disk: Disk::default(),
+            operator_caches: RefCell::default(),
+        }
     }
 }
 

@@ -528,6 +528,7 @@ impl Emit for Emitter<'_, '_> {
     }
 
     fn has_read(&mut self, rows: usize, bytes: usize) {
+        self.fuel.burn(rows as u64, bytes as u64);
         self.run.probe.credit.replay(rows, bytes);
         self.run.earning(rows, bytes, |_| {});
     }

@@ -36,7 +36,7 @@ fn appended_rows_are_found_by_their_ids_until_their_epoch_is_undone() {
     let pages = Pages(state.tables(NODE, Epoch(4)).map(0));
     assert_eq!(pages.all(VNODE, true).iter().map(|block| pages.rows(VNODE, block).len()).sum::<usize>(), model.len());
     model.retain(|_| rng.random_bool(0.2));
-    let read = pages.read(&Vec::from_iter(model.iter().map(|(_, id, ..)| (VNODE, *id))));
+    let (read, _) = pages.read(&Vec::from_iter(model.iter().map(|(_, id, ..)| (VNODE, *id))));
     assert!(read.into_iter().eq(model.iter().map(|(.., bytes, count)| StoredRow { bytes, count: *count })));
 }
 
@@ -54,7 +54,7 @@ fn rows_whose_hashes_collide_keep_their_ids_and_leave_nothing_behind() {
         let expected = [Presence::Came, Presence::Stayed, Presence::Went];
         assert_eq!(presence, expected[usize::from(before.is_some()) + usize::from(after == 0)]);
         if after != 0 {
-            assert_eq!(pages.read(&[(VNODE, id)]), [StoredRow { bytes: &[row], count: after }]);
+            assert_eq!(pages.read(&[(VNODE, id)]).0, [StoredRow { bytes: &[row], count: after }]);
             model.insert(row, (id, after));
         }
     }
