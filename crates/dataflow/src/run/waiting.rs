@@ -172,11 +172,13 @@ impl Run<'_> {
 
     /// Ends a stage: stores what its vertices have deferred, and tells all lanes if that needs another round.
     pub(super) fn announce_leftovers(&mut self, stage: usize, state: &mut State) {
-        let due = self.due_queues(stage);
-        for &vertex in &due {
-            self.store_queue(vertex, state);
+        // An operator that must wait may have been woken without records, and have deferred work too.
+        for vertex in Vec::from_iter(self.flight.queues.keys().copied()) {
+            if self.circuit.vertices[vertex].stage == stage {
+                self.store_queue(vertex, state);
+            }
         }
-        if !due.is_empty() {
+        if !self.due_queues(stage).is_empty() {
             let node = unfinished::node(self.flight.epoch);
             self.flight.send(self.layout, (node, freshet_plan::Placement::BY_HASH), None, stage + 1, |outbox| {
                 outbox.send(Vnode::SHARED, &[])

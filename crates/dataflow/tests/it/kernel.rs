@@ -108,6 +108,8 @@ fn a_kernel_keeps_nothing_of_facts_that_have_expired_or_were_deleted() {
     let mut sizes = Vec::new();
     for round in 1..=24 {
         let orders = |round: i64| Vec::from_iter((1000 * round..1000 * (round + 1)).map(|id| [id, id, 0]));
+        // A new generation begins without the cache, which would grow until it is full.
+        local.crash(2);
         local.send("orders", Insert, &orders(round));
         local.send("orders", Delete, &orders(round - 1));
         let visit = |order: &[i64; 3]| vec![Value::Int(order[0]), Value::Int(local.time().0)];
