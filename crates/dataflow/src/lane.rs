@@ -98,6 +98,10 @@ impl Lane {
         }
         self.first_vnodes = first_vnodes.into();
         self.state.restart(layout.checkpoint, keep, |vnode| owned[vnode.index()]);
+        if keep.is_empty() {
+            // A seat may now rest for good, while its process serves other teams.
+            self.circuit = Circuit::default();
+        }
         self.history.restart(layout.checkpoint.whole_epoch(), keep, &owned);
         let stopped = culprits_among(&layout.stopped);
         let has_new_stop = self.layout.as_ref().is_some_and(|old| stopped > culprits_among(&old.stopped));

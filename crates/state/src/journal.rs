@@ -16,6 +16,8 @@ const BUFFER_BYTES: usize = 4 << 20;
 pub(crate) struct Journal {
     /// Only those that changed something, oldest first. A large one has several entries.
     steps: VecDeque<(Step, Vec<u8>)>,
+    /// The capacity of their buffers. Every survey of the memory asks every table for it.
+    footprint: usize,
 }
 
 pub(crate) struct Change<'a> {
@@ -34,12 +36,14 @@ impl Journal {
             self.begin(step);
         }
         let (_, out) = self.steps.back_mut().expect("the step has begun");
+        let capacity = out.capacity();
         out.extend_from_slice(&vnode.0.to_le_bytes());
         record.write(out);
         if let Record::Set { .. } = record {
             out.push(old.is_some().into());
             old.inspect(|old| write_bytes(out, old));
         }
+        self.footprint += out.capacity() - capacity;
     }
 
     #[cold]
@@ -50,6 +54,7 @@ impl Journal {
             expected = bytes.len() + bytes.len() / 8;
         }
         self.steps.push_back((step, Vec::with_capacity(expected)));
+        self.footprint += expected;
     }
 
     /// The changes of the steps in `(after, upto]`, oldest first.
@@ -77,11 +82,13 @@ impl Journal {
 
     /// Keeps only what it takes to step back to `step`.
     pub fn forget(&mut self, step: Step) {
-        while self.steps.pop_front_if(|(oldest, _)| *oldest <= step).is_some() {}
+        while let Some((_, bytes)) = self.steps.pop_front_if(|(oldest, _)| *oldest <= step) {
+            self.footprint -= bytes.capacity();
+        }
     }
 
     pub fn footprint(&self) -> usize {
-        self.steps.iter().map(|(_, bytes)| bytes.capacity()).sum()
+        self.footprint
     }
 }
 

@@ -106,10 +106,12 @@ impl Worker {
     }
 
     fn chore(&mut self) -> Option<Task> {
+        let is_resting = self.member.is_none();
         match self.chores.pop_front() {
             Some(Chore::Restart(layout, keep)) => task(move |engine| {
                 engine.restart(layout, &keep);
-                Outcome::Done(Ok(()))
+                // A seat that rests has no use for the catalog, which is large.
+                Outcome::Done(if is_resting { engine.set_catalog(Bytes::new()) } else { Ok(()) })
             }),
             Some(Chore::Meter) => {
                 let forget = self.forgettable();

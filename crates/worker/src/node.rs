@@ -150,10 +150,8 @@ pub async fn run(
         let Worker { network, job, member, loader, holdings, cache_orders, questions, .. } = &mut worker;
         tokio::select! {
             biased;
+            () = &mut shutdown => worker.config.process.drain(),
             () = &mut next_tick => {
-                if shutdown.as_mut().now_or_never().is_some() {
-                    worker.config.process.drain();
-                }
                 let now = Instant::now();
                 worker.tick(now, pulse.tick(now, worker.job.is_some()));
                 next_tick.as_mut().reset(pulse.due());
