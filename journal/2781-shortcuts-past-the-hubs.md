@@ -37,3 +37,4 @@ The second build also buffered its reads under TLS, checked its resident memory 
 - Most of what remains is the number of calls of operators, which only teams and small results on few vnodes lower.
 - A reading of the meter walks all tables twice. Journals now know their sizes, which had been 2% of the profile.
 - Each stage passes from the sockets' thread to the engine's and back.
+- Slices of 1,024 rows would deal the input more evenly. In `engine_cost`, with six members and epochs of 40,000 events, they took an epoch's computing from 486 ms to 460, with the same digest and no more CPU time. That is one run each. Slices still have 4,096 rows, since a view's credit counts slices and the tests of stops were not run with smaller ones.
