@@ -29,6 +29,8 @@ The second build also buffered its reads under TLS, checked its resident memory 
 
 **Decision.** A team of six or more uses hubs if its members share machines, since the added hops then stay within a machine. Shortcuts exist up to 64 members. Only the bytes that hubs would relay count towards a change of route. The first 16 stages now have equal reserves of credit, since Courier has 14.
 
+With this and automatic teams, the load of the first table cost 24 workers 288 µs an event and four workers 128, in a build with less optimization. That is 2.25 times, where it had been 3.8 (357 and 95), and our aim is 2. Each figure is from one run.
+
 **Price.** A barrier has two or three hops in place of one. We have not measured that latency on an idle machine, nor the route at full speed.
 
 **A wrong guess.** To save polling for SIGTERM at every turn of the loop, a worker looked for it only at each tick. The saving was under 0.3%. A fault test that kills one worker 50 ms after it drains another then failed once, with a leave that was said to have moved half of all vnodes. We took the delay out, but have not shown that it was the cause.
