@@ -29,6 +29,8 @@ const USUAL_LATENCY_MAX: Duration = Duration::from_millis(800);
 const RESTORED_VNODE_ROWS: u64 = 500;
 /// A worker reads its part of so many vnodes of a kept checkpoint at once, with the state of all other views in them.
 const RESTORED_VNODES_MAX: u64 = 256;
+/// Where all epochs are slow, a step still has so many for each worker. The longer the copy takes, the more input it must catch up on.
+const RESTORED_VNODES_PER_WORKER_MIN: u64 = 8;
 
 /// The builder of each team.
 #[derive(Default)]
@@ -327,6 +329,7 @@ impl Builder {
         if self.feeding.is_some() || self.short_of_memory {
             return step;
         }
+        self.step_rows = self.step_rows.max(self.workers * RESTORED_VNODES_PER_WORKER_MIN * RESTORED_VNODE_ROWS);
         self.step_rows = self.step_rows.clamp(STEP_ROWS_MIN, RESTORED_VNODES_MAX * RESTORED_VNODE_ROWS);
         self.feeding = Some((ledger.sealed().epoch.next(), now));
         let first = build.next_restored_vnode;
