@@ -57,7 +57,7 @@ pub struct ReplicaState {
     pub partial: Option<Arc<Checkpoint>>,
     pub members: Arc<Members>,
     pub rebalances: VecDeque<Rebalance>,
-    /// The epoch that took away its last view.
+    /// The epoch that took away its last view, or else the one that split it off. It can begin again only from later on.
     pub emptied: Epoch,
     /// The input of its stopped tables.
     pub held: Held,
@@ -397,6 +397,7 @@ impl Ledger {
         let state = ReplicaState {
             opened: self.next_entry,
             forked: checkpoint.epoch,
+            emptied: catalog.since,
             checkpoint: checkpoint.into(),
             members: members.into(),
             held: first.held.fork(),

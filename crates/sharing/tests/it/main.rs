@@ -6,4 +6,5 @@ mod kernels;
 mod queries;
 mod resumptions;
 mod retentions;
+mod teams;
 mod unshared;

@@ -1,0 +1,171 @@
+//! When teams are split and merged, and which of them gets a view.
+
+use std::time::Duration;
+
+use freshet_plan::{Catalog, Purpose, Relation};
+use freshet_protocol::gateway::{BuildChange, BuildChanges};
+use freshet_protocol::kept::{Kept, KeptId, KeptState};
+use freshet_protocol::results::Failure;
+use freshet_protocol::status::{ClusterState, Status, TeamStatus, WorkerState, WorkerStatus};
+use freshet_protocol::{DEFAULT_POOL, Epoch, TeamId, Timestamp, ViewId};
+use freshet_sharing::{Organizer, Resumable, TEAMS_FROM_WORKERS, update_teams};
+
+const SCHEMA: &str = "CREATE TABLE shops (id INT PRIMARY KEY, region INT, rent INT, size INT);
+    CREATE TABLE orders (id INT PRIMARY KEY, shop INT);
+    CREATE TABLE pings (shop INT) WITH (retention = '1 hour');
+    CREATE TABLE clicks (shop INT);
+    CREATE MATERIALIZED VIEW of_orders AS SELECT region, count(*) FROM shops s JOIN orders ON shop = s.id GROUP BY 1;
+    CREATE MATERIALIZED VIEW of_pings AS SELECT region, count(*) FROM pings JOIN shops ON shop = id GROUP BY 1;
+    CREATE MATERIALIZED VIEW of_clicks AS SELECT count(*) FROM clicks;
+    CREATE MATERIALIZED VIEW of_shops AS SELECT sum(rent) FROM shops";
+
+/// A healthy pool, in which `pings` and `orders` are the busiest tables.
+struct Pool {
+    catalog: Catalog,
+    organizer: Organizer,
+    now: Timestamp,
+    stops: Vec<(TeamId, ViewId)>,
+}
+
+impl Pool {
+    fn new() -> Pool {
+        let organizer = Organizer::new(TEAMS_FROM_WORKERS);
+        let mut pool = Pool { catalog: Catalog::default(), organizer, now: Timestamp(0), stops: Vec::new() };
+        pool.define(SCHEMA);
+        pool
+    }
+
+    fn divided() -> Pool {
+        let mut pool = Pool::new();
+        pool.run(20, 5).unwrap();
+        pool.end_moves();
+        pool
+    }
+
+    /// Every team has lent its checkpoint.
+    fn change(&mut self, change: impl FnOnce(&mut Catalog)) -> BuildChanges {
+        let old = self.catalog.clone();
+        let loan = |(team, id): (&TeamId, u64)| {
+            let state =
+                KeptState { team: team.clone(), epoch: Epoch(9), catalog: Default::default(), built: old.version };
+            let kept = Kept { id: KeptId(id), state: Some(state), lent_until: Some(self.now), ..Kept::default() };
+            Resumable { kept, catalog: Some(old.clone().into_team(team)) }
+        };
+        let loans = Vec::from_iter(old.plans.by_team.keys().zip(0..).map(loan));
+        self.catalog.version = old.version.next();
+        change(&mut self.catalog);
+        update_teams(&old, &mut self.catalog, |_| false, |_| Vec::new(), &loans).unwrap().0
+    }
+
+    fn define(&mut self, sql: &str) -> BuildChanges {
+        self.change(|catalog| _ = freshet_sql::define_or_stage(catalog, &freshet_sql::parse(sql).unwrap()).unwrap())
+    }
+
+    fn end_moves(&mut self) {
+        self.change(|it| {
+            it.pools.replicas.values_mut().for_each(|all| all.retain(|it| it.purpose != Purpose::Leaving))
+        });
+    }
+
+    /// Runs until the teams change, for at most so long.
+    fn run(&mut self, workers: usize, seconds: u64) -> Option<BuildChanges> {
+        let status = self.status(workers);
+        let regrouping = (0..seconds).find_map(|_| {
+            self.now = self.now + Duration::from_secs(1);
+            self.organizer.review(self.now, &self.catalog, &status)
+        })?;
+        Some(self.change(|catalog| assert!(regrouping.apply(catalog))))
+    }
+
+    fn status(&self, workers: usize) -> Status {
+        let team = |name: &TeamId| {
+            let stops =
+                self.stops.iter().filter(|(team, _)| team == name).map(|(_, view)| Failure::out_of_memory(*view));
+            TeamStatus {
+                name: name.clone(),
+                state: ClusterState::Healthy,
+                view_stops: stops.collect(),
+                ..Default::default()
+            }
+        };
+        let worker = WorkerStatus {
+            pool: DEFAULT_POOL.into(),
+            state: WorkerState::Active,
+            has_spare_room: true,
+            ..Default::default()
+        };
+        Status {
+            teams: self.catalog.plans.by_team.keys().map(team).collect(),
+            workers: vec![worker; workers],
+            table_rows: self.catalog.tables.keys().copied().zip([3, 8, 12, 1].map(|millions| millions << 20)).collect(),
+            ..Status::default()
+        }
+    }
+
+    fn view(&self, name: &str) -> ViewId {
+        let Some(Relation::View(view)) = self.catalog.find(name) else { panic!("no view {name}") };
+        view
+    }
+
+    fn teams_of(&self, view: &str) -> String {
+        let replicas = self.catalog.replicas(self.view(view));
+        Vec::from_iter(replicas.iter().map(|it| format!("{} {:?}", it.team, it.purpose))).join(", ")
+    }
+
+    fn ignored_by(&self, team: TeamId) -> Vec<&str> {
+        self.catalog.ignored_by(&team).iter().map(|table| &*self.catalog.tables[table].name).collect()
+    }
+}
+
+fn replays(changes: &BuildChanges) -> bool {
+    changes.by_team.values().any(|change| matches!(change, BuildChange::Start { replay, .. } if !replay.is_empty()))
+}
+
+#[test]
+fn heavy_tables_get_teams_from_twenty_workers_on_and_nothing_is_backfilled() {
+    let mut pool = Pool::new();
+    assert_eq!(pool.run(19, 100), None);
+    assert_eq!(pool.run(20, 5).unwrap().starting().count(), 0);
+    assert_eq!(pool.teams_of("of_pings"), "default Leaving, default/1 Serving");
+    pool.end_moves();
+    let teams = ["of_pings", "of_orders", "of_clicks", "of_shops"].map(|view| pool.teams_of(view));
+    assert_eq!(teams, ["default/1 Serving", "default/2 Serving", "default Serving", "default Serving"]);
+    assert_eq!(pool.ignored_by(TeamId::default()), ["pings"]);
+    assert_eq!(pool.ignored_by(TeamId::numbered(DEFAULT_POOL, 1)), ["orders", "clicks"]);
+
+    assert_eq!((pool.run(20, 200), pool.run(19, 50), pool.run(20, 1), pool.run(19, 50)), (None, None, None, None));
+    assert!(!replays(&pool.run(19, 20).unwrap()));
+    pool.end_moves();
+    assert_eq!((&*pool.teams_of("of_pings"), pool.catalog.pools.teams.by_id.len()), ("default Serving", 0));
+}
+
+#[test]
+fn a_new_view_goes_to_the_team_of_its_facts_if_that_has_its_keyed_tables() {
+    let mut pool = Pool::divided();
+    pool.define(
+        "CREATE MATERIALIZED VIEW plain AS SELECT max(rent) FROM pings JOIN shops ON shop = id;
+         CREATE MATERIALIZED VIEW stray AS SELECT count(*) FROM pings p JOIN orders ON p.shop = id",
+    );
+    assert_eq!([pool.teams_of("plain"), pool.teams_of("stray")], ["default/1 Serving", "default Serving"]);
+    pool.define("CREATE MATERIALIZED VIEW across AS SELECT sum(count) FROM clicks JOIN of_pings ON shop = region");
+    assert_eq!(pool.teams_of("of_pings"), "default Input, default/1 Serving");
+}
+
+#[test]
+fn a_split_or_a_merge_that_stops_a_view_is_taken_back_for_a_while() {
+    let mut pool = Pool::new();
+    pool.run(20, 5).unwrap();
+    pool.stops.push((TeamId::numbered(DEFAULT_POOL, 1), pool.view("of_pings")));
+    assert_eq!(pool.run(20, 1).unwrap().starting().count(), 0);
+    pool.end_moves();
+    assert_eq!((pool.run(20, 500), &*pool.teams_of("of_pings")), (None, "default Serving"));
+    assert!(pool.run(20, 200).is_some());
+
+    let mut pool = Pool::divided();
+    pool.run(3, 15).unwrap();
+    pool.stops.push((TeamId::default(), pool.view("of_pings")));
+    pool.run(3, 1).unwrap();
+    pool.end_moves();
+    assert_eq!([pool.teams_of("of_pings"), pool.teams_of("of_orders")], ["default/1 Serving", "default Serving"]);
+    assert_eq!(pool.run(3, 500), None);
+}
