@@ -126,16 +126,17 @@ def sinks(run, rng):
         cluster.crash("w1", "g1")
         read_tables(5)
 
-        def end_original():
+        def end_load():
             sleep(3)
-            run.finish()
+            run.stopping = True
+            assert until(lambda: not any(producer.is_alive() for producer in run.producers), 90)
             run.check("P112", have_sent(cluster), lambda: f"the sinks do not catch up: {show_sinks(cluster)}")
 
         def upserted():
             values = {key: value for _, key, value in broker.records("upserts")}.values()
             return Counter(tuple(json.loads(value).values()) for value in values if value)
 
-        copy = restored_copy(cluster, end_original)
+        copy = restored_copy(cluster, end_load)
         hooks = first_of_each(run, "the webhook", receiver.accepted("hook"), may_repeat=True)
         judge_changes(run, "the webhook", "heavy", of_envelopes((event["data"]["epoch"], event["data"]) for _, event in hooks))
         at_swap = [event["data"] for _, event in hooks if event["data"]["epoch"] == run.versions[-1].epoch]
@@ -164,8 +165,7 @@ def sinks(run, rng):
             run.check("P117", copy.sql("ALTER SINK hook RESUME")[0] == 400, "a sink of events resumed without FROM NOW")
             copy.run("ALTER SINK tables RESUME; ALTER SINK upserts RESUME")
             run.check("P117", have_sent(copy, "tables", "upserts"), lambda: f"no rewrite: {show_sinks(copy)}")
-            # The readers have ended, so this write is kept out of the record.
-            assert cluster.open("POST", "/v1/sql", b"INSERT INTO trucks VALUES (3, 3, 999), (6, 6, 999)").status == 200
+            run.send("fleet", "trucks", [(3, 3, 999), (6, 6, 999)])
             is_fenced = until(lambda: all("taken the destination over" in str(show_sinks(cluster)[name]) for name in ("tables", "upserts")), 60)
             run.check("P117", is_fenced, lambda: f"the original goes on: {show_sinks(cluster)}")
             right = Counter(map(tuple, copy.run("SELECT * FROM heavy")))

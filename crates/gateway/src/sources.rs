@@ -193,7 +193,7 @@ impl Gateway {
         let propose = move || {
             let (mut after, stops) = (before.catalog.clone(), gateway.stopped(&before.catalog).into_stops());
             after.version = after.version.next();
-            after.sinks.adopt(gateway.uplink.store().cluster_id().0);
+            after.adopt_sinks(gateway.uplink.store().cluster_id().0);
             let is_valid = freshet_sql::define_request(&mut after, &statements, &stops).is_ok();
             Ok(is_valid.then_some((before, after)))
         };

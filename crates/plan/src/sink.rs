@@ -16,6 +16,15 @@ pub struct Sinks {
     pub cluster: u64,
 }
 
+impl crate::Catalog {
+    /// Makes the sinks this cluster's, and halts them if they were another's. Tells whether it has halted any.
+    ///
+    /// It does nothing while a request is staged, since that may yet create a sink which belongs to the other cluster.
+    pub fn adopt_sinks(&mut self, cluster: u64) -> bool {
+        self.pending.is_none() && self.sinks.adopt(cluster)
+    }
+}
+
 impl Sinks {
     /// The columns of `SHOW SINKS`.
     pub fn shown_columns() -> Vec<Column> {
@@ -25,8 +34,7 @@ impl Sinks {
         columns.map(|(name, ty)| Column { name: name.to_owned(), ty }).collect()
     }
 
-    /// Makes the sinks this cluster's, and halts them if they were another's. Tells whether it has halted any.
-    pub fn adopt(&mut self, cluster: u64) -> bool {
+    fn adopt(&mut self, cluster: u64) -> bool {
         let were_foreign = std::mem::replace(&mut self.cluster, cluster) != cluster;
         for sink in self.by_name.values_mut().filter(|_| were_foreign) {
             sink.run = Err(SinkHalt::Restored);

@@ -68,7 +68,7 @@ async fn supervise(gateway: Gateway, secrets: Option<PathBuf>) {
         let Ok(version) = gateway.delivery.catalogs().newest().await else { continue };
         let sinks = &version.catalog.sinks;
         if sinks.cluster != cluster && !sinks.by_name.is_empty() {
-            let adopt = move |catalog: &mut Catalog| Ok(catalog.sinks.adopt(cluster));
+            let adopt = move |catalog: &mut Catalog| Ok(catalog.adopt_sinks(cluster));
             _ = gateway.change_catalog(Planner::Own, adopt).await;
             continue;
         }

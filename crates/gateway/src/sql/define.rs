@@ -102,7 +102,7 @@ impl Gateway {
         let (noted, answers, gateway) = (planned.clone(), retentions.clone(), self.clone());
         let change = move |catalog: &mut Catalog| {
             let began = Instant::now();
-            catalog.sinks.adopt(gateway.uplink.store().cluster_id().0);
+            catalog.adopt_sinks(gateway.uplink.store().cluster_id().0);
             let stops = gateway.stopped(catalog).into_stops();
             let in_scope = scope.as_ref().map_or(Ok(()), |scope| scope.check(catalog));
             let defined = freshet_sql::define_request(catalog, &statements, &stops)?;
