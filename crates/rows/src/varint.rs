@@ -55,6 +55,19 @@ pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     out.extend_from_slice(bytes);
 }
 
+/// Appends the first `len` bytes of an array. Copying all of it takes one instruction, and no call to `memcpy`.
+#[inline(always)]
+pub fn put_prefix<const N: usize>(out: &mut Vec<u8>, bytes: [u8; N], len: usize) {
+    if out.capacity() - out.len() < N {
+        out.reserve(N);
+    }
+    // SAFETY: there is room for `N` bytes, and the length grows by no more than were written.
+    unsafe {
+        out.as_mut_ptr().add(out.len()).cast::<[u8; N]>().write(bytes);
+        out.set_len(out.len() + len.min(N));
+    }
+}
+
 /// As [`put_bytes`], for bytes that have been written in place already, after one spare byte at `start`.
 #[inline]
 pub fn close_bytes(out: &mut Vec<u8>, start: usize) {

@@ -4,16 +4,19 @@
 //! can tell apart and that have the same group are all one to these views. So each such *cell* is added up once, and
 //! the views read one row of it, which carries the sums of all.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Partial, Type};
 use freshet_rows::Field;
 use indexmap::IndexMap;
 
-use super::Accumulation;
-use super::grouping::{Grouped, Grouper};
+use super::addends::{Addends, Input, Summand, Weights};
+use super::grouping::{Coded, Groups};
 use super::partials::Member;
-use super::pass::Prepared;
-use super::tallies::Addends;
-use crate::select::{Chunk, Selector};
+use crate::select::{Chunk, Coding, Part, Selector, Term};
+
+/// What each cell adds to the sums of each argument.
+pub type Summed = BTreeMap<(Term, Summand), Addends>;
 
 /// With fewer, forming the cells would cost more than it saves.
 const MEMBERS_MIN: usize = 32;
@@ -36,23 +39,17 @@ pub fn families(partials: &[Partial]) -> Vec<Vec<u32>> {
 
 /// A chunk with one row for each cell, and what those rows add to the tallies. `None` if cells are many, a row fails,
 /// or a cell has too many rows to count.
-pub fn condense<'a>(
-    chunk: &Chunk<'a>,
-    selector: &Selector,
-    member: &Member,
-    grouper: &mut Grouper,
-) -> Option<(Chunk<'a>, Prepared)> {
-    let (mut key, mut summed) = (member.group.clone(), Vec::new());
+pub fn condense<'a>(chunk: &Chunk<'a>, selector: &Selector, member: &Member) -> Option<(Chunk<'a>, Summed)> {
+    let whole = |&(term, Coding::Values(field) | Coding::Blocks(field)): &(Term, Coding)| (term, Coding::Values(field));
+    let (mut key, mut summed) = (member.group.iter().map(whole).collect::<Vec<_>>(), BTreeSet::new());
     for call in &member.calls {
-        key.extend(call.filter.map(|filter| (filter, Field::row(Type::Bool))));
-        match &call.accumulation {
-            Accumulation::Sums(_) if call.is_final => return None,
-            Accumulation::Sums(tallies) => {
-                summed.extend(call.terms.iter().flat_map(|arg| tallies.iter().map(|tally| (*arg, *tally))))
-            }
-            Accumulation::Least(field) => key.push((call.terms[0], *field)),
-            Accumulation::Bag(fields) => key.extend(call.terms.iter().copied().zip(fields.iter().copied())),
+        if call.is_final {
+            return None;
         }
+        key.extend(call.filter.map(|filter| (filter, Coding::Values(Field::row(Type::Bool)))));
+        key.extend(&call.coded);
+        let tallies = call.accumulation.tallies();
+        summed.extend(call.terms.iter().flat_map(|arg| tallies.iter().map(|tally| (*arg, Summand::Tally(*tally)))));
     }
     if key
         .iter()
@@ -63,23 +60,21 @@ pub fn condense<'a>(
         return None;
     }
     let classes = selector.classes(chunk)?;
-    let dictionaries: Vec<_> = key.iter().map(|(term, field)| chunk.column(*term).dictionary(*field)).collect();
-    let digits = classes.iter().map(|(codes, radix)| (&codes[..], *radix));
     let rows: Vec<u32> = (0..chunk.len() as u32).collect();
-    let cells = grouper.group(&rows, digits.chain(dictionaries.iter().map(|dictionary| dictionary.digits())));
-    if cells.examples.len() * ROWS_A_CELL_MIN > rows.len() {
+    let key = Coded::new(&[Part { chunk, matcher: None, rows: &rows }], &key);
+    let cells = Groups::new(rows.len(), classes.iter().map(|(codes, radix)| (&codes[..], *radix)).chain(key.digits()));
+    if cells.len() * ROWS_A_CELL_MIN > rows.len() {
         return None;
     }
 
-    let grouped = Grouped { rows: &rows, groups: &cells.of_row, len: cells.examples.len() };
-    let mut counts = vec![0i64; grouped.len];
-    for (row, cell) in grouped.pairs() {
-        counts[cell] = counts[cell].checked_add(chunk.counts()[row])?;
+    let mut counts = vec![0i64; cells.len()];
+    for (cell, count) in cells.of_row.iter().zip(chunk.counts()) {
+        counts[*cell as usize] = counts[*cell as usize].checked_add(*count)?;
     }
-    let prepared = Prepared::default();
-    for (term, tally) in summed {
-        let of_rows = || Addends::new(chunk.column(term), tally, chunk.counts());
-        prepared.addends.get((term, tally), || of_rows().sum(grouped, chunk.counts()).into());
-    }
-    Some((chunk.narrowed(&cells.examples).with_counts(counts), prepared))
+    let weights = Weights::new(chunk.counts().to_vec());
+    let sum = |(term, summand)| {
+        let input = Input::new(chunk.column(term), summand, &rows);
+        ((term, summand), Addends::sum(&[input], &weights, &cells.of_row, cells.len()))
+    };
+    Some((chunk.narrowed(&cells.examples).with_counts(counts), summed.into_iter().map(sum).collect()))
 }

@@ -3,9 +3,13 @@
 //! A row's codes are the digits of one number, its slot. While there are few slots they are the groups, or index a
 //! table of them, and no row is hashed.
 
-use std::cell::Cell;
+use std::cell::{Cell, Ref};
+use std::hash::BuildHasher;
 
-use hashbrown::HashMap;
+use foldhash::fast::FixedState;
+use freshet_rows::varint;
+
+use crate::select::{Coding, Dictionary, Part, Term, gather};
 
 /// The table takes four bytes a slot, and only those that are used are touched.
 const SLOTS_MAX: u64 = 1 << 18;
@@ -21,92 +25,144 @@ thread_local! {
     static TABLE: Cell<Vec<u32>> = const { Cell::new(Vec::new()) };
 }
 
-/// Rows of a chunk, each in one of `len` groups.
-#[derive(Clone, Copy)]
-pub struct Grouped<'a> {
-    pub rows: &'a [u32],
-    pub groups: &'a [u32],
-    pub len: usize,
-}
+/// Some terms of a view's rows: for each term the rows' codes, and its dictionary.
+pub struct Coded<'a>(pub Vec<(Vec<u32>, Ref<'a, Dictionary>)>);
 
-impl Grouped<'_> {
-    #[inline]
-    pub fn pairs(self) -> impl Iterator<Item = (usize, usize)> {
-        self.rows.iter().zip(self.groups).map(|(row, group)| (*row as usize, *group as usize))
+impl<'a> Coded<'a> {
+    /// Adds the terms' values to their dictionaries. That must be done before any `Coded` holds one of those.
+    pub fn prepare(parts: &[Part], terms: &[(Term, Coding)]) {
+        for part in parts {
+            terms.iter().for_each(|(term, coding)| _ = part.chunk.codes(*term, *coding));
+        }
     }
 
-    /// The rows and groups of those that are kept.
-    pub fn filter(self, keep: impl Fn(usize) -> bool) -> (Vec<u32>, Vec<u32>) {
-        let (mut rows, mut groups) = (vec![0; self.rows.len()], vec![0; self.rows.len()]);
-        let mut kept = 0;
-        for (row, group) in self.pairs() {
-            (rows[kept], groups[kept]) = (row as u32, group as u32);
-            kept += usize::from(keep(row));
+    pub fn new(parts: &[Part<'a>], terms: &[(Term, Coding)]) -> Self {
+        let column = |&(term, coding): &(Term, Coding)| {
+            let mut codes = Vec::with_capacity(parts.iter().map(|part| part.rows.len()).sum());
+            for Part { chunk, rows, .. } in parts {
+                gather(chunk.codes(term, coding), chunk.column(term).positions(), rows, &mut codes);
+            }
+            (codes, parts[0].chunk.dictionary(term, coding))
+        };
+        Self(terms.iter().map(column).collect())
+    }
+
+    /// Each term's codes, and how many there may be.
+    pub fn digits(&self) -> impl Iterator<Item = (&[u32], usize)> {
+        self.0.iter().map(|(codes, dictionary)| (&codes[..], dictionary.len()))
+    }
+
+    /// The bytes of a row's first term.
+    pub fn first(&self, row: u32) -> &[u8] {
+        let (codes, dictionary) = &self.0[0];
+        dictionary.value(codes[row as usize])
+    }
+
+    /// Writes one row's values after their length.
+    #[inline]
+    pub fn write(&self, row: u32, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.push(0);
+        for (codes, dictionary) in &self.0 {
+            dictionary.write(codes[row as usize], out);
         }
-        rows.truncate(kept);
-        groups.truncate(kept);
-        (rows, groups)
+        varint::close_bytes(out, start);
     }
 }
 
 pub struct Groups {
-    /// For each row that was given.
     pub of_row: Vec<u32>,
     /// One row of each group. Any row, if the group has none.
     pub examples: Vec<u32>,
 }
 
-#[derive(Default)]
-pub struct Grouper {
-    hashed: HashMap<u64, u32>,
-}
+impl Groups {
+    /// Two of so many rows are in one group just if all their digits are equal. Each digit comes with its radix.
+    pub fn new<'a>(rows: usize, digits: impl Iterator<Item = (&'a [u32], usize)>) -> Self {
+        let (mut slots, mut bound) = (vec![0u64; rows], 1u64);
+        for (codes, radix) in digits.filter(|(_, radix)| *radix > 1) {
+            if bound.checked_mul(radix as u64).is_none() {
+                let groups = Self::hashed(&slots);
+                (bound, slots) = (groups.len() as u64, groups.of_row.into_iter().map(u64::from).collect());
+            }
+            add_digit(&mut slots, codes, bound);
+            bound *= radix as u64;
+        }
+        if bound == 1 {
+            Self { of_row: vec![0; rows], examples: vec![0] }
+        } else if bound > SLOTS_MAX {
+            Self::hashed(&slots)
+        } else if bound * ROWS_A_SLOT_MIN > rows as u64 {
+            Self::used(&slots, bound as usize)
+        } else {
+            let (mut of_row, mut examples) = (vec![0; rows], vec![0; bound as usize]);
+            for (row, (group, slot)) in of_row.iter_mut().zip(&slots).enumerate() {
+                (*group, examples[*slot as usize]) = (*slot as u32, row as u32);
+            }
+            Self { of_row, examples }
+        }
+    }
 
-impl Grouper {
-    /// Two rows are in one group just if all their digits are equal. Each has a value for every row of the chunk, and a radix.
-    pub fn group<'a>(&mut self, rows: &[u32], mut digits: impl Iterator<Item = (&'a [u32], usize)>) -> Groups {
-        let Some((first, radix)) = digits.next() else {
-            return Groups { of_row: vec![0; rows.len()], examples: vec![0] };
-        };
-        let mut slots: Vec<u32> = rows.iter().map(|row| first[*row as usize]).collect();
-        let mut bound = radix as u64;
-        for (codes, radix) in digits {
-            let (digits, radix) = (rows.iter().map(|row| codes[*row as usize]), radix as u64);
-            if bound * radix <= SLOTS_MAX {
-                slots.iter_mut().zip(digits).for_each(|(slot, digit)| *slot = *slot * radix as u32 + digit);
-                bound *= radix;
-                continue;
-            }
-            for (slot, digit) in slots.iter_mut().zip(digits) {
-                let next = self.hashed.len() as u32;
-                *slot = *self.hashed.entry(u64::from(*slot) << 32 | u64::from(digit)).or_insert(next);
-            }
-            bound = self.hashed.len() as u64;
-            self.hashed.clear();
-        }
-        if bound * ROWS_A_SLOT_MIN > rows.len() as u64 {
-            return Self::used(rows, slots, bound as usize);
-        }
-        let mut examples = vec![0; bound as usize];
-        slots.iter().zip(rows).for_each(|(slot, row)| examples[*slot as usize] = *row);
-        Groups { of_row: slots, examples }
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.examples.len()
+    }
+
+    pub fn digits(&self) -> (&[u32], usize) {
+        (&self.of_row, self.len())
     }
 
     /// Numbers just the slots that are used. It has no branch, as whether a slot is new could not be predicted.
-    fn used(rows: &[u32], mut slots: Vec<u32>, bound: usize) -> Groups {
+    fn used(slots: &[u64], bound: usize) -> Self {
         let mut table = TABLE.take();
         table.resize(table.len().max(bound), UNUSED);
-        let (mut firsts, mut len) = (vec![(0, 0); rows.len().min(bound) + 1], 0);
-        for (slot, row) in slots.iter_mut().zip(rows) {
+        let (mut of_row, mut examples, mut len) = (vec![0; slots.len()], vec![0; slots.len().min(bound) + 1], 0);
+        for (row, (own, slot)) in of_row.iter_mut().zip(slots).enumerate() {
             let group = &mut table[*slot as usize];
-            firsts[len as usize] = (*slot, *row);
+            examples[len as usize] = row as u32;
             *group = len.min(*group);
             len += u32::from(*group == len);
-            *slot = *group;
+            *own = *group;
         }
-        firsts.truncate(len as usize);
-        firsts.iter().for_each(|(slot, _)| table[*slot as usize] = UNUSED);
+        examples.truncate(len as usize);
+        for row in &examples {
+            table[slots[*row as usize] as usize] = UNUSED;
+        }
         TABLE.set(table);
-        Groups { of_row: slots, examples: firsts.iter().map(|(_, row)| *row).collect() }
+        Self { of_row, examples }
+    }
+
+    /// As [`Groups::used`], with a hash table. It branches only on collisions, which are few.
+    fn hashed(slots: &[u64]) -> Self {
+        let bits = slots.len().ilog2() + 3;
+        let mut table = vec![UNUSED; 1 << bits];
+        let (mut of_row, mut examples, mut len) = (vec![0; slots.len()], vec![0; slots.len() + 1], 0);
+        for (row, (own, slot)) in of_row.iter_mut().zip(slots).enumerate() {
+            examples[len as usize] = row as u32;
+            let mut at = home(*slot, bits);
+            // An unused place stands for the next group, whose example is this very row.
+            while slots[examples[len.min(table[at]) as usize] as usize] != *slot {
+                at = (at + 1) & (table.len() - 1);
+            }
+            *own = len.min(table[at]);
+            table[at] = *own;
+            len += u32::from(*own == len);
+        }
+        examples.truncate(len as usize);
+        Self { of_row, examples }
+    }
+}
+
+/// Where a probe for a number starts, in a table with two to the power of `bits` places.
+#[inline(always)]
+pub fn home(number: u64, bits: u32) -> usize {
+    (FixedState::default().hash_one(number).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - bits)) as usize
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2+bmi1+bmi2"))]
+fn add_digit(slots: &mut [u64], codes: &[u32], place: u64) {
+    for (slot, code) in slots.iter_mut().zip(codes) {
+        *slot += u64::from(*code) * place;
     }
 }
 
@@ -118,8 +174,7 @@ mod tests {
     fn small_worker_falls_behind_for_no_table_that_each_operator_keeps() {
         let codes = [7, 200_000, 7];
         let table_after_new_operator = || {
-            let groups = Grouper::default().group(&[0, 1, 2], [(&codes[..], 200_001)].into_iter());
-            assert_eq!(groups.of_row, [0, 1, 0]);
+            assert_eq!(Groups::new(3, [(&codes[..], 200_001)].into_iter()).of_row, [0, 1, 0]);
             let table = TABLE.take();
             let place = (table.as_ptr(), table.len());
             TABLE.set(table);
@@ -127,5 +182,12 @@ mod tests {
         };
         let first = table_after_new_operator();
         assert_eq!((table_after_new_operator(), first.1), (first, 200_001));
+    }
+
+    #[test]
+    fn digits_may_need_more_than_64_bits() {
+        let (first, same, last) = ([1, 2, 1, 1], [5; 4], [9, 9, 8, 9]);
+        let digits = [&first, &same, &same, &same, &same, &last].map(|codes| (&codes[..], 1 << 16));
+        assert_eq!(Groups::new(4, digits.into_iter()).of_row, [0, 1, 2, 0]);
     }
 }

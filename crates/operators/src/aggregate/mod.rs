@@ -4,12 +4,13 @@
 //! A record is the group's key, its number of rows, the [`vector`] of all its sums, and then for each other call what its
 //! [`Accumulation`] says. An aggregate without calls is a [`Distinct`], and has records of its own.
 
+mod addends;
 mod bags;
 mod blocks;
 mod cells;
 mod distinct;
-mod endings;
 mod exact;
+mod extremes;
 mod finish;
 mod group;
 mod grouping;
@@ -25,6 +26,7 @@ mod totals;
 mod values;
 mod vector;
 
+pub(crate) use addends::{Addends, Summand};
 pub use distinct::Distinct;
 use freshet_plan::{AggregateFunction, TotalsCall, Type};
 use freshet_rows::Field;

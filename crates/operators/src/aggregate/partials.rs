@@ -7,18 +7,14 @@ use freshet_rows::{Batch, Field};
 use freshet_scalar::can_fail;
 use indexmap::IndexMap;
 
-use super::grouping::Grouper;
-use super::pass::{Pass, Prepared};
-use super::values::Scratch;
+use super::pass::Pass;
 use super::vector::Slots;
 use super::{Accumulation, cells};
-use crate::select::{Selector, Term, Terms, Wants};
+use crate::select::{Chunk, Coding, Selector, Term, Terms, Wants};
 use crate::{Emit, OverBudget, Transform};
 
 pub struct Partials {
     cohorts: Vec<Cohort>,
-    grouper: Grouper,
-    scratch: Scratch,
 }
 
 /// Views that read the same chunks: one of the [`cells::families`], or all the others.
@@ -30,7 +26,7 @@ struct Cohort {
 }
 
 pub(super) struct Member {
-    pub group: Vec<(Term, Field)>,
+    pub group: Vec<(Term, Coding)>,
     pub calls: Vec<Call>,
     pub slots: Slots,
     /// As [`Partial::is_distinct`].
@@ -44,10 +40,13 @@ pub(super) struct Call {
     pub filter: Option<Term>,
     /// If it adds up `CASE WHEN test THEN 1 ELSE 0 END`, that test. It then has no terms.
     pub indicator: Option<Term>,
-    /// It is a `count(*)`, and no other call has its filter. The rows that pass need not be listed.
-    pub counts_alone: bool,
+    /// If it keeps values, its terms and how they are encoded.
+    pub coded: Vec<(Term, Coding)>,
+    /// Its filter is false, since another part of the aggregate feeds it.
+    pub takes_nothing: bool,
     pub skips_nulls: bool,
-    pub is_extreme: bool,
+    /// If it is a minimum or a maximum, the field in which the value that it wants is the least.
+    pub extreme: Option<Field>,
     /// Its argument is the sums of an [`AggregateFunction::Partial`].
     pub is_final: bool,
 }
@@ -60,7 +59,7 @@ impl Partials {
         let mut cohorts: Vec<Cohort> =
             families.into_iter().map(|family| Cohort::new(partials, family, true, concerns)).collect();
         cohorts.extend((!others.is_empty()).then(|| Cohort::new(partials, others, false, concerns)));
-        Self { cohorts, grouper: Grouper::default(), scratch: Scratch::default() }
+        Self { cohorts }
     }
 }
 
@@ -74,12 +73,12 @@ impl Cohort {
         let (mut terms, mut members, mut wants) = (Terms::default(), IndexMap::new(), Vec::new());
         for output in outputs {
             let Partial { filter, aggregate, append_only, is_distinct } = &partials[output as usize];
-            let group: Vec<_> = aggregate.group.iter().map(|expr| (terms.add(expr), Field::key(expr.ty))).collect();
-            let calls: Vec<_> = aggregate
-                .calls
-                .iter()
-                .map(|call| Call::new(call, &aggregate.calls, *append_only, is_family, &mut terms))
-                .collect();
+            let coding =
+                |at| if *is_distinct && at + 1 == aggregate.group.len() { Coding::Blocks } else { Coding::Values };
+            let group = aggregate.group.iter().enumerate();
+            let group: Vec<_> = group.map(|(at, expr)| (terms.add(expr), coding(at)(Field::key(expr.ty)))).collect();
+            let calls: Vec<_> =
+                aggregate.calls.iter().map(|call| Call::new(call, *append_only, is_family, &mut terms)).collect();
             let of_calls = calls.iter().flat_map(|call| call.terms.iter().chain(&call.filter).chain(&call.indicator));
             let terms = group.iter().map(|(term, _)| term).chain(of_calls).copied().collect();
             wants.push(Wants { output, filter, lenient: false, terms });
@@ -93,41 +92,58 @@ impl Cohort {
         Self { selector: Selector::new(&wants, &tests, terms, concerns), members, is_family }
     }
 
-    fn flush(&mut self, grouper: &mut Grouper, scratch: &mut Scratch, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let Some(batch) = self.selector.take() else { return Ok(()) };
-        let chunk = self.selector.chunk(&batch);
-        let is_family = self.is_family && self.selector.concerns_all(&chunk);
-        if is_family {
-            self.selector.prepare_classes(&chunk, out)?;
-            out.work(&self.members.keys().copied().collect::<Vec<_>>())?;
+    fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let batches = self.selector.take();
+        if batches.is_empty() {
+            return Ok(());
         }
-        let typical = self.members.values().next().filter(|_| is_family);
-        let condensed = typical.and_then(|member| cells::condense(&chunk, &self.selector, member, grouper));
-        let (chunk, prepared) = condensed.unwrap_or((chunk, Prepared::default()));
-        let matcher = self.selector.matcher(&chunk);
-        self.selector.select(&matcher, out, |outputs, narrowed, rows, out| {
-            let prepared = if narrowed.is_some() { &Prepared::default() } else { &prepared };
-            let matcher = narrowed.is_none().then_some(&matcher);
-            let mut pass = Pass { chunk: narrowed.unwrap_or(&chunk), matcher, grouper, scratch, prepared };
-            outputs.iter().try_for_each(|output| pass.member(&self.members[output], *output, rows, out))
-        })
+        let mut chunks: Vec<Chunk> = batches.iter().map(|batch| self.selector.chunk(batch)).collect();
+        let mut summed = None;
+        if let [chunk] = &mut chunks[..]
+            && self.is_family
+            && self.selector.concerns_all(chunk)
+        {
+            self.selector.prepare_classes(chunk, out)?;
+            out.work(&self.members.keys().copied().collect::<Vec<_>>())?;
+            if let Some((cells, sums)) = cells::condense(chunk, &self.selector, &self.members[0]) {
+                (*chunk, summed) = (cells, Some(sums));
+            }
+        }
+        self.selector.select(&chunks, out, |outputs, parts, out| {
+            let pass = |output| Pass { parts, summed: summed.as_ref(), output };
+            outputs.iter().try_for_each(|output| pass(*output).run(&self.members[output], out))
+        })?;
+        drop(chunks);
+        self.selector.release();
+        Ok(())
     }
 }
 
 impl Call {
-    fn new(call: &AggregateCall, all: &[AggregateCall], append_only: bool, is_family: bool, terms: &mut Terms) -> Self {
+    fn new(call: &AggregateCall, append_only: bool, is_family: bool, terms: &mut Terms) -> Self {
         assert!(!call.distinct, "the planner takes DISTINCT out of calls");
         let order = call.function.order();
         // A family adds up each of its arguments only once anyway.
         let indicator = indicated(call).filter(|_| !is_family);
         let arg = call.arg.as_ref().filter(|_| indicator.is_none());
+        let accumulation = Accumulation::of(&TotalsCall::of(call), append_only);
+        let fields = match &accumulation {
+            Accumulation::Sums(_) => &[],
+            Accumulation::Least(field) => std::slice::from_ref(field),
+            Accumulation::Bag(fields) => &fields[..],
+        };
+        let own: Vec<Term> = order.iter().map(|key| &key.expr).chain(arg).map(|expr| terms.add(expr)).collect();
         Self {
-            accumulation: Accumulation::of(&TotalsCall::of(call), append_only),
+            coded: own.iter().copied().zip(fields.iter().copied().map(Coding::Values)).collect(),
+            extreme: matches!(call.function, AggregateFunction::Min | AggregateFunction::Max).then(|| fields[0]),
+            accumulation,
             filter: call.filter.as_ref().map(|filter| terms.add(filter)),
-            terms: order.iter().map(|key| &key.expr).chain(arg).map(|expr| terms.add(expr)).collect(),
+            takes_nothing: call
+                .filter
+                .as_ref()
+                .is_some_and(|filter| filter.kind == ExprKind::Literal(Value::Bool(false))),
+            terms: own,
             indicator: indicator.map(|test| terms.add(test)),
-            counts_alone: call.arg.is_none() && all.iter().filter(|other| other.filter == call.filter).count() == 1,
-            is_extreme: matches!(call.function, AggregateFunction::Min | AggregateFunction::Max),
             is_final: matches!(call.function, AggregateFunction::Final { .. }),
             skips_nulls: !matches!(call.function, AggregateFunction::Nth { .. } | AggregateFunction::ArrayAgg { .. }),
         }
@@ -149,14 +165,15 @@ fn indicated(call: &AggregateCall) -> Option<&Expr> {
 impl Transform for Partials {
     fn push(&mut self, _input: usize, batch: &Batch, out: &mut dyn Emit) -> Result<(), OverBudget> {
         for cohort in &mut self.cohorts {
-            if cohort.selector.gather(batch) {
-                cohort.flush(&mut self.grouper, &mut self.scratch, out)?;
+            // Cells are formed of one chunk at a time.
+            if cohort.selector.gather(batch) || cohort.is_family && !cohort.selector.is_plain() {
+                cohort.flush(out)?;
             }
         }
         Ok(())
     }
 
     fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        self.cohorts.iter_mut().try_for_each(|cohort| cohort.flush(&mut self.grouper, &mut self.scratch, out))
+        self.cohorts.iter_mut().try_for_each(|cohort| cohort.flush(out))
     }
 }

@@ -1,25 +1,25 @@
-//! Turns one view's rows of a chunk into records.
+//! Turns one view's rows of all chunks into records, one for each group.
+//!
+//! The rows are numbered through, one chunk's after another's. All vectors here have an item for each of them.
 
-use std::borrow::Cow;
-use std::cell::OnceCell;
-use std::rc::Rc;
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, BinaryArray, UInt32Array};
-use arrow::buffer::{BooleanBuffer, OffsetBuffer};
-use arrow::compute::take;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Codec, Field, Rows, varint};
+use arrow::array::{Array, AsArray, BinaryArray};
+use arrow::buffer::OffsetBuffer;
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Field};
 
 use super::Accumulation;
-use super::blocks::{self, Blocks};
-use super::endings::{Endings, Packer};
+use super::addends::{Addends, Input, Summand, Weights};
+use super::blocks;
+use super::cells::Summed;
 use super::exact::Exact;
-use super::grouping::{Grouped, Grouper};
+use super::extremes::{self, Extremes};
+use super::grouping::{Coded, Groups};
 use super::partials::{Call, Member};
-use super::tallies::{Addends, Sums, Tally};
-use super::values::{Scratch, Values};
+use super::tallies::Tally;
+use super::values::Values;
 use super::vector::{Slots, Vector};
-use crate::select::{Chunk, Dictionary, Matcher, Memo, Term};
+use crate::select::{Column, Memo, OFFSET_BITS, Part, Term, gather};
 use crate::{Emit, Errors, OverBudget};
 
 /// Records are emitted when they take this much, even if they are few.
@@ -27,100 +27,86 @@ const BATCH_BYTES_MAX: usize = 1024 * 1024;
 
 /// One of a record's fields that is not a sum, for each group.
 enum Piece<'a> {
-    Least(Rows, Field),
-    /// A bag's values. For a minimum or maximum of numbers, also each row's ordinal, and a mask that reverses their order.
-    Bag(Values, Option<(&'a [i64], i64)>),
-    Packed(Packer),
+    Nothing,
+    LeastRanks(Vec<Option<i64>>, Field),
+    LeastValues(Values<'a>),
+    Extremes(Extremes),
+    Bag(Values<'a>),
 }
 
 /// The rows that a call takes, and how many of them each group has.
-struct Subset<'a> {
-    rows: Cow<'a, [u32]>,
-    groups: Vec<u32>,
-    len: usize,
-    sizes: Rc<Sums>,
+struct Subset {
+    /// The rows' counts, with zero for those that it does not take.
+    weights: Weights,
+    sizes: Addends,
 }
 
-impl Subset<'_> {
-    fn grouped(&self) -> Grouped<'_> {
-        Grouped { rows: &self.rows, groups: &self.groups, len: self.len }
-    }
-}
-
-/// The work on one chunk.
+/// The work for one view.
 pub struct Pass<'a> {
-    pub chunk: &'a Chunk<'a>,
-    /// The index of the chunk's filters. A chunk that was narrowed to one filter's rows has none.
-    pub matcher: Option<&'a Matcher<'a>>,
-    pub grouper: &'a mut Grouper,
-    pub scratch: &'a mut Scratch,
-    pub prepared: &'a Prepared,
-}
-
-/// What is computed from a chunk's columns once, for all views.
-#[derive(Default)]
-pub struct Prepared {
-    counts: OnceCell<Addends>,
-    pub addends: Memo<(Term, Tally), Addends>,
-    blocks: Memo<(Term, Field), Blocks>,
-    endings: Memo<(Term, Field), Option<Rc<Endings>>>,
+    pub parts: &'a [Part<'a>],
+    /// If the only part's rows are [cells](super::cells), their sums.
+    pub summed: Option<&'a Summed>,
+    pub output: u32,
 }
 
 impl<'a> Pass<'a> {
-    pub fn member(&mut self, member: &Member, output: u32, rows: &[u32], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        out.work(&[output])?;
-        let (chunk, counts) = (self.chunk, self.chunk.counts());
-        member.group.iter().for_each(|(term, _)| chunk.column(*term).report_failures(rows, counts, output, out));
-        let key: Vec<_> = member.group.iter().map(|(term, field)| chunk.column(*term).dictionary(*field)).collect();
+    pub fn run(&self, member: &Member, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        out.work(&[self.output])?;
+        let mut counts = Vec::with_capacity(self.parts.iter().map(|part| part.rows.len()).sum());
+        self.parts.iter().for_each(|part| gather(part.chunk.counts(), None, part.rows, &mut counts));
+        member.group.iter().for_each(|(term, _)| self.report_failures(*term, &counts, out));
         if member.is_distinct {
-            return self.distinct(member, &key, output, rows, out);
+            return self.distinct(member, &counts, out);
         }
-        let groups = self.grouper.group(rows, key.iter().map(|dictionary| dictionary.digits()));
-        let (all, filtered) = (self.subset(rows.into(), groups.of_row, groups.examples.len()), Memo::default());
-        let (mut pieces, mut sums) = (Vec::new(), Vec::with_capacity(member.slots.len()));
+        for call in member.calls.iter().filter(|call| !call.coded.is_empty() && !self.has_ranks(call)) {
+            Coded::prepare(self.parts, &call.coded);
+        }
+        let key = Coded::new(self.parts, &member.group);
+        let groups = Groups::new(counts.len(), key.digits());
+        let (all, filtered) = (self.subset(counts, &groups), Memo::default());
+        let (mut pieces, known, mut columns) = (Vec::new(), Memo::default(), Columns::new(&member.slots));
         for (call, slots) in member.calls.iter().zip(&member.slots.of_call) {
-            if let Some(filter) = call.filter.filter(|_| call.counts_alone) {
-                let passing = self.passing(filter, rows, output, out);
-                sums.push((slots[0], self.count_passing(&passing, all.grouped())));
+            if call.takes_nothing {
+                pieces.extend(slots.is_empty().then_some(Piece::Nothing));
                 continue;
             }
-            let subset =
-                call.filter.map(|filter| filtered.get(filter, || self.filter(filter, all.grouped(), output, out)));
-            let subset = subset.as_deref().unwrap_or(&all);
-            let grouped = subset.grouped();
-            call.terms.iter().for_each(|term| chunk.column(*term).report_failures(grouped.rows, counts, output, out));
-            match &call.accumulation {
-                Accumulation::Sums(tallies) if call.is_final => {
-                    let addends =
-                        Addends::of_partials(chunk.column(call.terms[0]), tallies.len(), grouped.rows, counts);
-                    sums.extend(
-                        slots.iter().zip(addends).map(|(slot, addends)| (*slot, Rc::new(addends.sum(grouped, counts)))),
-                    );
-                }
-                Accumulation::Sums(_) if let Some(test) = call.indicator => {
-                    let passing = self.passing(test, grouped.rows, output, out);
-                    sums.extend([(slots[0], subset.sizes.clone()), (slots[1], self.count_passing(&passing, grouped))]);
-                }
-                Accumulation::Sums(tallies) => {
-                    sums.extend(
-                        slots.iter().zip(*tallies).map(|(slot, tally)| (*slot, self.sums(call, *tally, subset))),
-                    );
-                }
-                Accumulation::Least(field) => pieces.push(self.least(call.terms[0], *field, grouped)),
-                Accumulation::Bag(fields) => pieces.push(self.bag(call, fields, grouped)),
+            let mut passing =
+                |test, of: &Subset| self.subset(self.passing(test, of.weights.of_row.clone(), out), &groups);
+            let subset = call.filter.map_or(&all, |filter| filtered.get((call.filter, None), || passing(filter, &all)));
+            if let Some(test) = call.indicator {
+                columns.add(slots[0], &subset.sizes);
+                columns.add(slots[1], &filtered.get((call.filter, Some(test)), || passing(test, subset)).sizes);
+                continue;
+            }
+            call.terms.iter().for_each(|term| self.report_failures(*term, &subset.weights.of_row, out));
+            let Accumulation::Sums(tallies) = call.accumulation else {
+                pieces.push(self.piece(call, &groups, &subset.weights));
+                continue;
+            };
+            for (position, (slot, tally)) in slots.iter().zip(tallies).enumerate() {
+                let summand = if call.is_final { Summand::Partial(position) } else { Summand::Tally(*tally) };
+                let sum = |arg: &Term| {
+                    known.get((*arg, summand, call.filter), || self.sum(call, summand, subset, &groups, out))
+                };
+                columns.add(*slot, call.terms.first().map(sum).and_then(Option::as_ref).unwrap_or(&subset.sizes));
             }
         }
-        let mut sums = Columns::new(&member.slots, &sums);
-        let mut records = Records::new(output, groups.examples.len());
+
+        let (mut records, mut scratch) = (Records::new(self.output, groups.len()), Default::default());
         for (group, row) in groups.examples.iter().enumerate() {
             let bytes = &mut records.bytes;
-            Dictionary::write_row(&key, *row, bytes);
+            key.write(*row, bytes);
             let key_end = bytes.len();
-            all.sizes.get(group).write(bytes);
-            sums.write(group, bytes);
-            pieces.iter_mut().for_each(|piece| self.write(piece, group, bytes));
+            match &all.sizes {
+                Addends::Small { integers, .. } => Exact::write_integer(integers[group].into(), bytes),
+                sizes => sizes.get(group).write(bytes),
+            }
+            columns.write(group, bytes);
+            for piece in &mut pieces {
+                piece.write(group, &mut scratch, bytes);
+            }
             // A record of zeros changes nothing. Its group has no rows here, or its changes cancel for this view.
-            if bytes[key_end..].iter().all(|byte| *byte == 0) {
+            if bytes[key_end] == 0 && bytes[key_end..].iter().all(|byte| *byte == 0) {
                 records.discard();
             } else {
                 records.close(out)?;
@@ -130,135 +116,145 @@ impl<'a> Pass<'a> {
     }
 
     /// Writes the records of a DISTINCT, one for each block.
-    fn distinct(
-        &mut self,
-        member: &Member,
-        key: &[Rc<Dictionary>],
-        output: u32,
-        rows: &[u32],
-        out: &mut dyn Emit,
-    ) -> Result<(), OverBudget> {
-        let (last, others) = key.split_last().expect("a DISTINCT has a column");
-        let blocks = self.prepared.blocks.get(member.group[others.len()], || Blocks::new(last));
-        let digits = others.iter().map(|dictionary| dictionary.digits()).chain([(&blocks.codes[..], blocks.len)]);
-        let groups = self.grouper.group(rows, digits);
-        let mut records = Records::new(output, groups.examples.len());
-        let grouped = Grouped { rows, groups: &groups.of_row, len: groups.examples.len() };
-        blocks.net(grouped, self.chunk.counts(), |group, changes| {
-            Dictionary::write_row(key, groups.examples[group], &mut records.bytes);
-            let (stem, last, _) = blocks::split(&records.bytes);
-            let at = stem.len();
-            records.bytes[at] = last;
+    fn distinct(&self, member: &Member, counts: &[i64], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let mut key = Coded::new(self.parts, &member.group);
+        let (last, _) = key.0.last_mut().expect("a DISTINCT has a column");
+        let mut offsets = vec![0; last.len()];
+        for (code, offset) in last.iter_mut().zip(&mut offsets) {
+            (*offset, *code) = ((*code % (1 << OFFSET_BITS)) as u8, *code >> OFFSET_BITS);
+        }
+        let groups = Groups::new(counts.len(), key.digits());
+        let mut records = Records::new(self.output, groups.len());
+        blocks::net(&groups, &offsets, counts, |group, changes| {
+            key.write(groups.examples[group], &mut records.bytes);
             changes.write(&mut records.bytes);
             records.close(out)
         })?;
         records.emit(out)
     }
 
-    fn subset<'r>(&self, rows: Cow<'r, [u32]>, groups: Vec<u32>, len: usize) -> Subset<'r> {
-        let counts = self.chunk.counts();
-        let sizes = Rc::new(self.counts().sum(Grouped { rows: &rows, groups: &groups, len }, counts));
-        Subset { rows, groups, len, sizes }
+    fn subset(&self, weights: Vec<i64>, groups: &Groups) -> Subset {
+        let (weights, ones) =
+            (Weights::new(weights), Input { addends: &Addends::Ones, positions: None, rows: &groups.of_row });
+        Subset { sizes: Addends::sum(&[ones], &weights, &groups.of_row, groups.len()), weights }
     }
 
-    /// The rows that pass a call's filter.
-    fn filter(&self, filter: Term, all: Grouped, output: u32, errors: &mut dyn Errors) -> Subset<'static> {
-        let passing = self.passing(filter, all.rows, output, errors);
-        let (rows, groups) = all.filter(|row| passing.value(row));
-        self.subset(rows.into(), groups, all.len)
-    }
-
-    /// Which of the chunk's rows pass a test. Its errors are reported for the given rows.
-    fn passing(&self, test: Term, rows: &[u32], output: u32, errors: &mut dyn Errors) -> BooleanBuffer {
-        self.matcher.and_then(|matcher| matcher.passing(test)).unwrap_or_else(|| {
-            let column = self.chunk.column(test);
-            column.report_failures(rows, self.chunk.counts(), output, errors);
-            let truth = column.array().as_boolean();
-            truth.nulls().map_or_else(|| truth.values().clone(), |nulls| truth.values() & nulls.inner())
-        })
-    }
-
-    fn count_passing(&self, passing: &BooleanBuffer, grouped: Grouped) -> Rc<Sums> {
-        let Addends::Small(counts) = self.counts() else {
-            let (rows, groups) = grouped.filter(|row| passing.value(row));
-            return self.subset(rows.into(), groups, grouped.len).sizes;
-        };
-        let mut sizes = vec![0; grouped.len];
-        grouped.pairs().for_each(|(row, group)| sizes[group] += counts[row] * i64::from(passing.value(row)));
-        Rc::new(Sums::Small(sizes))
-    }
-
-    fn counts(&self) -> &Addends {
-        self.prepared.counts.get_or_init(|| Addends::narrow(self.chunk.counts().to_vec(), 0))
-    }
-
-    fn sums(&self, call: &Call, tally: Tally, subset: &Subset) -> Rc<Sums> {
-        if subset.rows.is_empty() {
-            return Rc::new(Sums::Zeros);
+    /// Makes the weights zero of the rows that do not pass a test, and reports its errors.
+    fn passing(&self, test: Term, mut weights: Vec<i64>, errors: &mut dyn Errors) -> Vec<i64> {
+        let mut rest = &mut weights[..];
+        for Part { chunk, matcher, rows } in self.parts {
+            let passing = matcher.and_then(|matcher| matcher.passing(test)).unwrap_or_else(|| {
+                let column = chunk.column(test);
+                column.report_failures(rows, chunk.counts(), self.output, errors);
+                let truth = column.array().as_boolean();
+                truth.nulls().map_or_else(|| truth.values().clone(), |nulls| truth.values() & nulls.inner())
+            });
+            let (bits, first) = (passing.values(), passing.offset());
+            for (weight, row) in rest.split_off_mut(..rows.len()).expect("a weight for each row").iter_mut().zip(*rows)
+            {
+                let bit = first + *row as usize;
+                *weight &= -i64::from(bits[bit / 8] >> (bit % 8) & 1);
+            }
         }
-        let counts = self.chunk.counts();
-        let prepare =
-            |&arg| self.prepared.addends.get((arg, tally), || Addends::new(self.chunk.column(arg), tally, counts));
-        match call.terms.first().map(prepare).as_deref() {
-            None | Some(Addends::Counts) => subset.sizes.clone(),
-            Some(addends) => Rc::new(addends.sum(subset.grouped(), counts)),
+        weights
+    }
+
+    /// Reports a term's errors in the rows whose weight is not zero.
+    fn report_failures(&self, term: Term, mut weights: &[i64], errors: &mut dyn Errors) {
+        for Part { chunk, rows, .. } in self.parts {
+            let (column, weights) =
+                (chunk.column(term), weights.split_off(..rows.len()).expect("a weight for each row"));
+            if column.fails() {
+                let taken = rows.iter().zip(weights).filter(|(_, weight)| **weight != 0).map(|(row, _)| *row);
+                column.report_failures(&taken.collect::<Vec<_>>(), chunk.counts(), self.output, errors);
+            }
         }
     }
 
-    fn least(&self, arg: Term, field: Field, grouped: Grouped) -> Piece<'a> {
-        fn by<K: Ord + Copy>(array: &dyn Array, grouped: Grouped, key: impl Fn(usize) -> K) -> UInt32Array {
-            let nulls = array.nulls();
-            let mut least: Vec<Option<(K, u32)>> = vec![None; grouped.len];
-            for (row, group) in grouped.pairs().filter(|(row, _)| nulls.is_none_or(|nulls| nulls.is_valid(*row))) {
-                if least[group].is_none_or(|(least, _)| key(row) < least) {
-                    least[group] = Some((key(row), row as u32));
+    /// Each group's sum of a call's argument. `None` if those are the subset's sizes.
+    fn sum(
+        &self,
+        call: &Call,
+        summand: Summand,
+        subset: &Subset,
+        groups: &Groups,
+        errors: &mut dyn Errors,
+    ) -> Option<Addends> {
+        if let Some(summed) = self.summed {
+            // A cell's sums have its rows' counts in them already.
+            let mut once = vec![1; groups.of_row.len()];
+            if let Some(filter) = call.filter {
+                once = self.passing(filter, once, errors);
+            }
+            let input =
+                Input { addends: &summed[&(call.terms[0], summand)], positions: None, rows: self.parts[0].rows };
+            return Some(Addends::sum(&[input], &Weights::new(once), &groups.of_row, groups.len()));
+        }
+        let inputs = self.parts.iter().map(|part| Input::new(part.chunk.column(call.terms[0]), summand, part.rows));
+        let inputs: Vec<Input> = inputs.collect();
+        let are_ones = inputs.iter().all(|input| matches!(input.addends, Addends::Ones));
+        (!are_ones).then(|| Addends::sum(&inputs, &subset.weights, &groups.of_row, groups.len()))
+    }
+
+    fn has_ranks(&self, call: &Call) -> bool {
+        call.extreme.is_some() && self.columns(call.terms[0]).all(|(column, _)| column.values.ordinals().is_some())
+    }
+
+    /// A term's column in each part, with the part's rows.
+    fn columns(&self, term: Term) -> impl Iterator<Item = (&'a Column, &'a [u32])> {
+        self.parts.iter().map(move |part| (part.chunk.column(term), part.rows))
+    }
+
+    fn piece(&self, call: &Call, groups: &Groups, weights: &Weights) -> Piece<'a> {
+        let (arg, mut weights) = (call.terms[call.terms.len() - 1], &weights.of_row[..]);
+        let mut present = Vec::new();
+        if call.skips_nulls && self.columns(arg).any(|(column, _)| column.values.array.null_count() > 0) {
+            for (column, rows) in self.columns(arg) {
+                match Input::new(column, Summand::Tally(Tally::Values), rows).addends {
+                    Addends::Small { integers, .. } => gather(integers, column.positions(), rows, &mut present),
+                    _ => present.resize(present.len() + rows.len(), 1),
                 }
             }
-            least.into_iter().map(|least| Some(least?.1)).collect()
+            for (present, weight) in present.iter_mut().zip(weights) {
+                *present = -*present & weight;
+            }
+            weights = &present;
         }
-        let column = self.chunk.column(arg);
-        let flip = -i64::from(field.descending);
-        let rows = if let Some(ordinals) = column.ordinals() {
-            by(column.array(), grouped, |row| ordinals[row] ^ flip)
-        } else {
-            let encoded = column.encoded(field);
-            by(column.array(), grouped, |row| encoded.get(row))
+        let only_adds = matches!(call.accumulation, Accumulation::Least(_));
+        let Some(field) = call.extreme.filter(|_| self.has_ranks(call)) else {
+            let values = Values::new(groups, Coded::new(self.parts, &call.coded), weights);
+            return if only_adds { Piece::LeastValues(values) } else { Piece::Bag(values) };
         };
-        let least = take(column.array(), &rows, None).expect("no more rows than it had");
-        Piece::Least(Codec::new([field]).encode(&[least], rows.len()), field)
-    }
-
-    fn bag(&mut self, call: &Call, fields: &[Field], grouped: Grouped) -> Piece<'a> {
-        let columns = call.terms.iter().map(|term| self.chunk.column(*term));
-        let arg = columns.clone().next_back().expect("a bag has an argument");
-        let nulls = arg.array().nulls().filter(|nulls| call.skips_nulls && nulls.null_count() > 0);
-        let present = nulls.map(|nulls| grouped.filter(|row| nulls.is_valid(row)));
-        let grouped = present.as_ref().map_or(grouped, |(rows, groups)| Grouped { rows, groups, ..grouped });
-        if call.is_extreme {
-            let (field, counts) = (fields[0], self.chunk.counts());
-            let prepare = || Endings::new(arg, field, counts).map(Rc::new);
-            if let Some(endings) = &*self.prepared.endings.get((call.terms[0], field), prepare) {
-                return Piece::Packed(Packer::new(grouped, endings.clone(), counts));
+        let mut ranks = Vec::with_capacity(weights.len());
+        for (column, rows) in self.columns(arg) {
+            gather(column.values.ordinals().expect("it has ranks"), column.positions(), rows, &mut ranks);
+        }
+        if field.descending {
+            for rank in &mut ranks {
+                *rank = !*rank;
             }
         }
-        let dictionaries = columns.zip(fields).map(|(column, field)| column.dictionary(*field)).collect();
-        let order =
-            arg.ordinals().filter(|_| call.is_extreme).map(|ordinals| (ordinals, -i64::from(fields[0].descending)));
-        Piece::Bag(Values::new(grouped, dictionaries, self.chunk.counts(), self.grouper), order)
+        if only_adds {
+            Piece::LeastRanks(extremes::least(groups, &ranks, weights), field)
+        } else {
+            Piece::Extremes(Extremes::new(groups, field, &ranks, weights))
+        }
     }
+}
 
-    /// Writes one group's part of a piece. If there is no value or no change, that is one zero byte.
+impl Piece<'_> {
+    /// Writes one group's part. If there is no value or no change, that is one zero byte.
     #[inline]
-    fn write(&mut self, piece: &mut Piece, group: usize, out: &mut Vec<u8>) {
-        match piece {
-            Piece::Least(least, field) => {
-                varint::put_bytes(out, Some(least.get(group)).filter(|least| !field.is_null(least)).unwrap_or_default())
-            }
-            Piece::Bag(values, order) => {
-                let rank = order.map(|(ordinals, flip)| move |row: u32| ordinals[row as usize] ^ flip);
-                values.write(group, rank, self.scratch, out);
-            }
-            Piece::Packed(packer) => packer.write(group, [&mut self.scratch.changes, &mut self.scratch.page], out),
+    fn write(&mut self, group: usize, scratch: &mut [Vec<u8>; 2], out: &mut Vec<u8>) {
+        match self {
+            Self::Nothing => out.push(0),
+            Self::LeastRanks(least, field) => match least[group] {
+                Some(rank) => extremes::write_value(*field, rank, out),
+                None => out.push(0),
+            },
+            Self::LeastValues(values) => values.write_least(group, out),
+            Self::Extremes(extremes) => extremes.write(group, scratch, out),
+            Self::Bag(values) => values.write(group, &mut scratch[0], out),
         }
     }
 }
@@ -267,27 +263,29 @@ impl<'a> Pass<'a> {
 struct Columns<'a> {
     slots: &'a Slots,
     small: Vec<(usize, &'a [i64])>,
-    large: Vec<(usize, &'a Sums)>,
+    large: Vec<(usize, &'a Addends)>,
     vector: Vector,
 }
 
 impl<'a> Columns<'a> {
-    fn new(slots: &'a Slots, sums: &'a [(usize, Rc<Sums>)]) -> Self {
-        let (mut small, mut large) = (Vec::with_capacity(sums.len()), Vec::new());
-        for (slot, sums) in sums {
-            match &**sums {
-                Sums::Zeros => {}
-                Sums::Small(sums) => small.push((*slot, &sums[..])),
-                sums => large.push((*slot, sums)),
-            }
+    fn new(slots: &'a Slots) -> Self {
+        Self { slots, small: Vec::with_capacity(slots.len()), large: Vec::new(), vector: Vector::default() }
+    }
+
+    fn add(&mut self, slot: usize, sums: &'a Addends) {
+        match sums {
+            Addends::Zeros => {}
+            Addends::Small { integers, .. } => self.small.push((slot, integers)),
+            sums => self.large.push((slot, sums)),
         }
-        Self { slots, small, large, vector: Vector::default() }
     }
 
     #[inline]
     fn write(&mut self, group: usize, out: &mut Vec<u8>) {
         self.vector.reset(self.slots);
-        self.small.iter().for_each(|(slot, sums)| self.vector.integers[*slot] = sums[group]);
+        for (slot, sums) in &self.small {
+            self.vector.integers[*slot] = sums[group];
+        }
         for (slot, sums) in &self.large {
             let sum: Exact = sums.get(group);
             if !sum.is_zero() {

@@ -1,140 +1,67 @@
-//! What a chunk changes in the bags of one call: each group's distinct values, with their net counts.
-
-use std::rc::Rc;
+//! What some rows change in the bags of one call: each group's distinct values, with their net counts.
 
 use freshet_rows::varint;
 
-use super::grouping::{Grouped, Grouper};
-use crate::heap::SPARE_VALUES;
-use crate::heap::page::write_listed;
-use crate::select::{Dictionary, sort_by_bucket};
+use super::grouping::{Coded, Groups};
+use crate::counts;
+use crate::select::sort_by_bucket;
 
-/// Fewer values are not worth a page of their own.
-const PAGE_VALUES_MIN: usize = 48;
-const PAGE_VALUES_MAX: usize = 512;
+/// Columns can share their values, so the records may be far larger than the input. Beyond this size a supervisor is asked.
+const UNSUPERVISED_BYTES_MAX: usize = 64 << 20;
 
-#[derive(Clone, Copy, Default)]
-struct Entry {
-    /// One that has the value.
-    row: u32,
-    code: u32,
-    count: i64,
-}
-
-/// Reused from one call to the next.
-#[derive(Default)]
-pub struct Scratch {
-    /// For each code, where it was last entered. That may have been for another group or call.
-    positions: Vec<u32>,
-    entries: Vec<Entry>,
-    pub changes: Vec<u8>,
-    pub page: Vec<u8>,
-}
-
-pub struct Values {
-    dictionaries: Vec<Rc<Dictionary>>,
-    /// In the order of the groups. A value may come several times.
-    sorted: Vec<Entry>,
+pub struct Values<'a> {
+    fields: Coded<'a>,
+    /// For each distinct pair of a group and a value, a row that has it and its count. They are in the order of the groups.
+    entries: Vec<(u32, i64)>,
     starts: Vec<u32>,
-    codes: usize,
 }
 
-impl Values {
-    pub fn new(grouped: Grouped, dictionaries: Vec<Rc<Dictionary>>, counts: &[i64], grouper: &mut Grouper) -> Self {
-        if let [only] = &dictionaries[..]
-            && grouped.len * only.values.len() <= 2 * grouped.rows.len()
-        {
-            return Self::tabulated(grouped, dictionaries, counts);
+impl<'a> Values<'a> {
+    pub fn new(groups: &Groups, fields: Coded<'a>, weights: &[i64]) -> Self {
+        let pairs = Groups::new(weights.len(), [groups.digits()].into_iter().chain(fields.digits()));
+        let mut sums = vec![0; pairs.len()];
+        for (pair, weight) in pairs.of_row.iter().zip(weights) {
+            sums[*pair as usize] = counts::add(sums[*pair as usize], *weight);
         }
-        let (order, starts) = sort_by_bucket(grouped.groups, grouped.len);
-        let rows = order.iter().map(|position| grouped.rows[*position as usize]);
-        let entry = |row: u32, code| Entry { row, code, count: counts[row as usize] };
-        let (sorted, codes) = if let [only] = &dictionaries[..] {
-            (rows.map(|row| entry(row, only.codes[row as usize])).collect(), only.values.len())
-        } else {
-            let values = grouper.group(grouped.rows, dictionaries.iter().map(|dictionary| dictionary.digits()));
-            (rows.zip(&order).map(|(row, at)| entry(row, values.of_row[*at as usize])).collect(), values.examples.len())
-        };
-        Self { dictionaries, sorted, starts, codes }
+        let changed: Vec<(u32, i64)> = pairs.examples.into_iter().zip(sums).filter(|(_, sum)| *sum != 0).collect();
+        let group_of: Vec<u32> = changed.iter().map(|(row, _)| groups.of_row[*row as usize]).collect();
+        let (order, starts) = sort_by_bucket(&group_of, groups.len());
+        Self { fields, entries: order.iter().map(|at| changed[*at as usize]).collect(), starts }
     }
 
-    /// With few groups and few values, counting each pair in a table is quicker than sorting the rows.
-    fn tabulated(grouped: Grouped, dictionaries: Vec<Rc<Dictionary>>, counts: &[i64]) -> Self {
-        let (codes, examples) = (&dictionaries[0].codes, dictionaries[0].examples());
-        let mut table = vec![0; grouped.len * examples.len()];
-        grouped.pairs().for_each(|(row, group)| table[group * examples.len() + codes[row] as usize] += counts[row]);
-        let (mut sorted, mut starts) = (Vec::new(), vec![0]);
-        for counts in table.chunks(examples.len()) {
-            let entries = counts.iter().zip(examples).zip(0..).map(|((&count, &row), code)| Entry { row, code, count });
-            sorted.extend(entries.filter(|entry| entry.count != 0));
-            starts.push(sorted.len() as u32);
-        }
-        Self { codes: examples.len(), dictionaries, sorted, starts }
+    fn of(&self, group: usize) -> &[(u32, i64)] {
+        &self.entries[self.starts[group] as usize..self.starts[group + 1] as usize]
     }
 
-    /// Writes nothing, or a group's changes and then pages of a heap with the rest of them.
-    ///
-    /// There are pages only if there is a `rank`, which orders rows as their values' bytes are. The receiver files
-    /// them unread, so most values are touched only here.
-    pub fn write(&self, group: usize, rank: Option<impl Fn(u32) -> i64>, scratch: &mut Scratch, out: &mut Vec<u8>) {
-        if self.starts[group] == self.starts[group + 1] {
-            return out.push(0);
-        }
-        self.net(group, scratch);
-        let Scratch { entries, changes, page, .. } = scratch;
-        if entries.is_empty() {
-            return out.push(0);
-        }
-        let rank = rank.filter(|_| entries.len() >= PAGE_VALUES_MIN);
-        let paged_from = rank.as_ref().map_or(entries.len(), |rank| {
-            entries.select_nth_unstable_by_key(SPARE_VALUES, |entry| rank(entry.row));
-            SPARE_VALUES
-        });
+    /// Writes the least of a group's values, which have one field, or no bytes.
+    pub fn write_least(&self, group: usize, out: &mut Vec<u8>) {
+        let values = self.of(group).iter().map(|(row, _)| self.fields.first(*row));
+        varint::put_bytes(out, values.min().unwrap_or_default());
+    }
+
+    /// Writes no bytes, or a group's [`freshet_rows::Changes`] after their length.
+    pub fn write(&self, group: usize, changes: &mut Vec<u8>, out: &mut Vec<u8>) {
         changes.clear();
-        page.clear();
-        self.write_entries(&entries[..paged_from], page);
-        varint::put_bytes(changes, page);
-        for entries in entries[paged_from..].chunks(PAGE_VALUES_MAX) {
-            let least = entries.iter().min_by_key(|entry| rank.as_ref().map(|rank| rank(entry.row))).expect("a chunk");
-            write_listed(self.dictionaries[0].value(least.row), page, |page| self.write_entries(entries, page));
-            varint::put_bytes(changes, page);
-        }
-        varint::put_bytes(out, changes);
-    }
-
-    fn net(&self, group: usize, Scratch { positions, entries, .. }: &mut Scratch) {
-        let rows = &self.sorted[self.starts[group] as usize..self.starts[group + 1] as usize];
-        positions.resize(positions.len().max(self.codes), 0);
-        entries.clear();
-        for &Entry { row, code, count } in rows {
-            let position = &mut positions[code as usize];
-            match entries.get_mut(*position as usize).filter(|entry| entry.code == code) {
-                Some(entry) => entry.count += count,
-                None => {
-                    *position = entries.len() as u32;
-                    entries.push(Entry { row, code, count });
-                }
+        for (row, count) in self.of(group) {
+            if changes.len() > UNSUPERVISED_BYTES_MAX {
+                freshet_limits::interruption_point();
             }
+            self.fields.write(*row, changes);
+            varint::put_signed(changes, *count);
         }
-        entries.retain(|entry| entry.count != 0);
+        write_bag(changes, &[], out);
     }
+}
 
-    /// As [`freshet_rows::Changes`].
-    #[inline]
-    fn write_entries(&self, entries: &[Entry], out: &mut Vec<u8>) {
-        const UNSUPERVISED_BYTES_MAX: usize = 64 << 20;
-        for entry in entries {
-            match &self.dictionaries[..] {
-                [only] => only.write(entry.code, out),
-                several => {
-                    // Columns can share their values, so the rows may be far larger than the input.
-                    if out.len() > UNSUPERVISED_BYTES_MAX {
-                        freshet_limits::interruption_point();
-                    }
-                    Dictionary::write_row(several, entry.row, out)
-                }
-            }
-            varint::put_signed(out, entry.count);
-        }
+/// Writes a bag's part of a record: changes, and pages of a heap with more of them, which the receiver files unread.
+#[inline]
+pub fn write_bag(changes: &[u8], pages: &[u8], out: &mut Vec<u8>) {
+    if changes.is_empty() && pages.is_empty() {
+        return out.push(0);
+    }
+    varint::put(out, (varint::len(changes.len() as u64) + changes.len() + pages.len()) as u64);
+    varint::put_bytes(out, changes);
+    if !pages.is_empty() {
+        out.extend_from_slice(pages);
     }
 }

@@ -131,14 +131,6 @@ impl Stem {
         value.iter().skip(self.bytes.len()).fold(0, |ending, byte| ending << 8 | u64::from(*byte))
     }
 
-    /// Adds one change to [`Changes`].
-    #[inline]
-    pub fn write_entry(&self, ending: u64, count: i64, out: &mut Vec<u8>) {
-        varint::put(out, (self.bytes.len() + self.width) as u64);
-        self.write_value(ending, out);
-        varint::put_signed(out, count);
-    }
-
     /// Cuts values that each have a count of `sign` into packed pages, and adds each to `out` after its length.
     pub fn write_packed(&self, endings: &[u64], sign: i8, out: &mut Vec<u8>) {
         let (len, shift) = (self.bytes.len() + self.width, 64 - 8 * self.width);

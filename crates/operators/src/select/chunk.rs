@@ -1,24 +1,27 @@
 //! Rows, and all that any view has had computed from them so far.
 
-use std::cell::{OnceCell, RefCell};
-use std::ops::Range;
-use std::rc::Rc;
+use std::cell::{Cell, OnceCell, Ref, RefCell};
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::take;
-use arrow::datatypes::*;
+use arrow::datatypes::UInt32Type;
 use freshet_plan::{Expr, ExprKind, Function};
-use freshet_rows::{Batch, Codec, Field, Rows};
-use freshet_scalar::{Program, RowFailure};
+use freshet_rows::Batch;
+use freshet_scalar::Program;
 use indexmap::IndexSet;
 
-use super::Dictionary;
-use crate::Errors;
+use super::{Coding, Column, Dictionary, Evaluated, Memo};
+
+/// A kernel keeps a column's dictionary from one epoch to the next if it has no more values than this.
+const LASTING_VALUES_MAX: usize = 1024;
+/// No budget counts what a term keeps between stages, so that is at most this large, with its inputs.
+const LASTING_BYTES_MAX: usize = 128 * 1024;
 
 /// One of the distinct expressions that a node evaluates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Term(usize);
+pub struct Term(pub(super) usize);
 
 #[derive(Default)]
 pub struct Terms(IndexSet<Expr>);
@@ -39,6 +42,9 @@ impl Terms {
                 program: Program::compile_remapped(expr, &|column| columns.range(..column).count()),
                 inputs,
                 split,
+                last: RefCell::default(),
+                dictionaries: Memo::default(),
+                codes_max: Cell::default(),
             }
         };
         let compiled = self.0.iter().zip(splits.into_iter().chain(std::iter::repeat(None))).map(compile).collect();
@@ -62,10 +68,51 @@ pub(super) struct Compiled {
     inputs: Vec<usize>,
     /// A quicker way to the same result if neither side fails: each side by itself, and then their comparison.
     split: Option<(Program, [Term; 2])>,
+    /// The last small dictionaries that it was evaluated for, and the results.
+    last: RefCell<Option<(Vec<ArrayRef>, Arc<Evaluated>)>>,
+    dictionaries: Memo<Coding, RefCell<Dictionary>>,
+    /// The [size](Dictionary::size) of the largest of those.
+    codes_max: Cell<usize>,
+}
+
+impl Compiled {
+    /// Frees the term's dictionaries, unless they have little more than the values that the next chunk will probably have too.
+    pub(super) fn release(&mut self) {
+        let last = self.last.get_mut();
+        if self.codes_max.get() > last.as_ref().map_or(0, |(_, values)| 2 * values.array.len()) {
+            (*last, self.dictionaries, self.codes_max) = Default::default();
+        }
+    }
+
+    /// The results for the values of some dictionaries, unless they fail or are not worth computing for so few rows.
+    fn for_dictionaries(&self, inputs: Vec<ArrayRef>, rows: usize) -> Option<Arc<Evaluated>> {
+        let (mut last, len) = (self.last.borrow_mut(), inputs[0].len());
+        if let Some((known, values)) = &*last
+            && known.iter().zip(&inputs).all(|(known, input)| Arc::ptr_eq(known, input))
+        {
+            return Some(values.clone());
+        }
+        if len > rows.max(LASTING_VALUES_MAX) {
+            return None;
+        }
+        let values = Some(Evaluated::new(self.program.evaluate(&inputs, len))).filter(|values| !values.fails())?;
+        let bytes: usize = inputs.iter().chain([&values.array]).map(|array| array.get_buffer_memory_size()).sum();
+        if len <= LASTING_VALUES_MAX && bytes <= LASTING_BYTES_MAX {
+            *last = Some((inputs, values.clone()));
+        }
+        Some(values)
+    }
+}
+
+/// A node's terms, ready to be evaluated.
+pub(super) struct CompiledTerms {
+    pub terms: Vec<Compiled>,
+    /// Those whose dictionaries have grown since they were last released.
+    pub grown: RefCell<Vec<Term>>,
 }
 
 pub struct Chunk<'a> {
-    terms: &'a [Compiled],
+    terms: &'a CompiledTerms,
     pub(super) inputs: &'a [ArrayRef],
     /// The rows of the inputs that it has, unless it has all.
     rows: Option<UInt32Array>,
@@ -74,15 +121,15 @@ pub struct Chunk<'a> {
 }
 
 impl<'a> Chunk<'a> {
-    pub(super) fn new(batch: &'a Batch, terms: &'a [Compiled]) -> Self {
-        let columns = terms.iter().map(|_| OnceCell::new()).collect();
+    pub(super) fn new(batch: &'a Batch, terms: &'a CompiledTerms) -> Self {
+        let columns = terms.terms.iter().map(|_| OnceCell::new()).collect();
         Self { terms, inputs: &batch.columns, rows: None, counts: batch.counts.clone(), columns }
     }
 
     /// Some rows of a whole chunk, for which nothing is computed yet.
     pub fn narrowed(&self, rows: &[u32]) -> Self {
         let counts = rows.iter().map(|row| self.counts[*row as usize]).collect();
-        let columns = self.terms.iter().map(|_| OnceCell::new()).collect();
+        let columns = self.columns.iter().map(|_| OnceCell::new()).collect();
         Self { rows: Some(rows.to_vec().into()), counts, columns, ..*self }
     }
 
@@ -103,32 +150,53 @@ impl<'a> Chunk<'a> {
         &self.counts
     }
 
+    #[inline]
     pub fn column(&self, term: Term) -> &Column {
-        self.columns[term.0].get_or_init(|| Box::new(self.evaluate(&self.terms[term.0])))
+        self.columns[term.0].get_or_init(|| Box::new(self.evaluate(&self.terms.terms[term.0])))
     }
 
-    fn evaluate(&self, Compiled { program, inputs, split }: &Compiled) -> Column {
+    /// The code of each of a column's [values](Column::values) in the term's [dictionary](Chunk::dictionary).
+    pub fn codes(&self, term: Term, coding: Coding) -> &[u32] {
+        let (values, compiled) = (&self.column(term).values, &self.terms.terms[term.0]);
+        let encode = || {
+            let mut dictionary = compiled.dictionaries.get(coding, RefCell::default).borrow_mut();
+            let codes = dictionary.encode(values, coding);
+            compiled.codes_max.update(|most| most.max(dictionary.size()));
+            self.terms.grown.borrow_mut().push(term);
+            codes
+        };
+        values.codes.get(coding, encode).as_slice()
+    }
+
+    /// All chunks of a node share it. None of them can compute new [`Chunk::codes`] of the term while it is held.
+    pub fn dictionary(&self, term: Term, coding: Coding) -> Ref<'a, Dictionary> {
+        self.terms.terms[term.0].dictionaries.get(coding, RefCell::default).borrow()
+    }
+
+    fn evaluate(&self, term: &Compiled) -> Column {
+        let Compiled { program, inputs, split, .. } = term;
+        let of_rows = |program: &Program, inputs: &[ArrayRef]| {
+            Column::new(Evaluated::new(program.evaluate(inputs, self.len())), None)
+        };
         if let Some((comparison, sides)) = split {
             let sides = sides.map(|side| self.column(side));
             if !sides.iter().any(|side| side.fails()) {
-                return Column::new(comparison.evaluate(&sides.map(|side| side.array().clone()), self.len()));
+                return of_rows(comparison, &sides.map(|side| side.array().clone()));
             }
         }
         let inputs: Vec<&ArrayRef> = inputs.iter().map(|input| &self.inputs[*input]).collect();
-        if let Some((positions, values)) =
-            common_dictionary(&inputs).filter(|(_, values)| values[0].len() <= self.len())
+        if let Some((positions, values)) = common_dictionary(&inputs)
+            && let Some(values) = term.for_dictionaries(values, self.len())
         {
-            let values = Column::new(program.evaluate(&values, values[0].len()));
-            if !values.fails() {
-                return Column::looked_up(values, self.own_rows(positions).as_primitive().clone());
-            }
+            let own = if self.is_whole() { positions.clone() } else { self.own_rows(positions).as_primitive().clone() };
+            return Column::new(values, Some(own));
         }
         let plain = |input: &ArrayRef| match input.as_dictionary_opt::<UInt32Type>() {
             Some(encoded) => take(encoded.values(), &self.own_rows(encoded.keys()), None).expect("a bounded batch"),
             None if self.is_whole() => input.clone(),
             None => self.own_rows(input),
         };
-        Column::new(program.evaluate(&inputs.into_iter().map(plain).collect::<Vec<_>>(), self.len()))
+        of_rows(program, &inputs.into_iter().map(plain).collect::<Vec<_>>())
     }
 
     /// This chunk's part of a column of the whole batch.
@@ -149,129 +217,4 @@ fn common_dictionary<'a>(columns: &[&'a ArrayRef]) -> Option<(&'a UInt32Array, V
         encoded.keys().values().ptr_eq(positions.values()).then(|| encoded.values().clone())
     };
     Some((positions, columns.iter().map(values).collect::<Option<_>>()?))
-}
-
-/// A term's value in every row of a chunk. It is NULL where it fails, and that matters only to whoever wants the row.
-#[derive(Default)]
-pub struct Column {
-    array: OnceCell<ArrayRef>,
-    /// If the term was computed for a dimension's rows: that result, and each row's position in it.
-    pub(super) looked_up: Option<(Box<Column>, UInt32Array)>,
-    failures: Vec<RowFailure>,
-    ordinals: OnceCell<Option<Vec<i64>>>,
-    runs: OnceCell<Vec<Run>>,
-    encoded: Memo<Field, Rows>,
-    dictionaries: Memo<Field, Dictionary>,
-}
-
-/// Consecutive rows with the same value.
-pub(super) struct Run {
-    pub rows: Range<u32>,
-    pub value: i64,
-}
-
-impl Column {
-    fn new((array, failures): (ArrayRef, Vec<RowFailure>)) -> Self {
-        Self { array: array.into(), failures, ..Self::default() }
-    }
-
-    fn looked_up(values: Column, positions: UInt32Array) -> Self {
-        Self { looked_up: Some((Box::new(values), positions)), ..Self::default() }
-    }
-
-    pub fn array(&self) -> &ArrayRef {
-        self.array.get_or_init(|| {
-            let (values, positions) = self.looked_up.as_ref().expect("a column without an array is looked up");
-            take(values.array(), positions, None).expect("a bounded batch")
-        })
-    }
-
-    /// The column must be of `bigint`s that are not NULL.
-    pub(super) fn runs(&self) -> &[Run] {
-        self.runs.get_or_init(|| {
-            let mut end = 0;
-            let run = |values: &[i64]| {
-                end += values.len() as u32;
-                Run { rows: end - values.len() as u32..end, value: values[0] }
-            };
-            self.array().as_primitive::<Int64Type>().values().chunk_by(i64::eq).map(run).collect()
-        })
-    }
-
-    pub fn fails(&self) -> bool {
-        !self.failures.is_empty()
-    }
-
-    pub fn report_failures(&self, rows: &[u32], counts: &[i64], output: u32, errors: &mut dyn Errors) {
-        if self.fails() {
-            for failure in rows.iter().filter_map(|row| self.failure(*row)) {
-                errors.error(Some(output), &failure.error, counts[failure.row]);
-            }
-        }
-    }
-
-    pub(super) fn failure(&self, row: u32) -> Option<&RowFailure> {
-        Some(&self.failures[self.failures.binary_search_by_key(&(row as usize), |failure| failure.row).ok()?])
-    }
-
-    /// Integers that are in the order of the values, and equal only for identical ones. Those of NULLs are arbitrary.
-    pub fn ordinals(&self) -> Option<&[i64]> {
-        self.ordinals.get_or_init(|| ordinals(self.array())).as_deref()
-    }
-
-    pub fn encoded(&self, field: Field) -> Rc<Rows> {
-        self.encoded.get(field, || Codec::new([field]).encode(std::slice::from_ref(self.array()), self.array().len()))
-    }
-
-    pub fn dictionary(&self, field: Field) -> Rc<Dictionary> {
-        self.dictionaries.get(field, || Dictionary::new(self, field))
-    }
-}
-
-/// For all but floats they are the values themselves. Of floats, `-0` comes just before `0`.
-pub fn ordinals(array: &dyn Array) -> Option<Vec<i64>> {
-    fn each<T: ArrowPrimitiveType>(array: &dyn Array, ordinal: impl Fn(T::Native) -> i64) -> Option<Vec<i64>> {
-        Some(array.as_primitive::<T>().values().iter().map(|value| ordinal(*value)).collect())
-    }
-    let of_float = |value: f64| {
-        let bits = value.to_bits() as i64;
-        if value.is_nan() { i64::MAX } else { bits ^ ((bits >> 63) & i64::MAX) }
-    };
-    match array.data_type() {
-        DataType::Boolean => Some(array.as_boolean().values().iter().map(i64::from).collect()),
-        DataType::Int16 => each::<Int16Type>(array, i64::from),
-        DataType::Int32 => each::<Int32Type>(array, i64::from),
-        DataType::Int64 => each::<Int64Type>(array, i64::from),
-        DataType::Date32 => each::<Date32Type>(array, i64::from),
-        DataType::Time64(_) => each::<Time64MicrosecondType>(array, i64::from),
-        DataType::Timestamp(..) => each::<TimestampMicrosecondType>(array, i64::from),
-        DataType::Float32 => each::<Float32Type>(array, |value| of_float(value.into())),
-        DataType::Float64 => each::<Float64Type>(array, of_float),
-        DataType::Decimal128(..) => {
-            let units = array.as_primitive::<Decimal128Type>().values();
-            let fits = units.iter().all(|units| i64::try_from(*units).is_ok());
-            if fits { each::<Decimal128Type>(array, |units| units as i64) } else { None }
-        }
-        _ => None,
-    }
-}
-
-/// A few values, each computed when it is first asked for.
-pub struct Memo<K, V>(RefCell<Vec<(K, Rc<V>)>>);
-
-impl<K, V> Default for Memo<K, V> {
-    fn default() -> Self {
-        Self(RefCell::default())
-    }
-}
-
-impl<K: PartialEq, V> Memo<K, V> {
-    pub fn get(&self, key: K, compute: impl FnOnce() -> V) -> Rc<V> {
-        if let Some((_, value)) = self.0.borrow().iter().find(|(known, _)| *known == key) {
-            return value.clone();
-        }
-        let value = Rc::new(compute());
-        self.0.borrow_mut().push((key, value.clone()));
-        value
-    }
 }

@@ -2,8 +2,9 @@
 //!
 //! The `k` constants that the term is compared with cut its values into `2k + 2` classes: below the first constant,
 //! equal to it, between it and the next, and so on, and lastly NULL. Any combination of `=`, `<`, `IN`, `IS NULL`, AND,
-//! OR and NOT on the term is then a set of classes. If the classes are few, a chunk gets a range-encoded bitmap index, in
-//! which a range of them is the difference of two bitmaps. Otherwise its rows are sorted by class, and a range is a slice.
+//! OR and NOT on the term is then a set of classes. Up to 64 classes are tested by a mask. With more, a chunk gets a
+//! range-encoded bitmap index, in which a range of them is the difference of two bitmaps.
+//! With very many, its rows are sorted by class, and a range is a slice.
 
 use std::ops::Range;
 
@@ -13,8 +14,8 @@ use freshet_plan::{Comparison, Type, Value};
 use freshet_rows::{Codec, Field, array_of};
 use hashbrown::HashMap;
 
-use super::chunk::{Column, ordinals};
-use super::{Chunk, Term};
+use super::gather::bitmap_of_classes;
+use super::{Chunk, Coding, Dictionary, Evaluated, Term, ordinals};
 
 /// Constants that lie closer together than this are looked up in a table, not searched for.
 const TABLE_LEN_MAX: u64 = 1 << 16;
@@ -142,15 +143,12 @@ impl Classifier {
     }
 
     pub fn of_rows(&self, chunk: &Chunk) -> Vec<u32> {
-        self.of_column(chunk.column(self.term))
+        let column = chunk.column(self.term);
+        column.of_rows(column.values.classes.get_or_init(|| self.of_values(&column.values)))
     }
 
-    fn of_column(&self, column: &Column) -> Vec<u32> {
-        if let Some((values, positions)) = &column.looked_up {
-            let of_value = self.of_column(values);
-            return positions.values().iter().map(|position| of_value[*position as usize]).collect();
-        }
-        let mut of_row: Vec<u32> = match (column.ordinals(), &self.edges, &self.table) {
+    fn of_values(&self, values: &Evaluated) -> Vec<u32> {
+        let mut of_row: Vec<u32> = match (values.ordinals(), &self.edges, &self.table) {
             (Some(ordinals), Some(edges), Some(table)) => {
                 let (below, last) = (edges[0] - 1, edges[edges.len() - 1]);
                 ordinals.iter().map(|ordinal| table[((*ordinal).clamp(below, last) - below) as usize]).collect()
@@ -159,12 +157,14 @@ impl Classifier {
                 ordinals.iter().map(|ordinal| edges.partition_point(|edge| edge <= ordinal) as u32).collect()
             }
             _ => {
-                let dictionary = column.dictionary(self.field);
-                let of_code: Vec<u32> = dictionary.values.iter().map(|bytes| class_of(&self.encoded, bytes)).collect();
-                dictionary.codes.iter().map(|code| of_code[*code as usize]).collect()
+                let mut dictionary = Dictionary::default();
+                let codes = dictionary.encode(values, Coding::Values(self.field));
+                let class = |code| class_of(&self.encoded, dictionary.value(code));
+                let of_code: Vec<u32> = (0..dictionary.len() as u32).map(class).collect();
+                codes.iter().map(|code| of_code[*code as usize]).collect()
             }
         };
-        if let Some(nulls) = column.array().nulls() {
+        if let Some(nulls) = values.array.nulls() {
             (!nulls.inner()).set_indices().for_each(|row| of_row[row] = self.null_class());
         }
         of_row
@@ -178,6 +178,8 @@ fn class_of(constants: &[Vec<u8>], bytes: &[u8]) -> u32 {
 
 /// A chunk's rows by class.
 pub enum Classes {
+    /// The class of each row, if there are at most 64 classes.
+    Few(Vec<u32>),
     /// For each class, and for one more, a bitmap of the rows that are in a lower class. They are end to end.
     Bitmaps {
         below: Vec<u64>,
@@ -195,6 +197,9 @@ pub struct Sorted {
 
 impl Classes {
     fn new(of_row: Vec<u32>, classes: usize) -> Self {
+        if classes <= u64::BITS as usize {
+            return Self::Few(of_row);
+        }
         if classes > BITMAPS_MAX {
             let (sorted, starts) = sort_by_bucket(&of_row, classes);
             return Self::Sorted(Sorted { of_row, sorted, starts });
@@ -214,6 +219,10 @@ impl Classes {
     pub fn bitmap(&self, set: &ClassSet) -> BooleanBuffer {
         let (below, rows) = match self {
             Self::Bitmaps { below, rows } => (below, *rows),
+            Self::Few(of_row) => {
+                let wanted = set.0.iter().flat_map(Range::clone).fold(0, |wanted, class| wanted | 1 << class);
+                return BooleanBuffer::new(Buffer::from_vec(bitmap_of_classes(of_row, wanted)), 0, of_row.len());
+            }
             Self::Sorted(sorted) => return sorted.bitmap(set),
         };
         let mut bitmap = vec![0; rows.div_ceil(64)];

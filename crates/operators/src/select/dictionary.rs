@@ -1,114 +1,182 @@
-//! A column as small numbers. Its values are hashed at most once, however many views group by it or compare it.
+//! A term's values as small numbers, which mean the same in all chunks that are worked on together. A value is encoded and
+//! hashed at most once for each evaluation, however many views group by it.
 
-use std::cell::OnceCell;
-use std::hash::Hash;
-use std::rc::Rc;
+use std::hash::BuildHasher;
 
 use arrow::array::{Array, AsArray, UInt32Array};
 use arrow::compute::take;
-use freshet_plan::Type;
-use freshet_rows::{Codec, Distinct, Field, Rows, varint};
+use foldhash::fast::FixedState;
+use freshet_rows::{Codec, Distinct, Field, varint};
 
-use super::Column;
+use super::Evaluated;
 
+/// With fewer values, looking for a shortcut costs more than encoding all of them.
+const SHORTCUT_VALUES_MIN: usize = 256;
+/// A text column with more distinct values than this is encoded whole.
+const FEW_TEXTS_MAX: usize = 128;
+
+/// The bits of a value's last byte that are its offset in a DISTINCT's block.
+pub const OFFSET_BITS: u32 = 6;
+
+const FREE: u32 = u32::MAX;
+const FRAME_BYTES: usize = 16;
+
+/// How values become codes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Coding {
+    /// Two values have the same code just if they have the same bytes in this field.
+    Values(Field),
+    /// The dictionary has blocks. A value's code is that of its block, followed by [`OFFSET_BITS`] for its offset.
+    Blocks(Field),
+}
+
+/// A value of up to 15 bytes, then zeros, and lastly its length. Of a longer value it has the hash, and then [`LONG`].
+type Frame = [u8; FRAME_BYTES];
+const LONG: u8 = u8::MAX;
+
+#[derive(Default)]
 pub struct Dictionary {
-    /// For each row. Two rows have the same code just if they have the same bytes.
-    pub codes: Vec<u32>,
-    /// For each code. Some codes may be unused.
-    pub values: Rows,
-    examples: OnceCell<Vec<u32>>,
-    /// Each value after its length, as far as that fits. It is quicker to copy too much than to call `memcpy`.
-    framed: Vec<[u8; 16]>,
+    /// For each code. It is quicker to compare and copy a whole frame than to call `memcmp` and `memcpy`.
+    frames: Vec<Frame>,
+    /// The long values, end to end, and for each code where they end.
+    long: Vec<u8>,
+    ends: Vec<usize>,
+    /// The codes, probed linearly by the hashes of their frames. At most half of the slots are used.
+    slots: Vec<u32>,
 }
 
 impl Dictionary {
-    pub(super) fn new(column: &Column, field: Field) -> Self {
-        if let Some((values, positions)) = &column.looked_up {
-            return Self::new(values, field).of_positions(positions.values());
-        }
-        let array = column.array();
-        let is_float = matches!(field.ty, Type::Float4 | Type::Float8);
-        let Distinct { codes, examples } = if let Some(ordinals) = column.ordinals() {
-            let zero = |ordinal| if is_float && field.canonical && ordinal == -1 { 0 } else { ordinal };
-            let by_offset = if is_float { None } else { by_offset(array, ordinals) };
-            by_offset.unwrap_or_else(|| by_hash(array, |row| zero(ordinals[row])))
-        } else if let Some(distinct) = array.as_string_opt().and_then(|texts| Distinct::short_texts(texts, usize::MAX))
-        {
-            distinct
-        } else {
-            let encoded = column.encoded(field);
-            by_hash(array, |row| encoded.get(row))
-        };
-        let values = take(array, &UInt32Array::from(examples.clone()), None).expect("a column under 2 GiB");
-        let values = Codec::new([field]).encode(&[values], examples.len());
-        let frame = |value: &[u8]| {
-            let mut framed = [value.len().min(16) as u8; 16];
-            if let Some(room) = framed.get_mut(1..=value.len()) {
-                room.copy_from_slice(value);
-            }
-            framed
-        };
-        Self { codes, framed: values.iter().map(frame).collect(), values, examples: examples.into() }
-    }
-
-    /// The dictionary of a column that has this one's rows at these positions.
-    fn of_positions(mut self, positions: &[u32]) -> Self {
-        self.codes = positions.iter().map(|position| self.codes[*position as usize]).collect();
-        self.examples.take();
-        self
-    }
-
-    /// For each code, a row that has it, if any does.
-    pub fn examples(&self) -> &[u32] {
-        self.examples.get_or_init(|| {
-            let mut examples = vec![0; self.values.len()];
-            self.codes.iter().zip(0..).for_each(|(code, row)| examples[*code as usize] = row);
-            examples
-        })
-    }
-
     #[inline]
-    pub fn value(&self, row: u32) -> &[u8] {
-        self.values.get(self.codes[row as usize] as usize)
+    pub fn len(&self) -> usize {
+        self.frames.len()
     }
 
-    /// The codes, and how many there may be.
-    pub fn digits(&self) -> (&[u32], usize) {
-        (&self.codes, self.values.len())
+    /// Its number of values, of which very long ones count several times.
+    pub(super) fn size(&self) -> usize {
+        self.len() + self.long.len() / 64
     }
 
-    /// Writes a value after its length.
-    #[inline]
-    pub fn write(&self, code: u32, out: &mut Vec<u8>) {
-        let framed = &self.framed[code as usize];
-        let len = 1 + usize::from(framed[0]);
-        if len > framed.len() {
-            return varint::put_bytes(out, self.values.get(code as usize));
-        }
-        let end = out.len() + len;
-        out.extend_from_slice(framed);
-        out.truncate(end);
-    }
-
-    /// Writes one row's values after their length.
-    #[inline]
-    pub fn write_row(dictionaries: &[Rc<Self>], row: u32, out: &mut Vec<u8>) {
-        if let [only] = dictionaries {
-            return only.write(only.codes[row as usize], out);
-        }
-        let start = out.len();
-        out.push(0);
-        for dictionary in dictionaries {
-            let framed = &dictionary.framed[dictionary.codes[row as usize] as usize];
-            let end = out.len() + usize::from(framed[0]);
-            if usize::from(framed[0]) < framed.len() {
-                out.extend_from_slice(&framed[1..]);
-                out.truncate(end);
+    /// The code of each value. Those that are new are added.
+    pub(super) fn encode(&mut self, values: &Evaluated, coding: Coding) -> Vec<u32> {
+        let (Coding::Values(field) | Coding::Blocks(field)) = coding;
+        let (array, shortcut) = (&values.array, shortcut(values));
+        let examples = shortcut.as_ref().map(|distinct| UInt32Array::from(distinct.examples.clone()));
+        let array = examples.map_or_else(|| array.clone(), |rows| take(array, &rows, None).expect("fewer rows"));
+        let encoded = Codec::new([field]).encode(std::slice::from_ref(&array), array.len());
+        self.reserve(encoded.len());
+        let (mut codes, mut block) = (Vec::with_capacity(encoded.len()), Vec::new());
+        for row in 0..encoded.len() {
+            let value = encoded.get(row);
+            codes.push(if matches!(coding, Coding::Values(_)) {
+                self.code(value)
             } else {
-                out.extend_from_slice(dictionary.value(row));
-            }
+                let offset = value[value.len() - 1] & ((1 << OFFSET_BITS) - 1);
+                let code = if value.len() < FRAME_BYTES {
+                    self.find(short_frame(value) ^ u128::from(offset) << (8 * (value.len() - 1)), &[])
+                } else {
+                    value.clone_into(&mut block);
+                    block[value.len() - 1] ^= offset;
+                    self.code(&block)
+                };
+                code << OFFSET_BITS | u32::from(offset)
+            });
         }
-        varint::close_bytes(out, start);
+        let Some(mut distinct) = shortcut else { return codes };
+        for code in &mut distinct.codes {
+            *code = codes[*code as usize];
+        }
+        distinct.codes
+    }
+
+    #[inline]
+    fn code(&mut self, value: &[u8]) -> u32 {
+        if value.len() < FRAME_BYTES {
+            self.find(short_frame(value), &[])
+        } else {
+            self.find(u128::from(FixedState::default().hash_one(value)) | u128::from(LONG) << 120, value)
+        }
+    }
+
+    /// `long` is empty if the frame has the whole value.
+    #[inline(always)]
+    fn find(&mut self, frame: u128, long: &[u8]) -> u32 {
+        let mut slot = home(frame, self.slots.len());
+        while self.slots[slot] != FREE {
+            let code = self.slots[slot];
+            if u128::from_le_bytes(self.frames[code as usize]) == frame && (long.is_empty() || self.value(code) == long)
+            {
+                return code;
+            }
+            slot = (slot + 1) & (self.slots.len() - 1);
+        }
+        self.slots[slot] = self.frames.len() as u32;
+        self.frames.push(frame.to_le_bytes());
+        if !long.is_empty() {
+            self.long.extend_from_slice(long);
+        }
+        self.ends.push(self.long.len());
+        self.slots[slot]
+    }
+
+    fn reserve(&mut self, more: usize) {
+        if 2 * (self.len() + more) <= self.slots.len() {
+            return;
+        }
+        self.slots = vec![FREE; (3 * (self.len() + more)).next_power_of_two()];
+        for (code, frame) in self.frames.iter().enumerate() {
+            let mut slot = home(u128::from_le_bytes(*frame), self.slots.len());
+            while self.slots[slot] != FREE {
+                slot = (slot + 1) & (self.slots.len() - 1);
+            }
+            self.slots[slot] = code as u32;
+        }
+    }
+
+    #[inline]
+    pub fn value(&self, code: u32) -> &[u8] {
+        let (frame, code) = (&self.frames[code as usize], code as usize);
+        match frame[FRAME_BYTES - 1] {
+            LONG => &self.long[code.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[code]],
+            len => &frame[..len.into()],
+        }
+    }
+
+    #[inline(always)]
+    pub fn write(&self, code: u32, out: &mut Vec<u8>) {
+        let frame = self.frames[code as usize];
+        match frame[FRAME_BYTES - 1] {
+            LONG => out.extend_from_slice(self.value(code)),
+            len => varint::put_prefix(out, frame, len.into()),
+        }
+    }
+}
+
+#[inline(always)]
+fn home(frame: u128, slots: usize) -> usize {
+    FixedState::default().hash_one(frame) as usize & (slots - 1)
+}
+
+/// Of a value of 1 to 15 bytes. The loads overlap, so that there is no loop.
+#[inline(always)]
+fn short_frame(value: &[u8]) -> u128 {
+    let len = value.len();
+    let bytes = if let Some((low, high)) = value.first_chunk().zip(value.last_chunk()) {
+        u128::from(u64::from_le_bytes(*low)) | u128::from(u64::from_le_bytes(*high)) << (8 * (len - 8))
+    } else if let Some((low, high)) = value.first_chunk().zip(value.last_chunk()) {
+        (u64::from(u32::from_le_bytes(*low)) | u64::from(u32::from_le_bytes(*high)) << (8 * (len - 4))).into()
+    } else {
+        let byte = |at: usize| u32::from(value[at]) << (8 * at);
+        (byte(0) | byte(len / 2) | byte(len - 1)).into()
+    };
+    bytes | (len as u128) << 120
+}
+
+/// The distinct ones of many values, if those are few and can be found without encoding all.
+fn shortcut(values: &Evaluated) -> Option<Distinct> {
+    match values.array.as_string_opt() {
+        _ if values.array.len() < SHORTCUT_VALUES_MIN => None,
+        Some(texts) => Distinct::short_texts(texts, FEW_TEXTS_MAX),
+        None => by_offset(&values.array, values.ordinals()?),
     }
 }
 
@@ -122,8 +190,4 @@ fn by_offset(array: &dyn Array, ordinals: &[i64]) -> Option<Distinct> {
     let mut examples = vec![0; span + 1 + usize::from(nulls.is_some())];
     codes.iter().zip(0..).for_each(|(code, row)| examples[*code as usize] = row);
     Some(Distinct { codes, examples })
-}
-
-fn by_hash<K: Copy + Eq + Hash>(array: &dyn Array, key: impl Fn(usize) -> K) -> Distinct {
-    Distinct::by(array, usize::MAX, key).expect("there is no limit")
 }

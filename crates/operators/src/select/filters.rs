@@ -7,13 +7,14 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use arrow::array::{Array, AsArray, BooleanBufferBuilder};
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, Buffer};
 use freshet_plan::{Expr, ExprKind, Type, held_as_bytes};
 use freshet_scalar::can_fail;
 use indexmap::IndexMap;
 
 use super::classes::{ClassSet, Classes, Classifier, Sorted};
 use super::conditions::{Condition, Conditions, leaves};
+use super::gather::{self, bitmap_of_classes};
 use super::{Chunk, Term, Terms, Wants};
 use crate::{Emit, Errors, OverBudget};
 
@@ -268,6 +269,11 @@ impl<'a> Matcher<'a> {
 
     fn bitmap(&self, condition: usize) -> &BooleanBuffer {
         self.bitmaps[condition].get_or_init(|| match &self.filters.conditions[condition] {
+            Condition::Is(term, wanted) if self.chunk.column(*term).positions().is_some() => {
+                let column = self.chunk.column(*term);
+                let words = bitmap_of_classes(&column.of_rows(column.values.truths()), 1 << u32::from(*wanted));
+                BooleanBuffer::new(Buffer::from_vec(words), 0, self.chunk.len())
+            }
             Condition::Is(term, wanted) => {
                 let truth = self.chunk.column(*term).array().as_boolean();
                 let values = if *wanted { truth.values().clone() } else { !truth.values() };
@@ -295,17 +301,7 @@ impl<'a> Matcher<'a> {
 
 /// Adds the positions of the bits that are set, in order.
 fn list_set_bits(bitmap: &BooleanBuffer, rows: &mut Vec<u32>) {
-    for (mut word, first) in bitmap.bit_chunks().iter_padded().zip((0..).step_by(64)) {
-        if word == u64::MAX {
-            rows.extend(first..first + 64);
-            continue;
-        }
-        rows.extend((0..word.count_ones()).map(|_| {
-            let row = first + word.trailing_zeros();
-            word &= word - 1;
-            row
-        }));
-    }
+    gather::list_set_bits(&bitmap.bit_chunks().iter_padded().collect::<Vec<_>>(), rows);
 }
 
 /// Without a branch, which could not be predicted.

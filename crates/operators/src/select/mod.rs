@@ -6,19 +6,22 @@
 
 mod chunk;
 mod classes;
+mod column;
 mod conditions;
 mod dictionary;
 mod filters;
+mod gather;
 mod selector;
 
-use arrow::array::AsArray;
-pub(crate) use chunk::{Chunk, Column, Memo, Term, Terms, ordinals};
+use arrow::array::{AsArray, UInt32Array};
+pub(crate) use chunk::{Chunk, Term, Terms};
 pub(crate) use classes::sort_by_bucket;
-pub(crate) use dictionary::Dictionary;
-pub(crate) use filters::Matcher;
+pub(crate) use column::{Column, Evaluated, Memo, ordinals};
+pub(crate) use dictionary::{Coding, Dictionary, OFFSET_BITS};
 use freshet_plan::{Expr, Selection};
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
-pub(crate) use selector::{Selector, Wants};
+pub(crate) use gather::gather;
+pub(crate) use selector::{Part, Selector, Wants};
 
 use crate::{Emit, OverBudget, Transform, Watermarks, watermark_of};
 
@@ -61,8 +64,13 @@ fn project(terms: &[Term], chunk: &Chunk, rows: &[u32], output: u32, out: &mut d
     out.work(&[output])?;
     let columns = terms.iter().map(|term| chunk.column(*term));
     columns.clone().for_each(|column| column.report_failures(rows, chunk.counts(), output, out));
-    let all = Batch::new(columns.map(|column| column.array().clone()).collect(), chunk.counts().clone());
-    let batch = if rows.len() == all.len() { all } else { all.take(rows.to_vec()) };
+    let batch = if rows.len() == chunk.len() {
+        Batch::new(columns.map(|column| column.array().clone()).collect(), chunk.counts().clone())
+    } else {
+        let (mut counts, taken) = (Vec::new(), UInt32Array::from(rows.to_vec()));
+        gather(chunk.counts(), None, rows, &mut counts);
+        Batch::new(columns.map(|column| column.take(&taken)).collect(), counts)
+    };
     if batch.len() <= BATCH_ROWS_MAX {
         return out.emit(output, batch);
     }
@@ -76,16 +84,21 @@ impl Transform for Select {
             let columns = positions.iter().map(|position| batch.columns[*position].clone()).collect();
             return out.emit(0, Batch::new(columns, batch.counts.clone()));
         }
-        let is_full = self.selector.gather(batch);
+        let is_full = self.selector.gather(batch) || !self.selector.is_plain();
         if is_full || self.members.len() < GATHERING_MEMBERS_MIN { self.flush(out) } else { Ok(()) }
     }
 
     fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let Some(batch) = self.selector.take() else { return Ok(()) };
-        let chunk = self.selector.chunk(&batch);
-        self.selector.select(&self.selector.matcher(&chunk), out, |members, narrowed, rows, out| {
-            let chunk = narrowed.unwrap_or(&chunk);
-            members.iter().try_for_each(|&member| project(&self.columns[member as usize], chunk, rows, member, out))
+        let batches = self.selector.take();
+        if batches.is_empty() {
+            return Ok(());
+        }
+        let chunks: Vec<Chunk> = batches.iter().map(|batch| self.selector.chunk(batch)).collect();
+        self.selector.select(&chunks, out, |members, parts, out| {
+            for (&member, part) in members.iter().flat_map(|member| parts.iter().map(move |part| (member, part))) {
+                project(&self.columns[member as usize], part.chunk, part.rows, member, out)?;
+            }
+            Ok(())
         })
     }
 

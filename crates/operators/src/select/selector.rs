@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::DataType;
 use freshet_plan::Expr;
 use freshet_rows::Batch;
 
-use super::chunk::Compiled;
+use super::chunk::CompiledTerms;
 use super::filters::{Filter, Filters, Matcher};
 use super::{Chunk, Term, Terms};
 use crate::{Emit, OverBudget};
 
-/// A full chunk is worked off at once. A larger one would make fewer records of pre-aggregates, but miss the cache.
+/// So many rows are worked off at once. More would make fewer records of pre-aggregates, but miss the cache.
 const CHUNK_ROWS_MAX: usize = 64 * 1024;
 
 /// Far below the 2 GiB that a column can hold.
@@ -26,13 +27,23 @@ pub struct Selector {
     read: Vec<usize>,
     /// For each output, the position in `read` of its [concerns](crate::Input::concerns), if the input has them.
     concerns: Option<Vec<usize>>,
-    terms: Vec<Compiled>,
+    terms: CompiledTerms,
     filters: Filters,
     /// For each filter, its share in computing its members' terms for a whole chunk.
     shares: Vec<f32>,
     gathered: Vec<Batch>,
+    /// The gathered batches have no dictionaries and no concerns, so they can be made one chunk.
+    is_plain: bool,
     rows: usize,
     bytes: usize,
+}
+
+/// The rows that some members take of one chunk.
+pub struct Part<'a> {
+    pub chunk: &'a Chunk<'a>,
+    /// The index of the chunk's filters. A chunk that was narrowed to one filter's rows has none.
+    pub matcher: Option<&'a Matcher<'a>>,
+    pub rows: &'a [u32],
 }
 
 /// One output of a node.
@@ -67,45 +78,54 @@ impl Selector {
         Self {
             read,
             concerns,
-            terms,
+            terms: CompiledTerms { terms, grown: Default::default() },
             filters,
             shares: wanted.iter().map(share).collect(),
             gathered: Vec::new(),
+            is_plain: true,
             rows: 0,
             bytes: 0,
         }
     }
 
-    /// Returns whether the chunk is full.
+    /// Returns whether enough has been gathered.
     pub fn gather(&mut self, batch: &Batch) -> bool {
         let columns: Vec<ArrayRef> = self.read.iter().map(|column| batch.columns[*column].clone()).collect();
-        if self.concerns.is_some() {
-            self.gathered.push(Batch::new(columns, batch.counts.clone()));
-            return true;
+        let mut values: Vec<ArrayRef> = Vec::new();
+        for column in columns.iter().filter(|column| !matches!(column.data_type(), DataType::Null | DataType::Boolean))
+        {
+            let dictionary = column.as_any_dictionary_opt();
+            self.is_plain &= dictionary.is_none();
+            values.push(dictionary.map_or(column, |dictionary| dictionary.values()).clone());
         }
+        self.is_plain &= self.concerns.is_none();
         self.rows += batch.len();
-        // A star join has already gathered its rows, and each of its batches may have dictionaries of its own.
-        let has_dictionary = columns.iter().any(|column| column.as_any_dictionary_opt().is_some());
-        let batch = Batch::new(columns, batch.counts.clone());
-        self.bytes += batch.bytes();
-        self.gathered.push(batch);
-        has_dictionary || self.rows >= CHUNK_ROWS_MAX || self.bytes >= CHUNK_BYTES_MAX
+        self.bytes += Batch { columns: values, counts: batch.counts.clone() }.bytes();
+        self.gathered.push(Batch::new(columns, batch.counts.clone()));
+        self.rows >= CHUNK_ROWS_MAX || self.bytes >= CHUNK_BYTES_MAX
     }
 
-    /// All that was gathered, if that is anything.
-    pub fn take(&mut self) -> Option<Batch> {
+    /// Whether what has been gathered will be one chunk.
+    pub fn is_plain(&self) -> bool {
+        self.is_plain
+    }
+
+    /// All that was gathered, as a batch for each chunk. [`Selector::release`] is due when those have been worked off.
+    pub fn take(&mut self) -> Vec<Batch> {
         (self.rows, self.bytes) = (0, 0);
-        let gathered = std::mem::take(&mut self.gathered);
-        (!gathered.is_empty()).then(|| Batch::concat(gathered.iter()))
+        let (gathered, is_plain) = (std::mem::take(&mut self.gathered), std::mem::replace(&mut self.is_plain, true));
+        if is_plain && gathered.len() > 1 { vec![Batch::concat(gathered.iter())] } else { gathered }
+    }
+
+    /// Frees the dictionaries that are of no use to later chunks.
+    pub fn release(&mut self) {
+        let CompiledTerms { terms, grown } = &mut self.terms;
+        grown.get_mut().drain(..).for_each(|term| terms[term.0].release());
     }
 
     /// Of what [`Selector::take`] gave.
     pub fn chunk<'a>(&'a self, batch: &'a Batch) -> Chunk<'a> {
         Chunk::new(batch, &self.terms)
-    }
-
-    pub fn matcher<'a>(&'a self, chunk: &'a Chunk<'a>) -> Matcher<'a> {
-        Matcher::new(&self.filters, chunk)
     }
 
     /// As [`Filters::prepare_classes`].
@@ -129,32 +149,46 @@ impl Selector {
         Some(&chunk.inputs[self.concerns.as_ref().filter(|_| chunk.is_whole())?[output as usize]])
     }
 
-    /// Visits the members of each filter that has any rows, with those rows of this chunk or of a narrowed one.
+    /// Visits the members of each filter that has any rows, with those rows of each chunk that has some.
     pub fn select(
         &self,
-        matcher: &Matcher,
+        chunks: &[Chunk],
         out: &mut dyn Emit,
-        mut visit: impl FnMut(&[u32], Option<&Chunk>, &[u32], &mut dyn Emit) -> Result<(), OverBudget>,
+        mut visit: impl FnMut(&[u32], &[Part], &mut dyn Emit) -> Result<(), OverBudget>,
     ) -> Result<(), OverBudget> {
-        let (chunk, mut rows) = (matcher.chunk, Vec::new());
+        let matchers: Vec<Matcher> = chunks.iter().map(|chunk| Matcher::new(&self.filters, chunk)).collect();
+        let (mut rows, mut found) = (vec![Vec::new(); chunks.len()], Vec::new());
+        let have_same_rows = |a: &u32, b: &u32| {
+            let mut concerns = chunks.iter().filter_map(|chunk| self.concern(chunk, *a).zip(self.concern(chunk, *b)));
+            concerns.all(|(a, b)| Arc::ptr_eq(a, b))
+        };
         for (filter, share) in self.filters.filters.iter().zip(&self.shares) {
-            let address = |output: &u32| self.concern(chunk, *output).map(|rows| Arc::as_ptr(rows).addr());
-            for members in filter.members.chunk_by(|a, b| address(a) == address(b)) {
-                let concerned = match self.concern(chunk, members[0]).map(|rows| rows.as_boolean_opt()) {
-                    Some(None) => continue,
-                    concerned => concerned.flatten().map(|rows| rows.values()),
-                };
+            for members in filter.members.chunk_by(have_same_rows) {
                 out.work(members)?;
-                matcher.find(filter, (members, concerned), &mut rows, out);
-                if rows.is_empty() {
-                    continue;
+                found.clear();
+                for (chunk, matcher) in chunks.iter().zip(&matchers) {
+                    let concerned = match self.concern(chunk, members[0]).map(|rows| rows.as_boolean_opt()) {
+                        Some(None) => continue,
+                        concerned => concerned.flatten().map(|rows| rows.values()),
+                    };
+                    let rows = &mut rows[found.len()];
+                    matcher.find(filter, (members, concerned), rows, out);
+                    if rows.is_empty() {
+                        continue;
+                    }
+                    let is_sparse = ((2 * rows.len() + NARROWING_ROWS) as f32) < share * chunk.len() as f32;
+                    let narrowed = (chunk.is_whole() && is_sparse).then(|| chunk.narrowed(rows));
+                    if narrowed.is_some() {
+                        rows.iter_mut().zip(0..).for_each(|(row, position)| *row = position);
+                    }
+                    found.push((matcher, narrowed));
                 }
-                if chunk.is_whole() && ((2 * rows.len() + NARROWING_ROWS) as f32) < share * chunk.len() as f32 {
-                    let narrowed = chunk.narrowed(&rows);
-                    rows.iter_mut().zip(0..).for_each(|(row, position)| *row = position);
-                    visit(members, Some(&narrowed), &rows, out)?;
-                } else {
-                    visit(members, None, &rows, out)?;
+                if !found.is_empty() {
+                    let parts = found.iter().zip(&rows).map(|((matcher, narrowed), rows)| match narrowed {
+                        Some(chunk) => Part { chunk, matcher: None, rows },
+                        None => Part { chunk: matcher.chunk, matcher: Some(matcher), rows },
+                    });
+                    visit(members, &parts.collect::<Vec<_>>(), out)?;
                 }
             }
         }

@@ -123,3 +123,27 @@ fn put_each<T>(
         span.end += len;
     }
 }
+
+impl Field {
+    /// The bytes of one value of a type that is held as an integer, and how many of them count.
+    #[inline(always)]
+    pub fn encode_integer(self, value: i64) -> ([u8; 9], usize) {
+        self.encode_number(|out| put_int(out, value))
+    }
+
+    /// As [`Field::encode_integer`], for a float.
+    #[inline(always)]
+    pub fn encode_float(self, value: f64) -> ([u8; 9], usize) {
+        self.encode_number(|out| put_float(out, value, self.canonical))
+    }
+
+    #[inline(always)]
+    fn encode_number(self, put: impl FnOnce(&mut [u8]) -> usize) -> ([u8; 9], usize) {
+        let mut bytes = [0; 9];
+        let len = put(&mut bytes);
+        for byte in &mut bytes {
+            *byte ^= self.mask();
+        }
+        (bytes, len)
+    }
+}

@@ -1,0 +1,182 @@
+//! A term's results, and all that views derive from them.
+
+use std::cell::OnceCell;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
+use arrow::compute::take;
+use arrow::datatypes::*;
+use freshet_scalar::RowFailure;
+
+use super::dictionary::Coding;
+use super::gather::gather;
+use crate::Errors;
+use crate::aggregate::{Addends, Summand};
+
+/// The results of one evaluation of a term: for the rows of a chunk, or for the values of a dictionary. In the second case
+/// they serve every chunk that has the same dictionary.
+pub struct Evaluated {
+    pub array: ArrayRef,
+    failures: Vec<RowFailure>,
+    ordinals: OnceLock<Option<Vec<i64>>>,
+    /// By the term's classifier.
+    pub(super) classes: OnceLock<Vec<u32>>,
+    truths: OnceLock<Vec<u32>>,
+    /// In the term's dictionaries.
+    pub(super) codes: Memo<Coding, Vec<u32>>,
+    pub addends: Memo<Summand, Addends>,
+}
+
+impl Evaluated {
+    pub(super) fn new((array, failures): (ArrayRef, Vec<RowFailure>)) -> Arc<Self> {
+        let (ordinals, classes, truths, codes, addends) = Default::default();
+        Arc::new(Self { array, failures, ordinals, classes, truths, codes, addends })
+    }
+
+    pub(super) fn fails(&self) -> bool {
+        !self.failures.is_empty()
+    }
+
+    /// Integers that are in the order of the values, and equal only for identical ones. Those of NULLs are arbitrary.
+    pub fn ordinals(&self) -> Option<&[i64]> {
+        self.ordinals.get_or_init(|| ordinals(&self.array)).as_deref()
+    }
+
+    /// Of booleans: 0 for false, 1 for true and 2 for NULL.
+    pub(super) fn truths(&self) -> &[u32] {
+        self.truths.get_or_init(|| self.array.as_boolean().iter().map(|truth| truth.map_or(2, u32::from)).collect())
+    }
+}
+
+/// A term's value in every row of a chunk. It is NULL where it fails, and that matters only to whoever wants the row.
+pub struct Column {
+    pub values: Arc<Evaluated>,
+    /// Each row's position among the values, unless that is the row's own number. If there are any, no value has failed.
+    positions: Option<UInt32Array>,
+    array: OnceCell<ArrayRef>,
+    runs: OnceCell<Vec<Run>>,
+}
+
+/// Consecutive rows with the same value.
+pub(super) struct Run {
+    pub rows: Range<u32>,
+    pub value: i64,
+}
+
+impl Column {
+    pub(super) fn new(values: Arc<Evaluated>, positions: Option<UInt32Array>) -> Self {
+        Self { values, positions, array: OnceCell::new(), runs: OnceCell::new() }
+    }
+
+    #[inline]
+    pub fn positions(&self) -> Option<&[u32]> {
+        self.positions.as_ref().map(|positions| &positions.values()[..])
+    }
+
+    pub fn array(&self) -> &ArrayRef {
+        let Some(positions) = &self.positions else { return &self.values.array };
+        self.array.get_or_init(|| take(&self.values.array, positions, None).expect("a bounded batch"))
+    }
+
+    /// The values of these rows.
+    pub(super) fn take(&self, rows: &UInt32Array) -> ArrayRef {
+        let positions = self.positions().map(|all| {
+            let mut positions = Vec::new();
+            gather(all, None, rows.values(), &mut positions);
+            UInt32Array::from(positions)
+        });
+        let taken = take(&self.values.array, positions.as_ref().unwrap_or(rows), None).expect("a bounded batch");
+        freshet_limits::note_copied(taken.get_buffer_memory_size());
+        taken
+    }
+
+    /// For each row, what this table has for its value.
+    pub(super) fn of_rows(&self, of_value: &[u32]) -> Vec<u32> {
+        let Some(positions) = self.positions() else { return of_value.to_vec() };
+        let mut of_row = Vec::new();
+        gather(of_value, None, positions, &mut of_row);
+        of_row
+    }
+
+    /// The column must be of `bigint`s that are not NULL.
+    pub(super) fn runs(&self) -> &[Run] {
+        self.runs.get_or_init(|| {
+            let mut end = 0;
+            let run = |values: &[i64]| {
+                end += values.len() as u32;
+                Run { rows: end - values.len() as u32..end, value: values[0] }
+            };
+            self.array().as_primitive::<Int64Type>().values().chunk_by(i64::eq).map(run).collect()
+        })
+    }
+
+    #[inline]
+    pub fn fails(&self) -> bool {
+        !self.values.failures.is_empty()
+    }
+
+    pub fn report_failures(&self, rows: &[u32], counts: &[i64], output: u32, errors: &mut dyn Errors) {
+        if self.fails() {
+            for failure in rows.iter().filter_map(|row| self.failure(*row)) {
+                errors.error(Some(output), &failure.error, counts[failure.row]);
+            }
+        }
+    }
+
+    pub(super) fn failure(&self, row: u32) -> Option<&RowFailure> {
+        let failures = &self.values.failures;
+        Some(&failures[failures.binary_search_by_key(&(row as usize), |failure| failure.row).ok()?])
+    }
+}
+
+/// For all but floats they are the values themselves. Of floats, `-0` comes just before `0`.
+pub fn ordinals(array: &dyn Array) -> Option<Vec<i64>> {
+    fn each<T: ArrowPrimitiveType>(array: &dyn Array, ordinal: impl Fn(T::Native) -> i64) -> Option<Vec<i64>> {
+        Some(array.as_primitive::<T>().values().iter().map(|value| ordinal(*value)).collect())
+    }
+    let of_float = |value: f64| {
+        let bits = value.to_bits() as i64;
+        if value.is_nan() { i64::MAX } else { bits ^ ((bits >> 63) & i64::MAX) }
+    };
+    match array.data_type() {
+        DataType::Boolean => Some(array.as_boolean().values().iter().map(i64::from).collect()),
+        DataType::Int16 => each::<Int16Type>(array, i64::from),
+        DataType::Int32 => each::<Int32Type>(array, i64::from),
+        DataType::Int64 => each::<Int64Type>(array, i64::from),
+        DataType::Date32 => each::<Date32Type>(array, i64::from),
+        DataType::Time64(_) => each::<Time64MicrosecondType>(array, i64::from),
+        DataType::Timestamp(..) => each::<TimestampMicrosecondType>(array, i64::from),
+        DataType::Float32 => each::<Float32Type>(array, |value| of_float(value.into())),
+        DataType::Float64 => each::<Float64Type>(array, of_float),
+        DataType::Decimal128(..) => {
+            let units = array.as_primitive::<Decimal128Type>().values();
+            let fits = units.iter().all(|units| i64::try_from(*units).is_ok());
+            if fits { each::<Decimal128Type>(array, |units| units as i64) } else { None }
+        }
+        _ => None,
+    }
+}
+
+/// A few values, each computed when it is first asked for.
+pub struct Memo<K, V>(OnceLock<Box<(K, V, Self)>>);
+
+impl<K, V> Default for Memo<K, V> {
+    fn default() -> Self {
+        Self(OnceLock::new())
+    }
+}
+
+impl<K: Copy + PartialEq, V> Memo<K, V> {
+    #[inline]
+    pub fn get(&self, key: K, compute: impl FnOnce() -> V) -> &V {
+        let mut rest = self;
+        while let Some(entry) = rest.0.get() {
+            if entry.0 == key {
+                return &entry.1;
+            }
+            rest = &entry.2;
+        }
+        &rest.0.get_or_init(|| Box::new((key, compute(), Self::default()))).1
+    }
+}
