@@ -43,6 +43,9 @@ pub struct Input {
     /// each output, from this position on. That is a boolean for each row, or a column of the type `Null` if no row concerns
     /// the output. A column that no concerned output reads may be of that type too.
     pub concerns: Option<usize>,
+    /// It is a DISTINCT that is [only counted](freshet_plan::Totals::only_counted). Its batches have two columns, whatever the
+    /// types say: the encoded key of a group, and whether the count is that of its values and not of its NULL.
+    pub is_only_counted: bool,
 }
 
 pub enum Built {
@@ -68,6 +71,7 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Op(Op::Unnest(array)) => stateless(unnest::Unnest::new(array)),
         Task::Op(Op::Series { start, stop, step }) => stateless(series::Series::new(start, stop, step)),
         Task::Select(members) => stateless(select::Select::new(members, inputs[0].concerns)),
+        Task::Partials(members) if inputs[0].is_only_counted => stateless(aggregate::Counted::new(members)),
         Task::Partials(members) => stateless(aggregate::Partials::new(members, inputs[0].concerns)),
         Task::Totals(totals) if totals.is_distinct() => stateful(aggregate::Distinct::new(totals)),
         Task::Totals(totals) => stateful(aggregate::Totals::new(totals)),

@@ -178,9 +178,11 @@ impl<'a> Outbox<'a> {
                 payload.start_run(self.node);
             }
             let bytes = &mut payload.bytes;
-            bytes.extend_from_slice(&vnode.0.to_le_bytes());
+            varint::put_prefix(bytes, vnode.0.to_le_bytes(), size_of::<Vnode>());
             varint::put(bytes, len as u64);
-            parts.iter().for_each(|part| bytes.extend_from_slice(part));
+            for part in parts {
+                bytes.extend_from_slice(part);
+            }
             self.sent += 3 + len;
         }
     }

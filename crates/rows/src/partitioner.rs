@@ -7,7 +7,7 @@
 use freshet_plan::{Placement, Type, Value};
 use freshet_protocol::{VNODES, Vnode};
 
-use crate::codec::scalar::{TEXT_END, TEXT_SHIFT, int_tail, take_int};
+use crate::codec::scalar::{int_tail, take_int, text_len_and_digits};
 use crate::{Field, key_hash, vnode_of_hash};
 
 /// Keys with more bits of entropy than this get twice the vnodes for each further bit. So a vnode has at most 262,144 keys of
@@ -88,11 +88,7 @@ fn take_entropy(field: Field, key: &mut &[u8]) -> u32 {
             0
         }
         Type::Text => {
-            let (mut len, mut digits) = (0, 0);
-            while len + 1 < key.len() && key[len] != TEXT_END {
-                digits += usize::from(key[len].wrapping_sub(b'0' + TEXT_SHIFT) < 10);
-                len += 1;
-            }
+            let (len, digits) = text_len_and_digits(&key[..key.len() - 1]);
             *key = &key[len + 1..];
             WORD_BITS + (digits * 10 / 3 + len.saturating_sub(WORD_BYTES_MAX)).min(64) as u32
         }

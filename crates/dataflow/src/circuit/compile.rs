@@ -203,6 +203,7 @@ impl Compiler<'_> {
                     types: self.types(*port).to_vec(),
                     append_only: self.circuit.runs(stream.node) && self.is_append_only(*stream),
                     is_clock: self.is_clock(*stream),
+is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it) if it.only_counted),
                     concerns: self.kernels.first_concern(id, *stream),
                 });
                 let known: Vec<_> = known.collect();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray};
+use arrow::array::{AsArray, BinaryBuilder, BooleanArray};
 use foldhash::fast::FixedState;
 use freshet_plan::Value;
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, Partitioner, varint};
@@ -77,12 +77,12 @@ impl Operator for Distinct {
             if rows.counts.len() >= BATCH_ROWS_MAX || rows.bytes.len() >= BATCH_BYTES_MAX {
                 rows.emit(&self.key, out)?;
             }
-            if let Some((group, _)) = self.counted.as_ref().filter(|_| sizes.is_full()) {
-                sizes.emit(group, out)?;
+            if sizes.is_full() {
+                sizes.emit(out)?;
             }
         }
         match &self.counted {
-            Some((group, _)) => sizes.emit(group, out),
+            Some(_) => sizes.emit(out),
             None => rows.emit(&self.key, out),
         }
     }
@@ -206,13 +206,23 @@ impl<'a> ChangedSizes<'a> {
         2 * self.groups.len() >= BATCH_ROWS_MAX || 2 * self.bytes >= BATCH_BYTES_MAX
     }
 
-    fn emit(&mut self, codec: &Codec, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let groups = std::mem::take(self).groups;
-        let rows =
-            groups.iter().flat_map(|(group, [values, nulls])| [(*group, Some(true), *values), (group, None, *nulls)]);
-        let rows = rows.filter(|(.., count)| *count != 0);
-        let mut columns = codec.decode(rows.clone().map(|(group, ..)| group));
-        columns.push(Arc::new(rows.clone().map(|(_, marker, _)| marker).collect::<BooleanArray>()));
-        out.emit(0, Batch::new(columns, rows.map(|(.., count)| count).collect::<Vec<_>>()))
+    /// As [`crate::Input::is_only_counted`] says.
+    fn emit(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let Self { groups, bytes } = std::mem::take(self);
+        if groups.is_empty() {
+            return Ok(());
+        }
+        let mut keys = BinaryBuilder::with_capacity(groups.len(), bytes);
+        let (mut are_values, mut counts) = (Vec::with_capacity(groups.len()), Vec::with_capacity(groups.len()));
+        for (group, [values, nulls]) in groups {
+            for (is_value, count) in [(true, values), (false, nulls)] {
+                if count != 0 {
+                    keys.append_value(group);
+                    are_values.push(is_value);
+                    counts.push(count);
+                }
+            }
+        }
+        out.emit(0, Batch::new(vec![Arc::new(keys.finish()), Arc::new(BooleanArray::from(are_values))], counts))
     }
 }

@@ -97,6 +97,14 @@ impl Exact {
         }
     }
 
+    /// Whether it is so small and so short that no sum or average that is made of it can be out of any type's range.
+    pub fn is_modest(&self) -> bool {
+        let bits = |mantissa: i128| 128 - mantissa.unsigned_abs().leading_zeros() as i32;
+        let is_small = |sum: &Self| matches!(*sum, Self::Small(mantissa, exponent) if bits(mantissa) + exponent <= 61);
+        is_small(self) || self.by_scale().all(|(scale, sum)| scale <= 100 && is_small(sum))
+    }
+
+    #[inline]
     pub fn is_zero(&self) -> bool {
         matches!(self, Self::Small(0, _))
     }
@@ -187,7 +195,10 @@ impl Exact {
             Self::Small(mantissa, 0) if mantissa.unsigned_abs() < PLAIN_END => {
                 varint::put_signed(out, (mantissa as i64) << 1)
             }
-            Self::Small(mantissa, exponent) => write_long(&mantissa.to_le_bytes(), exponent),
+            Self::Small(mantissa, exponent) => {
+                let len = (128 - (mantissa ^ (mantissa >> 127)).leading_zeros()) as usize / 8 + 1;
+                write_long(&mantissa.to_le_bytes()[..len], exponent);
+            }
             Self::Big(ref mantissa, exponent) => write_long(&mantissa.to_signed_bytes_le(), exponent),
             Self::ByScale(ref sums) => {
                 write_long(&[], sums.len() as i32);
@@ -228,10 +239,12 @@ impl Exact {
             return Self::read_by_scale(bytes, exponent);
         }
         let mantissa = bytes.split_off(..(head >> 1) as usize).expect("a mantissa");
-        match mantissa.try_into() {
-            Ok(small) => Self::Small(i128::from_le_bytes(small), exponent),
-            Err(_) => Self::Big(Box::new(BigInt::from_signed_bytes_le(mantissa)), exponent),
+        if mantissa.len() > size_of::<i128>() {
+            return Self::Big(Box::new(BigInt::from_signed_bytes_le(mantissa)), exponent);
         }
+        let mut small = [(mantissa[mantissa.len() - 1] as i8 >> 7) as u8; size_of::<i128>()];
+        small[..mantissa.len()].copy_from_slice(mantissa);
+        Self::Small(i128::from_le_bytes(small), exponent)
     }
 
     fn read_by_scale(bytes: &mut &[u8], len: i32) -> Self {

@@ -77,14 +77,14 @@ fn scale_of_argument(call: &TotalsCall) -> u8 {
     if let Some(Type::Numeric { scale, .. }) = call.arg { scale } else { 0 }
 }
 
-/// Whether [`column`] might call `failed`, given whether any of the call's sums is an exception.
-pub fn can_fail(call: &TotalsCall, has_exceptions: bool) -> bool {
+/// Whether [`column`] might call `failed`, given whether any of the call's sums is not [modest](Exact::is_modest).
+pub fn can_fail(call: &TotalsCall, has_large_sum: bool) -> bool {
     use AggregateFunction::*;
     match (&call.function, call.ty) {
-        (Count, _) | (Sum | Avg, Type::Int8 | Type::Float4 | Type::Float8) => has_exceptions,
-        (Sum | Avg, Type::Numeric { .. } | Type::VarNumeric) => has_exceptions,
+        (Count, _) | (Sum | Avg, Type::Int8 | Type::Float4 | Type::Float8) => has_large_sum,
+        (Sum | Avg, Type::Numeric { .. } | Type::VarNumeric) => has_large_sum,
         (Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | CovarPop, _) => true,
-        _ => has_exceptions,
+        _ => has_large_sum,
     }
 }
 

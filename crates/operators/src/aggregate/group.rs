@@ -41,11 +41,11 @@ impl Schema {
     }
 
     /// Makes `new` the sum of a group's state and its records, and returns whether the group has any rows.
-    pub fn merge<'a>(
+    pub fn merge<'a, 'r: 'a>(
         &self,
         key: Key,
         mut old: Option<Stored<'a>>,
-        parts: &mut [&'a [u8]],
+        parts: &mut [&'r [u8]],
         bags: &mut Bags,
         new: &mut Written,
     ) -> bool {
@@ -53,16 +53,20 @@ impl Schema {
         new.shown.clear();
         let has_rows = sum(old.as_mut().map(|old| &mut old.hidden), parts, &mut new.hidden);
         new.sums.reset(&self.slots);
-        for bytes in parts.iter_mut().chain(old.as_mut().map(|old| &mut old.shown)) {
+        for bytes in &mut *parts {
             new.sums.add(&self.slots, bytes);
         }
+        if let Some(old) = &mut old {
+            new.sums.add(&self.slots, &mut old.shown);
+        }
         new.sums.write(&self.slots, &mut new.shown);
+        let take = |part: &mut &'r [u8]| -> &'a [u8] { take_bytes(part) };
         for &index in &self.unsummed {
             if let (call, Accumulation::Bag(fields)) = &self.calls[index] {
                 check_size(&new.hidden);
-                bags.update((key, index), (call, fields), parts.iter_mut().map(take_bytes), &mut old, new);
+                bags.update((key, index), (call, fields), parts.iter_mut().map(take), &mut old, new);
             } else {
-                let values = parts.iter_mut().chain(old.as_mut().map(|old| &mut old.shown)).map(take_bytes);
+                let values = parts.iter_mut().map(take).chain(old.as_mut().map(|old| take_bytes(&mut old.shown)));
                 varint::put_bytes(&mut new.shown, values.filter(|value| !value.is_empty()).min().unwrap_or_default());
             }
         }
@@ -125,6 +129,7 @@ pub struct Stored<'a> {
 }
 
 impl<'a> Stored<'a> {
+    #[inline]
     pub fn read(mut bytes: &'a [u8]) -> Self {
         Self { hidden: take_bytes(&mut bytes), shown: bytes }
     }

@@ -8,6 +8,7 @@ mod addends;
 mod bags;
 mod blocks;
 mod cells;
+mod counted;
 mod distinct;
 mod exact;
 mod extremes;
@@ -27,6 +28,7 @@ mod values;
 mod vector;
 
 pub(crate) use addends::{Addends, Summand};
+pub use counted::Counted;
 pub use distinct::Distinct;
 use freshet_plan::{AggregateFunction, TotalsCall, Type};
 use freshet_rows::Field;

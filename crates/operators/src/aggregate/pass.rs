@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, BinaryArray};
+use arrow::array::{Array, BinaryArray};
 use arrow::buffer::OffsetBuffer;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, Field};
 
@@ -19,7 +19,7 @@ use super::partials::{Call, Member};
 use super::tallies::Tally;
 use super::values::Values;
 use super::vector::{Slots, Vector};
-use crate::select::{Column, Memo, OFFSET_BITS, Part, Term, gather};
+use crate::select::{Column, Memo, OFFSET_BITS, Part, Term, gather, rows_with};
 use crate::{Emit, Errors, OverBudget};
 
 /// Records are emitted when they take this much, even if they are few.
@@ -146,14 +146,12 @@ impl<'a> Pass<'a> {
             let passing = matcher.and_then(|matcher| matcher.passing(test)).unwrap_or_else(|| {
                 let column = chunk.column(test);
                 column.report_failures(rows, chunk.counts(), self.output, errors);
-                let truth = column.array().as_boolean();
-                truth.nulls().map_or_else(|| truth.values().clone(), |nulls| truth.values() & nulls.inner())
+                rows_with(column, true).into()
             });
-            let (bits, first) = (passing.values(), passing.offset());
+            let words = &passing[..];
             for (weight, row) in rest.split_off_mut(..rows.len()).expect("a weight for each row").iter_mut().zip(*rows)
             {
-                let bit = first + *row as usize;
-                *weight &= -i64::from(bits[bit / 8] >> (bit % 8) & 1);
+                *weight &= -((words[*row as usize / 64] >> (row % 64) & 1) as i64);
             }
         }
         weights
@@ -297,15 +295,15 @@ impl<'a> Columns<'a> {
 }
 
 /// The records for one output, while they are written.
-struct Records {
+pub struct Records {
     output: u32,
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
     /// A zero, and then the offset at which each record ends.
     ends: Vec<i32>,
 }
 
 impl Records {
-    fn new(output: u32, expected: usize) -> Self {
+    pub fn new(output: u32, expected: usize) -> Self {
         let records = expected.min(BATCH_ROWS_MAX) + 1;
         let mut ends = Vec::with_capacity(records);
         ends.push(0);
@@ -319,7 +317,7 @@ impl Records {
 
     /// Ends the record that was written, and emits the batch if it is full.
     #[inline]
-    fn close(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
+    pub fn close(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
         self.ends.push(i32::try_from(self.bytes.len()).expect("a chunk is far smaller"));
         if self.ends.len() > BATCH_ROWS_MAX || self.bytes.len() > BATCH_BYTES_MAX {
             std::mem::replace(self, Self::new(self.output, self.ends.len())).emit(out)?;
@@ -327,7 +325,7 @@ impl Records {
         Ok(())
     }
 
-    fn emit(self, out: &mut dyn Emit) -> Result<(), OverBudget> {
+    pub fn emit(self, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let records = BinaryArray::new(OffsetBuffer::new(self.ends.into()), self.bytes.into(), None);
         let len = records.len();
         out.emit(self.output, Batch::inserts(vec![Arc::new(records)], len))

@@ -95,8 +95,8 @@ impl<'a> Results<'a> {
     /// Finishes every call that might fail in some row. For each failure, `failed` gets the call, the error and a count.
     pub fn check(&self, mut failed: impl FnMut(usize, &Error, i64)) {
         for (index, (call, _)) in self.schema.calls.iter().enumerate() {
-            let has_exceptions = self.schema.slots.of_call[index].iter().any(|slot| !self.exceptions(*slot).is_empty());
-            if finish::can_fail(call, has_exceptions) {
+            let mut exceptions = self.schema.slots.of_call[index].iter().flat_map(|slot| self.exceptions(*slot));
+            if finish::can_fail(call, exceptions.any(|(_, sum)| !sum.is_modest())) {
                 self.calls[index]
                     .get_or_init(|| self.finish(index, |row, error| failed(index, &error, self.count(row))));
             }

@@ -6,14 +6,13 @@ use arrow::array::AsArray;
 use foldhash::fast::FixedState;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, Partitioner, varint};
 use freshet_state::{Key, Map, Tables, Update, compare};
-use hashbrown::HashTable;
 
 use super::bags::Bags;
 use super::group::{Schema, Stored, Written, take_bytes};
 use super::pruning::{Cache, Pruning, ROWS_AT_ONCE};
 use super::ranking::Ranking;
 use super::results::{Results, Unfinished};
-use crate::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, recycled};
+use crate::{Context, Division, Emit, Operator, Outbox, OverBudget, Record};
 
 const GROUPS: u8 = 0;
 
@@ -78,17 +77,19 @@ impl Operator for Totals {
             pruning.enter(keys.iter().map(|key| key.vnode()));
         }
         let rows_at_once = if pruning.is_some() { ROWS_AT_ONCE } else { BATCH_ROWS_MAX };
-        let (mut changed, mut new, mut spare) = (Unfinished::default(), Written::default(), Vec::<&[u8]>::new());
+        let (mut changed, mut new, mut parts) = (Unfinished::default(), Written::default(), Vec::<&[u8]>::new());
         for (keys, latest) in keys.chunks(groups.prefetch_keys()).zip(latest.chunks(groups.prefetch_keys())) {
             groups.prefetch(keys);
             for (&key, &latest) in keys.iter().zip(latest) {
                 groups.update(key, |old, state| {
-                    let mut parts = recycled(std::mem::take(&mut spare));
-                    let positions = std::iter::successors(Some(latest), |at| earlier[*at as usize]);
-                    parts.extend(positions.map(|at| records[at as usize].bytes));
+                    parts.clear();
+                    let mut next = Some(latest);
+                    while let Some(at) = next {
+                        parts.push(records[at as usize].bytes);
+                        next = earlier[at as usize];
+                    }
                     let old = old.map(Stored::read);
                     let has_rows = schema.merge(key, old, &mut parts, &mut bags, &mut new);
-                    spare = recycled(parts);
 
                     let (before, after) = (old.map(|old| old.shown), has_rows.then_some(&new.shown[..]));
                     if before.zip(after).is_none_or(|(before, after)| compare(before, after).is_ne()) {
@@ -154,20 +155,23 @@ pub(super) struct ByKey<'a> {
 impl<'a> ByKey<'a> {
     /// Takes the keys off the records.
     pub fn new(records: &mut [Record<'a>]) -> Self {
-        let mut known = HashTable::<u32>::with_capacity(records.len());
-        let (mut keys, mut latest) = (Vec::with_capacity(records.len()), Vec::with_capacity(records.len()));
-        let hash = |key: Key| FixedState::default().hash_one(key);
-        let earlier = records.iter_mut().zip(0..).map(|(record, at)| {
+        let mut known = vec![u32::MAX; (3 * records.len()).next_power_of_two()];
+        let (mut keys, mut latest) = (Vec::<Key>::with_capacity(records.len()), Vec::with_capacity(records.len()));
+        let mut earlier = vec![None; records.len()];
+        for (at, record) in records.iter_mut().enumerate() {
             let key = Key::new(record.vnode, take_bytes(&mut record.bytes));
-            if let Some(group) = known.find(hash(key), |group| keys[*group as usize] == key) {
-                return Some(std::mem::replace(&mut latest[*group as usize], at));
+            let mut place = FixedState::default().hash_one(key) as usize & (known.len() - 1);
+            while keys.get(known[place] as usize).is_some_and(|other| *other != key) {
+                place = (place + 1) & (known.len() - 1);
             }
-            known.insert_unique(hash(key), keys.len() as u32, |group| hash(keys[*group as usize]));
-            keys.push(key);
-            latest.push(at);
-            None
-        });
-        let earlier = earlier.collect();
+            if let Some(latest) = latest.get_mut(known[place] as usize) {
+                earlier[at] = Some(std::mem::replace(latest, at as u32));
+            } else {
+                known[place] = keys.len() as u32;
+                keys.push(key);
+                latest.push(at as u32);
+            }
+        }
         Self { keys, latest, earlier }
     }
 }

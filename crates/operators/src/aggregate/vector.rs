@@ -209,7 +209,11 @@ impl Vector {
 /// A number that has as many bits as the largest of these has beside its sign.
 #[inline]
 fn magnitude(integers: &[i64]) -> u64 {
-    integers.iter().fold(0, |bits, integer| bits | (integer ^ (integer >> 63)) as u64)
+    let mut bits = 0;
+    for integer in integers {
+        bits |= (integer ^ (integer >> 63)) as u64;
+    }
+    bits
 }
 
 #[inline]
@@ -217,29 +221,22 @@ fn width_logarithm(magnitude: u64) -> u8 {
     u8::from(magnitude >> 7 != 0) + u8::from(magnitude >> 15 != 0) + u8::from(magnitude >> 31 != 0)
 }
 
-#[inline]
-fn add_packed(sums: &mut [i64], packed: &[u8], width: usize) {
-    #[inline]
-    fn add<const WIDTH: usize>(sums: &mut [i64], packed: &[u8], widen: impl Fn([u8; WIDTH]) -> i64) {
-        for (sum, number) in sums.iter_mut().zip(packed.as_chunks().0) {
-            *sum += widen(*number);
-        }
-    }
-    match width {
-        1 => add(sums, packed, |number| i8::from_le_bytes(number).into()),
-        2 => add(sums, packed, |number| i16::from_le_bytes(number).into()),
-        4 => add(sums, packed, |number| i32::from_le_bytes(number).into()),
-        _ => add(sums, packed, i64::from_le_bytes),
+#[inline(always)]
+fn add_packed(sums: &mut [i64], mut packed: &[u8], width: usize) {
+    for sum in sums {
+        *sum += match *packed.split_off(..width).expect("a whole vector") {
+            [a] => i64::from(a as i8),
+            [a, b] => i16::from_le_bytes([a, b]).into(),
+            [a, b, c, d] => i32::from_le_bytes([a, b, c, d]).into(),
+            ref number => i64::from_le_bytes(number.try_into().expect("the widest has 8 bytes")),
+        };
     }
 }
 
-#[inline]
+#[inline(always)]
 fn write_packed(integers: &[i64], width: usize, out: &mut Vec<u8>) {
-    match width {
-        1 => out.extend(integers.iter().map(|integer| *integer as u8)),
-        2 => out.extend(integers.iter().flat_map(|integer| (*integer as i16).to_le_bytes())),
-        4 => out.extend(integers.iter().flat_map(|integer| (*integer as i32).to_le_bytes())),
-        _ => out.extend(integers.iter().flat_map(|integer| integer.to_le_bytes())),
+    for integer in integers {
+        varint::put_prefix(out, integer.to_le_bytes(), width);
     }
 }
 

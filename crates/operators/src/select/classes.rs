@@ -9,7 +9,6 @@
 use std::ops::Range;
 
 use arrow::array::Array;
-use arrow::buffer::{BooleanBuffer, Buffer};
 use freshet_plan::{Comparison, Type, Value};
 use freshet_rows::{Codec, Field, array_of};
 use hashbrown::HashMap;
@@ -216,12 +215,12 @@ impl Classes {
         Self::Bitmaps { below, rows: of_row.len() }
     }
 
-    pub fn bitmap(&self, set: &ClassSet) -> BooleanBuffer {
+    pub fn bitmap(&self, set: &ClassSet) -> Vec<u64> {
         let (below, rows) = match self {
             Self::Bitmaps { below, rows } => (below, *rows),
             Self::Few(of_row) => {
                 let wanted = set.0.iter().flat_map(Range::clone).fold(0, |wanted, class| wanted | 1 << class);
-                return BooleanBuffer::new(Buffer::from_vec(bitmap_of_classes(of_row, wanted)), 0, of_row.len());
+                return bitmap_of_classes(of_row, wanted);
             }
             Self::Sorted(sorted) => return sorted.bitmap(set),
         };
@@ -230,7 +229,7 @@ impl Classes {
             let [start, end] = [range.start, range.end].map(|class| &below[class as usize * bitmap.len()..]);
             bitmap.iter_mut().zip(start.iter().zip(end)).for_each(|(word, (start, end))| *word |= start ^ end);
         }
-        BooleanBuffer::new(Buffer::from_vec(bitmap), 0, rows)
+        bitmap
     }
 }
 
@@ -245,13 +244,13 @@ impl Sorted {
     }
 
     /// Costs as much as the rows that are in the set, or those that are not if they are fewer.
-    fn bitmap(&self, set: &ClassSet) -> BooleanBuffer {
+    fn bitmap(&self, set: &ClassSet) -> Vec<u64> {
         let len = self.of_row.len();
         let is_most = self.count(set) > len / 2;
         let fewer = if is_most { &set.complement(self.starts.len() as u32 - 1) } else { set };
         let mut words = vec![if is_most { u64::MAX } else { 0 }; len.div_ceil(64)];
         self.rows(fewer).flatten().for_each(|row| words[*row as usize / 64] ^= 1 << (row % 64));
-        BooleanBuffer::new(Buffer::from_vec(words), 0, len)
+        words
     }
 }
 

@@ -3,19 +3,20 @@
 //! A filter combines the bitmaps of its conditions, which all filters share. But if the rows are sorted by a term that it
 //! compares, and few of them pass, it starts from those and tests them one by one.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::ops::Range;
 
 use arrow::array::{Array, AsArray, BooleanBufferBuilder};
-use arrow::buffer::{BooleanBuffer, Buffer};
+use arrow::buffer::BooleanBuffer;
 use freshet_plan::{Expr, ExprKind, Type, held_as_bytes};
 use freshet_scalar::can_fail;
 use indexmap::IndexMap;
 
 use super::classes::{ClassSet, Classes, Classifier, Sorted};
 use super::conditions::{Condition, Conditions, leaves};
-use super::gather::{self, bitmap_of_classes};
-use super::{Chunk, Term, Terms, Wants};
+use super::gather::{bitmap_of_classes, list_set_bits};
+use super::{Chunk, Column, Term, Terms, Wants};
 use crate::{Emit, Errors, OverBudget};
 
 /// Rows are tested one by one if they are fewer than one in so many.
@@ -128,7 +129,8 @@ impl Filters {
             return None;
         }
         let matcher = Matcher::new(self, chunk);
-        let truths = self.tested().map(|id| (matcher.bitmap(id).iter().map(u32::from).collect(), 2));
+        let bits = |words: &[u64]| (0..chunk.len()).map(|row| (words[row / 64] >> (row % 64) & 1) as u32).collect();
+        let truths = self.tested().map(|id| (bits(matcher.bitmap(id)), 2));
         Some(
             self.classifiers
                 .iter()
@@ -147,7 +149,7 @@ pub struct Matcher<'a> {
     filters: &'a Filters,
     pub(super) chunk: &'a Chunk<'a>,
     classes: Vec<OnceCell<Classes>>,
-    bitmaps: Vec<OnceCell<BooleanBuffer>>,
+    bitmaps: Vec<OnceCell<Vec<u64>>>,
 }
 
 impl<'a> Matcher<'a> {
@@ -188,16 +190,12 @@ impl<'a> Matcher<'a> {
                 filter.conditions.iter().filter(|id| **id != first).for_each(|id| self.narrow(*id, rows));
                 within.inspect(|within| retain(rows, |row| within.value(row)));
             }
-            _ if let Some(within) = within => {
-                let mut passing = within.clone();
-                filter.conditions.iter().for_each(|condition| passing &= self.bitmap(*condition));
-                list_set_bits(&passing, rows);
-            }
+            _ if let Some(within) = within => self.list(&self.intersect(words_of(within), &filter.conditions), rows),
             _ if let Some((_, _, runs)) = concerned.filter(|_| filter.conditions.len() == 1) => {
                 runs.for_each(|run| rows.extend(run));
             }
             _ if filter.conditions.is_empty() => rows.extend(0..self.chunk.len() as u32),
-            _ => list_set_bits(&self.combine(&filter.conditions, |a, b| *a &= b), rows),
+            _ => self.list(&self.all(&filter.conditions), rows),
         }
     }
 
@@ -216,10 +214,10 @@ impl<'a> Matcher<'a> {
     }
 
     /// The rows for which one of the tests is true, unless it can fail or the index can't tell.
-    pub fn passing(&self, test: Term) -> Option<BooleanBuffer> {
+    pub fn passing(&self, test: Term) -> Option<Cow<'_, [u64]>> {
         let Test { conditions, bulky } = self.filters.tests.get(&test).filter(|test| !test.conditions.is_empty())?;
         let has_too_much_text = bulky.iter().any(|term| self.chunk.column(*term).fails());
-        (!has_too_much_text).then(|| self.combine(conditions, |a, b| *a &= b))
+        (!has_too_much_text).then(|| self.all(conditions))
     }
 
     fn runs_with(&self, term: Term, bits: i64) -> impl Iterator<Item = Range<u32>> + Clone {
@@ -231,7 +229,7 @@ impl<'a> Matcher<'a> {
             retain(rows, |row| set.contains(sorted.of_row[row]));
         } else if !rows.is_empty() {
             let bitmap = self.bitmap(condition);
-            retain(rows, |row| bitmap.value(row));
+            retain(rows, |row| bitmap[row / 64] >> (row % 64) & 1 == 1);
         }
     }
 
@@ -267,41 +265,69 @@ impl<'a> Matcher<'a> {
         self.classes[classifier].get_or_init(|| self.filters.classifiers[classifier].classify(self.chunk))
     }
 
-    fn bitmap(&self, condition: usize) -> &BooleanBuffer {
-        self.bitmaps[condition].get_or_init(|| match &self.filters.conditions[condition] {
-            Condition::Is(term, wanted) if self.chunk.column(*term).positions().is_some() => {
-                let column = self.chunk.column(*term);
-                let words = bitmap_of_classes(&column.of_rows(column.values.truths()), 1 << u32::from(*wanted));
-                BooleanBuffer::new(Buffer::from_vec(words), 0, self.chunk.len())
-            }
-            Condition::Is(term, wanted) => {
-                let truth = self.chunk.column(*term).array().as_boolean();
-                let values = if *wanted { truth.values().clone() } else { !truth.values() };
-                truth.nulls().map(|nulls| &values & nulls.inner()).unwrap_or(values)
-            }
+    fn bitmap(&self, condition: usize) -> &[u64] {
+        let compute = || match &self.filters.conditions[condition] {
+            Condition::Is(term, wanted) => rows_with(self.chunk.column(*term), *wanted),
             Condition::Among(classifier, set) => self.classes(*classifier).bitmap(set),
             Condition::HasBit(term, bits) => {
                 let mut bitmap = BooleanBufferBuilder::new(self.chunk.len());
                 for run in self.chunk.column(*term).runs() {
                     bitmap.append_n(run.rows.len(), run.value & bits != 0);
                 }
-                bitmap.finish()
+                words_of(&bitmap.finish())
             }
-            Condition::All(parts) => self.combine(parts, |a, b| *a &= b),
-            Condition::Any(parts) => self.combine(parts, |a, b| *a |= b),
-        })
+            Condition::All(parts) => self.all(parts).into_owned(),
+            Condition::Any(parts) => {
+                let mut any = vec![0; self.chunk.len().div_ceil(64)];
+                parts
+                    .iter()
+                    .for_each(|part| any.iter_mut().zip(self.bitmap(*part)).for_each(|(any, word)| *any |= word));
+                any
+            }
+        };
+        self.bitmaps[condition].get_or_init(compute).as_slice()
     }
 
-    fn combine(&self, conditions: &[usize], combine: fn(&mut BooleanBuffer, &BooleanBuffer)) -> BooleanBuffer {
-        let mut combined = self.bitmap(conditions[0]).clone();
-        conditions[1..].iter().for_each(|condition| combine(&mut combined, self.bitmap(*condition)));
-        combined
+    /// The rows that pass all of these conditions, of which there must be one at least.
+    fn all(&self, conditions: &[usize]) -> Cow<'_, [u64]> {
+        let first = self.bitmap(conditions[0]);
+        if conditions.len() == 1 { first.into() } else { self.intersect(first.to_vec(), &conditions[1..]).into() }
+    }
+
+    /// Once no row is left, the remaining conditions are not evaluated.
+    fn intersect(&self, mut words: Vec<u64>, conditions: &[usize]) -> Vec<u64> {
+        for condition in conditions {
+            let mut any = 0;
+            for (word, other) in words.iter_mut().zip(self.bitmap(*condition)) {
+                *word &= other;
+                any |= *word;
+            }
+            if any == 0 {
+                break;
+            }
+        }
+        words
+    }
+
+    /// A bitmap may have bits set beyond the last row.
+    fn list(&self, words: &[u64], rows: &mut Vec<u32>) {
+        list_set_bits(words, rows);
+        while rows.pop_if(|row| *row as usize >= self.chunk.len()).is_some() {}
     }
 }
 
-/// Adds the positions of the bits that are set, in order.
-fn list_set_bits(bitmap: &BooleanBuffer, rows: &mut Vec<u32>) {
-    gather::list_set_bits(&bitmap.bit_chunks().iter_padded().collect::<Vec<_>>(), rows);
+fn words_of(bits: &BooleanBuffer) -> Vec<u64> {
+    bits.bit_chunks().iter_padded().take(bits.len().div_ceil(64)).collect()
+}
+
+/// A bitmap of the rows in which a boolean column has this value.
+pub fn rows_with(column: &Column, wanted: bool) -> Vec<u64> {
+    if column.positions().is_some() {
+        return bitmap_of_classes(&column.of_rows(column.values.truths()), 1 << u32::from(wanted));
+    }
+    let truth = column.array().as_boolean();
+    let values = if wanted { truth.values().clone() } else { !truth.values() };
+    words_of(&truth.nulls().map(|nulls| &values & nulls.inner()).unwrap_or(values))
 }
 
 /// Without a branch, which could not be predicted.

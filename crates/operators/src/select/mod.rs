@@ -11,6 +11,7 @@ mod conditions;
 mod dictionary;
 mod filters;
 mod gather;
+mod merge;
 mod selector;
 
 use arrow::array::{AsArray, UInt32Array};
@@ -18,6 +19,7 @@ pub(crate) use chunk::{Chunk, Term, Terms};
 pub(crate) use classes::sort_by_bucket;
 pub(crate) use column::{Column, Evaluated, Memo, ordinals};
 pub(crate) use dictionary::{Coding, Dictionary, OFFSET_BITS};
+pub(crate) use filters::rows_with;
 use freshet_plan::{Expr, Selection};
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
 pub(crate) use gather::gather;
@@ -84,8 +86,13 @@ impl Transform for Select {
             let columns = positions.iter().map(|position| batch.columns[*position].clone()).collect();
             return out.emit(0, Batch::new(columns, batch.counts.clone()));
         }
-        let is_full = self.selector.gather(batch) || !self.selector.is_plain();
-        if is_full || self.members.len() < GATHERING_MEMBERS_MIN { self.flush(out) } else { Ok(()) }
+        let is_full = self.selector.gather(batch);
+        let is_worth_holding = if self.selector.is_plain() {
+            self.members.len() >= GATHERING_MEMBERS_MIN
+        } else {
+            self.selector.would_merge(batch)
+        };
+        if is_full || !is_worth_holding { self.flush(out) } else { Ok(()) }
     }
 
     fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {

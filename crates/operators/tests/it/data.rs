@@ -28,14 +28,20 @@ pub fn evaluate(expr: &Expr, row: &[Value]) -> freshet_scalar::Result<Value> {
 
 /// Three integers: a key and two others.
 pub fn input(append_only: bool) -> Input {
-    Input { types: vec![Type::Int8; 3], append_only, is_clock: false, concerns: None }
+    Input { types: vec![Type::Int8; 3], append_only, is_clock: false, concerns: None, is_only_counted: false }
 }
 
 pub const SECOND: i64 = 1_000_000;
 
 /// As [`input`], but the second column is a timestamp.
 pub fn timed(append_only: bool) -> Input {
-    Input { types: vec![Type::Int8, Type::Timestamp, Type::Int8], append_only, is_clock: false, concerns: None }
+    Input {
+        types: vec![Type::Int8, Type::Timestamp, Type::Int8],
+        append_only,
+        is_clock: false,
+        concerns: None,
+        is_only_counted: false,
+    }
 }
 
 pub fn time(column: usize, plus_seconds: i64) -> Expr {

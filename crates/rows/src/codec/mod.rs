@@ -105,6 +105,7 @@ impl Codec {
 
 impl Rows {
     /// The number of rows.
+    #[inline]
     pub fn len(&self) -> usize {
         self.spans.len()
     }

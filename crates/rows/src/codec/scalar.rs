@@ -20,8 +20,8 @@ const SMALL_MAX: u8 = 221;
 /// A larger integer begins with this plus its length in bytes.
 const LARGE_BASE: u8 = SMALL_BASE + SMALL_MAX;
 const PRESENT: u8 = 0x01;
-pub const TEXT_END: u8 = 0x01;
-pub const TEXT_SHIFT: u8 = 2;
+const TEXT_END: u8 = 0x01;
+const TEXT_SHIFT: u8 = 2;
 const DAY_MICROS: i128 = 86_400_000_000;
 
 #[inline(always)]
@@ -163,6 +163,24 @@ pub fn take_text(bytes: &mut &[u8], mask: u8, text: &mut Vec<u8>) {
             return;
         }
         *bytes = &bytes[8..];
+    }
+}
+
+/// The length of an encoded text, which may lack its terminator, and how many ASCII digits it has.
+#[inline(always)]
+pub fn text_len_and_digits(bytes: &[u8]) -> (usize, usize) {
+    let (mut len, mut digits) = (0, 0);
+    loop {
+        let word = word(&bytes[len..]);
+        // The highest bit of each byte that is at least this. The terminator and the padding are below all of a text's bytes.
+        let at_least = |least: u8| ((word & each(0x7f)).wrapping_add(each(0x80 - least)) | word) & each(0x80);
+        let ends = at_least(TEXT_SHIFT) ^ each(0x80);
+        let is_digit = (at_least(b'0' + TEXT_SHIFT) ^ at_least(b'9' + 1 + TEXT_SHIFT)) & ends.wrapping_sub(1) & !ends;
+        digits += ((is_digit >> 7).wrapping_mul(each(1)) >> 56) as usize;
+        len += ends.trailing_zeros() as usize / 8;
+        if ends != 0 {
+            return (len, digits);
+        }
     }
 }
 
