@@ -16,6 +16,8 @@ use super::{Coding, Column, Dictionary, Evaluated, Memo};
 
 /// A kernel keeps a column's dictionary from one epoch to the next if it has no more values than this.
 const LASTING_VALUES_MAX: usize = 1024;
+/// Starting an evaluation costs about as much as this many rows do.
+const EVALUATION_ROWS: usize = 48;
 /// No budget counts what a term keeps between stages, so that is at most this large, with its inputs.
 const LASTING_BYTES_MAX: usize = 128 * 1024;
 
@@ -43,6 +45,7 @@ impl Terms {
                 inputs,
                 split,
                 last: RefCell::default(),
+                spent: Cell::default(),
                 dictionaries: Memo::default(),
                 codes_max: Cell::default(),
             }
@@ -70,6 +73,8 @@ pub(super) struct Compiled {
     split: Option<(Program, [Term; 2])>,
     /// The last small dictionaries that it was evaluated for, and the results.
     last: RefCell<Option<(Vec<ArrayRef>, Arc<Evaluated>)>>,
+    /// The address of the last dictionary that it has met, and what the rows with that one have cost.
+    spent: Cell<(usize, usize)>,
     dictionaries: Memo<Coding, RefCell<Dictionary>>,
     /// The [size](Dictionary::size) of the largest of those.
     codes_max: Cell<usize>,
@@ -92,7 +97,11 @@ impl Compiled {
         {
             return Some(values.clone());
         }
-        if len > rows.max(LASTING_VALUES_MAX) {
+        // A dictionary may gain a value at any time. So it is evaluated only once its rows have cost as much as that would.
+        let (address, (former, spent)) = (Arc::as_ptr(&inputs[0]).addr(), self.spent.get());
+        let spent = rows + EVALUATION_ROWS + if address == former { spent } else { 0 };
+        self.spent.set((address, spent));
+        if len > rows.max(spent.min(LASTING_VALUES_MAX)) {
             return None;
         }
         let values = Some(Evaluated::new(self.program.evaluate(&inputs, len))).filter(|values| !values.fails())?;

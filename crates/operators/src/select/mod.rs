@@ -11,7 +11,6 @@ mod conditions;
 mod dictionary;
 mod filters;
 mod gather;
-mod merge;
 mod selector;
 
 use arrow::array::{AsArray, UInt32Array};
@@ -86,13 +85,8 @@ impl Transform for Select {
             let columns = positions.iter().map(|position| batch.columns[*position].clone()).collect();
             return out.emit(0, Batch::new(columns, batch.counts.clone()));
         }
-        let is_full = self.selector.gather(batch);
-        let is_worth_holding = if self.selector.is_plain() {
-            self.members.len() >= GATHERING_MEMBERS_MIN
-        } else {
-            self.selector.would_merge(batch)
-        };
-        if is_full || !is_worth_holding { self.flush(out) } else { Ok(()) }
+        let is_full = self.selector.gather(batch) || !self.selector.is_plain();
+        if is_full || self.members.len() < GATHERING_MEMBERS_MIN { self.flush(out) } else { Ok(()) }
     }
 
     fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {

@@ -10,7 +10,6 @@ use freshet_rows::Batch;
 
 use super::chunk::CompiledTerms;
 use super::filters::{Filter, Filters, Matcher};
-use super::merge::{SMALL_ROWS_MAX, merge_small};
 use super::{Chunk, Term, Terms};
 use crate::{Emit, OverBudget};
 
@@ -111,21 +110,11 @@ impl Selector {
         self.is_plain
     }
 
-    /// Whether this is one of the small batches of a kernel, which are made one chunk.
-    pub fn would_merge(&self, batch: &Batch) -> bool {
-        self.concerns.is_some() && batch.len() <= SMALL_ROWS_MAX
-    }
-
     /// All that was gathered, as a batch for each chunk. [`Selector::release`] is due when those have been worked off.
     pub fn take(&mut self) -> Vec<Batch> {
         (self.rows, self.bytes) = (0, 0);
         let (gathered, is_plain) = (std::mem::take(&mut self.gathered), std::mem::replace(&mut self.is_plain, true));
-        match self.concerns.as_ref().and_then(|positions| positions.get(self.filters.filters[0].members[0] as usize)) {
-            _ if gathered.len() <= 1 => gathered,
-            _ if is_plain => vec![Batch::concat(gathered.iter())],
-            Some(first) => merge_small(gathered, *first),
-            None => gathered,
-        }
+        if is_plain && gathered.len() > 1 { vec![Batch::concat(gathered.iter())] } else { gathered }
     }
 
     /// Frees the dictionaries that are of no use to later chunks.
