@@ -1,5 +1,5 @@
-//! A column that is added to a table which follows PostgreSQL is NULL until the table has been copied again. Queries of
-//! that column fail meanwhile, and those of the table's other columns go on.
+//! A column that is added to a table which follows PostgreSQL is NULL until the table has been copied again. Queries and
+//! subscriptions of that column fail meanwhile, and those of the table's other columns go on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;

@@ -4,17 +4,18 @@ use std::fmt;
 use std::sync::Arc;
 
 use freshet_delivery::{
-    Definition, Interest, LivePlan, PLAN_BYTES_FREE, Planner, Refusal, Subscription, UnfitQuery, Version,
+    Definition, Interest, LivePlan, PLAN_BYTES_FREE, Planner, Refusal, Route, Subscription, UnfitQuery, Version,
 };
 use freshet_limits::{Budget, Exhausted};
 use freshet_live::Query;
 use freshet_plan::{Catalog, Op, Plan, Relation, ZoneName};
-use freshet_protocol::ViewId;
 use freshet_protocol::results::Source;
+use freshet_protocol::{Epoch, ViewId};
 use freshet_sql::{LiveSelect, Parameter, Statement};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
+use crate::sql::{patiently, sources};
 use crate::{Error, Gateway, Grant, Kind, Result};
 
 /// Of one subscription.
@@ -54,10 +55,8 @@ impl Gateway {
     ) -> Result<Subscription> {
         interest.views.iter().try_for_each(|view| grant.may_read(view))?;
         check_queries(&queries, &interest.views)?;
-        if !queries.is_empty() || grant.may_administer().is_err() {
-            let subscriber = Subscriber { gateway: self.clone(), grant: grant.clone(), queries: queries.into() };
-            interest.planner = Some(Arc::new(subscriber));
-        }
+        let subscriber = Subscriber { gateway: self.clone(), grant: grant.clone(), queries: queries.into() };
+        interest.planner = Some(Arc::new(subscriber));
         Ok(self.delivery.subscribe(interest).await?)
     }
 }
@@ -87,6 +86,19 @@ fn check_queries(queries: &[LiveSql], views: &[String]) -> Result<()> {
     Ok(())
 }
 
+impl Subscriber {
+    /// Fails for as long as the plan would show a new column as NULL. Clients try again by themselves.
+    async fn check_copied(&self, catalog: &Catalog, plan: &Plan) -> Result<()> {
+        let copied = self.gateway.columns_copied_by(catalog, plan).await;
+        let copied = copied.map_err(|error| Error { kind: Kind::Unavailable, ..error })?;
+        if copied > Epoch(0) {
+            let routes = Vec::from_iter(sources(plan).into_iter().map(|(source, _)| Route::of(catalog, source)));
+            patiently("the copy of a new column", self.gateway.delivery.until_readable(&routes, copied)).await?;
+        }
+        Ok(())
+    }
+}
+
 impl Planner for Subscriber {
     fn obeys_policies(&self) -> bool {
         self.grant.reader().is_some()
@@ -106,6 +118,9 @@ impl Planner for Subscriber {
             for (_, id) in views.iter().filter(|(name, id)| version.catalog.views[id].name != *name) {
                 self.grant.may_resume(&version.catalog, *id)?;
             }
+            for view in views.iter().filter_map(|(_, id)| whole_view(&version.catalog, *id)) {
+                self.check_copied(&version.catalog, &view.plan).await?;
+            }
             let is_filtered =
                 |(_, id): &(String, ViewId)| self.grant.has_row_filter(&version.catalog, Source::View(*id));
             let filtered: Vec<_> = views.into_iter().filter(is_filtered).collect();
@@ -115,6 +130,7 @@ impl Planner for Subscriber {
             let (grant, queries, budget) = (self.grant.clone(), self.queries.clone(), self.gateway.memory.text.clone());
             // All who share a token may come at once, when their gateway has died. They wait rather than being refused.
             let running = self.gateway.start_statement_in_turn(&self.grant).await;
+            let planned_in = version.clone();
             let plan_all = move || {
                 let (catalog, mut plans) = (&version.catalog, Vec::new());
                 for (name, id) in filtered {
@@ -158,7 +174,11 @@ impl Planner for Subscriber {
                 }
                 Ok(Ok(plans))
             };
-            running.compute(plan_all).await
+            let plans = running.compute(plan_all).await?;
+            for live in plans.as_deref().unwrap_or_default().iter().flatten() {
+                self.check_copied(&planned_in.catalog, &live.definition.plan).await?;
+            }
+            Ok(plans)
         };
         plan.map(move |plans| plans.map_err(refusal)?).boxed()
     }

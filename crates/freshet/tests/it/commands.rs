@@ -41,6 +41,20 @@ fn an_insert_warns_of_its_late_rows() {
 }
 
 #[test]
+fn a_load_tells_of_its_late_rows() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_up, address) = up(directory.path());
+    let here = |arguments: &str| client_in(directory.path(), address, arguments);
+    succeeds(here("sql").arg("CREATE TABLE t (at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 hour')"));
+    fs::write(directory.path().join("new.csv"), "at\n2025-01-03\n").unwrap();
+    assert!(succeeds(&mut here("ingest t new.csv")).starts_with("1 row, in every result"));
+    fs::write(directory.path().join("old.csv"), "at\n2025-01-01\n2025-01-02\n2025-01-04\n").unwrap();
+    let told = succeeds(&mut here("ingest t old.csv"));
+    assert!(told.starts_with("3 rows are stored") && told.contains("2 of them were behind the watermark"), "{told}");
+    assert!(told.contains("t_late"), "{told}");
+}
+
+#[test]
 fn a_first_session() {
     let directory = tempfile::tempdir().unwrap();
     let (_up, address) = up(directory.path());

@@ -50,6 +50,7 @@ use locks::LockGuard;
 use rights::{permit, refuse_blind_insert};
 pub use rows::Rows;
 use schema::{Schema, Scope};
+pub(crate) use select::{patiently, sources};
 use snapshot::KeptSnapshot;
 pub(crate) use threads::{Running, Shares, StatementThreads};
 use transaction::Transaction;

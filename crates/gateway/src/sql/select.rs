@@ -430,7 +430,7 @@ impl Stop {
     }
 }
 
-pub(super) async fn patiently<T>(what: impl std::fmt::Display, wait: impl Future<Output = T>) -> Result<T> {
+pub(crate) async fn patiently<T>(what: impl std::fmt::Display, wait: impl Future<Output = T>) -> Result<T> {
     let waited = |_| Error::unavailable(format!("waited {} s for {what}", WAIT_MAX.as_secs()));
     timeout(WAIT_MAX, wait).await.map_err(waited)
 }
@@ -460,7 +460,7 @@ pub(super) fn stored_sources(plan: &Plan, version: &Version) -> BTreeSet<(Source
     sources(plan).into_iter().filter(|(source, _)| !is_gone(*source, version)).collect()
 }
 
-pub(super) fn sources(plan: &Plan) -> BTreeSet<(Source, Vec<Type>)> {
+pub(crate) fn sources(plan: &Plan) -> BTreeSet<(Source, Vec<Type>)> {
     let own = source(plan).map(|source| (source, plan.types.clone()));
     plan.inputs.iter().flat_map(sources).chain(own).collect()
 }

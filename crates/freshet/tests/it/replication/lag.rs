@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use super::*;
 
-async fn get(client: &Client, path: &str) -> Option<String> {
+pub(super) async fn get(client: &Client, path: &str) -> Option<String> {
     reqwest::get(client.gateways()[0].join(path).unwrap()).await.ok()?.text().await.ok()
 }
 

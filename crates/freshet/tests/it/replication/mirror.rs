@@ -2,7 +2,7 @@
 
 use freshet_client::Error;
 
-use super::lag::{source_lag, until_lag};
+use super::lag::{get, source_lag, until_lag};
 use super::*;
 
 /// The code and the message of a statement that must be refused.
@@ -248,8 +248,18 @@ async fn a_new_column_can_not_be_read_before_it_is_copied_and_the_others_can() {
     ] {
         assert_eq!(json!(client.sql(read).await.expect(read).rows), json!([[1]]), "{read}");
     }
+    let fetch = async |interest: &str| get(&client, &format!("/v1/fetch?{interest}")).await.unwrap();
+    let of_price = ["views=above", "views=old,total", "query.q=SELECT price FROM t WHERE id = 1"];
+    for interest in of_price {
+        assert!(fetch(interest).await.contains("copy_incomplete"), "{interest}");
+    }
+    assert!(fetch("views=old&query.q=SELECT v FROM t WHERE id = 1").await.contains("snapshot"));
     postgres.sql("UPDATE t SET price = 7");
     until_rows(&cluster, "SELECT price::int, sum::int FROM t, above", json!([[7, 7]])).await;
+    for interest in of_price {
+        let reply = fetch(interest).await;
+        assert!(reply.contains("snapshot") && !reply.contains("[null]"), "{reply}");
+    }
 }
 
 /// A slot would end the copy once the log had grown by `max_slot_wal_keep_size`.
