@@ -9,8 +9,10 @@ pub struct Config {
     pub name: Name,
     /// What workers and gateways dial.
     pub address: Address,
-    /// The least time between two epochs.
+    /// The time between two epochs under load.
     pub epoch_interval: Duration,
+    /// Whether an epoch may come sooner than that while the load is light.
+    pub seals_early: bool,
     /// Epochs lengthen by themselves up to this, while that relieves busy workers. When the workers are behind, input
     /// gathers for longer.
     pub epoch_interval_max: Duration,
@@ -32,7 +34,7 @@ pub struct Config {
     /// The log is summed up in a snapshot, and later deleted, in blocks of this many entries. It must be the same on
     /// all of a cluster's coordinators.
     pub log_block_entries: u64,
-    /// An object that no entry has named this many epochs after its birth never will be, and can be deleted.
+    /// An object that no entry has named this many epochs, and tenths of a second, after its birth never will be, and can be deleted.
     pub orphan_epochs: u64,
     /// Garbage is found at this interval, and deleted one interval later, when its last readers have finished.
     pub collect_interval: Duration,
@@ -44,6 +46,7 @@ impl Config {
             name,
             address,
             epoch_interval: Duration::from_millis(100),
+            seals_early: true,
             epoch_interval_max: Duration::from_millis(500),
             checkpoint_interval: Duration::from_secs(1),
             checkpoint_interval_max: Duration::from_secs(5),

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_net::{Clock, Event, Network};
+use freshet_protocol::gateway::Request;
 use freshet_protocol::status::Usage;
 use freshet_protocol::{Extent, Message, Peer, Witness};
 use freshet_store::{LeaderHint, Store, StoreError};
 use futures::future::{BoxFuture, Fuse, FusedFuture, join};
 use futures::{FutureExt, pin_mut};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
 use crate::Config;
 use crate::leader::{Leader, Reading, TICK};
@@ -91,6 +92,14 @@ impl Node {
         }
     }
 
+    fn tick(&self, leader: &mut Leader, now: Instant) {
+        if leader.tick(now) {
+            let store = &self.log.store;
+            (leader.usage, leader.store_trouble) = ((self.usage)(store), store.trouble());
+            leader.bookmark_trouble = store.bookmark_trouble(&self.config.name);
+        }
+    }
+
     async fn lead(&mut self, mut leader: Leader, nonce: u64) -> Memory {
         let Config { name, address, collect_interval, orphan_epochs, .. } = self.config.clone();
         let store = self.log.store.clone();
@@ -110,7 +119,10 @@ impl Node {
         let (mut peers, mut ticks) = (BTreeSet::<Peer>::new(), interval(TICK));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (inherited, mut has_spoken, mut memory) = (leader.ledger().sealed().epoch, false, Memory::default());
+        let mut confirming: Fuse<BoxFuture<Option<Instant>>> = Fuse::terminated();
+        let mut early = pin!(Fuse::terminated());
         let error = loop {
+            let (mut has_ticked, mut is_asked) = (false, false);
             tokio::select! {
                 biased;
                 entry = &mut appending => match entry {
@@ -122,15 +134,8 @@ impl Node {
                 },
                 _ = ticks.tick() => {
                     let now = Instant::now();
-                    if leader.tick(now) {
-                        (leader.usage, leader.store_trouble) = ((self.usage)(&store), store.trouble());
-                        leader.bookmark_trouble = store.bookmark_trouble(&self.config.name);
-                    }
-                    if appending.is_terminated() && now >= append_at && let Some(entry) = leader.propose(now, self.clock.now()) {
-                        append_at = now + store.pace();
-                        let (log, position) = (self.log.clone(), leader.ledger().position());
-                        appending = async move { Ok(log.append(position, &entry).await?.then_some(entry)) }.boxed().fuse();
-                    }
+                    has_ticked = true;
+                    self.tick(&mut leader, now);
                     if let Some(collector) = collector.take_if(|_| now >= collect_at) {
                         collect_began = now;
                         collecting.set(collect(collector, leader.ledger().clone()).fuse());
@@ -151,6 +156,8 @@ impl Node {
                         reading.set(read_page(store.clone(), extent).fuse());
                     }
                 }
+                () = &mut early => {}
+                as_of = &mut confirming => as_of.into_iter().for_each(|it| leader.confirm_lease(Instant::now(), it)),
                 _ = &mut advertising => {}
                 () = &mut compacting => {}
                 page = &mut paging => page.into_iter().for_each(|page| leader.page_written(page)),
@@ -188,6 +195,7 @@ impl Node {
                             (peer, true)
                         }
                         Event::Message(peer, message) => {
+                            is_asked = matches!(message, Message::Request(Request::Sync(_)));
                             (peer.clone(), leader.receive(Instant::now(), &peer, message))
                         }
                         Event::Closed(peer) => (peer, false),
@@ -200,6 +208,27 @@ impl Node {
                         peers.remove(&peer);
                     }
                 }
+            }
+            if appending.is_terminated() {
+                let (now, log, position) = (Instant::now(), &self.log, leader.ledger().position());
+                match leader.early_entry_at(now) {
+                    Some(due) if due > now => early.set(sleep_until(due).fuse()),
+                    Some(_) if !std::mem::replace(&mut has_ticked, true) => self.tick(&mut leader, now),
+                    _ => {}
+                }
+                if has_ticked
+                    && now >= append_at
+                    && let Some(entry) = leader.propose(now, self.clock.now())
+                {
+                    append_at = now + store.pace();
+                    let log = log.clone();
+                    appending = async move { Ok(log.append(position, &entry).await?.then_some(entry)) }.boxed().fuse();
+                }
+            }
+            let now = Instant::now();
+            if (has_ticked || is_asked) && confirming.is_terminated() && leader.wants_log_read(now) {
+                let (log, position) = (self.log.clone(), leader.ledger().position());
+                confirming = async move { log.ends_at(position).await.then_some(now) }.boxed().fuse();
             }
             for peer in leader.hang_ups.drain(..) {
                 leader.door.forget(&peer);

@@ -12,7 +12,7 @@ use freshet_rows::lookup::{IndexLayout, Lookup, Visible};
 use freshet_store::StoreError;
 use freshet_uplink::{Unanswered, Uplink};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::{Route, compute, lock};
 
@@ -21,9 +21,6 @@ const CATALOG_WAIT_MAX: Duration = Duration::from_secs(5);
 /// A check that is only a precaution is given up after this, so that reading still works without a leader.
 const CONFIRM_WAIT_MAX: Duration = Duration::from_secs(1);
 const CHECK_RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// A check vouches for the catalog for this long from when it began. So no change of the catalog may be answered until
-/// this long after it was made.
-pub const CATALOG_LEASE: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]
 pub enum NoCatalog {
@@ -117,14 +114,12 @@ pub struct Catalogs {
     checks_begun: AtomicU64,
     checks_ended: watch::Sender<u64>,
     check_wanted: Notify,
-    /// When the last check that succeeded began.
-    vouched_at: Mutex<Option<Instant>>,
 }
 
 impl Catalogs {
     pub(crate) fn new(uplink: Uplink) -> Catalogs {
-        let (held, loading, checks_begun, checks_ended, check_wanted, vouched_at) = Default::default();
-        Catalogs { uplink, held, loading, checks_begun, checks_ended, check_wanted, vouched_at }
+        let (held, loading, checks_begun, checks_ended, check_wanted) = Default::default();
+        Catalogs { uplink, held, loading, checks_begun, checks_ended, check_wanted }
     }
 
     /// The newest that this gateway has heard of.
@@ -156,27 +151,13 @@ impl Catalogs {
         timeout(wait, self.checks_ended.subscribe().wait_for(|ended| *ended >= next_check)).await.is_ok()
     }
 
-    /// As [`Catalogs::confirmed`], but it does not wait while an earlier check vouches for the catalog. Calls that keep
-    /// coming keep one doing so.
-    pub async fn leased(&self) -> Result<Arc<Version>, NoCatalog> {
-        let age = lock(&self.vouched_at).map_or(Duration::MAX, |began| began.elapsed());
-        if age >= CATALOG_LEASE {
-            return self.confirmed().await;
-        }
-        self.check_wanted.notify_one();
-        self.newest().await
-    }
-
     /// Makes the checks that [`Catalogs::confirmed`] waits for.
     pub(crate) async fn serve_checks(&self) {
         loop {
             self.check_wanted.notified().await;
-            let (check, began) = (self.checks_begun.fetch_add(1, SeqCst) + 1, Instant::now());
+            let check = self.checks_begun.fetch_add(1, SeqCst) + 1;
             match timeout(CONFIRM_WAIT_MAX, self.uplink.sync()).await {
-                Ok(Ok(())) => {
-                    *lock(&self.vouched_at) = Some(began);
-                    self.checks_ended.send_replace(check);
-                }
+                Ok(Ok(())) => _ = self.checks_ended.send_replace(check),
                 // Another attempt is made for as long as somebody waits.
                 _ if self.checks_ended.receiver_count() > 0 => {
                     tokio::time::sleep(CHECK_RETRY_PAUSE).await;

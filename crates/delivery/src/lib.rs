@@ -52,7 +52,7 @@ use freshet_protocol::{DEFAULT_TEAM, Epoch, TeamId, Timestamp};
 use freshet_uplink::Uplink;
 use tokio::sync::watch;
 
-pub use catalogs::{CATALOG_LEASE, Catalogs, NoCatalog, Version};
+pub use catalogs::{Catalogs, NoCatalog, Version};
 pub use channel::Shape;
 pub use deferred::Deferred;
 pub use delta::{Delta, DeltaRows};

@@ -20,7 +20,7 @@ const FAILURE_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 pub struct Flags {
     #[command(flatten)]
     node: NodeFlags,
-    /// The least time between two epochs. Shorter is fresher, longer is cheaper [default: 100ms]
+    /// The least time between two epochs. Shorter is fresher, longer is cheaper [default: 100ms, or less under a light load]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     epoch_interval: Option<Duration>,
     /// Epochs lengthen by themselves up to this, while that relieves busy workers [default: 500ms]
@@ -65,6 +65,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     let usual = Config::new(flags.node.name.into(), address);
     let config = Config {
         epoch_interval: flags.epoch_interval.unwrap_or(usual.epoch_interval),
+        seals_early: flags.epoch_interval.is_none(),
         epoch_interval_max: flags.epoch_interval_max.unwrap_or(usual.epoch_interval_max),
         checkpoint_interval_max: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval_max),
         checkpoint_interval: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval),

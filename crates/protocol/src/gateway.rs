@@ -27,8 +27,11 @@ pub enum Request {
     Alter(Ticket, CatalogChange),
     /// Has a worker hand over its vnodes and exit. The verdict is `Applied` once it has been told, or `Unknown`.
     Drain(Ticket, Name),
-    /// The verdict is `Applied` with the newest sealed epoch, and follows that epoch's [`Notice::Sealed`].
+    /// The verdict follows the newest epoch's [`Notice::Sealed`]. It is `Applied` with the newest epoch that may have a
+    /// statement's write.
     Sync(Ticket),
+    /// The gateway has stored a part of a large batch, which it will offer later.
+    Staging,
     /// Asks what an append-only table retains. The answer is a [`Notice::Retained`], and not a verdict.
     Retained(Ticket, TableId),
     /// The verdict is `Applied` with the newest sealed epoch once the lock is held, or `Conflict` after too long a wait.

@@ -37,6 +37,9 @@ pub use view_set::ViewSet;
 
 use serde::{Deserialize, Serialize};
 
+/// Over any long stretch, writes alone cause no more epochs than this. So a count of epochs is no measure of time.
+pub const EPOCHS_A_SECOND_MAX: u64 = 500;
+
 /// Everything that one node can send to another, by who is talking to whom.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::caught_up::History;
 
 /// So many are kept before those that any team has yet to compute. They outlast the deltas that workers retain.
-const SEALED_EPOCHS_MAX: usize = 16_384;
+const SEALED_EPOCHS_MAX: usize = 130 * freshet_protocol::EPOCHS_A_SECOND_MAX as usize;
 /// A leader speaks several times a second, so after this its last status says nothing about the present.
 const STATUS_AGE_MAX: Duration = Duration::from_millis(2500);
 /// After this long it can no longer be taken for granted that results are fresh.

@@ -21,6 +21,7 @@ mod segments;
 mod time;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use freshet_net::{Clock, Network};
@@ -91,6 +92,8 @@ pub struct Uplink {
     clock: ClusterClock,
     /// Whom its questions go to.
     teams: Arc<[TeamId]>,
+    /// As the last [`Uplink::sync`] was told.
+    last_statement: Arc<AtomicU64>,
     /// See [`Contents`].
     large_page_turn: Arc<tokio::sync::Mutex<()>>,
 }
@@ -110,6 +113,7 @@ pub fn connect(name: Name, store: Store, network: Network, clock: Clock) -> (Upl
             store,
             clock,
             teams,
+            last_statement: Arc::default(),
             large_page_turn: Arc::default(),
         },
         node.run(inbox),
@@ -174,12 +178,13 @@ impl Uplink {
     /// Makes the batch durable and offers it. Its place in line is taken by the call, not by the first poll.
     pub fn ingest(&self, upload: Upload, room: Room) -> impl Future<Output = Result<Verdict, Unanswered>> + use<> {
         let (reply, verdict) = oneshot::channel();
-        self.command(Command::Ingest(upload, requests::Waiter { reply, _room: Some(room) }));
+        self.command(Command::Ingest(upload, requests::Waiter { reply, room: Some(room) }));
         await_verdict(verdict)
     }
 
     /// Stores a part of a batch that is too large to hold. It has no effect until a batch names the returned writes.
     pub async fn stage(&self, writes: Vec<UnstoredWrite>) -> Vec<Write> {
+        self.command(Command::Tell(Request::Staging));
         self.store_ahead(writes, ObjectKey::STAGED_EPOCHS).await
     }
 
@@ -260,7 +265,16 @@ impl Uplink {
 
     /// Afterwards [`Uplink::cluster`] knows every epoch that any gateway had acknowledged before the call.
     pub async fn sync(&self) -> Result<(), Unanswered> {
-        self.request(Request::Sync).await.map(drop)
+        if let Verdict::Applied(epoch) = self.request(Request::Sync).await? {
+            self.last_statement.fetch_max(epoch.0, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// An epoch with all statements' writes up to the last [`Uplink::sync`], and how long ago it was sealed.
+    pub fn last_statement(&self) -> Option<(Epoch, Duration)> {
+        let sealed = self.cluster().at_or_after(Epoch(self.last_statement.load(SeqCst)))?;
+        Some((sealed.epoch, self.now().since(sealed.time)))
     }
 
     /// Waits for a lock. Call [`Uplink::unlock`] afterwards, whatever the outcome.
@@ -361,7 +375,7 @@ impl Uplink {
         epoch: Epoch,
     ) -> Result<Option<RetainedSlices>, Unanswered> {
         let ((reply, verdict), (answer, mut retained)) = (oneshot::channel(), oneshot::channel());
-        self.command(Command::Request(Unsent::Retained(table, answer), requests::Waiter { reply, _room: None }));
+        self.command(Command::Request(Unsent::Retained(table, answer), requests::Waiter { reply, room: None }));
         await_verdict(verdict).await?;
         let retained = retained.try_recv().ok().filter(|retained| retained.upto >= epoch);
         Ok(retained.map(|retained| {
@@ -371,7 +385,7 @@ impl Uplink {
 
     async fn request(&self, request: impl FnOnce(Ticket) -> Request + Send + 'static) -> Result<Verdict, Unanswered> {
         let (reply, verdict) = oneshot::channel();
-        self.command(Command::Request(Unsent::Other(Box::new(request)), requests::Waiter { reply, _room: None }));
+        self.command(Command::Request(Unsent::Other(Box::new(request)), requests::Waiter { reply, room: None }));
         await_verdict(verdict).await
     }
 

@@ -228,7 +228,7 @@ impl Node {
         for request in self.requests.flush() {
             self.link.send(&mut self.network, Message::Request(request));
         }
-        self.segments.start(born, now);
+        self.segments.start(born, now, || self.requests.has_open_offer());
         self.segments.deadline()
     }
 }

@@ -21,7 +21,7 @@ pub(crate) const LEADER_WAIT_MAX: Duration = Duration::from_secs(3);
 pub(crate) struct Waiter {
     pub reply: oneshot::Sender<Result<Verdict, Unanswered>>,
     /// Held until the verdict, so that a coordinator that holds batches back also holds their producers back.
-    pub _room: Option<Room>,
+    pub room: Option<Room>,
 }
 
 impl Waiter {
@@ -58,6 +58,13 @@ pub(crate) struct Requests {
 impl Requests {
     pub fn push(&mut self, request: Unsent, waiter: Waiter, now: Instant) {
         self.unsent.push_back((request, waiter, now));
+    }
+
+    /// Whether a batch that has been stored is waiting for its verdict.
+    pub fn has_open_offer(&self) -> bool {
+        let mut waiters =
+            self.unsent.iter().map(|(_, waiter, _)| waiter).chain(self.sent.values().map(|it| &it.waiter));
+        waiters.any(|waiter| waiter.room.is_some())
     }
 
     /// What to send to the leader, in order. Nothing is sent for a caller who has left: it may be retrying elsewhere.
@@ -132,7 +139,7 @@ mod tests {
     fn after_failover(sequence: Option<Sequence>, verdict: Verdict) -> Option<Verdict> {
         let (mut requests, (reply, mut told)) = (Requests::default(), oneshot::channel());
         let batch = Batch { sequence, ..Batch::default() };
-        requests.push(Unsent::Offer(batch), Waiter { reply, _room: None }, Instant::now());
+        requests.push(Unsent::Offer(batch), Waiter { reply, room: None }, Instant::now());
         requests.flush();
         requests.abandon_sent(Instant::now());
         if let Some(Request::Offer(offers)) = requests.flush().pop() {

@@ -1,7 +1,8 @@
 //! Packs batches into segments and writes them to the store.
 //!
-//! A batch that finds the uplink idle is written at once. Under load, segments start at a fixed pace and grow instead,
-//! which bounds the store's requests a second. Several are in flight, but they come out in the order they went in.
+//! A batch is written at once if all earlier ones have their verdicts, or if others wait for its lock. Under load,
+//! segments start at a fixed pace and grow instead, which bounds the store's requests a second. Several are in flight,
+//! but they come out in the order they went in.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use tokio::time::Instant;
 use crate::Unanswered;
 use crate::requests::{LEADER_WAIT_MAX, Waiter};
 
-/// The longest that a batch lingers, and so at most 50 writes a second unless the segments are full.
+/// The longest that a batch lingers, and so at most 50 writes a second, beside one for each epoch and the full segments.
 const SEGMENT_INTERVAL: Duration = Duration::from_millis(20);
 /// A segment is closed at this size. It may exceed it by one batch.
 const SEGMENT_BYTES_FULL: usize = 8 * 1024 * 1024;
@@ -80,6 +81,9 @@ impl Segments {
     }
 
     pub fn push(&mut self, upload: Upload, waiter: Waiter, now: Instant) {
+        if upload.batch.read.is_some_and(|read| read.lock.is_some()) {
+            self.next_start = now;
+        }
         self.waiting_bytes += upload.bytes();
         self.waiting.push_back((upload, waiter, now));
     }
@@ -90,7 +94,10 @@ impl Segments {
     }
 
     /// Starts the writes that are due.
-    pub fn start(&mut self, born: Epoch, now: Instant) {
+    pub fn start(&mut self, born: Epoch, now: Instant, has_open_offer: impl FnOnce() -> bool) {
+        if !self.waiting.is_empty() && self.in_flight.is_empty() && !has_open_offer() {
+            self.next_start = now;
+        }
         while self.deadline().is_some_and(|due| due <= now || self.waiting_bytes >= SEGMENT_BYTES_FULL) {
             let (mut segment, mut batches) = (self.store.object(Kind::Segment, born), Vec::new());
             while segment.size() < SEGMENT_BYTES_FULL as u64
@@ -157,8 +164,8 @@ mod tests {
         let (table, altered, slices) = (Default::default(), Default::default(), vec![(Block::pack(b"rows"), 1)]);
         let write = Write { table, altered, operation: Operation::Insert, slices, event_times: Default::default() };
         let (reply, producer) = oneshot::channel();
-        segments.push(Upload::of(None, write), Waiter { reply, _room: None }, Instant::now());
-        segments.start(Epoch(1), Instant::now());
+        segments.push(Upload::of(None, write), Waiter { reply, room: None }, Instant::now());
+        segments.start(Epoch(1), Instant::now(), || false);
         assert!(timeout(Duration::from_secs(60), segments.durable()).await.is_err());
 
         drop(producer);

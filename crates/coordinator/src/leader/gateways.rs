@@ -18,6 +18,9 @@ use crate::seal::Asker;
 /// A gateway must get its verdict well before it gives up, or a batch's outcome would be unknown to its producer.
 const WITHHELD_MAX: Duration = Duration::from_secs(6);
 
+/// A staged part of a batch lasts for a number of epochs, so none comes early for this long after one was stored.
+const STAGING_PAUSE: Duration = Duration::from_secs(10);
+
 /// The acknowledgements of a durable epoch that have not been sent yet.
 pub struct Withheld {
     epoch: Epoch,
@@ -42,7 +45,16 @@ impl Leader {
                 batches.into_iter().for_each(|(ticket, batch)| self.sealer.offer(now, (peer.clone(), ticket), batch));
             }
             Request::Alter(ticket, change) => self.sealer.alter((peer.clone(), ticket), change),
-            Request::Sync(ticket) => self.sealer.verdicts.push(((peer.clone(), ticket), Verdict::Applied(sealed))),
+            // A gateway that has lost the verdict on a change of the catalog learns its outcome in this way.
+            Request::Sync(ticket) if self.is_altering || self.sealer.has_changes() => {
+                let verdict = Verdict::Applied(self.sealer.last_statement(&self.ledger));
+                self.sealer.verdicts.push(((peer.clone(), ticket), verdict));
+            }
+            Request::Sync(ticket) => {
+                self.lease.ask(now, (peer.clone(), ticket));
+                self.answer_from_lease(now);
+            }
+            Request::Staging => self.sealer.haste.suspend(now + STAGING_PAUSE),
             Request::Lock(ticket, lock) => self.sealer.locks.ask(now, (peer.clone(), ticket), lock),
             Request::Unlock(id) => self.sealer.locks.release(id),
             Request::LastWrite(ticket, tables, writer) => {
@@ -167,13 +179,30 @@ impl Leader {
             && (now - *since >= WITHHELD_MAX || !self.pacing_crews(now).any(|crew| holds_up(crew, *epoch)))
         {
             let due = self.withheld.pop_front().expect("it was just looked at");
-            self.send_verdicts(due.verdicts);
+            self.send_verdicts(now, due.verdicts);
         }
+        self.send_verdicts(now, Vec::new());
     }
 
-    pub(super) fn send_verdicts(&mut self, verdicts: Vec<(Asker, Verdict)>) {
+    /// The log ended with this leader's entry at `as_of`.
+    pub fn confirm_lease(&mut self, now: Instant, as_of: Instant) {
+        self.lease.confirm(as_of);
+        self.answer_from_lease(now);
+    }
+
+    fn answer_from_lease(&mut self, now: Instant) {
+        let verdict = Verdict::Applied(self.sealer.last_statement(&self.ledger));
+        let verdicts = self.lease.take_covered().into_iter().map(|asker| (asker, verdict)).collect();
+        self.send_verdicts(now, verdicts);
+    }
+
+    pub(super) fn send_verdicts(&mut self, now: Instant, verdicts: Vec<(Asker, Verdict)>) {
+        self.unspoken.extend(verdicts);
+        if self.lease.demands_silence(now) {
+            return;
+        }
         let mut by_gateway: BTreeMap<Peer, Vec<_>> = BTreeMap::new();
-        for ((peer, ticket), verdict) in verdicts {
+        for ((peer, ticket), verdict) in self.unspoken.drain(..) {
             by_gateway.entry(peer).or_default().push((ticket, verdict));
         }
         by_gateway.into_iter().for_each(|(peer, verdicts)| self.notify([&peer], &Notice::Verdicts(verdicts)));

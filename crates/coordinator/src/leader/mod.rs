@@ -7,6 +7,7 @@ mod cut_off;
 mod dealing;
 mod door;
 mod gateways;
+mod lease;
 mod runners;
 mod sizing;
 mod status;
@@ -63,6 +64,11 @@ pub struct Leader {
     /// To be sent when the entry in flight is durable.
     promised: Vec<(Asker, Verdict)>,
     withheld: VecDeque<gateways::Withheld>,
+    pub lease: lease::Lease,
+    /// The verdicts that wait for the end of a predecessor's lease.
+    unspoken: Vec<(Asker, Verdict)>,
+    /// Whether the entry in flight changes the catalog.
+    is_altering: bool,
     page: Option<PageRef>,
     /// For the next entry, as in [`Record::Drain`].
     drains: Vec<u64>,
@@ -112,6 +118,9 @@ impl Leader {
             gateway_heard: now,
             promised: Vec::new(),
             withheld: VecDeque::new(),
+            lease: lease::Lease::new(now),
+            unspoken: Vec::new(),
+            is_altering: false,
             page: None,
             drains: Vec::new(),
             timings: Timings::default(),
@@ -237,6 +246,32 @@ impl Leader {
         due
     }
 
+    /// Whether to read the log's end. An entry in flight renews the lease anyway, unless it is slow. The reads then also show
+    /// sooner whether this leader's way to the store is at fault.
+    pub fn wants_log_read(&self, now: Instant) -> bool {
+        match self.proposed > self.committed {
+            true => now - self.proposed > lease::LEASE && self.lease.is_half_over(now),
+            false => self.lease.wants_renewal(now),
+        }
+    }
+
+    /// Called after any event, while no entry is in flight. Says when to [`Leader::propose`] without waiting for a tick.
+    pub fn early_entry_at(&mut self, now: Instant) -> Option<Instant> {
+        let granted = self.sealer.grant_locks(now, &self.ledger);
+        self.send_verdicts(now, granted);
+        let sealed = Some(self.ledger.sealed().epoch);
+        let has_finished = |crew: &Crew| {
+            let mut members = crew.steering.roster.progress(self.ledger.replica(&crew.id).members).peekable();
+            let is_needed = self.ledger.has_views(&crew.id.team) || crew.id.team == Default::default();
+            !is_needed || members.peek().is_some() && members.all(|it| it.is_some_and(|it| it.done >= sealed))
+        };
+        self.sealer.is_all_computed = self.crews.values().all(has_finished);
+        if self.sealer.is_all_computed {
+            self.sealer.haste.finished(now);
+        }
+        self.sealer.early_seal_at(now)
+    }
+
     /// Called after a tick, while no entry is in flight. `clock` is what this machine's clock shows.
     pub fn propose(&mut self, now: Instant, clock: Timestamp) -> Option<Entry> {
         self.timekeeper.hear(now, None, clock);
@@ -270,6 +305,7 @@ impl Leader {
         records.extend(self.drains.drain(..).map(Record::Drain));
         records.extend(self.slow_store.map(Record::SlowStore));
         self.promised = std::mem::take(&mut self.sealer.verdicts);
+        self.is_altering = records.iter().any(|it| matches!(it, Record::Seal(seal) if seal.tables.is_some()));
         self.proposed = now;
         self.door.note_proposal();
         Entry {
@@ -292,6 +328,9 @@ impl Leader {
                 Record::Seal(seal) => {
                     let _span = tracing::info_span!("seal", epoch = %seal.work.epoch).entered();
                     tracing::debug!(inputs = seal.work.inputs.len(), "sealed");
+                    let rows = seal.work.inputs.iter().map(|input| u64::from(input.slice.rows)).sum();
+                    self.sealer.haste.sealed(now, rows);
+                    self.sealer.is_all_computed = false;
                     for crew in self.crews.values_mut().filter(|crew| self.ledger.is_open(&crew.id)) {
                         let work = self.ledger.replica(&crew.id).admitted_work(seal.work.epoch);
                         crew.admission.sealed(now, &work);
@@ -323,7 +362,9 @@ impl Leader {
         }
         self.acknowledge(now);
         let promised = std::mem::take(&mut self.promised);
-        self.send_verdicts(promised);
+        self.send_verdicts(now, promised);
+        self.is_altering = false;
+        self.confirm_lease(now, self.proposed);
     }
 }
 

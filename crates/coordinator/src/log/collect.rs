@@ -101,9 +101,10 @@ impl Collector {
     }
 
     async fn find_garbage(&mut self, kind: Kind, ledger: &Ledger, live: &Live) -> Result<(), StoreError> {
+        let orphaned_before = ledger.orphaned_before(self.orphan_epochs);
         let can_still_be_named = |born: Epoch| match kind {
             Kind::State => born > ledger.oldest_checkpoint() || live.merging_since.is_some_and(|since| born >= since),
-            _ => born.0 + self.orphan_epochs >= ledger.sealed().epoch.0,
+            _ => born >= orphaned_before,
         };
         let (mut halves, mut counts) = ([BTreeSet::new(), BTreeSet::new()], BTreeMap::<u64, u64>::new());
         let (cursor, mut cuts) = (self.cursor.filter(|cursor| cursor.kind == kind), [None; 2]);

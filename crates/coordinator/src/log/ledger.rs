@@ -13,8 +13,10 @@ use serde::{Deserialize, Serialize};
 use super::kept::Keep;
 use super::{Build, Entry, LastWrite, PageRef, Reach, Record, Replicas, Seal};
 
-/// Epochs whose time and catalog a gateway can still learn: longer than any subscriber can resume from.
-const RECENT_EPOCHS_MAX: usize = 2000;
+/// A gateway can still learn the time and the catalog of this many epochs, and of all that are younger than
+/// [`RECENT_TIME`]. That is longer than any subscriber can resume from.
+const RECENT_EPOCHS: usize = 2000;
+const RECENT_TIME: Duration = Duration::from_secs(70);
 /// More than the largest cluster has workers.
 const DRAINED_WORKERS_MAX: usize = 2000;
 
@@ -130,6 +132,14 @@ impl Ledger {
     /// What a coordinator records that takes over at `now`, and has not seen the log grow.
     pub fn skip(&self, now: Timestamp) -> Option<Record> {
         Some(Record::Skipped(self.numbering.gap(self.sealed().epoch, self.numbered_from?, now)))
+    }
+
+    /// No later entry will name a segment or a catalog that was born before this epoch. It never goes back.
+    pub fn orphaned_before(&self, orphan_epochs: u64) -> Epoch {
+        let Sealed { epoch, time, .. } = self.sealed();
+        let long_ago = time - Duration::from_millis(100 * orphan_epochs);
+        let young = self.recent.get(self.recent.partition_point(|sealed| sealed.time < long_ago));
+        Epoch(epoch.0.saturating_sub(orphan_epochs)).min(young.map_or(epoch, |sealed| sealed.epoch))
     }
 
     /// Any since the oldest checkpoint.
@@ -248,7 +258,8 @@ impl Ledger {
             }
         }
         self.recent.push_back(self.sealed_of(work));
-        if self.recent.len() > RECENT_EPOCHS_MAX {
+        let long_ago = work.time.ago(RECENT_TIME, &work.leaps);
+        while self.recent.len() > RECENT_EPOCHS && self.recent[0].time < long_ago {
             self.recent.pop_front();
         }
         self.epochs.push_back(Arc::clone(work));
@@ -288,10 +299,10 @@ mod tests {
 
     #[test]
     fn new_gateway_misses_lagging_team() {
-        let (mut ledger, last) = (Ledger::default(), 2 * RECENT_EPOCHS_MAX as u64);
+        let (mut ledger, last) = (Ledger::default(), 2 * RECENT_EPOCHS as u64);
         ledger.epochs = (5..=last).map(|epoch| Work { epoch: Epoch(epoch), ..Work::default() }.into()).collect();
         ledger.recent =
-            ledger.epochs.iter().rev().take(RECENT_EPOCHS_MAX).rev().map(|work| ledger.sealed_of(work)).collect();
+            ledger.epochs.iter().rev().take(RECENT_EPOCHS).rev().map(|work| ledger.sealed_of(work)).collect();
         assert!(ledger.known_epochs().iter().map(|sealed| sealed.epoch.0).eq(5..=last));
     }
 }

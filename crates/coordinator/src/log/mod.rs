@@ -163,6 +163,15 @@ impl Log {
         Ok(is_appended)
     }
 
+    /// Whether the log ended at `position` when this was called. It only reads.
+    pub async fn ends_at(&self, position: Position) -> bool {
+        if self.read_latency.time(self.store.get::<Entry>(&path(ENTRIES, position.next_entry))).await != Ok(None) {
+            return false;
+        }
+        let (is_retired, checked) = join!(self.is_retired(position.next_entry), self.check(position));
+        !is_retired && checked.is_ok()
+    }
+
     /// Applies an entry that was read from the store.
     fn apply(&self, ledger: &mut Ledger, entry: &Entry) -> Result<(), StoreError> {
         if entry.follows != ledger.last_nonce {

@@ -28,6 +28,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 pub struct Writes {
     /// The newest epoch of an earlier leader. Which keys were written up to it is unknown.
     inherited: Option<Epoch>,
+    /// The newest epoch that may have a statement's write. A producer's batch is none.
+    pub last_statement: Epoch,
     tables: BTreeMap<TableId, TableWrites>,
     keys: BTreeMap<(TableId, u32), LastWrite>,
 }
@@ -44,6 +46,7 @@ impl Writes {
     pub fn begin_after(&mut self, ledger: &Ledger) {
         if self.inherited.is_none() {
             self.inherited = Some(ledger.sealed().epoch);
+            self.last_statement = ledger.sealed().epoch;
             for (id, table) in &ledger.tables {
                 self.tables.entry(*id).or_default().all = table.last_write;
             }
@@ -74,6 +77,9 @@ impl Writes {
     }
 
     pub fn record(&mut self, batch: &Batch, epoch: Epoch) {
+        if batch.writer.is_some() {
+            self.last_statement = epoch;
+        }
         if self.keys.len() > KEYS_MAX {
             self.keys.clear();
             self.tables.values_mut().for_each(|known| known.unlisted = known.all);

@@ -7,6 +7,7 @@ mod build;
 mod caught_up;
 mod conflicts;
 mod fairness;
+mod haste;
 mod names;
 mod pacing;
 mod refusals;
@@ -30,6 +31,7 @@ use build::Builders;
 use caught_up::CaughtUpTables;
 use conflicts::{Locks, Writes};
 use fairness::{Turn, Turns};
+use haste::Haste;
 use names::Names;
 pub use pacing::{Activity, Pacing};
 use refusals::Refusals;
@@ -86,6 +88,10 @@ pub struct Sealer {
     last: Instant,
     epoch_interval: Duration,
     orphan_epochs: u64,
+    seals_early: bool,
+    pub haste: Haste,
+    /// Every worker has finished the newest epoch.
+    pub is_all_computed: bool,
     pub builders: Builders,
     /// The newest epoch that any team with a replicated view has computed. Epochs keep the pace of that team, or one
     /// frozen worker would make the results of all teams stale.
@@ -159,6 +165,9 @@ impl Sealer {
             last: now,
             epoch_interval: config.epoch_interval,
             orphan_epochs: config.orphan_epochs,
+            seals_early: config.seals_early,
+            haste: Haste::new(config.epoch_interval, now),
+            is_all_computed: false,
             builders: Builders::default(),
             replica_computed: Epoch(0),
             default_computed: Epoch(0),
@@ -189,6 +198,36 @@ impl Sealer {
         self.oldest.map_or(Duration::ZERO, |since| now - since)
     }
 
+    /// The newest sealed epoch that may have a statement's write.
+    pub fn last_statement(&mut self, ledger: &Ledger) -> Epoch {
+        self.writes.begin_after(ledger);
+        self.writes.last_statement.min(ledger.sealed().epoch)
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
+    /// When an epoch can be sealed without waiting for the interval, unless something else happens first.
+    pub fn early_seal_at(&self, now: Instant) -> Option<Instant> {
+        if self.changes.iter().any(|(_, _, waiting)| waiting.is_none()) {
+            return Some(now);
+        }
+        let would_enter = |Offer { batch, .. }: &Offer| {
+            let holds_lock = batch.read.is_some_and(|read| read.lock.is_some());
+            !batch.writes.is_empty() && (holds_lock || !self.locks.block(batch))
+        };
+        let is_wanted = self.seals_early && self.is_all_computed && self.offers.iter().any(would_enter);
+        is_wanted.then(|| self.haste.credit_from())
+    }
+
+    /// Grants the locks that are free. No outcome depends on a lock, so these verdicts need not wait for an entry.
+    pub fn grant_locks(&mut self, now: Instant, ledger: &Ledger) -> Vec<(Asker, Verdict)> {
+        self.locks.grant(now, ledger.sealed().epoch, |lock, asked| {
+            self.offers.iter().any(|offer| offer.since < asked && conflicts::covers(lock, &offer.batch))
+        })
+    }
+
     fn offered_rows(&self) -> u64 {
         self.offers.iter().flat_map(|offer| offer.batch.slices()).map(|slice| u64::from(slice.rows)).sum()
     }
@@ -197,7 +236,7 @@ impl Sealer {
     pub fn is_too_old(&self, object: ObjectKey, ledger: &Ledger) -> bool {
         let (born, sealed) = (object.born.0, ledger.sealed().epoch.0);
         let written = if born > sealed { born.saturating_sub(ObjectKey::STAGED_EPOCHS) } else { born };
-        born + self.orphan_epochs < sealed || written < ledger.trusted_since.0
+        object.born < ledger.orphaned_before(self.orphan_epochs) || written < ledger.trusted_since.0
     }
 
     /// The next epoch, if it is time for one. `admission` is that of the team that holds producers back the most.
@@ -215,9 +254,6 @@ impl Sealer {
         }
         let before = ledger.sealed();
         self.writes.begin_after(ledger);
-        self.verdicts.extend(self.locks.grant(now, before.epoch, |lock, asked| {
-            self.offers.iter().any(|offer| offer.since < asked && conflicts::covers(lock, &offer.batch))
-        }));
         let (epoch, open) = (before.epoch.next(), before.epoch.0 - admission.computed().max(self.replica_computed).0);
         let time = time.max(before.time + Duration::from_micros(1));
         let mut change = self.next_change(now, time, ledger, admission);
@@ -237,7 +273,8 @@ impl Sealer {
             (false, ..OPEN_EPOCHS_BUSY) => IDLE_INTERVAL.max(self.epoch_interval),
             _ => GATHER_MAX.max(self.epoch_interval),
         };
-        if change.is_none() && now - self.last < interval {
+        let is_early = wanted && self.early_seal_at(now).is_some_and(|at| at <= now);
+        if change.is_none() && !is_early && now - self.last < interval {
             return None;
         }
         self.last = now;
@@ -254,6 +291,10 @@ impl Sealer {
         }
         let (tables, teams) = change.map(|change| (change.tables, change.teams)).unzip();
         let intake = self.take_batches(now, ledger, tables.as_deref(), (intake, room), admission);
+        if is_early && intake.inputs.is_empty() && self.verdicts.is_empty() {
+            // The batches that it was meant for can't enter yet, and must not cause one empty epoch after another.
+            self.haste.suspend(now + self.epoch_interval);
+        }
         let changes_retention = tables
             .iter()
             .flatten()

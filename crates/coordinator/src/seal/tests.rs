@@ -161,8 +161,9 @@ impl Bench {
 
     /// Seals an epoch, and gives the tickets that were applied and those that met a conflict.
     fn judge(&mut self) -> (Vec<Ticket>, Vec<Ticket>) {
+        let mut verdicts = self.sealer.grant_locks(self.now + Duration::from_secs(1), &self.ledger);
         self.seal(Timestamp(0));
-        let verdicts = std::mem::take(&mut self.sealer.verdicts);
+        verdicts.append(&mut self.sealer.verdicts);
         let (conflicts, applied): (Vec<_>, Vec<_>) = verdicts.iter().partition(|(_, it)| *it == Verdict::Conflict);
         assert!(applied.iter().all(|(_, verdict)| matches!(verdict, Verdict::Applied(_))), "{verdicts:?}");
         let tickets = |verdicts: Vec<&(Asker, Verdict)>| verdicts.iter().map(|((_, ticket), _)| *ticket).collect();

@@ -297,14 +297,11 @@ impl Gateway {
                 continue;
             };
             drop((turn, place_in_queue));
-            // Until then another gateway may take the old catalog for the newest.
-            let leases_run_out = tokio::time::sleep(freshet_delivery::CATALOG_LEASE);
             let epoch = if builds && !building.is_empty() {
                 self.built_in(&building, new.version).await
             } else {
                 self.uplink.until(|cluster| cluster.at_or_after(epoch)).await.epoch
             };
-            leases_run_out.await;
             return Ok(epoch);
         }
         Err(Error::overloaded("other changes of the catalog kept coming first"))

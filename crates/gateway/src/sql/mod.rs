@@ -207,12 +207,14 @@ impl Session {
 
     /// The catalog for the next statement. It must be `exact` for one that reads or writes rows.
     async fn schema(&mut self, running: &Running, exact: bool) -> Result<Schema> {
-        let is_open = !self.transaction.is_empty();
+        let is_confirmed = !self.transaction.is_empty() && self.transaction.has_confirmed_catalog;
         let version = match &mut self.transaction.ddl {
             Some(ddl) => return ddl.schema(running).await,
-            // A check would cost each statement of a pipeline a write to the log.
-            None if exact && is_open => self.gateway.delivery.catalogs().leased().await?,
-            None if exact => self.gateway.catalog_since(self.min_epoch).await?,
+            None if exact && !is_confirmed => {
+                let version = self.gateway.catalog_since(self.min_epoch).await?;
+                self.transaction.has_confirmed_catalog = true;
+                version
+            }
             None => self.gateway.delivery.catalogs().newest().await?,
         };
         Ok(version.into())

@@ -252,10 +252,16 @@ impl Session {
         let running = self.start().ok()?;
         let catalogs = self.gateway.delivery.catalogs();
         let version = catalogs.newest().await.ok()?;
-        // Whether the catalog was the newest is found out meanwhile.
-        let both = futures::future::join(self.look_up(&running, &version, sql, &parts, parameters), catalogs.leased());
+        let last_statement = || self.gateway.uplink.last_statement().map(|(epoch, _)| epoch);
+        let known = last_statement();
+        // Whether the catalog and that statement were the newest is found out meanwhile.
+        let both =
+            futures::future::join(self.look_up(&running, &version, sql, &parts, parameters), catalogs.confirmed());
         let (rows, confirmed) = timeout(WAIT_MAX, both).await.ok()?;
-        let rows = rows.filter(|_| confirmed.is_ok_and(|it| it.catalog.version == version.catalog.version))?;
+        let mut rows = rows.filter(|_| confirmed.is_ok_and(|it| it.catalog.version == version.catalog.version))?;
+        if last_statement() > known.max(Some(rows.epoch)) {
+            rows = timeout(WAIT_MAX, self.look_up(&running, &version, sql, &parts, parameters)).await.ok()??;
+        }
         self.follow(rows.epoch);
         Some(rows)
     }
@@ -295,6 +301,7 @@ impl Session {
             let copied = gateway.copied_by(catalog, [(*source).into()]).await.ok()?;
             let copied = copied.max(gateway.columns_copied_by(catalog, &select.plan).await.ok()?);
             let least = self.min_epoch.max(version.since).max(copied);
+            gateway.catch_up_with_statements(std::slice::from_ref(route)).await;
             let at = gateway.delivery.until_readable(std::slice::from_ref(route), least).await;
             // The reader chooses `min_epoch`, and that epoch may have policies that this catalog lacks.
             if at.catalog.version > catalog.version {

@@ -39,6 +39,9 @@ use crate::{Error, Gateway, Kind, Result};
 /// For a turn, for the epoch, and for each round of pages.
 const WAIT_MAX: Duration = Duration::from_secs(60);
 
+/// A query waits for the write of another connection's statement, but only until that is this old.
+const STATEMENT_LAG_MAX: Duration = Duration::from_secs(1);
+
 /// A light query is run on so many bytes of rows without a trip to another thread.
 pub(super) const INLINE_BYTES_MAX: usize = 16 * 1024;
 
@@ -74,6 +77,16 @@ impl From<Error> for Stop {
 }
 
 impl Gateway {
+    /// Lets these routes catch up with all statements so far, since a client's next one may come by another connection of its pool.
+    pub(super) async fn catch_up_with_statements(&self, routes: &[Route]) {
+        if let Some((epoch, age)) = self.uplink.last_statement()
+            && let Some(left) = STATEMENT_LAG_MAX.checked_sub(age)
+            && !routes.is_empty()
+        {
+            _ = timeout(left, self.delivery.until_readable(routes, epoch)).await;
+        }
+    }
+
     /// An epoch from `least` on that these routes have published. A query without any has the epoch of the default pool,
     /// but does not wait for that pool while it is down.
     async fn until_readable(&self, routes: &[Route], least: Epoch) -> Sealed {
@@ -155,6 +168,9 @@ impl Running {
             return Err(Error::conflict("the transaction's snapshot is from before a table's first copy"));
         }
         least = least.max(copied).max(gateway.columns_copied_by(&version.catalog, &select.plan).await?);
+        if pinned.is_none() {
+            gateway.catch_up_with_statements(&routes).await;
+        }
         loop {
             let readable = || {
                 let (newest, pinned) = (gateway.until_readable(&routes, least), pinned.clone());

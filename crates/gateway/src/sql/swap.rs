@@ -40,8 +40,6 @@ impl Gateway {
                 break newest;
             }
         };
-        // Another gateway may have ended it just now.
-        sleep(freshet_delivery::CATALOG_LEASE).await;
         match ended.catalog.outcome(request) {
             Outcome::Applied | Outcome::GivenUp(GivenUp::Move(_)) => Ok(Ok(ended.since)),
             Outcome::GivenUp(GivenUp::Request(reason)) => {

@@ -42,9 +42,11 @@ pub(super) struct Transaction {
     /// Whether its next query must first learn the newest epoch. A query after a write sees all that was acknowledged
     /// before that write, as it does outside a transaction.
     pub needs_newest: bool,
-    /// Whether it has learned the newest epoch since its statements arrived. That takes a write to the log, which all
+    /// Whether it has learned the newest epoch since its statements arrived. That takes a call to the leader, which all
     /// statements of a request or of a pipeline therefore share.
     is_synced: bool,
+    /// The same for the catalog.
+    pub has_confirmed_catalog: bool,
 }
 
 /// How to take one change back.
@@ -254,7 +256,7 @@ impl Session {
         if self.transaction.ddl.is_none() {
             return Ok(());
         }
-        let now = self.gateway.delivery.catalogs().leased().await?;
+        let now = self.gateway.delivery.catalogs().confirmed().await?;
         sources(plan).into_iter().try_for_each(|(source, _)| match source {
             Source::Table(id) | Source::Late(id) => check_unaltered(id, &schema.stored.catalog, &now.catalog),
             Source::View(_) => Ok(()),
@@ -263,7 +265,7 @@ impl Session {
 
     /// Tells the session that more of its client's statements have arrived.
     pub fn note_arrival(&mut self) {
-        self.transaction.is_synced = false;
+        (self.transaction.is_synced, self.transaction.has_confirmed_catalog) = (false, false);
     }
 
     /// Makes later statements see every write that was acknowledged before the running one was sent.

@@ -489,3 +489,15 @@ async fn timed_out_script_loses_moved_rows() {
         assert_eq!(cluster.select(&both, epoch).await, json!([[1]]), "with {limit} ms");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_sees_the_statement_that_another_gateway_has_just_answered() {
+    let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY, n INT)").await;
+    for n in 0..60 {
+        let began = std::time::Instant::now();
+        cluster.client(0).sql(&format!("INSERT INTO t VALUES (1, {n})")).await.unwrap();
+        let query = ["SELECT n FROM t WHERE id = 1", "SELECT max(n) FROM t"][n % 2];
+        let rows = cluster.client(1).sql(query).await.unwrap().rows;
+        assert!(rows == [[json!(n)]] || began.elapsed().as_secs() >= 1, "{query} gives {rows:?} after {n}");
+    }
+}

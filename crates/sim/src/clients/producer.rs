@@ -25,7 +25,11 @@ pub async fn produce(world: &World, name: Name, mut dice: Dice) {
             sent.push(make(world, Some(Sequence { producer: name.clone(), first: seq, last: seq }), &mut dice));
             burst.push(deliver(world, sent[sent.len() - 1], acknowledged, dice.fork()));
         }
-        join_all(burst).await;
+        let newest = join_all(burst).await.into_iter().max();
+        let uplink = world.uplink(&mut dice);
+        if timeout(dice.millis(1..=300), uplink.sync()).await == Ok(Ok(())) {
+            assert!(uplink.cluster().sealed_epoch() >= newest, "a read would miss an acknowledged write");
+        }
         match dice.within(0..12) {
             0 => _ = deliver(world, dice.pick(&sent), sent.len() as u64, dice.fork()).await,
             1 => _ = attempt(world, make(world, None, &mut dice), &mut dice).await,
