@@ -12,7 +12,7 @@ use crate::{Client, Epoch, Error, Refusal};
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The time limit for an acknowledgement. Overload can delay one by 10 s, so a longer wait means that the gateway is
 /// lost.
-const ACK_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const ACK_TIMEOUT: Duration = Duration::from_secs(15);
 /// A gateway refuses a body that comes more slowly than this.
 const UPLOAD_BYTES_PER_SECOND_MIN: usize = 64 * 1024;
 
@@ -104,9 +104,9 @@ impl Client {
 /// Sends one batch at a time, in order.
 #[derive(Debug)]
 pub struct Producer {
-    client: Client,
-    name: String,
-    next_seq: u64,
+    pub(crate) client: Client,
+    pub(crate) name: String,
+    pub(crate) next_seq: u64,
     /// The batch that may have used up `next_seq`. Another in its place would be taken for a duplicate, and lost.
     in_doubt: Option<Batch>,
 }

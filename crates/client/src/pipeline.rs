@@ -1,0 +1,71 @@
+//! Keeps several of a producer's batches under way.
+//!
+//! The cluster takes a producer's batches only in the order of their numbers, so none is stored after one that was
+//! refused. Each gets one attempt ahead of its turn. If that fails for any reason, the [`Producer`] sends it in its turn.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use tokio::task::JoinHandle;
+
+use crate::producer::ACK_TIMEOUT;
+use crate::{Ack, Batch, Error, Producer};
+
+/// Enough for a gateway to decode on several cores while earlier batches wait for their epoch.
+const WINDOW_MAX: usize = 8;
+/// The window doubles with each batch that is acknowledged within this time, and halves with each other one. So batches do
+/// not compete for a slow link until they all time out.
+const PROMPT: Duration = Duration::from_secs(2);
+
+type Attempt = JoinHandle<Result<Ack, Error>>;
+
+pub struct Pipeline {
+    producer: Producer,
+    under_way: VecDeque<(Batch, Instant, Attempt)>,
+    window: usize,
+    has_lost_attempt: bool,
+}
+
+impl Pipeline {
+    pub fn new(producer: Producer) -> Pipeline {
+        Pipeline { producer, under_way: VecDeque::new(), window: 1, has_lost_attempt: false }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.under_way.len() >= self.window
+    }
+
+    /// Begins to send the next batch.
+    pub fn push(&mut self, batch: Batch) {
+        let (client, name, sent) = (self.producer.client.clone(), self.producer.name.clone(), batch.clone());
+        let seq = self.producer.next_seq + self.under_way.len() as u64;
+        let attempt = tokio::spawn(async move { client.ingest(&name, seq, &sent, ACK_TIMEOUT).await });
+        self.under_way.push_back((batch, Instant::now(), attempt));
+    }
+
+    /// Waits for the oldest batch's acknowledgement. If that batch is refused, the later ones are given up too.
+    pub async fn pop(&mut self) -> Result<Option<(Batch, Ack)>, Error> {
+        let Some((batch, began, attempt)) = self.under_way.pop_front() else { return Ok(None) };
+        let attempt = attempt.await.expect("a request does not panic");
+        let is_prompt = attempt.is_ok() && began.elapsed() < PROMPT;
+        self.window = if is_prompt { WINDOW_MAX.min(2 * self.window) } else { self.window.div_ceil(2) };
+        if let Ok(ack) = attempt {
+            self.producer.next_seq += 1;
+            return Ok(Some((batch, ack)));
+        }
+        let outcome = self.producer.send(&batch).await;
+        if outcome.is_err() {
+            self.has_lost_attempt |= matches!(attempt, Err(Error::Unavailable { .. }));
+            for (_, _, later) in self.under_way.drain(..) {
+                self.has_lost_attempt |=
+                    !matches!(later.await, Ok(Err(Error::Refused { .. } | Error::Overloaded { .. })));
+            }
+        }
+        outcome.map(|ack| Some((batch, ack)))
+    }
+
+    /// Whether a batch that has failed, or was given up, may be stored all the same.
+    pub fn is_in_doubt(&self) -> bool {
+        self.has_lost_attempt || self.producer.is_in_doubt()
+    }
+}
