@@ -8,6 +8,7 @@ use freshet_plan::NodeId;
 use freshet_protocol::results::{ChangeSize, ErrorChange, Failure, OnError, Reply, Source};
 use freshet_protocol::{Epoch, ViewId, ViewSet, Vnode};
 use freshet_rows::Changes;
+use freshet_rows::lookup::Sieve;
 use freshet_state::State;
 
 use crate::bag::count_of;
@@ -19,6 +20,8 @@ use crate::unfinished::changes::Unjournaled;
 
 /// A page ends with the vnode that takes it past this. A gateway holds one from every worker at once.
 const PAGE_BYTES: usize = 512 << 10;
+/// A page of which little passes a sieve goes on until it has read this many pages' worth, which takes a millisecond or two.
+const SIEVED_PAGES_MAX: usize = 16;
 
 /// It costs by what this worker has to say and not by the number of views, since in a large cluster it has little.
 pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch, bytes_max: u64) -> Reply {
@@ -152,7 +155,7 @@ pub fn refusal(lanes: &mut [Lane], source: Source, epoch: Epoch, on_error: OnErr
 
 pub fn contents(
     lanes: &mut [Lane],
-    source: Source,
+    (source, sieve): (Source, Option<&[u8]>),
     epoch: Epoch,
     from: Vnode,
     on_error: OnError,
@@ -161,55 +164,62 @@ pub fn contents(
     if let Some(refusal) = refusal(lanes, source, epoch, on_error) {
         return refusal;
     }
-    let page_bytes = PAGE_BYTES / lanes.len();
-    let next = lanes.iter_mut().filter_map(|lane| page_end(lane, source, epoch, from, page_bytes)).min();
-    let mut rows = Changes::default();
-    for lane in lanes {
-        scan(
-            &mut lane.state,
-            node_of(&lane.catalog, source),
-            source,
-            epoch,
-            from..next.unwrap_or(Vnode::SHARED),
-            &mut rows,
-        );
-    }
+    let (rows, next) = match sieve.map(Sieve::decode) {
+        None => {
+            let mut rows = Changes::default();
+            let next = scan_page(lanes, source, epoch, from, |row, count| rows.push(row, count));
+            (rows, next)
+        }
+        Some(None) => return Reply::TooOld,
+        Some(Some(sieve)) => {
+            let (mut page, mut next) = (sieve.page(), Some(from));
+            for _ in 0..SIEVED_PAGES_MAX {
+                let Some(from) = next.filter(|_| page.bytes() < PAGE_BYTES) else { break };
+                next = scan_page(lanes, source, epoch, from, |row, count| page.offer(row, count));
+            }
+            (page.finish(), next)
+        }
+    };
     match rows.as_bytes().len() as u64 {
         bytes if bytes > bytes_max => Reply::LargePage(bytes),
         _ => Reply::Contents { rows: rows.into_bytes(), next, failure: None },
     }
 }
 
-/// Adds the rows that some vnodes had at an epoch. `node` has the relation's state, or a copy of it.
-pub fn scan(state: &mut State, node: NodeId, source: Source, epoch: Epoch, vnodes: Range<Vnode>, rows: &mut Changes) {
-    let mut terms = Changes::default();
-    if let Some(unjournaled) = Unjournaled::after(state, node, epoch) {
-        (vnodes.start.0..vnodes.end.0).for_each(|vnode| unjournaled.take_back(Vnode(vnode), &mut terms));
+/// Visits the rows of one page, and returns where the next begins.
+fn scan_page(
+    lanes: &mut [Lane],
+    source: Source,
+    epoch: Epoch,
+    from: Vnode,
+    mut take: impl FnMut(&[u8], i64),
+) -> Option<Vnode> {
+    let page_bytes = PAGE_BYTES / lanes.len();
+    let next = lanes.iter_mut().filter_map(|lane| page_end(lane, source, epoch, from, page_bytes)).min();
+    for lane in lanes {
+        let node = node_of(&lane.catalog, source);
+        scan(&mut lane.state, node, source, epoch, from..next.unwrap_or(Vnode::SHARED), &mut take);
     }
-    if terms.is_empty() {
-        return scan_by_journal(state, node, source, epoch, vnodes, rows);
-    }
-    scan_by_journal(state, node, source, epoch, vnodes, &mut terms);
-    rows.append(&terms.consolidate());
+    next
 }
 
-/// As [`scan`], but it goes no further back than the journals do.
-fn scan_by_journal(
+/// Visits the rows that some vnodes had at an epoch. `node` has the relation's state, or a copy of it.
+pub fn scan(
     state: &mut State,
     node: NodeId,
     source: Source,
     epoch: Epoch,
     vnodes: Range<Vnode>,
-    rows: &mut Changes,
+    mut take: impl FnMut(&[u8], i64),
 ) {
     let visit = |_, key: &[u8], value: &[u8]| match source {
-        Source::Table(_) => rows.push(value, 1),
-        Source::View(_) | Source::Late(_) => rows.push(key, count_of(value)),
+        Source::Table(_) => take(value, 1),
+        Source::View(_) | Source::Late(_) => take(key, count_of(value)),
     };
     let (tables, wanted) = (state.tables(node, epoch), |vnode| vnodes.contains(&vnode));
     tables.map(0).scan_at(epoch, wanted, visit);
     // A view with a key has its rows here instead. An index is never scanned, so each entry is just a row.
-    tables.index(0).scan_at(epoch, wanted, |_, _, row, count| rows.push(row, count));
+    tables.index(0).scan_at(epoch, wanted, |_, _, row, count| take(row, count));
 }
 
 /// A vnode counts with its present rows and with all that have left it since the epoch. It had no more than those then.

@@ -386,8 +386,8 @@ impl Engine for Dataflow {
             &Question::ChangesPage { view, after, upto, from, bytes_max } => {
                 answer::changes_page(&mut self.lanes, view, after, upto, from, bytes_max)
             }
-            &Question::Contents { source, epoch, from, on_error, bytes_max } => {
-                answer::contents(&mut self.lanes, source, epoch, from, on_error, bytes_max)
+            &Question::Contents { source, epoch, from, on_error, bytes_max, ref sieve } => {
+                answer::contents(&mut self.lanes, (source, sieve.as_deref()), epoch, from, on_error, bytes_max)
             }
             Question::Lookups { source, epoch, lookups, on_error } => {
                 self.shared_sources.share(&mut self.lanes, *source);

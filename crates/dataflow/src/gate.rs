@@ -68,7 +68,9 @@ impl Run<'_> {
             self.timed(vertex, |run| {
                 let mut rows_of = |node| {
                     let mut rows = Changes::default();
-                    scan(state, node, source, before, Vnode(feeding.start)..Vnode(feeding.end), &mut rows);
+                    scan(state, node, source, before, Vnode(feeding.start)..Vnode(feeding.end), |row, count| {
+                        rows.push(row, count)
+                    });
                     run.probe.credit.read(0, rows.as_bytes().len());
                     rows
                 };

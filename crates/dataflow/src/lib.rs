@@ -31,6 +31,7 @@ mod restore;
 mod run;
 mod shared_sources;
 mod source;
+mod streamed;
 mod unfinished;
 
 pub use blame::{catch_aborts, excuse_cpu_time};
@@ -38,3 +39,4 @@ pub use engine::Dataflow;
 pub use errors::describe_error;
 pub use one_shot::{Incremental, OneShot};
 pub use source::without_late_rows;
+pub use streamed::Streamed;

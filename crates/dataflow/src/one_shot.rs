@@ -95,7 +95,7 @@ impl OneShot {
             Source::View(RESULT),
             self.epoch,
             Vnode(0)..Vnode::SHARED,
-            &mut rows,
+            |row, count| rows.push(row, count),
         );
         rows
     }

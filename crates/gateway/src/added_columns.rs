@@ -4,10 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
-use freshet_plan::{Catalog, Expr, Op, Plan};
+use freshet_plan::{Catalog, Plan};
+use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, TableId, ViewId};
 
 use crate::sources::{COLUMNS_MASK, copy_incomplete, copy_mark};
+use crate::sql::columns_read;
 use crate::{Gateway, Result};
 
 /// For each table, how many columns it is known to have been copied with, and an epoch that has that copy.
@@ -48,45 +50,21 @@ impl Gateway {
 
 /// The position of the last column that a plan may read of each table, directly or through views.
 fn last_columns_read(catalog: &Catalog, plan: &Plan) -> BTreeMap<TableId, usize> {
-    let whole = |plan: &Plan| BTreeSet::from_iter(0..plan.types.len());
     let (mut last, mut seen) = (BTreeMap::<TableId, usize>::new(), BTreeSet::<ViewId>::new());
-    let mut unvisited = vec![(plan, whole(plan))];
-    while let Some((plan, mut wanted)) = unvisited.pop() {
-        match &plan.op {
-            Op::Table(id) => {
-                let known = last.entry(*id).or_default();
-                *known = wanted.last().copied().unwrap_or_default().max(*known);
-            }
-            Op::View(id) if seen.insert(*id) => {
-                let view = catalog.views.get(id).and_then(|view| view.materialized.as_ref());
-                unvisited.extend(view.map(|view| (&*view.plan, whole(&view.plan))));
-            }
-            Op::Join(join) => {
-                let (left, right) = (&plan.inputs[0], &plan.inputs[1]);
-                wanted.extend(columns(&join.condition));
-                let of_right = wanted.split_off(&left.types.len()).into_iter().map(|it| it - left.types.len());
-                unvisited.push((right, of_right.chain(columns(join.keys.iter().map(|key| &key.right))).collect()));
-                unvisited.push((left, &wanted | &columns(join.keys.iter().map(|key| &key.left))));
-            }
-            Op::Project(values) => unvisited.push((&plan.inputs[0], columns(values))),
-            Op::Aggregate(aggregate) => unvisited.push((&plan.inputs[0], columns(aggregate.exprs()))),
-            // The others pass their inputs' columns on, and may add some after them.
-            op => {
-                wanted.extend(match op {
-                    Op::Filter(expr) | Op::Unnest(expr) => expr.columns(),
-                    Op::Series { start, stop, step } => columns([start, stop, step]),
-                    Op::TopN(top) => columns(top.partition.iter().chain(top.order.iter().map(|key| &key.expr))),
-                    Op::Window(window) => columns(window.clone().exprs_mut().into_iter().map(|expr| &*expr)),
-                    _ => BTreeSet::new(),
-                });
-                let passed = |input: &Plan| wanted.range(..input.types.len()).copied().collect();
-                unvisited.extend(plan.inputs.iter().map(|input| (input, passed(input))));
+    let mut unvisited = vec![plan];
+    while let Some(plan) = unvisited.pop() {
+        for (source, columns) in columns_read(plan) {
+            match source {
+                Source::Table(id) => {
+                    let known = last.entry(id).or_default();
+                    *known = columns.last().copied().unwrap_or_default().max(*known);
+                }
+                Source::View(id) if seen.insert(id) => {
+                    unvisited.extend(catalog.views.get(&id).and_then(|view| Some(&*view.materialized.as_ref()?.plan)));
+                }
+                _ => {}
             }
         }
     }
     last
-}
-
-fn columns<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> BTreeSet<usize> {
-    exprs.into_iter().flat_map(Expr::columns).collect()
 }

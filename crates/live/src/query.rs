@@ -241,6 +241,23 @@ impl Query {
         }
     }
 
+    /// Its lookup, with the limit only if that is sure to leave all rows from which a view of its plan would pick.
+    pub fn into_sufficient_lookup(self, plan: &Plan) -> Lookup {
+        let (mut lookup, (above, below)) = (self.lookup, stateless_steps(plan));
+        // A view breaks ties only by the columns that it shows.
+        let shows_first = match above[..] {
+            [Plan { op: Op::Project(exprs), .. }] => exprs.iter().any(|expr| expr.as_column() == Some(0)),
+            _ => above.is_empty(),
+        };
+        if let (Op::TopN(top), false) = (&below.op, shows_first) {
+            lookup.order.truncate(top.order.len());
+        }
+        if lookup.order.is_empty() || self.first_stages.iter().any(Stage::drops_rows) {
+            lookup.limit = None;
+        }
+        lookup
+    }
+
     /// Whether it runs without the engine's dataflow, which takes a while to set up.
     pub fn is_simple(&self) -> bool {
         !matches!(self.body, Body::Dataflow { .. })

@@ -119,6 +119,14 @@ impl Stage {
         Stage::compute(input, names, Step::Project(Evaluator::new(exprs), Codec::rows(&output)))
     }
 
+    pub fn drops_rows(&self) -> bool {
+        match self {
+            Stage::Pick(..) => false,
+            Stage::Hide(_) => true,
+            Stage::Compute(computation) => matches!(computation.step, Step::Filter(_)),
+        }
+    }
+
     fn compute(input: &[Type], names: &[String], step: Step) -> Stage {
         Stage::Compute(Computation { input: Codec::rows(input), names: names.to_vec(), step }.into())
     }

@@ -28,7 +28,8 @@ pub enum Question {
     /// A page of about `bytes_max` of one view's changes in `after + 1 ..= upto`. The first page is `from` 0.
     ChangesPage { view: ViewId, after: Epoch, upto: Epoch, from: u64, bytes_max: u64 },
     /// A page of the rows at `epoch`: whole vnodes, from `from` upwards. If it has over `bytes_max`, only its size is given.
-    Contents { source: Source, epoch: Epoch, from: Vnode, on_error: OnError, bytes_max: u64 },
+    /// With a `freshet_rows::lookup::Sieve`, it has only the rows and columns that pass.
+    Contents { source: Source, epoch: Epoch, from: Vnode, on_error: OnError, bytes_max: u64, sieve: Option<Bytes> },
     /// All rows at `epoch` of those of these views that are small. It saves a question for each.
     SmallViews { views: Vec<ViewId>, epoch: Epoch },
     /// Some rows at `epoch` of a keyed view, an index or a keyed table. Each is a `freshet_rows::lookup::Lookup` that
@@ -206,6 +207,7 @@ impl Reply {
                 from: Vnode(0),
                 on_error: OnError::Refuse,
                 bytes_max: UNANNOUNCED_PAGE_BYTES_MAX,
+                sieve: None,
             };
             let Some(Reply::Contents { rows, next, failure: None }) =
                 (bytes < SMALL_VIEWS_BYTES_MAX).then(|| answer(&first_page))

@@ -29,6 +29,7 @@ pub struct Contents {
     source: Source,
     epoch: Epoch,
     on_error: OnError,
+    sieve: Option<Bytes>,
     /// Set by the first pages. Where a member left off means nothing in another generation.
     generation: Option<Generation>,
     unfinished: Vec<(Rank, Vnode)>,
@@ -46,6 +47,7 @@ impl Contents {
             source,
             epoch,
             on_error: OnError::Refuse,
+            sieve: None,
             generation: None,
             unfinished: Vec::new(),
             announced: Vec::new(),
@@ -58,6 +60,12 @@ impl Contents {
     #[must_use]
     pub fn on_error(self, on_error: OnError) -> Contents {
         Contents { on_error, ..self }
+    }
+
+    /// Has the workers send only what passes this encoded sieve.
+    #[must_use]
+    pub fn through(self, sieve: Option<Bytes>) -> Contents {
+        Contents { sieve, ..self }
     }
 
     /// Has the read fail at a large page of more than this size.
@@ -85,7 +93,9 @@ impl Contents {
     pub async fn next(&mut self) -> Result<Option<Vec<Bytes>>, Unread> {
         self.note_claimed();
         let Contents { source, epoch, on_error, .. } = *self;
-        let question = |from, bytes_max| Question::Contents { source, epoch, from, on_error, bytes_max };
+        let sieve = self.sieve.clone();
+        let question =
+            |from, bytes_max| Question::Contents { source, epoch, from, on_error, bytes_max, sieve: sieve.clone() };
         let answers: Vec<(Rank, Vnode, Answer)> = match (self.generation, self.announced.last()) {
             (None, _) => {
                 let first = self.uplink.ask(question(Vnode(0), UNANNOUNCED_PAGE_BYTES_MAX)).await;

@@ -234,7 +234,9 @@ impl Backlog {
             let [present, former] = [self.following.rows, switch.former_rows].map(|node| {
                 let mut rows = Changes::default();
                 if let Some(node) = node {
-                    scan(state, node, Source::View(self.view), epoch, vnode..Vnode(vnode.0 + 1), &mut rows);
+                    scan(state, node, Source::View(self.view), epoch, vnode..Vnode(vnode.0 + 1), |row, count| {
+                        rows.push(row, count)
+                    });
                 }
                 rows
             });

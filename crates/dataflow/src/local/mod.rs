@@ -201,8 +201,14 @@ impl Local {
             for engine in &mut self.cluster.engines {
                 let (mut all, mut page, on_error) = (Changes::default(), Some(Vnode(0)), OnError::Refuse);
                 while let Some(from) = page
-                    && let Reply::Contents { rows, next, .. } =
-                        engine.answer(&Question::Contents { source, epoch, from, on_error, bytes_max: u64::MAX })
+                    && let Reply::Contents { rows, next, .. } = engine.answer(&Question::Contents {
+                        source,
+                        epoch,
+                        from,
+                        on_error,
+                        bytes_max: u64::MAX,
+                        sieve: None,
+                    })
                 {
                     all.extend(Changes::read(&rows));
                     page = next;
@@ -328,6 +334,7 @@ impl Local {
             let mut page = Some(Vnode(0));
             while let Some(from) = page.take() {
                 match engine.answer(&Question::Contents {
+                    sieve: None,
                     source,
                     epoch,
                     from,

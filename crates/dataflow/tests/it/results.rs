@@ -84,6 +84,7 @@ fn a_page_of_an_older_epoch_is_small_although_its_rows_have_been_deleted_since()
         assert_eq!(local.contents(source, epoch).unwrap().iter().count(), 200_000);
         for engine in local.engines() {
             let reply = engine.answer(&Question::Contents {
+                sieve: None,
                 source,
                 epoch,
                 from: Vnode(0),

@@ -2,13 +2,17 @@
 //!
 //! A [`Reader`] only waits, and gives pages of bytes. A [`Decoder`] turns them into rows on a statement's thread.
 
+use std::collections::HashMap;
+
+use arrow::array::new_null_array;
 use bytes::Bytes;
 use freshet_dataflow::without_late_rows;
 use freshet_delivery::Route;
 use freshet_plan::Type;
 use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, Timestamp};
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, decode_slice};
+use freshet_rows::lookup::Sieve;
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, data_type, decode_slice};
 use freshet_uplink::{Contents, RetainedSlices};
 
 use super::select::{Input, Stop, patiently};
@@ -58,6 +62,7 @@ impl Reader {
         let (Source::Table(table), Keeper::Store { .. }) = (input.source, input.keeper) else {
             let contents = gateway.uplink.among(route.teams()).contents(input.source, epoch);
             let contents = contents.up_to(gateway.delivery.page_bytes_max());
+            let contents = contents.through(input.sieve.as_ref().map(|sieve| sieve.encode().into()));
             return Ok(Reader::Workers { contents, hides_error_values: input.hides_error_values });
         };
         let moment: Option<&Moment> = input.moment.as_deref();
@@ -110,12 +115,21 @@ impl Reader {
 
 pub(super) enum Decoder {
     Rows(Codec),
-    Slices { types: Vec<Type>, watermark_column: Option<usize> },
+    /// The codec is that of the sieve's columns. The others become NULL.
+    Sieved(Codec, Sieve),
+    Slices {
+        types: Vec<Type>,
+        watermark_column: Option<usize>,
+    },
 }
 
 impl Decoder {
     pub fn new(input: &Input) -> Decoder {
         match input.keeper {
+            Keeper::Workers if let Some(sieve) = &input.sieve => {
+                let types = Vec::from_iter(sieve.columns.iter().map(|column| sieve.types[*column]));
+                Decoder::Sieved(Codec::rows(&types), sieve.clone())
+            }
             Keeper::Workers => Decoder::Rows(Codec::rows(&input.types)),
             Keeper::Store { watermark_column } => Decoder::Slices { types: input.types.clone(), watermark_column },
         }
@@ -123,10 +137,11 @@ impl Decoder {
 
     pub fn decode(&self, pages: &[Page], mut take: impl FnMut(Batch) -> Result<()>) -> Result<()> {
         match self {
-            Decoder::Rows(codec) => {
+            Decoder::Rows(codec) | Decoder::Sieved(codec, _) => {
                 let mut changes = pages.iter().flat_map(|page| Changes::read(&page.bytes)).peekable();
                 while changes.peek().is_some() {
-                    take(codec.batch(changes.by_ref().take(BATCH_ROWS_MAX)))?;
+                    let batch = codec.batch(changes.by_ref().take(BATCH_ROWS_MAX));
+                    take(if let Decoder::Sieved(_, sieve) = self { widen(batch, sieve) } else { batch })?;
                 }
             }
             Decoder::Slices { types, watermark_column } => {
@@ -144,4 +159,14 @@ impl Decoder {
         }
         Ok(())
     }
+}
+
+/// Puts the sieve's columns back in their places.
+fn widen(batch: Batch, sieve: &Sieve) -> Batch {
+    let mut nulls = HashMap::new();
+    let column = |(position, ty): (usize, &Type)| match sieve.columns.binary_search(&position) {
+        Ok(found) => batch.columns[found].clone(),
+        Err(_) => nulls.entry(*ty).or_insert_with(|| new_null_array(&data_type(*ty), batch.len())).clone(),
+    };
+    Batch::new(sieve.types.iter().enumerate().map(column).collect(), batch.counts.clone())
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_dataflow::OneShot;
+use freshet_dataflow::Streamed;
 use freshet_delivery::{Route, Version};
 use freshet_live::{Evaluator, Query, RowFilter, Stall, common_lookup, is_light_plan, visible_through};
 use freshet_plan::{Expr, Op, Plan, Type};
@@ -18,7 +18,7 @@ use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Source;
 use freshet_protocol::status::{WorkerState, WorkerStatus};
 use freshet_protocol::{DEFAULT_POOL, Epoch, PublicEpoch};
-use freshet_rows::lookup::{Collected, Lookup, Visible};
+use freshet_rows::lookup::{Collected, Lookup, Sieve, Visible};
 use freshet_rows::{Batch, Codec};
 use freshet_sql::Select;
 use freshet_uplink::Unread;
@@ -31,6 +31,7 @@ use super::order::sort;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
 use super::rows::announce_copies;
 use super::scan::Scan;
+use super::sieve::sieve;
 use super::snapshot::Moment;
 use super::visible::Room;
 use super::{Rows, Running};
@@ -62,6 +63,8 @@ pub(super) struct Input {
     pub hides_error_values: bool,
     /// What all rows that matter have in common, if a key or an index finds them.
     lookup: Option<Lookup>,
+    /// Otherwise, what the workers are to send. The rows of a relation with a policy or with uncommitted writes come whole.
+    pub sieve: Option<Sieve>,
 }
 
 pub(super) enum Stop {
@@ -158,6 +161,7 @@ impl Running {
         let gateway = self.gateway();
         let (sources, select) = (stored_sources(&select.plan, version), Arc::new(select));
         let inputs = self.inputs(version, &select.plan, &sources, moment);
+        let inputs = self.with_sieves(inputs, &select, &overlays).await?;
         let query = if overlays.is_empty() { self.prepare_lookup(version, &select, &inputs).await? } else { None };
         let routes_in =
             |version: &Version| sources.iter().map(|(source, _)| Route::of(&version.catalog, *source)).collect();
@@ -251,9 +255,32 @@ impl Running {
                 visible,
                 hides_error_values,
                 lookup,
+                sieve: None,
             }
         };
         sources.iter().map(input).collect()
+    }
+
+    async fn with_sieves(
+        &self,
+        mut inputs: Vec<Input>,
+        select: &Arc<Select>,
+        overlays: &Overlays,
+    ) -> Result<Vec<Input>> {
+        let is_sieved = |it: &Input| {
+            let is_once = inputs.iter().filter(|other| other.source == it.source).count() == 1;
+            let is_plain = it.row_filter.is_none() && !overlays.contains_key(&it.source);
+            it.keeper == Keeper::Workers && it.lookup.is_none() && is_plain && is_once
+        };
+        let sieved = Vec::from_iter((0..inputs.len()).filter(|at| is_sieved(&inputs[*at])));
+        let (is_light, select) = (sieved.is_empty() || is_light_plan(&select.plan), select.clone());
+        let add = move || {
+            for at in sieved {
+                inputs[at].sieve = Some(sieve(&select.plan, &inputs[at]));
+            }
+            Ok(inputs)
+        };
+        if is_light { add() } else { self.compute(add).await }
     }
 
     /// An epoch must not be read under older policies than its own. The error has the statement bound again.
@@ -387,6 +414,9 @@ impl Running {
             }
             read.push((position, all));
         }
+        read.sort_by_key(|(_, pages)| size_of_pages(pages));
+        let last = retained.last().map(|(position, _)| *position).or(read.last().map(|(position, _)| *position));
+        let last = last.map(|position| inputs[position].source).filter(|_| overlays.is_empty());
         let (more, mut arrivals) = mpsc::channel(1);
         let read_retained = async move {
             for (position, mut reader) in retained {
@@ -399,22 +429,21 @@ impl Running {
         };
         let feeds: Vec<_> = inputs.iter().map(|it| (it.source, Decoder::new(it), it.row_filter.clone())).collect();
         let run = move || {
-            let (mut query, mut read) = (OneShot::new(&select.plan, at.time), read.into_iter());
+            let (mut query, mut read) = (Streamed::new(&select.plan, at.time, last), read.into_iter());
             let mut next = || read.next().map(Some).or_else(|| arrivals.blocking_recv());
             while let Some((position, pages)) = next().ok_or_else(|| Error::unavailable("the query was abandoned"))? {
                 let (source, decoder, row_filter) = &feeds[position];
                 let row_filter = row_filter.as_ref().map(RowFilter::new);
                 decoder.decode(&pages, |batch| {
                     let batch = overlays.get(source).iter().fold(batch, |batch, overlay| overlay.remaining(batch));
-                    query.feed(*source, row_filter.iter().fold(batch, |batch, filter| filter.apply(&batch)));
-                    Ok(())
+                    Ok(query.feed(*source, row_filter.iter().fold(batch, |batch, filter| filter.apply(&batch)))?)
                 })?;
             }
             for (source, overlay) in &overlays {
                 let row_filter = feeds.iter().find(|feed| feed.0 == *source).and_then(|feed| feed.2.as_ref());
                 let row_filter = row_filter.map(RowFilter::new);
                 for batch in overlay.rows() {
-                    query.feed(*source, row_filter.iter().fold(batch, |batch, filter| filter.apply(&batch)));
+                    query.feed(*source, row_filter.iter().fold(batch, |batch, filter| filter.apply(&batch)))?;
                 }
             }
             Ok(sorted_rows(&select, query.finish()?, at.epoch))

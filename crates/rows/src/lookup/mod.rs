@@ -6,6 +6,7 @@
 
 mod collector;
 mod index;
+mod sieve;
 mod visible;
 
 use std::borrow::Cow;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use collector::{Collected, Collector};
 pub use index::{IndexLayout, IndexRange};
+pub use sieve::{Sieve, SievedPage};
 pub use visible::Visible;
 
 use crate::{Changes, Codec, Field, numeric};
@@ -240,8 +242,12 @@ impl Lookup {
     /// Deserializes a lookup. Returns `None` if the bytes are malformed, or name a column that the layout lacks.
     pub fn decode(bytes: &[u8], layout: &RowLayout) -> Option<Lookup> {
         let lookup: Lookup = postcard::from_bytes(bytes).ok()?;
-        let columns = lookup.conditions.iter().map(|it| it.column).chain(lookup.order.iter().map(|it| it.column));
-        columns.into_iter().all(|column| column < layout.0.len()).then_some(lookup)
+        let exist = lookup.columns().all(|column| column < layout.0.len());
+        exist.then_some(lookup)
+    }
+
+    fn columns(&self) -> impl Iterator<Item = usize> {
+        self.conditions.iter().map(|it| it.column).chain(self.order.iter().map(|it| it.column))
     }
 }
 

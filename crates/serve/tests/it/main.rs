@@ -10,6 +10,7 @@ mod ingest;
 mod instants;
 mod limits;
 mod live;
+mod one_off;
 mod postgres;
 mod retained;
 mod row_security;

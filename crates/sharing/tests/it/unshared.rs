@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_dataflow::OneShot;
+use freshet_dataflow::Streamed;
 use freshet_plan::{Op, Plan, Value};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
@@ -125,10 +125,19 @@ impl Run {
             };
             inputs.insert(source, Batch::from_values(&plan.types, &rows));
         }
-        let mut query = OneShot::new(plan, Timestamp(0));
-        inputs.into_iter().for_each(|(source, rows)| query.feed(source, rows));
-        let mut rows: Vec<_> = query.finish().ok()?.iter().flat_map(Batch::to_values).collect();
-        rows.sort();
-        Some(rows)
+        let answer = |last: Option<Source>| {
+            let mut query = Streamed::new(plan, Timestamp(0), last);
+            for source in inputs.keys().copied().filter(|source| Some(*source) != last).chain(last) {
+                query.feed(source, inputs[&source].clone()).unwrap();
+            }
+            let mut rows: Vec<_> = query.finish().ok()?.iter().flat_map(Batch::to_values).collect();
+            rows.sort();
+            Some(rows)
+        };
+        let stored = answer(None);
+        for last in inputs.keys().filter(|_| inputs.len() > 1) {
+            assert_eq!(answer(Some(*last)), stored, "seed {}: streaming {last:?} through {plan:?}", self.seed);
+        }
+        stored
     }
 }
