@@ -28,5 +28,5 @@ A ranking always has 48 salts, as it had before a cluster's first replan. The re
 ## Open questions
 
 - One to three aggregates over a keyed table get ordinary joins, and an edit of a busy dimension row replays all its facts. Statistics used to defer that lookup after a while. Such views should get a kernel once heavy cells make it the cheaper one.
-- A new lookup is indexed for all stored facts in the epoch in which its view's backfill ends. It could be listed from the backfill's start, and be indexed in steps.
+- A new lookup is indexed for all stored facts in the epoch in which its view's backfill ends. It could be listed from the backfill's start, and be indexed over many epochs.
 - A window in an `OR`, or over a looked-up column, is still an ordinary join.

@@ -34,7 +34,11 @@ impl Keep {
         let (work, catalog) = (&log.epochs[checkpoint.0 as usize], &log.catalog);
         let state =
             KeptState { team: TeamId::default(), epoch: checkpoint, catalog: work.catalog, built: work.ready() };
-        for (state, after) in [(Some(state), Timestamp(checkpoint.0 as i64)), (None, InputAfter::BEGINNING)] {
+        // The views that are in no checkpoint are fed alike, so they are kept together only if they cover the same rows.
+        let versions: BTreeSet<_> = catalog.views.keys().map(|view| catalog.covers_as_of(*view)).collect();
+        let unsaved = versions.into_iter().map(|version| (None, InputAfter::BEGINNING, Some(version)));
+        for (state, after, version) in [(Some(state), Timestamp(checkpoint.0 as i64), None)].into_iter().chain(unsaved)
+        {
             let mut kept = Kept { id: KeptId(self.0.len() as u64), state, ..Kept::default() };
             for &view in views.iter().filter(|view| catalog.views.contains_key(view)) {
                 let (origin, tables) = (catalog.origin(view), catalog.logged_tables(view));
@@ -42,7 +46,7 @@ impl Keep {
                     catalog.views[&view].created <= work.ready() && !catalog.left_stopped.contains_key(&view);
                 let is_kept = self.0.iter().any(|item| item.kept.views.contains_key(&origin));
                 let is_forgetful = tables.iter().any(|table| catalog.tables[table].retention.is_some());
-                if is_forgetful && if kept.state.is_some() { is_saved } else { !is_kept } {
+                if is_forgetful && version.map_or(is_saved, |it| !is_kept && it == catalog.covers_as_of(view)) {
                     self.0.iter_mut().for_each(|item| _ = item.kept.views.remove(&origin));
                     kept.views.insert(origin, view);
                     for table in tables {
