@@ -23,6 +23,8 @@ enum Command {
     Retentions(Seeds),
     /// Standing queries of the shapes that the planner has rules for, such as ties in a relation that is read twice, against PostgreSQL.
     Idioms(Seeds),
+    /// Standing queries whose rewrites depend on the kinds of their tables, against PostgreSQL.
+    Rules(Seeds),
     /// Standing queries over infinite times, and in time zones whose clocks change, against PostgreSQL.
     Times(Seeds),
     /// Aggregates and rankings of thousands of rows and groups, on clusters of up to 64 members, against PostgreSQL.
@@ -104,6 +106,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Stops(seeds) => queries::run_stops(&seeds.campaign(), &Server::start()?),
         Command::Retentions(seeds) => queries::run_retentions(&seeds.campaign(), &Server::start()?),
         Command::Idioms(seeds) => queries::run_idioms(&seeds.campaign(), &Server::start()?),
+        Command::Rules(seeds) => queries::run_rules(&seeds.campaign(), &Server::start()?),
         Command::Times(seeds) => queries::run_times(&seeds.campaign(), &Server::start()?),
         Command::Large(seeds) => queries::run_large(&seeds.campaign(), &Server::start()?),
         Command::Sessions(seeds) => expressions::run_in_sessions(&seeds.campaign(), &Server::start()?),

@@ -32,6 +32,11 @@ pub fn run_idioms(campaign: &Campaign, server: &Server) -> anyhow::Result<Report
     run_scenarios(campaign, server, generate::idioms)
 }
 
+/// Plays scenarios for the rewrites that depend on what kind of table a query reads.
+pub fn run_rules(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_scenarios(campaign, server, generate::rules::scenario)
+}
+
 /// Plays scenarios with many views that share their joins, as dashboards do.
 pub fn run_dashboards(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
     run_scenarios(campaign, server, generate::dashboards::scenario)

@@ -115,6 +115,13 @@ fn idioms_equal_postgres() -> anyhow::Result<()> {
 }
 
 #[test]
+fn rewritten_queries_equal_postgres() -> anyhow::Result<()> {
+    let report = queries::run_rules(&seeds(30), &Server::start()?)?;
+    assert_clean(&report, &[("queries", 500), ("answers compared: with rows", 2000)]);
+    Ok(())
+}
+
+#[test]
 fn large_aggregates_equal_postgres_on_clusters_of_any_size() -> anyhow::Result<()> {
     let report = queries::run_large(&seeds(8), &Server::start()?)?;
     let plans = ["shared rankings", "distinct values that are only counted", "kernels with paths"];

@@ -21,6 +21,7 @@ mod push_down;
 mod single_rows;
 mod snowflakes;
 mod spans;
+mod thresholds;
 mod trim;
 mod unnest;
 
@@ -72,6 +73,8 @@ enum Pass {
     SpreadConstants,
     /// Rewrites expressions over `now()` or a scalar subquery, so that a change of that value touches few rows.
     SettleMovingValues,
+    /// Compares a moving bound in an `EXISTS` with each key's extreme.
+    CompareExtremes,
     /// Turns a join with a table that holds the time into a sliding window.
     SplitClockJoins,
     /// Moves semi and anti joins towards the sources.
@@ -112,6 +115,7 @@ const PASSES: &[Pass] = &[
     Pass::Trim(JoinOrder::Final),
     Pass::SettleMovingValues,
     Pass::Trim(JoinOrder::Final),
+    Pass::CompareExtremes,
     Pass::SplitClockJoins,
     Pass::SinkSemiJoins,
     Pass::SplitAlternatives,
@@ -192,6 +196,7 @@ impl Optimizer<'_, '_> {
             }
             Pass::SpreadConstants => constants::spread_constants(rel),
             Pass::SettleMovingValues => moving::settle_moving_values(context, rel)?,
+            Pass::CompareExtremes => thresholds::compare_extremes(context, rel),
             Pass::SplitClockJoins => clock_tables::split_clock_joins(context, rel, &ids(self.outputs))?,
             Pass::SinkSemiJoins => join_order::sink_semi_joins(context, rel),
             Pass::SplitAlternatives => alternatives::split_alternatives(context, rel)?,

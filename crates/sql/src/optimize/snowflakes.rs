@@ -121,16 +121,9 @@ fn has_join_above_core(rel: &Rel) -> bool {
 /// Whether dimensions with these columns may be joined to the core of the facts.
 fn can_move_to_core(context: &Context, facts: &Rel, looked_up: &Ids) -> bool {
     if !has_join_above_core(facts) {
-        return !has_watermark(context, facts);
+        return !facts.has_watermark(context);
     }
     // The right side of a semi join may hide a copy of a dimension, which would be mistaken for it.
     facts.inputs[1..].iter().all(|right| right.ids().is_disjoint(looked_up))
         && can_move_to_core(context, &facts.inputs[0], looked_up)
-}
-
-/// Whether `rel` reads a table with a watermark. A join can drop such rows from its state as time passes, but not if
-/// they come through a lookup, where an edit of the dimension may bring them back.
-fn has_watermark(context: &Context, rel: &Rel) -> bool {
-    matches!(&rel.op, Op::Table(id) if context.catalog.tables[id].watermark.is_some())
-        || rel.inputs.iter().any(|input| has_watermark(context, input))
 }

@@ -11,6 +11,7 @@
 pub mod exprs;
 mod keys;
 mod nulls;
+mod scans;
 mod ties;
 mod visit;
 

@@ -4,5 +4,6 @@ mod plans;
 mod postgres;
 mod random_ddl;
 mod requests;
+mod rules;
 mod slt;
 mod zones;

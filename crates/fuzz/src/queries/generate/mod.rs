@@ -15,6 +15,7 @@ mod from;
 mod idiom;
 pub(super) mod large;
 pub(super) mod retentions;
+pub(super) mod rules;
 mod script;
 mod select;
 pub(super) mod stops;

@@ -1,0 +1,42 @@
+//! What a rewrite has to know about a relation before it copies it, or changes which rows reach it.
+//!
+//! A *scan* is a table or a view under any filters and projections.
+
+use freshet_plan::Op;
+use freshet_scalar::{can_fail, can_overflow};
+
+use super::{Context, Rel};
+
+impl Rel {
+    /// What is below the filters and projections at the top.
+    pub fn scanned(&self) -> &Rel {
+        if matches!(self.op, Op::Filter(_) | Op::Project(_)) { self.inputs[0].scanned() } else { self }
+    }
+
+    /// Whether this is a scan of a table without a key.
+    pub fn is_append_only(&self, context: &Context) -> bool {
+        matches!(&self.scanned().op, Op::Table(id) if context.catalog.tables[id].key.is_none())
+    }
+
+    /// Whether this operator or any below it can raise an error.
+    pub fn can_fail(&self) -> bool {
+        self.any(&|rel| {
+            rel.exprs().into_iter().any(can_fail)
+                || matches!(&rel.op, Op::Aggregate(aggregate) if aggregate.calls.iter().any(can_overflow))
+        })
+    }
+
+    /// Whether it reads a table with a watermark. A join can drop such rows from its state as time passes, but not if they
+    /// come through a lookup or an aggregate, which may bring them back.
+    pub fn has_watermark(&self, context: &Context) -> bool {
+        self.any(&|rel| matches!(&rel.op, Op::Table(id) if context.catalog.tables[id].watermark.is_some()))
+    }
+
+    pub fn reads_now(&self) -> bool {
+        self.any(&|rel| rel.op == Op::Now)
+    }
+
+    fn any(&self, test: &impl Fn(&Rel) -> bool) -> bool {
+        test(self) || self.inputs.iter().any(|input| input.any(test))
+    }
+}

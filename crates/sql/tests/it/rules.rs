@@ -1,0 +1,63 @@
+//! When the rewrites that make a view cheaper are chosen, and when they are not. The fuzzer's command `rules` compares
+//! their answers with PostgreSQL's.
+
+use freshet_plan::Catalog;
+use freshet_sql::{Command, Explain, bind, define, parse};
+
+const TABLES: &str = "
+    CREATE TABLE clock (id int PRIMARY KEY, at timestamp);
+    CREATE TABLE devices (id int PRIMARY KEY, site int, kind text, seen timestamp);
+    CREATE TABLE readings (device int, sensor int, level int, price numeric(8, 2), at timestamp);
+    CREATE TABLE recent (device int, sensor int, level int, at timestamp, WATERMARK FOR at AS at - INTERVAL '1 hour');
+    CREATE TABLE sites (id int, region int);
+    CREATE TABLE regions (id int, name text);
+    CREATE MATERIALIZED VIEW totals AS SELECT device, count(*) AS n, max(at) AS at FROM readings GROUP BY 1;
+    CREATE MATERIALIZED VIEW pumps AS SELECT * FROM devices WHERE kind = 'pump'";
+
+fn plan(query: &str) -> String {
+    let mut catalog = Catalog::default();
+    define(&mut catalog, &parse(TABLES).unwrap()).unwrap();
+    match bind(&catalog, &parse(&format!("EXPLAIN {query}")).expect(query)[0], &[]).expect(query) {
+        Command::Explain(Explain::Text(plan)) => plan,
+        _ => panic!("{query} has no plan"),
+    }
+}
+
+/// Checks that a rule is chosen for `query`, also after each replacement in `chosen`, and after none in `not_chosen`.
+fn check(query: &str, is_chosen: impl Fn(&str) -> bool, chosen: &[(&str, &str)], not_chosen: &[(&str, &str)]) {
+    let mut wrong = Vec::new();
+    for (edits, expected) in [(&[("", "")][..], true), (chosen, true), (not_chosen, false)] {
+        for (from, to) in edits {
+            assert!(query.contains(from), "{from}");
+            let query = query.replace(from, to);
+            let plan = plan(&query);
+            if is_chosen(&plan) != expected {
+                wrong.push(format!("chosen should be {expected} for {query}\n{plan}"));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn exists_compares_a_moving_bound_with_each_keys_extreme() {
+    let bound = "r.at > (SELECT at FROM clock)";
+    check(
+        "SELECT id FROM devices d WHERE NOT EXISTS
+         (SELECT 1 FROM readings r WHERE r.at > (SELECT at FROM clock) - INTERVAL '5 minutes' AND r.device = d.id)",
+        |plan| plan.contains("Aggregate group=[#0] calls=[m"),
+        &[
+            ("NOT EXISTS", "EXISTS"),
+            (bound, "r.at <= now()"),
+            ("readings", "recent"),
+            ("r WHERE r.at > (SELECT at FROM clock)", "r, clock c WHERE r.at > c.at"),
+        ],
+        &[
+            (bound, "r.at > now()"),
+            (bound, "r.at = now()"),
+            (bound, "r.at + r.level * INTERVAL '1 day' < now()"),
+            ("readings", "totals"),
+            ("= d.id", "= d.id AND r.level > d.site"),
+        ],
+    );
+}
