@@ -124,7 +124,7 @@ fn rewritten_queries_equal_postgres() -> anyhow::Result<()> {
 #[test]
 fn large_aggregates_equal_postgres_on_clusters_of_any_size() -> anyhow::Result<()> {
     let report = queries::run_large(&seeds(8), &Server::start()?)?;
-    let plans = ["shared rankings", "distinct values that are only counted", "kernels with paths"];
+    let plans = ["shared rankings", "distinct values that are only counted", "kernels without paths"];
     let plans = plans.map(|plan| format!("epochs of {plan}"));
     let reached = plans.iter().map(|plan| (&plan[..], 10)).chain([("answers compared: with rows", 500)]);
     assert_clean(&report, &reached.collect::<Vec<_>>());
