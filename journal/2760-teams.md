@@ -33,6 +33,11 @@ These are single runs of Courier's 1,200 views, with all processes on four cores
 | the same: worst freshness around a kill, a join and a leave | 0.6 s, 0.7 s and 1.1 s; each moved vnodes in one team |
 | the same: worst freshness during the split | 3.2 s |
 | 10 workers in five teams (the threshold was lowered), 3,000 events a second; three leave and three are killed | the four that were left served all teams, which had merged 32 s after the kills; the worst freshness was 1.4 s, and all 1,200 views were right |
+| 24 workers, 10,000 events a second for 30 s, in teams | kept up, with a p99 of 1.4 s, at 318 µs and 623 bytes written an event; the views took 9.0 s to make |
+| the same as one team | fell behind, with a p99 of 6.5 s, at 299 µs and 427 bytes; the views took 2.6 s |
+
+So these runs show no saving of CPU. The one team was sent a third as many batches because it was behind, which makes an event cheaper, so the two costs are not at equal freshness.
+The simulator's `--teams` passed 120 new seeds with faults, in which there were 172 splits and 140 merges.
 
 ## Wrong guesses
 
