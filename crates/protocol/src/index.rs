@@ -1,7 +1,9 @@
 //! The last block of a worker's part of a checkpoint: where each of its vnodes is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
+use std::hash::Hash;
 
+use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Extent, ObjectKey, Vnode};
@@ -50,16 +52,16 @@ struct ShortExtent {
 /// Distinct items, in the order in which they first came.
 struct Numbered<T> {
     items: Vec<T>,
-    numbers: BTreeMap<T, u32>,
+    numbers: HashMap<T, u32, FixedState>,
 }
 
 impl<T> Default for Numbered<T> {
     fn default() -> Self {
-        Numbered { items: Vec::new(), numbers: BTreeMap::new() }
+        Numbered { items: Vec::new(), numbers: HashMap::default() }
     }
 }
 
-impl<T: Copy + Ord> Numbered<T> {
+impl<T: Copy + Eq + Hash> Numbered<T> {
     fn number(&mut self, item: T) -> u32 {
         *self.numbers.entry(item).or_insert_with(|| {
             self.items.push(item);

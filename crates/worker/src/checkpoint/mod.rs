@@ -16,10 +16,11 @@ mod runs;
 mod sweep;
 mod waste;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::fast::FixedState;
 use freshet_protocol::control::Saved;
 use freshet_protocol::engine::Engine;
 use freshet_protocol::index::{Chain, Index};
@@ -50,9 +51,9 @@ const _: () = assert!(BUCKET_OBJECT_BYTES + (u32::MAX as u64) < 5_000_000_000, "
 
 /// The links of these chains, each once.
 pub fn distinct_links(chains: &Chains) -> BTreeSet<Extent> {
-    let mut links = BTreeSet::new();
-    links.extend(chains.values().flat_map(|chain| &chain.links));
-    links
+    // Each link comes dozens of times, and a hash table finds that out sooner than a tree.
+    let mut seen = HashSet::with_hasher(FixedState::default());
+    chains.values().flat_map(|chain| &chain.links).copied().filter(|link| seen.insert(*link)).collect()
 }
 
 #[derive(Default)]
