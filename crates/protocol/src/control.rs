@@ -260,8 +260,8 @@ pub struct SaveOrder {
     /// Whether chains and runs may be merged and rewritten. Not at the end of a move, nor after the store has refused a
     /// checkpoint.
     pub compact: bool,
-    /// The vnodes of the last [`Order::Arrange`] are being preloaded. They are not rewritten, or their new owners would
-    /// have to read them again.
+    /// The new owners of the vnodes of the last [`Order::Arrange`] have loaded them once, and are catching up. So those
+    /// are not rewritten. That does not begin sooner, since long chains would slow a recovery meanwhile.
     pub is_moving: bool,
     /// The members upload one after another over this long, so that the epochs' reads do not queue behind a burst.
     pub spread: Duration,

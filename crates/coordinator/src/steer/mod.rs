@@ -315,15 +315,9 @@ impl Steering {
 
     fn advance_move(&mut self, now: Instant, ledger: &ReplicaLedger, may_pause: bool, lags: bool) {
         let wanted = || self.doctor.wanted(now, &self.roster, ledger.members);
-        // One that only waits is planned anew, with whoever has come, is to go or has fallen behind since.
-        let has_new_joiner =
-            || wanted().iter().any(|it| !ledger.members.workers.contains(it) && !self.hurried.contains(&it.name));
-        let must_yield = |moving: &Move| match moving.early_for.as_ref().filter(|_| self.catch_up.is_some()) {
-            Some(planned) => *planned != wanted() || lags && has_new_joiner(),
-            None => moving.target.is_for_skew() && !Target::is_met(ledger.members, &wanted()),
-        };
+        let must_yield = |target: &Target| target.is_for_skew() && !Target::is_met(ledger.members, &wanted());
         let is_off = |moving: &mut Move| {
-            !moving.target.is_possible(now, &self.roster) || moving.last_epoch.is_none() && must_yield(moving)
+            !moving.target.is_possible(now, &self.roster) || moving.last_epoch.is_none() && must_yield(&moving.target)
         };
         if self.moving.take_if(is_off).is_some() {
             self.keep_preloads_of_joiners(now, ledger);
@@ -333,7 +327,6 @@ impl Steering {
             Some(moving @ Move { last_epoch: None, .. }) => {
                 match moving.preload(now, &self.roster, &self.preloads, ledger.members) {
                     Preload::Underway => {}
-                    Preload::Done if moving.early_for.is_some() && self.catch_up.is_some() => {}
                     Preload::Done => {
                         moving.preloaded.get_or_insert(now);
                         moving.last_epoch = self.saving.is_none().then_some(self.dispatched);
@@ -368,7 +361,7 @@ impl Steering {
                 && !wanted.is_empty()
                 && let Some(relief) = self.skew.review(now, &self.roster, ledger.members)
             {
-                self.begin_move(now, ledger, Target::relieving(ledger.members, relief));
+                self.begin_move(now, ledger, Target::relieving(ledger.members, relief), false);
             }
             return;
         }
@@ -382,22 +375,18 @@ impl Steering {
         };
         let may_begin =
             self.catch_up.as_ref().is_none_or(|it| !it.after_failure && ledger.members.workers.iter().any(is_slow));
-        // Joiners have nothing else to do, so they load meanwhile.
-        let has_joiner = wanted.iter().any(|worker| !ledger.members.workers.contains(worker));
-        if (may_begin || has_joiner) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
+        if (may_begin || steps_back) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| match known {
                 _ if known.progress.draining => Cause::Leave,
                 _ if self.roster.is_dealt(known) => Cause::Slow,
                 _ => Cause::Team,
             };
             let target = Target::new(ledger.members, wanted, Vec::new(), cause, &self.roster);
-            let early_for = (!may_begin && !steps_back).then(|| self.doctor.wanted(now, &self.roster, ledger.members));
-            let moving = self.begin_move(now, ledger, target);
-            (moving.steps_back, moving.early_for) = (steps_back, early_for);
+            self.begin_move(now, ledger, target, steps_back);
         }
     }
 
-    fn begin_move(&mut self, now: Instant, ledger: &ReplicaLedger, target: Target) -> &mut Move {
+    fn begin_move(&mut self, now: Instant, ledger: &ReplicaLedger, target: Target, steps_back: bool) {
         let round = self.preloads.next_round();
         self.roster.take_loaded_bytes();
         // The move pauses while the new owners read the last checkpoints, so those should be quick to read.
@@ -406,17 +395,8 @@ impl Steering {
             let groups = losses.remove(&owner.name).unwrap_or_default();
             self.roster.order_member(owner, Order::Arrange(groups.into_values().collect()));
         }
-        self.moving = Some(Move {
-            target,
-            began: now,
-            round,
-            last_epoch: None,
-            preloaded: None,
-            steps_back: false,
-            early_for: None,
-        });
+        self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None, steps_back });
         self.choose_preloads(ledger);
-        self.moving.as_mut().expect("it has just begun")
     }
 
     /// Whether the store keeps refusing the checkpoint that is being written.
@@ -467,7 +447,7 @@ impl Steering {
             let save = SaveOrder {
                 step: paused.unwrap_or(self.dispatched.max(ledger.newest_checkpoint().step().epoch).into()),
                 compact: self.moving.as_ref().is_none_or(|it| it.preloaded.is_none()) && self.saving.is_none(),
-                is_moving: self.moving.is_some(),
+                is_moving: self.moving.as_ref().is_some_and(|it| self.preloads.are_hosted(it.round, &self.roster)),
                 spread: match paused.is_some() || self.is_handing_over() || admission.needs_checkpoint() {
                     true => Duration::ZERO,
                     false => uploads.min(interval * 2 / 3),
@@ -488,7 +468,10 @@ impl Steering {
         for (name, part) in &ledger.newest_checkpoint().parts {
             self.roster.order(name, Order::Committed(*part));
         }
-        self.preloads.follow(&mut self.roster, ledger.checkpoint);
+        // Joiners that only wait for their move would take the store from a recovery.
+        if self.moving.is_some() || !self.suspects.is_empty() {
+            self.preloads.follow(&mut self.roster, ledger.checkpoint);
+        }
         self.mirrors.follow(now, &mut self.roster, ledger, self.moving.is_some());
     }
 

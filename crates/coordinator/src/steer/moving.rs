@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use freshet_protocol::control::{Identity, Round};
+use freshet_protocol::control::Round;
 use freshet_protocol::{Epoch, Name};
 use tokio::time::Instant;
 
@@ -32,9 +32,6 @@ pub struct Move {
     pub preloaded: Option<Instant>,
     /// It starts from the last checkpoint once they have, and does not wait for the epochs that were dispatched.
     pub steps_back: bool,
-    /// Set if it began while the generation was catching up, to the workers that were wanted then. It does not hand over
-    /// before that has ended.
-    pub early_for: Option<Vec<Identity>>,
 }
 
 pub enum Preload {

@@ -41,6 +41,11 @@ impl Preloads {
             .collect()
     }
 
+    /// Whether every host has loaded this round, or a later one.
+    pub fn are_hosted(&self, round: Round, roster: &Roster) -> bool {
+        self.by_host.keys().filter_map(|host| roster.get(host)).all(|known| known.progress.hosted >= Some(round))
+    }
+
     /// Brings them all to a new checkpoint.
     pub fn follow(&mut self, roster: &mut Roster, checkpoint: &Checkpoint) {
         (self.previous, self.round) = (self.round, self.next_round());

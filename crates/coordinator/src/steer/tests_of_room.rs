@@ -348,7 +348,7 @@ fn handover_on_full_store_stops_epochs() {
     let mut steering = Steering { roster, ..Steering::new(&config, now, Term(1), &ledger) };
     let target =
         Target::new(ledger.members, ledger.members.workers.clone(), Vec::new(), |_| Cause::Slow, &steering.roster);
-    steering.begin_move(now, &ledger, target);
+    steering.begin_move(now, &ledger, target, false);
     let save = SaveOrder { step: Epoch(0).into(), compact: false, is_moving: false, spread: Duration::ZERO };
     // Each step has the checkpoint that is being written, whether the store refuses it, and whether the epochs wait.
     let steps = [
