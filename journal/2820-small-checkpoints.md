@@ -39,7 +39,14 @@ So no encoding that we tried gets below about half of the old bytes. The rest ca
 
 Each is one run on four cores of a busy machine, with one seed. The bytes include the batches and the log. CPU times of these runs can't be compared, since the builds' profiles and the machine's load differed.
 
-@PACED@
+| Build | Bytes written for each event |
+| --- | ---: |
+| `ee39a249` | 3,125 |
+| all of the above but the larger waste | 1,445 |
+| all of it | 1,453 and 1,368 |
+
+**That is 2.2 times less, and not six.** These builds had star joins and no kernels. Their workers were about half busy, so checkpoints stayed about 1 s apart.
+In a profile, saving still took about a fifth of a worker's CPU time: 6% for zstd, 5% for reading through the recent changes, and 3% for trees of links, which have since become hash tables.
 
 A kill of one of two workers after 232 s of the second run cost 5.4 s. The survivor read 123 MiB in 0.8 s, and its one thread applied them in 2.4 s, or about 145 MB of sections a second. Twenty views were right afterwards.
 One hash probe for each record of 40 bytes would allow about 800 MB a second. We think that the gap is in making a million tiny shards, and did not profile it. The same kill was not run on `ee39a249`.
