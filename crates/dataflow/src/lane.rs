@@ -134,8 +134,9 @@ impl Lane {
         step: Step,
         readings: impl Iterator<Item = &'a Reading>,
     ) -> Result<Next, Halt> {
+        let fuel = self.fuel_for(step.epoch);
         if let Some(flight) = self.flights.get_mut(&work.epoch) {
-            flight.begin_later_step(step, self.fuel);
+            flight.begin_later_step(step, fuel);
         } else if !self.open(work, step)? {
             return Ok(Next::Done { late_rows: 0, remaining: Remaining::Nothing });
         }
@@ -184,9 +185,9 @@ impl Lane {
         if work.quiet && work.build.is_none() && !first && !watermarks_moved && !follows_time && !may_purge {
             return Ok(false);
         }
-        let mut flight = Flight::new(work, step, self.fuel, &self.payload_bytes);
+        let mut flight = Flight::new(work, step, self.fuel_for(work.epoch), &self.payload_bytes);
         if flight.has_earlier_steps {
-            for (node, queue) in Queue::load_all(unfinished::open(&mut self.state, work.epoch)) {
+            for (node, queue) in Queue::load_all(&mut self.state, work.epoch) {
                 flight.queues.insert(self.circuit.find(node).expect("an epoch goes on with the same circuit"), queue);
             }
         }
@@ -224,6 +225,11 @@ impl Lane {
 
     pub fn is_open(&self, epoch: Epoch) -> bool {
         self.flights.contains_key(&epoch)
+    }
+
+    /// To prove that a join explodes, a trial must see all its changes at once.
+    fn fuel_for(&self, epoch: Epoch) -> Fuel {
+        if self.trial(epoch).is_some_and(Trial::limits_each_step) { Fuel::UNLIMITED } else { self.fuel }
     }
 
     /// The trial that this epoch is in.

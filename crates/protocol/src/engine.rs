@@ -229,6 +229,8 @@ pub struct Meter {
     pub resident_bytes: u64,
     /// The part of `resident_bytes` that another worker must have in memory to take the state over.
     pub essential_bytes: u64,
+    /// The part of `resident_bytes` that is undo records. A checkpoint takes about as much again while it is written.
+    pub journal_bytes: u64,
     /// Memory is filling with what only a checkpoint can free, so the next should come early.
     pub wants_checkpoint: bool,
     /// Sinks have changes that they may send only once a checkpoint has them.

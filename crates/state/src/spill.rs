@@ -64,6 +64,7 @@ pub struct Memory {
     pub essential_bytes: u64,
     /// The records in sorted runs, before compression.
     pub stored_bytes: u64,
+    pub journal_bytes: u64,
     /// It is near its budget, and a checkpoint would free much.
     pub wants_checkpoint: bool,
 }
@@ -177,6 +178,7 @@ impl State {
             resident_bytes: survey.pinned_bytes - other_bytes + (self.vnodes.disk.cache_bytes() + of_operators) as u64,
             essential_bytes: (survey.pinned_bytes - other_bytes).saturating_sub(survey.journal_bytes),
             stored_bytes: survey.stored_bytes,
+            journal_bytes: survey.journal_bytes,
             wants_checkpoint: survey.pinned_bytes > self.share(URGENT_PERCENT)
                 && can_be_freed > self.share(UNFLUSHED_PERCENT_MIN),
         }

@@ -34,6 +34,9 @@ const FULL_PERCENT: u64 = 85;
 const WORK_PER_PAUSE: u32 = 4;
 /// A pause takes several round trips to the store, so none is asked for to free less memory than a step takes anyway.
 const PAUSE_BYTES_MIN: u64 = 4 << 20;
+/// An epoch also pauses once its journals have this many bytes, and one part in so many of the budget.
+const JOURNAL_BYTES_MIN: u64 = 12 << 20;
+const JOURNAL_SHARE: u64 = 8;
 /// The first of them waits for the last.
 const ANSWERS_A_JOB_MAX: usize = 16;
 
@@ -261,9 +264,8 @@ impl Worker {
         let is_due = member.save_pending.is_some()
             && member.committed_at.elapsed()
                 > (member.pause_took * WORK_PER_PAUSE).max(self.config.step_checkpoint_interval);
-        let is_pressed = self.vitals.wants_checkpoint && self.vitals.resident_bytes >= PAUSE_BYTES_MIN;
         let members = member.assignment.topology.hub_of.len();
-        member.pipeline.vote(is_due || is_pressed, members, &mut member.exchange);
+        member.pipeline.vote(is_due || member.needs_pause, members, &mut member.exchange);
         member.voted_at = Instant::now();
     }
 
@@ -360,6 +362,11 @@ impl Worker {
         let now = Instant::now();
         let period = now - std::mem::replace(&mut self.metered, now);
         let micros = period.as_micros().max(1) as f32;
+        if let Some(member) = &mut self.member {
+            let journal_bytes_max = JOURNAL_BYTES_MIN + self.config.memory_budget / JOURNAL_SHARE;
+            member.needs_pause = meter.journal_bytes > journal_bytes_max
+                || meter.wants_checkpoint && meter.resident_bytes >= PAUSE_BYTES_MIN;
+        }
         self.vitals.state_bytes = meter.bytes;
         self.vitals.resident_bytes = meter.resident_bytes;
         self.vitals.essential_bytes = meter.essential_bytes;

@@ -74,6 +74,8 @@ pub struct Member {
     /// When we last voted between two steps, and how long the last pause that came of a vote has lasted.
     pub voted_at: Instant,
     pub pause_took: Duration,
+    /// As of the last meter, another step should wait for a checkpoint to free memory.
+    pub needs_pause: bool,
     /// The step that we were last told to save.
     pub save_ordered: Step,
     /// That save, until it begins. All members capture their state as soon as they can, and so at the same time.
@@ -113,6 +115,7 @@ impl Member {
             forgotten: checkpoint,
             voted_at: Instant::now(),
             pause_took: Duration::ZERO,
+            needs_pause: false,
             save_ordered: checkpoint,
             save_pending: None,
             upload_turn: Instant::now(),

@@ -256,9 +256,10 @@ impl Steering {
             target.into_members(unused, ledger.members, whole, stall.catalog, &self.traffic);
         tables.apply(&mut members, ledger);
         let is_for_trial = trial.is_some() && members.workers == ledger.members.workers && !was_recovering;
+        let needs_whole_epoch = trial.as_ref().is_some_and(|trial| trial.limits_each_step());
         members.trial = trial.or(members.trial);
         members.stopped.retain(|stop| !lifted.contains(&stop.view));
-        if members.can_continue(ledger.members, whole.catalog.version) {
+        if !needs_whole_epoch && members.can_continue(ledger.members, whole.catalog.version) {
             members.late_rows = checkpoint.late_rows;
         } else if checkpoint.within.is_some() {
             records.push(ReplicaRecord::Rewound);

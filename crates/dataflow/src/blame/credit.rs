@@ -206,6 +206,12 @@ impl Credit {
         self.unspent.store((unspent - covered).min(UNSPENT_NANOS_MAX), Relaxed);
     }
 
+    /// All the rows that were read since the credit was `earlier` have taken so long together.
+    pub fn spend_since(&self, earlier: &Credit, nanos: u64) {
+        let earned = self.earned.load(Relaxed) - earlier.earned.load(Relaxed);
+        self.spent.fetch_max(earlier.spent.load(Relaxed) + nanos.min(earned), Relaxed);
+    }
+
     /// A slice of the epoch's own input is being read.
     pub fn count_slice(&self) {
         add(&self.slices, 1);
@@ -275,6 +281,7 @@ impl RunReader for CreditedReader {
         if self.probe.clock.load(Relaxed) == watchdog::own_cpu_clock() {
             let bytes: u64 = extents.iter().map(|extent| u64::from(extent.len)).sum();
             add(&self.probe.credit.granted, extents.len() as u64 * NANOS_PER_BLOCK + bytes * NANOS_PER_BLOCK_BYTE);
+            add(&self.probe.blocks_read, extents.len() as u64);
             self.probe.credit.allow_memory(extents.len(), bytes as usize);
         }
         self.reader.read(extents, accept)

@@ -108,6 +108,8 @@ pub struct Probe {
     cause: AtomicUsize,
     /// Of the running epoch.
     pub credit: Credit,
+    /// Of sorted runs, by all runs of the lane.
+    blocks_read: AtomicU64,
     /// In nanoseconds: all CPU time that the watchdog has seen, or that was charged in advance.
     cpu_nanos: AtomicU64,
     /// In nanoseconds: the CPU time that reviews have taken.
@@ -221,6 +223,16 @@ impl Probe {
         before
     }
 
+    /// Runs a task that no view answers for.
+    pub fn uncharged<T>(&self, task: impl FnOnce() -> T) -> T {
+        freshet_limits::interruption_point();
+        let before = Mark(self.mark.swap(0, Relaxed));
+        let result = task();
+        freshet_limits::interruption_point();
+        self.restore(before);
+        result
+    }
+
     #[inline]
     pub fn restore(&self, mark: Mark) {
         self.mark.store(mark.0, Relaxed);
@@ -260,6 +272,10 @@ impl Probe {
     #[inline]
     pub fn cpu_nanos(&self) -> u64 {
         self.cpu_nanos.load(Relaxed)
+    }
+
+    pub fn blocks_read(&self) -> u64 {
+        self.blocks_read.load(Relaxed)
     }
 
     /// The part of [`Probe::cpu_nanos`] that went into reviews.

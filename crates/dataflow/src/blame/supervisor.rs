@@ -109,6 +109,8 @@ pub struct Account {
     /// As [`Probe::credit`] and the probe's samples, between two stages.
     credit: Credit,
     samples: BTreeMap<usize, PairSample>,
+    /// The time that had been taken, and the credit, at the last [`Account::settle`].
+    settled: (Duration, Credit),
 }
 
 impl Account {
@@ -118,6 +120,13 @@ impl Account {
             old_and_new_batches.add(input.table, input.slice.rows.into());
         }
         Account { batches: work.batches.clone(), old_and_new_batches, ..Account::default() }
+    }
+
+    /// Between two steps of a large epoch, lets the last one's rows cover all its time, also that outside their batches.
+    pub fn settle(&mut self) {
+        let took = self.step.total.saturating_sub(std::mem::replace(&mut self.settled.0, self.step.total));
+        self.credit.spend_since(&self.settled.1, took.as_nanos() as u64);
+        self.settled.1.copy_from(&self.credit);
     }
 }
 

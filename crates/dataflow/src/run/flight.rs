@@ -13,6 +13,7 @@ use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 
+use super::trial::JoinSteps;
 use crate::blame::Account;
 use crate::errors::Raised;
 use crate::unfinished::queue::Queue;
@@ -43,6 +44,8 @@ pub struct Flight {
     pub queues: BTreeMap<usize, Queue>,
     /// What each join with a backlog has read in earlier steps.
     pub(super) pairings: BTreeMap<usize, Pairing>,
+    /// How far each operator that has deferred work had got. Its next call counts as the same one.
+    pub(super) interrupted: BTreeMap<usize, JoinSteps>,
     /// The vertices of the tables and views that the step may have changed.
     pub changed: Vec<usize>,
     pub have_errors_changed: bool,
@@ -117,6 +120,7 @@ impl Flight {
         assert!(step > self.step, "step {step} follows {}", self.step);
         (self.step, self.has_earlier_steps, self.fuel, self.fuel_left) = (step, true, fuel, fuel);
         (self.is_opening, self.is_behind) = (false, false);
+        self.account.settle();
     }
 
     pub fn remaining(&self) -> Remaining {

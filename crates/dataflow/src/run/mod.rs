@@ -32,6 +32,7 @@ use crate::history::History;
 use crate::lane::Stop;
 use crate::ledger::{self, Ledger};
 use crate::unfinished;
+use crate::unfinished::queue::Queue;
 
 /// A join is exploding once it has read stored rows again for this many pairs, and for so many times as many as it has
 /// read for the first time.
@@ -43,6 +44,9 @@ const STORING_NANOS_PER_ROW: u64 = 500;
 const STORING_NANOS_PER_BYTE: u64 = 8;
 /// That is charged in steps of this size.
 const STORING_NANOS_MIN: u64 = 5_000_000;
+
+/// A block of 2 KiB that an operator reads stays in memory until it returns. Unlike a record it is not copied, so it counts for less.
+const FUEL_BYTES_PER_BLOCK: u64 = 256;
 
 pub struct Run<'a> {
     pub circuit: &'a Circuit,
@@ -214,10 +218,17 @@ impl<'a> Run<'a> {
         known: &mut watermarks::Known,
     ) -> Result<(), OverBudget> {
         self.begin_receiving(records.len(), records.iter().map(|record| record.bytes.len()).sum());
-        self.join_steps = JoinSteps::new(records.len());
-        self.begin_step(1);
+        if let Some(join_steps) = self.flight.interrupted.remove(&vertex) {
+            self.join_steps = join_steps;
+        } else {
+            self.join_steps = JoinSteps::new(records.len());
+            self.begin_step(1);
+        }
         let began = Instant::now();
         self.apply(vertex, records, state, history, known)?;
+        if self.flight.queues.get(&vertex).is_some_and(Queue::has_unstored) {
+            self.flight.interrupted.insert(vertex, self.join_steps);
+        }
         self.end_receiving();
         self.circuit.costs.attribution.charge_records(records, self.flight.local_vnode, began.elapsed());
         Ok(())
@@ -404,12 +415,15 @@ struct Emitter<'r, 'a> {
     fuel: Fuel,
     /// Its next batch is made of pairs that it has told [`Emit::paired`].
     has_paired: bool,
+    /// The [`Probe::blocks_read`] that have burnt fuel.
+    blocks_read: u64,
 }
 
 impl<'r, 'a> Emitter<'r, 'a> {
     fn new(run: &'r mut Run<'a>, vertex: usize) -> Self {
         Self {
             fuel: run.flight.fuel,
+            blocks_read: run.probe.blocks_read(),
             run,
             vertex,
             rows: 0,
@@ -449,6 +463,11 @@ impl Emit for Emitter<'_, '_> {
             // A join has burnt fuel for its pairs already.
             let is_pairs = std::mem::take(&mut self.has_paired);
             self.fuel.burn(batch.len() as u64, if is_pairs { 0 } else { batch.bytes() as u64 });
+            // Reads count only with a result, so that no call runs out of fuel before it has done anything.
+            if !batch.is_empty() {
+                let earlier = std::mem::replace(&mut self.blocks_read, self.run.probe.blocks_read());
+                self.fuel.burn(0, (self.blocks_read - earlier) * FUEL_BYTES_PER_BLOCK);
+            }
         }
         if self.is_exploding() {
             self.run.emit(port, &batch)?;

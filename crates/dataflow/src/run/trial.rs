@@ -22,6 +22,7 @@ const QUICK_STEP: Duration = Duration::from_millis(5);
 const EXCESS_PAIRS_PER_RECORD: u64 = 256;
 
 /// How far the receiving operator has got, if it is a join.
+#[derive(Clone, Copy)]
 pub struct JoinSteps {
     /// The one change that the work is for.
     pub cause: Option<ChangeId>,

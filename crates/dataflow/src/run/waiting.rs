@@ -60,17 +60,19 @@ impl Run<'_> {
             unreachable!("only operators wait")
         };
         let queue = self.flight.queues.entry(vertex).or_default();
-        for record in records.drain(..) {
-            queue.push(record, Some(operator.turn(&record)), fuel);
-        }
+        self.probe.uncharged(|| {
+            for record in records.drain(..) {
+                queue.push(record, Some(operator.turn(&record)), fuel);
+            }
+        });
         self.store_queue(vertex, state);
         self.end_receiving();
     }
 
     fn store_queue(&mut self, vertex: usize, state: &mut State) {
-        let step = self.flight.step;
+        let (node, step) = (self.circuit.vertices[vertex].node, self.flight.step);
         if let Some(queue) = self.flight.queues.get_mut(&vertex) {
-            queue.store(self.circuit.vertices[vertex].node, step, unfinished::open(state, step.epoch));
+            self.probe.uncharged(|| queue.store(node, step, unfinished::open(state, step.epoch)));
         }
     }
 
@@ -97,7 +99,7 @@ impl Run<'_> {
     ) -> Vec<u8> {
         let tables = unfinished::open(state, self.flight.epoch);
         let queue: &mut Queue = self.flight.queues.entry(vertex).or_default();
-        queue.take(self.circuit.vertices[vertex].node, tables, fuel, vnode_fuel)
+        self.probe.uncharged(|| queue.take(self.circuit.vertices[vertex].node, tables, fuel, vnode_fuel))
     }
 
     pub(super) fn defer(&mut self, vertex: usize, vnode: Vnode, bytes: &[u8]) {
@@ -161,10 +163,9 @@ impl Run<'_> {
                 }
                 let done = varint::take(&mut bytes).expect("deferred rows start with a number");
                 let rows = Changes::from_iter(Changes::read(bytes)).to_batch(&codec);
-                self.begin_step(rows.len());
-                self.earning(if defers_again { 0 } else { rows.len() }, 0, |run| {
-                    transform.resume(&rows, done, &mut Emitter::new(run, vertex))
-                })?;
+                let mut resume =
+                    |run: &mut Self, rows: &Batch| transform.resume(rows, done, &mut Emitter::new(run, vertex));
+                if defers_again { resume(self, &rows) } else { self.take_input(&rows, resume) }?;
             }
         }
         Ok(())

@@ -44,10 +44,11 @@ fn open(state: &mut State, epoch: Epoch) -> Map<'_> {
 
 /// Gives the history the net changes of an epoch whose steps have all been copied.
 pub fn publish(state: &mut State, circuit: &Circuit, epoch: Epoch, history: &mut History) {
-    let (copies, mut recorder) = (open(state, epoch), history.record_in_pieces(epoch));
-    for vnode in copies.vnodes() {
+    let (vnodes, mut recorder) = (open(state, epoch).vnodes(), history.record_in_pieces(epoch));
+    for vnode in vnodes {
         let mut by_view = BTreeMap::<_, Changes>::new();
-        copies.for_each(vnode, |key, changes| {
+        // Opening the map anew lets go of what the last vnode has read from disk.
+        open(state, epoch).for_each(vnode, |key, changes| {
             let relation = &circuit.vertices[circuit.find(decode(key)).expect("the circuit has changed it")];
             if let Some(view) = relation.history.filter(|view| recorder.wants(*view)) {
                 let (all, changes) = (by_view.entry(view).or_default(), Changes::read(changes));

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashMap;
 use freshet_operators::{Record, Records};
 use freshet_plan::NodeId;
-use freshet_protocol::Vnode;
 use freshet_protocol::step::{Fuel, Step};
-use freshet_state::{Key, Tables};
+use freshet_protocol::{Epoch, Vnode};
+use freshet_state::{Key, State, Tables};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{decode, encode};
@@ -38,10 +38,11 @@ pub struct Queue {
 
 impl Queue {
     /// Those that a checkpoint within the epoch has left here.
-    pub fn load_all(tables: Tables) -> BTreeMap<NodeId, Queue> {
-        let (map, mut queues) = (tables.map(PAGES_SLOT), BTreeMap::<NodeId, Queue>::new());
-        for vnode in map.vnodes() {
-            map.for_each(vnode, |key, _| {
+    pub fn load_all(state: &mut State, epoch: Epoch) -> BTreeMap<NodeId, Queue> {
+        let (vnodes, mut queues) =
+            (super::open(state, epoch).map(PAGES_SLOT).vnodes(), BTreeMap::<NodeId, Queue>::new());
+        for vnode in vnodes {
+            super::open(state, epoch).map(PAGES_SLOT).for_each(vnode, |key, _| {
                 let (node, page) = decode(key);
                 queues.entry(node).or_default().pages.insert(page);
             });
@@ -51,6 +52,10 @@ impl Queue {
 
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty() && self.unstored.is_empty()
+    }
+
+    pub fn has_unstored(&self) -> bool {
+        !self.unstored.is_empty()
     }
 
     pub fn push(&mut self, record: Record, turn: Option<u8>, fuel: Fuel) {

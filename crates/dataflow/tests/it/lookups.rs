@@ -138,3 +138,24 @@ fn the_second_thread_leaves_to_the_engine_whatever_needs_a_refusal() {
     local.define("DROP MATERIALIZED VIEW shares");
     assert_eq!(reader.answer(&every_hundredth_key(source, finish_epoch(&mut local))), None);
 }
+
+#[test]
+fn the_last_whole_epoch_can_be_looked_up_on_workers_that_began_in_the_middle_of_the_next() {
+    let mut local = start(2);
+    let epoch = stamp_all(&mut local);
+    let mut local = local.in_tiny_steps();
+    let sources = [Source::Table(local.table("t")), Source::View(local.view("copy"))];
+    let found = |local: &mut Local| {
+        sources.map(|source| {
+            let parts = Vec::from_iter(local.engines().map(|it| rows(&it.answer(&every_hundredth_key(source, epoch)))));
+            Changes::net(parts.iter().flat_map(Changes::iter))
+        })
+    };
+    let before = found(&mut local);
+    assert!(before.iter().all(|rows| rows.iter().count() == KEYS as usize / 100));
+    local.insert("t", &(0..KEYS).map(|k| [k, 99]).collect::<Vec<_>>());
+    local.seal();
+    assert!(local.checkpoint_after_steps(1));
+    local.crash(3);
+    assert!(found(&mut local) == before);
+}

@@ -12,6 +12,7 @@ mod lookups;
 mod rankings;
 mod results;
 mod resumption;
+mod steps;
 mod tables;
 
 use freshet_dataflow::local::Local;

@@ -11,12 +11,13 @@ mod reach;
 mod row;
 mod tiles;
 
-use std::ops::Bound::{Excluded, Unbounded};
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use freshet_plan::{Expr, ExprKind, Type, Value};
 use freshet_rows::{Batch, Changes, Codec, Field, array_of, varint, vnode_of};
 use freshet_scalar::Result;
-use freshet_state::{Index, Key, Rows};
+use freshet_state::{Index, Key};
 
 use self::call::{Call, starts_peers};
 use self::reach::{Reach, Stretch};
@@ -26,6 +27,9 @@ use crate::change::{self, Change, Pending};
 use crate::layout::Layout;
 use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, Watermarks, watermark_of};
 
+/// The tags of records.
+const CHANGE: u8 = 0;
+const CURSOR: u8 = 1;
 /// At least so many rows lie between two marks. An appended row costs half as many on average.
 const MARK_ROWS: usize = 12;
 /// The most repeated rows in a stretch. Each copy takes memory here, while a product can make billions for nothing.
@@ -38,6 +42,32 @@ pub struct Window {
     has_marks: bool,
     /// The first sort key, if its watermark puts a front part of each partition out of reach.
     time: Option<Expr>,
+}
+
+/// What is yet to be done for one partition.
+struct Partition<'a> {
+    key: Key<'a>,
+    /// Netted, and in order.
+    changes: &'a [Change<'a>],
+    /// Where a stretch was cut short: two marks for the next row, as of before the changes and after them. The rows and marks
+    /// before it are up to date, and those from it on are as they were.
+    cursor: Option<[Vec<u8>; 2]>,
+}
+
+impl Partition<'_> {
+    fn read_cursor(mut bytes: &[u8]) -> [Vec<u8>; 2] {
+        [varint::take_bytes(&mut bytes).expect("a cursor has two marks").to_vec(), bytes.to_vec()]
+    }
+
+    fn defer(self, out: &mut dyn Emit) {
+        if let Some([old, new]) = self.cursor {
+            let mut row = Vec::new();
+            varint::put_bytes(&mut row, &old);
+            row.extend(new);
+            Change { key: self.key, row: &row, count: 1 }.defer(CURSOR, out);
+        }
+        self.changes.iter().for_each(|change| change.defer(CHANGE, out));
+    }
 }
 
 /// Rows on their way out, and each call's values for them.
@@ -60,41 +90,88 @@ impl Window {
         Self { layout, calls, reach, has_marks, time }
     }
 
-    /// Applies the first of a partition's changes and those near it, and says how many that was.
+    /// Works on a partition for as long as there is fuel, and defers the rest.
+    fn work_on(
+        &self,
+        indexes: &mut [Index; 2],
+        mut partition: Partition,
+        output: &mut Output,
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
+        while (partition.cursor.is_some() || !partition.changes.is_empty()) && out.has_fuel() {
+            self.apply(indexes, &mut partition, output, out)?;
+            if output.rows.fills(out.fuel()) {
+                self.emit(output, out)?;
+            }
+        }
+        partition.defer(out);
+        Ok(())
+    }
+
+    /// Applies the first of a partition's changes and those near it, or goes on from its cursor.
     fn apply(
         &self,
         [index, marks]: &mut [Index; 2],
-        changes: &[Change],
+        Partition { key, changes, cursor }: &mut Partition,
         output: &mut Output,
         out: &mut dyn Emit,
-    ) -> Result<usize, OverBudget> {
-        let key = changes[0].key;
-        let stretch = self.reach.stretch(&self.layout, index.rows(key), marks.rows(key), changes);
+    ) -> Result<(), OverBudget> {
+        let (key, resumed) = (*key, cursor.take());
+        // Each stored row is emitted twice. And the changes that are left over are copied again, which must be worth it.
+        let rows_max = (out.fuel().rows / 2).max(changes.len() as u64).max(1);
+        let rows_max = if self.has_marks && self.reach.can_be_cut() { rows_max } else { u64::MAX };
+        let from = resumed.as_ref().map(|[old, _]| &old[..]);
+        let stretch = self.reach.stretch(&self.layout, index.rows(key), marks.rows(key), changes, from, rows_max);
         if stretch.repeats() > REPEATS_MAX {
             return Err(OverBudget);
         }
-        let mut summaries = stretch.mark.map(|mark| self.layout.split(mark).1).unwrap_or_default();
-        let summaries: Vec<_> =
-            self.calls.iter().map(|_| varint::take_bytes(&mut summaries).unwrap_or_default()).collect();
-        let [old, new] = [0, 1].map(|when| stretch.rows(when));
-        let values = [&old, &new].map(|(rows, affected)| {
+        let summaries =
+            [0, 1].map(|when| self.summaries(resumed.as_ref().map(|marks| &marks[when][..]).or(stretch.mark)));
+        let rows = [0, 1].map(|when| stretch.rows(when));
+        let values = [0, 1].map(|when| {
+            let (rows, affected) = &rows[when];
             let mut values = Vec::with_capacity(self.calls.len() * affected.len());
-            let calls = self.calls.iter().zip(&summaries);
+            let calls = self.calls.iter().zip(&summaries[when]);
             calls.for_each(|(call, summary)| call.evaluate(rows, summary, affected.clone(), &mut values));
             values
         });
         output.push_differences(key, &stretch, &values, out);
 
-        let remarks = self.has_marks.then(|| self.remark(marks.rows(key), stretch.mark, &summaries, &new.0));
-        let applied = stretch.changes;
+        *cursor = stretch.rest.map(|next| [0, 1].map(|when| self.mark(next, &summaries[when], &rows[when].0)));
+        let remarks = self.has_marks.then(|| {
+            let start = from.map(|from| Included(self.layout.split(from).0)).or(stretch.mark.map(Excluded));
+            let stale = marks.rows(key).range(start.unwrap_or(Unbounded), stretch.rest.map_or(Unbounded, Excluded));
+            self.remark(stale, &summaries[1], &rows[1].0)
+        });
+        let applied = changes.split_off(..stretch.changes).expect("it has taken no more than there are");
         remarks.unwrap_or_default().iter().for_each(|(mark, count)| _ = marks.add(key, mark, count));
-        changes[..applied].iter().for_each(|change| _ = index.add(key, change.row, change.count));
-        Ok(applied)
+        applied.iter().for_each(|change| _ = index.add(key, change.row, change.count));
+        Ok(())
     }
 
-    /// The changes that bring the marks after `start` up to date, given all rows from there on.
-    fn remark(&self, marks: Rows, start: Option<&[u8]>, summaries: &[&[u8]], rows: &[Row]) -> Changes {
-        let stale = marks.range(start.map_or(Unbounded, Excluded), Unbounded);
+    /// Each call's summary in a mark, or at the start of a partition.
+    fn summaries<'a>(&self, mark: Option<&'a [u8]>) -> Vec<&'a [u8]> {
+        let mut summaries = mark.map(|mark| self.layout.split(mark).1).unwrap_or_default();
+        self.calls.iter().map(|_| varint::take_bytes(&mut summaries).unwrap_or_default()).collect()
+    }
+
+    /// The mark for a row that follows `rows`, given the summaries of all before those.
+    fn mark(&self, row: &[u8], summaries: &[&[u8]], rows: &[Row]) -> Vec<u8> {
+        let (mut mark, mut later) = (self.layout.split(row).0.to_vec(), Vec::new());
+        for (call, summary) in self.calls.iter().zip(summaries) {
+            later.clear();
+            if rows.is_empty() {
+                later.extend_from_slice(summary)
+            } else {
+                call.summarize(summary, rows, &mut later)
+            }
+            varint::put_bytes(&mut mark, &later);
+        }
+        mark
+    }
+
+    /// The changes that replace the `stale` marks by those for these rows.
+    fn remark<'a>(&self, stale: impl Iterator<Item = (&'a [u8], i64)>, summaries: &[&[u8]], rows: &[Row]) -> Changes {
         let mut changes: Changes = stale.map(|(mark, count)| (mark, -count)).collect();
         let (mut marked, mut latest) = (0, Vec::new());
         for at in MARK_ROWS..rows.len() {
@@ -103,15 +180,9 @@ impl Window {
             if at < marked + MARK_ROWS || !is_boundary() {
                 continue;
             }
-            if marked == 0 {
-                latest = summaries.iter().map(|summary| summary.to_vec()).collect();
-            }
-            let mut mark = self.layout.split(rows[at].bytes).0.to_vec();
-            for (call, summary) in self.calls.iter().zip(&mut latest) {
-                call.summarize(&std::mem::take(summary), &rows[marked..at], summary);
-                varint::put_bytes(&mut mark, summary);
-            }
-            changes.push(&mark, 1);
+            let later = (marked > 0).then(|| self.summaries(Some(&latest)));
+            latest = self.mark(rows[at].bytes, later.as_deref().unwrap_or(summaries), &rows[marked..at]);
+            changes.push(&latest, 1);
             marked = at;
         }
         changes.consolidate()
@@ -179,7 +250,7 @@ impl Output {
 impl Operator for Window {
     fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
         for (key, row, count) in self.layout.encode(batch, outbox).iter() {
-            change::send(outbox, vnode_of(key), 0, key, row, count);
+            change::send(outbox, vnode_of(key), CHANGE, key, row, count);
         }
     }
 
@@ -198,24 +269,23 @@ impl Operator for Window {
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let mut indexes = [0, 1].map(|slot| context.tables.index(slot));
-        let mut changes = records.iter().map(Change::read).collect();
+        let tagged = |tag| records.iter().filter(move |record| Change::tag(record) == tag).map(Change::read);
+        let mut changes = tagged(CHANGE).collect();
+        let mut cursors: BTreeMap<_, _> = tagged(CURSOR).map(|it| (it.key, Partition::read_cursor(it.row))).collect();
         let mut output = Output { rows: Pending::default(), values: vec![Vec::new(); self.calls.len()] };
         let horizon = self.time.as_ref().and_then(|time| watermark_of(time, 0, context.watermarks));
         let horizon =
             horizon.map(|time| Codec::new([self.layout.order().fields()[0]]).encode_values(&[Value::Int(time)]));
         for partitions in Change::by_key(&mut changes).chunks(indexes[0].prefetch_keys()) {
             let keys: Vec<_> = partitions.iter().map(|changes| changes[0].key).collect();
-            indexes.iter().for_each(|index| index.prefetch(&keys));
-            for mut changes in partitions.iter().copied() {
-                horizon.as_ref().inspect(|horizon| self.trim(&mut indexes, changes[0].key, horizon));
-                while !changes.is_empty() && out.has_fuel() {
-                    changes = &changes[self.apply(&mut indexes, changes, &mut output, out)?..];
-                    if output.rows.fills(out.fuel()) {
-                        self.emit(&mut output, out)?;
-                    }
-                }
-                changes.iter().for_each(|change| change.defer(0, out));
+            indexes.iter().filter(|_| out.has_fuel()).for_each(|index| index.prefetch(&keys));
+            for (key, changes) in keys.into_iter().zip(partitions) {
+                horizon.as_ref().filter(|_| out.has_fuel()).inspect(|horizon| self.trim(&mut indexes, key, horizon));
+                self.work_on(&mut indexes, Partition { key, changes, cursor: cursors.remove(&key) }, &mut output, out)?;
             }
+        }
+        for (key, cursor) in cursors {
+            self.work_on(&mut indexes, Partition { key, changes: &[], cursor: Some(cursor) }, &mut output, out)?;
         }
         self.emit(&mut output, out)
     }

@@ -44,6 +44,8 @@ pub struct Stretch<'a> {
     pub changes: usize,
     /// The mark at which it starts, if the calls need one and it does not start the partition.
     pub mark: Option<&'a [u8]>,
+    /// If it was cut short, the next row. That may be affected too, and is no peer of the last.
+    pub rest: Option<&'a [u8]>,
 }
 
 impl Reach {
@@ -70,6 +72,11 @@ impl Reach {
         !self.unbounded[AHEAD] && self.rows[AHEAD] == 0 && self.limits.is_empty()
     }
 
+    /// Whether a row's values follow from its peers and a summary of all rows before those.
+    pub fn can_be_cut(&self) -> bool {
+        self.looks_only_back() && self.rows[BACK] == 0
+    }
+
     /// Whether a row may depend on another that lies in this direction, with so many between them. It does not ask
     /// whether the reach is unbounded.
     fn covers(&self, direction: usize, row: &Row, other: &Row, between: i64) -> bool {
@@ -80,15 +87,24 @@ impl Reach {
     }
 
     /// The stretch around the first of the changes, which takes in as many of the next as are near.
+    ///
+    /// With a `cursor`, it goes on from a stretch that was cut short. That is a mark for the rows as they were.
+    /// It is itself cut short after about `rows_max` stored rows, which only one that [can be cut](Reach::can_be_cut) may be.
     pub fn stretch<'a>(
         &self,
         layout: &'a Layout,
         rows: Rows<'a>,
         marks: Rows<'a>,
         changes: &[Change<'a>],
+        cursor: Option<&'a [u8]>,
+        rows_max: u64,
     ) -> Stretch<'a> {
-        let mut stretch = self.before(layout, rows, marks, changes[0].row);
-        self.extend(&mut stretch, layout, rows, changes);
+        let from = cursor.map_or_else(|| changes[0].row, |cursor| layout.split(cursor).0);
+        let mut stretch = match cursor {
+            Some(_) => Stretch { entries: Vec::new(), affected: 0..0, changes: 0, mark: cursor, rest: None },
+            None => self.before(layout, rows, marks, from),
+        };
+        self.extend(&mut stretch, layout, rows, changes, from, rows_max);
         stretch
     }
 
@@ -112,14 +128,22 @@ impl Reach {
         }
         entries.reverse();
         let start = entries.len() - affected;
-        Stretch { affected: start..entries.len(), entries, changes: 0, mark }
+        Stretch { affected: start..entries.len(), entries, changes: 0, mark, rest: None }
     }
 
-    /// Adds the rows from the first change on.
-    fn extend<'a>(&self, stretch: &mut Stretch<'a>, layout: &'a Layout, rows: Rows<'a>, changes: &[Change<'a>]) {
-        let mut later = rows.range(Included(changes[0].row), Unbounded).peekable();
+    /// Adds the rows from one on, which is the first change unless all later rows are affected anyway.
+    fn extend<'a>(
+        &self,
+        stretch: &mut Stretch<'a>,
+        layout: &'a Layout,
+        rows: Rows<'a>,
+        changes: &[Change<'a>],
+        from: &'a [u8],
+        mut rows_max: u64,
+    ) {
+        let mut later = rows.range(Included(from), Unbounded).peekable();
         // The last change and the last affected row, each with the number of rows after it.
-        let mut changed = (Row::new(layout, changes[0].row), 0);
+        let mut changed = (Row::new(layout, from), 0);
         let mut affected = changed;
         loop {
             let change = changes.get(stretch.changes);
@@ -132,7 +156,12 @@ impl Reach {
             let (old, change) = (later.next_if(|_| order.is_ge()), change.filter(|_| order.is_le()));
             let row =
                 Row::new(layout, change.map(|change| change.row).or(old.map(|(row, _)| row)).expect("one is next"));
+            if rows_max == 0 && !(self.peers && row.order == affected.0.order) {
+                stretch.rest = Some(row.bytes);
+                return;
+            }
             if old.is_some() {
+                rows_max = rows_max.saturating_sub(1);
                 note_stored_rows(1);
             }
             let count = old.map_or(0, |(_, count)| count);

@@ -1,0 +1,63 @@
+//! An epoch gives the same answers in many steps as in one, and nobody sees the state between two of them.
+
+use freshet_dataflow::local::Local;
+use freshet_protocol::work::Operation;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::Sql;
+
+/// In each of these, one change of `d` or of the first rows of `f` meets many rows.
+const QUERIES: [&str; 14] = [
+    "SELECT id, d.v FROM f JOIN d USING (k)",
+    "SELECT id, coalesce(d.v, -1) FROM f LEFT JOIN d USING (k)",
+    "SELECT coalesce(id, -1) AS id, coalesce(d.v, -1) AS v FROM f FULL JOIN d ON f.k = d.k AND f.v % 3 <> d.v % 3",
+    "SELECT id FROM f WHERE NOT EXISTS (SELECT FROM d WHERE d.k = f.k)",
+    "SELECT id FROM f WHERE v > (SELECT max(v) FROM d)",
+    "SELECT a.id, count(*) FROM f a JOIN f b ON a.v BETWEEN b.v - 3 AND b.v + 3 GROUP BY 1",
+    "SELECT d.v, min(f.v), count(DISTINCT f.v) FROM f JOIN d USING (k) GROUP BY 1",
+    "SELECT id, d.v FROM f JOIN d USING (k) ORDER BY d.v, id LIMIT 7",
+    "SELECT id, row_number() OVER (ORDER BY v, id) FROM f",
+    "SELECT id, rank() OVER w, dense_rank() OVER w, sum(id) OVER w FROM f WINDOW w AS (PARTITION BY k ORDER BY v)",
+    "SELECT id, lag(id, 2, 0) OVER (ORDER BY v, id) FROM f",
+    "SELECT id, ntile(5) OVER (ORDER BY v, id) FROM f",
+    "SELECT k, n FROM d, generate_series(1, v) n",
+    "SELECT id, n FROM f, unnest(ARRAY[k, v, 7]) n",
+];
+
+#[test]
+fn every_operator_gives_the_same_rows_in_tiny_steps_through_faults() {
+    for seed in 0..4 {
+        let stepping = if seed % 2 == 0 { Local::new(3, seed) } else { Local::spilling(3, seed) };
+        let (mut both, mut rng) = ([Local::new(1, 0), stepping.in_tiny_steps()], SmallRng::seed_from_u64(seed));
+        let views = QUERIES.iter().enumerate().map(|(n, query)| format!("CREATE MATERIALIZED VIEW v{n} AS {query};"));
+        let tables = "CREATE TABLE f (id INT PRIMARY KEY, k INT, v INT); CREATE TABLE d (k INT PRIMARY KEY, v INT);";
+        let (sql, mut checkpoints) = (tables.to_owned() + &views.collect::<String>(), 0);
+        for local in &mut both {
+            local.define(&sql);
+            local.settle();
+        }
+        for epoch in 0..8 {
+            let facts = Vec::from_iter((0..60).map(|_| [0..200, 0..3, 0..100].map(|range| rng.random_range(range))));
+            let (edit, gone) = ([rng.random_range(0..3), rng.random_range(0..100)], rng.random_range(0..6));
+            for local in &mut both {
+                if epoch == 6 {
+                    local.send("f", Operation::Clear, &[[0; 3]]);
+                }
+                local.insert("f", &facts[..if epoch % 2 == 0 { 60 } else { 2 }]);
+                local.insert("d", &[edit]);
+                local.send("d", Operation::Delete, &[[gone, 0]]);
+                local.seal();
+            }
+            let [plain, stepping] = &mut both;
+            checkpoints += usize::from(stepping.checkpoint_after_steps(rng.random_range(1..12)));
+            stepping.crash(rng.random_range(1..4));
+            stepping.shake();
+            for (n, query) in QUERIES.iter().enumerate() {
+                let name = format!("v{n}");
+                assert_eq!(stepping.select(&name), plain.select(&name), "seed {seed}, epoch {epoch}: {query}");
+            }
+        }
+        assert!(checkpoints >= 4, "only {checkpoints} epochs had a checkpoint within them");
+    }
+}
