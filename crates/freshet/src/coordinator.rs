@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use freshet_coordinator::Config;
 use freshet_net::{Clock, process_usage};
+use freshet_protocol::step::Fuel;
 use humantime::parse_duration;
 
 use crate::node::NodeFlags;
@@ -35,6 +36,9 @@ pub struct Flags {
     /// How workers reach each other: direct, grid2, grid3, hubs or hub-grid [default: chosen to suit the cluster]
     #[arg(long)]
     route: Option<freshet_coordinator::Routing>,
+    /// For tests of stopped tables: read each epoch's input in one step, however large it is
+    #[arg(long, hide = true)]
+    undivided: bool,
 }
 
 fn parse_failure_timeout(text: &str) -> Result<Duration> {
@@ -71,6 +75,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         checkpoint_interval: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval),
         failure_timeout: flags.failure_timeout.unwrap_or(usual.failure_timeout),
         routing: flags.route,
+        step_fuel: flags.undivided.then_some(Fuel::UNLIMITED),
         ..usual
     };
     freshet_coordinator::run(config, store, network, Clock::System, process_usage, stop).await;

@@ -49,6 +49,9 @@ pub struct Flags {
     /// For tests: how much state to keep in memory, in place of what --memory allows
     #[arg(long, value_name = "SIZE", hide = true)]
     spill_beyond: Option<ByteSize>,
+    /// For tests of stopped tables: defer no work, and stop whatever does not fit in memory
+    #[arg(long, hide = true)]
+    undivided: bool,
     /// A view is stopped if it takes this much CPU time on one thread in one epoch, and far more than the other views
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME", default_value = "2s")]
     view_cpu_limit: Duration,
@@ -81,13 +84,15 @@ pub async fn run(flags: Flags) -> Result<()> {
     freshet_dataflow::catch_aborts();
     // What an epoch makes must end up on the disk, and the machine has other work too.
     let overdraft = cache_bytes.min(freshet_net::machine_memory().saturating_sub(memory) / 2);
+    let (fuel, overdraft) =
+        if flags.undivided { (Fuel::UNLIMITED, 0) } else { (Fuel::of_thread(memory, threads), overdraft) };
     let process = Process::default();
     let seat = |replica: &Replica, address: Address, cache: Arc<DiskCache>| {
         let mut engine = Dataflow::new(threads.into(), memory)
             .in_team(replica.team.clone())
             .supervised(flags.view_cpu_limit, overdraft)
             .swapping_if(freshet_allocator::Swap::is_in_use);
-        engine.set_fuel(Fuel::of_thread(memory, threads));
+        engine.set_fuel(fuel);
         engine.spill_beyond(flags.spill_beyond.map_or(memory, |size| size.as_u64()), cache.clone());
         let compute = ComputeThread::spawn(engine, Some(cache.clone()))?;
         let config = Config {

@@ -2,6 +2,7 @@
 
 mod kept;
 mod proofs;
+mod steps;
 
 use std::fmt::Write;
 use std::time::Duration;
@@ -75,6 +76,12 @@ struct Scene {
 impl Scene {
     async fn new(workers: usize, memory: &str, cpu_limit: &str) -> Scene {
         Scene::with_disk(workers, memory, memory, cpu_limit).await
+    }
+
+    /// One worker that runs each epoch in one step. Only there does the size of a batch get its table stopped.
+    async fn undivided(memory: &str) -> Scene {
+        let settings = [("MEMORY", memory), ("CACHE_SIZE", memory), ("VIEW_CPU_LIMIT", "1h"), ("UNDIVIDED", "true")];
+        Scene::with_settings(1, 1, &settings).await
     }
 
     async fn with_disk(workers: usize, memory: &str, disk: &str, cpu_limit: &str) -> Scene {
@@ -523,7 +530,7 @@ async fn a_drop_takes_effect_while_an_older_epoch_is_stuck() {
 
 #[tokio::test]
 async fn a_batch_that_does_not_fit_stops_its_table_and_is_kept_until_that_is_resumed() {
-    let mut scene = Scene::new(1, "32MiB", "1h").await;
+    let mut scene = Scene::undivided("32MiB").await;
     scene
         .run(
             "CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT);
@@ -551,7 +558,7 @@ async fn a_batch_that_does_not_fit_stops_its_table_and_is_kept_until_that_is_res
 
 #[tokio::test]
 async fn the_indexes_of_a_stopped_table_are_resumed_with_it() {
-    let mut scene = Scene::new(1, "32MiB", "1h").await;
+    let mut scene = Scene::undivided("32MiB").await;
     scene.run("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT); CREATE INDEX by_n ON t (n)").await;
     scene.send("t", many_writes_of_few_keys(), WAIT_MAX).await.unwrap();
     assert_eq!(scene.stops().await, ["t out_of_memory", "by_n source_stopped"]);
@@ -562,7 +569,7 @@ async fn the_indexes_of_a_stopped_table_are_resumed_with_it() {
 
 #[tokio::test]
 async fn a_table_that_one_pool_has_stopped_costs_the_other_pools_no_view() {
-    let mut scene = Scene::new(1, "2GiB", "1h").await;
+    let mut scene = Scene::undivided("2GiB").await;
     scene.cluster.set_worker_flags(&["--memory=32MiB", "--cache-size=32MiB"]);
     scene.cluster.add_to_pool("small").unwrap();
     scene.cluster.settle().await.unwrap();

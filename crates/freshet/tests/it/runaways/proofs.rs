@@ -265,13 +265,14 @@ async fn a_spoiled_swap_file_changes_no_answer_and_stops_no_view() {
 }
 
 #[tokio::test]
-async fn batch_outgrows_worker_never_since_its_table_is_stopped_in_time() {
+async fn batch_outgrows_worker_never() {
     let mut scene = Scene::with_disk(1, "48MiB", "4GiB", "1h").await;
     scene.run("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)").await;
     let rows: String = (0..5_000_000).map(|id| format!("{id},0,0\n")).collect();
     within_budget(scene.cluster.process_id("w1").unwrap(), 48, async {
         scene.send("t", format!("id,a,b\n{rows}"), WAIT_MAX).await.unwrap();
-        assert_eq!(scene.stops().await, ["t out_of_memory"]);
+        assert_eq!(scene.stops().await, [""; 0]);
+        assert_eq!(scene.run("SELECT count(*) FROM t").await, json!([[5_000_000]]));
     })
     .await;
 }
