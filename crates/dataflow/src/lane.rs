@@ -28,8 +28,8 @@ use crate::history::History;
 use crate::ledger;
 use crate::run::{Flight, Room, Run};
 use crate::source::Reading;
+use crate::unfinished::changes;
 use crate::unfinished::queue::Queue;
-use crate::unfinished::{self, changes};
 
 /// Open epochs may always hold this fraction of the memory budget. When state alone fills the rest, no epoch is to
 /// blame, and the coordinator sees that from the meter.
