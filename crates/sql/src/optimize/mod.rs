@@ -18,6 +18,7 @@ mod partitions;
 mod peaks;
 mod predicates;
 mod push_down;
+mod short_histories;
 mod single_rows;
 mod snowflakes;
 mod spans;

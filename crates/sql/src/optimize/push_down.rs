@@ -76,6 +76,15 @@ pub fn inline(expr: &Expr, vars: &[Var], definitions: &[Expr]) -> Option<Expr> {
     (growth <= INLINED_NODES_MAX).then_some(inlined)
 }
 
+/// An expression over `rel`, as one over [`Rel::scanned`], unless that makes it too large.
+pub fn over_source(rel: &Rel, expr: &Expr) -> Option<Expr> {
+    match &rel.op {
+        Op::Project(exprs) => over_source(&rel.inputs[0], &inline(expr, &rel.defines, exprs)?),
+        Op::Filter(_) => over_source(&rel.inputs[0], expr),
+        _ => Some(expr.clone()),
+    }
+}
+
 /// The predicate, if it keeps or drops whole partitions.
 fn is_constant_within(predicate: &Expr, partition: &[Expr]) -> Option<Expr> {
     let rest = replace(predicate, &mut |part| partition.contains(part).then(|| bigint(0)));

@@ -201,7 +201,7 @@ fn recomputed(context: &Context, rel: &Rel, vars: &Ids) -> Result<Rel> {
 }
 
 /// The smallest part of `rel` that has all its values of `vars`.
-fn smallest_source<'a>(rel: &'a Rel, vars: &Ids) -> &'a Rel {
+pub fn smallest_source<'a>(rel: &'a Rel, vars: &Ids) -> &'a Rel {
     let inputs = match (&rel.op, rel.join_kind()) {
         (_, Some(JoinKind::Inner)) => &rel.inputs[..],
         (_, Some(JoinKind::Full)) => &[],

@@ -5,7 +5,7 @@
 use freshet_plan::Op;
 use freshet_scalar::{can_fail, can_overflow};
 
-use super::{Context, Rel};
+use super::{Context, Ids, Rel, ids};
 
 impl Rel {
     /// What is below the filters and projections at the top.
@@ -34,6 +34,16 @@ impl Rel {
 
     pub fn reads_now(&self) -> bool {
         self.any(&|rel| rel.op == Op::Now)
+    }
+
+    /// A copy that shares no variable with the original, and the function that gives each variable's new number.
+    pub fn renamed_copy(&self, context: &Context) -> (Rel, impl Fn(usize) -> usize + use<>) {
+        fn defined(rel: &Rel) -> Ids {
+            rel.inputs.iter().flat_map(defined).chain(ids(&rel.defines)).collect()
+        }
+        let (mut copy, new_id) = (self.clone(), context.renumbering(&defined(self)));
+        copy.rename(&new_id);
+        (copy, new_id)
     }
 
     fn any(&self, test: &impl Fn(&Rel) -> bool) -> bool {
