@@ -32,6 +32,7 @@ pub use counted::Counted;
 pub use distinct::Distinct;
 use freshet_plan::{AggregateFunction, TotalsCall, Type};
 use freshet_rows::Field;
+pub(crate) use grouping::Groups;
 pub use partials::Partials;
 pub use quantile::seek;
 pub use sliding::Sliding;

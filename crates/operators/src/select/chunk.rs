@@ -13,11 +13,14 @@ use freshet_scalar::Program;
 use indexmap::IndexSet;
 
 use super::{Coding, Column, Dictionary, Evaluated, Memo};
+use crate::aggregate::Groups;
 
 /// A kernel keeps a column's dictionary from one epoch to the next if it has no more values than this.
 const LASTING_VALUES_MAX: usize = 1024;
 /// Starting an evaluation costs about as much as this many rows do.
 const EVALUATION_ROWS: usize = 48;
+/// A term over more dictionaries than this is evaluated for each row.
+const COMBINED_INPUTS_MAX: usize = 3;
 /// No budget counts what a term keeps between stages, so that is at most this large, with its inputs.
 const LASTING_BYTES_MAX: usize = 128 * 1024;
 
@@ -127,19 +130,28 @@ pub struct Chunk<'a> {
     rows: Option<UInt32Array>,
     counts: ScalarBuffer<i64>,
     columns: Vec<OnceCell<Box<Column>>>,
+    /// For some inputs, by their positions, as [`combinations`] gives them.
+    combinations: Memo<[usize; COMBINED_INPUTS_MAX], Option<(UInt32Array, Vec<ArrayRef>)>>,
 }
 
 impl<'a> Chunk<'a> {
     pub(super) fn new(batch: &'a Batch, terms: &'a CompiledTerms) -> Self {
         let columns = terms.terms.iter().map(|_| OnceCell::new()).collect();
-        Self { terms, inputs: &batch.columns, rows: None, counts: batch.counts.clone(), columns }
+        Self {
+            terms,
+            inputs: &batch.columns,
+            rows: None,
+            counts: batch.counts.clone(),
+            columns,
+            combinations: Memo::default(),
+        }
     }
 
     /// Some rows of a whole chunk, for which nothing is computed yet.
     pub fn narrowed(&self, rows: &[u32]) -> Self {
         let counts = rows.iter().map(|row| self.counts[*row as usize]).collect();
         let columns = self.columns.iter().map(|_| OnceCell::new()).collect();
-        Self { rows: Some(rows.to_vec().into()), counts, columns, ..*self }
+        Self { rows: Some(rows.to_vec().into()), counts, columns, combinations: Memo::default(), ..*self }
     }
 
     #[must_use]
@@ -200,6 +212,15 @@ impl<'a> Chunk<'a> {
             let own = if self.is_whole() { positions.clone() } else { self.own_rows(positions).as_primitive().clone() };
             return Column::new(values, Some(own));
         }
+        if self.is_whole() && (2..=COMBINED_INPUTS_MAX).contains(&inputs.len()) {
+            let key = std::array::from_fn(|at| term.inputs[at.min(inputs.len() - 1)]);
+            if let Some((positions, values)) = self.combinations.get(key, || combinations(&inputs))
+                && let values = Evaluated::new(program.evaluate(values, values[0].len()))
+                && !values.fails()
+            {
+                return Column::new(values, Some(positions.clone()));
+            }
+        }
         let plain = |input: &ArrayRef| match input.as_dictionary_opt::<UInt32Type>() {
             Some(encoded) => take(encoded.values(), &self.own_rows(encoded.keys()), None).expect("a bounded batch"),
             None if self.is_whole() => input.clone(),
@@ -226,4 +247,18 @@ fn common_dictionary<'a>(columns: &[&'a ArrayRef]) -> Option<(&'a UInt32Array, V
         encoded.keys().values().ptr_eq(positions.values()).then(|| encoded.values().clone())
     };
     Some((positions, columns.iter().map(values).collect::<Option<_>>()?))
+}
+
+/// If these columns are all dictionary-encoded and their rows have few combinations of values, then each row's combination, and
+/// each column's value in each combination. So a sliding window's bound is computed once, and not for each row.
+fn combinations(columns: &[&ArrayRef]) -> Option<(UInt32Array, Vec<ArrayRef>)> {
+    let columns = columns.iter().map(|column| column.as_dictionary_opt::<UInt32Type>()).collect::<Option<Vec<_>>>()?;
+    let digits = columns.iter().map(|column| (&column.keys().values()[..], column.values().len()));
+    let Groups { of_row, examples } = Groups::new(columns[0].len(), digits);
+    let examples = Some(UInt32Array::from(examples)).filter(|examples| 2 * examples.len() <= of_row.len())?;
+    let values = columns.iter().map(|column| {
+        let positions = take(column.keys(), &examples, None).expect("fewer rows than it had");
+        take(column.values(), &positions, None).expect("a bounded batch")
+    });
+    Some((of_row.into(), values.collect()))
 }

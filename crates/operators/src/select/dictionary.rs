@@ -12,8 +12,8 @@ use super::Evaluated;
 
 /// With fewer values, looking for a shortcut costs more than encoding all of them.
 const SHORTCUT_VALUES_MIN: usize = 256;
-/// A text column with more distinct values than this is encoded whole.
-const FEW_TEXTS_MAX: usize = 128;
+/// A column with more distinct values than this is encoded whole.
+const FEW_VALUES_MAX: usize = 128;
 
 /// The bits of a value's last byte that are its offset in a DISTINCT's block.
 pub const OFFSET_BITS: u32 = 6;
@@ -175,8 +175,11 @@ fn short_frame(value: &[u8]) -> u128 {
 fn shortcut(values: &Evaluated) -> Option<Distinct> {
     match values.array.as_string_opt() {
         _ if values.array.len() < SHORTCUT_VALUES_MIN => None,
-        Some(texts) => Distinct::short_texts(texts, FEW_TEXTS_MAX),
-        None => by_offset(&values.array, values.ordinals()?),
+        Some(texts) => Distinct::short_texts(texts, FEW_VALUES_MAX),
+        None => {
+            let (array, ordinals) = (&values.array, values.ordinals()?);
+            by_offset(array, ordinals).or_else(|| Distinct::by(array, FEW_VALUES_MAX, |row| ordinals[row]))
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Filters one input for many views at once.
 //!
-//! A [`Selector`] gathers batches into a [`Chunk`], in which each distinct expression is evaluated at most once, and
+//! A [`Selector`] gathers batches into [`Chunk`]s. In each, it evaluates every distinct expression at most once, and
 //! finds the rows of each filter through an index of the constants that the filters compare with. So a view costs in
 //! proportion to the rows that it takes. [`Select`] projects those rows, and the aggregates group them.
 
