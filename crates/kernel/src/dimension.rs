@@ -87,7 +87,9 @@ impl Dimension {
         (vnode, change): (Vnode, &PlanChange),
         out: &mut dyn Emit,
     ) -> Result<(), OverBudget> {
-        change.purge(followers, vnode, out, |_, follower| follower);
+        let retired =
+            change.retired_entries(|visit| followers.for_each_term(vnode, u64::MAX, visit), |_, row| row, out);
+        retired.iter().for_each(|(key, row, count)| followers.discard(Key::new(vnode, key), row, *count));
 
         // A new path that goes on from an older one is requested for all rows that are followed already.
         let mut are_new = &change.is_new[self.lookups.len()..];
@@ -196,6 +198,9 @@ impl Dimension {
             let mut place = |row| (!<[u8]>::is_empty(row)).then(|| (versions.len(), versions.push(row)).0);
             let places: Vec<[Option<usize>; 2]> = events.iter().map(|it| [place(it.old), place(it.new)]).collect();
             let len = versions.len();
+            let shards =
+                events.iter().zip(&places).flat_map(|(event, places)| places.iter().flatten().map(|_| event.shard));
+            let shards: Vec<Vnode> = shards.collect();
             let values = decode(&self.types, versions, |value| path.copied.contains(&value));
             let copied: Vec<_> = path.copied.iter().map(|value| values[*value].clone()).collect();
 
@@ -212,12 +217,18 @@ impl Dimension {
                 messages.flush(out)?;
             }
             for (at, (_, key)) in children.iter().enumerate().filter(|(at, _)| tells_child(*at) && len > 0) {
-                let keys = key.each(&copied, len);
+                // What a shard gives up and what it gains are not netted, since it needs both during the epoch.
+                let keys = key.distinct(&copied, &shards);
+                let mut references = vec![[0, 0]; keys.shards.len()];
+                for places in &places {
+                    let [old, new] = places.map(|place| Some(keys.of_row[place?] as usize));
+                    old.filter(|_| old != new).inspect(|old| references[*old][0] -= 1);
+                    new.filter(|_| old != new).inspect(|new| references[*new][1] += 1);
+                }
                 let mut messages = Messages::new(*output, Audience::Dimension(path.children[at]));
-                for (&Event { shard, .. }, places) in events.iter().zip(&places) {
-                    let [old, new] = places.map(|place| keys.get(place?));
-                    for (key, references) in [(old, -1), (new, 1)].into_iter().filter(|_| old != new) {
-                        key.map_or(Ok(()), |key| messages.request(Request { shard, key, references }, out))?;
+                for (at, shard, key) in keys.valid() {
+                    for references in references[at].into_iter().filter(|references| *references != 0) {
+                        messages.request(Request { shard, key, references }, out)?;
                     }
                 }
                 messages.flush(out)?;

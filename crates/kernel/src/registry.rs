@@ -6,7 +6,7 @@
 use freshet_operators::{Emit, OverBudget, Record};
 use freshet_protocol::Vnode;
 use freshet_rows::varint;
-use freshet_state::{Index, Key, Map};
+use freshet_state::{Key, Map};
 use serde::{Deserialize, Serialize};
 
 /// See [`crate::shape::Path::id`].
@@ -44,25 +44,24 @@ impl PlanChange {
         varint::take(&mut bytes).is_some_and(|number| self.retired.contains(&number))
     }
 
-    /// Removes the entries of retired paths from a vnode. `numbered` picks the key or the row, whichever has the number.
-    pub fn purge(
+    /// Copies the entries of retired paths out of a scan. `numbered` picks the key or the row, whichever has the number.
+    pub fn retired_entries(
         &self,
-        index: &mut Index,
-        vnode: Vnode,
-        out: &mut dyn Emit,
+        scan: impl FnOnce(&mut dyn FnMut(Key, &[u8], i64)),
         numbered: for<'a> fn(&'a [u8], &'a [u8]) -> &'a [u8],
-    ) {
-        if self.retired.is_empty() {
-            return;
+        out: &mut dyn Emit,
+    ) -> Vec<(Vec<u8>, Vec<u8>, i64)> {
+        let (mut retired, mut bytes) = (Vec::new(), 0);
+        if !self.retired.is_empty() {
+            scan(&mut |key, row, count| {
+                bytes += key.bytes().len() + row.len();
+                if self.has_retired(numbered(key.bytes(), row)) {
+                    retired.push((key.bytes().to_vec(), row.to_vec(), count));
+                }
+            });
+            out.has_read(retired.len(), bytes);
         }
-        let mut retired = Vec::new();
-        index.for_each_term(vnode, u64::MAX, |key, row, count| {
-            if self.has_retired(numbered(key.bytes(), row)) {
-                retired.push((key.bytes().to_vec(), row.to_vec(), count));
-            }
-        });
-        out.has_read(retired.len(), index.size(vnode) as usize);
-        retired.iter().for_each(|(key, row, count)| index.discard(Key::new(vnode, key), row, *count));
+        retired
     }
 }
 

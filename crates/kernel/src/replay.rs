@@ -6,14 +6,15 @@
 use freshet_operators::{ChangeId, Emit, OverBudget};
 use freshet_protocol::Vnode;
 use freshet_rows::BATCH_BYTES_MAX;
-use freshet_rowstore::RowId;
+use freshet_rowstore::{Postings, RowId};
+use freshet_state::{Bag, Key};
 
 use crate::columns::{decode, take_batch};
 use crate::join::{Chunk, Edited};
 use crate::keys::StoredKeys;
 use crate::message::{Update, tag};
 use crate::readers::ReaderSets;
-use crate::shards::{Shards, copies_of};
+use crate::shards::{Referrers, Shards, copies_of};
 
 /// Facts are replayed in chunks of so many. Each reader pays a fixed cost for each chunk.
 const CHUNK_FACTS_MAX: usize = 16 * 1024;
@@ -31,6 +32,42 @@ struct Found {
 
 /// Where a replay goes on in a later step. The shards before this one are done.
 pub type Cursor = (Vnode, RowId);
+
+impl Referrers<'_> {
+    /// The facts that reach those of the edited copies that concern anybody.
+    fn find_facts(
+        &mut self,
+        postings: &mut Postings,
+        mut path: usize,
+        edits: &[Update],
+        sets: &ReaderSets,
+        from: RowId,
+    ) -> Vec<Found> {
+        let has_readers = |old: &u32| sets.has_any(*old as usize) || sets.has_any(*old as usize + 1);
+        let mut concerns: Vec<u32> = (0..2 * edits.len() as u32).step_by(2).filter(has_readers).collect();
+        let keys = concerns.iter().map(|old| edits[*old as usize / 2]).map(|edit| (edit.shard, edit.key));
+        let mut stored = StoredKeys::new(self.numbers[path], keys);
+        while let Some(parent) = self.plan.shape.paths[path].parent {
+            let (keys, mut referrers) = (stored.hashed(), Vec::new());
+            keys.iter().for_each(|key| self.bag.prepare(key.vnode()));
+            for (key, concern) in prefetched(&self.bag, &keys).zip(std::mem::take(&mut concerns)) {
+                referrers.extend(self.bag.rows(key).into_iter().map(|(referrer, _)| (key.vnode(), referrer)));
+                concerns.resize(referrers.len(), concern);
+            }
+            (stored, path) = (StoredKeys::new(self.numbers[parent], referrers), parent);
+        }
+        let (keys, mut found) = (stored.hashed(), Vec::new());
+        keys.iter().for_each(|key| postings.bag.prepare(key.vnode()));
+        for (key, concern) in prefetched(&postings.bag, &keys).zip(concerns) {
+            postings.visit(key, from, |id| found.push(Found { id, shard: key.vnode(), concern }));
+        }
+        found
+    }
+}
+
+fn prefetched<'k>(bag: &Bag, keys: &[Key<'k>]) -> impl Iterator<Item = Key<'k>> {
+    keys.chunks(bag.prefetch_keys()).inspect(|keys| bag.prefetch_rows(keys)).flatten().copied()
+}
 
 impl Shards<'_> {
     /// Applies edits, which are in the order of their shards. The facts before `from` have been replayed already.
@@ -50,42 +87,14 @@ impl Shards<'_> {
             self.replay(found, &sets, Edited { path, versions: &versions }, out)?
         } else {
             let sets = interest.concerned(types, &versions);
-            self.replay(
-                self.find_referring(path, edits, &sets, from),
-                &sets,
-                Edited { path, versions: &versions },
-                out,
-            )?
+            let found = self.referrers.find_facts(&mut self.postings, path, edits, &sets, from);
+            self.replay(found, &sets, Edited { path, versions: &versions }, out)?
         };
         let done = edits.partition_point(|edit| cursor.is_none_or(|(shard, _)| edit.shard < shard));
         let children = &self.plan.shape.paths[path].children;
         self.referrers.link(path, children, &edits[..done], versions[..2 * done].to_vec(), &[-1, 1]);
         self.set_copies(path, &edits[..done], tag::EDIT);
         Ok(cursor)
-    }
-
-    /// The facts that reach those of the edited copies that concern anybody.
-    fn find_referring(&self, mut path: usize, edits: &[Update], sets: &ReaderSets, from: RowId) -> Vec<Found> {
-        let concerning = edits.iter().zip((0..).step_by(2));
-        let concerning = concerning.filter(|(_, old)| sets.has_any(*old as usize) || sets.has_any(*old as usize + 1));
-        let mut front: Vec<(Vnode, &[u8], u32)> = concerning.map(|(edit, at)| (edit.shard, edit.key, at)).collect();
-        loop {
-            let stored = StoredKeys::new(self.numbers[path], front.iter().map(|(shard, key, _)| (*shard, *key)));
-            let (keys, parent) = (stored.hashed(), self.plan.shape.paths[path].parent);
-            let index = if parent.is_some() { &self.referrers.index } else { &self.postings.index };
-            let keys = keys.chunks(index.prefetch_keys()).inspect(|keys| index.prefetch(keys)).flatten();
-            let Some(parent) = parent else {
-                let mut found = Vec::new();
-                for (key, (shard, _, concern)) in keys.zip(front) {
-                    self.postings.visit(*key, from, |id| found.push(Found { id, shard, concern }));
-                }
-                return found;
-            };
-            for (key, (shard, _, concern)) in keys.zip(std::mem::take(&mut front)) {
-                front.extend(index.rows(*key).iter().map(|(referrer, _)| (shard, referrer, concern)));
-            }
-            path = parent;
-        }
     }
 
     /// The facts that a window's bounds pass, after the sets of readers that they refer to and the version for each set.

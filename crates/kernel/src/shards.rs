@@ -7,7 +7,7 @@ use arrow::array::ArrayRef;
 use freshet_operators::Emit;
 use freshet_protocol::Vnode;
 use freshet_rowstore::{Pages, Postings, Presence, Ranges, RowId};
-use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Tables};
+use freshet_state::{Bag, Key, Map, PREFETCH_KEYS, Tables};
 
 use crate::cache::Cache;
 use crate::columns::decode;
@@ -30,12 +30,14 @@ pub mod slot {
     pub const FACTS_REGISTRY: u8 = 3;
     pub const FILLS: u8 = 4;
 
-    // The kernel's indexes.
+    // The kernel's bags. Many are written far more often than they are read.
     pub const POSTINGS: u8 = 0;
-    pub const RANGES: u8 = 1;
-    pub const REFERRERS: u8 = 2;
+    pub const REFERRERS: u8 = 1;
+
+    /// The kernel's index.
+    pub const RANGES: u8 = 0;
     /// That of the facts. It lists a shard's blocks by their latest terms.
-    pub const EXPIRING: u8 = 3;
+    pub const EXPIRING: u8 = 1;
 }
 
 /// All but the pages have [`StoredKeys`].
@@ -59,9 +61,9 @@ pub struct Shards<'a> {
 
 /// For a path of several lookups, the keys of the parent's copies that refer to each key.
 pub struct Referrers<'a> {
-    plan: &'a Plan,
-    numbers: &'a [u64],
-    pub index: Index<'a>,
+    pub plan: &'a Plan,
+    pub numbers: &'a [u64],
+    pub bag: Bag<'a>,
 }
 
 impl Referrers<'_> {
@@ -79,8 +81,8 @@ impl Referrers<'_> {
             }
             let stored = StoredKeys::new(self.numbers[child], links.iter().map(|(copy, key, _)| (copy.shard, *key)));
             for (keys, links) in stored.hashed().chunks(PREFETCH_KEYS).zip(links.chunks(PREFETCH_KEYS)) {
-                self.index.prefetch_for_append(keys);
-                keys.iter().zip(links).for_each(|(key, (copy, _, sign))| self.index.append(*key, copy.key, *sign));
+                self.bag.prefetch(keys);
+                keys.iter().zip(links).for_each(|(key, (copy, _, sign))| self.bag.add(*key, copy.key, *sign));
             }
         }
     }
@@ -96,9 +98,9 @@ impl<'a> Shards<'a> {
             have_spilled: tables.have_spilled(),
             pages: Pages(tables.map(slot::PAGES)),
             copies: tables.map(slot::COPIES),
-            postings: Postings::new(tables.index(slot::POSTINGS)),
+            postings: Postings::new(tables.bag(slot::POSTINGS)),
             ranges: Ranges(tables.index(slot::RANGES)),
-            referrers: Referrers { plan, numbers, index: tables.index(slot::REFERRERS) },
+            referrers: Referrers { plan, numbers, bag: tables.bag(slot::REFERRERS) },
         }
     }
 
@@ -135,7 +137,7 @@ impl<'a> Shards<'a> {
         }
         let (stored, mut valid) = (distinct.stored(self.numbers[path]), distinct.valid());
         for keys in stored.hashed().chunks(PREFETCH_KEYS) {
-            self.postings.index.prefetch_for_append(keys);
+            self.postings.bag.prefetch(keys);
             for (key, (at, ..)) in keys.iter().zip(&mut valid) {
                 let start = at.checked_sub(1).map_or(0, |before| ends[before]);
                 self.postings.add(*key, &sorted[start..ends[at]], sign);
@@ -158,7 +160,7 @@ impl<'a> Shards<'a> {
         let key = |at: &usize| (facts[*at].0, keys.get(*at).filter(|_| term.is_none()).unwrap_or_default());
         let stored = StoredKeys::new(self.numbers[path], changes.iter().map(key));
         for (stored, changes) in stored.hashed().chunks(PREFETCH_KEYS).zip(changes.chunks(PREFETCH_KEYS)) {
-            self.postings.index.prefetch_for_append(stored);
+            self.postings.bag.prefetch(stored);
             for (key, &at) in stored.iter().zip(changes) {
                 let (id, sign) = (facts[at].1, if facts[at].2 == Presence::Came { 1 } else { -1 });
                 match term.and_then(|_| keys.ordinal(at)) {
@@ -175,9 +177,13 @@ impl<'a> Shards<'a> {
         self.copies.for_each(shard, |key, _| keys.extend(change.has_retired(key).then(|| key.to_vec())));
         out.has_read(keys.len(), self.copies.size(shard) as usize);
         keys.iter().for_each(|key| self.copies.remove(Key::new(shard, key)));
-        for index in [&mut self.postings.index, &mut self.ranges.0, &mut self.referrers.index] {
-            change.purge(index, shard, out, |key, _| key);
+        for bag in [&mut self.postings.bag, &mut self.referrers.bag] {
+            let retired = change.retired_entries(|visit| bag.for_each_term(shard, u64::MAX, visit), |key, _| key, out);
+            retired.iter().for_each(|(key, row, count)| bag.discard(Key::new(shard, key), row, *count));
         }
+        let ranges = &mut self.ranges.0;
+        let retired = change.retired_entries(|visit| ranges.for_each_term(shard, u64::MAX, visit), |key, _| key, out);
+        retired.iter().for_each(|(key, row, count)| ranges.discard(Key::new(shard, key), row, *count));
     }
 }
 

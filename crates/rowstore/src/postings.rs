@@ -1,26 +1,24 @@
 //! The ids of the rows that have each value of a key.
 //!
-//! Ids that are added together are one row of an index: the greatest, and then the gaps down to the others.
-
-use std::ops::Bound::{Included, Unbounded};
+//! Ids that are added together are one row of a bag: the greatest, and then the gaps down to the others.
 
 use freshet_rows::varint;
-use freshet_state::{Index, Key};
+use freshet_state::{Bag, Key};
 
 use crate::{RowId, Sortable};
 
-/// The index copies a row whenever it adds another near it.
+/// The bag copies a row whenever it adds another near it.
 const LIST_IDS_MAX: usize = 128;
 
-/// An index that holds lists of ids.
+/// A bag that holds lists of ids.
 pub struct Postings<'a> {
-    pub index: Index<'a>,
+    pub bag: Bag<'a>,
     list: Vec<u8>,
 }
 
 impl<'a> Postings<'a> {
-    pub fn new(index: Index<'a>) -> Self {
-        Self { index, list: Vec::new() }
+    pub fn new(bag: Bag<'a>) -> Self {
+        Self { bag, list: Vec::new() }
     }
 
     /// Adds ascending ids if `sign` is 1. If it is -1, it removes ids that were added in one call. It never reads the disk.
@@ -30,14 +28,14 @@ impl<'a> Postings<'a> {
             self.list.clear();
             self.list.extend_from_slice(Sortable::new(ids[ids.len() - 1].0).bytes());
             ids.windows(2).rev().for_each(|pair| varint::put(&mut self.list, pair[1].0 - pair[0].0));
-            self.index.append(key, &self.list, sign);
+            self.bag.add(key, &self.list, sign);
         }
     }
 
-    /// Visits a key's ids from `first` on, in no particular order.
+    /// Visits a key's ids from `first` on, in no particular order. Announce it with [`Bag::prepare`].
     #[inline]
     pub fn visit(&self, key: Key, first: RowId, mut visit: impl FnMut(RowId)) {
-        for (mut list, _) in self.index.rows(key).range(Included(Sortable::new(first.0).bytes()), Unbounded) {
+        for (mut list, _) in self.bag.rows(key) {
             let mut id = Sortable::take(&mut list);
             while id >= first.0 {
                 visit(RowId(id));

@@ -28,7 +28,12 @@ impl Bag<'_> {
 
     /// Announces reads of [`Bag::rows`], so that those of these keys that are on disk are fetched together.
     pub fn prefetch_rows(&self, keys: &[Key]) {
-        self.0.fetch(keys);
+        self.0.prefetch(keys);
+    }
+
+    /// How many keys to give [`Bag::prefetch_rows`] at a time.
+    pub fn prefetch_keys(&self) -> usize {
+        self.0.prefetch_keys()
     }
 
     /// Announces a read of [`Bag::rows`], so that a vnode that is read often becomes quick to read.

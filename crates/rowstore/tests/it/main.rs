@@ -71,7 +71,7 @@ fn rows_whose_hashes_collide_keep_their_ids_and_leave_nothing_behind() {
 fn postings_and_ranges_find_exactly_the_rows_that_were_added_and_not_removed() {
     let (mut rng, mut state) = (SmallRng::seed_from_u64(2), State::default());
     let (tables, key) = (state.tables(NODE, Epoch(1)), Key::new(VNODE, b"key"));
-    let (mut postings, mut ranges) = (Postings::new(tables.index(0)), Ranges(tables.index(1)));
+    let (mut postings, mut ranges) = (Postings::new(tables.bag(0)), Ranges(tables.index(1)));
     let any_number = |rng: &mut SmallRng| rng.random::<u64>() >> rng.random_range(0..64);
     let (mut model, mut id) = (Vec::new(), 0);
     for round in 0..50 {
