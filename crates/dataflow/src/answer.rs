@@ -212,6 +212,26 @@ pub fn scan(
     vnodes: Range<Vnode>,
     mut take: impl FnMut(&[u8], i64),
 ) {
+    let mut terms = Changes::default();
+    if let Some(unjournaled) = Unjournaled::after(state, node, epoch) {
+        (vnodes.start.0..vnodes.end.0).for_each(|vnode| unjournaled.take_back(Vnode(vnode), &mut terms));
+    }
+    if terms.is_empty() {
+        return scan_by_journal(state, node, source, epoch, vnodes, take);
+    }
+    scan_by_journal(state, node, source, epoch, vnodes, |row, count| terms.push(row, count));
+    terms.consolidate().iter().for_each(|(row, count)| take(row, count));
+}
+
+/// As [`scan`], but it goes no further back than the journals do.
+fn scan_by_journal(
+    state: &mut State,
+    node: NodeId,
+    source: Source,
+    epoch: Epoch,
+    vnodes: Range<Vnode>,
+    mut take: impl FnMut(&[u8], i64),
+) {
     let visit = |_, key: &[u8], value: &[u8]| match source {
         Source::Table(_) => take(value, 1),
         Source::View(_) | Source::Late(_) => take(key, count_of(value)),
