@@ -11,6 +11,7 @@ mod differences;
 mod extremes;
 mod first_rows;
 mod join_order;
+mod kept_keys;
 mod lower;
 mod moving;
 mod panes;
@@ -78,6 +79,8 @@ enum Pass {
     CompareExtremes,
     /// Turns a join with a table that holds the time into a sliding window.
     SplitClockJoins,
+    /// Computes an aggregate only for the keys that the other side of its join keeps.
+    AggregateKeptKeys,
     /// Moves semi and anti joins towards the sources.
     SinkSemiJoins,
     /// Turns a join on `a.x = b.x OR a.y = b.y` into one join for each alternative.
@@ -118,6 +121,7 @@ const PASSES: &[Pass] = &[
     Pass::Trim(JoinOrder::Final),
     Pass::CompareExtremes,
     Pass::SplitClockJoins,
+    Pass::AggregateKeptKeys,
     Pass::SinkSemiJoins,
     Pass::SplitAlternatives,
     Pass::Trim(JoinOrder::Final),
@@ -199,6 +203,7 @@ impl Optimizer<'_, '_> {
             Pass::SettleMovingValues => moving::settle_moving_values(context, rel)?,
             Pass::CompareExtremes => thresholds::compare_extremes(context, rel),
             Pass::SplitClockJoins => clock_tables::split_clock_joins(context, rel, &ids(self.outputs))?,
+            Pass::AggregateKeptKeys => kept_keys::aggregate_kept_keys(context, rel),
             Pass::SinkSemiJoins => join_order::sink_semi_joins(context, rel),
             Pass::SplitAlternatives => alternatives::split_alternatives(context, rel)?,
             Pass::KeepExtremes => extremes::keep_extremes(context, rel)?,

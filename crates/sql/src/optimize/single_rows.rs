@@ -48,7 +48,7 @@ pub fn join_single_rows_late(context: &Context, rel: Rel) -> Rel {
 }
 
 /// The argument of a `min` or `max` that sees all rows of its group.
-fn extreme_of(call: &AggregateCall) -> Option<&Expr> {
+pub fn extreme_of(call: &AggregateCall) -> Option<&Expr> {
     let is_extreme = matches!(call.function, AggregateFunction::Min | AggregateFunction::Max);
     call.arg.as_ref().filter(|arg| is_extreme && call.filter.is_none() && arg.ty == call.ty)
 }

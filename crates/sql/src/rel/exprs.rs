@@ -165,6 +165,11 @@ pub fn equalities(expr: &Expr) -> impl Iterator<Item = Equality<'_>> {
     })
 }
 
+/// Whether a normalized conjunct equates something with a constant. Views that differ only in such constants share joins.
+pub fn is_pin(conjunct: &Expr) -> bool {
+    equalities(conjunct).any(|equality| !equality.nulls_equal && as_literal(equality.right).is_some())
+}
+
 /// The conjunct as a key for joining two sides with these columns.
 pub fn as_key<'a>(conjunct: &'a Expr, left: &Ids, right: &Ids) -> Option<Equality<'a>> {
     equalities(conjunct).find(|equality| is_over(equality.left, left) && is_over(equality.right, right))

@@ -2,15 +2,25 @@
 //!
 //! A *scan* is a table or a view under any filters and projections.
 
-use freshet_plan::Op;
+use freshet_plan::{Expr, JoinKind, Op};
 use freshet_scalar::{can_fail, can_overflow};
 
+use super::exprs::is_pin;
 use super::{Context, Ids, Rel, ids};
 
 impl Rel {
     /// What is below the filters and projections at the top.
     pub fn scanned(&self) -> &Rel {
         if matches!(self.op, Op::Filter(_) | Op::Project(_)) { self.inputs[0].scanned() } else { self }
+    }
+
+    pub fn scanned_mut(&mut self) -> &mut Rel {
+        if matches!(self.op, Op::Filter(_) | Op::Project(_)) { self.inputs[0].scanned_mut() } else { self }
+    }
+
+    /// Whether this is a scan of a table with a [pin](is_pin). Without statistics, that is the best sign that few rows pass.
+    pub fn is_pinned(&self) -> bool {
+        matches!(self.scanned().op, Op::Table(_)) && self.any(&|rel| rel.conjuncts().iter().any(is_pin))
     }
 
     /// Whether this is a scan of a table without a key.
@@ -44,6 +54,12 @@ impl Rel {
         let (mut copy, new_id) = (self.clone(), context.renumbering(&defined(self)));
         copy.rename(&new_id);
         (copy, new_id)
+    }
+
+    /// A semi join with a copy of `reducer`, which the query also reads elsewhere.
+    pub fn reduced_by(self, context: &Context, reducer: &Rel, on: &[Expr]) -> Rel {
+        let (copy, new_id) = reducer.renamed_copy(context);
+        self.join(JoinKind::Semi, copy, on.iter().map(|conjunct| conjunct.remap(&new_id)).collect())
     }
 
     fn any(&self, test: &impl Fn(&Rel) -> bool) -> bool {

@@ -81,3 +81,26 @@ fn as_of_lookup_by_the_outer_key_joins_short_histories_first() {
         ],
     );
 }
+
+#[test]
+fn correlated_aggregate_reads_only_the_keys_that_are_kept() {
+    check(
+        "SELECT r.at FROM readings r JOIN devices d ON d.id = r.device WHERE d.kind = 'pump'
+         AND r.level < (SELECT avg(level) FROM readings WHERE device = d.id)",
+        |plan| {
+            plan.split_once("Aggregate group")
+                .is_some_and(|(_, below)| below.lines().take(3).any(|it| it.contains("Join Semi")))
+        },
+        &[("device = d.id", "device = r.device"), ("devices d", "regions d (id, kind)"), ("avg(level)", "count(*)")],
+        &[
+            ("d.kind = 'pump'", "d.kind <> 'pump'"),
+            ("device = d.id", "sensor = d.id"),
+            ("device = d.id", "device = d.site"),
+            ("readings r", "(SELECT * FROM readings WHERE sensor = 1) r"),
+            ("readings r", "(SELECT *, n AS level FROM totals) r"),
+            ("readings", "recent"),
+            ("'pump'", "'pump' AND r.at > now() - INTERVAL '1 hour'"),
+            ("avg", "max"),
+        ],
+    );
+}
