@@ -9,7 +9,7 @@ use freshet_plan::{
 
 use super::push_down::inline;
 use crate::rel::exprs::{as_literal, bigint, reads_only};
-use crate::rel::{Context, Rel, Var, op_exprs_mut};
+use crate::rel::{Context, Rel, Var};
 
 pub fn sink_limits(context: &Context, mut rel: Rel) -> Rel {
     if let Op::TopN(top @ TopN { limit: Some(_), .. }) = &rel.op
@@ -27,12 +27,7 @@ fn sink(context: &Context, top: &TopN, rel: &mut Rel) -> bool {
         top.partition.iter().chain(top.order.iter().map(|key| &key.expr)).all(|expr| reads_only(expr, &columns))
     };
     match &rel.op {
-        Op::Project(exprs) => {
-            let mut below = Op::TopN(top.clone());
-            let inlined = |expr: &mut Expr| inline(expr, &rel.defines, exprs).map(|inlined| *expr = inlined);
-            let is_inlined = op_exprs_mut(&mut below).into_iter().map(inlined).all(|done| done.is_some());
-            matches!(&below, Op::TopN(top) if is_inlined && sink(context, top, &mut rel.inputs[0]))
-        }
+        Op::Project(_) => below_projection(top, rel).is_some_and(|top| sink(context, &top, &mut rel.inputs[0])),
         Op::Join(_) if adds_moving_columns(context, rel) && reads_only_input(rel) => {
             rel.inputs[0].update(|left| left.then(Op::TopN(top.clone()), Vec::new()));
             true
@@ -47,16 +42,29 @@ fn sink(context: &Context, top: &TopN, rel: &mut Rel) -> bool {
     }
 }
 
+/// A top-N of a projection's rows, as one of its input's.
+pub fn below_projection(top: &TopN, projection: &Rel) -> Option<TopN> {
+    let Op::Project(definitions) = &projection.op else { return None };
+    let mut top = top.clone();
+    for expr in top.partition.iter_mut().chain(top.order.iter_mut().map(|key| &mut key.expr)) {
+        *expr = inline(expr, &projection.defines, definitions)?;
+    }
+    Some(top)
+}
+
+/// Whether this is a left join that yields each left row once.
+pub fn is_left_lookup(context: &Context, join: &Rel) -> bool {
+    join.join_kind() == Some(JoinKind::Left)
+        && join.inputs[1].dependencies(context).assume(&join.conjuncts()).is_key(join.inputs[0].ids())
+}
+
 /// Whether a join yields each left row once, and adds columns from an aggregate or a single row. A lookup in a table
 /// does not count, since views share those.
 fn adds_moving_columns(context: &Context, join: &Rel) -> bool {
-    let (left, right) = (&join.inputs[0], &join.inputs[1]);
+    let right = &join.inputs[1];
     match join.join_kind() {
         Some(JoinKind::Inner) => join.is_product() && right.has_exactly_one_row(),
-        Some(JoinKind::Left) => {
-            right.is_computed() && right.dependencies(context).assume(&join.conjuncts()).is_key(left.ids())
-        }
-        _ => false,
+        _ => right.is_computed() && is_left_lookup(context, join),
     }
 }
 

@@ -8,6 +8,7 @@ mod constants;
 mod decorrelate;
 pub mod deferral;
 mod differences;
+mod early_limits;
 mod extremes;
 mod first_rows;
 mod join_order;
@@ -83,6 +84,8 @@ enum Pass {
     AggregateKeptKeys,
     /// Moves semi and anti joins towards the sources.
     SinkSemiJoins,
+    /// Moves limits below left lookups and moving bounds.
+    LimitEarly,
     /// Turns a join on `a.x = b.x OR a.y = b.y` into one join for each alternative.
     SplitAlternatives,
     /// Gives a semi or anti join on an inequality only the highest and lowest values of each key.
@@ -123,6 +126,7 @@ const PASSES: &[Pass] = &[
     Pass::SplitClockJoins,
     Pass::AggregateKeptKeys,
     Pass::SinkSemiJoins,
+    Pass::LimitEarly,
     Pass::SplitAlternatives,
     Pass::Trim(JoinOrder::Final),
     Pass::KeepExtremes,
@@ -205,6 +209,7 @@ impl Optimizer<'_, '_> {
             Pass::SplitClockJoins => clock_tables::split_clock_joins(context, rel, &ids(self.outputs))?,
             Pass::AggregateKeptKeys => kept_keys::aggregate_kept_keys(context, rel),
             Pass::SinkSemiJoins => join_order::sink_semi_joins(context, rel),
+            Pass::LimitEarly => early_limits::limit_early(context, rel),
             Pass::SplitAlternatives => alternatives::split_alternatives(context, rel)?,
             Pass::KeepExtremes => extremes::keep_extremes(context, rel)?,
         })

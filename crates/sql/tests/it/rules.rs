@@ -104,3 +104,45 @@ fn correlated_aggregate_reads_only_the_keys_that_are_kept() {
         ],
     );
 }
+
+fn limits_before_joining(plan: &str) -> bool {
+    plan.find("Join").unwrap() < plan.find("TopN").unwrap()
+}
+
+#[test]
+fn limit_goes_below_a_left_lookup() {
+    check(
+        "SELECT d.id, t.id FROM devices d LEFT JOIN totals t (id) ON t.id = d.site
+         WHERE d.seen < (SELECT at FROM clock) ORDER BY d.kind LIMIT 5",
+        limits_before_joining,
+        &[("LIMIT 5", "LIMIT 5 OFFSET 2")],
+        &[("LEFT ", ""), ("totals", "devices"), ("totals", "pumps"), ("d.site", "10 / d.site"), ("d.kind", "t.n")],
+    );
+    check(
+        "SELECT level, kind FROM readings LEFT JOIN devices ON id = device ORDER BY at DESC LIMIT 5",
+        limits_before_joining,
+        &[],
+        &[("id = device", "site = device"), ("readings", "totals t (device, level)")],
+    );
+}
+
+#[test]
+fn limit_goes_below_a_moving_bound_on_its_first_sort_key() {
+    check(
+        "SELECT device FROM totals t WHERE n > (SELECT avg(level) FROM readings) ORDER BY n DESC, device LIMIT 5",
+        limits_before_joining,
+        &[("totals t", "readings t (device, n)")],
+        &[
+            ("n DESC", "n"),
+            ("n DESC, device", "device, n DESC"),
+            ("5", "5 OFFSET 1"),
+            ("totals t", "devices t (device, n)"),
+        ],
+    );
+    check(
+        "SELECT device FROM readings WHERE at > now() - INTERVAL '1 hour' ORDER BY at DESC LIMIT 5",
+        limits_before_joining,
+        &[],
+        &[("readings", "totals"), ("readings", "readings JOIN devices ON id = device")],
+    );
+}

@@ -1,0 +1,88 @@
+//! Moves a top-N below a left lookup, and below a moving bound on its first sort key.
+//!
+//! Unlike [`super::first_rows`], this runs once the semi joins are in their places. A bound that has gone below an inner
+//! join stays there, where it is a sliding window that views share.
+
+use freshet_plan::{Counting, Expr, ExprKind, Function, JoinKind, Op, Plan, TopN, Type};
+use freshet_scalar::can_fail;
+
+use super::first_rows::{below_projection, is_left_lookup};
+use super::thresholds::Threshold;
+use crate::rel::exprs::{is_not_null, reads_only};
+use crate::rel::{Context, Rel, never_null};
+
+pub fn limit_early(context: &Context, mut rel: Rel) -> Rel {
+    if let Op::TopN(top @ TopN { limit: Some(1..), .. }) = &rel.op
+        && sink(context, top, &mut rel.inputs[0])
+    {
+        rel = rel.into_input();
+    }
+    rel.map_inputs(|input| limit_early(context, input))
+}
+
+/// Puts the top-N below the join at the top of `rel`, and returns whether it has.
+fn sink(context: &Context, top: &TopN, rel: &mut Rel) -> bool {
+    let is_safe = !rel.exprs().into_iter().any(can_fail);
+    if matches!(rel.op, Op::Project(_)) {
+        return is_safe && below_projection(top, rel).is_some_and(|top| sink(context, &top, &mut rel.inputs[0]));
+    }
+    let Some(kind @ (JoinKind::Left | JoinKind::Semi)) = rel.join_kind() else { return false };
+    let (left, columns) = (&rel.inputs[0], rel.inputs[0].ids());
+    let mut exprs = top.partition.iter().chain(top.order.iter().map(|key| &key.expr));
+    if !exprs.all(|expr| reads_only(expr, &columns) && !can_fail(expr)) {
+        return false;
+    }
+    let filter = match kind {
+        JoinKind::Semi => below_bound(context, top, rel),
+        // Views share a lookup in a table, so only a top-N that stores next to nothing gains by going first.
+        _ => {
+            let pays = keeps_few_rows(context, top, left) || is_summary(context, &rel.inputs[1]);
+            (is_safe && pays && is_left_lookup(context, rel)).then(Vec::new)
+        }
+    };
+    let Some(filter) = filter else { return false };
+    rel.inputs[0].update(|left| left.filter(filter).then(Op::TopN(top.clone()), Vec::new()));
+    true
+}
+
+/// If the rows that a semi join passes come first in the order, apart from NULLs: the filter that drops those.
+fn below_bound(context: &Context, top: &TopN, join: &Rel) -> Option<Vec<Expr>> {
+    let (rows, first, threshold) = (&join.inputs[0], top.order.first()?, Threshold::of(context, join)?);
+    let is_prefix = rises_with(&threshold.term, &first.expr) && threshold.passes_high == first.descending;
+    let pays = keeps_few_rows(context, top, rows)
+        || !threshold.forgets && (rows.is_append_only(context) || is_summary(context, rows));
+    // A bound fails only if a row reaches it, and an offset may leave none.
+    let has_same_errors = top.offset == 0 && !rows.can_fail();
+    let has_nulls_first = first.nulls_first && !never_null(&first.expr, &rows.present(context));
+    let filter = has_nulls_first.then(|| is_not_null(first.expr.clone()));
+    (is_prefix && pays && has_same_errors).then(|| filter.into_iter().collect())
+}
+
+/// Whether `term` is `key`, or that number as one of another type.
+fn rises_with(term: &Expr, key: &Expr) -> bool {
+    let is_number = |ty: Type| matches!(ty, Type::Int2 | Type::Int4 | Type::Int8) || ty.is_numeric() || ty.is_float();
+    match &term.kind {
+        _ if term == key => true,
+        ExprKind::Call(Function::Cast, args) => is_number(term.ty) && is_number(args[0].ty) && args[0] == *key,
+        _ => false,
+    }
+}
+
+/// Whether a top-N of these rows stores no more than its offset and limit.
+fn keeps_few_rows(context: &Context, top: &TopN, rows: &Rel) -> bool {
+    top.partition.is_empty() && top.counting == Counting::Rows && rows.is_append_only(context)
+}
+
+/// Whether these are the rows of an aggregate or a top-N, in this query or in a view. No lookup reads those.
+fn is_summary(context: &Context, rel: &Rel) -> bool {
+    fn summarizes(plan: &Plan) -> bool {
+        match plan.op {
+            Op::Filter(_) | Op::Project(_) => summarizes(&plan.inputs[0]),
+            _ => matches!(plan.op, Op::Aggregate(_) | Op::TopN(_)),
+        }
+    }
+    match &rel.scanned().op {
+        Op::View(id) => context.catalog.views[id].materialized.as_ref().is_some_and(|view| summarizes(&view.plan)),
+        op => matches!(op, Op::Aggregate(_) | Op::TopN(_)),
+    }
+}
