@@ -15,6 +15,7 @@ Each worker decoded the catalog twice and compiled two circuits, one for the bac
 - A kernel's shape is worked out once for a circuit.
 
 They were measured only together. Beside 1,200 views, with kernels, the gateway's CPU time for a `CREATE` fell from 0.48 s to 0.32 s, and each worker's from 0.41 s to 0.23 s.
+Beside 10,000 small aggregates of one table, a `CREATE` took 0.86 s, against 0.96 s at 65a05881.
 All 1,200 took 369 s, while a second such run shared the three cores. At ee39a249 they took ten minutes, on another busy day.
 
 ## Open questions
