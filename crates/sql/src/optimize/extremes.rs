@@ -7,8 +7,9 @@
 use freshet_plan::{AggregateFunction, Comparison, Expr, ExprKind, Function, JoinKind, Op, SortKey, TopN};
 use freshet_scalar::can_fail;
 
+use super::thresholds::over_columns;
 use crate::Result;
-use crate::rel::exprs::{aggregate, as_across, as_key, compare, null, or, reads_any, replace};
+use crate::rel::exprs::{aggregate, as_across, as_key, compare, null, or, reads_any};
 use crate::rel::{Context, Rel};
 
 pub fn keep_extremes(context: &Context, mut rel: Rel) -> Result<Rel> {
@@ -28,10 +29,8 @@ pub fn keep_extremes(context: &Context, mut rel: Rel) -> Result<Rel> {
     let ends = [AggregateFunction::Min, AggregateFunction::Max]
         .map(|end| (context.var(other.ty), aggregate(end, other.clone())));
     let differs = or(ends.iter().map(|(end, _)| compare(own.clone(), comparison, end.expr())).collect());
-    let grouped = |part: &Expr| group.iter().find(|(_, key)| key == part).map(|(var, _)| var.expr());
-    for it in on.iter_mut() {
-        *it = if *it == conjunct { differs.clone() } else { replace(it, &mut &grouped) };
-    }
+    on.retain(|it| *it != conjunct);
+    let on = [over_columns(&on, &group), vec![differs]].concat();
     Ok(left.join(kind, right.aggregate(group, ends.into()), on))
 }
 
@@ -53,17 +52,17 @@ fn split_unmatched(context: &Context, rel: Rel) -> Result<Rel> {
 }
 
 /// A join condition that consists of keys and one inequality, where the right side may have several rows for a key.
-struct Inequality {
+pub struct Inequality {
     /// The keys' expressions over the right side.
-    keys: Vec<Expr>,
-    comparison: Comparison,
+    pub keys: Vec<Expr>,
+    pub comparison: Comparison,
     /// The inequality's operand from the left side, and its operand from the right side.
-    operands: [Expr; 2],
-    conjunct: Expr,
+    pub operands: [Expr; 2],
+    pub conjunct: Expr,
 }
 
 impl Inequality {
-    fn of(context: &Context, join: &Rel) -> Option<Self> {
+    pub fn of(context: &Context, join: &Rel) -> Option<Self> {
         let (left, right) = (join.inputs[0].ids(), join.inputs[1].ids());
         let (mut keys, mut others) = (Vec::new(), Vec::new());
         for conjunct in join.conjuncts().into_iter().filter(|conjunct| reads_any(conjunct, &right)) {

@@ -8,6 +8,7 @@ mod constants;
 mod decorrelate;
 pub mod deferral;
 mod differences;
+mod differing;
 mod early_limits;
 mod extremes;
 mod first_rows;
@@ -23,6 +24,7 @@ mod push_down;
 mod short_histories;
 mod single_rows;
 mod snowflakes;
+mod solving;
 mod spans;
 mod thresholds;
 mod trim;
@@ -76,6 +78,8 @@ enum Pass {
     SpreadConstants,
     /// Rewrites expressions over `now()` or a scalar subquery, so that a change of that value touches few rows.
     SettleMovingValues,
+    /// Turns `x - bound > 1` into `x > 1 + bound`.
+    SolveComparisons,
     /// Compares a moving bound in an `EXISTS` with each key's extreme.
     CompareExtremes,
     /// Turns a join with a table that holds the time into a sliding window.
@@ -88,6 +92,8 @@ enum Pass {
     LimitEarly,
     /// Turns a join on `a.x = b.x OR a.y = b.y` into one join for each alternative.
     SplitAlternatives,
+    /// Turns two semi or anti joins with `<>` on one key into one.
+    MergeDiffering,
     /// Gives a semi or anti join on an inequality only the highest and lowest values of each key.
     KeepExtremes,
 }
@@ -122,6 +128,7 @@ const PASSES: &[Pass] = &[
     Pass::Trim(JoinOrder::Final),
     Pass::SettleMovingValues,
     Pass::Trim(JoinOrder::Final),
+    Pass::SolveComparisons,
     Pass::CompareExtremes,
     Pass::SplitClockJoins,
     Pass::AggregateKeptKeys,
@@ -129,6 +136,7 @@ const PASSES: &[Pass] = &[
     Pass::LimitEarly,
     Pass::SplitAlternatives,
     Pass::Trim(JoinOrder::Final),
+    Pass::MergeDiffering,
     Pass::KeepExtremes,
     Pass::CheckSize,
 ];
@@ -205,12 +213,14 @@ impl Optimizer<'_, '_> {
             }
             Pass::SpreadConstants => constants::spread_constants(rel),
             Pass::SettleMovingValues => moving::settle_moving_values(context, rel)?,
+            Pass::SolveComparisons => solving::solve_comparisons(rel),
             Pass::CompareExtremes => thresholds::compare_extremes(context, rel),
             Pass::SplitClockJoins => clock_tables::split_clock_joins(context, rel, &ids(self.outputs))?,
             Pass::AggregateKeptKeys => kept_keys::aggregate_kept_keys(context, rel),
             Pass::SinkSemiJoins => join_order::sink_semi_joins(context, rel),
             Pass::LimitEarly => early_limits::limit_early(context, rel),
             Pass::SplitAlternatives => alternatives::split_alternatives(context, rel)?,
+            Pass::MergeDiffering => differing::merge_differing(context, rel),
             Pass::KeepExtremes => extremes::keep_extremes(context, rel)?,
         })
     }

@@ -146,3 +146,38 @@ fn limit_goes_below_a_moving_bound_on_its_first_sort_key() {
         &[("readings", "totals"), ("readings", "readings JOIN devices ON id = device")],
     );
 }
+
+#[test]
+fn two_searches_for_another_value_are_one_join() {
+    check(
+        "SELECT at FROM readings a WHERE EXISTS (SELECT 1 FROM readings b WHERE b.device = a.device AND b.sensor <> a.sensor)
+         AND NOT EXISTS (SELECT 1 FROM readings c WHERE c.device = a.device AND c.sensor <> a.sensor AND c.level > 9)",
+        |plan| plan.matches("Join").count() == 1 && plan.matches("Aggregate").count() == 1,
+        &[("NOT ", ""), ("c.sensor <> a.sensor", "a.sensor <> c.sensor")],
+        &[
+            ("WHERE EXISTS", "WHERE NOT EXISTS"),
+            ("readings c", "recent c"),
+            ("c.device", "c.level"),
+            ("c.sensor <> a.sensor", "c.sensor <> a.level"),
+            ("c.level > 9", "c.level = 9"),
+            ("c.level > 9", "90 / c.level > 9"),
+        ],
+    );
+}
+
+#[test]
+fn comparison_is_solved_for_its_moving_side() {
+    let condition = "price - (SELECT avg(price) FROM readings) > 10";
+    check(
+        &format!("SELECT at FROM readings WHERE {condition}"),
+        |plan| ["#2", "#3"].iter().any(|column| plan.contains(&format!("{column}::numeric > "))),
+        &[("price", "level"), ("avg", "min"), (condition, "(SELECT avg(price) FROM readings) - price < 10")],
+        &[
+            (condition, "level - (SELECT min(level) FROM readings) > 10"),
+            ("avg(price)", "avg(price::float8)"),
+            ("avg(price)", "variance(price)"),
+            (" - ", " / "),
+            (condition, "EXISTS (SELECT 1 FROM devices WHERE price - site > 10 AND level / id > 1)"),
+        ],
+    );
+}
