@@ -8,8 +8,8 @@ use freshet_scalar::can_fail;
 
 use super::first_rows::{below_projection, is_left_lookup};
 use super::thresholds::Threshold;
-use crate::rel::exprs::{is_not_null, reads_only};
-use crate::rel::{Context, Rel, never_null};
+use crate::rel::exprs::reads_only;
+use crate::rel::{Context, Rel};
 
 pub fn limit_early(context: &Context, mut rel: Rel) -> Rel {
     if let Op::TopN(top @ TopN { limit: Some(1..), .. }) = &rel.op
@@ -20,7 +20,7 @@ pub fn limit_early(context: &Context, mut rel: Rel) -> Rel {
     rel.map_inputs(|input| limit_early(context, input))
 }
 
-/// Puts the top-N below the join at the top of `rel`, and returns whether it has.
+/// Puts the top-N below the join at the top of `rel`, if it may go there. Returns whether the one above can be removed.
 fn sink(context: &Context, top: &TopN, rel: &mut Rel) -> bool {
     let is_safe = !rel.exprs().into_iter().any(can_fail);
     if matches!(rel.op, Op::Project(_)) {
@@ -29,33 +29,36 @@ fn sink(context: &Context, top: &TopN, rel: &mut Rel) -> bool {
     let Some(kind @ (JoinKind::Left | JoinKind::Semi)) = rel.join_kind() else { return false };
     let (left, columns) = (&rel.inputs[0], rel.inputs[0].ids());
     let mut exprs = top.partition.iter().chain(top.order.iter().map(|key| &key.expr));
-    if !exprs.all(|expr| reads_only(expr, &columns) && !can_fail(expr)) {
+    // Even a failing bound further down counts: below a join it fails without any row, and below a top-N it does not.
+    if left.can_fail() || !exprs.all(|expr| reads_only(expr, &columns) && !can_fail(expr)) {
         return false;
     }
-    let filter = match kind {
-        JoinKind::Semi => below_bound(context, top, rel),
+    let mut top = top.clone();
+    if kind == JoinKind::Semi && passes_first_rows(context, &top, rel) {
+        // The bound drops NULLs, so they must not take the places of other rows.
+        top.order[0].nulls_first = false;
+    } else {
         // Views share a lookup in a table, so only a top-N that stores next to nothing gains by going first.
-        _ => {
-            let pays = keeps_few_rows(context, top, left) || is_summary(context, &rel.inputs[1]);
-            (is_safe && pays && is_left_lookup(context, rel)).then(Vec::new)
+        let pays = keeps_few_rows(context, &top, left) || is_summary(context, &rel.inputs[1]);
+        if !(is_safe && pays && is_left_lookup(context, rel)) {
+            return false;
         }
-    };
-    let Some(filter) = filter else { return false };
-    rel.inputs[0].update(|left| left.filter(filter).then(Op::TopN(top.clone()), Vec::new()));
-    true
+    }
+    rel.inputs[0].update(|left| left.then(Op::TopN(top), Vec::new()));
+    // The top-N above a bound keeps it apart from the joins further up, below which it would be no sliding window.
+    kind == JoinKind::Left
 }
 
-/// If the rows that a semi join passes come first in the order, apart from NULLs: the filter that drops those.
-fn below_bound(context: &Context, top: &TopN, join: &Rel) -> Option<Vec<Expr>> {
-    let (rows, first, threshold) = (&join.inputs[0], top.order.first()?, Threshold::of(context, join)?);
-    let is_prefix = rises_with(&threshold.term, &first.expr) && threshold.passes_high == first.descending;
+/// Whether the rows that a semi join passes come first in the order, and it pays to take those first.
+fn passes_first_rows(context: &Context, top: &TopN, join: &Rel) -> bool {
+    let (rows, Some(first), Some(threshold)) = (&join.inputs[0], top.order.first(), Threshold::of(context, join))
+    else {
+        return false;
+    };
     let pays = keeps_few_rows(context, top, rows)
         || !threshold.forgets && (rows.is_append_only(context) || is_summary(context, rows));
     // A bound fails only if a row reaches it, and an offset may leave none.
-    let has_same_errors = top.offset == 0 && !rows.can_fail();
-    let has_nulls_first = first.nulls_first && !never_null(&first.expr, &rows.present(context));
-    let filter = has_nulls_first.then(|| is_not_null(first.expr.clone()));
-    (is_prefix && pays && has_same_errors).then(|| filter.into_iter().collect())
+    pays && top.offset == 0 && rises_with(&threshold.term, &first.expr) && threshold.passes_high == first.descending
 }
 
 /// Whether `term` is `key`, or that number as one of another type.

@@ -106,17 +106,24 @@ fn correlated_aggregate_reads_only_the_keys_that_are_kept() {
 }
 
 fn limits_before_joining(plan: &str) -> bool {
-    plan.find("Join").unwrap() < plan.find("TopN").unwrap()
+    plan.find("Join").unwrap() < plan.rfind("TopN").unwrap()
 }
 
 #[test]
 fn limit_goes_below_a_left_lookup() {
     check(
         "SELECT d.id, t.id FROM devices d LEFT JOIN totals t (id) ON t.id = d.site
-         WHERE d.seen < (SELECT at FROM clock) ORDER BY d.kind LIMIT 5",
+         WHERE d.seen < (SELECT max(at) FROM clock) ORDER BY d.kind LIMIT 5",
         limits_before_joining,
         &[("LIMIT 5", "LIMIT 5 OFFSET 2")],
-        &[("LEFT ", ""), ("totals", "devices"), ("totals", "pumps"), ("d.site", "10 / d.site"), ("d.kind", "t.n")],
+        &[
+            ("LEFT ", ""),
+            ("totals", "devices"),
+            ("totals", "pumps"),
+            ("d.site", "10 / d.site"),
+            ("d.kind", "t.n"),
+            ("max(at)", "at"),
+        ],
     );
     check(
         "SELECT level, kind FROM readings LEFT JOIN devices ON id = device ORDER BY at DESC LIMIT 5",
