@@ -43,8 +43,7 @@ pub(crate) fn columns_read(plan: &Plan) -> BTreeMap<Source, BTreeSet<usize>> {
                 wanted.extend(match op {
                     Op::Filter(expr) | Op::Unnest(expr) => expr.columns(),
                     Op::Series { start, stop, step } => columns([start, stop, step]),
-                    // Ties break on the whole row.
-                    Op::TopN(_) => whole(&plan.inputs[0]),
+                    Op::TopN(top) => columns(top.partition.iter().chain(top.order.iter().map(|key| &key.expr))),
                     Op::Window(window) => columns(window.clone().exprs_mut().into_iter().map(|expr| &*expr)),
                     _ => BTreeSet::new(),
                 });
