@@ -30,6 +30,9 @@ impl Placer {
     }
 
     pub fn vnodes(&self, batch: &Batch) -> Vec<Vnode> {
+        if let Some(vnode) = self.partitioner.only_vnode() {
+            return vec![vnode; batch.len()];
+        }
         self.keys(batch).iter().map(|key| self.partitioner.vnode(key)).collect()
     }
 }

@@ -45,6 +45,11 @@ impl Partitioner {
         }
     }
 
+    /// The vnode of all keys, if they have the same.
+    pub fn only_vnode(&self) -> Option<Vnode> {
+        (self.placement.vnodes_max == 1).then(|| self.among(&[], 1))
+    }
+
     /// As [`Partitioner::vnode`], but with at most so many vnodes for all keys.
     #[inline]
     pub fn vnode_within(&self, key: &[u8], vnodes_max: usize) -> Vnode {
@@ -53,8 +58,12 @@ impl Partitioner {
 
     #[inline]
     fn among(&self, key: &[u8], vnodes: usize) -> Vnode {
-        let offset = if vnodes == 1 { 0 } else { hash(self.placement, key) as u32 % vnodes as u32 };
-        Vnode(((self.origin + offset as usize) % VNODES) as u16)
+        let offset = match vnodes {
+            1 => 0,
+            _ if vnodes.is_power_of_two() => hash(self.placement, key) & (vnodes - 1),
+            _ => hash(self.placement, key) % vnodes,
+        };
+        Vnode(((self.origin + offset) % VNODES) as u16)
     }
 
     /// Over how many vnodes keys like this one are spread.
@@ -140,6 +149,17 @@ mod tests {
         assert!(used(Type::Text, &|n| Value::Text(format!("order-{n:09}"))) > 1400);
         assert!(used(Type::Timestamp, &|n| Value::Int(30_000_000 * MINUTE_MICROS + n)) > 1400);
         assert!(used(Type::Uuid, &|n| Value::Bytes(i128::from(n).to_le_bytes().to_vec())) > 1400);
+    }
+
+    #[test]
+    fn digits_are_counted_in_texts_of_every_length() {
+        let letters: Vec<char> = "/0é9:\u{0}5\u{7f}€1a23°456789".chars().collect();
+        for text in (0..=letters.len()).map(|len| String::from_iter(&letters[..len])) {
+            let key =
+                Codec::keys(&[Type::Text; 2]).encode_values(&[Value::Text(text.clone()), Value::Text("77".into())]);
+            let expected = (text.len(), text.bytes().filter(u8::is_ascii_digit).count());
+            assert_eq!([text_len_and_digits(&key), text_len_and_digits(&key[..text.len()])], [expected; 2]);
+        }
     }
 
     #[test]

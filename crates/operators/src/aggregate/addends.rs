@@ -286,3 +286,41 @@ fn accumulate<T: Copy + Default + std::ops::AddAssign>(
         sums[*group as usize] += addend(at);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two chunks' addends may differ in width, in exponent and in scale, and their sums may need any form.
+    #[test]
+    fn chunks_of_any_forms_add_up_exactly() {
+        let number = |scale, mantissa, exponent| (scale, Exact::Small(mantissa, exponent));
+        let numbers = [
+            number(0, 0, 0),
+            number(0, -7, 0),
+            number(0, i64::MIN.into(), 0),
+            number(0, i128::MAX, 0),
+            number(0, 3, -40),
+            number(0, -5, -126),
+            number(0, 1, -1074),
+            number(0, 9, 900),
+            number(2, 150, 0),
+            number(3, i128::MIN + 1, 0),
+        ];
+        let pairs = numbers.iter().flat_map(|a| numbers.iter().map(move |b| vec![a.clone(), b.clone()]));
+        for (first, second) in pairs.clone().flat_map(|first| pairs.clone().map(move |second| (first.clone(), second)))
+        {
+            for weights in [[1, 1, 1, 1], [-1, 0, 2, 1], [i64::MAX, i64::MAX, i64::MIN, 3]] {
+                let addends = [Addends::scaled(first.clone()), Addends::scaled(second.clone())];
+                let inputs =
+                    addends.each_ref().map(|addends| Input { addends, positions: Some(&[1, 0]), rows: &[1, 0] });
+                let sums = Addends::sum(&inputs, &Weights::new(weights.into()), &[1; 4], 2);
+                let mut rest = sums.get(1);
+                for ((scale, number), weight) in first.iter().chain(&second).zip(weights) {
+                    rest.add_at(*scale, &number.times(&Exact::integer(-i128::from(weight))));
+                }
+                assert!(rest.is_zero() && sums.get(0).is_zero(), "{first:?} and {second:?} times {weights:?}");
+            }
+        }
+    }
+}
