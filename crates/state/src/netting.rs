@@ -27,11 +27,6 @@ fn subject(vnode: Vnode, record: Record<'_>) -> (u16, &[u8], &[u8]) {
     }
 }
 
-/// Whether a change neither removes nor replaces anything. If that holds for all of a table's, none can cancel.
-pub(crate) fn only_adds(change: Change) -> bool {
-    matches!(change.inverse, Record::Set { value: None, .. } | Record::Add { count: ..0, .. })
-}
-
 /// The fewest records that have the effect of these changes, in the order in which their subjects first changed.
 pub(crate) fn net<'a>(
     changes: impl Iterator<Item = Change<'a>>,

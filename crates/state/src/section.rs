@@ -16,7 +16,7 @@ use freshet_protocol::{VNODES, Vnode};
 
 use crate::backlog::Backlog;
 use crate::disk::Disk;
-use crate::netting::{net, only_adds};
+use crate::netting::net;
 use crate::record::{Malformed, Reader, Record, tag, write_unsigned};
 use crate::shard::Shard;
 use crate::sorted::RunEdit;
@@ -84,17 +84,9 @@ impl State {
         for node in self.nodes.values().filter(|node| node.dropped.is_none_or(|dropped| dropped > upto)) {
             for table in node.tables_to_read() {
                 let name = table.name;
-                let changes = || table.journal.between(after, upto).filter(|change| !is_whole[change.vnode.index()]);
-                if changes().all(only_adds) {
-                    for change in changes() {
-                        sections[change.vnode.index()][0].of(name).extend_from_slice(change.forward);
-                    }
-                } else {
-                    for (vnode, record) in
-                        net(changes(), table.journal.bytes_between(after, upto) / TYPICAL_CHANGE_BYTES)
-                    {
-                        record.write(sections[vnode.index()][0].of(name));
-                    }
+                let changes = table.journal.between(after, upto).filter(|change| !is_whole[change.vnode.index()]);
+                for (vnode, record) in net(changes, table.journal.bytes_between(after, upto) / TYPICAL_CHANGE_BYTES) {
+                    record.write(sections[vnode.index()][0].of(name));
                 }
                 let is_large = large.contains(&name);
                 if whole.is_empty() && (flushed.is_empty() || !is_large) {
