@@ -56,6 +56,11 @@ One hash probe for each record of 40 bytes would allow about 800 MB a second. We
 - **Saving less of the views' recent changes.** They are 22% of the sample when each table is compressed alone. Any view can be resumed from any epoch of the last minute, also after a crash, so the promise needs all of them. A chain of their own would spare their rewrites, but lose their matches with the views' rows.
 - **Replaying several epochs as one.** It would be about three times cheaper, but subscribers could not resume from within them.
 
+## Netting where nothing cancels
+
+On the BI mix, saves take about twice the CPU time that they did without netting. The commit "state: copy the journal of a table that only grew, without netting it" spared such tables.
+In one run of 1M events that took the saves from 4.0 to 3.6 CPU-seconds, and the whole run by only 1%, so it was reverted. Most of the cost is elsewhere.
+
 ## Open questions
 
 - The interval is the only large lever left, and it is bound by the replay, in which every member computes everything again. A team whose twin is sound could wait 10 s. So could any team, if survivors kept what they had sent and only the lost vnodes were replayed, on all their successors at once.
