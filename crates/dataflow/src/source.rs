@@ -67,7 +67,7 @@ impl Run<'_> {
                     })?;
                 }
             } else {
-                let (present, needs_arrival) = (self.flight.epoch, self.circuit.stamps_old_rows);
+                let (present, needs_arrival) = (self.flight.original_epoch, self.circuit.stamps_old_rows);
                 let arrival = |input: &Input| input.replayed.filter(|_| needs_arrival).map_or(present, |it| it.epoch);
                 self.flight.arrival = arrival(input);
                 // Every batch costs something in each operator that reads the table, so small slices go in together.

@@ -133,6 +133,9 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
     let shown_from = old.recent.front().map_or(0, |sealed| sealed.epoch.0);
     tree.edit("Ledger", |ledger| ledger.add("shown_from", Epoch(shown_from)))?;
     tree.edit("Work", |work| work.add("leaps", EMPTY))?;
+    // No state of format 2 holds an epoch's number, so what earlier restores have renumbered does not matter.
+    tree.edit("Ledger", |ledger| ledger.add("renumbered", EMPTY))?;
+    tree.edit("Work", |work| work.add("renumbered_from", NONE))?;
     add_epochs_of_arrival(&mut tree)?;
     // Every checkpoint lay at the end of an epoch.
     tree.edit("Checkpoint", |checkpoint| checkpoint.add("within", NONE))?;

@@ -285,5 +285,6 @@ pub struct BuildStatus {
 pub struct Coverage {
     pub version: CatalogVersion,
     pub table: TableId,
+    /// As [`crate::work::Work::original_epoch`].
     pub since: Epoch,
 }

@@ -53,7 +53,7 @@ pub struct Replayed {
     pub sealed: Timestamp,
     /// Whether the views that are built from nothing take it.
     pub is_retained: bool,
-    /// The epoch that sealed it.
+    /// The epoch that sealed it, as [`Work::original_epoch`].
     pub epoch: Epoch,
 }
 
@@ -137,6 +137,8 @@ impl BuildStep {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Work {
     pub epoch: Epoch,
+    /// The number that it was sealed with, if a restore has given it another.
+    pub renumbered_from: Option<Epoch>,
     /// The value of `now()`. It increases with each epoch.
     pub time: Timestamp,
     /// The leaps of that time which a table's retention still reaches back to, the oldest first.
@@ -160,6 +162,11 @@ pub struct Work {
 }
 
 impl Work {
+    /// The number that it was sealed with. State and plans may hold this one, since no restore changes it.
+    pub fn original_epoch(&self) -> Epoch {
+        self.renumbered_from.unwrap_or(self.epoch)
+    }
+
     /// The newest catalog version whose views are exact at this epoch.
     pub fn ready(&self) -> CatalogVersion {
         if self.build.as_ref().is_none_or(|step| step.last) { self.catalog.version } else { self.built }

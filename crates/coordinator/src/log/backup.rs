@@ -346,8 +346,10 @@ impl Ledger {
         self.numbered_from = self.numbered_from.map(|origin| origin - Duration::from_micros(PUBLIC_GAP));
         self.shown_from = renumber(newest.epoch);
         self.recent = [Sealed { epoch: self.shown_from, ..newest.clone() }].into();
+        self.renumbered.push((renumber(oldest_unpaged)..=self.shown_from, shift));
         for work in &mut self.epochs {
-            *work = Arc::new(Work { epoch: renumber(work.epoch), ..Work::clone(work) });
+            let renumbered_from = Some(work.original_epoch());
+            *work = Arc::new(Work { epoch: renumber(work.epoch), renumbered_from, ..Work::clone(work) });
         }
         self.steps =
             std::mem::take(&mut self.steps).into_iter().map(|(epoch, steps)| (renumber(epoch), steps)).collect();

@@ -173,7 +173,7 @@ pub struct Build {
     pub scan_rows: u64,
     pub total_rows: u64,
     pub fed_rows: u64,
-    /// The first epoch that was fed of each table.
+    /// The first epoch that was fed of each table, as [`Work::original_epoch`].
     pub covers: Vec<(TableId, Epoch)>,
     /// The kept checkpoints that resumed views are yet to be copied from, and the next vnode of those.
     pub restoring: Vec<KeptId>,

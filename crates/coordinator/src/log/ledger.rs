@@ -1,6 +1,7 @@
 //! What the log adds up to. Every coordinator that has read the same entries has the same ledger.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +58,8 @@ pub struct Ledger {
     /// The newest epoch of the backup that the cluster was last restored from, or 0. The epochs before it have been
     /// renumbered beyond all that the original acknowledged, although they lack some of that. So they are never shown.
     pub shown_from: Epoch,
+    /// For each restore, oldest first: the new numbers of the epochs that it has renumbered, and how far it has raised them.
+    pub renumbered: Vec<(RangeInclusive<Epoch>, u64)>,
     /// All since the last page, and so all since the oldest checkpoint.
     pub epochs: VecDeque<Arc<Work>>,
     pub pages: Vec<PageRef>,
@@ -265,13 +268,19 @@ impl Ledger {
         self.epochs.push_back(Arc::clone(work));
     }
 
+    /// As [`Work::original_epoch`], also for an epoch that is in a page by now.
+    pub fn original_epoch(&self, epoch: Epoch) -> Epoch {
+        let restores = self.renumbered.iter().rev();
+        restores.fold(epoch, |epoch, (raised, by)| if raised.contains(&epoch) { Epoch(epoch.0 - by) } else { epoch })
+    }
+
     /// Records how far back a finished build has gone. All teams that build a version go back equally far.
     fn note_coverage(&mut self, build: &Build) {
         for &table in &build.replay {
             let forgets = self.tables.get(&table).is_some_and(|table| table.rules.retention.is_some());
             if forgets && !self.coverage.iter().any(|it| (it.version, it.table) == (build.version, table)) {
                 let fed = build.covers.iter().find(|(fed, _)| *fed == table);
-                let since = fed.map_or(build.since, |(_, epoch)| *epoch);
+                let since = fed.map_or(self.original_epoch(build.since), |(_, epoch)| *epoch);
                 self.coverage.push(Coverage { version: build.version, table, since });
             }
         }

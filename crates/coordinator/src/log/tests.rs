@@ -375,6 +375,23 @@ async fn a_restore_leaves_a_gap_before_any_coordinator_starts() {
 }
 
 #[tokio::test]
+async fn epochs_keep_their_original_numbers_through_restores() {
+    let (mut writer, mut originals) = (Writer::over(in_memory()).await, Vec::new());
+    let extent = writer.segment(Epoch(1)).await;
+    for _ in 0..3 {
+        for _ in 0..2 {
+            let entry = writer.entry(vec![Record::Seal(writer.next_seal(extent))]);
+            writer.ledger.apply(&entry);
+            originals.push(writer.ledger.sealed().epoch);
+        }
+        writer.ledger.begin_new_cluster(Timestamp(0));
+        let (ledger, works) = (&writer.ledger, writer.ledger.epochs.iter());
+        assert_eq!(Vec::from_iter(works.clone().map(|work| work.original_epoch())), originals);
+        assert_eq!(Vec::from_iter(works.map(|work| ledger.original_epoch(work.epoch))), originals);
+    }
+}
+
+#[tokio::test]
 async fn history_outgrows_coordinator() {
     const CANDIDATES: usize = 200;
     let mut writer = Writer::over(in_memory()).await;

@@ -182,6 +182,7 @@ impl Build {
 
     /// Moves inputs from one epoch into the step, and says whether there is room for more.
     fn feed(&mut self, ledger: &Ledger, past: &PastEpoch, step: &mut Vec<Input>, room: &mut Room) -> bool {
+        let epoch = ledger.original_epoch(past.epoch);
         for input in past.inputs.iter().filter(|_| past.epoch < self.since) {
             if (past.epoch, input.position) < self.cursor || !self.needs(ledger, input.table, past.time) {
                 continue;
@@ -192,12 +193,9 @@ impl Build {
             let rows = u64::from(input.slice.rows);
             let is_retained = self.retains(ledger, input.table, past.time);
             if is_retained && !self.covers.iter().any(|(table, _)| *table == input.table) {
-                self.covers.push((input.table, past.epoch));
+                self.covers.push((input.table, epoch));
             }
-            step.push(Input {
-                replayed: Some(Replayed { sealed: past.time, is_retained, epoch: past.epoch }),
-                ..*input
-            });
+            step.push(Input { replayed: Some(Replayed { sealed: past.time, is_retained, epoch }), ..*input });
             (self.cursor, self.fed_rows) = ((past.epoch, input.position + rows), self.fed_rows + rows);
             room.rows = room.rows.saturating_sub(rows);
             room.bytes = room.bytes.saturating_sub(input.slice.bytes.into());

@@ -303,6 +303,7 @@ impl Sealer {
         let builds = self.builders.steps(now, ledger, builds, !changes_retention);
         let work = Work {
             epoch,
+            renumbered_from: None,
             time,
             leaps: leaps(ledger, Leap { to: time, length: leap }),
             catalog,

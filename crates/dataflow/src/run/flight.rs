@@ -27,6 +27,8 @@ const GROWTH_BYTES_MIN: isize = 1 << 20;
 #[derive(Default)]
 pub struct Flight {
     pub epoch: Epoch,
+    /// As [`Work::original_epoch`].
+    pub original_epoch: Epoch,
     /// The epoch in which the rows arrived that are being read. For those of a backfill it is an earlier one.
     pub arrival: Epoch,
     /// The one that is running, or has run last.
@@ -93,7 +95,8 @@ impl Flight {
     pub fn new(work: &Work, step: Step, fuel: Fuel, payload_bytes: &[usize]) -> Self {
         Self {
             epoch: work.epoch,
-            arrival: work.epoch,
+            original_epoch: work.original_epoch(),
+            arrival: work.original_epoch(),
             step,
             is_opening: true,
             has_earlier_steps: step.round > 0,
