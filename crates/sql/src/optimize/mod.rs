@@ -21,6 +21,7 @@ mod partitions;
 mod peaks;
 mod predicates;
 mod push_down;
+mod reducers;
 mod short_histories;
 mod single_rows;
 mod snowflakes;
@@ -88,6 +89,8 @@ enum Pass {
     AggregateKeptKeys,
     /// Moves semi and anti joins towards the sources.
     SinkSemiJoins,
+    /// Has the filters of small tables without keys drop rows before the joins ahead of them.
+    ReduceJoins,
     /// Moves limits below left lookups and moving bounds.
     LimitEarly,
     /// Turns a join on `a.x = b.x OR a.y = b.y` into one join for each alternative.
@@ -133,6 +136,7 @@ const PASSES: &[Pass] = &[
     Pass::SplitClockJoins,
     Pass::AggregateKeptKeys,
     Pass::SinkSemiJoins,
+    Pass::ReduceJoins,
     Pass::LimitEarly,
     Pass::SplitAlternatives,
     Pass::Trim(JoinOrder::Final),
@@ -218,6 +222,7 @@ impl Optimizer<'_, '_> {
             Pass::SplitClockJoins => clock_tables::split_clock_joins(context, rel, &ids(self.outputs))?,
             Pass::AggregateKeptKeys => kept_keys::aggregate_kept_keys(context, rel),
             Pass::SinkSemiJoins => join_order::sink_semi_joins(context, rel),
+            Pass::ReduceJoins => reducers::reduce_joins(context, rel),
             Pass::LimitEarly => early_limits::limit_early(context, rel),
             Pass::SplitAlternatives => alternatives::split_alternatives(context, rel)?,
             Pass::MergeDiffering => differing::merge_differing(context, rel),

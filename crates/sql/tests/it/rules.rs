@@ -188,3 +188,31 @@ fn comparison_is_solved_for_its_moving_side() {
         ],
     );
 }
+
+#[test]
+fn filter_of_a_small_table_reduces_the_tables_before_it() {
+    check(
+        "SELECT level FROM readings r JOIN sites s ON s.id = r.sensor JOIN regions g ON g.id = s.region WHERE name = 'north'",
+        |plan| plan.contains("Join Semi keys"),
+        &[("'north'", "'north' AND level > 3")],
+        &[
+            ("name =", "name <>"),
+            ("readings", "recent"),
+            ("sites s", "devices s (id, region)"),
+            ("regions g", "devices g (id, site, name)"),
+            ("r.sensor", "100 / r.sensor"),
+            ("'north'", "'north' AND at > now()"),
+        ],
+    );
+}
+
+#[test]
+fn reduction_goes_below_an_anti_join() {
+    check(
+        "SELECT level FROM regions g JOIN readings r ON g.id = r.sensor
+         WHERE name = 'north' AND NOT EXISTS (SELECT 1 FROM sites WHERE id = r.device)",
+        |plan| plan.split_once("Join Anti").unwrap().1.contains("Join Semi"),
+        &[],
+        &[("name =", "name <>"), ("sites", "devices")],
+    );
+}
