@@ -33,20 +33,23 @@ fn sink(context: &Context, top: &TopN, rel: &mut Rel) -> bool {
     if left.can_fail() || !exprs.all(|expr| reads_only(expr, &columns) && !can_fail(expr)) {
         return false;
     }
-    let mut top = top.clone();
-    if kind == JoinKind::Semi && passes_first_rows(context, &top, rel) {
-        // The bound drops NULLs, so they must not take the places of other rows.
-        top.order[0].nulls_first = false;
-    } else {
-        // Views share a lookup in a table, so only a top-N that stores next to nothing gains by going first.
-        let pays = keeps_few_rows(context, &top, left) || is_summary(context, &rel.inputs[1]);
-        if !(is_safe && pays && is_left_lookup(context, rel)) {
-            return false;
-        }
+    let is_lookup = is_safe && is_left_lookup(context, rel);
+    // Elsewhere the top-N above stays, and keeps the joins further up from being planned together with this one. That
+    // would decide anew which bounds are sliding windows.
+    let is_moved = is_lookup && is_summary(context, &rel.inputs[1]);
+    let mut early = top.clone();
+    if !is_moved {
+        early = TopN { offset: 0, limit: top.limit.map(|limit| limit.saturating_add(top.offset)), ..early };
     }
-    rel.inputs[0].update(|left| left.then(Op::TopN(top), Vec::new()));
-    // The top-N above a bound keeps it apart from the joins further up, below which it would be no sliding window.
-    kind == JoinKind::Left
+    if kind == JoinKind::Semi && passes_first_rows(context, top, rel) {
+        // The bound drops NULLs, so they must not take the places of other rows.
+        early.order[0].nulls_first = false;
+    } else if !(is_moved || is_lookup && keeps_few_rows(context, top, left)) {
+        // Views share a lookup in a table, so only a top-N that stores next to nothing gains by going first.
+        return false;
+    }
+    rel.inputs[0].update(|left| left.then(Op::TopN(early), Vec::new()));
+    is_moved
 }
 
 /// Whether the rows that a semi join passes come first in the order, and it pays to take those first.
@@ -57,8 +60,7 @@ fn passes_first_rows(context: &Context, top: &TopN, join: &Rel) -> bool {
     };
     let pays = keeps_few_rows(context, top, rows)
         || !threshold.forgets && (rows.is_append_only(context) || is_summary(context, rows));
-    // A bound fails only if a row reaches it, and an offset may leave none.
-    pays && top.offset == 0 && rises_with(&threshold.term, &first.expr) && threshold.passes_high == first.descending
+    pays && rises_with(&threshold.term, &first.expr) && threshold.passes_high == first.descending
 }
 
 /// Whether `term` is `key`, or that number as one of another type.

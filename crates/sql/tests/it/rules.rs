@@ -138,13 +138,8 @@ fn limit_goes_below_a_moving_bound_on_its_first_sort_key() {
     check(
         "SELECT device FROM totals t WHERE n > (SELECT avg(level) FROM readings) ORDER BY n DESC, device LIMIT 5",
         limits_before_joining,
-        &[("totals t", "readings t (device, n)")],
-        &[
-            ("n DESC", "n"),
-            ("n DESC, device", "device, n DESC"),
-            ("5", "5 OFFSET 1"),
-            ("totals t", "devices t (device, n)"),
-        ],
+        &[("totals t", "readings t (device, n)"), ("5", "5 OFFSET 1")],
+        &[("n DESC", "n"), ("n DESC, device", "device, n DESC"), ("totals t", "devices t (device, n)")],
     );
     check(
         "SELECT device FROM readings WHERE at > now() - INTERVAL '1 hour' ORDER BY at DESC LIMIT 5",
