@@ -41,7 +41,8 @@ With new seeds for events and views, the whole engine compares with 65a05881 as 
 | the BI mix, three runs | 2.4-2.7 → 2.4-2.7 | 3.4-3.9 → 3.0-3.6 | 8.9-9.3 → **10.8-11.5** |
 | Tidewater, three runs | 0.18-0.22 → 0.17-0.20 | 0.29-0.35 → 0.25-0.29 | 0.99-1.20 → 1.04-1.22 |
 
-**The BI mix was to fall to a third, and it rose.** Its saves went from 0.9 to 2.6 µs, and the rest is about level. With small epochs the senders cost more than before: 27 µs behind the old star join, and 49 behind the kernel before this work.
+**The BI mix was to fall to a third, and it rose.** Its saves went from 0.9 to 2.6 µs, and the rest is about level. Netting a journal missed the cache once for each change, so its probes are now prefetched. In one pair of runs after those above,
+that took the saves from 3.0 to 1.8 µs on the BI mix, and from 4.0 to 2.4 on Courier. With small epochs the senders cost more than before: 27 µs behind the old star join, and 49 behind the kernel before this work.
 
 ## The roofline
 
