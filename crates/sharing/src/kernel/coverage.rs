@@ -5,10 +5,12 @@
 //! it covers. Once that is known, [`merge`] has it read the older store, with a filter on the epoch. Both stores give it the
 //! same rows, so its other operators keep their state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::kernel::{Expiry, Facts};
-use freshet_plan::{Catalog, Comparison, Coverage, Expr, Function, NodeId, Op, Task, Type, Value};
+use freshet_plan::{
+    Catalog, Comparison, Coverage, Expr, ExprKind, Function, NodeId, Op, Task, Type, Value, held_as_bytes,
+};
 use freshet_protocol::{CatalogVersion, TableId};
 
 use super::wiring::lookup_and_position;
@@ -92,6 +94,32 @@ impl Move {
     }
 }
 
+/// Whether one fact can make it take far more time than that fact's size accounts for.
+fn can_run_away(expr: &Expr) -> bool {
+    let ExprKind::Call(function, args) = &expr.kind else { return false };
+    if let Function::Named(name) = function {
+        let is_long = |arg: &&Expr| matches!(arg.ty, Type::Text | held_as_bytes!()) && !arg.columns().is_empty();
+        // A function of two long values may compare all their parts, unless it only concatenates them.
+        let is_unbounded = ["regexp", "~", "repeat", "lpad", "rpad"].iter().any(|it| name.starts_with(it))
+            || args.iter().filter(is_long).count() > 1 && !name.ends_with("cat");
+        if is_unbounded && expr.columns().into_iter().any(|column| lookup_and_position(column).0.is_none()) {
+            return true;
+        }
+    }
+    args.iter().any(can_run_away)
+}
+
+/// The stores whose readers must not move. A reader's expressions are also evaluated for facts that its filter excludes, so it
+/// could be stopped by one that it does not cover, and that nobody can take back.
+fn private_stores(circuit: &Circuit, stores: &BTreeMap<NodeId, Move>) -> BTreeSet<NodeId> {
+    let is_at_risk = |edge: &&Edge<NodeId>| {
+        let roots = edge.lookups.iter().map(|(lookup, _)| lookup).filter(|lookup| lookup.parent.is_none());
+        roots.flat_map(|lookup| lookup.key.iter().chain(&lookup.window)).chain(edge.via.exprs()).any(can_run_away)
+    };
+    let readers = circuit.values().flat_map(|part| &part.inputs).filter(|edge| stores.contains_key(&edge.from));
+    readers.filter(is_at_risk).map(|edge| edge.from).collect()
+}
+
 /// Moves the readers of each store to the oldest one that includes it, and says whether there were any.
 ///
 /// Only the stores that are `running` have state.
@@ -108,7 +136,9 @@ pub fn merge(circuit: &mut Circuit, coverage: &Coverage, running: impl IntoItera
         }
         Some((store.id, Move { to: older.id, positions: store.positions.clone(), filter }))
     };
-    let moves: BTreeMap<NodeId, Move> = stores.iter().enumerate().filter_map(move_of).collect();
+    let mut moves: BTreeMap<NodeId, Move> = stores.iter().enumerate().filter_map(move_of).collect();
+    let private = private_stores(circuit, &moves);
+    moves.retain(|store, _| !private.contains(store));
     for edge in circuit.values_mut().flat_map(|part| &mut part.inputs) {
         if let Some(found) = moves.get(&edge.from) {
             found.apply(edge);

@@ -66,3 +66,30 @@ fn a_store_takes_new_lookups_and_new_columns_and_outlives_its_first_view() {
         assert_eq!([cluster.read("tips"), cluster.read("v5")], ["jam,9,5,1", "rome,4"]);
     }
 }
+
+#[test]
+fn a_view_that_an_expired_fact_could_stop_keeps_its_own_store() {
+    let mut cluster = aged(0);
+    for (name, term, expected) in
+        [("a", "lower(city || n)", 1), ("b", "repeat(city, 2)", 1), ("c", "repeat('x', n)", 2)]
+    {
+        let query = format!("SELECT city, {term} AS term FROM sales JOIN shops USING (shop)");
+        create_later(&mut cluster, name, &query, "1,1,3");
+        assert_eq!(stores(&mut cluster), expected, "{term}");
+    }
+    cluster.write("shops", Insert, "1,rome");
+    assert_eq!(cluster.read("c"), "rome,xxx");
+}
+
+#[test]
+fn a_view_may_look_up_what_is_computed_from_the_older_store() {
+    let mut cluster = aged(0);
+    let totals = "SELECT item, count(*) AS sold FROM sales JOIN shops USING (shop) WHERE city <> 'rome' GROUP BY 1";
+    create_later(&mut cluster, "totals", totals, "1,1,1");
+    create_later(&mut cluster, "shares", "SELECT n, sold FROM sales LEFT JOIN totals USING (item)", "1,1,7");
+    create_later(&mut cluster, "large", "SELECT n FROM sales WHERE n > (SELECT max(sold) FROM totals)", "1,1,8");
+    stores(&mut cluster);
+    assert_eq!([cluster.read("shares"), cluster.read("large")], ["7,3; 8,3", "8"]);
+    cluster.write("shops", Insert, "1,rome");
+    assert_eq!(cluster.read("large"), "");
+}
