@@ -178,6 +178,13 @@ pub struct KafkaSink {
     pub envelope: SinkEnvelope,
 }
 
+impl KafkaSink {
+    /// A sink's position is in the topic whose name is this, followed by its own topic's.
+    pub const RECEIPTS_PREFIX: &str = "freshet_sinks.";
+    /// Kafka allows 249 characters.
+    pub const TOPIC_LENGTH_MAX: usize = 249 - Self::RECEIPTS_PREFIX.len();
+}
+
 /// What the value of a Kafka record is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SinkEnvelope {

@@ -124,7 +124,7 @@ pub fn run_with_stops(seed: u64, workers: Option<usize>) -> Result<usize, String
 pub fn run_with_sinks(seed: u64, workers: Option<usize>) -> Result<usize, String> {
     let mut dice = Dice::new(seed);
     let workers = Some(workers.unwrap_or(dice.within(1..6)));
-    let scenario = Scenario { spilling: seed % 2 == 1, runaways: seed % 4 >= 2, ..Scenario::draw(&mut dice, workers) };
+    let scenario = Scenario { spilling: seed % 2 == 1, runaways: seed % 8 >= 4, ..Scenario::draw(&mut dice, workers) };
     simulate_real_engine(seed, scenario, dice, sql::send_views)
 }
 

@@ -44,6 +44,11 @@ fn kafka_gets_each_envelope_in_json_and_in_avro() {
 }
 
 #[test]
+fn a_sink_to_kafka_waits_for_no_other_and_notices_a_lost_topic() {
+    check("kafka_takeover");
+}
+
+#[test]
 fn parquet_files_have_each_type_and_each_copy_of_a_row() {
     check("parquet");
 }

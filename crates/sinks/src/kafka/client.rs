@@ -58,7 +58,7 @@ impl Brokers {
         for (setting, secret) in &to.secrets {
             config.set(setting, target.context.secret(secret).await.map_err(anyhow::Error::msg)?);
         }
-        config.set("client.id", "freshet");
+        config.set("client.id", "freshet").set("allow.auto.create.topics", "false");
         if !to.settings.contains_key("ssl.ca.pem") {
             // OpenSSL is compiled in, and does not know where this system keeps its certificates.
             config.set("ssl.ca.location", "probe");
@@ -94,7 +94,7 @@ impl Brokers {
     }
 
     /// The numbers of a topic's partitions. There are none if it does not exist.
-    fn partitions(&self, topic: &str) -> Result<Vec<i32>> {
+    pub fn partitions(&self, topic: &str) -> Result<Vec<i32>> {
         let consumer = self.consumer("read_committed")?;
         // Errors are reported only to a consumer that is polled.
         let metadata =

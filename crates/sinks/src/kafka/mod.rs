@@ -1,7 +1,10 @@
 //! Writes events to a Kafka topic, in transactions.
 //!
-//! Each transaction also writes its receipt to the compacted topic `freshet_sinks`. A gateway that takes over registers the
-//! same transactional id, which ends its predecessor's open transaction and fences it, and then reads the last receipt.
+//! Each transaction also writes its receipt to a compacted topic. A gateway that takes over registers the same
+//! transactional id, which ends its predecessor's open transaction and fences it, and then reads the last receipt.
+//!
+//! Each topic has its own topic of receipts. An open transaction hides all later records of its partitions, so sinks that
+//! shared one would wait for each other's failures.
 
 mod avro;
 mod client;
@@ -24,7 +27,6 @@ use self::records::{Encoder, Record};
 use crate::destination::{Destination, Receipt, Target};
 use crate::events::{Chunk, Position};
 
-const RECEIPTS_TOPIC: &str = "freshet_sinks";
 /// Only closed segments are compacted, and a takeover reads the whole topic.
 const RECEIPTS_SETTINGS: [(&str, &str); 2] = [("cleanup.policy", "compact"), ("segment.ms", "600000")];
 /// A long span is committed in parts of this duration, since the brokers abort a transaction after a minute.
@@ -50,12 +52,21 @@ fn identity(target: &Target, topic: &str) -> String {
     format!("freshet/{topic}/{}", target.name)
 }
 
+fn receipts_topic(topic: &str) -> String {
+    format!("{}{topic}", KafkaSink::RECEIPTS_PREFIX)
+}
+
 async fn create_topics(target: &Target<'_>, to: &KafkaSink, only_checks: bool) -> Result<Brokers> {
-    ensure!(to.topic != RECEIPTS_TOPIC, "the topic {RECEIPTS_TOPIC} is for the sinks' positions");
     let brokers = Brokers::new(target, to).await?;
+    if target.known().commits > 0 {
+        // A new topic would lack the snapshot.
+        let topic = to.topic.clone();
+        let is_gone = brokers.run(move |brokers| brokers.partitions(&topic)).await?.is_empty();
+        ensure!(!is_gone, "its topic is gone. Drop the sink and create it again");
+    }
     let policy = if target.sink.settings.is_keyed() { "compact" } else { "delete" };
     brokers.create_topic(&to.topic, -1, &[("cleanup.policy", policy)], only_checks).await?;
-    brokers.create_topic(RECEIPTS_TOPIC, 1, &RECEIPTS_SETTINGS, only_checks).await?;
+    brokers.create_topic(&receipts_topic(&to.topic), 1, &RECEIPTS_SETTINGS, only_checks).await?;
     Ok(brokers)
 }
 
@@ -64,10 +75,11 @@ pub async fn check(target: &Target<'_>, to: &KafkaSink) -> Result<()> {
     create_topics(target, to, true).await.map(drop)
 }
 
-async fn last_receipt(brokers: &Brokers, key: String, waits: bool) -> Result<Option<Receipt>> {
+async fn last_receipt(brokers: &Brokers, target: &Target<'_>, topic: &str, waits: bool) -> Result<Option<Receipt>> {
+    let (key, receipts) = (identity(target, topic), receipts_topic(topic));
     let read = move |brokers: &Brokers| {
         let mut last = None;
-        brokers.read_topic(RECEIPTS_TOPIC, waits, |record| {
+        brokers.read_topic(&receipts, waits, |record| {
             if record.key() == Some(key.as_bytes()) {
                 last = record.payload().map(serde_json::from_slice).transpose()?;
             }
@@ -91,9 +103,9 @@ impl<'a> Kafka<'a> {
         let producer: Arc<ThreadedProducer<_>> = Arc::new(config.create_with_context(brokers.last_error.clone())?);
         let mut kafka = Kafka { target, topic: &to.topic, brokers, producer, encoder, transaction: None };
         // A run that another has taken over from must not fence that one in turn.
-        target.check_not_superseded(last_receipt(&kafka.brokers, identity.clone(), false).await?.as_ref())?;
+        target.check_not_superseded(last_receipt(&kafka.brokers, target, &to.topic, false).await?.as_ref())?;
         kafka.call(|producer| producer.init_transactions(WAIT_MAX)).await?;
-        let receipt = last_receipt(&kafka.brokers, identity, true).await?;
+        let receipt = last_receipt(&kafka.brokers, target, &to.topic, true).await?;
         target.resume_from(receipt.as_ref())?;
         let has_stale_keys = match target.run.start {
             SinkStart::Now => false,
@@ -196,8 +208,8 @@ impl Destination for Kafka<'_> {
             return Ok(());
         }
         let (key, receipt) = (identity(self.target, self.topic), self.target.receipt(position));
-        let value = serde_json::to_vec(&receipt)?;
-        self.send(BaseRecord::to(RECEIPTS_TOPIC).partition(0).key(key.as_bytes()).payload(&value[..])).await?;
+        let (receipts, value) = (receipts_topic(self.topic), serde_json::to_vec(&receipt)?);
+        self.send(BaseRecord::to(&receipts).partition(0).key(key.as_bytes()).payload(&value[..])).await?;
         self.end_transaction().await?;
         self.target.advance(position, receipt.commits);
         Ok(())

@@ -33,6 +33,7 @@ impl Definer<'_> {
             }
         };
         self.check_tables_are_free(name, &sink)?;
+        self.check_topic_is_free(name, &sink)?;
         let has_changed = before.as_ref() != Some(&sink);
         self.catalog.sinks.by_name.insert(name.clone(), sink);
         Ok(has_changed)
@@ -109,6 +110,22 @@ impl Definer<'_> {
             if let Some((_, table)) = tables(sink).intersection(&tables(its)).next() {
                 let message = format!("sink \"{other}\" already writes to the table \"{table}\"");
                 return Err(Condition::DUPLICATE_OBJECT.error(message).hint("Choose another postgres_schema."));
+            }
+        }
+        Ok(())
+    }
+
+    /// A rewrite of upserts deletes every key of its topic, and would delete another sink's too.
+    fn check_topic_is_free(&self, name: &str, sink: &Sink) -> Result<()> {
+        let SinkDestination::Kafka(to) = &sink.settings.destination else { return Ok(()) };
+        for (other, its) in self.catalog.sinks.by_name.iter().filter(|(other, _)| *other != name) {
+            if let SinkDestination::Kafka(taken) = &its.settings.destination
+                && taken.topic == to.topic
+                && taken.settings.get("bootstrap.servers") == to.settings.get("bootstrap.servers")
+                && (sink.settings.is_keyed() || its.settings.is_keyed())
+            {
+                let message = format!("sink \"{other}\" already writes to the topic \"{}\"", to.topic);
+                return Err(Condition::DUPLICATE_OBJECT.error(message).hint("Upserts need a topic of their own."));
             }
         }
         Ok(())

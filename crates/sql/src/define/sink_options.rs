@@ -108,8 +108,11 @@ fn destination(options: &mut Options, only_inserts: bool) -> Result<SinkDestinat
     } else if options.keys().any(|name| name.starts_with("kafka_")) {
         let source::Topic { topic, settings, secrets, registry } = source::topic(options, "a sink to Kafka")?;
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-        let complaint = "a kafka_topic has up to 249 letters, digits, dots, dashes and underscores";
-        INVALID.unless(topic.len() <= 249 && topic.bytes().all(is_allowed), complaint)?;
+        let (most, reserved) = (KafkaSink::TOPIC_LENGTH_MAX, KafkaSink::RECEIPTS_PREFIX);
+        let complaint = format!("a kafka_topic has up to {most} letters, digits, dots, dashes and underscores");
+        INVALID.unless(topic.len() <= most && topic.bytes().all(is_allowed), complaint)?;
+        let complaint = format!("topics that begin with \"{reserved}\" are for the sinks' positions");
+        INVALID.unless(!topic.starts_with(reserved), complaint)?;
         let envelope = match options.remove("envelope").as_deref() {
             Some("debezium") => SinkEnvelope::Debezium,
             Some("upsert") if only_inserts => return Err(INVALID.error("envelope = 'upsert' needs emit = 'changes'")),

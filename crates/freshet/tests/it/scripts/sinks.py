@@ -13,6 +13,7 @@ sys.dont_write_bytecode = True
 ROOT = Path(__file__).resolve().parents[5]
 sys.path += [str(ROOT / "audit" / folder) for folder in ("cases", "promises")]
 
+import confluent_kafka.admin  # noqa: E402
 import fastavro  # noqa: E402
 import psycopg  # noqa: E402
 import rig  # noqa: E402
@@ -264,6 +265,38 @@ def kafka():
         send(cluster, f"""CREATE MATERIALIZED VIEW many AS SELECT * FROM generate_series(1, 150000) n;
             CREATE SINK many FROM many WITH ({broker.options('many')}, emit = 'inserts')""")
         equal(len({value for _, _, value in broker.records("many")}), 150000)
+
+
+def kafka_takeover():
+    with Broker() as broker, cluster_with() as cluster:
+        def held():
+            return {key: value for key, value in {key: value for _, key, value in broker.records("prices")}.items() if value}
+
+        create = f"CREATE SINK s FROM prices WITH ({broker.options('prices')})"
+        cluster.run("CREATE TABLE p (k NUMERIC PRIMARY KEY); CREATE MATERIALIZED VIEW prices AS SELECT k FROM p")
+        send(cluster, create, f"CREATE SINK other FROM v WITH ({broker.options('other')})", "INSERT INTO p VALUES (1), (2)")
+        refused(cluster, f"CREATE SINK again FROM v WITH ({broker.options('prices')})", "42710")
+
+        # The other sink's gateway dies in a transaction, wherever that sink keeps its position.
+        cluster.run("ALTER SINK other PAUSE; ALTER SINK s PAUSE")
+        dead = confluent_kafka.Producer({"bootstrap.servers": broker.address, "transactional.id": "freshet/other/other"})
+        dead.init_transactions(30)
+        dead.begin_transaction()
+        for topic in dead.list_topics(timeout=30).topics:
+            if "prices" not in topic:
+                dead.produce(topic, key="unfinished", partition=0)
+        dead.flush(30)
+        cluster.run("DELETE FROM p WHERE k = 2")
+        cluster.run(f"DROP SINK s; DROP SINK other; {create}")
+        send(cluster, "INSERT INTO p VALUES (3)")
+        equal(sorted(json.loads(key)["k"] for key in held()), [row[0] for row in cluster.run("SELECT k FROM p ORDER BY k")])
+
+        cluster.kill("g1")
+        admin = confluent_kafka.admin.AdminClient({"bootstrap.servers": broker.address})
+        admin.delete_topics(["prices"])["prices"].result(30)
+        cluster.start("g1")
+        assert cluster.settles(60)
+        comes_to(cluster, "s", "waiting", "its topic is gone")
 
 
 def check_typed(row, array):
