@@ -1,14 +1,16 @@
 //! Reads the backlogs of a sink from the workers, a bounded page at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_plan::{Sink, SinkView};
 use freshet_protocol::backlog::{BacklogEpochs, BacklogId, BacklogPage, BacklogQuestion, BacklogReply, Survey};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::team::Replica;
-use freshet_protocol::{Epoch, Name, TeamId, Timestamp, VNODES, Vnode};
-use freshet_rows::Changes;
+use freshet_protocol::{Epoch, TeamId, Timestamp, VNODES, Vnode};
+use freshet_rows::lookup::RowLayout;
+use freshet_rows::{Changes, vnode_of};
 use freshet_uplink::{Cluster, Uplink};
 
 /// Of all workers together. A worker computes no epoch while it makes its part, which takes a few milliseconds.
@@ -17,6 +19,8 @@ const PAGE_BYTES: u64 = 512 << 10;
 const PAGE_SHARES_MAX: u64 = 32;
 /// A span's first page has this many vnodes, and each other at most so many times as many as the one before.
 const PAGE_GROWTH_MAX: u64 = 16;
+/// A repartitioned span is read once for each part of it that has the size of so many pages.
+const REGROUPED_PAGES_MAX: u64 = 256;
 /// How long to wait for a backlog that is [not ready](BacklogReply::NotReady).
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -33,7 +37,7 @@ pub enum BacklogError {
 pub struct Backlogs {
     uplink: Uplink,
     team: TeamId,
-    ids: Vec<BacklogId>,
+    views: Vec<SinkView>,
     /// Tests make it tiny.
     pub page_bytes: u64,
 }
@@ -62,12 +66,16 @@ impl Outstanding {
         }
         Some(Span { after: Epoch(first.0 - 1), upto })
     }
+
+    fn is_repartitioned(&self, span: Span) -> bool {
+        self.survey.repartitions.iter().any(|epoch| span.after < *epoch && *epoch <= span.upto)
+    }
 }
 
 impl Backlogs {
-    pub fn new(uplink: &Uplink, pool: Name, ids: Vec<BacklogId>) -> Backlogs {
-        let team = TeamId::first(&pool);
-        Backlogs { uplink: uplink.among([team.clone()]), team, ids, page_bytes: PAGE_BYTES }
+    pub fn new(uplink: &Uplink, sink: &Sink) -> Backlogs {
+        let team = TeamId::first(&sink.pool);
+        Backlogs { uplink: uplink.among([team.clone()]), team, views: sink.views.clone(), page_bytes: PAGE_BYTES }
     }
 
     /// The epoch of the pool's newest checkpoint, once the coordinator has told it.
@@ -82,8 +90,8 @@ impl Backlogs {
     pub async fn survey(&self, after: Epoch, sent: Epoch) -> Result<Outstanding, BacklogError> {
         let (mut survey, checkpoint) = (Survey::default(), self.checkpoint().await);
         let mut ready = checkpoint;
-        for &id in &self.ids {
-            for reply in self.ask(id, checkpoint, BacklogQuestion::Survey { after, sent }).await? {
+        for view in &self.views {
+            for reply in self.ask(view.backlog, checkpoint, BacklogQuestion::Survey { after, sent }).await? {
                 let BacklogReply::Survey(part) = reply else { unreachable!("a survey was asked for") };
                 if let Some(last_known) = part.gaps.get(Survey::GAPS_MAX - 1) {
                     ready = ready.min(last_known.start);
@@ -102,7 +110,7 @@ impl Backlogs {
         BacklogReader {
             backlogs: self,
             outstanding,
-            id: self.ids[view],
+            view: &self.views[view],
             unread,
             whole: VecDeque::new(),
             paged: None,
@@ -140,7 +148,7 @@ pub struct Piece {
     pub span: Span,
     /// The time of the span's first change.
     pub time: Timestamp,
-    /// As [`BacklogPage::vnodes`].
+    /// As [`BacklogPage::vnodes`]. All rows of one key are in the same vnode.
     pub vnodes: Vec<(Vnode, Bytes)>,
 }
 
@@ -148,7 +156,7 @@ pub struct Piece {
 pub struct BacklogReader<'a> {
     backlogs: &'a Backlogs,
     outstanding: &'a Outstanding,
-    id: BacklogId,
+    view: &'a SinkView,
     /// The epochs that are neither in `whole` nor in `paged`.
     unread: Span,
     whole: VecDeque<Piece>,
@@ -172,7 +180,13 @@ impl BacklogReader<'_> {
             if let Some(piece) = self.whole.pop_front() {
                 return Ok(Some(piece));
             } else if let Some((span, time, from)) = self.paged {
-                return self.read_page(span, time, from).await.map(Some);
+                if self.outstanding.is_repartitioned(span) {
+                    self.regroup(span, time, from).await?;
+                    continue;
+                }
+                let BacklogPage { vnodes, next } = self.read_page(span, from).await?;
+                self.paged = next.map(|next| (span, time, next));
+                return Ok(Some(Piece { span, time, vnodes }));
             } else if self.unread.after >= self.unread.upto {
                 return Ok(None);
             }
@@ -189,7 +203,9 @@ impl BacklogReader<'_> {
 
     async fn read_epochs(&mut self) -> Result<(), BacklogError> {
         let (Span { after, upto }, bytes_max, mut all) = (self.unread, self.bytes_max(), BacklogEpochs::default());
-        for reply in self.backlogs.ask(self.id, upto, BacklogQuestion::Epochs { after, upto, bytes_max }).await? {
+        for reply in
+            self.backlogs.ask(self.view.backlog, upto, BacklogQuestion::Epochs { after, upto, bytes_max }).await?
+        {
             let BacklogReply::Epochs(epochs) = reply else { unreachable!("epochs were asked for") };
             all.entries.extend(epochs.entries);
             all.next = all.next.into_iter().chain(epochs.next).min().filter(|(next, _)| *next <= upto);
@@ -199,7 +215,7 @@ impl BacklogReader<'_> {
         let mut rest = &mut all.entries[..];
         while let Some((first, time)) = rest.first().map(|(at, ..)| *at).into_iter().chain(all.next).min() {
             let span = span_from(first);
-            if all.next.is_some_and(|(next, _)| next <= span.upto) {
+            if all.next.is_some_and(|(next, _)| next <= span.upto) || self.outstanding.is_repartitioned(span) {
                 // After other spans, it gets another chance to fit.
                 self.paged = self.whole.is_empty().then_some((span, time, Vnode(0)));
                 self.unread.after = if self.whole.is_empty() { span.upto } else { span.after };
@@ -218,12 +234,44 @@ impl BacklogReader<'_> {
         Ok(())
     }
 
-    async fn read_page(&mut self, span: Span, time: Timestamp, from: Vnode) -> Result<Piece, BacklogError> {
+    /// Reads all of a span, files each row under the vnode of its key's plain hash, and keeps as many vnodes as fit.
+    async fn regroup(&mut self, span: Span, time: Timestamp, from: Vnode) -> Result<(), BacklogError> {
+        let layout = RowLayout::new(&Vec::from_iter(self.view.columns.iter().map(|column| column.ty)));
+        let (mut kept, mut bytes, mut key) = (BTreeMap::<Vnode, Changes>::new(), 0, Vec::new());
+        let (mut unread, mut until) = (Some(Vnode(0)), None);
+        while let Some(first) = unread {
+            let page = self.read_page(span, first).await?;
+            unread = page.next;
+            for (row, count) in page.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)) {
+                key.clear();
+                match &self.view.key {
+                    Some(columns) => layout.write_key(row, columns, &mut key),
+                    None => key.extend_from_slice(row),
+                }
+                let vnode = vnode_of(&key);
+                if from <= vnode && until.is_none_or(|until| vnode < until) {
+                    kept.entry(vnode).or_default().push(row, count);
+                    bytes += row.len() as u64;
+                }
+            }
+            while bytes > REGROUPED_PAGES_MAX * self.backlogs.page_bytes && kept.len() > 1 {
+                let (vnode, rows) = kept.pop_last().expect("there are several");
+                bytes -= rows.iter().map(|(row, _)| row.len() as u64).sum::<u64>();
+                until = Some(vnode);
+            }
+        }
+        let netted = kept.into_iter().map(|(vnode, rows)| (vnode, rows.consolidate().into_bytes()));
+        self.whole.extend(netted.filter(|(_, rows)| !rows.is_empty()).map(|it| Piece { span, time, vnodes: vec![it] }));
+        self.paged = until.map(|next| (span, time, next));
+        Ok(())
+    }
+
+    async fn read_page(&mut self, span: Span, from: Vnode) -> Result<BacklogPage, BacklogError> {
         let (Span { after, upto }, bytes_max, mut all) = (span, self.bytes_max(), BacklogPage::default());
         let until = Vnode((u64::from(from.0) + self.page_vnodes).min(VNODES as u64) as u16);
         all.next = (until.index() < VNODES).then_some(until);
         let question = BacklogQuestion::Page { after, upto, from, until, bytes_max: 2 * bytes_max };
-        for reply in self.backlogs.ask(self.id, upto, question).await? {
+        for reply in self.backlogs.ask(self.view.backlog, upto, question).await? {
             let BacklogReply::Page(page) = reply else { unreachable!("a page was asked for") };
             all.vnodes.extend(page.vnodes);
             all.next = all.next.into_iter().chain(page.next).min();
@@ -234,7 +282,6 @@ impl BacklogReader<'_> {
             (u64::from(all.next.unwrap_or(until).0 - from.0), all.vnodes.iter().map(|(_, rows)| rows.len() as u64));
         self.page_vnodes =
             (vnodes * self.backlogs.page_bytes / bytes.sum::<u64>().max(1)).clamp(1, vnodes * PAGE_GROWTH_MAX);
-        self.paged = all.next.map(|next| (span, time, next));
-        Ok(Piece { span, time, vnodes: all.vnodes })
+        Ok(all)
     }
 }

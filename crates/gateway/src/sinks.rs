@@ -4,14 +4,15 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
-use freshet_plan::{Catalog, Sink, SinkHalt, Sinks, Value};
-use freshet_protocol::{Epoch, PublicEpoch, Timestamp};
+use freshet_plan::{Catalog, Replica, Sink, SinkHalt, Sinks, Value};
+use freshet_protocol::gateway::Sealed;
+use freshet_protocol::{Epoch, PublicEpoch, TeamId, Timestamp, ViewId};
 use freshet_rows::Batch;
 use freshet_sql::Statement;
 use futures::future::BoxFuture;
 
 use crate::sql::Running;
-use crate::{Gateway, Result};
+use crate::{Gateway, Planner, Result};
 
 /// Checks that the destination of the sink with this name can take its rows. It leaves the destination as it was.
 pub type Check = dyn Fn(String, Sink) -> BoxFuture<'static, Result<()>> + Send + Sync;
@@ -68,6 +69,37 @@ impl Gateway {
                 check(name, sink).await?;
             }
         }
+        Ok(())
+    }
+
+    /// The older views that a draft gives to sinks, and that the sinks' teams do not compute yet, each with that team.
+    /// A sink would miss their changes until then. `before` are the sinks of the draft's base.
+    pub(crate) fn views_that_sinks_lack(&self, before: &Sinks, draft: &Catalog) -> Result<Vec<(ViewId, TeamId)>> {
+        let is_staged = draft.pending.as_ref().is_some_and(|pending| pending.version == draft.version);
+        let mut swapped = is_staged.then(|| draft.clone());
+        swapped.as_mut().map_or(Ok(()), freshet_sql::swap)?;
+        let (sealed, mut lacking) = (self.uplink.cluster().newest().unwrap_or_default(), Vec::new());
+        for sink in swapped.as_ref().unwrap_or(draft).sinks.by_name.values().filter(|sink| sink.run.is_ok()) {
+            let team = TeamId::first(&sink.pool);
+            for followed in sink.views.iter().filter(|view| before.followed().all(|(_, old)| old != *view)) {
+                let is_older = draft.views.get(&followed.view).is_some_and(|view| view.created < draft.version);
+                let is_built = |replica: &Replica| replica.team == team && replica.since <= sealed.ready_in(&team);
+                if is_older && !draft.replicas(followed.view).iter().any(is_built) {
+                    lacking.push((followed.view, team.clone()));
+                }
+            }
+        }
+        Ok(lacking)
+    }
+
+    /// Moves the views that [sinks lack](Self::views_that_sinks_lack), and waits until their teams have built them.
+    pub(crate) async fn fetch_views_for_sinks(&self, running: &Running, views: Vec<(ViewId, TeamId)>) -> Result<()> {
+        let teams = Vec::from_iter(views.iter().map(|(_, team)| team.clone()));
+        let change = move |catalog: &mut Catalog| Ok(freshet_sharing::move_views(catalog, &views));
+        self.change_catalog(Planner::Statement { running, builds: true }, change).await?;
+        let version = self.delivery.catalogs().newest().await?.catalog.version;
+        let are_built = |sealed: &Sealed| teams.iter().all(|team| sealed.ready_in(team) >= version);
+        self.uplink.until(|cluster| cluster.newest().filter(are_built)).await;
         Ok(())
     }
 

@@ -76,6 +76,13 @@ pub struct SinkView {
     pub backlog: BacklogId,
 }
 
+impl SinkView {
+    /// The name as PostgreSQL keeps it, which is at most 63 bytes of it.
+    pub fn table_name(&self) -> &str {
+        &self.name[..self.name.floor_char_boundary(63)]
+    }
+}
+
 /// An unbroken sequence of changes. A sink begins one when it is created, and when it is resumed without its backlogs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SinkRun {

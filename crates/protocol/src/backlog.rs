@@ -45,6 +45,8 @@ pub struct Survey {
     pub bytes: u64,
     /// In order, and at most [`Survey::GAPS_MAX`] for one backlog. Only one worker knows them.
     pub gaps: Vec<Gap>,
+    /// The epochs in which a view with another placement took over. A key's old and new rows are then in different vnodes.
+    pub repartitions: Vec<Epoch>,
 }
 
 impl Survey {
@@ -56,6 +58,7 @@ impl Survey {
         self.oldest = self.oldest.into_iter().chain(other.oldest).min();
         self.bytes += other.bytes;
         self.gaps.extend(other.gaps);
+        self.repartitions.extend(other.repartitions);
     }
 }
 

@@ -40,10 +40,9 @@ pub async fn run(context: Context, name: String, number: u32, mut definitions: w
         let work = async {
             loop {
                 let sink = definitions.borrow_and_update().clone();
-                let ids = sink.views.iter().map(|view| view.backlog).collect();
                 let run = sink.run.expect("a halted sink has no runner");
                 let runner = Runner {
-                    backlogs: Backlogs::new(&context.gateway.uplink, sink.pool.clone(), ids),
+                    backlogs: Backlogs::new(&context.gateway.uplink, &sink),
                     target: Target { context: &context, name: &name, sink: &sink, run, progress: &lease.progress },
                     lease: &lease,
                 };

@@ -6,11 +6,14 @@
 //! the rows at its start if it began without a snapshot. When it *switches* to another view, the old view's rows are kept
 //! as they were, and each vnode gets an entry with the difference. A snapshot is a switch from no view. Differences are
 //! worked out for a few vnodes in each epoch, so no size of view delays one. The pace does not affect their contents.
+//!
+//! A view that has only lost its name goes on changing. The backlog gets its changes until the switch, which then works out
+//! all differences at once.
 
 mod queue;
 mod read;
 
-use freshet_plan::{NodeId, SinkStart};
+use freshet_plan::{NodeId, Placement, SinkStart};
 use freshet_protocol::backlog::BacklogId;
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Work;
@@ -40,8 +43,8 @@ fn node_of_rows(id: BacklogId) -> NodeId {
     stored_node(Source::View(ViewId(id.0)))
 }
 
-/// Its one queue, in [`HOME`], has an entry for each epoch in which a gap began (`[1]`) or ended (`[0]`). It is a node of
-/// its own because it is written in another stage.
+/// Its queues are in [`HOME`]. That of changes has an entry for each epoch in which a gap began (`[1]`) or ended (`[0]`), and
+/// that of differences has one for each switch that repartitions. It is a node of its own because it is written in another stage.
 fn node_of_gaps(id: BacklogId) -> NodeId {
     stored_node(Source::Table(TableId(id.0)))
 }
@@ -53,6 +56,8 @@ struct Following {
     is_lost: bool,
     /// The node with the view's rows. They are kept even if the view is stopped or dropped.
     rows: Option<NodeId>,
+    placement: Option<Placement>,
+    /// Whether the circuit computes those rows.
     is_running: bool,
     /// The last one, unless it was a start without a snapshot.
     switch: Option<Switch>,
@@ -63,6 +68,8 @@ struct Switch {
     epoch: Epoch,
     time: Timestamp,
     former_rows: Option<NodeId>,
+    /// Whether the former rows had another placement.
+    repartitions: bool,
 }
 
 impl Following {
@@ -86,6 +93,8 @@ pub struct Backlogs {
 struct Backlog {
     id: BacklogId,
     view: ViewId,
+    /// Whether that view is backfilled and runs, so that it is the one that is followed.
+    has_view: bool,
     /// The stage of the view's rows. Only in that do the rows and the backlog stand at the same epoch.
     stage: usize,
     following: Following,
@@ -116,10 +125,13 @@ impl Backlogs {
             let vertex = circuit.sinks.get(&view).map(|vertex| &circuit.vertices[*vertex]);
             // A view that needs no backfill is born with this epoch, which no new circuit follows.
             let vertex = vertex.filter(|_| (is_born || work.build.is_none()) && !following.is_lost);
+            let mut running = circuit.sinks.values().map(|vertex| &circuit.vertices[*vertex]);
+            let former = running.find(|vertex| Some(vertex.node) == following.rows && following.is_running);
             let mut backlog = Backlog {
                 id,
                 view,
-                stage: vertex.map_or(0, |vertex| vertex.stage),
+                has_view: vertex.is_some(),
+                stage: vertex.or(former).map_or(0, |vertex| vertex.stage),
                 following,
                 compared: 0,
                 newest: epoch,
@@ -132,16 +144,22 @@ impl Backlogs {
             match vertex.map(|vertex| vertex.node) {
                 Some(rows) if following.rows != Some(rows) => {
                     backlog.compare(state, epoch, &owned, usize::MAX);
-                    let switch = Switch { epoch, time: work.time, former_rows: following.rows };
+                    let placement = circuit.catalog.placement(Source::View(view));
+                    let repartitions =
+                        backlog.following.placement.replace(placement).is_some_and(|old| old != placement);
+                    let switch = Switch { epoch, time: work.time, former_rows: following.rows, repartitions };
                     let has_difference = following.rows.is_some() || run.start != SinkStart::Now;
                     backlog.following.switch = has_difference.then_some(switch);
                     (backlog.following.rows, backlog.compared) = (Some(rows), 0);
+                    if former.is_some() {
+                        backlog.compare(state, epoch, &owned, usize::MAX);
+                    }
                 }
                 // The rows have changed while other workers computed the view.
                 Some(_) if !following.is_running => backlog.following.is_lost = true,
                 _ => {}
             }
-            backlog.following.is_running = vertex.is_some() && !backlog.following.is_lost;
+            backlog.following.is_running = vertex.or(former).is_some() && !backlog.following.is_lost;
             if stored != Some(backlog.following) {
                 let mut slot = state.tables(node_of_rows(id), epoch).map(FOLLOWING_SLOT);
                 slot.put(Key::new(Vnode::SHARED, &[0]), &encode(&backlog.following));
@@ -180,9 +198,9 @@ impl Backlogs {
         has_released
     }
 
-    /// Appends changes of a view, which are sorted by vnode.
-    pub fn record(&mut self, state: &mut State, view: ViewId, at: (Epoch, Timestamp), changes: &[Change]) {
-        for backlog in self.all.iter_mut().filter(|backlog| backlog.view == view && backlog.following.is_running) {
+    /// Appends changes of the view whose rows are in this node, which are sorted by vnode.
+    pub fn record(&mut self, state: &mut State, node: NodeId, at: (Epoch, Timestamp), changes: &[Change]) {
+        for backlog in self.all.iter_mut().filter(|it| it.following.rows == Some(node) && it.following.is_running) {
             let mut queues = Queues::open(state.tables(node_of_rows(backlog.id), at.0));
             for changes in changes.chunk_by(|a, b| a.0 == b.0) {
                 backlog.newest = at.0;
@@ -209,12 +227,15 @@ impl Backlogs {
         for backlog in self.all.iter().filter(|_| self.owned.first() == Some(&HOME)) {
             let entries = Ledger::open(state, at.0).timelines.between(backlog.view, at.0, at.0);
             let is_in_error = entries.into_iter().flatten().any(|entry| entry.cause.is_some());
-            let flag = [u8::from(is_in_error || !backlog.following.is_running)];
+            let flag = [u8::from(is_in_error || !backlog.has_view)];
             let tables = state.tables(node_of_gaps(backlog.id), at.0);
             let mut newest = tables.map(FOLLOWING_SLOT);
             if newest.get(Key::new(HOME, &[0])).unwrap_or(&[0]) != flag {
                 newest.put(Key::new(HOME, &[0]), &flag);
                 Queues::open(tables).push(HOME, Kind::Changes, at, &flag);
+            }
+            if backlog.following.switch.is_some_and(|switch| switch.repartitions && switch.epoch == at.0) {
+                Queues::open(tables).push(HOME, Kind::Differences, at, &[]);
             }
             Queues::open(tables).delete(HOME, backlog.sent, |_| true);
         }

@@ -45,8 +45,9 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
     }
     let reply = match question {
         BacklogQuestion::Survey { .. } => {
-            let gaps = gaps(&mut lanes[0], id, epoch, after);
-            gaps.and_then(|gaps| Reader::open(lanes, id, epoch, following, after).survey(gaps))
+            let of_home = survey_home(&mut lanes[0], id, epoch, after);
+            of_home
+                .and_then(|of_home| Reader::open(lanes, id, epoch, following, after).survey(of_home))
                 .map(BacklogReply::Survey)
         }
         BacklogQuestion::Epochs { upto, bytes_max, .. } => {
@@ -59,11 +60,11 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
     reply.unwrap_or(BacklogReply::Sent)
 }
 
-/// The gaps that begin or end after an epoch. `None` if some have been deleted.
-fn gaps(lane: &mut Lane, id: BacklogId, epoch: Epoch, after: Epoch) -> Option<Vec<Gap>> {
+/// The gaps that begin or end after an epoch, and the repartitions since. `None` if some have been deleted.
+fn survey_home(lane: &mut Lane, id: BacklogId, epoch: Epoch, after: Epoch) -> Option<Survey> {
     let mut gaps = Vec::<Gap>::new();
     if !lane.owned[HOME.index()] {
-        return Some(gaps);
+        return Some(Survey::default());
     }
     let queues = Queues::open(lane.state.tables(node_of_gaps(id), epoch));
     let head = Some(queues.head(HOME)).filter(|head| head.deleted <= after)?;
@@ -76,7 +77,8 @@ fn gaps(lane: &mut Lane, id: BacklogId, epoch: Epoch, after: Epoch) -> Option<Ve
             _ => gaps.push(Gap { start: label.epoch, end: None }),
         }
     }
-    Some(gaps)
+    let repartitions = queues.after(HOME, &head, Kind::Differences, after).map(|(_, label)| label.epoch).collect();
+    Some(Survey { gaps, repartitions, ..Survey::default() })
 }
 
 /// Reads what follows `after` in all of a worker's vnodes. Its methods give `None` if some of that has been deleted.
@@ -106,8 +108,8 @@ impl<'a> Reader<'a> {
         Vnode::all().skip(from.index()).filter_map(queues_of)
     }
 
-    fn survey(&self, gaps: Vec<Gap>) -> Option<Survey> {
-        let mut survey = Survey { began: self.following.began, gaps, ..Survey::default() };
+    fn survey(&self, of_home: Survey) -> Option<Survey> {
+        let mut survey = Survey { began: self.following.began, ..of_home };
         for (vnode, queues) in self.vnodes(Vnode(0)) {
             let head = Some(queues.head(vnode)).filter(|head| head.deleted <= self.after)?;
             let due = self.following.due_in(&head).filter(|switch| switch.epoch > self.after);

@@ -278,8 +278,8 @@ impl<'a> Run<'a> {
                 if let Some(view) = this.history.filter(|_| epoch > bag.silent_until && self.flight.is_undivided()) {
                     history.record(view, epoch, &changes);
                 }
-                if let Some(view) = this.view {
-                    self.circuit.backlogs.borrow_mut().record(state, view, (epoch, time), &changes);
+                if this.view.is_some() {
+                    self.circuit.backlogs.borrow_mut().record(state, this.node, (epoch, time), &changes);
                 }
                 Ok(())
             }

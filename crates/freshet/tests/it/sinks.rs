@@ -34,6 +34,11 @@ fn a_sink_waits_out_an_error_and_sends_only_what_a_replacement_changes() {
 }
 
 #[test]
+fn a_sink_of_another_teams_view_begins_with_its_transaction() {
+    check("teams");
+}
+
+#[test]
 fn tables_of_postgresql_follow_their_views_together() {
     check("postgres");
 }

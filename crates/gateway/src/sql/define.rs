@@ -31,6 +31,8 @@ const BACKOFF_MAX_MS: u64 = 50;
 const UNKNOWN: &str = "The change may or may not have been made. Look first, or use IF NOT EXISTS and IF EXISTS.";
 /// The code with which a draft asks for what the log has kept of stopped views, or has lent. No client sees it.
 pub(super) const LACKS_KEPT: &str = "lacks_kept";
+/// The code with which a draft asks for views to be brought to their sinks' teams first. No client sees it either.
+const SINKS_LACK_VIEWS: &str = "sinks_lack_views";
 
 pub trait Change: Fn(&mut Catalog) -> Result<bool> + Send + 'static {}
 
@@ -68,6 +70,8 @@ struct Planned {
     staged: Option<CatalogVersion>,
     /// The moves that it begins or joins, each as its view and its [`freshet_plan::Move::version`].
     moves: Vec<(ViewId, CatalogVersion)>,
+    /// What goes with [`SINKS_LACK_VIEWS`].
+    for_sinks: Vec<(ViewId, TeamId)>,
 }
 
 impl Planned {
@@ -75,7 +79,7 @@ impl Planned {
         let staged = catalog.pending.as_ref().map(|pending| pending.version).filter(|it| *it == catalog.version);
         let begun_in = |view| catalog.pools.moves.get(view).map(|it| it.version).or(staged);
         let moves = defined.placed.iter().filter_map(|view| Some((*view, begun_in(view)?))).collect();
-        Planned { defined, found, staged, moves }
+        Planned { defined, found, staged, moves, for_sinks: Vec::new() }
     }
 }
 
@@ -105,10 +109,16 @@ impl Gateway {
             catalog.adopt_sinks(gateway.uplink.store().cluster_id().0);
             let stops = gateway.stopped(catalog).into_stops();
             let in_scope = scope.as_ref().map_or(Ok(()), |scope| scope.check(catalog));
+            let sinks = catalog.sinks.clone();
             let defined = freshet_sql::define_request(catalog, &statements, &stops)?;
             // Only now, since `define_request` may say to wait for another request's swap.
             in_scope?;
             answers.check(catalog, &defined.history_at_stake, began)?;
+            let for_sinks = gateway.views_that_sinks_lack(&sinks, catalog)?;
+            if !for_sinks.is_empty() {
+                noted.lock().unwrap().for_sinks = for_sinks;
+                return Err(Error::new(Kind::Unavailable, SINKS_LACK_VIEWS, "a sink's view is not in its team"));
+            }
             let mut found = BTreeSet::new();
             if builds && !defined.has_changed {
                 // `IF NOT EXISTS` found its view, which may be one that is still being built.
@@ -127,10 +137,14 @@ impl Gateway {
             let planner = Planner::Statement { running, builds };
             match self.change_with_writes(planner, change.clone(), commit.as_deref_mut()).await {
                 Err(error) if error.code == LACKS_RETENTIONS => retentions.ask(&self.uplink).await?,
+                Err(error) if error.code == SINKS_LACK_VIEWS => {
+                    let views = std::mem::take(&mut planned.lock().unwrap().for_sinks);
+                    self.fetch_views_for_sinks(running, views).await?;
+                }
                 epoch => break epoch?,
             }
         };
-        let Planned { defined, found, staged, moves } = std::mem::take(&mut *planned.lock().unwrap());
+        let Planned { defined, found, staged, moves, .. } = std::mem::take(&mut *planned.lock().unwrap());
         if let Some(request) = staged {
             epoch = self
                 .finish_swap(running, request, commit)

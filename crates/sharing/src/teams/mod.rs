@@ -9,4 +9,5 @@ mod organizer;
 mod placing;
 
 pub use organizer::{Organizer, Regrouping, TEAMS_FROM_WORKERS};
+pub use placing::move_views;
 pub(crate) use placing::{Loans, place_views};

@@ -178,6 +178,24 @@ pub(super) fn has_sink(catalog: &Catalog, view: ViewId, pool: &str) -> bool {
     followed.any(|followed| followed.view == view || followed.name == catalog.name_after_swap(view))
 }
 
+/// Has the draft of a catalog move these views to these teams, unless the teams compute them already. Tells whether any moves.
+pub fn move_views(catalog: &mut Catalog, views: &[(ViewId, TeamId)]) -> bool {
+    let mut has_changed = false;
+    for (view, team) in views.iter().cloned() {
+        let mut replicas =
+            if catalog.views.contains_key(&view) { catalog.replicas(view).into_owned() } else { continue };
+        if replicas.iter().all(|replica| replica.team != team)
+            && let Some(old) =
+                replicas.iter_mut().find(|it| it.team.pool() == team.pool() && it.purpose == Purpose::Serving)
+        {
+            (old.purpose, has_changed) = (Purpose::Leaving, true);
+            replicas.push(Replica { team, since: catalog.version, stored_as: view, purpose: Purpose::Serving });
+            catalog.pools.replicas.insert(view, replicas);
+        }
+    }
+    has_changed
+}
+
 fn views_among(relations: impl Iterator<Item = Relation>) -> impl Iterator<Item = ViewId> {
     relations.filter_map(|relation| if let Relation::View(view) = relation { Some(view) } else { None })
 }

@@ -1,5 +1,6 @@
 //! Reads sinks' backlogs in tiny pages, through any gateway and with long pauses, while their views fail and heal, and are
-//! either replaced or stopped and resumed. What was read must add up to each view's answer at every single epoch.
+//! either stopped and resumed, or replaced while teams split and merge. What was read must add up to each view's answer at
+//! every single epoch.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use futures::FutureExt;
 use futures::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 
+use super::teams::CALL_VIEWS;
 use super::{Client, PATIENCE, TABLES, Tables, VIEWS, View};
 use crate::world::{Dice, World};
 
@@ -57,6 +59,10 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
             client.define(&request.join(";")).await;
         }
     }
+    if !has_stops {
+        let views = CALL_VIEWS.map(|View { name, query, .. }| format!("CREATE MATERIALIZED VIEW {name} AS {query}"));
+        client.define(&format!("CREATE TABLE calls (port BIGINT, fee BIGINT); {}", views.join(";"))).await;
+    }
     let (sinks, last, are_read) = (client.catalog.sinks.by_name.clone(), Cell::new(None), Cell::new(false));
     let change = async {
         while world.is_stormy() {
@@ -69,6 +75,9 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
                 (1, _) if has_stops => _ = client.resume().await,
                 (0, _) => _ = client.replace_view().await,
                 (1, _) => _ = client.swap_in("TRUNCATE moves", |tables| tables.moves.clear()).await,
+                (2, _) if !has_stops => client.rename_twin_to_by_zone().await,
+                (3, _) if !has_stops => _ = client.regroup(1).await,
+                (4, _) if !has_stops => _ = client.regroup(1000).await,
                 _ => {}
             }
         }
@@ -90,14 +99,31 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
     all.iter().map(|received| received.changes.len()).sum()
 }
 
+impl Client<'_> {
+    /// The twin has the same rows, in other vnodes.
+    async fn rename_twin_to_by_zone(&mut self) {
+        let [View { query, .. }, _, View { query: busiest, .. }, _] = VIEWS;
+        let query = query.replace("max", if self.tables.shows_least { "min" } else { "max" });
+        self.define(&format!("CREATE MATERIALIZED VIEW twin AS {query}")).await;
+        self.define("ALTER MATERIALIZED VIEW by_zone RENAME TO former; ALTER MATERIALIZED VIEW twin RENAME TO by_zone")
+            .await;
+        self.swap_in(&format!("CREATE OR REPLACE MATERIALIZED VIEW busiest AS {busiest}"), |_| ()).await;
+        self.define("DROP MATERIALIZED VIEW former").await;
+    }
+}
+
 /// Returns once `last` is set, and the destination has that epoch.
 async fn read(world: &World, mut dice: Dice, sink: &Sink, last: &Cell<Option<Epoch>>) -> Received {
-    let (mut received, is_slow) = (Received::default(), dice.chance(0.3));
+    let (mut received, is_slow, mut gave_up) = (Received::default(), dice.chance(0.3), false);
     while last.get().is_none_or(|last| received.upto < last) {
         let longest = if dice.chance(0.1) { 20_000 } else { 500 };
         sleep(dice.millis(0..=longest)).await;
-        let mut backlogs = Backlogs::new(&world.uplink(&mut dice), sink.pool.clone(), vec![sink.views[0].backlog]);
-        backlogs.page_bytes = dice.pick(&[500, 5000, 1 << 20, 1 << 30]);
+        let mut backlogs = Backlogs::new(&world.uplink(&mut dice), sink);
+        let page_bytes = dice.pick(&[500, 5000, 1 << 20, 1 << 30]);
+        // A tiny page of a spilled backlog has one vnode, and 4,096 round trips may take longer than a round has.
+        if !gave_up {
+            backlogs.page_bytes = page_bytes;
+        }
         let upto = received.upto;
         let (delay, epochs) = if is_slow { (SLOW_SPAN, 1 << 32) } else { (Duration::ZERO, dice.within(1..1000)) };
         let round = async {
@@ -114,13 +140,19 @@ async fn read(world: &World, mut dice: Dice, sink: &Sink, last: &Cell<Option<Epo
             while let Some(piece) = reader.next().await.expect("the backlog is whole") {
                 merged.extend(piece.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)));
             }
+            for changes in changes.values().chain([&merged]) {
+                assert_eq!(changes.consolidate().iter().count(), changes.iter().count(), "{span:?} is not netted");
+            }
             assert!(
                 merged.consolidate() == Changes::net(changes.values().flat_map(Changes::iter)),
                 "{span:?} differs when merged"
             );
             Some((span.upto, changes, outstanding.survey))
         };
-        if let Ok(Some((upto, changes, survey))) = timeout(PATIENCE + delay, round).await {
+        let outcome = timeout(PATIENCE + delay, round).await;
+        gave_up = outcome.is_err();
+        tracing::info!(sink = sink.views[0].name, %upto, backlogs.page_bytes, is_slow, gave_up, "READ");
+        if let Ok(Some((upto, changes, survey))) = outcome {
             (received.began, received.upto) = (survey.began, upto);
             received.changes.extend(changes);
             received.gaps.extend(survey.gaps.into_iter().filter(|gap| gap.start <= upto).map(|gap| (gap.start, gap)));

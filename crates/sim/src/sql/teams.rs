@@ -17,7 +17,7 @@ use crate::world::{Dice, World};
 
 const RETENTION: &str = "WITH (retention = '2 seconds')";
 
-const CALL_VIEWS: [View; 2] = [
+pub(super) const CALL_VIEWS: [View; 2] = [
     View {
         name: "fees",
         query: "SELECT zone, min(fee) FROM calls JOIN ports ON id = port GROUP BY zone",
@@ -111,7 +111,7 @@ pub async fn split_and_merge(world: &World, mut dice: Dice) -> Regrouped {
 
 impl Client<'_> {
     /// Does what a gateway would do after a long wait, if teams began at so many workers. Says whether that was anything.
-    async fn regroup(&mut self, from_workers: usize) -> bool {
+    pub(super) async fn regroup(&mut self, from_workers: usize) -> bool {
         let (Some(status), mut organizer) = (self.world.status(), Organizer::new(from_workers)) else { return false };
         let mut times = [0, 3600].map(|seconds| Timestamp(0) + Duration::from_secs(seconds)).into_iter();
         let Some(regrouping) = times.find_map(|now| organizer.review(now, &self.catalog, &status)) else {

@@ -8,7 +8,7 @@ mod table;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use freshet_plan::{PostgresSink, SinkStart};
+use freshet_plan::{PostgresSink, SinkStart, SinkView};
 use postgres_protocol::escape::escape_identifier;
 use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, Config, NoTls};
@@ -92,7 +92,7 @@ impl<'a> Postgres<'a> {
     }
 
     fn table_names(&self) -> Vec<&str> {
-        self.target.sink.views.iter().map(|view| &*view.name).collect()
+        self.target.sink.views.iter().map(SinkView::table_name).collect()
     }
 
     /// The receipt of each table. A table that has no row gets an empty one, so that there is something to lock.

@@ -61,7 +61,7 @@ impl<'a> Table<'a> {
         is_keyed: bool,
     ) -> Result<Self> {
         let mut table = Table {
-            name: format!("{schema}.{}", escape_identifier(&view.name)),
+            name: format!("{schema}.{}", escape_identifier(view.table_name())),
             staging: format!("pg_temp.freshet_{number}"),
             columns: visible(&view.columns),
             key: view.key.as_deref().filter(|_| is_keyed),
@@ -198,7 +198,8 @@ impl<'a> Table<'a> {
             script += ";";
         }
         let (columns, values) = (list(all.clone(), |at| self.column(at)), list(all.clone(), |at| format!("c{at}")));
-        script += &format!("INSERT INTO {name} ({columns}) SELECT {values} FROM {staging} WHERE NOT is_deleted");
+        script +=
+            &format!("INSERT INTO {name} AS stored ({columns}) SELECT {values} FROM {staging} WHERE NOT is_deleted");
         if !key.is_empty() {
             let assignments = list(all, |at| format!("{0} = excluded.{0}", self.column(at)));
             script += &format!(

@@ -46,7 +46,6 @@ impl Definer<'_> {
             let error = Error::unsupported("a sink of several views to anything but PostgreSQL");
             return Err(error.hint("Create a sink for each view."));
         }
-        Condition::DUPLICATE_OBJECT.unless(BTreeSet::from_iter(names).len() == names.len(), "a view is named twice")?;
         let mut views = Vec::new();
         for name in names {
             Condition::UNDEFINED_TABLE
@@ -65,6 +64,9 @@ impl Definer<'_> {
             let columns = self.catalog.views[&view].columns.clone();
             views.push(SinkView { name: name.clone(), view, columns, key, backlog: BacklogId(0) });
         }
+        let tables = BTreeSet::from_iter(views.iter().map(SinkView::table_name));
+        Condition::DUPLICATE_OBJECT
+            .unless(tables.len() == views.len(), "two of the views would go to the same table")?;
         let pools = views.iter().map(|it| self.pools_of_view(it.view)).reduce(|a, b| &a & &b).unwrap_or_default();
         let Some(pool) = pools.get(DEFAULT_POOL).or(pools.first()).cloned() else {
             return Err(Error::unsupported("a sink of views that have no pool in common"));
@@ -104,7 +106,7 @@ impl Definer<'_> {
         let tables = |sink: &Sink| {
             let SinkDestination::Postgres(to) = &sink.settings.destination else { return BTreeSet::new() };
             let schema = (to.database.host.clone(), to.database.port, to.database.name.clone(), to.schema.clone());
-            sink.views.iter().map(|view| (schema.clone(), view.name.clone())).collect()
+            sink.views.iter().map(|view| (schema.clone(), view.table_name().to_owned())).collect()
         };
         for (other, its) in self.catalog.sinks.by_name.iter().filter(|(other, _)| *other != name) {
             if let Some((_, table)) = tables(sink).intersection(&tables(its)).next() {

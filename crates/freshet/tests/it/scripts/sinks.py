@@ -40,9 +40,9 @@ VALUES = {
 
 
 @contextlib.contextmanager
-def cluster_with(secret="", **how):
+def cluster_with(secret="", gateway=(), **how):
     """It has the keyed table t, and the view v of all its rows."""
-    with tempfile.TemporaryDirectory() as secrets, rig.Cluster(flags={"gateway": ["--secrets", secrets]}, **how) as cluster:
+    with tempfile.TemporaryDirectory() as secrets, rig.Cluster(flags={"gateway": ["--secrets", secrets, *gateway]}, **how) as cluster:
         Path(secrets, "hook").write_text(secret + "\n")
         cluster.run("CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW v AS SELECT id, n FROM t")
         yield cluster
@@ -182,6 +182,35 @@ def changing_views():
         )
         equal(taken(receiver, "s"), [((1, 6), (1, 7)), ((1, 7), (1, 8)), ((2, 1), None), ((1, 8), (1, 9)), ((1, 9), None)])
 
+        # Each aggregate has its keys in other vnodes.
+        totals = "AS SELECT id, max(n) AS n FROM t GROUP BY id"
+        cluster.run(f"INSERT INTO t SELECT n, n FROM generate_series(1, 50) n; DROP SINK s; CREATE MATERIALIZED VIEW totals {totals}")
+        send(
+            cluster,
+            f"CREATE MATERIALIZED VIEW next {totals.replace('max(n)', 'least(max(n), 49)')}",
+            f"CREATE SINK s FROM totals WITH ({receiver.options('s')}, snapshot = false)",
+            "DROP MATERIALIZED VIEW totals; ALTER MATERIALIZED VIEW next RENAME TO totals",
+            f"DROP MATERIALIZED VIEW totals; CREATE MATERIALIZED VIEW totals {totals}",
+        )
+        equal(taken(receiver, "s"), [((50, 50), (50, 49)), ((50, 49), (50, 50))])
+
+        # The view that loses the name goes on changing.
+        successor = f"CREATE MATERIALIZED VIEW totals {totals}"
+        send(cluster, f"BEGIN; ALTER MATERIALIZED VIEW totals RENAME TO former; {successor}; INSERT INTO t VALUES (1, 9); COMMIT")
+        equal(taken(receiver, "s"), [((1, 1), (1, 9))])
+
+
+def teams():
+    with Receiver() as receiver, cluster_with(receiver.secret, gateway=["--teams-from=4"], workers=6) as cluster:
+        views = [f"CREATE MATERIALIZED VIEW {table}{n} AS SELECT n + {n} AS n FROM {table}" for table in "ab" for n in range(2)]
+        cluster.run(";".join(["CREATE TABLE a (n INT); CREATE TABLE b (n INT)", *views]))
+        assert until(lambda: [(team["views"], team["state"]) for team in cluster.status()["teams"]][:1] == [(1, "healthy")], 90)
+        assert until(lambda: "taking over" not in str(cluster.status()["teams"]), 90)
+        for table in "ab":
+            create = f"CREATE SINK {table} FROM {table}0 WITH ({receiver.options(table)}, snapshot = false)"
+            send(cluster, f"INSERT INTO {table} VALUES (1)", f"BEGIN; {create}; INSERT INTO {table} VALUES (2); COMMIT")
+            equal(taken(receiver, table), [(None, (2,))])
+
 
 def postgres():
     with Postgres() as server, cluster_with() as cluster:
@@ -228,6 +257,13 @@ def postgres():
         comes_to(cluster, "s", "waiting", "lacks changes")
         send(cluster, f"DROP SINK s; CREATE SINK s FROM v, {odd}, total WITH ({to})")
         equal(tables(), ["3|5", "4|5", "5|2", "2"])
+
+        names = ["excluded", "x" * 63 + "a", "x" * 63 + "b"]
+        cluster.run(";".join(f"CREATE MATERIALIZED VIEW {name} AS SELECT id FROM t" for name in names))
+        refused(cluster, f"CREATE SINK named FROM {', '.join(names)} WITH ({to})", "42710", "same table")
+        send(cluster, f"CREATE SINK named FROM {', '.join(names[:2])} WITH ({to})")
+        refused(cluster, f"CREATE SINK again FROM {names[2]} WITH ({to})", "42710")
+        equal([server.sql(f"TABLE {name} ORDER BY 1").split() for name in names[:2]], [["3", "4"]] * 2)
 
 
 def kafka():
