@@ -47,7 +47,7 @@ The workers' peak was 271 MiB, and 248 MiB for the same large updates without a 
 ## Open questions
 
 - When eight sinks began at once on Tansu, one waited for over 90 s with "another producer's transaction is open", although the others were idle. Before it reads its last receipt, a sink waits until the topic's committed end
-  has reached its uncommitted end. Tansu is known to misreport ends, but that has not been shown to be the cause. Without the wait, a sink could miss its last receipt and repeat records.
+  has reached its uncommitted end. Tansu is known to misreport ends, but that has not been shown to be the cause. Without the wait, a sink could miss its last receipt and repeat records. [Journal 2845](2845-sinks-where-features-meet.md) has the cause.
 - A backlog that fills the workers' disks holds ingestion back. It needs a limit in bytes, or sorted runs that need not be cached.
 - A sink's views stay in their pool's first team, and can't change pools or columns. The backlog could move as a view's rows do. Sinks have not been run beside splits and merges.
 - Nothing has met Apache Kafka, whose fencing and aborted transactions the Kafka sink relies on.

@@ -207,7 +207,8 @@ impl Client<'_> {
                 Err(reason) => panic!("it can't be planned: {reason:?}"),
             }
             self.pause().await;
-            if new.pools.teams.made > 0 {
+            // `swap_in` takes the tables as they are afterwards for those at the swap's epoch. Runs with stops don't use it.
+            if new.pools.teams.made > 0 && (old.pending.is_none() || self.expects_stops) {
                 self.write().await;
             }
         };
