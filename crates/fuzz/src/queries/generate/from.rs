@@ -237,7 +237,7 @@ impl Generator {
         };
         let Relation { sql: name, classes, rows } = &relation;
         let (time, size) = (format!("c{column}"), format!("interval '{} minutes'", self.pick(&[2, 5, 6])));
-        let bin = |stride: &str| format!("date_bin({stride}, {time}, timestamp '1970-01-01')");
+        let bin = |stride: &str| format!("date_bin({stride}, {time}, '1970-01-01 00:00+00')");
         let (ours, starts_and_ends) = match self.below(3) {
             0 => (format!("TUMBLE({name}, {time}, {size})"), format!("{0}, {0} + {size} FROM {name}", bin(&size))),
             1 => {
