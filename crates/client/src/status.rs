@@ -146,7 +146,18 @@ pub struct PathStep {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Placement {
     pub epoch: Epoch,
-    /// A worker's name for each vnode.
+    /// A worker's name for each vnode of each team.
+    pub owners: Vec<String>,
+    /// Empty if the pool is one team.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub teams: Vec<TeamPlacement>,
+}
+
+/// One team's part of a [`Placement`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TeamPlacement {
+    pub name: String,
+    pub epoch: Epoch,
     pub owners: Vec<String>,
 }
 

@@ -2,12 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_client::{Placement, Status};
+use freshet_client::{Epoch, Placement, Status};
 
 use super::{Promise, Verdict};
 use crate::History;
 
 const VNODES: usize = 4096;
+
+/// Each by its epoch, its cause and its worker.
+type Rebalances<'a> = BTreeSet<(Epoch, &'a str, &'a String)>;
+/// Since when a team has had its owners, and who they are.
+type Team<'a> = (Epoch, &'a [String]);
 
 pub fn judge(history: &History, verdict: &mut Verdict) {
     let statuses = || history.looks.iter().map(|look| &look.status);
@@ -23,29 +28,50 @@ pub fn judge(history: &History, verdict: &mut Verdict) {
         verdict.check(Promise::Balanced, uneven.is_none(), breach);
     }
 
-    let rebalances: BTreeSet<_> =
+    let rebalances: Rebalances =
         statuses().flat_map(|status| &status.rebalances).map(|it| (it.epoch, &it.cause[..], &it.worker)).collect();
     let placements: Vec<_> = history.looks.iter().filter_map(|look| look.placement.as_ref()).collect();
     for pair in placements.windows(2) {
         let (old, new) = (pair[0], pair[1]);
-        let between: Vec<_> =
-            rebalances.iter().filter(|(epoch, ..)| (old.epoch + 1..=new.epoch).contains(epoch)).collect();
         // If several rebalances happened between two polls, we can't tell which one moved which vnode.
-        let [(epoch, cause @ ("join" | "leave"), worker)] = between[..] else { continue };
-        // A team has come or gone too.
-        if old.owners.len() != new.owners.len() {
-            continue;
-        }
-        let moves: Vec<_> = old.owners.iter().zip(&new.owners).filter(|(from, to)| from != to).collect();
-        let only_its_own = moves.iter().all(|(from, to)| *worker == if *cause == "join" { *to } else { *from });
+        let [(epoch, cause @ ("join" | "leave"), worker)] = between(&rebalances, old, new)[..] else { continue };
+        let moves = lasting_teams(old, new).flat_map(|((_, old), (_, new))| old.iter().zip(new));
+        let moves: Vec<_> = moves.filter(|(from, to)| from != to).collect();
+        let only_its_own = moves.iter().all(|(from, to)| worker == if cause == "join" { *to } else { *from });
         let breach =
             || format!("the {cause} of {worker} at epoch {epoch} moved vnodes of others, {} in all", moves.len());
         verdict.check(Promise::Balanced, only_its_own, breach);
     }
-    for Placement { epoch, owners } in placements {
-        verdict.check(Promise::Balanced, !owners.is_empty() && owners.len().is_multiple_of(VNODES), || {
-            format!("{} owners at epoch {epoch}", owners.len())
-        });
+    for placement in placements {
+        let (Placement { epoch, owners, .. }, teams) = (placement, teams(placement));
+        let is_whole = owners.len() == teams.len() * VNODES && teams.values().all(|(_, own)| own.len() == VNODES);
+        let breach = || format!("{} owners for {} teams at epoch {epoch}", owners.len(), teams.len());
+        verdict.check(Promise::Balanced, is_whole, breach);
+    }
+}
+
+/// The rebalances that lead from one placement to the next.
+fn between<'a>(rebalances: &Rebalances<'a>, old: &Placement, new: &Placement) -> Vec<(Epoch, &'a str, &'a String)> {
+    let is_between = |&(epoch, cause, worker): &(Epoch, &str, &String)| {
+        lasting_teams(old, new).any(|((since, before), (until, after))| {
+            // A crash goes back to the last checkpoint. If the old placement began there too, both have the same epoch.
+            let is_later_crash = || cause == "crash" && before.contains(worker) && !after.contains(worker);
+            (since + 1..=until).contains(&epoch) || epoch == since && is_later_crash()
+        })
+    };
+    rebalances.iter().copied().filter(is_between).collect()
+}
+
+/// The teams that are in both placements, as they are in each.
+fn lasting_teams<'a>(old: &'a Placement, new: &'a Placement) -> impl Iterator<Item = (Team<'a>, Team<'a>)> {
+    let new = teams(new);
+    teams(old).into_iter().filter_map(move |(name, old)| Some((old, *new.get(name)?)))
+}
+
+fn teams(placement: &Placement) -> BTreeMap<&str, Team<'_>> {
+    match &placement.teams[..] {
+        [] => [("default", (placement.epoch, &placement.owners[..]))].into(),
+        teams => teams.iter().map(|team| (&*team.name, (team.epoch, &team.owners[..]))).collect(),
     }
 }
 

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use freshet_check::{Promise::*, *};
-use freshet_client::{Ack, Column, Delta, Message, Placement, Rebalance, Row, Rows, Snapshot, Status, WorkerStatus};
+use freshet_client::{
+    Ack, Column, Delta, Message, Placement, Rebalance, Row, Rows, Snapshot, Status, TeamPlacement, WorkerStatus,
+};
 use rand::{SeedableRng, rngs::StdRng};
 
 const EPOCHS: u64 = 20;
@@ -89,7 +91,7 @@ fn look(epoch: u64, names: &[&str], joiner: Option<&str>) -> Look {
     let (workers, rebalances) = (names.iter().map(worker).collect(), joiner.map(join).into_iter().collect());
     let owners = names.iter().cycle().take(4096).map(|name| name.to_string()).collect();
     let status = Status { state: "healthy".into(), workers, rebalances, ..Default::default() };
-    Look { at_ms: 0, status, placement: Some(Placement { epoch, owners }) }
+    Look { at_ms: 0, status, placement: Some(Placement { epoch, owners, teams: Vec::new() }) }
 }
 
 fn broken(doctor: impl FnOnce(&mut History)) -> Vec<Promise> {
@@ -166,4 +168,41 @@ fn stale_reads_are_caught() {
 fn unfair_placements_are_caught() {
     assert_eq!(broken(|it| it.looks[1].status.workers[0].vnodes += 2), [Balanced]);
     assert_eq!(broken(|it| it.looks[1].placement.as_mut().unwrap().owners[0] = "w3".into()), [Balanced]);
+}
+
+#[test]
+fn a_crash_at_the_epoch_of_the_last_placement_is_not_put_down_to_the_next_leave() {
+    let broken_with_crash_of = |worker: &str| {
+        let mut last = look(9, &["w1", "w2"], None);
+        for (epoch, cause, worker) in [(5, "crash", worker), (9, "leave", "w3")] {
+            let (cause, worker) = (cause.into(), worker.into());
+            last.status.rebalances.push(Rebalance { epoch, cause, worker, ..Default::default() });
+        }
+        broken(|it| it.looks = vec![look(5, &["w1", "w2", "w3", "w4"], None), last])
+    };
+    assert_eq!(broken_with_crash_of("w4"), []);
+    // This crash led to the first placement, so it does not explain where the vnodes of w4 went.
+    assert_eq!(broken_with_crash_of("w5"), [Balanced]);
+}
+
+#[test]
+fn unfair_placements_of_teams_are_caught() {
+    // Beside the team that w2 joins there are others, each with its name, its owner and its number of vnodes.
+    let broken_with = |before: &[(&str, &str, usize)], after: &[(&str, &str, usize)]| {
+        broken(|it| {
+            for (look, others) in it.looks.iter_mut().zip([before, after]) {
+                let Placement { epoch, owners, teams } = look.placement.as_mut().unwrap();
+                teams.push(TeamPlacement { name: "default".into(), epoch: *epoch, owners: owners.clone() });
+                for &(name, owner, vnodes) in others {
+                    teams.push(TeamPlacement { name: name.into(), epoch: 1, owners: vec![owner.into(); vnodes] });
+                }
+                *owners = teams.iter().flat_map(|team| team.owners.clone()).collect();
+            }
+        })
+    };
+    let other = ("default/1", "w8", 4096);
+    assert_eq!(broken_with(&[other], &[other, ("default/2", "w9", 4096)]), []);
+    assert_eq!(broken_with(&[other], &[("default/1", "w7", 4096), ("default/2", "w9", 4096)]), [Balanced]);
+    assert_eq!(broken_with(&[other], &[other, ("default/2", "w9", 8192)]), [Balanced]);
+    assert_eq!(broken(|it| it.looks[1].placement.as_mut().unwrap().owners.extend_from_within(..)), [Balanced]);
 }
