@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::Leader;
 use super::workers::Crew;
-use crate::steer::{Deal, Dealer, Demand, Hand, Known, RECONNECT_GRACE};
+use crate::steer::{Deal, Dealer, Demand, Hand, Known, RECONNECT_GRACE, Sharers};
 
 /// It is well below the time for which a team waits before it acts on a change of its workers.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
@@ -121,6 +121,18 @@ impl Leader {
                 .cloned()
                 .collect(),
             still_serving: names().filter(has_other_seat).cloned().collect(),
+            sharers: if dealer.is_shared { self.sharers_of(crew) } else { Sharers::default() },
+        }
+    }
+
+    fn sharers_of(&self, crew: &Crew) -> Sharers {
+        let others = || self.crews_of(crew.id.team.pool()).filter(|other| other.id != crew.id);
+        let members = others().flat_map(|other| &self.ledger.replica(&other.id).members.workers);
+        let budgets: BTreeMap<_, _> =
+            members.filter(|it| !self.is_member(&it.name, crew)).map(|it| (&it.name, it.memory_budget)).collect();
+        Sharers {
+            essential_bytes: others().map(|other| other.steering.essential_bytes()).sum(),
+            memory_budget: budgets.into_values().fold(0, u64::saturating_add),
         }
     }
 

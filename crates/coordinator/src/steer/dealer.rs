@@ -50,7 +50,7 @@ pub struct Dealer {
     /// The workers that have come to their home from another team.
     pub transferred: BTreeSet<Name>,
     /// The pool has under two workers a team, so all of them serve every team.
-    is_shared: bool,
+    pub is_shared: bool,
     uneven_since: Option<Instant>,
     /// How many deals for load there have been in a row, and when the last was.
     deals: Option<(u32, Instant)>,

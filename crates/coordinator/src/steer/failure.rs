@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::storeless::{STORE_WAIT_MAX, StoreWaits, Wait};
 use super::target::machines;
 use super::warden::{Stall, Stops, Warden};
-use super::{Known, Roster};
+use super::{Known, Roster, Sharers};
 use crate::log::{Checkpoint, Members, ReplicaLedger};
 
 /// A new leader gives the members this long to find it, or the failure timeout if that is longer.
@@ -107,6 +107,8 @@ pub struct Doctor {
     second_opinion: Option<Instant>,
     /// The memory that the team's state takes at the least, as last reported by a generation that had loaded all of it.
     pub essential_bytes: u64,
+    /// As of the last examination.
+    sharers: Sharers,
     /// Why no generation can begin although there are workers.
     pub shortage: Option<String>,
     pub delayed_leave: Option<DelayedLeave>,
@@ -124,6 +126,7 @@ impl Doctor {
             delayed_join: None,
             second_opinion: None,
             essential_bytes: checkpoint.essential_bytes,
+            sharers: Sharers::default(),
             shortage: None,
             delayed_leave: None,
         }
@@ -140,6 +143,7 @@ impl Doctor {
 
     pub fn examine(&mut self, now: Instant, roster: &mut Roster, ledger: &ReplicaLedger, stall: Stall) -> Diagnosis {
         let members = &**ledger.members;
+        self.sharers = roster.deal.sharers;
         if self.case.generation != members.generation {
             self.case = Case { generation: members.generation, ..Case::default() };
         }
@@ -232,9 +236,9 @@ impl Doctor {
             }
             // A worker whose disk has hung is not about to come back, as one that has crashed may be.
             let is_overdue = !hung.is_empty() || now - since > SHORTAGE_PATIENCE;
-            let suffices = self.fits(&workers, members) || is_overdue && has_half(&workers, members);
+            let suffices = self.fits(&workers, members) || is_overdue && self.has_half(&workers, members);
             self.shortage = (!workers.is_empty() && !suffices).then(|| {
-                let (needed, left) = (self.essential_bytes >> 20, budget(&workers) >> 20);
+                let (needed, left) = (self.needed_bytes() >> 20, budget(&workers) >> 20);
                 format!(
                     "the state needs {needed} MiB of memory, and the workers that are left have {left} MiB; add workers"
                 )
@@ -289,8 +293,8 @@ impl Doctor {
         };
         let leavers: Vec<Identity> = members.workers.iter().filter(is_leaving).cloned().collect();
         let is_patient = self.delayed_leave.as_ref().is_none_or(|leave| now - leave.since < LEAVE_PATIENCE);
-        let is_roomy = budget(wanted) >= budget(&members.workers)
-            || self.essential_bytes as f64 <= budget(wanted) as f64 * LEAVE_SHARE_MAX;
+        let is_roomy = budget(wanted) >= self.present_budget(members)
+            || self.needed_bytes() as f64 <= budget(wanted) as f64 * LEAVE_SHARE_MAX;
         if leavers.is_empty() || wanted.is_empty() || is_roomy || !is_patient && self.fits(wanted, members) {
             self.delayed_leave = None;
             return;
@@ -338,14 +342,29 @@ impl Doctor {
             return hung;
         }
         let others: Vec<Identity> = takers(now, roster, members).collect();
-        let can_take_over = !others.is_empty() && (self.fits(&others, members) || has_half(&others, members));
+        let can_take_over = !others.is_empty() && (self.fits(&others, members) || self.has_half(&others, members));
         if can_take_over { hung } else { Vec::new() }
     }
 
     /// Whether these workers can take the state over from the members.
     fn fits(&self, workers: &[Identity], members: &Members) -> bool {
-        budget(workers) >= budget(&members.workers)
-            || self.essential_bytes as f64 <= budget(workers) as f64 * OVERCOMMIT_MAX
+        budget(workers) >= self.present_budget(members)
+            || self.needed_bytes() as f64 <= budget(workers) as f64 * OVERCOMMIT_MAX
+    }
+
+    /// Whether these workers have half of the members' memory. See [`SHORTAGE_PATIENCE`].
+    fn has_half(&self, workers: &[Identity], members: &Members) -> bool {
+        budget(workers) >= self.present_budget(members) / 2
+    }
+
+    /// The memory that the team's workers need at the least, for all the teams that they serve.
+    fn needed_bytes(&self) -> u64 {
+        self.essential_bytes + self.sharers.essential_bytes
+    }
+
+    /// The memory of the workers that last held all that.
+    fn present_budget(&self, members: &Members) -> u64 {
+        budget(&members.workers).saturating_add(self.sharers.memory_budget)
     }
 
     /// Whom to put out, given that every member is alive. `None` to wait.
@@ -424,11 +443,6 @@ fn takers<'a>(now: Instant, roster: &'a Roster, members: &'a Members) -> impl It
     };
     let working = roster.iter().filter(move |known| roster.is_alive(now, known) && !known.has_hung_disk());
     working.filter(is_staying).map(|known| known.identity.clone())
-}
-
-/// Whether these workers have half of the members' memory. See [`SHORTAGE_PATIENCE`].
-fn has_half(workers: &[Identity], members: &Members) -> bool {
-    budget(workers) >= budget(&members.workers) / 2
 }
 
 fn budget(workers: &[Identity]) -> u64 {

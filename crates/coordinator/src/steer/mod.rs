@@ -36,7 +36,7 @@ pub use assign::assignment;
 pub use dealer::{Dealer, Demand, Hand};
 pub use failure::RECONNECT_GRACE;
 pub use parts::RunOrders;
-pub use roster::{Deal, Known, Roster};
+pub use roster::{Deal, Known, Roster, Sharers};
 pub use target::Target;
 
 use crate::Config;
@@ -161,6 +161,11 @@ impl Steering {
 
     pub fn is_handing_over(&self) -> bool {
         self.moving.as_ref().is_some_and(|moving| moving.last_epoch.is_some())
+    }
+
+    /// The memory that the team's state takes at the least.
+    pub fn essential_bytes(&self) -> u64 {
+        self.doctor.essential_bytes
     }
 
     /// Why the workers that are left are not given the state, if they are not.

@@ -123,6 +123,16 @@ pub struct Deal {
     pub transferred: BTreeSet<Name>,
     /// For a first team: the workers whose processes must not exit yet, since they serve other teams.
     pub still_serving: BTreeSet<Name>,
+    pub sharers: Sharers,
+}
+
+/// The other teams that need the memory of a team's workers. It has some only while every worker serves all teams of the pool.
+#[derive(Clone, Copy, Default)]
+pub struct Sharers {
+    /// The memory that their state takes at the least.
+    pub essential_bytes: u64,
+    /// The memory of those of their members that are no members of this team.
+    pub memory_budget: u64,
 }
 
 pub struct Roster {

@@ -120,6 +120,21 @@ fn crash_of_full_worker_stops_results_only_for_a_while_unless_most_are_lost() {
 }
 
 #[test]
+fn survivors_that_serve_all_teams_need_the_memory_for_all() {
+    // This team's state alone fits in its one survivor. The other teams had eight more workers.
+    for (others_bytes, restart) in [(MEMORY / 2, Some((1, 0))), (2 * MEMORY, None)] {
+        let mut bench = Bench::new(2);
+        bench.vitals.iter_mut().for_each(|vitals| vitals.essential_bytes = MEMORY / 4);
+        bench.run(5);
+        bench.roster.deal.sharers = Sharers { essential_bytes: others_bytes, memory_budget: 8 * MEMORY };
+        bench.roster.closed(&Peer::Accepted(1));
+        assert_eq!(bench.run(60), restart);
+        let names_the_sum = bench.doctor.shortage.is_some_and(|problem| problem.contains("needs 640 MiB"));
+        assert_eq!(names_the_sum, restart.is_none());
+    }
+}
+
+#[test]
 fn takeover_stops_table_only_after_a_trial() {
     // Five epochs are sealed for two workers. Gives the number of stopped tables, and the trial, if one of them does not fit.
     let outcome = |change: fn(&mut Bench), failed: u64| {
