@@ -449,9 +449,14 @@ impl Steering {
                 && (save.compact && self.dispatched > save.step.epoch
                     || ledger.work(self.dispatched).catalog.since > save.step.epoch)
         };
-        if self.saving.map_or(due || paused.is_some(), is_superseded) && self.dispatched > ledger.checkpoint.epoch {
+        // Members that are behind and keep pausing never get to the newest epoch. The log, sinks, splits and loans need a
+        // checkpoint of a whole epoch, so they save the one that they last paused in.
+        let is_free = self.saving.is_none() && !self.is_handing_over();
+        let partial = Some(ledger.newest_checkpoint()).filter(|it| is_free && it.epoch > ledger.checkpoint.epoch);
+        let early = paused.or(partial.map(|partial| partial.step().epoch.into()));
+        if self.saving.map_or(due || early.is_some(), is_superseded) && self.dispatched > ledger.checkpoint.epoch {
             let save = SaveOrder {
-                step: paused.unwrap_or(self.dispatched.max(ledger.newest_checkpoint().step().epoch).into()),
+                step: early.unwrap_or(self.dispatched.max(ledger.newest_checkpoint().step().epoch).into()),
                 compact: self.moving.as_ref().is_none_or(|it| it.preloaded.is_none()) && self.saving.is_none(),
                 is_moving: self.moving.as_ref().is_some_and(|it| self.preloads.are_hosted(it.round, &self.roster)),
                 spread: match paused.is_some() || self.is_handing_over() || admission.needs_checkpoint() {
@@ -531,12 +536,13 @@ impl Steering {
 mod tests {
     use freshet_protocol::control::Progress;
     use freshet_protocol::gateway::Sealed;
+    use freshet_protocol::step::Step;
     use freshet_protocol::team::Replica;
     use freshet_protocol::work::{BuildStep, Work};
     use freshet_protocol::{DEFAULT_POOL, Peer, Rank, VNODES};
 
     use super::*;
-    use crate::log::{Ledger, Members};
+    use crate::log::{Checkpoint, Ledger, Members};
 
     #[test]
     fn lagging_team_takes_no_workers() {
@@ -549,6 +555,17 @@ mod tests {
                 Steering { dispatched: Epoch(100), ..Steering::new(&config, Instant::now(), Term(1), &ledger) };
             assert_eq!(steering.catch_up_epoch(&ledger, false), Epoch(caught_up));
         }
+    }
+
+    #[test]
+    fn a_lagging_team_that_keeps_pausing_saves_whole_epochs_too() {
+        let (mut ledger, now) = (Ledger::default(), Instant::now());
+        let within = Some(Step::first_of(Epoch(8)));
+        ledger.default_mut().partial = Some(Arc::new(Checkpoint { epoch: Epoch(7), within, ..Checkpoint::default() }));
+        let (config, ledger) = (Config::new("c".into(), "c".into()), ledger.default_replica());
+        let mut steering = Steering { dispatched: Epoch(64), ..Steering::new(&config, now, Term(1), &ledger) };
+        steering.order_save(now, &ledger, &Admission::new(now, Epoch(7), 0));
+        assert_eq!(steering.saving.map(|save| save.step), Some(Epoch(8).into()));
     }
 
     /// The member finishes no epoch meanwhile, as if each took minutes.
