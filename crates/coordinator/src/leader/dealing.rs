@@ -49,8 +49,10 @@ impl Leader {
         dealers.retain(|first, _| self.crews.contains_key(first));
         for (first, dealer) in &mut dealers {
             let teams: Vec<Demand> = self.crews_of(first.team.pool()).filter_map(|crew| self.demand(crew)).collect();
-            dealer.review(now, &teams, &self.hands(now, first, dealer), now - self.leading_since > RECONNECT_GRACE);
-            let deals = self.crews_of(first.team.pool()).map(|crew| (crew.id.clone(), self.deal_of(crew, dealer)));
+            let hands = self.hands(now, first, dealer);
+            dealer.review(now, &teams, &hands, now - self.leading_since > RECONNECT_GRACE);
+            let deals =
+                self.crews_of(first.team.pool()).map(|crew| (crew.id.clone(), self.deal_of(crew, dealer, &hands)));
             let mut held = BTreeMap::<Name, u64>::new();
             for seat in self
                 .crews_of(first.team.pool())
@@ -100,7 +102,7 @@ impl Leader {
         workers.into_iter().map(hand).collect()
     }
 
-    fn deal_of(&self, crew: &Crew, dealer: &Dealer) -> Deal {
+    fn deal_of(&self, crew: &Crew, dealer: &Dealer, hands: &[Hand]) -> Deal {
         let (pool, is_first) = (crew.id.team.pool(), crew.id.team.is_first());
         let names = || self.crews[&Replica::first(pool)].steering.roster.iter().map(|known| &known.identity.name);
         // The first team computes a starting team's views too, so it keeps the workers for them.
@@ -121,6 +123,7 @@ impl Leader {
                 .cloned()
                 .collect(),
             still_serving: names().filter(has_other_seat).cloned().collect(),
+            has_stayer: hands.iter().any(|hand| hand.is_fit && dealer.deals(&hand.name, &crew.id)),
             sharers: if dealer.is_shared { self.sharers_of(crew) } else { Sharers::default() },
         }
     }

@@ -356,7 +356,7 @@ impl Steering {
     /// `may_pause` says whether a move that could wait is welcome now, and `lags` whether the team is [`FAR_BEHIND`].
     fn consider_move(&mut self, now: Instant, ledger: &ReplicaLedger, may_pause: bool, lags: bool) {
         let mut wanted = self.doctor.wanted(now, &self.roster, ledger.members);
-        self.roster.dismiss(ledger.members, wanted.is_empty());
+        self.roster.dismiss(ledger.members, wanted.is_empty() && !self.roster.deal.has_stayer);
         self.doctor.delay_joiners(now, &mut wanted, &mut self.roster, ledger.members);
         self.doctor.retain_leavers(now, &mut wanted, &mut self.roster, ledger.members);
         let is_well_routed = ledger.members.routing == self.traffic.routing(&target::machines(&wanted));

@@ -123,6 +123,8 @@ pub struct Deal {
     pub transferred: BTreeSet<Name>,
     /// For a first team: the workers whose processes must not exit yet, since they serve other teams.
     pub still_serving: BTreeSet<Name>,
+    /// Some worker that means to stay is dealt to the team, although it may have yet to call.
+    pub has_stayer: bool,
     pub sharers: Sharers,
 }
 

@@ -135,6 +135,19 @@ fn survivors_that_serve_all_teams_need_the_memory_for_all() {
 }
 
 #[test]
+fn a_team_whose_members_all_leave_waits_for_the_workers_that_it_is_dealt() {
+    for (has_stayer, exits) in [(true, 0), (false, 2)] {
+        let Bench { now, mut roster, ledger, .. } = Bench::new(2);
+        roster.iter_mut().for_each(|known| known.progress.draining = true);
+        roster.deal.has_stayer = has_stayer;
+        let (config, ledger) = (Config::new("c".into(), "c".into()), ledger.default_replica());
+        let mut steering = Steering { roster, ..Steering::new(&config, now, Term(1), &ledger) };
+        steering.consider_move(now, &ledger, true, false);
+        assert_eq!(steering.roster.outbox.iter().filter(|(_, order)| *order == Order::Exit).count(), exits);
+    }
+}
+
+#[test]
 fn takeover_stops_table_only_after_a_trial() {
     // Five epochs are sealed for two workers. Gives the number of stopped tables, and the trial, if one of them does not fit.
     let outcome = |change: fn(&mut Bench), failed: u64| {
