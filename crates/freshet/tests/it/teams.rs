@@ -52,6 +52,12 @@ async fn teams_split_and_merge_under_a_screen_and_lose_no_expired_row() {
     }
     let (rest, of_t, of_u) = ("the views that have no other team", "the views over \"t\"", "the views over \"u\"");
     it.has_teams(&[(rest, 1), (of_t, 1), (of_u, 1)]).await;
+    // The first team is healthy for a moment between giving its views away and shedding their workers.
+    until("one team for each worker", async || {
+        let status = it.client.status().await.unwrap();
+        status.state == "healthy" && status.workers.iter().all(|worker| worker.teams.len() == 1)
+    })
+    .await;
     let placement = it.placement().await;
     let teams = placement["teams"].as_array().unwrap().iter();
     let crews = teams.map(|team| BTreeSet::from_iter(team["owners"].as_array().unwrap().iter().map(Value::as_str)));
