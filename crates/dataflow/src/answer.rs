@@ -197,34 +197,24 @@ fn scan_page(
     let page_bytes = PAGE_BYTES / lanes.len();
     let next = lanes.iter_mut().filter_map(|lane| page_end(lane, source, epoch, from, page_bytes)).min();
     for lane in lanes {
-        let node = node_of(&lane.catalog, source);
-        scan(&mut lane.state, node, source, epoch, from..next.unwrap_or(Vnode::SHARED), &mut take);
+        let (node, vnodes) = (node_of(&lane.catalog, source), from..next.unwrap_or(Vnode::SHARED));
+        let mut terms = Changes::default();
+        if let Some(unjournaled) = Unjournaled::after(lane, node, epoch) {
+            unjournaled.take_back(vnodes.clone(), &mut terms);
+        }
+        if terms.is_empty() {
+            scan(&mut lane.state, node, source, epoch, vnodes, &mut take);
+        } else {
+            scan(&mut lane.state, node, source, epoch, vnodes, |row, count| terms.push(row, count));
+            terms.consolidate().iter().for_each(|(row, count)| take(row, count));
+        }
     }
     next
 }
 
-/// Visits the rows that some vnodes had at an epoch. `node` has the relation's state, or a copy of it.
+/// Visits the rows that some vnodes had at an epoch. `node` has the relation's state, or a copy of it. It goes no further
+/// back than the journals do, so what is [`Unjournaled`] is left for the caller to take back.
 pub fn scan(
-    state: &mut State,
-    node: NodeId,
-    source: Source,
-    epoch: Epoch,
-    vnodes: Range<Vnode>,
-    mut take: impl FnMut(&[u8], i64),
-) {
-    let mut terms = Changes::default();
-    if let Some(unjournaled) = Unjournaled::after(state, node, epoch) {
-        (vnodes.start.0..vnodes.end.0).for_each(|vnode| unjournaled.take_back(Vnode(vnode), &mut terms));
-    }
-    if terms.is_empty() {
-        return scan_by_journal(state, node, source, epoch, vnodes, take);
-    }
-    scan_by_journal(state, node, source, epoch, vnodes, |row, count| terms.push(row, count));
-    terms.consolidate().iter().for_each(|(row, count)| take(row, count));
-}
-
-/// As [`scan`], but it goes no further back than the journals do.
-fn scan_by_journal(
     state: &mut State,
     node: NodeId,
     source: Source,
@@ -245,8 +235,8 @@ fn scan_by_journal(
 /// A vnode counts with its present rows and with all that have left it since the epoch. It had no more than those then.
 fn page_end(lane: &mut Lane, source: Source, epoch: Epoch, from: Vnode, page_bytes: usize) -> Option<Vnode> {
     let (node, mut removed) = (node_of(&lane.catalog, source), HashMap::<Vnode, usize>::default());
-    if let Some(unjournaled) = Unjournaled::after(&mut lane.state, node, epoch) {
-        removed.extend(unjournaled.sizes().map(|(vnode, bytes)| (vnode, bytes as usize)));
+    if let Some(unjournaled) = Unjournaled::after(lane, node, epoch) {
+        removed.extend(unjournaled.sizes(from..Vnode::SHARED));
     }
     let tables = lane.state.tables(node, Epoch(0));
     let (rows, by_key) = (tables.map(0), tables.index(0));

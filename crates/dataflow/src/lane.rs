@@ -28,7 +28,7 @@ use crate::history::History;
 use crate::ledger;
 use crate::run::{Flight, Room, Run};
 use crate::source::Reading;
-use crate::unfinished::changes;
+use crate::unfinished::changes::{self, CopySizes};
 use crate::unfinished::queue::Queue;
 
 /// Open epochs may always hold this fraction of the memory budget. When state alone fills the rest, no epoch is to
@@ -43,6 +43,7 @@ const NO_HISTORY: [u8; 4] = [0; 4];
 pub struct Lane {
     pub state: State,
     pub history: History,
+    pub copy_sizes: CopySizes,
     pub catalog: Arc<TeamCatalog>,
     /// The names under which the changes of the catalog's views and tables can be asked for.
     pub views: ViewSet,
@@ -109,6 +110,7 @@ impl Lane {
             limits.note_delayed(*newest, stopped);
         }
         self.flights.clear();
+        self.copy_sizes = CopySizes::default();
         self.stirred = true;
         (self.previous, self.compiled) = (None, None);
         self.stopped = self.catalog.stopped_views(&layout.stopped, &layout.stopped_tables);
@@ -308,7 +310,7 @@ impl Lane {
         if !flight.is_undivided() {
             self.history.take_back(epoch);
             for vertex in BTreeSet::from_iter(flight.changed.drain(..)) {
-                changes::copy_step(&mut self.state, &self.circuit.vertices[vertex], flight.step);
+                changes::copy_step(&mut self.state, &mut self.copy_sizes, &self.circuit.vertices[vertex], flight.step);
             }
             if flight.is_ending() {
                 changes::publish(&mut self.state, &self.circuit, epoch, &mut self.history);
@@ -393,6 +395,9 @@ impl Lane {
         let (state, history) = split_sections(vnode, sections)?;
         self.stirred = true;
         let is_owned = self.owned.get(vnode.index()) == Some(&true);
+        if is_owned {
+            self.copy_sizes = CopySizes::default();
+        }
         let is_wanted = |node| !is_owned || self.needed.includes(node);
         self.state.load_only(vnode, fresh, &state, is_wanted).map_err(|error| malformed(&error))?;
         self.history.load(vnode, fresh, &history).map_err(|error| malformed(&error))
@@ -400,6 +405,9 @@ impl Lane {
 
     pub fn forget(&mut self, before: Step) {
         self.state.forget(before);
+        if self.state.oldest().is_end() {
+            self.copy_sizes = CopySizes::default();
+        }
         self.history.forget(before.whole_epoch());
         self.stirred = true;
     }

@@ -56,7 +56,7 @@ pub fn answer(lanes: &mut [Lane], source: Source, epoch: Epoch, lookups: &[Bytes
 
     let (mut answers, count) = (Vec::new(), lanes.len());
     for (lane, wanted) in lanes.iter_mut().zip(&by_lane).filter(|(_, wanted)| !wanted.is_empty()) {
-        let older = Unjournaled::after(&mut lane.state, node, epoch).map(|older| take_back(&older, &layout, wanted));
+        let older = Unjournaled::after(lane, node, epoch).map(|older| take_back(&older, &layout, wanted));
         let (tables, older) = (lane.state.tables(node, epoch), older.unwrap_or_default());
         answers.extend(match source {
             Source::Table(_) => Store::Table(&tables.map(0)).answer(&layout, epoch, wanted, &older, count),
@@ -72,7 +72,7 @@ fn take_back(changes: &Unjournaled, layout: &IndexLayout, wanted: &[Wanted]) -> 
     let mut by_key: BTreeMap<_, _> = keys.clone().map(|key| (key.clone(), Changes::default())).collect();
     for vnode in keys.map(|key| layout.partitioner.vnode(key)).collect::<BTreeSet<_>>() {
         let (mut of_vnode, mut key) = (Changes::default(), Vec::new());
-        changes.take_back(vnode, &mut of_vnode);
+        changes.take_back(vnode..Vnode(vnode.0 + 1), &mut of_vnode);
         for (entry, count) in of_vnode.iter() {
             key.clear();
             layout.rows.write_key(layout.row(entry), &layout.key, &mut key);

@@ -1,6 +1,8 @@
 //! An epoch gives the same answers in many steps as in one, and nobody sees the state between two of them.
 
 use freshet_dataflow::local::Local;
+use freshet_protocol::Vnode;
+use freshet_protocol::results::{OnError, Question, Reply, Source};
 use freshet_protocol::work::Operation;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -60,4 +62,24 @@ fn every_operator_gives_the_same_rows_in_tiny_steps_through_faults() {
         }
         assert!(checkpoints >= 4, "only {checkpoints} epochs had a checkpoint within them");
     }
+}
+
+#[test]
+fn a_small_table_takes_one_page_however_much_the_unfinished_epoch_has_done_to_a_view() {
+    let mut local = Local::new(1, 0);
+    local.define(
+        "CREATE TABLE d (k INT PRIMARY KEY, v INT);
+         CREATE MATERIALIZED VIEW wide AS SELECT lpad(n::text, 50000) FROM d, generate_series(1, v) n",
+    );
+    local.insert("d", &[[0, 1]]);
+    local.settle();
+    let (epoch, mut local) = (local.seal(), local.in_tiny_steps());
+    local.checkpoint();
+    local.insert("d", &[[0, 2000]]);
+    local.seal();
+    assert!(local.checkpoint_after_steps(60));
+    let (source, on_error) = (Source::Table(local.table("d")), OnError::Refuse);
+    let question = Question::Contents { source, epoch, from: Vnode(0), on_error, bytes_max: u64::MAX, sieve: None };
+    let reply = local.engines().next().unwrap().answer(&question);
+    assert!(matches!(&reply, Reply::Contents { rows, next: None, .. } if !rows.is_empty()), "{reply:?}");
 }
