@@ -4,14 +4,15 @@ use std::cmp::Ordering;
 use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
-use freshet_protocol::Vnode;
 use freshet_protocol::step::Fuel;
+use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, varint};
 use freshet_state::{Key, compare};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
 use crate::layout::Layout;
+use crate::sorting::{DIRECT_BYTES_MAX, Item, sort_in_runs};
 use crate::{Emit, Outbox, OverBudget, Record, counts};
 
 #[derive(Clone, Copy, Debug)]
@@ -94,6 +95,19 @@ impl<'a> Change<'a> {
         self.key.cmp(&other.key).then_with(|| compare(self.row, other.row))
     }
 
+    /// If one vnode has very many changes, it sorts them as [`Change::by_key`] does, and has them point into `copies`.
+    /// Neither that sort nor the work on them then jumps about in more than fits in memory.
+    pub fn sorted_if_large(mut changes: Vec<Self>, copies: &'a mut Vec<u8>) -> Vec<Self> {
+        if changes.iter().map(Self::size).sum::<usize>() > DIRECT_BYTES_MAX {
+            let mut sizes = vec![0; VNODES + 1];
+            changes.iter().for_each(|change| sizes[change.key.vnode().index()] += change.size());
+            if sizes.iter().any(|size| *size > DIRECT_BYTES_MAX) {
+                sort_in_runs(&mut changes, copies, Self::order);
+            }
+        }
+        changes
+    }
+
     /// Cuts changes into those of each key, in the order of their rows and netted.
     pub fn by_key(changes: &mut Vec<Self>) -> Vec<&[Self]> {
         changes.sort_unstable_by(Self::order);
@@ -106,6 +120,16 @@ impl<'a> Change<'a> {
         });
         changes.retain(|change| change.count != 0);
         changes.chunk_by(|a, b| a.key == b.key).collect()
+    }
+}
+
+impl<'a> Item<'a, 2> for Change<'a> {
+    fn parts(&self) -> [&'a [u8]; 2] {
+        [self.key.bytes(), self.row]
+    }
+
+    fn moved(&self, [key, row]: [&'a [u8]; 2]) -> Self {
+        Self { key: Key::new(self.key.vnode(), key), row, count: self.count }
     }
 }
 

@@ -16,6 +16,7 @@ mod records;
 mod select;
 mod series;
 mod simple;
+mod sorting;
 mod star;
 mod top;
 mod unnest;

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use freshet_limits::{before_allocating, interruption_point, note_stored_rows};
 use freshet_plan::{AggregateFunction, TotalsCall, Value};
 use freshet_rows::{Changes, Codec, Field, varint};
-use freshet_state::{Key, Rows, Tables};
+use freshet_state::{Key, Rows, Tables, compare};
 
 use super::group::{Stored, Written, take_bytes};
 use super::quantile::{Bookmark, nth, percentile};
-use crate::heap::{Head, Heaps};
+use crate::heap::{Entry, Head, Heaps};
+use crate::sorting::{DIRECT_BYTES_MAX, Item, sort_in_runs};
 
 const VALUES: u8 = 0;
 const PAGES: u8 = 1;
@@ -90,8 +91,8 @@ impl<'a> Bags<'a> {
             }
             AggregateFunction::Percentile { fraction, continuous, .. } => {
                 let (mut table, mut bookmark) = (self.tables.index(VALUES), Bookmark::read(note));
-                for (value, count) in changes.inspect(|_| interruption_point()) {
-                    table.add(key, value, count);
+                for (value, count) in in_filing_order(changes, &mut Vec::new()) {
+                    table.append(key, value, count);
                     bookmark.note(value, count);
                 }
                 let (len, at) = (bookmark.len, |position| bookmark.seek(table.rows(key), position));
@@ -101,8 +102,8 @@ impl<'a> Bags<'a> {
             }
             _ => {
                 let mut table = self.tables.index(VALUES);
-                for (value, count) in changes.inspect(|_| interruption_point()) {
-                    table.add(key, value, count);
+                for (value, count) in in_filing_order(changes, &mut Vec::new()) {
+                    table.append(key, value, count);
                 }
                 result_of(call, fields, table.rows(key))
             }
@@ -110,6 +111,18 @@ impl<'a> Bags<'a> {
         varint::put_bytes(&mut new.hidden, &self.note);
         varint::put_bytes(&mut new.shown, &Codec::new([result_field(call)]).encode_values(&[result]));
     }
+}
+
+/// Very many values are filed in their order, since they would otherwise jump about in a tree that may not fit in memory.
+fn in_filing_order<'a, 'b: 'a>(
+    changes: impl Iterator<Item = Entry<'b>>,
+    copies: &'a mut Vec<u8>,
+) -> impl Iterator<Item = Entry<'a>> {
+    let mut changes: Vec<Entry<'a>> = changes.collect::<Vec<Entry<'b>>>();
+    if changes.iter().map(Entry::size).sum::<usize>() > DIRECT_BYTES_MAX {
+        sort_in_runs(&mut changes, copies, |a, b| compare(a.0, b.0));
+    }
+    changes.into_iter().inspect(|_| interruption_point())
 }
 
 /// What a record changes in a heap, if that is one value and no page.

@@ -144,8 +144,8 @@ impl Window {
             self.remark(stale, &summaries[1], &rows[1].0)
         });
         let applied = changes.split_off(..stretch.changes).expect("it has taken no more than there are");
-        remarks.unwrap_or_default().iter().for_each(|(mark, count)| _ = marks.add(key, mark, count));
-        applied.iter().for_each(|change| _ = index.add(key, change.row, change.count));
+        remarks.unwrap_or_default().iter().for_each(|(mark, count)| marks.append(key, mark, count));
+        applied.iter().for_each(|change| index.append(key, change.row, change.count));
         Ok(())
     }
 
@@ -196,8 +196,8 @@ impl Window {
         let first = needed.entries.first().map_or(last, |entry| entry.row.bytes);
         let old_rows: Changes = rows.range(Unbounded, Excluded(first)).collect();
         let old_marks: Changes = marks.rows(key).range(Unbounded, Excluded(needed.mark.unwrap_or_default())).collect();
-        old_rows.iter().for_each(|(row, count)| _ = index.add(key, row, -count));
-        old_marks.iter().for_each(|(mark, count)| _ = marks.add(key, mark, -count));
+        old_rows.iter().for_each(|(row, count)| index.append(key, row, -count));
+        old_marks.iter().for_each(|(mark, count)| marks.append(key, mark, -count));
     }
 
     fn emit(&self, output: &mut Output, out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -270,7 +270,8 @@ impl Operator for Window {
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let mut indexes = [0, 1].map(|slot| context.tables.index(slot));
         let tagged = |tag| records.iter().filter(move |record| Change::tag(record) == tag).map(Change::read);
-        let mut changes = tagged(CHANGE).collect();
+        let mut copies = Vec::new();
+        let mut changes = Change::sorted_if_large(tagged(CHANGE).collect(), &mut copies);
         let mut cursors: BTreeMap<_, _> = tagged(CURSOR).map(|it| (it.key, Partition::read_cursor(it.row))).collect();
         let mut output = Output { rows: Pending::default(), values: vec![Vec::new(); self.calls.len()] };
         let horizon = self.time.as_ref().and_then(|time| watermark_of(time, 0, context.watermarks));
