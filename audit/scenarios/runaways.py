@@ -47,7 +47,8 @@ async def runaway_views(cluster, traffic, rng):
         await expect_rows(traffic, "SELECT n FROM harmless", epoch, [[6]])
 
 
-@scenario(memory="48MiB")
+@scenario("large_batches", memory="48MiB")
+@scenario(memory="48MiB", undivided=True)
 async def poison_batches(cluster, traffic, rng):
     """A batch writes each key a thousand times, which a lone worker has no room for. Its last write survives a stop and a crash."""
     clients = traffic.clients
@@ -60,6 +61,8 @@ async def poison_batches(cluster, traffic, rng):
         code, reply = await clients.call("POST", "/v1/tables/tallies/rows", data=data, **request)
         assert code == 200, reply
         code, answer = await clients.sql("SELECT * FROM tallies", min_epoch=reply["epoch"])
+        if (code != 200) != ("--undivided" in cluster.flags["w"]):
+            traffic.record.breach("stops", f"the table must be stopped exactly if its epoch is undivided, but a read got {code}")
         if code != 200:
             traffic.record.counts["tables stopped"] += 1
             if answer["error"]["code"] != "table_stopped" or await stopped(traffic) != {"tallies"}:
