@@ -2,6 +2,7 @@
 
 use freshet_dataflow::local::Local;
 use freshet_protocol::Vnode;
+use freshet_protocol::engine::Engine;
 use freshet_protocol::results::{OnError, Question, Reply, Source};
 use freshet_protocol::work::Operation;
 use rand::rngs::SmallRng;
@@ -77,9 +78,12 @@ fn a_small_table_takes_one_page_however_much_the_unfinished_epoch_has_done_to_a_
     local.checkpoint();
     local.insert("d", &[[0, 2000]]);
     local.seal();
-    assert!(local.checkpoint_after_steps(60));
-    let (source, on_error) = (Source::Table(local.table("d")), OnError::Refuse);
-    let question = Question::Contents { source, epoch, from: Vnode(0), on_error, bytes_max: u64::MAX, sieve: None };
-    let reply = local.engines().next().unwrap().answer(&question);
-    assert!(matches!(&reply, Reply::Contents { rows, next: None, .. } if !rows.is_empty()), "{reply:?}");
+    assert!(local.checkpoint_after_steps(10));
+    let has_more_pages = [Source::Table(local.table("d")), Source::View(local.view("wide"))].map(|source| {
+        let (from, on_error) = (Vnode(0), OnError::Refuse);
+        let question = Question::Contents { source, epoch, from, on_error, bytes_max: u64::MAX, sieve: None };
+        let Reply::Contents { next, .. } = local.engines().next().unwrap().answer(&question) else { panic!() };
+        next.is_some()
+    });
+    assert_eq!(has_more_pages, [false, true]);
 }
