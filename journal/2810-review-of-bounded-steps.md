@@ -33,11 +33,14 @@ vnode at once: a window and an aggregate's values. Its gain was not measured aga
 
 - `poison_batches`, `idle_pool_stops_producers` and the promise check's `retention` skip their stop and `RESUME` if the table is not
   stopped. They now run undivided too, and `poison_batches` fails if its table goes on.
-- The test of a spoiled swap file timed out on rows that steps divide. Its rows are now one wide batch, which must swap.
 - Two known issues seemed to be gone, but only their cases were. `count(*)` no longer reads the wide column, and a short chain of
   checkpoints keeps all recent changes. With a query that reads the column, and with twice as many changes of noise, both stand again.
 
 `--undivided` keeps the assertions about stopped tables as they were. But those tests no longer show that default settings reach a stop.
+
+Three memory tests passed their limit of 60 s while many clusters shared three cores: the large sort, the self-joined batch and the
+spoiled swap file. We guessed that the last no longer swapped, and gave it other rows. That was wrong, and is undone: its workload
+still swaps, restarts and ends with the right rows, in 13 CPU-seconds.
 
 ## Open
 

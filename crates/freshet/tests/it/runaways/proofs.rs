@@ -226,7 +226,7 @@ async fn large_sort_passes_memory_never() {
     }
 }
 
-/// The view is over a retention, so it could not be built again. Its wide rows are one batch, which must swap since no step divides it.
+/// The view is over a retention, so it could not be built again.
 #[tokio::test]
 async fn a_spoiled_swap_file_changes_no_answer_and_stops_no_view() {
     let mut scene = Scene::with_disk(1, "32MiB", "4GiB", "1h").await;
@@ -248,12 +248,12 @@ async fn a_spoiled_swap_file_changes_no_answer_and_stops_no_view() {
         scene
             .run(
                 "CREATE TABLE t (id INT) WITH (retention = '1 hour');
-                 CREATE MATERIALIZED VIEW padded AS SELECT id, lpad(id::text, 40000) AS body FROM t;
+                 CREATE MATERIALIZED VIEW padded AS SELECT id, lpad(id::text, 600) AS body FROM t;
                  CREATE MATERIALIZED VIEW v AS SELECT count(DISTINCT body), sum(length(body)) FROM padded",
             )
             .await;
-        scene.run("INSERT INTO t SELECT generate_series(1, 4000)").await;
-        assert_eq!(scene.run("SELECT * FROM v").await, json!([[4000, 40_000 * 4000]]));
+        scene.run("INSERT INTO t SELECT generate_series(1, 200000)").await;
+        assert_eq!(scene.run("SELECT * FROM v").await, json!([[200_000, 600 * 200_000]]));
         assert_eq!(scene.stops().await, [""; 0]);
     };
     tokio::select! {
