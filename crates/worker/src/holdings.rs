@@ -13,7 +13,7 @@ use freshet_protocol::index::Chain;
 use freshet_protocol::step::Step;
 use freshet_protocol::{Epoch, Extent, Vnode};
 
-use crate::checkpoint::{Adoption, Part, Sweep, distinct_links};
+use crate::checkpoint::{Adoption, Part, RecentSaves, Sweep, distinct_links};
 
 struct Held {
     chain: Chain,
@@ -37,6 +37,7 @@ pub struct Holdings {
     /// Of our newest part in the log.
     pub changed_bytes: u64,
     pub sweep: Sweep,
+    pub recent_saves: RecentSaves,
     /// What that part refers to in the store.
     pub stored_bytes: u64,
     /// Of that part, until the engine is given it.

@@ -232,11 +232,11 @@ impl Worker {
     fn save(&mut self) -> Option<Task> {
         let links_max = self.config.chain_links_max;
         let member = self.sound_member().filter(|member| member.pipeline.has_reached(member.save_ordered))?;
-        let order = member.save_pending.take()?;
+        let (order, upto) = (member.save_pending.take()?, member.save_ordered);
         let save = Save {
             after: member.committed[0],
-            upto: member.save_ordered,
-            late_rows: member.pipeline.late_rows(member.save_ordered),
+            upto,
+            late_rows: member.pipeline.late_rows(upto),
             chain_links_max: order.compact.then_some(links_max),
             is_moving: order.is_moving,
             other_members: member.assignment.topology.hub_of.len() - 1,
@@ -244,6 +244,7 @@ impl Worker {
             merging_since: member.merging.as_ref().map(|merging| merging.since),
             chains: self.holdings.owned_chains(),
             changed_bytes: self.holdings.changed_bytes,
+            chain_epochs_max: self.holdings.recent_saves.note(Instant::now(), upto.epoch),
             room: self.room(),
             arrangement: self.arrangement.clone(),
             sweep: self.holdings.sweep,

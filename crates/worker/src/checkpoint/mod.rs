@@ -32,6 +32,7 @@ use freshet_store::{Block, Room};
 use crate::node::breathe;
 pub use arrangement::Arrangement;
 use link::{Packer, Section};
+pub use rewrite::RecentSaves;
 pub use runs::Destination;
 pub use sweep::Sweep;
 pub use waste::Waste;
@@ -67,6 +68,8 @@ pub struct Save {
     pub changed_bytes: u64,
     /// `None` if chains are only to be added to.
     pub chain_links_max: Option<usize>,
+    /// As [`RecentSaves::note`] returns it.
+    pub chain_epochs_max: u64,
     /// The merges of sorted runs that have ended, and are in no checkpoint yet.
     pub merged: Vec<RunChange>,
     /// As [`Index::merging_since`].

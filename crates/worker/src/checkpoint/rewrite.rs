@@ -2,9 +2,12 @@
 //!
 //! A chain comes due only when about as much has been added to it as a rewrite costs.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use freshet_protocol::Vnode;
+use freshet_protocol::{Epoch, Vnode};
+use tokio::time::Instant;
 
 use super::Save;
 
@@ -15,8 +18,10 @@ const WASTE_MAX: RangeInclusive<f64> = 1.25..=3.0;
 const SUCCESSOR_BYTES: f64 = 48e6;
 /// And this much more in any case.
 const SLACK_BYTES: f64 = 8.0 * 1024.0;
-/// A chain that began this many epochs ago is rewritten however lean it is, since it keeps whole objects alive.
-const CHAIN_EPOCHS_MAX: f64 = 30_000.0;
+/// A chain that began this long ago is rewritten however lean it is, since it keeps whole objects alive.
+const CHAIN_AGE_MAX: Duration = Duration::from_secs(3000);
+/// But it lasts for at least this many epochs.
+const CHAIN_EPOCHS_MIN: u64 = 30_000;
 /// A checkpoint rewrites at most so many times the changes of the last, so many chains that come due together never
 /// take more of the engine than the input does.
 const BYTES_PER_CHANGED_BYTE: u64 = 2;
@@ -24,6 +29,20 @@ const BYTES_PER_CHANGED_BYTE: u64 = 2;
 const BYTES_MIN: u64 = 2 * 1024 * 1024;
 /// A chain that is so much too long or too old does not wait for others.
 const URGENT: f64 = 1.25;
+
+/// When the recent checkpoints were taken. A chain knows only its first epoch, and these tell how fast epochs pass.
+#[derive(Default)]
+pub struct RecentSaves(VecDeque<(Instant, Epoch)>);
+
+impl RecentSaves {
+    /// Notes a checkpoint, and returns how many epochs pass in [`CHAIN_AGE_MAX`] at the recent rate.
+    pub fn note(&mut self, now: Instant, epoch: Epoch) -> u64 {
+        self.0.retain(|(taken, _)| now - *taken <= CHAIN_AGE_MAX);
+        self.0.push_back((now, epoch));
+        let (since, first) = self.0[0];
+        epoch.0.saturating_sub(first.0).saturating_mul(CHAIN_AGE_MAX.as_secs()) / (now - since).as_secs().max(1)
+    }
+}
 
 /// The most overdue first.
 pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
@@ -36,7 +55,7 @@ pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vn
     {
         let waste = (chain.bytes as f64 - size(vnode) as f64) / (waste_max * size(vnode) as f64 + SLACK_BYTES);
         let length = chain.links.len() as f64 / links_max as f64;
-        let age = (save.upto.epoch.0 - chain.since.0) as f64 / CHAIN_EPOCHS_MAX;
+        let age = (save.upto.epoch.0 - chain.since.0) as f64 / save.chain_epochs_max.max(CHAIN_EPOCHS_MIN) as f64;
         // Limits differ between vnodes, or all would come due in the same checkpoint.
         let urgency = waste.max(length).max(age) / (1.0 - f64::from(vnode.0 % 64) / 256.0);
         if urgency >= 1.0 {
@@ -62,7 +81,7 @@ pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vn
 #[cfg(test)]
 mod tests {
     use freshet_protocol::index::Chain;
-    use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
+    use freshet_protocol::{Extent, Kind, ObjectKey};
 
     use super::*;
 
@@ -80,6 +99,20 @@ mod tests {
             .map(|vnode| (vnode, Chain { since: Epoch(1), bytes, links: vec![link], runs: Vec::new() }))
             .collect();
         Save { after: Epoch(1).into(), upto: Epoch(2).into(), chains, changed_bytes, ..Save::default() }
+    }
+
+    #[test]
+    fn short_epochs_do_not_age_a_chain_faster() {
+        let minutes_until_rewritten = |epochs_a_second: u64| {
+            let (began, mut saves) = (Instant::now(), RecentSaves::default());
+            (0..1000).find(|minute| {
+                let epoch = Epoch(1 + 60 * minute * epochs_a_second);
+                let chain_epochs_max = saves.note(began + Duration::from_secs(60 * minute), epoch);
+                !due(&Save { upto: epoch.into(), chain_epochs_max, ..save_of(1, 2 * MIB, 0) }, 64, |_| 2 * MIB)
+                    .is_empty()
+            })
+        };
+        assert_eq!([2, 10, 500].map(minutes_until_rewritten), [250, 50, 50].map(Some));
     }
 
     #[test]
