@@ -11,6 +11,7 @@
 
 use anyhow::{Context, Result, ensure};
 use freshet_client::{Batch, Client, Format, Producer};
+use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::files::File;
@@ -18,6 +19,8 @@ use super::{Cutter, Flags, parquet};
 
 const TAKEN: u64 = 1;
 const HAS_FAILED: u64 = 2;
+/// So many positions are asked for at once, since each answer takes over half a second.
+const QUESTIONS_MAX: usize = 32;
 
 /// A load that has a name.
 pub struct Named<'a> {
@@ -54,8 +57,11 @@ impl<'a> Named<'a> {
 
         let (mut start, mut position, mut taken_at) = (load.name.clone(), load.position(&load.name).await?, TAKEN);
         if position == HAS_FAILED {
-            for (checkpoint, batches) in load.checkpoints(files).await?.into_iter().zip(0..) {
-                if let found @ 1.. = load.position(&checkpoint).await? {
+            let checkpoints = load.checkpoints(files).await?;
+            let positions: Vec<u64> =
+                stream::iter(&checkpoints).map(|it| load.position(it)).buffered(QUESTIONS_MAX).try_collect().await?;
+            for ((checkpoint, found), batches) in checkpoints.into_iter().zip(positions).zip(0..) {
+                if found > 0 {
                     (start, position, taken_at) = (checkpoint, found, found.next_multiple_of(2));
                     load.batches_to_skip = batches;
                 }
