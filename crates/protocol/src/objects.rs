@@ -44,7 +44,7 @@ pub struct ObjectKey {
 
 impl ObjectKey {
     /// A staged segment is named as if it were born this many epochs from now, so that the collector spares it and the log
-    /// still accepts it. That is two hours of the shortest epochs, which is how long a batch may take to be staged.
+    /// still accepts it. That is two hours while no epoch comes early, which is how long a batch may take to be staged.
     pub const STAGED_EPOCHS: u64 = 72_000;
 }
 

@@ -20,8 +20,8 @@ mod room;
 mod segments;
 mod time;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use freshet_net::{Clock, Network};
@@ -96,6 +96,12 @@ pub struct Uplink {
     last_statement: Arc<AtomicU64>,
     /// See [`Contents`].
     large_page_turn: Arc<tokio::sync::Mutex<()>>,
+    stagings: Weak<()>,
+}
+
+/// While it exists, no epoch comes early. Staged writes last for a number of epochs, which early ones would use up in minutes.
+pub struct Staging {
+    _reference: Option<Arc<()>>,
 }
 
 /// Nothing happens unless the future runs. It ends when the last handle is dropped.
@@ -115,6 +121,7 @@ pub fn connect(name: Name, store: Store, network: Network, clock: Clock) -> (Upl
             teams,
             last_statement: Arc::default(),
             large_page_turn: Arc::default(),
+            stagings: Arc::downgrade(&node.stagings),
         },
         node.run(inbox),
     )
@@ -180,6 +187,11 @@ impl Uplink {
         let (reply, verdict) = oneshot::channel();
         self.command(Command::Ingest(upload, requests::Waiter { reply, room: Some(room) }));
         await_verdict(verdict)
+    }
+
+    /// To be held for as long as staged writes wait for their batch.
+    pub fn staging(&self) -> Staging {
+        Staging { _reference: self.stagings.upgrade() }
     }
 
     /// Stores a part of a batch that is too large to hold. It has no effect until a batch names the returned writes.

@@ -1,6 +1,7 @@
 //! The uplink's one future: it owns the connections and the timers, and drives the state machines.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_net::{Event, LeaderLink, LinkEvent, Network};
@@ -42,6 +43,8 @@ pub(crate) struct Node {
     requests: Requests,
     /// By replica.
     questions: BTreeMap<Replica, Questions>,
+    /// Each other reference is a [`crate::Staging`].
+    pub stagings: Arc<()>,
 }
 
 impl Node {
@@ -62,6 +65,7 @@ impl Node {
             segments: Segments::new(store),
             requests: Requests::default(),
             questions: BTreeMap::new(),
+            stagings: Arc::default(),
         }
     }
 
@@ -198,6 +202,9 @@ impl Node {
 
     fn tick(&mut self, now: Instant) {
         self.greet();
+        if Arc::strong_count(&self.stagings) > 1 {
+            self.obey(Command::Tell(Request::Staging));
+        }
         self.requests.expire(now);
         if self.born().is_none() {
             self.segments.expire(now);

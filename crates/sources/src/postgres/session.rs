@@ -235,7 +235,7 @@ impl Session {
         if batch.writes.is_empty() {
             return self.context.seal(Upload { batch, writes }).await;
         }
-        let began = Instant::now();
+        let (began, _staging) = (Instant::now(), self.context.gateway.uplink.staging());
         batch.writes.extend(self.context.gateway.uplink.stage(writes).await);
         loop {
             match self.context.seal(Upload { batch: batch.clone(), writes: Vec::new() }).await {

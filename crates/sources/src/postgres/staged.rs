@@ -2,7 +2,7 @@
 
 use freshet_protocol::gateway::Write;
 use freshet_store::Store;
-use freshet_uplink::UnstoredWrite;
+use freshet_uplink::{Staging, UnstoredWrite};
 
 use crate::Context;
 
@@ -11,13 +11,16 @@ use crate::Context;
 pub(super) struct Staged {
     store: Store,
     writes: Vec<Write>,
+    _staging: Staging,
 }
 
 impl Staged {
     pub async fn new(context: &Context, writes: Vec<UnstoredWrite>) -> freshet_gateway::Result<Staged> {
         let uplink = context.gateway.uplink.clone();
         // The task outlives a caller that is cancelled, so that what it has stored is deleted too.
-        let stage = async move { Staged { writes: uplink.stage(writes).await, store: uplink.store().clone() } };
+        let stage = async move {
+            Staged { _staging: uplink.staging(), writes: uplink.stage(writes).await, store: uplink.store().clone() }
+        };
         tokio::spawn(stage).await.map_err(freshet_gateway::Error::internal)
     }
 
