@@ -21,7 +21,7 @@ The workers swapped, missed their heartbeats and were given up in turn for the 4
 While every worker serves all teams, each team now counts the others' state and former members too. The same restart says "the state needs 460 MiB", and recovers when workers are added.
 
 **A team whose members all got SIGTERM let them exit at once**, since it knew nobody to hand over to. The workers that it had been dealt had not called yet. Of 21 leavers, 15 were gone within 5 s, and three of five teams had to recover as from a crash.
-The dealer puts a machine's workers into one team, so draining one machine is enough for this. The leavers now wait if any worker that stays is dealt to the team.
+The dealer puts a machine's workers into one team, so draining one machine is enough for this. The leavers now wait if any worker that stays is dealt to the team. The same 21 then left within 10 s, with no recovery.
 
 **A team that was behind could go without a whole checkpoint.** It was ordered to save the newest epoch, and every pause within an earlier one replaced that order. A split and a loan need a whole checkpoint.
 That is the likely reason why a split waited for 120 s in the simulator (`910113 --teams`). After a pause, a team now saves the end of that epoch too, unless it has saved the one before.
