@@ -658,3 +658,27 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2670](2670-review-of-infinite-times-zones-and-parameters.md) A review of infinite times, zones and parameters
 - [2680](2680-a-review-of-transactions.md) A review of transactions
 - [2690](2690-the-last-check.md) The last check: Parquet's zones, two slow tests, and what the reviewers changed
+- [2700](2700-a-kernel-of-self-contained-shards.md) A kernel of self-contained shards
+- [2701](2701-what-a-replay-costs.md) What a replay costs, and why there are no heavy cells yet
+- [2719](2719-a-review-of-the-kernel.md) A review of the kernel and of shared stores
+- [2720](2720-small-aggregates-on-few-vnodes.md) Small aggregates stay on few vnodes, and a key says how far to spread
+- [2721](2721-one-pass-over-a-stage.md) A view's rows of a whole stage are added up in one pass, and owners keep their state
+- [2740](2740-a-kernel-is-planned-as-edges.md) A kernel is planned as stores and edges
+- [2741](2741-coverage-is-a-filter-on-the-epoch.md) What a view covers is a filter on its facts' epochs
+- [2742](2742-a-create-still-passes-over-all-views.md) A CREATE is cheaper, and still passes over all views
+- [2760](2760-teams.md) Teams are made by moves, from checkpoints
+- [2770](2770-a-review-of-teams.md) A review of teams: a team's decisions about workers must look at its pool
+- [2780](2780-seats.md) A process has a seat for each team that it serves
+- [2781](2781-shortcuts-past-the-hubs.md) Small payloads go through hubs, and large ones past them
+- [2800](2800-bounded-steps.md) A large epoch runs in bounded steps
+- [2810](2810-review-of-bounded-steps.md) A review of bounded steps
+- [2820](2820-small-checkpoints.md) Small checkpoints
+- [2821](2821-moves-under-churn.md) Moves under churn, with state on disk
+- [2822](2822-a-store-that-throttles-or-falls-silent.md) A store that throttles, or falls silent for one worker
+- [2840](2840-a-sinks-backlog-is-state.md) A sink's backlog is ordinary state, and only checkpointed epochs are sent
+- [2845](2845-sinks-where-features-meet.md) Sinks, where features meet
+- [2860](2860-early-epochs-and-a-leaders-lease.md) Early epochs, and reads under a leader's lease
+- [2861](2861-one-off-queries-read-less.md) One-off queries read less, and do not store their largest input
+- [2880](2880-six-rewrites.md) Six rewrites for the general operators
+- [2881](2881-as-of-by-the-outer-key.md) An as-of lookup by the outer row's own key
+- [2882](2882-reducing-joins-without-statistics.md) Reducing a network of joins without statistics
