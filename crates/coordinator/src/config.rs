@@ -34,7 +34,7 @@ pub struct Config {
     /// The log is summed up in a snapshot, and later deleted, in blocks of this many entries. It must be the same on
     /// all of a cluster's coordinators.
     pub log_block_entries: u64,
-    /// An object that no entry has named this many epochs, and tenths of a second, after its birth never will be, and can be deleted.
+    /// An object that no entry has named this many epochs, and fifteenths of a second, after its birth never will be, and can be deleted.
     pub orphan_epochs: u64,
     /// Garbage is found at this interval, and deleted one interval later, when its last readers have finished.
     pub collect_interval: Duration,

@@ -70,6 +70,9 @@ impl Refusal {
     }
 }
 
+/// One who resumes waits only this long to learn whether the catalog is the newest, so that polls go on without a leader.
+const RESUMING_CHECK_MAX: Duration = Duration::from_millis(50);
+
 /// What the names in a request stand for.
 pub(crate) enum Resolved {
     Following(Box<[Followed]>, Origin),
@@ -85,9 +88,12 @@ impl Delivery {
 
         // The client may know more than we do yet: a new name, or an epoch by which an old name has a new meaning.
         let informed = interest.after.is_none_or(|after| self.0.uplink.cluster().has_reached(after));
-        // One with no epoch to tell us may have just given a name a new meaning, through another gateway.
+        // She may also have just given a name a new meaning, through another gateway.
         let mut version = match interest.after {
-            Some(_) => self.catalogs().newest().await?,
+            Some(_) => {
+                self.catalogs().confirm_within(RESUMING_CHECK_MAX).await;
+                self.catalogs().newest().await?
+            }
             None => self.catalogs().confirmed().await?,
         };
         if !informed || interest.views.iter().any(|name| version.find(name).is_none()) {

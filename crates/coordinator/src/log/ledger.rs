@@ -140,7 +140,8 @@ impl Ledger {
     /// No later entry will name a segment or a catalog that was born before this epoch. It never goes back.
     pub fn orphaned_before(&self, orphan_epochs: u64) -> Epoch {
         let Sealed { epoch, time, .. } = self.sealed();
-        let long_ago = time - Duration::from_millis(100 * orphan_epochs);
+        // By default that is 20 s, after which a gateway has given its batch up.
+        let long_ago = time - Duration::from_secs(orphan_epochs) / 15;
         let young = self.recent.get(self.recent.partition_point(|sealed| sealed.time < long_ago));
         Epoch(epoch.0.saturating_sub(orphan_epochs)).min(young.map_or(epoch, |sealed| sealed.epoch))
     }
