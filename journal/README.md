@@ -682,3 +682,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [2880](2880-six-rewrites.md) Six rewrites for the general operators
 - [2881](2881-as-of-by-the-outer-key.md) An as-of lookup by the outer row's own key
 - [2882](2882-reducing-joins-without-statistics.md) Reducing a network of joins without statistics
+- [2900](2900-old-against-new-after-kernels-teams-and-steps.md) Old against new, after kernels, teams and steps
