@@ -57,10 +57,10 @@ impl Journal {
         self.footprint += expected;
     }
 
-    /// The changes of the steps in `(after, upto]`, oldest first.
-    pub fn between(&self, after: Step, upto: Step) -> impl Iterator<Item = Change<'_>> {
+    /// The changes of each step in `(after, upto]`, oldest first.
+    pub fn steps_between(&self, after: Step, upto: Step) -> impl Iterator<Item = Changes<'_>> {
         let steps = self.steps.iter().filter(move |(step, _)| after < *step && *step <= upto);
-        steps.flat_map(|(_, bytes)| changes(bytes))
+        steps.map(|(_, bytes)| changes(bytes))
     }
 
     /// How much was written in the steps of `(after, upto]`.
@@ -92,13 +92,23 @@ impl Journal {
     }
 }
 
-fn changes(bytes: &[u8]) -> impl Iterator<Item = Change<'_>> {
-    let mut input = Reader(bytes);
-    std::iter::from_fn(move || Change::read(&mut input))
+fn changes(bytes: &[u8]) -> Changes<'_> {
+    Changes(Reader(bytes))
+}
+
+pub(crate) struct Changes<'a>(Reader<'a>);
+
+impl<'a> Iterator for Changes<'a> {
+    type Item = Change<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Change<'a>> {
+        Change::read(&mut self.0)
+    }
 }
 
 impl<'a> Change<'a> {
-    #[inline]
+    #[inline(always)]
     fn read(input: &mut Reader<'a>) -> Option<Self> {
         let vnode = Vnode(u16::from_le_bytes([input.byte()?, input.byte()?]));
         let start = input.0;

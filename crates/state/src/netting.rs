@@ -1,121 +1,193 @@
 //! Sums up a table's changes, so that a checkpoint holds one record for a key that changed in every epoch, and none
 //! for a row that came and went.
+//!
+//! That costs a hash probe for each change, and gains nothing in a table that only grows. So a table whose last netting
+//! removed little has its changes copied as they are for the next few checkpoints.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
+use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::fast::FixedState;
 use freshet_protocol::Vnode;
+use freshet_protocol::step::Step;
 
 use crate::journal::Change;
 use crate::key::PREFETCH_KEYS;
 use crate::memory::prefetch;
-use crate::order::compare;
-use crate::record::{Reader, Record};
+use crate::record::{Reader, Record, unsigned_len};
+use crate::table::Table;
+
+/// What a change takes in a journal, by which their number is guessed.
+const TYPICAL_CHANGE_BYTES: usize = 48;
+/// Netting pays if it removes one part in so many of the bytes, which then need not be compressed.
+const REMOVED_SHARE_MIN: usize = 8;
+/// Fewer changes than this say little about the next.
+const JUDGED_BYTES_MIN: usize = 4096;
+/// Where it has not paid, it is tried again after this many checkpoints.
+const UNNETTED_SAVES: u8 = 15;
 
 struct Sum<'a> {
+    /// The subject's last record.
+    record: &'a [u8],
+    total: Total<'a>,
+    subject_len: u32,
+    hash: u32,
     vnode: Vnode,
-    hash: u64,
-    record: Record<'a>,
-    /// What a map's key had before its first change.
-    before: Option<&'a [u8]>,
 }
 
-/// What two records must have in common to be summed.
-#[inline]
-fn subject(vnode: Vnode, record: Record<'_>) -> (u16, &[u8], &[u8]) {
-    match record {
-        Record::Set { key, .. } => (vnode.0, key, &[]),
-        Record::Add { key, row, .. } => (vnode.0, key, row),
+enum Total<'a> {
+    /// What a map's key had before its first change.
+    Replaced(Option<&'a [u8]>),
+    Count(i64),
+}
+
+impl<'a> Sum<'a> {
+    #[inline]
+    fn of(Change { vnode, forward, inverse }: Change<'a>) -> Self {
+        let written_len = |bytes: &[u8]| unsigned_len(bytes.len()) + bytes.len();
+        let (subject_len, total) = match inverse {
+            Record::Set { key, value } => (written_len(key), Total::Replaced(value)),
+            Record::Add { key, row, count } => {
+                (written_len(key) + written_len(row), Total::Count(count.wrapping_neg()))
+            }
+        };
+        let mut hasher = FixedState::with_seed(vnode.0.into()).build_hasher();
+        hasher.write(&forward[1..=subject_len]);
+        Sum { record: forward, total, subject_len: subject_len as u32, hash: hasher.finish() as u32, vnode }
+    }
+
+    /// What two records of a vnode must have in common to be summed: the key, and an index's row.
+    #[inline]
+    fn subject(&self) -> &[u8] {
+        &self.record[1..=self.subject_len as usize]
+    }
+
+    /// The record that has the effect of all the subject's changes, unless they have none.
+    #[inline]
+    fn net(&self) -> Option<Record<'a>> {
+        match (Record::read(&mut Reader(self.record)), &self.total) {
+            (Some(last @ Record::Set { value, .. }), Total::Replaced(before)) => (value != *before).then_some(last),
+            (Some(Record::Add { key, row, .. }), &Total::Count(count)) => {
+                (count != 0).then_some(Record::Add { key, row, count })
+            }
+            _ => unreachable!("a table's journal holds records of one kind"),
+        }
     }
 }
 
-/// Sums, found by their subjects. A large table's do not fit in the processor's cache, so each probe is announced.
-struct Sums<'a> {
+/// Sums, found by their subjects. Its memory serves one table after another.
+#[derive(Default)]
+pub(crate) struct Netting<'a> {
     sums: Vec<Sum<'a>>,
-    /// Probed linearly, and at most half full. Each has the upper half of a hash, and one more than a sum's position or zero.
+    /// Probed linearly, and at most half full. Each has a hash, and one more than a sum's position or zero.
     buckets: Vec<[u32; 2]>,
+    /// A large table's buckets do not fit in the processor's cache, so these wait until theirs have been fetched.
+    announced: Vec<Sum<'a>>,
 }
 
-impl<'a> Sums<'a> {
+impl<'a> Netting<'a> {
+    /// Gives `write` records that have the effect of what the steps in `(after, upto]` did to the wanted vnodes.
+    pub fn describe(
+        &mut self,
+        table: &'a Table,
+        (after, upto): (Step, Step),
+        is_wanted: impl Fn(Vnode) -> bool,
+        mut write: impl FnMut(Vnode, &[u8]),
+    ) {
+        let journal_bytes = table.journal.bytes_between(after, upto);
+        if journal_bytes == 0 {
+            return;
+        }
+        let unnetted_saves = table.unnetted_saves.load(Relaxed);
+        if unnetted_saves == 0 {
+            self.rehash(journal_bytes / TYPICAL_CHANGE_BYTES / 2);
+        }
+        let (mut gross_bytes, mut net_bytes, mut written) = (0, 0, Vec::new());
+        for changes in table.journal.steps_between(after, upto) {
+            for change in changes {
+                if !is_wanted(change.vnode) {
+                    continue;
+                }
+                if unnetted_saves > 0 {
+                    write(change.vnode, change.forward);
+                    continue;
+                }
+                gross_bytes += change.forward.len();
+                self.announce(Sum::of(change));
+            }
+        }
+        self.add_announced();
+        for sum in self.sums.drain(..) {
+            if let Some(record) = sum.net() {
+                written.clear();
+                record.write(&mut written);
+                net_bytes += written.len();
+                write(sum.vnode, &written);
+            }
+        }
+        let has_paid = gross_bytes < JUDGED_BYTES_MIN || net_bytes <= gross_bytes - gross_bytes / REMOVED_SHARE_MIN;
+        let next = unnetted_saves.checked_sub(1).unwrap_or(if has_paid { 0 } else { UNNETTED_SAVES });
+        table.unnetted_saves.store(next, Relaxed);
+    }
+
     #[inline]
-    fn home(&self, hash: u64) -> usize {
+    fn home(&self, hash: u32) -> usize {
         hash as usize & (self.buckets.len() - 1)
     }
 
-    /// The bucket that has this subject, or else the free one where it belongs.
     #[inline]
-    fn find(&self, wanted: &Sum) -> usize {
-        let (mut at, (vnode, key, row)) = (self.home(wanted.hash), subject(wanted.vnode, wanted.record));
-        while let [tag, place @ (1..)] = self.buckets[at] {
-            if tag == (wanted.hash >> 32) as u32 {
-                let sum = &self.sums[place as usize - 1];
-                let other = subject(sum.vnode, sum.record);
-                if other.0 == vnode && compare(other.1, key).is_eq() && compare(other.2, row).is_eq() {
-                    break;
-                }
-            }
+    fn announce(&mut self, next: Sum<'a>) {
+        prefetch(self.buckets.as_ptr().wrapping_add(self.home(next.hash)));
+        self.announced.push(next);
+        if self.announced.len() == PREFETCH_KEYS {
+            self.add_announced();
+        }
+    }
+
+    fn add_announced(&mut self) {
+        if 2 * (self.sums.len() + self.announced.len()) > self.buckets.len() {
+            self.rehash(self.sums.len() + self.announced.len());
+        }
+        let mut announced = std::mem::take(&mut self.announced);
+        for next in announced.drain(..) {
+            self.add(next);
+        }
+        self.announced = announced;
+    }
+
+    /// Makes buckets for so many sums.
+    fn rehash(&mut self, sums: usize) {
+        self.buckets.clear();
+        self.buckets.resize((2 * sums).next_power_of_two(), [0; 2]);
+        for (sum, place) in self.sums.iter().zip(1..) {
+            let at = self.find(sum.hash, |_| false);
+            self.buckets[at] = [sum.hash, place];
+        }
+    }
+
+    /// The bucket of the sum that is meant, or else the free one where it belongs.
+    #[inline]
+    fn find(&self, hash: u32, is_meant: impl Fn(&Sum) -> bool) -> usize {
+        let mut at = self.home(hash);
+        while let [other, place @ (1..)] = self.buckets[at]
+            && !(other == hash && is_meant(&self.sums[place as usize - 1]))
+        {
             at = (at + 1) & (self.buckets.len() - 1);
         }
         at
     }
 
     #[inline]
-    fn point(&mut self, at: usize, position: usize) {
-        let place = u32::try_from(position + 1).expect("a journal fits in memory");
-        self.buckets[at] = [(self.sums[position].hash >> 32) as u32, place];
-    }
-
-    fn reserve(&mut self, more: usize) {
-        if 2 * (self.sums.len() + more) > self.buckets.len() {
-            self.buckets = vec![[0; 2]; (2 * (self.sums.len() + more)).next_power_of_two()];
-            for position in 0..self.sums.len() {
-                self.point(self.find(&self.sums[position]), position);
-            }
-        }
-    }
-
-    #[inline]
     fn add(&mut self, next: Sum<'a>) {
-        let at = self.find(&next);
+        let at = self.find(next.hash, |sum| sum.vnode == next.vnode && sum.subject() == next.subject());
         let Some(position) = self.buckets[at][1].checked_sub(1) else {
-            self.sums.push(next);
-            return self.point(at, self.sums.len() - 1);
+            self.buckets[at] = [next.hash, u32::try_from(self.sums.len() + 1).expect("a journal fits in memory")];
+            return self.sums.push(next);
         };
-        match (&mut self.sums[position as usize].record, next.record) {
-            (Record::Add { count, .. }, Record::Add { count: more, .. }) => *count = count.wrapping_add(more),
-            (sum, record) => *sum = record,
+        let sum = &mut self.sums[position as usize];
+        sum.record = next.record;
+        if let (Total::Count(count), Total::Count(more)) = (&mut sum.total, next.total) {
+            *count = count.wrapping_add(more);
         }
     }
-}
-
-/// The fewest records that have the effect of these changes, in the order in which their subjects first changed.
-pub(crate) fn net<'a>(
-    mut changes: impl Iterator<Item = Change<'a>>,
-    expected: usize,
-) -> impl Iterator<Item = (Vnode, Record<'a>)> {
-    let (mut sums, mut announced) = (Sums { sums: Vec::with_capacity(expected), buckets: Vec::new() }, Vec::new());
-    sums.reserve(expected / 2);
-    loop {
-        for Change { vnode, forward, inverse } in changes.by_ref().take(PREFETCH_KEYS) {
-            let record = Record::read(&mut Reader(forward)).expect("the journal holds records");
-            let before = if let Record::Set { value, .. } = inverse { value } else { None };
-            announced.push(Sum { vnode, hash: FixedState::default().hash_one(subject(vnode, record)), record, before });
-        }
-        let is_last = announced.len() < PREFETCH_KEYS;
-        sums.reserve(announced.len());
-        for next in &announced {
-            prefetch(sums.buckets.as_ptr().wrapping_add(sums.home(next.hash)));
-        }
-        for next in announced.drain(..) {
-            sums.add(next);
-        }
-        if is_last {
-            break;
-        }
-    }
-    let has_effect = |sum: &Sum| match sum.record {
-        Record::Set { value, .. } => value != sum.before,
-        Record::Add { count, .. } => count != 0,
-    };
-    sums.sums.into_iter().filter(has_effect).map(|sum| (sum.vnode, sum.record))
 }

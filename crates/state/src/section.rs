@@ -16,15 +16,12 @@ use freshet_protocol::{VNODES, Vnode};
 
 use crate::backlog::Backlog;
 use crate::disk::Disk;
-use crate::netting::net;
+use crate::netting::Netting;
 use crate::record::{Malformed, Reader, Record, tag, write_unsigned};
 use crate::shard::Shard;
 use crate::sorted::RunEdit;
-use crate::state::{SLOTS, State, flags};
+use crate::state::{Node, SLOTS, State, flags};
 use crate::table::{Kind, TableName, VnodeSet};
-
-/// What a change takes in a journal, by which their number is guessed.
-const TYPICAL_CHANGE_BYTES: usize = 40;
 
 #[derive(Clone, Default)]
 struct Section {
@@ -81,28 +78,27 @@ impl State {
                 section.expected = last + last / 4;
             }
         }
-        for node in self.nodes.values().filter(|node| node.dropped.is_none_or(|dropped| dropped > upto)) {
-            for table in node.tables_to_read() {
-                let name = table.name;
-                let changes = table.journal.between(after, upto).filter(|change| !is_whole[change.vnode.index()]);
-                for (vnode, record) in net(changes, table.journal.bytes_between(after, upto) / TYPICAL_CHANGE_BYTES) {
-                    record.write(sections[vnode.index()][0].of(name));
+        let nodes = self.nodes.values().filter(|node| node.dropped.is_none_or(|dropped| dropped > upto));
+        let tables = Vec::from_iter(nodes.flat_map(Node::tables_to_read));
+        let mut netting = Netting::default();
+        for table in &tables {
+            let name = table.name;
+            let write = |vnode: Vnode, record: &[u8]| sections[vnode.index()][0].of(name).extend_from_slice(record);
+            netting.describe(table, (after, upto), |vnode| !is_whole[vnode.index()], write);
+            let is_large = large.contains(&name);
+            if whole.is_empty() && (flushed.is_empty() || !is_large) {
+                continue;
+            }
+            let part = |vnode: Vnode| usize::from(is_large && is_flushed[vnode.index()]);
+            let is_dumped = |vnode: Vnode| is_whole[vnode.index()] || part(vnode) == 1;
+            for (vnode, shard) in table.shards.iter() {
+                if is_dumped(vnode) && !shard.is_empty() {
+                    dump(shard, name.kind(), sections[vnode.index()][part(vnode)].of(name));
                 }
-                let is_large = large.contains(&name);
-                if whole.is_empty() && (flushed.is_empty() || !is_large) {
-                    continue;
-                }
-                let part = |vnode: Vnode| usize::from(is_large && is_flushed[vnode.index()]);
-                let is_dumped = |vnode: Vnode| is_whole[vnode.index()] || part(vnode) == 1;
-                for (vnode, shard) in table.shards.iter() {
-                    if is_dumped(vnode) && !shard.is_empty() {
-                        dump(shard, name.kind(), sections[vnode.index()][part(vnode)].of(name));
-                    }
-                }
-                let later: Vec<_> = table.journal.after(upto).filter(|change| is_dumped(change.vnode)).collect();
-                for change in later.iter().rev() {
-                    change.inverse.write(sections[change.vnode.index()][part(change.vnode)].of(name));
-                }
+            }
+            let later: Vec<_> = table.journal.after(upto).filter(|change| is_dumped(change.vnode)).collect();
+            for change in later.iter().rev() {
+                change.inverse.write(sections[change.vnode.index()][part(change.vnode)].of(name));
             }
         }
         for vnode in Vnode::all().filter(|vnode| !is_whole[vnode.index()]) {

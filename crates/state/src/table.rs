@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use freshet_plan::NodeId;
 use freshet_protocol::step::Step;
@@ -113,6 +113,8 @@ pub(crate) struct Table {
     pub name: TableName,
     /// The blocks of sorted runs that were read for it since this was last taken.
     pub misses: AtomicU64,
+    /// How many more checkpoints take its changes without netting them.
+    pub unnetted_saves: AtomicU8,
     stored: Option<Box<StoredPart>>,
     pub shards: Shards,
     pub journal: Journal,
