@@ -226,6 +226,21 @@ impl State {
         Vnode::all().filter(is_superseded).collect()
     }
 
+    /// Those of the `flushed` vnodes that these tables are most of. It costs little to save what is left of them whole,
+    /// and their chains then lose all that the runs have taken over. The others' chains wait until they are wasteful.
+    fn mostly_flushed(&self, flushed: &[Vnode], tables: &BTreeSet<TableName>, other_bytes: u64) -> Vec<Vnode> {
+        let mut sizes = vec![0; flushed.len()];
+        for &name in tables.iter().take_while(|_| !flushed.is_empty()) {
+            let table = self.nodes[&name.node()].table(name);
+            for (size, vnode) in sizes.iter_mut().zip(flushed) {
+                *size += table.shards.get(*vnode).map_or(0, |shard| shard.weight().size as u64);
+            }
+        }
+        let other_bytes = other_bytes / self.vnodes.owned.iter().filter(|is_owned| **is_owned).count() as u64;
+        let is_most = |(vnode, size): (&Vnode, u64)| (2 * size >= self.size(*vnode) + other_bytes).then_some(*vnode);
+        flushed.iter().zip(sizes).filter_map(is_most).collect()
+    }
+
     /// As [`State::save`], and flushes some vnodes if memory is short. The owner holds `other_bytes` of the budget.
     ///
     /// Nothing leaves memory before [`State::adopt`], so the checkpoint may be abandoned.
@@ -247,7 +262,7 @@ impl State {
             largest if largest.is_empty() => (self.superseded_vnodes(), &survey.spilled_tables),
             largest => (largest, &survey.large_tables),
         };
-        let restarted = if is_moving { Vec::new() } else { flushed.clone() };
+        let restarted = if is_moving { Vec::new() } else { self.mostly_flushed(&flushed, tables, other_bytes) };
         let [sections, set_aside] = self.describe(after, upto, &[whole, &restarted].concat(), &flushed, tables);
         let sections = sections.into_iter().map(|(vnode, section)| (vnode, section.into())).collect();
         let tables = self.nodes.values().flat_map(Node::tables);
