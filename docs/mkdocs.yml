@@ -68,6 +68,7 @@ nav:
       - docs/explanation/plans.md
       - docs/explanation/teams.md
       - docs/explanation/memory-and-disk.md
+      - docs/explanation/state.md
       - docs/explanation/stops.md
       - docs/explanation/benchmarks.md
       - docs/explanation/scale.md

@@ -15,6 +15,7 @@ mod blame;
 mod circuit;
 mod engine;
 mod errors;
+mod frontiers;
 mod full_disk;
 mod gate;
 mod history;

@@ -45,6 +45,9 @@ pub struct Facts {
 struct Expiry {
     term: KeyProgram,
     bounds: Vec<KeyProgram>,
+    /// The bounds are of the one watermark that the operator is given, and not of `now()`.
+    by_watermark: bool,
+    clock_type: Type,
 }
 
 /// How far a shard has been filled with appended facts.
@@ -90,8 +93,12 @@ impl Facts {
         Self {
             keys: shape.key_programs(),
             identity: (!append_only).then(|| plan.identity.clone()),
-            expiry: expiry
-                .map(|it| Expiry { term: program(&it.term), bounds: it.bounds.iter().map(program).collect() }),
+            expiry: expiry.map(|it| Expiry {
+                term: program(&it.term),
+                bounds: it.bounds.iter().map(program).collect(),
+                by_watermark: it.newest_of.is_some(),
+                clock_type: it.clock_type(),
+            }),
             spread: vec![0; shape.paths.len()],
             batches: 0,
             dealt_runs: 0,
@@ -298,8 +305,9 @@ impl Facts {
 
     /// The facts whose terms have lesser ordinals have expired.
     fn horizon(&self, context: &Context) -> u64 {
-        let Some(Expiry { bounds, .. }) = &self.expiry else { return 0 };
-        let now = [array_of(Type::TimestampTz, [&Value::Int(context.time.0)])];
+        let Some(Expiry { bounds, by_watermark, clock_type, .. }) = &self.expiry else { return 0 };
+        let time = if *by_watermark { context.watermarks.column(0, 0) } else { Some(context.time.0) };
+        let now = [array_of(*clock_type, [&time.map_or(Value::Null, Value::Int)])];
         bounds.iter().map(|bound| bound.each(&now, 1).ordinal(0).unwrap_or(0)).min().unwrap_or(0)
     }
 

@@ -2,7 +2,7 @@
 //! whole row. A column that is itself one of those expressions is not spelled again.
 
 use arrow::array::ArrayRef;
-use freshet_plan::{Expr, SortKey, Type, Window};
+use freshet_plan::{Expr, SortKey, Type, Value, Window};
 use freshet_rows::{Batch, Codec, Field, Rows};
 
 use crate::{Errors, Evaluator};
@@ -77,6 +77,21 @@ impl Layout {
 
     pub fn extras(&self) -> &[Field] {
         &self.extended.fields()[self.row.fields().len()..]
+    }
+
+    pub fn key(&self) -> &Codec {
+        &self.key
+    }
+
+    /// A row's first sort key, which must be a time, unless that is NULL.
+    pub fn time_of(&self, mut row: &[u8]) -> Option<i64> {
+        if let Value::Int(time) = self.order.fields()[0].take_value(&mut row) { Some(time) } else { None }
+    }
+
+    /// The bytes with which the rows that have this time begin.
+    pub fn encode_time(&self, time: i64) -> Vec<u8> {
+        let (bytes, len) = self.order.fields()[0].encode_integer(time);
+        bytes[..len].to_vec()
     }
 
     /// Of the front of each row.

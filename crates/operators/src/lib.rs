@@ -8,6 +8,7 @@ mod change;
 mod constant;
 pub mod counts;
 mod evaluate;
+mod forget;
 mod heap;
 mod join;
 mod layout;
@@ -24,6 +25,7 @@ mod watermark;
 mod window;
 
 pub use evaluate::{Evaluator, Predicate};
+pub use forget::{Forget, Horizon, Slots};
 use freshet_plan::{Node, Op, Task, Type, WindowCall};
 pub use join::StoredInput;
 pub use operator::*;
@@ -65,6 +67,7 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Op(Op::TopN(top)) => stateful(top::Top::new(top, &inputs[0])),
         Task::Op(Op::Window(window)) => match window.calls[..] {
             [WindowCall::Ntile(tiles)] => stateful(window::Tiles::new(window, tiles, &inputs[0])),
+            _ if window.is_sessions() => stateful(window::Sessions::new(window, &inputs[0])),
             _ => stateful(window::Window::new(window, &inputs[0])),
         },
         Task::Shortlist(top) => stateful(top::Top::shortlist(top, &inputs[0])),

@@ -14,7 +14,7 @@ use freshet_rows::Batch;
 use freshet_scalar::Error;
 use freshet_state::Tables;
 
-use crate::{Outbox, Record, StoredInput, Watermarks};
+use crate::{Forget, Outbox, Record, StoredInput, Watermarks};
 
 /// The epoch must be given up: it was interrupted, a view is past its limit of memory or CPU time, or a receiving half has
 /// more rows than it can handle. Pass it up at once. The epoch will be undone, so nothing need be left in order.
@@ -147,11 +147,6 @@ pub trait Transform: Send {
     fn flush(&mut self, _out: &mut dyn Emit) -> Result<(), OverBudget> {
         Ok(())
     }
-
-    /// Of one column of an output, given those of the inputs.
-    fn watermark(&self, _output: u32, _column: usize, _inputs: &Watermarks) -> Option<i64> {
-        None
-    }
 }
 
 /// A node with state, in two halves. The sending half runs wherever its input appears, and addresses records to vnodes.
@@ -208,8 +203,8 @@ pub trait Operator: Send {
         false
     }
 
-    /// Of one column of an output, given those of the inputs.
-    fn watermark(&self, _output: u32, _column: usize, _inputs: &Watermarks) -> Option<i64> {
+    /// How it lets go of what a watermark has passed, if it can.
+    fn forgetting(&self) -> Option<&dyn Forget> {
         None
     }
 }
@@ -244,6 +239,6 @@ pub struct Context<'a> {
     pub time: Timestamp,
     /// The node's state. It also knows which vnodes are owned here.
     pub tables: Tables<'a>,
-    /// Empty unless it asked for [`Wake::OnWatermark`].
+    /// Empty if it is only woken [by input](Wake::OnInput).
     pub watermarks: &'a Watermarks,
 }

@@ -5,7 +5,7 @@ use freshet_plan::{Expr, Function, Type, Value};
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, array_of, value_at};
 use freshet_scalar::{BigDecimal, Code, Error, calendar};
 
-use crate::{Emit, Evaluator, OverBudget, Transform, Watermarks};
+use crate::{Emit, Evaluator, OverBudget, Transform};
 
 /// The longest series of one row. A mistaken bound puts its view in error, which is milder than stopping it.
 const SERIES_ROWS_MAX: usize = 10_000_000;
@@ -132,9 +132,5 @@ impl Transform for Series {
             done = 0;
         }
         out.emit(0, joined(&mut pairs))
-    }
-
-    fn watermark(&self, _output: u32, column: usize, inputs: &Watermarks) -> Option<i64> {
-        inputs.column(0, column)
     }
 }

@@ -3,7 +3,7 @@
 use freshet_plan::Expr;
 use freshet_rows::Batch;
 
-use crate::{Emit, Evaluator, OverBudget, Predicate, Transform, Watermarks, watermark_of};
+use crate::{Emit, Evaluator, OverBudget, Predicate, Transform};
 
 pub struct Filter(pub Predicate);
 
@@ -12,20 +12,15 @@ impl Transform for Filter {
         let keep = self.0.test(batch, None, out);
         out.emit(0, batch.filter(&keep))
     }
-
-    fn watermark(&self, _output: u32, column: usize, inputs: &Watermarks) -> Option<i64> {
-        inputs.column(0, column)
-    }
 }
 
 pub struct Project {
-    exprs: Vec<Expr>,
     evaluator: Evaluator,
 }
 
 impl Project {
     pub fn new(exprs: &[Expr]) -> Self {
-        Self { exprs: exprs.to_vec(), evaluator: Evaluator::new(exprs) }
+        Self { evaluator: Evaluator::new(exprs) }
     }
 }
 
@@ -34,10 +29,6 @@ impl Transform for Project {
         let projected = self.evaluator.evaluate(batch, None, out);
         out.emit(0, projected)
     }
-
-    fn watermark(&self, _output: u32, column: usize, inputs: &Watermarks) -> Option<i64> {
-        watermark_of(&self.exprs[column], 0, inputs)
-    }
 }
 
 pub struct Union;
@@ -45,10 +36,5 @@ pub struct Union;
 impl Transform for Union {
     fn push(&mut self, _input: usize, batch: &Batch, out: &mut dyn Emit) -> Result<(), OverBudget> {
         out.emit(0, batch.clone())
-    }
-
-    /// `None` is less than any watermark.
-    fn watermark(&self, _output: u32, column: usize, inputs: &Watermarks) -> Option<i64> {
-        (0..inputs.0.len()).map(|input| inputs.column(input, column)).min()?
     }
 }

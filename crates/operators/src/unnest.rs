@@ -7,7 +7,7 @@ use freshet_plan::{Element, Expr, Type};
 use freshet_rows::array::List;
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec};
 
-use crate::{Emit, OverBudget, Transform, Watermarks};
+use crate::{Emit, OverBudget, Transform};
 
 /// See [`freshet_plan::Op::Unnest`].
 pub struct Unnest {
@@ -61,9 +61,5 @@ impl Transform for Unnest {
             }
         }
         out.emit(0, self.batch(&input, items))
-    }
-
-    fn watermark(&self, _output: u32, column: usize, inputs: &Watermarks) -> Option<i64> {
-        inputs.column(0, column)
     }
 }

@@ -11,7 +11,7 @@
 //! All that they pass to each other has the [`MESSAGE`] types. Only the kernel lists the lookups. The other two find
 //! theirs in the graph, and the kernel finds there what its readers compute.
 
-use freshet_protocol::CatalogVersion;
+use freshet_protocol::{CatalogVersion, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Expr, Type};
@@ -43,6 +43,17 @@ pub struct Expiry {
     /// Non-decreasing functions of `now()`, which is their column 0. No edit or window concerns a fact whose term is NULL,
     /// or is below all of them.
     pub bounds: Vec<Expr>,
+    /// If set, the window ends at this table's greatest event time, which the bounds read in place of `now()`.
+    pub newest_of: Option<TableId>,
+}
+
+impl Expiry {
+    /// The type of the time that the bounds read.
+    pub fn clock_type(&self) -> Type {
+        let mut read = Type::TimestampTz;
+        self.bounds.iter().for_each(|bound| bound.for_each_column(&mut |_, ty| read = ty));
+        read
+    }
 }
 
 /// Stores a dimension by its key, with the shards that follow each row.

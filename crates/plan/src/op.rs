@@ -223,13 +223,44 @@ pub enum WindowCall {
     /// The value in the frame's row that follows so many others.
     NthValue(Expr, u32, Frame),
     Aggregate(AggregateCall, Frame),
+    /// The first time of the row's session, in which no row comes more than the gap after the one before. The order must be
+    /// by just a timestamp, ascending, and all calls of the [`Window`] must be of sessions with the same gap.
+    SessionFirst {
+        gap_micros: i64,
+    },
+    /// The last time of that session.
+    SessionLast {
+        gap_micros: i64,
+    },
+}
+
+impl Window {
+    /// Whether its calls are of [sessions](WindowCall::SessionFirst).
+    pub fn is_sessions(&self) -> bool {
+        matches!(self.calls.first(), Some(WindowCall::SessionFirst { .. } | WindowCall::SessionLast { .. }))
+    }
 }
 
 impl WindowCall {
+    /// Whether its result for a row depends only on the rows before it and its peers.
+    pub fn looks_only_back(&self) -> bool {
+        match self {
+            Self::RowNumber | Self::Rank | Self::DenseRank | Self::SessionFirst { .. } => true,
+            Self::Ntile(_) | Self::SessionLast { .. } => false,
+            Self::Shift { offset, .. } => *offset <= 0,
+            Self::FirstValue(_, frame)
+            | Self::LastValue(_, frame)
+            | Self::NthValue(_, _, frame)
+            | Self::Aggregate(_, frame) => {
+                matches!(frame.end, Bound::Peers | Bound::Rows(..=0))
+            }
+        }
+    }
+
     /// Whether its results depend on the order among peers.
     pub fn breaks_ties(&self) -> bool {
         match self {
-            Self::Rank | Self::DenseRank => false,
+            Self::Rank | Self::DenseRank | Self::SessionFirst { .. } | Self::SessionLast { .. } => false,
             Self::Aggregate(_, frame) => [&frame.start, &frame.end].iter().any(|bound| matches!(bound, Bound::Rows(_))),
             _ => true,
         }

@@ -54,6 +54,7 @@ impl Window {
         for call in &mut self.calls {
             match call {
                 WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank | WindowCall::Ntile(_) => {}
+                WindowCall::SessionFirst { .. } | WindowCall::SessionLast { .. } => {}
                 WindowCall::Shift { arg, default, .. } => exprs.extend([arg, default]),
                 WindowCall::FirstValue(arg, frame)
                 | WindowCall::LastValue(arg, frame)

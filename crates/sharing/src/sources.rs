@@ -111,6 +111,9 @@ pub struct Window {
     pub term: Expr,
     /// The dimension is `now()`, which never goes back.
     pub is_clock: bool,
+    /// As [`freshet_plan::kernel::Expiry::newest_of`]. It follows from the dimension.
+    #[serde(skip)]
+    pub newest_of: Option<TableId>,
 }
 
 impl Lookup {

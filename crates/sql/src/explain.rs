@@ -114,6 +114,8 @@ fn window_call(window_call: &WindowCall) -> String {
     match window_call {
         WindowCall::RowNumber => "row_number()".to_owned(),
         WindowCall::Ntile(tiles) => format!("ntile({tiles})"),
+        WindowCall::SessionFirst { gap_micros } => format!("session_first(gap={gap_micros} us)"),
+        WindowCall::SessionLast { gap_micros } => format!("session_last(gap={gap_micros} us)"),
         WindowCall::Rank => "rank()".to_owned(),
         WindowCall::DenseRank => "dense_rank()".to_owned(),
         WindowCall::Shift { arg, offset, default } => format!("lead({}, {offset}, {})", expr(arg), expr(default)),

@@ -118,6 +118,7 @@ impl Circuit {
         }
 
         let mut circuit = compiler.circuit;
+        circuit.frontiers = crate::frontiers::CircuitFrontiers::of(catalog, graph, &circuit.vertices);
         circuit.costs = Costs::new(&circuit.vertices);
         circuit.paces = Pace::of_all(&circuit.vertices);
         circuit.wiring = Arc::new(Wiring::of(&circuit));
@@ -134,7 +135,7 @@ impl Compiler<'_> {
         let column = table.watermark.map(|watermark| watermark.column);
         let role = match &table.key {
             Some(key) => Role::Stateful(Box::new(KeyedTable::new(&types, key))),
-            None => Role::Source(column.map(|column| (id, column))),
+            None => Role::Source,
         };
         let keyed = table.key.is_some();
         let vertex = self.add(node_of(self.catalog, Source::Table(id)), role, keyed.into(), Vec::new(), outputs);
@@ -144,7 +145,7 @@ impl Compiler<'_> {
             self.circuit.stages.push(Operators::default());
         }
         let late = column.map(|column| {
-            let source = self.add(NAMELESS, Role::Source(None), 0, Vec::new(), outputs);
+            let source = self.add(NAMELESS, Role::Source, 0, Vec::new(), outputs);
             let bag = Role::Bag(Bag::new(&types, None, None, Placement::BY_HASH));
             let bag =
                 self.add(node_of(self.catalog, Source::Late(id)), bag, 1, vec![Port { vertex: source, index: 0 }], &[]);
@@ -319,7 +320,7 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
             placed_as: self.graph.placed_as(node),
             stage,
             outputs: outputs.iter().map(|types| Output { types: types.clone(), readers: Vec::new() }).collect(),
-            append_only: matches!(role, Role::Source(_)),
+            append_only: matches!(role, Role::Source),
             gated: is_restored || inputs.iter().any(|input| vertices[input.vertex].gated),
             inputs,
             view: None,
@@ -357,7 +358,7 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
             return self.port(stream);
         }
         let types = self.graph.nodes[&stream.node].outputs[stream.output as usize].clone();
-        Port { vertex: self.add(NAMELESS, Role::Source(None), 0, Vec::new(), &[types]), index: 0 }
+        Port { vertex: self.add(NAMELESS, Role::Source, 0, Vec::new(), &[types]), index: 0 }
     }
 
     fn port(&self, stream: Stream) -> Port {

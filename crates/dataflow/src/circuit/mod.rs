@@ -108,6 +108,7 @@ pub struct Circuit {
     pub purges: Vec<Purge>,
     /// The vertices that keep late rows, each with how long it does.
     pub expiring: Vec<(usize, Retention)>,
+    pub frontiers: crate::frontiers::CircuitFrontiers,
     pub costs: Costs,
     /// The operators whose receiving halves have left something to send.
     pub unsent: RefCell<BTreeSet<usize>>,
@@ -210,8 +211,8 @@ pub struct Port {
 }
 
 pub enum Role {
-    /// Yields the rows of slices. It names the table and the column of their watermark.
-    Source(Option<(TableId, usize)>),
+    /// Yields the rows of slices.
+    Source,
     Gate(Gate),
     /// As [`Task::Stamp`].
     Stamp,

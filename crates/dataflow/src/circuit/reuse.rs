@@ -29,7 +29,7 @@ impl Spares {
     pub fn of(circuit: &mut Circuit) -> Self {
         let mut spares = Self::default();
         for (vertex, origin) in std::mem::take(&mut circuit.origins) {
-            if let Role::Stateless(transform) = circuit.vertices[vertex].role.replace(Role::Source(None)) {
+            if let Role::Stateless(transform) = circuit.vertices[vertex].role.replace(Role::Source) {
                 spares.0.insert(origin.readers, (origin, transform));
             }
         }

@@ -54,7 +54,7 @@ pub struct Flight {
     pub time: Timestamp,
     pub leaps: std::sync::Arc<[freshet_protocol::Leap]>,
     pub previous_time: Option<Timestamp>,
-    pub(super) watermarks: Vec<(TableId, Timestamp)>,
+    pub watermarks: Vec<(TableId, Timestamp)>,
     pub watermarks_moved: bool,
     /// It is the circuit's first.
     pub first: bool,

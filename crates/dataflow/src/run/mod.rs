@@ -5,9 +5,7 @@ mod flight;
 mod limits;
 mod trial;
 mod waiting;
-mod watermarks;
 
-use std::collections::BTreeMap;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -130,8 +128,9 @@ impl<'a> Run<'a> {
             }
         }
         runs.sort_by_key(|(vertex, _)| *vertex);
+        self.sweep(stage, state);
 
-        let (mut records, mut watermarks, mut intake) = (Vec::new(), BTreeMap::new(), self.flight.fuel);
+        let (mut records, mut intake) = (Vec::new(), self.flight.fuel);
         for runs in runs.chunk_by(|a, b| a.0 == b.0) {
             let (vertex, is_woken) = (runs[0].0, runs.iter().any(|(_, run)| run.is_none()));
             let this = &circuit.vertices[vertex];
@@ -148,9 +147,9 @@ impl<'a> Run<'a> {
                     assert!(records.is_empty(), "{node:?} has got records that pass those in its queue");
                     let mut records = Vec::new();
                     this.read_records(Records::new(&queued), &mut records)?;
-                    this.receive(vertex, &mut records, state, history, &mut watermarks)?;
+                    this.receive(vertex, &mut records, state, history)?;
                 } else if is_woken && is_opening || !this.has_backlog(vertex) {
-                    this.receive(vertex, &mut records, state, history, &mut watermarks)?;
+                    this.receive(vertex, &mut records, state, history)?;
                 }
                 if let Some(name) = followed_table {
                     crate::keyed::record_changes(state.tables(node, epoch), name, epoch, history);
@@ -215,9 +214,10 @@ impl<'a> Run<'a> {
         records: &mut [Record],
         state: &mut State,
         history: &mut History,
-        known: &mut watermarks::Known,
     ) -> Result<(), OverBudget> {
-        self.begin_receiving(records.len(), records.iter().map(|record| record.bytes.len()).sum());
+        let bytes = records.iter().map(|record| record.bytes.len()).sum();
+        self.circuit.frontiers.note_received((self.circuit.vertices[vertex].stage, vertex), bytes);
+        self.begin_receiving(records.len(), bytes);
         if let Some(join_steps) = self.flight.interrupted.remove(&vertex) {
             self.join_steps = join_steps;
         } else {
@@ -225,7 +225,7 @@ impl<'a> Run<'a> {
             self.begin_step(1);
         }
         let began = Instant::now();
-        self.apply(vertex, records, state, history, known)?;
+        self.apply(vertex, records, state, history)?;
         if self.flight.queues.get(&vertex).is_some_and(Queue::has_unstored) {
             self.flight.interrupted.insert(vertex, self.join_steps);
         }
@@ -240,7 +240,6 @@ impl<'a> Run<'a> {
         records: &mut [Record],
         state: &mut State,
         history: &mut History,
-        known: &mut watermarks::Known,
     ) -> Result<(), OverBudget> {
         let (this, epoch, time) = (&self.circuit.vertices[vertex], self.flight.epoch, self.flight.time);
         let holder = if this.kind == Kind::Kernel { &self.circuit.vertices[this.inputs[0].vertex] } else { this };
@@ -251,8 +250,12 @@ impl<'a> Run<'a> {
         }
         match &mut *this.role.borrow_mut() {
             Role::Stateful(operator) => {
-                let wanted = operator.wake() == Wake::OnWatermark;
-                let watermarks = &if wanted { self.input_watermarks(vertex, known) } else { Watermarks::default() };
+                let wanted = operator.wake() != Wake::OnInput;
+                let watermarks = &if wanted {
+                    self.circuit.frontiers.watermarks(vertex, self.flight)
+                } else {
+                    Watermarks::default()
+                };
                 let context = Context { epoch, time, tables, watermarks };
                 let pairing = self.flight.pairings.remove(&vertex).unwrap_or_default();
                 let mut out = Emitter { is_receiving: true, pairing, ..Emitter::new(self, vertex) };
@@ -283,7 +286,7 @@ impl<'a> Run<'a> {
                 }
                 Ok(())
             }
-            Role::Source(_) | Role::Gate(_) | Role::Stamp | Role::Stateless(_) => {
+            Role::Source | Role::Gate(_) | Role::Stamp | Role::Stateless(_) => {
                 unreachable!("nothing is sent to {:?}", this.node)
             }
         }
@@ -310,7 +313,7 @@ impl<'a> Run<'a> {
             Role::Bag(bag) => run.send(vertex, None, batch.len(), |outbox| bag.push(batch, outbox)),
             Role::Gate(gate) => run.emit(Port { vertex, index: 0 }, &gate.admit(batch, run.flight.feeding.end)),
             Role::Stamp => run.emit(Port { vertex, index: 0 }, &crate::source::stamped(batch, run.flight.arrival)),
-            Role::Source(_) => unreachable!("a source has no input"),
+            Role::Source => unreachable!("a source has no input"),
         })
     }
 
@@ -318,7 +321,7 @@ impl<'a> Run<'a> {
         match &mut *self.circuit.vertices[vertex].role.borrow_mut() {
             Role::Stateless(transform) => transform.flush(&mut Emitter::new(self, vertex)),
             Role::Stateful(operator) => self.send(vertex, None, 0, |outbox| operator.flush(outbox)),
-            Role::Source(_) | Role::Gate(_) | Role::Stamp | Role::Bag(_) => Ok(()),
+            Role::Source | Role::Gate(_) | Role::Stamp | Role::Bag(_) => Ok(()),
         }
     }
 

@@ -4,6 +4,7 @@ mod courier;
 mod distinct;
 mod errors;
 mod failures;
+mod forgetting;
 mod full_disk;
 mod histories;
 mod hot_keys;

@@ -76,11 +76,17 @@ function advice(name, live) {
   if (live.ended?.code === "view_dropped") return h("p.bad.toned", "This view was dropped. It will be shown again if you create it again.");
 }
 
+/** What bounds a view's state, and what to change if nothing does. */
+function stateBound({ bound, notes }) {
+  const pill = h(bound === "nothing" ? "span.pill.bad" : "span.pill", `bounded by: ${bound}`);
+  return [h("p", pill), ...notes.map((note) => h("p", note))];
+}
+
 function liveView(name, signal) {
   const [badge, sql, count, rows, title] = [h("span"), h("pre"), h("span.faint"), h("div.scroll.tall"), h("span")];
   const totals = chart(compact);
   const trend = card(title, null, totals.element);
-  const notice = h("div");
+  const [notice, state] = [h("div"), h("div", { id: "state" })];
   const live = new LiveViews([name], signal, changed);
   let [order, points, columns] = [null, [], null];
 
@@ -113,10 +119,12 @@ function liveView(name, signal) {
 
   function draw() {
     drawState();
-    patch(sql, cluster.catalog.views.find((view) => view.name === name)?.sql);
+    const view = cluster.catalog.views.find((it) => it.name === name);
+    patch(sql, view?.sql);
+    patch(state, view?.state && stateBound(view.state));
     totals.draw(points);
   }
-  return { element: h("div.stack", { id: "view" }, card(name, badge, sql, notice), trend, card("Rows", count, rows), planCard(name)), draw };
+  return { element: h("div.stack", { id: "view" }, card(name, badge, sql, notice), trend, card("Rows", count, rows), card("State", null, state), planCard(name)), draw };
 }
 
 /** The view's operators with their rows, CPU time and state. It is fetched on request, since every worker has to answer. */

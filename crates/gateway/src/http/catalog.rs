@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::State;
+use freshet_bounds::StateBounds;
 use freshet_plan::{Column, Relation, RowSecurity, Table};
 use serde_json::{Value, json};
 
@@ -20,11 +21,13 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
     };
     let tables: Value = catalog.tables.values().map(table).collect();
     let status = gateway.uplink.cluster().status().cloned().unwrap_or_default();
+    let mut bounds = Vec::from_iter(catalog.plans.by_team.values().map(|plan| StateBounds::new(catalog, &plan.graph)));
     let views = catalog.views.iter().filter(|(_, view)| view.index.is_none()).map(|(id, view)| {
         let coverage = status.coverage.iter().filter(|coverage| coverage.version == catalog.covers_as_of(*id));
         let covers = coverage
             .filter(|it| catalog.sources_of(*id).contains(&Relation::Table(it.table)))
             .filter_map(|it| Some((catalog.tables.get(&it.table)?.name.clone(), gateway.uplink.public(it.since).0)));
+        let state = bounds.iter_mut().find_map(|team| team.of(*id));
         json!({
             "id": id,
             "name": view.name,
@@ -34,6 +37,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
             "sql": view.sql,
             "timezone": view.definition.time_zone.0,
             "covers": covers.collect::<Value>(),
+            "state": state.map(|state| json!({"bound": state.bound.name(), "notes": state.notes})),
         })
     });
     let indexes = catalog.views.iter().filter_map(|(id, index)| {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use freshet_bounds::StateBounds;
 use freshet_plan::{Catalog, NodeId};
 use freshet_protocol::results::{OperatorProfile, Question, Reply};
 use freshet_protocol::{Epoch, ViewId};
@@ -19,6 +20,13 @@ impl Gateway {
                 profiles.entry(NodeId(share.node)).or_default().add(share);
             }
         }
-        freshet_sharing::explain_with(&catalog.as_computed(view), view, freshet_sql::describe_operator, &profiles)
+        explain_view(catalog, view, &profiles)
     }
+}
+
+/// The view's operators, and then what bounds their state.
+pub(super) fn explain_view(catalog: &Catalog, view: ViewId, profiles: &BTreeMap<NodeId, OperatorProfile>) -> String {
+    let team = catalog.as_computed(view);
+    let state = StateBounds::new(&team, &team.graph).of(view).map(|state| state.to_string());
+    freshet_sharing::explain_with(&team, view, freshet_sql::describe_operator, profiles) + &state.unwrap_or_default()
 }

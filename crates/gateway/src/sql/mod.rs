@@ -353,11 +353,9 @@ impl Session {
                 return Err(freshet_sql::Error::new(freshet_sql::Condition::NOT_IN_PREREQUISITE_STATE, message).into());
             }
             Command::Explain(Explain::Text(text)) => Rows::of_text(epoch, "QUERY PLAN", &text),
-            Command::Explain(Explain::View(view)) => Rows::of_text(
-                epoch,
-                "QUERY PLAN",
-                &freshet_sharing::explain(&version.catalog.as_computed(view), view, freshet_sql::describe_operator),
-            ),
+            Command::Explain(Explain::View(view)) => {
+                Rows::of_text(epoch, "QUERY PLAN", &explain::explain_view(&version.catalog, view, &Default::default()))
+            }
             Command::Explain(Explain::Analysis(view)) => {
                 let text = gateway.analyze_view(&version.catalog, view, epoch).await;
                 Rows::of_text(epoch, "QUERY PLAN", &text)

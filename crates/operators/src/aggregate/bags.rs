@@ -12,8 +12,8 @@ use super::quantile::{Bookmark, nth, percentile};
 use crate::heap::{Entry, Head, Heaps};
 use crate::sorting::{DIRECT_BYTES_MAX, Item, sort_in_runs};
 
-const VALUES: u8 = 0;
-const PAGES: u8 = 1;
+pub const VALUES: u8 = 0;
+pub const PAGES: u8 = 1;
 
 pub struct Bags<'a> {
     tables: Tables<'a>,

@@ -5,14 +5,17 @@ use std::sync::Arc;
 use arrow::array::{AsArray, BinaryBuilder, BooleanArray};
 use foldhash::fast::FixedState;
 use freshet_plan::Value;
+use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, Partitioner, varint};
-use freshet_state::Update;
+use freshet_state::{Tables, Update};
 use indexmap::IndexMap;
 
-use super::blocks::{BlockChanges, offsets, split};
+use super::blocks::{BLOCK_ROWS, BlockChanges, offsets, split};
 use super::group::take_bytes;
 use super::totals::ByKey;
-use crate::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, counts};
+use crate::{
+    Context, Division, Emit, Forget, Horizon, Operator, Outbox, OverBudget, Record, Slots, Watermarks, counts,
+};
 
 pub struct Distinct {
     key: Codec,
@@ -35,7 +38,29 @@ impl Distinct {
     }
 }
 
+impl Forget for Distinct {
+    fn slots(&self) -> Slots {
+        Slots { maps: &[0], ..Slots::NONE }
+    }
+
+    fn horizon(&self, watermarks: &Watermarks) -> Horizon {
+        let mut horizon: Horizon = (0..self.key.fields().len()).map(|column| watermarks.column(0, column)).collect();
+        // A block is closed only once all of its rows are. Those of the first days of 1970 and before are laid out otherwise.
+        let last = horizon.last_mut().expect("a DISTINCT has a column");
+        *last = last.filter(|time| *time > u8::MAX.into()).map(|time| time - time % BLOCK_ROWS as i64);
+        horizon
+    }
+
+    fn forget(&self, tables: Tables, vnode: Vnode, horizon: &Horizon) {
+        self.slots().remove_closed(tables, vnode, &self.key, horizon);
+    }
+}
+
 impl Operator for Distinct {
+    fn forgetting(&self) -> Option<&dyn Forget> {
+        Some(self)
+    }
+
     fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
         let records = batch.columns[0].as_binary::<i32>();
         let partitioner = Partitioner::new(outbox.placement(), self.key.fields());

@@ -4,15 +4,16 @@ use std::hash::BuildHasher;
 
 use arrow::array::AsArray;
 use foldhash::fast::FixedState;
+use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, Partitioner, varint};
 use freshet_state::{Key, Map, Tables, Update, compare};
 
-use super::bags::Bags;
+use super::bags::{Bags, PAGES, VALUES};
 use super::group::{Schema, Stored, Written, take_bytes};
 use super::pruning::{Cache, Pruning, ROWS_AT_ONCE};
 use super::ranking::Ranking;
 use super::results::{Results, Unfinished};
-use crate::{Context, Division, Emit, Operator, Outbox, OverBudget, Record};
+use crate::{Context, Division, Emit, Forget, Horizon, Operator, Outbox, OverBudget, Record, Slots, Watermarks};
 
 const GROUPS: u8 = 0;
 
@@ -46,7 +47,26 @@ impl Totals {
     }
 }
 
+impl Forget for Totals {
+    fn slots(&self) -> Slots {
+        Slots { maps: &[GROUPS], indexes: &[VALUES, PAGES], ..Slots::NONE }
+    }
+
+    fn horizon(&self, watermarks: &Watermarks) -> Horizon {
+        (0..self.schema.key.fields().len()).map(|column| watermarks.column(0, column)).collect()
+    }
+
+    fn forget(&self, tables: Tables, vnode: Vnode, horizon: &Horizon) {
+        self.slots().remove_closed(tables, vnode, &self.schema.key, horizon);
+    }
+}
+
 impl Operator for Totals {
+    fn forgetting(&self) -> Option<&dyn Forget> {
+        // A ranking may have to show any group again.
+        self.rankings.is_empty().then_some(self)
+    }
+
     fn start(&mut self, _tables: Tables) {
         self.cache = Cache::default();
     }

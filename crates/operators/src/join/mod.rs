@@ -7,6 +7,7 @@
 //! - [`place`] says where rows are kept: in their key's vnode, or spread over many if the join has no keys or the key
 //!   is [`hot`].
 
+mod closed;
 mod condition;
 mod crossing;
 mod cursor;
@@ -39,13 +40,14 @@ pub use self::stored::StoredInput;
 use self::tag::{Inbox, Tag};
 use crate::change::Change;
 use crate::layout::Layout;
-use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, Watermarks};
+use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Wake};
 
 const LEFT: usize = 0;
 const RIGHT: usize = 1;
 
 pub struct Join {
     shape: Shape,
+    keys: Vec<freshet_plan::JoinKey>,
     /// The keys that do not match if they are NULL.
     strict_keys: Vec<usize>,
     /// For each side, where its rows go unless their key is hot.
@@ -62,6 +64,7 @@ impl Join {
         let only_matches = matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
         Self {
             shape: Shape::new(join, inputs, output.len()),
+            keys: join.keys.clone(),
             strict_keys: (0..join.keys.len()).filter(|key| !join.keys[*key].nulls_equal).collect(),
             routes: if join.keys.is_empty() && spreadable[LEFT] {
                 [Route::Spread, Route::Replicated]
@@ -191,15 +194,11 @@ impl Operator for Join {
         if self.shape.may_expire() { Wake::OnWatermark } else { Wake::OnInput }
     }
 
-    fn is_append_only(&self) -> bool {
-        self.append_only
+    fn forgetting(&self) -> Option<&dyn crate::Forget> {
+        Some(self)
     }
 
-    /// A row is in the output's changes only if it has just come, or has just met a change of the other side.
-    fn watermark(&self, _output: u32, column: usize, inputs: &Watermarks) -> Option<i64> {
-        let (side, column) =
-            column.checked_sub(self.shape.sides[LEFT].types.len()).map_or((LEFT, column), |right| (RIGHT, right));
-        self.shape.sides[side].order.as_ref().filter(|order| order.by.as_column() == Some(column))?;
-        Some(inputs.column(side, column)?.min(self.shape.horizon(side, inputs)?))
+    fn is_append_only(&self) -> bool {
+        self.append_only
     }
 }

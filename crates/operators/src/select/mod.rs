@@ -24,7 +24,7 @@ use freshet_rows::{BATCH_ROWS_MAX, Batch};
 pub(crate) use gather::gather;
 pub(crate) use selector::{Part, Selector, Wants};
 
-use crate::{Emit, OverBudget, Transform, Watermarks, watermark_of};
+use crate::{Emit, OverBudget, Transform};
 
 /// With fewer members than this, what is saved on each of them is not worth leaving the cache for.
 const GATHERING_MEMBERS_MIN: usize = 16;
@@ -101,9 +101,5 @@ impl Transform for Select {
             }
             Ok(())
         })
-    }
-
-    fn watermark(&self, output: u32, column: usize, inputs: &Watermarks) -> Option<i64> {
-        watermark_of(&self.members[output as usize].columns[column], 0, inputs)
     }
 }

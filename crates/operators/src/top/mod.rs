@@ -11,16 +11,17 @@ mod shrink;
 
 use std::ops::Range;
 
-use freshet_plan::{Counting, TopN};
+use freshet_plan::{Counting, Expr, TopN};
 use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{Batch, Changes, key_hash};
 use freshet_state::{Index, Key, Map, Tables, Update, compare};
 
 use crate::change::{self, Change, Pending};
+use crate::forget::{Forget, Horizon, Slots, horizon_of};
 use crate::heap::page::{self, Page};
 use crate::heap::{Head, Heaps};
 use crate::layout::Layout;
-use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
+use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Watermarks, counts};
 
 /// Into how many parts a shortlist cuts a partition. More would spread it more evenly, and pass more rows on.
 const LANES: usize = 16;
@@ -33,6 +34,7 @@ const PAGE: i64 = 0;
 
 pub struct Top {
     layout: Layout,
+    partition: Vec<Expr>,
     offset: i64,
     /// The offset plus the limit.
     end: Option<i64>,
@@ -47,6 +49,7 @@ impl Top {
         let clamp = |rows: u64| rows.min(i64::MAX as u64 / 4) as i64;
         let mut this = Self {
             layout: Layout::new(&input.types, &top.partition, &top.order),
+            partition: top.partition.clone(),
             offset: clamp(top.offset),
             end: top.limit.map(|limit| clamp(top.offset) + clamp(limit)),
             counting: top.counting,
@@ -246,7 +249,25 @@ fn push_difference<'a>(
     before.for_each(|(gone, count)| pending.push(key.bytes(), gone, -count));
 }
 
+impl Forget for Top {
+    fn slots(&self) -> Slots {
+        Slots { maps: &[0], indexes: &[0], ..Slots::NONE }
+    }
+
+    fn horizon(&self, watermarks: &Watermarks) -> Horizon {
+        horizon_of(&self.partition, watermarks)
+    }
+
+    fn forget(&self, tables: Tables, vnode: Vnode, horizon: &Horizon) {
+        self.slots().remove_closed(tables, vnode, self.layout.key(), horizon);
+    }
+}
+
 impl Operator for Top {
+    fn forgetting(&self) -> Option<&dyn Forget> {
+        Some(self)
+    }
+
     fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
         let encoded = self.layout.encode(batch, outbox);
         let mut send = |key: &[u8], row: &[u8], count| {

@@ -54,7 +54,9 @@ impl Call {
         let value = |expr: &Expr, inputs: &mut Inputs| inputs.add(&[(expr.clone(), Field::row(expr.ty))]);
         match call {
             WindowCall::RowNumber => Call::RowNumber,
-            WindowCall::Ntile(_) => unreachable!("ntile has an operator of its own"),
+            WindowCall::Ntile(_) | WindowCall::SessionFirst { .. } | WindowCall::SessionLast { .. } => {
+                unreachable!("ntile and sessions have operators of their own")
+            }
             WindowCall::Rank => Call::Rank,
             WindowCall::DenseRank => Call::DenseRank,
             WindowCall::Shift { arg, offset, default } => {

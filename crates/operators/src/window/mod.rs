@@ -4,28 +4,32 @@
 //! A rank or a running total depends on every earlier row. So that a row near the end does not cost them all, there is
 //! a *mark* every few rows: a row, followed by each call's summary of all rows before it.
 //!
-//! If the order has a watermark, a partition lets go of the rows far enough behind it whenever it next changes.
+//! If the order has a watermark, a partition lets go of the rows far enough behind it.
 
 mod call;
 mod reach;
 mod row;
+mod sessions;
 mod tiles;
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use freshet_plan::{Expr, ExprKind, Type, Value};
-use freshet_rows::{Batch, Changes, Codec, Field, array_of, varint, vnode_of};
+use freshet_protocol::Vnode;
+use freshet_rows::{Batch, Changes, Field, array_of, varint, vnode_of};
 use freshet_scalar::Result;
-use freshet_state::{Index, Key};
+use freshet_state::{Index, Key, Tables};
 
 use self::call::{Call, starts_peers};
 use self::reach::{Reach, Stretch};
 use self::row::{Inputs, Row};
+pub use self::sessions::Sessions;
 pub use self::tiles::Tiles;
 use crate::change::{self, Change, Pending};
+use crate::forget::{Forget, Horizon, Slots, horizon_of, keys_of};
 use crate::layout::Layout;
-use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, Watermarks, watermark_of};
+use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Watermarks};
 
 /// The tags of records.
 const CHANGE: u8 = 0;
@@ -37,6 +41,7 @@ const REPEATS_MAX: u64 = 10_000_000;
 
 pub struct Window {
     layout: Layout,
+    partition: Vec<Expr>,
     calls: Vec<Call>,
     reach: Reach,
     has_marks: bool,
@@ -87,7 +92,7 @@ impl Window {
         let time =
             window.order.first().filter(|sort| !sort.descending && !sort.nulls_first).map(|sort| sort.expr.clone());
         let time = time.filter(|_| has_marks || reach.unbounded == [false; 2]);
-        Self { layout, calls, reach, has_marks, time }
+        Self { layout, partition: window.partition.clone(), calls, reach, has_marks, time }
     }
 
     /// Works on a partition for as long as there is fuel, and defers the rest.
@@ -196,8 +201,8 @@ impl Window {
         let first = needed.entries.first().map_or(last, |entry| entry.row.bytes);
         let old_rows: Changes = rows.range(Unbounded, Excluded(first)).collect();
         let old_marks: Changes = marks.rows(key).range(Unbounded, Excluded(needed.mark.unwrap_or_default())).collect();
-        old_rows.iter().for_each(|(row, count)| index.append(key, row, -count));
-        old_marks.iter().for_each(|(mark, count)| marks.append(key, mark, -count));
+        old_rows.iter().for_each(|(row, count)| index.discard(key, row, count));
+        old_marks.iter().for_each(|(mark, count)| marks.discard(key, mark, count));
     }
 
     fn emit(&self, output: &mut Output, out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -247,7 +252,30 @@ impl Output {
     }
 }
 
+impl Forget for Window {
+    fn slots(&self) -> Slots {
+        Slots { indexes: &[0, 1], ..Slots::NONE }
+    }
+
+    fn horizon(&self, watermarks: &Watermarks) -> Horizon {
+        horizon_of(self.partition.iter().chain(&self.time), watermarks)
+    }
+
+    fn forget(&self, tables: Tables, vnode: Vnode, horizon: &Horizon) {
+        self.slots().remove_closed(tables, vnode, self.layout.key(), horizon);
+        let [Some(time)] = horizon[self.partition.len()..] else { return };
+        let (mut indexes, time) = ([0, 1].map(|slot| tables.index(slot)), self.layout.encode_time(time));
+        for (key, _) in keys_of(&indexes[0], vnode).iter() {
+            self.trim(&mut indexes, Key::new(vnode, key), &time);
+        }
+    }
+}
+
 impl Operator for Window {
+    fn forgetting(&self) -> Option<&dyn Forget> {
+        Some(self)
+    }
+
     fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
         for (key, row, count) in self.layout.encode(batch, outbox).iter() {
             change::send(outbox, vnode_of(key), CHANGE, key, row, count);
@@ -274,14 +302,10 @@ impl Operator for Window {
         let mut changes = Change::sorted_if_large(tagged(CHANGE).collect(), &mut copies);
         let mut cursors: BTreeMap<_, _> = tagged(CURSOR).map(|it| (it.key, Partition::read_cursor(it.row))).collect();
         let mut output = Output { rows: Pending::default(), values: vec![Vec::new(); self.calls.len()] };
-        let horizon = self.time.as_ref().and_then(|time| watermark_of(time, 0, context.watermarks));
-        let horizon =
-            horizon.map(|time| Codec::new([self.layout.order().fields()[0]]).encode_values(&[Value::Int(time)]));
         for partitions in Change::by_key(&mut changes).chunks(indexes[0].prefetch_keys()) {
             let keys: Vec<_> = partitions.iter().map(|changes| changes[0].key).collect();
             indexes.iter().filter(|_| out.has_fuel()).for_each(|index| index.prefetch(&keys));
             for (key, changes) in keys.into_iter().zip(partitions) {
-                horizon.as_ref().filter(|_| out.has_fuel()).inspect(|horizon| self.trim(&mut indexes, key, horizon));
                 self.work_on(&mut indexes, Partition { key, changes, cursor: cursors.remove(&key) }, &mut output, out)?;
             }
         }
@@ -289,14 +313,5 @@ impl Operator for Window {
             self.work_on(&mut indexes, Partition { key, changes: &[], cursor: Some(cursor) }, &mut output, out)?;
         }
         self.emit(&mut output, out)
-    }
-
-    fn wake(&self) -> Wake {
-        if self.time.is_some() { Wake::OnWatermark } else { Wake::OnInput }
-    }
-
-    fn watermark(&self, _output: u32, column: usize, inputs: &Watermarks) -> Option<i64> {
-        self.time.as_ref().filter(|time| time.as_column() == Some(column) && self.reach.looks_only_back())?;
-        inputs.column(0, column)
     }
 }

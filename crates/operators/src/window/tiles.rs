@@ -9,16 +9,20 @@ use std::sync::Arc;
 
 use arrow::array::Int32Array;
 use freshet_limits::{interruption_point, note_stored_rows};
+use freshet_plan::Expr;
+use freshet_protocol::Vnode;
 use freshet_rows::{Batch, varint, vnode_of};
-use freshet_state::{Index, Key, Rows};
+use freshet_state::{Index, Key, Rows, Tables};
 
 use crate::aggregate::seek;
 use crate::change::{self, Change, Pending};
+use crate::forget::{Forget, Horizon, Slots, horizon_of};
 use crate::layout::Layout;
-use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
+use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Watermarks, counts};
 
 pub struct Tiles {
     layout: Layout,
+    partition: Vec<Expr>,
     tiles: i64,
 }
 
@@ -47,7 +51,11 @@ struct Output {
 
 impl Tiles {
     pub fn new(window: &freshet_plan::Window, tiles: u32, input: &Input) -> Self {
-        Self { layout: Layout::of_window(&input.types, window, &[]), tiles: tiles.into() }
+        Self {
+            partition: window.partition.clone(),
+            layout: Layout::of_window(&input.types, window, &[]),
+            tiles: tiles.into(),
+        }
     }
 
     /// How many of `len` rows come before the tile with this number, from 0. The earlier tiles take the odd rows.
@@ -170,7 +178,25 @@ impl Bookmarks {
     }
 }
 
+impl Forget for Tiles {
+    fn slots(&self) -> Slots {
+        Slots { maps: &[0], indexes: &[0], ..Slots::NONE }
+    }
+
+    fn horizon(&self, watermarks: &Watermarks) -> Horizon {
+        horizon_of(&self.partition, watermarks)
+    }
+
+    fn forget(&self, tables: Tables, vnode: Vnode, horizon: &Horizon) {
+        self.slots().remove_closed(tables, vnode, self.layout.key(), horizon);
+    }
+}
+
 impl Operator for Tiles {
+    fn forgetting(&self) -> Option<&dyn Forget> {
+        Some(self)
+    }
+
     fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
         for (key, row, count) in self.layout.encode(batch, outbox).iter() {
             change::send(outbox, vnode_of(key), 0, key, row, count);

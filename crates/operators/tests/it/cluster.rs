@@ -160,6 +160,10 @@ impl Cluster {
             self.output.errors += sent[rank].1;
             let tables = worker.state.tables(NODE, epoch);
             let context = Context { epoch, time: Timestamp(0), tables, watermarks: &step.watermarks };
+            if let Some(operator) = worker.operator.forgetting() {
+                let horizon = operator.horizon(&step.watermarks);
+                operator.slots().vnodes(tables).into_iter().for_each(|vnode| operator.forget(tables, vnode, &horizon));
+            }
             let append_only = worker.operator.is_append_only();
             let mut out = Watched { bag: &mut self.output, emitted: &mut self.emitted, append_only };
             worker.operator.receive(&context, &mut records, &mut out).unwrap();

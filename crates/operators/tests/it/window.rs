@@ -31,7 +31,9 @@ fn value(window: &Window, call: &WindowCall, rows: &[Row], orders: &[Vec<i64>], 
     match call {
         WindowCall::RowNumber => Value::Int(at as i64 + 1),
         WindowCall::Rank => Value::Int(before.len() as i64 + 1),
-        WindowCall::Ntile(_) => unreachable!("ntile is compared with PostgreSQL instead"),
+        WindowCall::Ntile(_) | WindowCall::SessionFirst { .. } | WindowCall::SessionLast { .. } => {
+            unreachable!("it is compared with PostgreSQL instead")
+        }
         WindowCall::DenseRank => {
             before.dedup();
             Value::Int(before.len() as i64 + 1)

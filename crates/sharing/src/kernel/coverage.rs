@@ -57,8 +57,9 @@ impl<'a> Store<'a> {
     /// Whether it has all facts that the readers of the other may want.
     fn includes(&self, other: &Store) -> bool {
         let expires_later = |own: &Expiry| {
-            other.expiry.is_some_and(|Expiry { term, bounds }| {
-                term.remap(&|column| other.positions[column]) == own.term
+            other.expiry.is_some_and(|Expiry { term, bounds, newest_of }| {
+                *newest_of == own.newest_of
+                    && term.remap(&|column| other.positions[column]) == own.term
                     && bounds.iter().all(|it| own.bounds.contains(it))
             })
         };

@@ -27,7 +27,7 @@ impl Normalizer<'_> {
         let (left_read, right_read, checks) = (left_read.collect(), right_read.collect(), self.checks.len());
         let left_query = self.feeding_join(is_shared[0], |this| this.side(left, &left_read, is_full));
         let right_query = self.feeding_join(is_shared[1], |this| this.side(right, &right_read, is_padded));
-        if let Some(query) = self.sliding_window(join, &left_query, &right_query, right) {
+        if let Some(query) = self.sliding_window(join, &left_query, &right_query, [left, right]) {
             return query;
         }
         let softened = &self.check_apart(join, [&left_query, &right_query]);

@@ -6,10 +6,13 @@
 //!
 //! Whether a window is turned depends on its own view alone, since it decides for which rows a bound can fail.
 
+use freshet_bounds::Frontiers;
 use freshet_plan::kernel::Strategy;
 use freshet_plan::{
-    Aggregate, Comparison, Counting, Expr, ExprKind, Function, Join, JoinKey, JoinKind, Op, Plan, Task, Type, Value,
+    Aggregate, Clock, Comparison, Counting, Expr, ExprKind, Function, Join, JoinKey, JoinKind, Op, Plan, Task, Type,
+    Value,
 };
+use freshet_protocol::TableId;
 use freshet_scalar::calendar::{DAY, EARLIEST_TIMESTAMP};
 use freshet_scalar::{can_fail, can_overflow, is_tame};
 
@@ -27,8 +30,14 @@ enum Cardinality {
 }
 
 impl Normalizer<'_> {
-    /// The left rows that are in the window, if this join is one. `bound` is the plan of its right side.
-    pub(super) fn sliding_window(&mut self, join: &Join, left: &Query, right: &Query, bound: &Plan) -> Option<Query> {
+    /// The left rows that are in the window, if this join is one. `facts` and `bound` are the plans of its sides.
+    pub(super) fn sliding_window(
+        &mut self,
+        join: &Join,
+        left: &Query,
+        right: &Query,
+        [facts, bound]: [&Plan; 2],
+    ) -> Option<Query> {
         if !self.lifts_windows
             || self.sources.strategy == Strategy::NeverKernel
             || join.kind != JoinKind::Semi
@@ -37,6 +46,12 @@ impl Normalizer<'_> {
             return None;
         }
         let cardinality = self.cardinality(bound)?;
+        // A kernel forgets only facts that are never retracted. A join forgets any, such as the groups of closed windows.
+        if !self.sources.is_append_only(&Rows { source: left.rows.source, filter: Default::default() }, [])
+            && Frontiers::of_plan(self.catalog, facts).columns.values().any(|frontier| !frontier.0.is_empty())
+        {
+            return None;
+        }
         let is_now = matches!(self.sources.sources[&right.rows.source], Source::Step { task: Task::Op(Op::Now), .. });
         let comparisons =
             join.condition.iter().flat_map(Expr::conjuncts).map(|conjunct| comparison(conjunct, left, right, is_now));
@@ -72,7 +87,11 @@ impl Normalizer<'_> {
         } else {
             term
         };
-        let window = Window { term: term.clone(), is_clock: is_now && right.rows.filter.is_empty() };
+        let window = Window {
+            term: term.clone(),
+            is_clock: is_now && right.rows.filter.is_empty(),
+            newest_of: self.newest_of(bound),
+        };
         let dimension = self.fence(Query { rows: right.rows.clone(), columns }).rows.source;
         let alias = self.sources.add_lookup(Lookup::window(left.rows.source, dimension, window));
         let mut query = left.clone();
@@ -91,6 +110,20 @@ impl Normalizer<'_> {
             ));
         }
         Some(query)
+    }
+
+    /// The table whose greatest event time is all that the plan reads, if its watermark stays behind that.
+    fn newest_of(&self, plan: &Plan) -> Option<TableId> {
+        match &plan.op {
+            Op::Project(_) | Op::Filter(_) => self.newest_of(&plan.inputs[0]),
+            Op::Aggregate(_) if plan.types.len() == 1 => {
+                match Frontiers::of_plan(self.catalog, plan).columns.get(&0)?.clocks().next()? {
+                    Clock::Watermark(table) => Some(table),
+                    Clock::Time | Clock::PreviousTime => None,
+                }
+            }
+            _ => None,
+        }
     }
 
     /// Makes the view fail while the bound does and any fact reaches it, since the window itself takes NULL for such a bound.

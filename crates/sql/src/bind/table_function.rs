@@ -1,6 +1,6 @@
 //! Functions in `FROM`: `generate_series`, those that take arrays and JSON apart, and the windows `TUMBLE`, `HOP` and `SESSION`.
 
-use freshet_plan::{AggregateFunction, Comparison, Expr, Op, SortKey, Type, Value, WindowCall};
+use freshet_plan::{Expr, Op, SortKey, Type, Value, WindowCall};
 use freshet_scalar::{self as scalar, binary};
 use sqlparser::ast::{self, FunctionArguments, TableFactor};
 
@@ -9,10 +9,7 @@ use super::function::positional;
 use super::scope::Scope;
 use super::{Binder, Query};
 use crate::error::refuse;
-use crate::rel::exprs::{
-    UP_TO_PEERS, WHOLE_PARTITION, aggregate, as_literal, ascending, bigint, boolean, compare, if_else, integer, null,
-    text,
-};
+use crate::rel::exprs::{as_literal, ascending, bigint, boolean, if_else, integer, is_not_null, null, text};
 use crate::rel::{Rel, Var, op_exprs};
 use crate::syntax::{builtin_name, identifier};
 use crate::{Condition, Error, Result};
@@ -283,22 +280,11 @@ impl Binder<'_> {
     /// A session starts at a row that comes more than `gap` after the one before, and ends `gap` after its last row.
     /// A session is identified by its start and not by a sequence number, so that a new session changes no other.
     fn sessions(&self, rel: &mut Rel, time: Expr, gap: Expr, keys: Vec<Expr>) -> Result<[Expr; 2]> {
-        let [previous, start, last] = [(); 3].map(|()| self.context.var(time.ty));
-        let order = vec![ascending(time.clone())];
-        let continues = compare(time.clone(), Comparison::LtEq, shifted("+", previous.expr(), gap.clone())?);
-        let latest = |arg: Expr, frame| WindowCall::Aggregate(aggregate(AggregateFunction::Max, arg), frame);
-        let lag = WindowCall::Shift { arg: time.clone(), offset: -1, default: null(time.ty) };
-        let session = keys.iter().cloned().chain([start.expr()]).collect();
-        rel.update(|rel| {
-            rel.filter(vec![crate::rel::exprs::is_not_null(time.clone())])
-                .window(keys.clone(), order.clone(), vec![(previous, lag)])
-                .window(
-                    keys,
-                    order,
-                    vec![(start, latest(if_else(continues, null(time.ty), time.clone()), UP_TO_PEERS))],
-                )
-                .window(session, Vec::new(), vec![(last, latest(time, WHOLE_PARTITION))])
-        });
+        let [start, last] = [(); 2].map(|()| self.context.var(time.ty));
+        let gap_micros = i64::try_from(span(&gap)).unwrap_or(i64::MAX);
+        let calls =
+            vec![(start, WindowCall::SessionFirst { gap_micros }), (last, WindowCall::SessionLast { gap_micros })];
+        rel.update(|rel| rel.filter(vec![is_not_null(time.clone())]).window(keys, vec![ascending(time)], calls));
         Ok([start.expr(), shifted("+", last.expr(), gap)?])
     }
 }

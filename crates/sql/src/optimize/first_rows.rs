@@ -4,7 +4,7 @@
 //! and joins with frequently changing values, are given only the rows that a limit above them can pass.
 
 use freshet_plan::{
-    Bound, Comparison, Counting, Expr, ExprKind, Function, JoinKind, Op, SortKey, TopN, Value, Window, WindowCall,
+    Comparison, Counting, Expr, ExprKind, Function, JoinKind, Op, SortKey, TopN, Value, Window, WindowCall,
 };
 
 use super::push_down::inline;
@@ -74,7 +74,7 @@ fn enough_rows(top: &TopN, window: &Window, calls: &[Var]) -> Option<TopN> {
     let is_same_partition = [(&top.partition, &window.partition), (&window.partition, &top.partition)]
         .iter()
         .all(|(these, those)| these.iter().all(|expr| those.contains(expr)));
-    if !is_same_partition || !window.calls.iter().all(looks_only_back) {
+    if !is_same_partition || !window.calls.iter().all(WindowCall::looks_only_back) {
         return None;
     }
     let first = top.order.first().filter(|key| !key.descending).map(|key| &key.expr);
@@ -95,7 +95,8 @@ pub fn limit_row_numbers(rel: &mut Rel, mut predicates: Vec<Expr>) -> Vec<Expr> 
         let limit = predicates.iter().filter_map(|predicate| upper_bound(predicate, *number)).min()?.0;
         Some((counting(call)?, *number, limit))
     });
-    let Some((mut counting, number, limit)) = bounded.filter(|_| window.calls.iter().all(looks_only_back)) else {
+    let Some((mut counting, number, limit)) = bounded.filter(|_| window.calls.iter().all(WindowCall::looks_only_back))
+    else {
         return predicates;
     };
     let is_only_call = window.calls.len() == 1;
@@ -127,21 +128,6 @@ fn counting(call: &WindowCall) -> Option<Counting> {
         WindowCall::Rank => Some(Counting::Ranks),
         WindowCall::DenseRank => Some(Counting::DenseRanks),
         _ => None,
-    }
-}
-
-/// Whether the call's result for a row depends only on the rows before it and its peers.
-fn looks_only_back(call: &WindowCall) -> bool {
-    match call {
-        WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank => true,
-        WindowCall::Ntile(_) => false,
-        WindowCall::Shift { offset, .. } => *offset <= 0,
-        WindowCall::FirstValue(_, frame)
-        | WindowCall::LastValue(_, frame)
-        | WindowCall::NthValue(_, _, frame)
-        | WindowCall::Aggregate(_, frame) => {
-            matches!(frame.end, Bound::Peers | Bound::Rows(..=0))
-        }
     }
 }
 

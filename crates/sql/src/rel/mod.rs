@@ -343,7 +343,8 @@ impl Rel {
         let breaks_ties = match &self.op {
             Op::TopN(top) => top.counting == Counting::Rows,
             Op::Window(window) => {
-                window.calls.iter().any(|call| !matches!(call, WindowCall::Rank | WindowCall::DenseRank))
+                !window.is_sessions()
+                    && window.calls.iter().any(|call| !matches!(call, WindowCall::Rank | WindowCall::DenseRank))
             }
             _ => false,
         };

@@ -30,6 +30,7 @@ macro_rules! expression_lists {
                     for call in calls {
                         let frame = match call {
                             WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank | WindowCall::Ntile(_) => continue,
+                            WindowCall::SessionFirst { .. } | WindowCall::SessionLast { .. } => continue,
                             WindowCall::Shift { arg, default, .. } => {
                                 all.extend([arg, default]);
                                 continue;

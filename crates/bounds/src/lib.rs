@@ -1,0 +1,15 @@
+//! What bounds the state of a plan.
+//!
+//! One analysis finds the columns that have a [`Frontier`](freshet_plan::Frontier). The workers use it to forget what no later
+//! row can need, the binder to close windows, and [`StateBounds`] to tell users which views grow.
+
+mod frontiers;
+mod graph;
+mod growth;
+mod joins;
+mod monotonic;
+
+pub use frontiers::Frontiers;
+pub use graph::GraphFrontiers;
+pub use growth::{Bound, StateBounds, ViewState};
+pub use monotonic::{rises_with, value_at};

@@ -1,0 +1,164 @@
+//! The frontiers of a circuit's operators, and the sweeps by which those forget.
+//!
+//! The frontiers are found when the circuit is compiled. In each epoch, their values are worked out for the operators that ask.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use freshet_bounds::{Frontiers, GraphFrontiers, value_at};
+use freshet_operators::{Forget, Horizon, Wake, Watermarks};
+use freshet_plan::{Catalog, Clock, Frontier, Graph, Task};
+use freshet_protocol::{Epoch, Vnode};
+use freshet_state::{State, Tables};
+
+use crate::circuit::{Role, Vertex};
+use crate::run::{Flight, Run};
+
+/// A sweep reads so many bytes of state for each byte that its operator receives. So what waits to be forgotten is about a
+/// quarter of what is still needed, at most.
+const SWEPT_BYTES_PER_BYTE: i64 = 4;
+/// It reads this much more in each epoch, so that it also ends where no more input comes.
+const SWEPT_BYTES_PER_EPOCH: i64 = 8 << 10;
+/// What it removes stays in the journal for a while, so it reads no more than this after a very large epoch.
+const SWEPT_BYTES_MAX: i64 = 16 << 20;
+
+type ValueIn = (Epoch, Option<i64>);
+
+#[derive(Default)]
+pub struct CircuitFrontiers {
+    /// Each distinct frontier, with its value in the last epoch that asked.
+    distinct: Vec<(Frontier, Cell<ValueIn>)>,
+    numbers: HashMap<Frontier, usize>,
+    /// The numbers of each vertex's frontiers, laid out as its [`Watermarks`] are.
+    by_vertex: HashMap<usize, Vec<BTreeMap<usize, usize>>>,
+    /// By stage and vertex.
+    sweeps: RefCell<BTreeMap<(usize, usize), Sweep>>,
+}
+
+impl CircuitFrontiers {
+    pub fn of(catalog: &Catalog, graph: &Graph, vertices: &[Vertex]) -> Self {
+        let (mut this, mut frontiers) = (Self::default(), GraphFrontiers::new(catalog, graph));
+        for (number, vertex) in vertices.iter().enumerate() {
+            let (Role::Stateful(operator), Some(node)) = (&*vertex.role.borrow(), graph.nodes.get(&vertex.node)) else {
+                continue;
+            };
+            let forgets = operator.forgetting().is_some();
+            let mut of_inputs = || Vec::from_iter(node.inputs.iter().map(|input| frontiers.of(*input).clone()));
+            let wanted = match &node.task {
+                _ if vertex.gated || operator.wake() == Wake::OnInput && !forgets => continue,
+                Task::Totals(_) => vec![Frontiers::union(&Vec::from_iter(&of_inputs()))],
+                Task::Facts(facts) => {
+                    let table = facts.expiry.as_ref().and_then(|expiry| expiry.newest_of);
+                    Vec::from_iter(table.map(|table| Frontiers::of_newest(catalog, table)))
+                }
+                _ => of_inputs(),
+            };
+            this.add((vertex.stage, number), wanted, forgets);
+        }
+        this
+    }
+
+    fn add(&mut self, (stage, vertex): (usize, usize), inputs: Vec<Frontiers>, forgets: bool) {
+        if inputs.iter().flat_map(|input| input.columns.values()).all(|frontier| frontier.0.is_empty()) {
+            return;
+        }
+        let mut number = |(column, frontier): (usize, Frontier)| {
+            let number = self.numbers.entry(frontier).or_insert_with_key(|frontier| {
+                self.distinct.push((frontier.clone(), Cell::default()));
+                self.distinct.len() - 1
+            });
+            (column, *number)
+        };
+        let numbers = inputs.into_iter().map(|input| input.columns.into_iter().map(&mut number).collect()).collect();
+        self.by_vertex.insert(vertex, numbers);
+        self.sweeps.get_mut().extend(forgets.then(|| ((stage, vertex), Sweep::default())));
+    }
+
+    pub fn watermarks(&self, vertex: usize, flight: &Flight) -> Watermarks {
+        let of_input = |columns: &BTreeMap<usize, usize>| {
+            let width = columns.last_key_value().map_or(0, |(last, _)| last + 1);
+            (0..width).map(|column| self.value(*columns.get(&column)?, flight)).collect()
+        };
+        Watermarks(self.by_vertex.get(&vertex).into_iter().flatten().map(of_input).collect())
+    }
+
+    fn value(&self, number: usize, flight: &Flight) -> Option<i64> {
+        let (frontier, cached) = &self.distinct[number];
+        if cached.get().0 != flight.epoch {
+            // `None` is less than any time.
+            let least = frontier.0.iter().map(|(clock, time)| value_at(time, read(*clock, flight)?)).min();
+            cached.set((flight.epoch, least.flatten()));
+        }
+        cached.get().1
+    }
+
+    /// Lets a vertex's sweep, if it has one, keep pace with these bytes of records.
+    pub fn note_received(&self, place: (usize, usize), bytes: usize) {
+        if let Some(sweep) = self.sweeps.borrow_mut().get_mut(&place) {
+            sweep.allowed_bytes += SWEPT_BYTES_PER_BYTE * bytes as i64;
+        }
+    }
+}
+
+fn read(clock: Clock, flight: &Flight) -> Option<i64> {
+    let time = match clock {
+        Clock::Time => flight.time,
+        Clock::PreviousTime => flight.previous_time?,
+        Clock::Watermark(table) => flight.watermarks.iter().find(|(id, _)| *id == table)?.1,
+    };
+    Some(time.0)
+}
+
+/// Visits an operator's vnodes in turn, and begins again if its horizon has moved meanwhile.
+#[derive(Default)]
+struct Sweep {
+    unvisited: Vec<Vnode>,
+    began_at: Horizon,
+    /// A vnode is swept as a whole, so this may be overdrawn.
+    allowed_bytes: i64,
+}
+
+impl Sweep {
+    /// Does one epoch's share, and announces the bytes of state that it reads.
+    fn advance(&mut self, operator: &dyn Forget, tables: Tables, watermarks: &Watermarks, reading: impl Fn(u64)) {
+        let (slots, horizon) = (operator.slots(), operator.horizon(watermarks));
+        self.allowed_bytes = (self.allowed_bytes + SWEPT_BYTES_PER_EPOCH).min(SWEPT_BYTES_MAX);
+        if horizon.iter().any(Option::is_some) {
+            if self.unvisited.is_empty() && horizon != self.began_at {
+                (self.unvisited, self.began_at) = (slots.vnodes(tables), horizon.clone());
+            }
+            while let Some(vnode) = self.unvisited.pop_if(|_| self.allowed_bytes > 0) {
+                let before = slots.size(tables, vnode);
+                reading(before);
+                operator.forget(tables, vnode, &horizon);
+                // What has gone is never read again. It counts for a little, so that a large window does not go in one epoch.
+                let kept = slots.size(tables, vnode).min(before);
+                self.allowed_bytes -= (kept + (before - kept) / 8) as i64;
+                freshet_limits::interruption_point();
+            }
+        }
+        self.allowed_bytes = self.allowed_bytes.min(0);
+    }
+}
+
+impl Run<'_> {
+    /// Advances the sweeps of a stage's operators, before they receive anything of the epoch.
+    pub fn sweep(&mut self, stage: usize, state: &mut State) {
+        // A frontier holds only for an epoch's net changes. A row behind it may come in one step, and go in the next.
+        if self.flight.has_earlier_steps {
+            return;
+        }
+        let (circuit, epoch) = (self.circuit, self.flight.epoch);
+        for (&(_, vertex), sweep) in circuit.frontiers.sweeps.borrow_mut().range_mut((stage, 0)..(stage + 1, 0)) {
+            let this = &circuit.vertices[vertex];
+            let Role::Stateful(operator) = &*this.role.borrow() else { unreachable!("only operators are swept") };
+            let operator = operator.forgetting().expect("it could forget when it was compiled");
+            self.timed(vertex, |run| {
+                let watermarks = circuit.frontiers.watermarks(vertex, run.flight);
+                let reading = |bytes| run.probe.credit.read(0, bytes as usize);
+                sweep.advance(operator, state.tables(this.node, epoch), &watermarks, reading);
+            });
+        }
+    }
+}
