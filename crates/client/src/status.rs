@@ -168,6 +168,9 @@ pub struct PoolStatus {
     pub name: String,
     /// Why a team exists.
     pub reason: String,
+    /// Both twins of a team that runs twice, and why its pool has twins or has none.
+    pub twins: Vec<PoolStatus>,
+    pub twins_reason: String,
     pub views: u32,
     pub workers: u32,
     pub state: String,

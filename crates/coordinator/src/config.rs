@@ -24,6 +24,8 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// What vnodes cost is averaged over this long. A worker must be uneven in two such windows before any move.
     pub skew_window: Duration,
+    /// A pool with so many workers runs each team twice while it has the room. `None` turns twins off.
+    pub twins_from_workers: Option<usize>,
     /// By default it follows the size of the cluster and its traffic.
     pub routing: Option<Routing>,
     /// For each thread of a worker, by which large inputs are divided. By default it follows from the workers' memory. It must
@@ -52,6 +54,7 @@ impl Config {
             checkpoint_interval_max: Duration::from_secs(5),
             failure_timeout: Duration::from_secs(1),
             skew_window: Duration::from_secs(6),
+            twins_from_workers: Some(20),
             routing: None,
             step_fuel: None,
             hub_bytes_per_second_max: 200_000_000,

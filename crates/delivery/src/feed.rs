@@ -6,7 +6,9 @@
 //!
 //! A round's answers are bounded in bytes. A view whose changes do not fit falls behind alone, until `backlog` has read them.
 //!
-//! A view in several teams has one ring. The feed that has an epoch first adds it, and the others compare.
+//! A view has one ring, however many teams and twins compute it. Each of them is asked for every epoch. The one that has
+//! an epoch first adds it, and the others are compared with that. So a twin adds an epoch only after its earlier ones
+//! have been compared.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -14,10 +16,11 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, Source};
+use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{CatalogVersion, Epoch, TeamId, ViewId, ViewSet};
 use freshet_uplink::{Cluster, Uplink};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
+use futures::{Stream, StreamExt};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -184,36 +187,82 @@ pub(crate) async fn run(shared: &Shared, team: &TeamId) {
     let turns = Semaphore::new(BACKLOGS_READ_MAX);
     // Holds each watched view at most once.
     let mut backlogs = FuturesUnordered::new();
-    // A restored cluster replays epochs that no gateway is told of, so the first round waits for the oldest known one.
-    let oldest_known = |cluster: &Cluster| cluster.at_or_after(Epoch(0)).map_or(Epoch(0), |oldest| oldest.epoch);
-    let mut done = uplink.until(|cluster| Some(cluster.computed_epoch(team)?.max(oldest_known(cluster)))).await;
+    let [first, second] = Twin::BOTH.map(|twin| rounds(shared, team, twin));
+    let mut rounds = std::pin::pin!(stream::select(first, second));
     loop {
-        let mut next = std::pin::pin!(next_round(shared, &uplink, team, &mut done));
-        let mut round = loop {
-            tokio::select! {
-                biased;
-                Some(()) = backlogs.next() => {}
-                round = &mut next => break round,
+        tokio::select! {
+            biased;
+            Some(()) = backlogs.next() => {}
+            Some(mut round) = rounds.next() => {
+                publish(shared, &mut round, &mut history);
+                backlogs.extend(round.backlogs.into_iter().map(|backlog| backlog.catch_up(shared, &uplink, &turns)));
             }
-        };
-        publish(shared, &mut round, &mut history);
-        backlogs.extend(round.backlogs.into_iter().map(|backlog| backlog.catch_up(shared, &uplink, &turns)));
+        }
     }
 }
 
-/// Asks for the epochs after the team's newest published one. `done` is the newest that all its workers have finished.
-async fn next_round<'a>(shared: &Shared, uplink: &Uplink, team: &'a TeamId, done: &mut Epoch) -> Round<'a> {
-    let visible = shared.visible.borrow().of(team).unwrap_or(shared.nothing.clone());
-    let views = if visible.epoch == Epoch(0) { ViewSet::default() } else { askable(shared, team, &visible) };
-    let reach = if views.is_empty() { *done } else { Epoch(visible.epoch.0 + ROUND_EPOCHS_MAX).min(*done) };
-    let upto = reach.max(visible.epoch.next());
-    let after = if views.is_empty() { Epoch(upto.0 - 1) } else { visible.epoch };
+/// How far one replica has been read.
+struct Position {
+    read: Sealed,
+    /// The newest epoch that all its workers have finished.
+    done: Epoch,
+}
+
+/// The rounds of one of a team's twins, whenever that is open. Each must be published before the next is asked for.
+fn rounds<'a>(shared: &'a Shared, team: &'a TeamId, twin: Twin) -> impl Stream<Item = Round<'a>> {
+    stream::unfold(None, move |mut position: Option<Position>| async move {
+        let replica = Replica { team: team.clone(), twin };
+        let uplink = shared.uplink.only(replica.clone());
+        // A restored cluster replays epochs that no gateway is told of, so the first round waits for the oldest known one.
+        let oldest_known = |cluster: &Cluster| cluster.at_or_after(Epoch(0)).map_or(Epoch(0), |oldest| oldest.epoch);
+        loop {
+            let mut position = match position.take() {
+                Some(position) => position,
+                None => {
+                    let done = uplink.until(|it| Some(it.computed_by(&replica)?.max(oldest_known(it)))).await;
+                    Position { read: published(shared, team), done }
+                }
+            };
+            let round = tokio::select! {
+                biased;
+                round = next_round(shared, &uplink, team, &mut position) => round,
+                () = uplink.until(|cluster| cluster.computed_by(&replica).is_none().then_some(())) => None,
+            };
+            if let Some(round) = round {
+                position.read = round.sealed.clone();
+                return Some((round, Some(position)));
+            }
+        }
+    })
+}
+
+fn published(shared: &Shared, team: &TeamId) -> Sealed {
+    shared.visible.borrow().of(team).unwrap_or(shared.nothing.clone())
+}
+
+/// Asks one replica for its next epochs. `None` if it no longer has those, and its twin has given them.
+async fn next_round<'a>(
+    shared: &Shared,
+    uplink: &Uplink,
+    team: &'a TeamId,
+    Position { read, done }: &mut Position,
+) -> Option<Round<'a>> {
+    let views = if read.epoch == Epoch(0) { ViewSet::default() } else { askable(shared, team, read) };
+    let reach = match published(shared, team).epoch {
+        _ if !views.is_empty() => Epoch(read.epoch.0 + ROUND_EPOCHS_MAX).min(*done),
+        // Its twin may be reading views that are too new to be asked for here, and those must miss no epoch.
+        published if published > read.epoch => published.min(*done),
+        _ => *done,
+    };
+    let upto = reach.max(read.epoch.next());
+    let after = if views.is_empty() { Epoch(upto.0 - 1) } else { read.epoch };
     let bytes_max = shared.answer_bytes_max(std::slice::from_ref(team), ROUND_SHARE);
     let runs;
     (runs, *done) = changes::ask(uplink, views.clone(), after, upto, bytes_max).await;
     let sealed = uplink.until(|cluster| cluster.at_or_after(upto)).await;
-    match runs {
+    Some(match runs {
         Some(runs) if sealed.epoch == upto => Round { team, after, sealed, asked: views, runs, backlogs: Vec::new() },
+        _ if published(shared, team).epoch > read.epoch => return None,
         // We were away for longer than the cluster remembers. Each subscriber recalls what it can of the gap.
         _ => {
             tracing::warn!(%team, %after, "fell behind the changes that the workers retain");
@@ -222,7 +271,7 @@ async fn next_round<'a>(shared: &Shared, uplink: &Uplink, team: &'a TeamId, done
             (_, *done) = changes::ask(uplink, ViewSet::default(), after, sealed.epoch, 0).await;
             Round { team, after, sealed, asked: ViewSet::default(), runs: BTreeMap::new(), backlogs: Vec::new() }
         }
-    }
+    })
 }
 
 /// The watched views that every worker of the team knows of and that have not ended.
@@ -247,7 +296,7 @@ fn publish(shared: &Shared, round: &mut Round, history: &mut History) {
     let is_overdrawn = memory.claimed() > memory.capacity();
     // The workers have what a ring lets go, but a live query can't do without its room.
     let unspared_bytes_max = if shared.live.has_waiting_step() { 0 } else { bytes_max };
-    let mut is_any_behind = false;
+    let (mut is_any_behind, mut is_any_advanced) = (false, false);
     channels.retain(|id, (channel, used)| {
         let mut state = channel.state();
         if Arc::strong_count(channel) > 1 + state.catching_up.len() {
@@ -275,14 +324,20 @@ fn publish(shared: &Shared, round: &mut Round, history: &mut History) {
             state.arrangements.forget_unused(now);
             state.base.take_if(|(_, read)| now > *read + BASE_AGE_MAX);
             let shown = if reached == sealed.epoch { sealed.clone() } else { state.shown.clone() };
+            is_any_advanced |= shown.epoch == sealed.epoch;
             state.show(shown);
         }
         is_any_behind |= state.shown.epoch < sealed.epoch;
         now < *used + LINGER
     });
-    shared.visible.send_modify(|visible| {
-        visible.publish(round.team, sealed);
-        visible.uses_teams |= is_any_behind;
+    shared.visible.send_if_modified(|visible| {
+        let is_new = visible.of(round.team).is_none_or(|shown| shown.epoch < sealed.epoch);
+        if is_new {
+            visible.publish(round.team, sealed);
+            visible.uses_teams |= is_any_behind;
+        }
+        visible.publications += u64::from(!is_new && is_any_advanced);
+        is_new || is_any_advanced
     });
 }
 
@@ -329,7 +384,7 @@ fn extend_ring(
 
 fn report_disagreement(channel: &Channel, Round { team, after, sealed, .. }: &Round) -> String {
     let report = format!(
-        "the pools of view \"{}\" disagree: {team} has other changes after epoch {after}, up to {}, than were served. \
+        "the replicas of view \"{}\" disagree: {team} has other changes after epoch {after}, up to {}, than were served. \
          This is a bug, and subscribers may hold wrong rows. Create the view again",
         channel.shape.name, sealed.epoch
     );

@@ -47,7 +47,6 @@ use std::time::Duration;
 
 use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::team::Replica;
 use freshet_protocol::{DEFAULT_TEAM, Epoch, TeamId, Timestamp};
 use freshet_uplink::Uplink;
 use tokio::sync::watch;
@@ -176,8 +175,7 @@ impl Shared {
     /// of the budget's bytes, as far as they are free.
     fn answer_bytes_max(&self, teams: &[TeamId], parts: usize) -> u64 {
         let (cluster, memory) = (self.uplink.cluster(), &self.memory.main);
-        let workers =
-            teams.iter().filter_map(|team| Some(cluster.placements.get(&Replica::of(team))?.names.len())).sum();
+        let workers = teams.iter().map(|team| cluster.members_of(team)).sum();
         let free = memory.capacity().saturating_sub(memory.claimed());
         changes::share_of_worker(free.min(memory.capacity() / parts), workers)
     }

@@ -1,4 +1,6 @@
 //! Reads the backlogs of a sink from the workers, a bounded page at a time.
+//!
+//! Only twin A is read. It may yet stop a view as of its own checkpoint, which would take back what twin B has saved since.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -12,6 +14,7 @@ use freshet_protocol::{Epoch, TeamId, Timestamp, VNODES, Vnode};
 use freshet_rows::lookup::RowLayout;
 use freshet_rows::{Changes, vnode_of};
 use freshet_uplink::{Cluster, Uplink};
+use futures::FutureExt;
 
 /// Of all workers together. A worker computes no epoch while it makes its part, which takes a few milliseconds.
 const PAGE_BYTES: u64 = 512 << 10;
@@ -75,7 +78,7 @@ impl Outstanding {
 impl Backlogs {
     pub fn new(uplink: &Uplink, sink: &Sink) -> Backlogs {
         let team = TeamId::first(&sink.pool);
-        Backlogs { uplink: uplink.among([team.clone()]), team, views: sink.views.clone(), page_bytes: PAGE_BYTES }
+        Backlogs { uplink: uplink.only(Replica::of(&team)), team, views: sink.views.clone(), page_bytes: PAGE_BYTES }
     }
 
     /// The epoch of the pool's newest checkpoint, once the coordinator has told it.
@@ -90,8 +93,14 @@ impl Backlogs {
     pub async fn survey(&self, after: Epoch, sent: Epoch) -> Result<Outstanding, BacklogError> {
         let (mut survey, checkpoint) = (Survey::default(), self.checkpoint().await);
         let mut ready = checkpoint;
+        let (asked, twin) = (BacklogQuestion::Survey { after, sent }, Replica::of(&self.team).other_twin());
         for view in &self.views {
-            for reply in self.ask(view.backlog, checkpoint, BacklogQuestion::Survey { after, sent }).await? {
+            if self.uplink.cluster().computed_by(&twin).is_some() {
+                // Twin B only has to hear what it may delete, and the first poll sends the question.
+                let question = Question::Backlog { id: view.backlog, epoch: checkpoint, asked };
+                self.uplink.only(twin.clone()).ask(question).now_or_never();
+            }
+            for reply in self.ask(view.backlog, checkpoint, asked).await? {
                 let BacklogReply::Survey(part) = reply else { unreachable!("a survey was asked for") };
                 if let Some(last_known) = part.gaps.get(Survey::GAPS_MAX - 1) {
                     ready = ready.min(last_known.start);

@@ -36,6 +36,12 @@ pub struct Flags {
     /// How workers reach each other: direct, grid2, grid3, hubs or hub-grid [default: chosen to suit the cluster]
     #[arg(long)]
     route: Option<freshet_coordinator::Routing>,
+    /// Never run a team twice. That saves CPU time and memory, but results then wait for each recovery. Give it to every coordinator
+    #[arg(long)]
+    no_twins: bool,
+    /// For tests and measurements: run each team twice from this many workers on
+    #[arg(long, hide = true, conflicts_with = "no_twins")]
+    twins_from: Option<usize>,
     /// For tests of stopped tables: read each epoch's input in one step, however large it is
     #[arg(long, hide = true)]
     undivided: bool,
@@ -74,6 +80,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         checkpoint_interval_max: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval_max),
         checkpoint_interval: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval),
         failure_timeout: flags.failure_timeout.unwrap_or(usual.failure_timeout),
+        twins_from_workers: flags.twins_from.or(usual.twins_from_workers).filter(|_| !flags.no_twins),
         routing: flags.route,
         step_fuel: flags.undivided.then_some(Fuel::UNLIMITED),
         ..usual

@@ -70,6 +70,14 @@ fn describe(status: &Status) -> Result<()> {
         print(format_args!("\n{}", table::grid(headings, teams, |column| column >= 3)))?;
     }
 
+    if let Some(twinned) = status.teams.iter().find(|team| !team.twins.is_empty()) {
+        let twins = status.teams.iter().flat_map(|team| &team.twins).map(|twin| {
+            vec![twin.name.clone(), twin.state.clone(), twin.workers.to_string(), format!("{} ms", twin.lag_ms)]
+        });
+        let twins = table::grid(["twin", "state", "workers", "behind"], twins, |column| column >= 2);
+        print(format_args!("\nEach team runs twice: {}.\n{twins}", twinned.twins_reason))?;
+    }
+
     let workers = status.workers.iter().map(|worker| {
         vec![
             worker.name.clone(),

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use freshet_plan::Catalog;
-use freshet_protocol::status::{ClusterState, TeamStatus, Timings, Usage, WorkerState, WorkerStatus};
+use freshet_protocol::status::{ClusterState, TeamStatus, Timings, TwinStatus, Usage, WorkerState, WorkerStatus};
 use prometheus::core::Collector;
 use prometheus::{CounterVec, GaugeVec, Histogram, HistogramOpts, Opts, Registry, TextEncoder};
 
@@ -125,6 +125,16 @@ impl Page {
         each("team_workers", "The team's members.", |team| team.workers.into());
         each("team_views", "The views that the team computes.", |team| team.views.into());
         each("team_load", "How many workers' worth of time the team spends computing.", |team| team.load.into());
+        each("team_replicas", "2 if the team runs as twins, and otherwise 1.", |team| team.twins.len().max(1) as f64);
+
+        let each = |name, help, value: fn(&TwinStatus) -> f64| {
+            let twins = teams.iter().flat_map(|team| team.twins.iter().map(move |twin| (&team.name, twin)));
+            let values = twins.map(|(team, twin)| ([team.pool(), team.as_str(), &twin.name], value(twin)));
+            self.family(name, help, ["pool", "team", "twin"], values);
+        };
+        each("twin_healthy", "1 if the twin is healthy.", |twin| (twin.state == ClusterState::Healthy).into());
+        each("twin_lag_seconds", "How long the oldest row has waited for the twin.", |twin| seconds(twin.lag_ms));
+        each("twin_workers", "The twin's members.", |twin| twin.workers.into());
     }
 
     fn pools(&self, pools: &[TeamStatus]) {

@@ -60,10 +60,11 @@ pub struct Status {
 impl Status {
     /// Every epoch that it names.
     pub fn epochs_mut(&mut self) -> impl Iterator<Item = &mut Epoch> {
-        let of_teams = self
-            .teams
-            .iter_mut()
-            .flat_map(|team| [&mut team.visible_epoch, &mut team.computed_epoch, &mut team.checkpoint_epoch]);
+        let of_teams = self.teams.iter_mut().flat_map(|team| {
+            let of_twins =
+                team.twins.iter_mut().flat_map(|twin| [&mut twin.computed_epoch, &mut twin.checkpoint_epoch]);
+            of_twins.chain([&mut team.visible_epoch, &mut team.computed_epoch, &mut team.checkpoint_epoch])
+        });
         of_teams
             .chain([&mut self.sealed_epoch, &mut self.computed_epoch, &mut self.checkpoint_epoch])
             .chain(self.rebalances.iter_mut().map(|rebalance| &mut rebalance.epoch))
@@ -120,13 +121,31 @@ pub struct TeamStatus {
     pub full_tables: Vec<crate::TableId>,
     /// The latest, oldest first. Those of the default pool are in [`Status::rebalances`] instead.
     pub rebalances: Vec<Rebalance>,
+    /// Twins A and B, or nothing if the team runs once. The team's own progress is that of the twin that is ahead.
+    pub twins: Vec<TwinStatus>,
+    /// Why its pool has twins, or why it has none.
+    pub twins_reason: String,
+}
+
+/// How far one of a team's two replicas has come. The fields mean what they do in [`TeamStatus`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TwinStatus {
+    /// As in [`WorkerStatus::teams`].
+    pub name: Name,
+    pub state: ClusterState,
+    pub workers: u32,
+    pub load: f32,
+    /// How long the oldest acknowledged row has waited for it.
+    pub lag_ms: u64,
+    pub computed_epoch: Epoch,
+    pub checkpoint_epoch: Epoch,
 }
 
 impl TeamStatus {
     /// A pool as the sum of its teams, under its own name. `None` if it is not open.
     pub fn of_pool(teams: &[TeamStatus], pool: &str) -> Option<TeamStatus> {
         let first = teams.iter().find(|team| team.name.as_str() == pool)?;
-        let mut sum = TeamStatus { reason: String::new(), ..first.clone() };
+        let mut sum = TeamStatus { reason: String::new(), twins: Vec::new(), ..first.clone() };
         for team in teams.iter().filter(|team| team.name.pool() == pool && !team.name.is_first()) {
             sum.state = std::cmp::max_by_key(sum.state, team.state, |state| state.severity());
             sum.rebalances.extend_from_slice(&team.rebalances);
@@ -188,7 +207,7 @@ pub enum ClusterState {
 }
 
 impl ClusterState {
-    fn severity(self) -> u8 {
+    pub fn severity(self) -> u8 {
         match self {
             ClusterState::Healthy => 0,
             ClusterState::Degraded => 1,
@@ -205,8 +224,8 @@ impl ClusterState {
 pub struct WorkerStatus {
     pub name: Name,
     pub pool: Name,
-    /// Those in which it owns vnodes. The figures below are for all of them together.
-    pub teams: Vec<TeamId>,
+    /// Those in which it owns vnodes, with a `+` after the name for twin B. The figures below are for all of them together.
+    pub teams: Vec<Name>,
     pub state: WorkerState,
     pub vnodes: u16,
     pub weight: f64,

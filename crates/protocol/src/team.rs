@@ -18,7 +18,12 @@ use crate::{DEFAULT_POOL, Name};
 ///
 /// A worker of a team of `k` owns `1 / (k * teams)` of all vnodes, and one join or leave may move `1 / workers + 5%` of them.
 pub fn team_workers_min(workers: usize, teams: usize) -> usize {
-    (20 * workers).div_ceil((20 + workers) * teams).max(2)
+    replica_workers_min(workers, teams).max(2)
+}
+
+/// The same for each of so many replicas that are twins. A twin may have one worker, since the other hides its loss.
+pub fn replica_workers_min(workers: usize, replicas: usize) -> usize {
+    (20 * workers).div_ceil((20 + workers) * replicas)
 }
 
 /// A first team has its pool's name, and any other has a number after that, as in `default/3`. No number is used twice.
@@ -87,7 +92,9 @@ pub struct Replica {
     pub twin: Twin,
 }
 
-/// Tells two replicas of one team apart. They would have one plan, and the same results at every epoch.
+/// Tells two replicas of one team apart. They have one plan, and the same results at every epoch.
+///
+/// Every open team has twin A. It has twin B too while its pool has the room.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Twin {
     #[default]
@@ -95,8 +102,17 @@ pub enum Twin {
     B,
 }
 
+impl Twin {
+    pub const BOTH: [Twin; 2] = [Twin::A, Twin::B];
+
+    #[must_use]
+    pub fn other(self) -> Twin {
+        if self == Twin::A { Twin::B } else { Twin::A }
+    }
+}
+
 impl Replica {
-    /// The replica of a team that runs once, as all do so far.
+    /// The replica that a team has with or without twins.
     pub fn of(team: &TeamId) -> Replica {
         Replica { team: team.clone(), twin: Twin::A }
     }
@@ -104,6 +120,16 @@ impl Replica {
     /// That of a pool's first team.
     pub fn first(pool: &str) -> Replica {
         Replica::of(&TeamId::first(pool))
+    }
+
+    /// Whether it is the [first](Replica::first) of its pool, to which all of the pool's workers stay connected.
+    pub fn is_first(&self) -> bool {
+        self.team.is_first() && self.twin == Twin::A
+    }
+
+    #[must_use]
+    pub fn other_twin(&self) -> Replica {
+        Replica { team: self.team.clone(), twin: self.twin.other() }
     }
 }
 

@@ -39,6 +39,9 @@ use crate::scenario::Scenario;
 pub use crate::sql::{Changed, Regrouped};
 use crate::world::{Dice, World};
 
+/// In every kind of run, the seeds from this one on have twins even in the smallest pools.
+pub const TWIN_SEEDS: u64 = 1_000_000_000;
+
 /// A run in which every promise held.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Outcome {

@@ -19,6 +19,8 @@ pub struct Scenario {
     pub gateways: usize,
     /// Each pool's first team. The default pool comes first. Workers join them in turn.
     pub pools: Vec<(TeamId, PoolSettings)>,
+    /// Whether a pool has twins from two workers on, and not only from twenty.
+    pub early_twins: bool,
     pub threads_max: u16,
     /// Each worker's machine has one of these memory budgets.
     pub memory_budgets: Vec<u64>,
@@ -86,6 +88,7 @@ impl Scenario {
             workers,
             gateways: dice.within(1..=3),
             pools: vec![(TeamId::default(), PoolSettings::default())],
+            early_twins: dice.seed >= crate::TWIN_SEEDS,
             threads_max: dice.pick(&[1, 1, 4]),
             memory_budgets: vec![MEMORY_BUDGET],
             ballast_bytes: 0,
@@ -205,6 +208,7 @@ impl Scenario {
         let skew_window = if self.uneven { Duration::from_millis(400) } else { usual.skew_window };
         let config = freshet_coordinator::Config {
             skew_window,
+            twins_from_workers: if self.early_twins { Some(2) } else { usual.twins_from_workers },
             step_fuel: Some(self.step_fuel),
             routing,
             hub_bytes_per_second_max,

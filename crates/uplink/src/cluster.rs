@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::{LateBatch, Problems, Sealed, Sequence};
-use freshet_protocol::status::Status;
-use freshet_protocol::team::Replica;
+use freshet_protocol::status::{ClusterState, Status};
+use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{Epoch, Name, Numbering, Owners, PublicEpoch, TableId, TeamId, Timestamp};
 use tokio::time::Instant;
 
@@ -141,9 +141,29 @@ impl Cluster {
         self.status.as_ref().map(|(status, _)| status)
     }
 
-    /// The newest epoch that every worker of a team is said to have finished. `None` if no such team is known.
+    /// The newest epoch that some replica of a team is said to have finished. `None` if no such team is known.
     pub fn computed_epoch(&self, team: &TeamId) -> Option<Epoch> {
         self.status()?.teams.iter().find(|status| status.name == *team).map(|status| status.computed_epoch)
+    }
+
+    /// The same of one replica. `None` unless it is open. A twin B must also have caught up once.
+    pub fn computed_by(&self, replica: &Replica) -> Option<Epoch> {
+        let team = self.status()?.teams.iter().find(|status| status.name == replica.team)?;
+        match (team.twins.get(replica.twin as usize), replica.twin) {
+            (twin, Twin::A) => Some(twin.map_or(team.computed_epoch, |twin| twin.computed_epoch)),
+            (twin, Twin::B) => twin.filter(|twin| twin.state != ClusterState::Starting).map(|twin| twin.computed_epoch),
+        }
+    }
+
+    /// How many workers a question to all of a team goes to.
+    pub fn members_of(&self, team: &TeamId) -> usize {
+        self.replicas_of(team).filter_map(|replica| Some(self.placements.get(&replica)?.names.len())).sum()
+    }
+
+    /// Those that are worth asking. Twin A always is.
+    pub(crate) fn replicas_of(&self, team: &TeamId) -> impl Iterator<Item = Replica> + use<> {
+        let second = Some(Replica::of(team).other_twin()).filter(|second| self.computed_by(second).is_some());
+        std::iter::once(Replica::of(team)).chain(second)
     }
 
     pub fn has_leader(&self) -> bool {

@@ -30,7 +30,7 @@ use freshet_protocol::gateway::{
     TeamRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
-use freshet_protocol::team::Replica;
+use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{
     CatalogVersion, Epoch, Generation, Kind, Name, ObjectKey, Rank, TableId, TeamId, Timestamp, Vnode,
 };
@@ -61,6 +61,8 @@ const REPLICA_WAIT_MAX: Duration = Duration::from_secs(5);
 /// When one team no longer has an epoch, the others get this long to do better.
 const TOO_OLD_WAIT_MAX: Duration = Duration::from_secs(2);
 
+/// The same for the other twin of a team, which rarely has more.
+const TWIN_WAIT_MAX: Duration = Duration::from_millis(250);
 /// Sources are asked for their ends about once a second. One that was at its end this recently has no lag.
 const SOURCE_LAG_MIN: Duration = Duration::from_secs(2);
 
@@ -82,6 +84,12 @@ pub struct Answers {
     pub answers: Vec<Answer>,
 }
 
+impl Answers {
+    fn shortfall(&self) -> Shortfall {
+        self.answers.iter().map(|answer| answer.reply.shortfall()).max().unwrap_or(Shortfall::Nothing)
+    }
+}
+
 #[derive(Clone)]
 pub struct Uplink {
     /// Bounded by its senders: each waits for its reply, and a batch also holds a [`Room`].
@@ -92,6 +100,8 @@ pub struct Uplink {
     clock: ClusterClock,
     /// Whom its questions go to.
     teams: Arc<[TeamId]>,
+    /// If it is set, the other twin is not asked.
+    twin: Option<Twin>,
     /// As the last [`Uplink::sync`] was told.
     last_statement: Arc<AtomicU64>,
     /// See [`Contents`].
@@ -119,6 +129,7 @@ pub fn connect(name: Name, store: Store, network: Network, clock: Clock) -> (Upl
             store,
             clock,
             teams,
+            twin: None,
             last_statement: Arc::default(),
             large_page_turn: Arc::default(),
             stagings: Arc::downgrade(&node.stagings),
@@ -315,7 +326,12 @@ impl Uplink {
     pub fn among(&self, teams: impl IntoIterator<Item = TeamId>) -> Uplink {
         let teams: Arc<[TeamId]> = teams.into_iter().collect();
         assert!(!teams.is_empty(), "a question needs a pool");
-        Uplink { teams, ..self.clone() }
+        Uplink { teams, twin: None, ..self.clone() }
+    }
+
+    /// A handle whose questions go to this replica alone, and not to its twin.
+    pub fn only(&self, replica: Replica) -> Uplink {
+        Uplink { twin: Some(replica.twin), ..self.among([replica.team]) }
     }
 
     /// Asks every worker of a team, for as long as it takes, through any fault. No answer is `Superseded`.
@@ -332,7 +348,7 @@ impl Uplink {
     }
 
     async fn ask_audience(&self, question: Question, audience: Audience) -> Answers {
-        let ask = |team: &TeamId| self.inquire(team, question.clone(), audience.clone());
+        let ask = |team| self.ask_twins(team, &question, &audience);
         let mut asked: FuturesUnordered<_> = self.teams.iter().map(ask).collect();
         let mut lacking = Vec::new();
         loop {
@@ -343,21 +359,41 @@ impl Uplink {
                 false => asked.next().await,
             };
             let Some(answers) = next else { break };
-            let answers = or_never(answers).await;
-            match answers.answers.iter().map(|answer| answer.reply.shortfall()).max() {
-                None | Some(Shortfall::Nothing) => return answers,
-                Some(shortfall) => lacking.push((shortfall, answers)),
+            match answers.shortfall() {
+                Shortfall::Nothing => return answers,
+                shortfall => lacking.push((shortfall, answers)),
             }
         }
         lacking.into_iter().min_by_key(|(shortfall, _)| *shortfall).expect("a pool was asked").1
     }
 
+    /// The answers of whichever of a team's twins gives them first.
+    async fn ask_twins(&self, team: &TeamId, question: &Question, audience: &Audience) -> Answers {
+        let ask = |replica| self.inquire(replica, question.clone(), audience.clone());
+        let mut asked: FuturesUnordered<_> = self.replicas_of(team).into_iter().map(ask).collect();
+        let first = or_never(asked.next().await.expect("a team has a replica")).await;
+        if first.shortfall() == Shortfall::TooOld
+            && let Ok(Some(Ok(second))) = timeout(TWIN_WAIT_MAX, asked.next()).await
+        {
+            return second;
+        }
+        first
+    }
+
+    fn replicas_of(&self, team: &TeamId) -> Vec<Replica> {
+        match self.twin {
+            Some(twin) => vec![Replica { team: team.clone(), twin }],
+            None => self.cluster().replicas_of(team).collect(),
+        }
+    }
+
     /// Asks one member. `None` if its generation ends first.
     pub async fn ask_member(&self, generation: Generation, rank: Rank, question: Question) -> Option<Answer> {
-        // Only the team that is in this generation takes the question.
+        let replicas: Vec<Replica> = self.teams.iter().flat_map(|team| self.replicas_of(team)).collect();
+        let patience = if replicas.len() > 1 { REPLICA_WAIT_MAX } else { Duration::MAX };
+        // Only the replica that is in this generation takes the question.
         let asked =
-            self.teams.iter().map(|team| self.inquire(team, question.clone(), Audience::Member(generation, rank)));
-        let patience = if self.teams.len() > 1 { REPLICA_WAIT_MAX } else { Duration::MAX };
+            replicas.into_iter().map(|it| self.inquire(it, question.clone(), Audience::Member(generation, rank)));
         timeout(patience, select_ok(asked)).await.ok()?.ok()?.0.answers.pop()
     }
 
@@ -366,9 +402,9 @@ impl Uplink {
         Contents::new(self.clone(), source, epoch)
     }
 
-    fn inquire(&self, team: &TeamId, question: Question, audience: Audience) -> oneshot::Receiver<Answers> {
+    fn inquire(&self, replica: Replica, question: Question, audience: Audience) -> oneshot::Receiver<Answers> {
         let (reply, answers) = oneshot::channel();
-        self.command(Command::Ask(Replica::of(team), question, audience, reply));
+        self.command(Command::Ask(replica, question, audience, reply));
         answers
     }
 

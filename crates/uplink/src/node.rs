@@ -210,7 +210,7 @@ impl Node {
             self.segments.expire(now);
         }
         for (replica, questions) in &mut self.questions {
-            questions.tick(self.cluster.borrow().computed_epoch(&replica.team).unwrap_or_default(), now);
+            questions.tick(self.cluster.borrow().computed_by(replica).unwrap_or_default(), now);
         }
     }
 

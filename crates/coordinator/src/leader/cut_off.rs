@@ -78,7 +78,9 @@ impl Leader {
         let (mut members, mut cut_off) = (0, 0);
         for (crew, ledger) in self.crews_of(DEFAULT_POOL).map(|crew| (crew, self.ledger.replica(&crew.id))) {
             members += ledger.members.workers.len();
-            cut_off += if crew.steering.is_cut_off(now, &ledger) { ledger.members.workers.len() } else { 0 };
+            let is_cut_off = |crew: &Crew| crew.steering.is_cut_off(now, &self.ledger.replica(&crew.id));
+            let is_lost = is_cut_off(crew) && self.started_twin_of(crew).is_none_or(is_cut_off);
+            cut_off += if is_lost { ledger.members.workers.len() } else { 0 };
         }
         if any_gateway && 2 * cut_off <= members {
             self.cut_off.offered = None;

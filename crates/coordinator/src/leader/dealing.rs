@@ -1,33 +1,56 @@
-//! Tells each pool's [`Dealer`] what the crews know, and the crews and the workers what it has decided.
+//! Tells each pool's [`Dealer`]s what the crews know, and the crews and the workers what they have decided.
 //!
 //! Every worker stays connected to its pool's first team, member or not. So that crew's roster is the pool's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_protocol::Name;
 use freshet_protocol::control::Order;
-use freshet_protocol::team::Replica;
+use freshet_protocol::team::{Replica, Twin};
+use freshet_protocol::{Name, TeamId};
 use tokio::time::Instant;
 
 use super::Leader;
 use super::workers::Crew;
-use crate::steer::{Deal, Dealer, Demand, Hand, Known, RECONNECT_GRACE, Sharers};
+use crate::steer::{
+    Change, Deal, Dealer, Demand, Hand, Known, Outlook, RECONNECT_GRACE, Sharers, Sides, Twinning, machines,
+};
 
 /// It is well below the time for which a team waits before it acts on a change of its workers.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+/// Strained twins are dealt their workers anew if those would then be less busy than this.
+const REDEALT_BUSY_MAX: f64 = 0.7;
 
 #[derive(Default)]
 pub struct Dealers {
-    /// By its first team, for each pool that has had other teams under this leader.
-    by_pool: BTreeMap<Replica, Dealer>,
+    /// By the pool's first replica.
+    by_pool: BTreeMap<Replica, Staffing>,
     reviewed: Option<Instant>,
 }
 
-impl Dealers {
-    /// Makes sure that the pool's workers are told which teams to serve.
-    pub fn attend_to(&mut self, pool: &str) {
-        self.by_pool.entry(Replica::first(pool)).or_default();
+/// Which replica each of one pool's workers is meant for.
+struct Staffing {
+    twinning: Twinning,
+    sides: Sides,
+    /// By side. Without twins, all workers are on side A.
+    dealers: [Dealer; 2],
+}
+
+impl Staffing {
+    fn dealer(&self, side: Twin) -> &Dealer {
+        &self.dealers[side as usize]
+    }
+
+    fn home(&self, worker: &Name) -> Option<&Replica> {
+        self.dealer(self.sides.of(worker)).home(worker)
+    }
+
+    fn deals(&self, worker: &Name, replica: &Replica) -> bool {
+        self.sides.of(worker) == replica.twin && self.dealer(replica.twin).deals(worker, replica)
+    }
+
+    fn redeal(&mut self, weights: &BTreeMap<TeamId, f64>) {
+        Twin::BOTH.into_iter().zip(&mut self.dealers).for_each(|(side, dealer)| dealer.redeal(side, weights));
     }
 }
 
@@ -42,17 +65,18 @@ impl Leader {
             return;
         }
         self.dealers.reviewed = Some(now);
-        for replica in self.crews.keys().filter(|replica| !replica.team.is_first()) {
-            self.dealers.attend_to(replica.team.pool());
-        }
         let mut dealers = std::mem::take(&mut self.dealers.by_pool);
         dealers.retain(|first, _| self.crews.contains_key(first));
-        for (first, dealer) in &mut dealers {
-            let teams: Vec<Demand> = self.crews_of(first.team.pool()).filter_map(|crew| self.demand(crew)).collect();
-            let hands = self.hands(now, first, dealer);
-            dealer.review(now, &teams, &hands, now - self.leading_since > RECONNECT_GRACE);
+        for first in self.crews.keys().filter(|replica| replica.is_first()) {
+            let twinning = Twinning::new(self.config.twins_from_workers, now, self.has_twins(first.team.pool()));
+            let (sides, by_side) = Default::default();
+            dealers.entry(first.clone()).or_insert(Staffing { twinning, sides, dealers: by_side });
+        }
+        for (first, staffing) in &mut dealers {
+            let hands = self.hands(now, first, staffing);
+            self.review_staffing(now, first.team.pool(), staffing, &hands);
             let deals =
-                self.crews_of(first.team.pool()).map(|crew| (crew.id.clone(), self.deal_of(crew, dealer, &hands)));
+                self.crews_of(first.team.pool()).map(|crew| (crew.id.clone(), self.deal_of(crew, staffing, &hands)));
             let mut held = BTreeMap::<Name, u64>::new();
             for seat in self
                 .crews_of(first.team.pool())
@@ -72,50 +96,134 @@ impl Leader {
         self.dealers.by_pool = dealers;
     }
 
-    fn demand(&self, crew: &Crew) -> Option<Demand> {
-        let ledger = Some(self.ledger.replica(&crew.id)).filter(|ledger| !ledger.is_closing())?;
+    /// Whether the pool is meant to run each team twice.
+    pub(super) fn has_twins(&self, pool: &str) -> bool {
+        match self.dealers.by_pool.get(&Replica::first(pool)) {
+            Some(staffing) => staffing.twinning.has_twins(),
+            None => self.crews_of(pool).any(|crew| crew.id.twin == Twin::B),
+        }
+    }
+
+    pub(super) fn twins_reason(&self, pool: &str) -> &'static str {
+        self.dealers.by_pool.get(&Replica::first(pool)).map_or("", |staffing| staffing.twinning.reason())
+    }
+
+    /// Whether some workers are meant for this replica, and all of those have left their former teams.
+    pub(super) fn has_free_workers(&self, replica: &Replica) -> bool {
+        let first = Replica::first(replica.team.pool());
+        let is_meant = |worker| self.dealers.by_pool.get(&first).is_some_and(|it| it.deals(worker, replica));
+        let mut members = self.crews_of(first.team.pool()).flat_map(|it| &self.ledger.replica(&it.id).members.workers);
+        self.crews[&first].steering.roster.iter().any(|known| is_meant(&known.identity.name))
+            && !members.any(|member| is_meant(&member.name))
+    }
+
+    /// Twin A of each of the pool's teams that needs workers.
+    fn staffed_teams<'a>(&'a self, pool: &'a str) -> impl Iterator<Item = &'a Crew> {
+        self.crews_of(pool).filter(|crew| crew.id.twin == Twin::A && !self.ledger.replica(&crew.id).is_closing())
+    }
+
+    fn review_staffing(&self, now: Instant, pool: &str, staffing: &mut Staffing, hands: &[Hand]) {
+        let has_heard_all = now - self.leading_since > RECONNECT_GRACE;
+        let outlook = self.outlook(now, pool);
+        if staffing.twinning.has_twins() {
+            let has = |worker: &Name| Some(self.crews_of(pool).find(|crew| self.is_member(worker, crew))?.id.twin);
+            staffing.sides.review(hands, has, has_heard_all && outlook.is_settled);
+        }
+        if has_heard_all {
+            self.review_twinning(now, pool, staffing, hands, outlook);
+        }
+        let has_twins = staffing.twinning.has_twins();
+        for (side, dealer) in Twin::BOTH.into_iter().zip(&mut staffing.dealers).take(1 + usize::from(has_twins)) {
+            let demand = |first: &Crew| self.demand(Replica { team: first.id.team.clone(), twin: side });
+            let own = hands.iter().filter(|hand| staffing.sides.of(&hand.name) == side).cloned();
+            dealer.is_for_twins = has_twins;
+            dealer.review(
+                now,
+                &Vec::from_iter(self.staffed_teams(pool).map(demand)),
+                &Vec::from_iter(own),
+                has_heard_all,
+            );
+        }
+    }
+
+    fn review_twinning(&self, now: Instant, pool: &str, staffing: &mut Staffing, hands: &[Hand], outlook: Outlook) {
+        let loads = BTreeMap::from_iter(self.staffed_teams(pool).map(|it| (it.id.team.clone(), self.present_load(it))));
+        let [a, b] =
+            Twin::BOTH.map(|side| hands.iter().filter(|it| it.is_fit && staffing.sides.of(&it.name) == side).count());
+        let smaller_side = if staffing.twinning.has_twins() { a.min(b) } else { a / 2 };
+        let best_case = || staffing.dealer(Twin::A).best_case(smaller_side, &Vec::from_iter(loads.values().copied()));
+        let outlook = Outlook {
+            workers: a + b,
+            has_two_sides: smaller_side >= loads.len() && 4 * smaller_side >= a + b,
+            is_misdealt: outlook.is_strained && best_case() < REDEALT_BUSY_MAX,
+            ..outlook
+        };
+        let Some(change) = staffing.twinning.review(now, outlook) else { return };
+        tracing::info!(pool, ?change, reason = staffing.twinning.reason(), "changing a pool's twins");
+        match change {
+            Change::MakeTwins => {
+                staffing.sides = Sides::halve(hands, |worker| staffing.home(worker));
+                staffing.redeal(&staffing.dealer(Twin::A).weights());
+            }
+            Change::Redeal => staffing.redeal(&loads),
+            Change::EndTwins => (staffing.sides, staffing.dealers[Twin::B as usize]) = Default::default(),
+        }
+        for dealer in &mut staffing.dealers {
+            dealer.transferred.extend(hands.iter().map(|hand| hand.name.clone()));
+        }
+    }
+
+    /// A twin B is dealt its workers before it is opened, and keeps them while it is opened again.
+    fn demand(&self, replica: Replica) -> Demand {
+        let starting_share = self.ledger.rules_of(&replica.team).and_then(|rules| rules.starting_share);
+        let Some(crew) = self.crews.get(&replica) else {
+            return Demand { replica, members: BTreeSet::new(), starting_share, load: None, lacks_memory: false };
+        };
+        let ledger = self.ledger.replica(&crew.id);
         let members: BTreeSet<Name> = ledger.members.workers.iter().map(|worker| worker.name.clone()).collect();
         // Workers whose memory is full hold producers back as if they were always busy.
         let load =
             if crew.admission.short_of_memory.is_some() { Some(members.len() as f64) } else { crew.sizing.load() };
-        Some(Demand {
-            replica: crew.id.clone(),
+        Demand {
+            replica,
             members,
-            starting_share: ledger.rules_of(&crew.id.team).and_then(|rules| rules.starting_share),
+            starting_share,
             load: load.filter(|_| !crew.steering.is_rebalancing() && !ledger.is_starting()),
             lacks_memory: crew.steering.shortage().is_some(),
-        })
+        }
     }
 
-    fn hands(&self, now: Instant, first: &Replica, dealer: &Dealer) -> Vec<Hand> {
+    fn hands(&self, now: Instant, first: &Replica, staffing: &Staffing) -> Vec<Hand> {
         let roster = &self.crews[first].steering.roster;
         let hand = |known: &Known| {
             let name = known.identity.name.clone();
-            let home = dealer.home(&name).and_then(|home| self.crews.get(home));
+            let home = staffing.home(&name).and_then(|home| self.crews.get(home));
             let is_kept_out =
                 home.and_then(|crew| crew.steering.roster.get(&name)).is_some_and(|seat| seat.is_kept_out(now));
             let is_willing = roster.is_alive(now, known) && known.is_reachable() && !known.progress.draining;
-            Hand { name, is_fit: is_willing && !is_kept_out }
+            let machine = machines(std::slice::from_ref(&known.identity))[0].into();
+            Hand { name, machine, is_fit: is_willing && !is_kept_out }
         };
         let mut workers: Vec<&Known> = roster.iter().collect();
         workers.sort_by_key(|known| &known.identity.address);
         workers.into_iter().map(hand).collect()
     }
 
-    fn deal_of(&self, crew: &Crew, dealer: &Dealer, hands: &[Hand]) -> Deal {
-        let (pool, is_first) = (crew.id.team.pool(), crew.id.team.is_first());
+    fn deal_of(&self, crew: &Crew, staffing: &Staffing, hands: &[Hand]) -> Deal {
+        let (pool, dealer) = (crew.id.team.pool(), staffing.dealer(crew.id.twin));
         let names = || self.crews[&Replica::first(pool)].steering.roster.iter().map(|known| &known.identity.name);
         // The first team computes a starting team's views too, so it keeps the workers for them.
-        let is_lent = |worker: &Name| {
-            is_first
-                && dealer.home(worker).is_some_and(|home| self.ledger.replica(home).is_starting())
-                && self.is_member(worker, crew)
+        let is_starting = |home: &Replica| self.ledger.replica(&Replica::of(&home.team)).is_starting();
+        let is_lent = |worker: &Name| crew.id.team.is_first() && staffing.home(worker).is_some_and(is_starting);
+        let is_ending = crew.id.twin == Twin::B && !staffing.twinning.has_twins();
+        let is_elsewhere = |worker: &&Name| {
+            !(staffing.deals(worker, &crew.id) || (is_lent(worker) || is_ending) && self.is_member(worker, crew))
         };
         let has_other_seat =
-            |worker: &&Name| is_first && self.crews_of(pool).skip(1).any(|other| other.is_connected(worker));
+            |worker: &&Name| crew.id.is_first() && self.crews_of(pool).skip(1).any(|other| other.is_connected(worker));
         let others = self.crews_of(pool).filter(|other| other.id != crew.id);
         Deal {
-            elsewhere: names().filter(|worker| !dealer.deals(worker, &crew.id) && !is_lent(worker)).cloned().collect(),
+            elsewhere: names().filter(is_elsewhere).cloned().collect(),
             transferred: others
                 .flat_map(|other| &self.ledger.replica(&other.id).members.workers)
                 .map(|member| &member.name)
@@ -123,13 +231,14 @@ impl Leader {
                 .cloned()
                 .collect(),
             still_serving: names().filter(has_other_seat).cloned().collect(),
-            has_stayer: hands.iter().any(|hand| hand.is_fit && dealer.deals(&hand.name, &crew.id)),
+            has_stayer: hands.iter().any(|hand| hand.is_fit && staffing.deals(&hand.name, &crew.id)),
             sharers: if dealer.is_shared { self.sharers_of(crew) } else { Sharers::default() },
         }
     }
 
     fn sharers_of(&self, crew: &Crew) -> Sharers {
-        let others = || self.crews_of(crew.id.team.pool()).filter(|other| other.id != crew.id);
+        let others =
+            || self.crews_of(crew.id.team.pool()).filter(|other| other.id != crew.id && other.id.twin == crew.id.twin);
         let members = others().flat_map(|other| &self.ledger.replica(&other.id).members.workers);
         let budgets: BTreeMap<_, _> =
             members.filter(|it| !self.is_member(&it.name, crew)).map(|it| (&it.name, it.memory_budget)).collect();
@@ -146,11 +255,11 @@ impl Leader {
     /// Tells each worker which teams it serves beside the first. A team that is moving vnodes may still count on any that it has.
     pub(super) fn order_seats(&mut self) {
         let mut orders = Vec::new();
-        for (first, dealer) in &self.dealers.by_pool {
+        for (first, staffing) in &self.dealers.by_pool {
             for known in self.crews.get(first).iter().flat_map(|crew| crew.steering.roster.iter()) {
                 let worker = &known.identity.name;
                 let serves = |crew: &&Crew| {
-                    dealer.deals(worker, &crew.id) && !known.progress.draining
+                    staffing.deals(worker, &crew.id) && !known.progress.draining
                         || crew.steering.is_rebalancing() && crew.is_connected(worker)
                         || self.is_member(worker, crew)
                 };

@@ -72,7 +72,9 @@ impl Leader {
                 self.notify_all(&Notice::CaughtUp(tables));
             }
             Request::Lend(team) => {
-                self.crews.entry(Replica::of(&team)).and_modify(|crew| crew.is_asked_to_lend = true);
+                let lender = self.ledger.replicas_of(&team).max_by_key(|replica| replica.checkpoint.epoch);
+                let lender = lender.map_or(Replica::of(&team), |replica| replica.id.clone());
+                self.crews.entry(lender).and_modify(|crew| crew.is_asked_to_lend = true);
             }
             Request::Running(runner) => self.runners.hear(now, runner, peer),
             Request::IsGone(ticket, runner) => {

@@ -13,6 +13,7 @@ mod sizing;
 mod status;
 mod teams;
 mod time;
+mod twins;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,7 +22,7 @@ use std::time::Duration;
 use freshet_protocol::gateway::Verdict;
 use freshet_protocol::status::{Timings, Usage};
 use freshet_protocol::team::Replica;
-use freshet_protocol::{DEFAULT_POOL, Extent, Message, Peer, Term, Timestamp};
+use freshet_protocol::{DEFAULT_POOL, Extent, Message, Peer, TeamId, Term, Timestamp};
 use tokio::time::Instant;
 
 use crate::Config;
@@ -56,6 +57,7 @@ pub struct Leader {
     /// The teams that a worker has called for, and that the next entry is to open.
     unopened: BTreeSet<Replica>,
     dealers: dealing::Dealers,
+    twin_closures: BTreeMap<TeamId, twins::Closure>,
     pub door: door::Door,
     gateways: BTreeSet<Peer>,
     /// When any of them was last heard from.
@@ -112,6 +114,7 @@ impl Leader {
             ledger,
             config,
             dealers: Default::default(),
+            twin_closures: BTreeMap::new(),
             door: door::Door::default(),
             gateways: BTreeSet::new(),
             runners: runners::Runners::default(),
@@ -224,7 +227,8 @@ impl Leader {
         self.acknowledge(now);
         note(&mut self.timings.admission_ms, self.sealer.waited(now));
         let serving = self.crews_of(DEFAULT_POOL).filter(|crew| !self.ledger.replica(&crew.id).is_starting());
-        let backlog_age = serving.map(|crew| crew.admission.backlog_age(now)).max().unwrap_or_default();
+        let backlog_age =
+            serving.map(|crew| self.foremost(now, crew).admission.backlog_age(now)).max().unwrap_or_default();
         note(&mut self.timings.compute_ms, backlog_age);
         let due = now - self.bulletin >= BULLETIN_INTERVAL;
         if due {
@@ -265,7 +269,8 @@ impl Leader {
             let is_needed = self.ledger.has_views(&crew.id.team) || crew.id.team == Default::default();
             !is_needed || members.peek().is_some() && members.all(|it| it.is_some_and(|it| it.done >= sealed))
         };
-        self.sealer.is_all_computed = self.crews.values().all(has_finished);
+        self.sealer.is_all_computed =
+            self.crews.values().all(|crew| has_finished(crew) || self.twin_of(crew).is_some_and(has_finished));
         if self.sealer.is_all_computed {
             self.sealer.haste.finished(now);
         }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::status::{
-    BuildStatus, ClusterState, FailingView, Status, TeamStatus, Timings, WorkerState, WorkerStatus,
+    BuildStatus, ClusterState, FailingView, Status, TeamStatus, Timings, TwinStatus, WorkerState, WorkerStatus,
 };
-use freshet_protocol::team::Replica;
+use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{DEFAULT_POOL, Epoch, Name, ViewId, version};
 use tokio::time::Instant;
 
@@ -37,11 +37,21 @@ impl Leader {
     pub(super) fn status(&self, now: Instant) -> Status {
         let (ledger, default) = (&self.ledger, || self.crews_of(DEFAULT_POOL));
         let (mut workers, mut teams) = (Vec::new(), Vec::new());
-        for crew in self.open_crews() {
-            let own = crew.worker_statuses(now, &self.ledger.replica(&crew.id));
-            teams.push(self.team_status(now, crew, &own));
-            workers.extend(own);
+        for first in self.open_crews().filter(|crew| crew.id.twin == Twin::A) {
+            let mut describe = |crew: &Crew| {
+                let own = crew.worker_statuses(now, &self.ledger.replica(&crew.id));
+                let status = self.team_status(now, crew, &own);
+                workers.extend(own);
+                status
+            };
+            let team = describe(first);
+            teams.push(match self.twin_of(first) {
+                Some(second) => of_twins(team, describe(second)),
+                None => team,
+            });
         }
+        let late_rows = |crew: &Crew| self.twin_of(crew).map_or(0, |twin| twin.late_rows).max(crew.late_rows);
+        let late_rows: u64 = default().filter(|crew| crew.id.twin == Twin::A).map(late_rows).sum();
         let workers = by_process(workers);
         let of_workers = self.connected_workers();
         let of_workers = of_workers.flat_map(|known| [known.vitals.problem.clone(), known.disk_problem()]).flatten();
@@ -66,7 +76,7 @@ impl Leader {
             sealed_epoch: ledger.sealed().epoch,
             computed_epoch: of_default.computed_epoch,
             checkpoint_epoch: of_default.checkpoint_epoch,
-            late_rows: ledger.former_late_rows + default().map(|crew| crew.late_rows).sum::<u64>(),
+            late_rows: ledger.former_late_rows + late_rows,
             diversions: self.ledger.tables.values().filter_map(|table| table.diversion).collect(),
             ingested_rows: ledger.ingested_rows,
             table_rows: ledger.tables.iter().map(|(id, table)| (*id, table.rows)).collect(),
@@ -134,6 +144,8 @@ impl Leader {
             table_stops: ledger.members.stopped_tables.clone(),
             full_tables: stopped_tables.filter(|table| ledger.state.held.is_full(*table)).collect(),
             rebalances: crew.steering.rebalances(&ledger),
+            twins: Vec::new(),
+            twins_reason: self.twins_reason(crew.id.team.pool()).into(),
         }
     }
 
@@ -173,6 +185,30 @@ impl Leader {
         } else {
             ClusterState::Healthy
         }
+    }
+}
+
+/// A team's status, from what it would be with only its twin A and with only its twin B.
+fn of_twins(first: TeamStatus, second: TeamStatus) -> TeamStatus {
+    let twin = |(team, twin): (&TeamStatus, Twin)| TwinStatus {
+        name: Replica { team: team.name.clone(), twin }.to_string().into(),
+        state: team.state,
+        workers: team.workers,
+        load: team.load,
+        lag_ms: team.lag_ms,
+        computed_epoch: team.computed_epoch,
+        checkpoint_epoch: team.checkpoint_epoch,
+    };
+    let second_state = if second.state == ClusterState::Starting { ClusterState::Rebalancing } else { second.state };
+    TeamStatus {
+        twins: [&first, &second].into_iter().zip(Twin::BOTH).map(twin).collect(),
+        state: std::cmp::max_by_key(first.state, second_state, |state| state.severity()),
+        workers: first.workers + second.workers,
+        computed_epoch: first.computed_epoch.max(second.computed_epoch),
+        lag_ms: first.lag_ms.min(second.lag_ms),
+        backlog_rows: first.backlog_rows.min(second.backlog_rows),
+        rebalances: [first.rebalances, second.rebalances].concat(),
+        ..first
     }
 }
 
@@ -221,7 +257,7 @@ impl Crew {
             WorkerStatus {
                 name: known.identity.name.clone(),
                 pool: self.id.team.pool().into(),
-                teams: owner.iter().map(|_| self.id.team.clone()).collect(),
+                teams: owner.iter().map(|_| self.id.to_string().into()).collect(),
                 state,
                 vnodes: owner.map_or(0, |(_, count)| count),
                 weight,
@@ -238,7 +274,7 @@ impl Crew {
         statuses.extend(owners.into_values().map(|(worker, vnodes)| WorkerStatus {
             name: worker.name.clone(),
             pool: self.id.team.pool().into(),
-            teams: vec![self.id.team.clone()],
+            teams: vec![self.id.to_string().into()],
             state: WorkerState::Down,
             vnodes,
             weight: 0.0,
@@ -265,7 +301,7 @@ impl Leader {
         let crew = self.strictest_crew(now);
         let queued =
             self.sealer.waited(now) > OVERLOADED_AFTER / 2 || crew.admission.standstill(now) > OVERLOADED_AFTER;
-        let workers = workers.iter().filter(|worker| worker.teams.contains(&crew.id.team));
+        let workers = workers.iter().filter(|worker| worker.teams.contains(&crew.id.to_string().into()));
         Some(match crew.admission.restraint(now).or(queued.then_some(Restraint::Compute))? {
             Restraint::Memory(worker)
                 if crew.steering.roster.get(&worker).is_some_and(|it| it.vitals.is_cache_full) =>

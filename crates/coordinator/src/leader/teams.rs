@@ -11,7 +11,7 @@ use freshet_protocol::control::{Order, Report};
 use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::results::Failure;
 use freshet_protocol::stop::StoppedTable;
-use freshet_protocol::team::Replica;
+use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{DEFAULT_POOL, Epoch, Message, Peer};
 use tokio::time::Instant;
 
@@ -56,10 +56,8 @@ impl Leader {
         });
         let had_met_member = self.has_met_member(&own);
         let Some(crew) = self.crews.get_mut(&own) else {
-            if own.team.is_first() {
+            if own.is_first() {
                 self.unopened.insert(own);
-            } else {
-                self.dealers.attend_to(own.team.pool());
             }
             return false;
         };
@@ -74,7 +72,7 @@ impl Leader {
 
     /// Gives a crew to each team that a new catalog has split off.
     pub(super) fn staff_new_teams(&mut self, now: Instant) {
-        for ledger in self.ledger.replicas().filter(|ledger| !ledger.id.team.is_first()) {
+        for ledger in self.ledger.replicas().filter(|ledger| !ledger.id.team.is_first() && ledger.id.twin == Twin::A) {
             self.crews.entry(ledger.id.clone()).or_insert_with(|| {
                 tracing::info!(team = %ledger.id, checkpoint = %ledger.checkpoint.epoch, "split a team off");
                 Crew::new(&self.config, now, self.term, &ledger)
@@ -92,8 +90,11 @@ impl Leader {
             let ledger = self.ledger.replica(&crew.id);
             crew.observe(now, &ledger);
             crew.dispatch(&ledger);
-
-            let (builder, admission) = (self.sealer.builders.of(&crew.id.team), &crew.admission);
+        }
+        let mut builders = std::mem::take(&mut self.sealer.builders);
+        for first in self.crews.values().filter(|crew| crew.id.twin == Twin::A) {
+            let (ledger, crew) = (self.ledger.replica(&first.id), self.foremost(now, first));
+            let (builder, admission) = (builders.of(&crew.id.team), &crew.admission);
             let paces = ledger.paces_build();
             builder.observe(now, if paces { admission.computed() } else { ledger.sealed().epoch });
             builder.note_checkpoint(if paces { ledger.checkpoint.epoch } else { ledger.sealed().epoch });
@@ -106,6 +107,7 @@ impl Leader {
             builder.bytes_that_fit = Some(admission.bytes_that_fit());
             builder.state_bytes = crew.steering.roster.iter().map(|known| known.vitals.state_bytes).sum();
         }
+        self.sealer.builders = builders;
 
         // All teams get the same epochs, so those are as long as any team that sets the pace needs them.
         let interval = self.crews_of(DEFAULT_POOL).map(|crew| crew.admission.interval).max().unwrap_or_default();
@@ -115,7 +117,7 @@ impl Leader {
         let replicates = |crew: &&Crew| self.ledger.rules_of(&crew.id.team).is_some_and(|rules| rules.replicates);
         let replicas = self.crews.values().filter(replicates);
         self.sealer.replica_computed = replicas.map(|crew| crew.admission.computed()).max().unwrap_or_default();
-        self.sealer.default_computed = self.default_crew().admission.computed();
+        self.sealer.default_computed = self.foremost(now, self.default_crew()).admission.computed();
     }
 
     /// The teams whose pace producers must keep.
@@ -125,12 +127,13 @@ impl Leader {
             ledger.is_starting() && (crew.furthest <= ledger.state.forked || now - crew.opened < STARTING_PATIENCE)
         };
         let holds_back = move |crew: &&Crew| {
-            self.ledger.has_views(&crew.id.team)
+            crew.id.twin == Twin::A
+                && self.ledger.has_views(&crew.id.team)
                 && self.ledger.settings_of(&crew.id.team).backpressure
                 && !is_excused(crew)
         };
         let crews = std::iter::once(self.default_crew()).chain(self.crews.values().filter(holds_back));
-        crews.map(move |crew| self.stand_in(now, crew).unwrap_or(crew))
+        crews.map(move |crew| self.foremost(now, crew)).map(move |crew| self.stand_in(now, crew).unwrap_or(crew))
     }
 
     /// The team that holds producers back the most, among those that may.
@@ -185,6 +188,7 @@ impl Leader {
                 records.push(Record::Replica(name, record));
                 continue;
             }
+            self.show_twin(now, &name);
             let crew = self.crews.get_mut(&name).expect("it was just listed");
             if std::mem::take(&mut crew.is_asked_to_lend) {
                 records.push(Record::Replica(name.clone(), ReplicaRecord::Lent));
@@ -200,11 +204,12 @@ impl Leader {
                 records.push(Record::Replica(name.clone(), record));
             }
         }
+        self.open_and_close_twins(now, new_rules.is_some(), &mut records);
         records
     }
 
     fn close_or_reopen(&self, now: Instant, name: &Replica) -> Option<ReplicaRecord> {
-        if name.team.is_default() {
+        if name.team.is_default() || name.twin == Twin::B {
             return None;
         }
         let (crew, ledger) = (&self.crews[name], self.ledger.replica(name));
@@ -256,7 +261,7 @@ impl Leader {
     /// Carries out a team's record that has become durable.
     pub(super) fn crew_committed(&mut self, now: Instant, name: &Replica, record: &ReplicaRecord) {
         let before = match record {
-            ReplicaRecord::Opened(_) => {
+            ReplicaRecord::Opened(_) | ReplicaRecord::Twinned => {
                 tracing::info!(team = %name, "opened a team");
                 let crew = Crew::new(&self.config, now, self.term, &self.ledger.replica(name));
                 self.crews.insert(name.clone(), crew)

@@ -15,9 +15,9 @@ use crate::seal::{Activity, Admission, Pacing};
 use crate::steer::{RunOrders, Steering, assignment};
 use crate::trace::Tracer;
 
-/// A team that may fall behind is sent at most this many epochs beyond what it has computed. Checkpoints are taken at
+/// A twin, or a team that may fall behind, is sent at most this many epochs beyond what it has computed. Checkpoints are taken at
 /// the newest epoch sent, so this also bounds what its workers must be able to undo while they catch up.
-const DISPATCH_AHEAD_MAX: u64 = 64;
+pub const DISPATCH_AHEAD_MAX: u64 = 64;
 /// The same for a team of the default pool, which holds producers back, and so is this far behind only after an outage. It is well
 /// below the number of messages that a connection queues before it is closed.
 const DEFAULT_DISPATCH_AHEAD_MAX: u64 = 1024;
@@ -46,6 +46,8 @@ pub struct Crew {
     pub closing_since: Option<Instant>,
     /// A gateway has asked for a loan of its checkpoint.
     pub is_asked_to_lend: bool,
+    /// Since when it has been behind its twin.
+    pub straggling_since: Option<Instant>,
 }
 
 impl Crew {
@@ -75,6 +77,7 @@ impl Crew {
             opened: now,
             closing_since: None,
             is_asked_to_lend: false,
+            straggling_since: None,
         };
         crew.steering.dispatched = crew.dispatchable(ledger);
         crew
@@ -140,7 +143,9 @@ impl Crew {
             }
             ReplicaRecord::Rebalanced(_) => self.settling = false,
             ReplicaRecord::Reached(_) | ReplicaRecord::Rewound | ReplicaRecord::Lent => {}
-            ReplicaRecord::Opened(_) | ReplicaRecord::Closed => unreachable!("the leader makes and drops pools itself"),
+            ReplicaRecord::Opened(_) | ReplicaRecord::Twinned | ReplicaRecord::Closed => {
+                unreachable!("the leader makes and drops pools itself")
+            }
         }
     }
 
@@ -182,7 +187,11 @@ impl Crew {
 
     /// The newest epoch that the members may be sent.
     fn dispatchable(&self, ledger: &ReplicaLedger) -> Epoch {
-        let ahead = if self.id.team.is_in_default_pool() { DEFAULT_DISPATCH_AHEAD_MAX } else { DISPATCH_AHEAD_MAX };
+        let ahead = if self.id.team.is_in_default_pool() && !ledger.is_open(&self.id.other_twin()) {
+            DEFAULT_DISPATCH_AHEAD_MAX
+        } else {
+            DISPATCH_AHEAD_MAX
+        };
         ledger.sealed().epoch.min(Epoch(self.admission.computed().0 + ahead))
     }
 
@@ -238,7 +247,8 @@ impl Crew {
             rows: self.admission.rows_upto(computed),
             epochs: computed.0.saturating_sub(self.admission.computed().0),
             mean_busy: mean_just_now,
-            busiest,
+            // Epochs are not lengthened for a twin with a slow worker.
+            busiest: self.steering.twin.map_or(busiest, |twin| busiest.min(twin.busiest)),
         };
         self.pacing.observe(now, (!stalled).then_some(activity));
         self.sizing.observe(now, (!stalled).then_some(f64::from(mean_just_now) * members.workers.len() as f64));

@@ -357,6 +357,7 @@ impl Ledger {
             build.since = renumber_unpaged(build.since);
             build.cursor.0 = renumber_unpaged(build.cursor.0);
         }
+        self.replicas.0.retain(|replica, _| replica.twin == freshet_protocol::team::Twin::A);
         for replica in self.replicas.0.values_mut() {
             let epoch = renumber(replica.checkpoint.epoch);
             replica.partial = None;

@@ -97,6 +97,8 @@ pub enum ReplicaRecord {
     Rewound,
     /// Its checkpoint is kept for a while, as a [loan](freshet_protocol::kept::Kept::lent_until).
     Lent,
+    /// A twin B begins from the checkpoint of its twin A, with the same stops and no members yet.
+    Twinned,
 }
 
 /// Greater is better.
@@ -238,6 +240,12 @@ impl Members {
         (&self.stopped, &self.stopped_since, &self.stopped_tables)
             == (&former.stopped, &stopped_since, &former.stopped_tables)
             && !self.stopped_tables.iter().any(StoppedTable::is_stopped)
+    }
+
+    /// The same stops without any worker, for a replica that begins from these members' checkpoint.
+    pub fn vacated(&self) -> Members {
+        let Members { stopped, stopped_since, stopped_tables, trial, .. } = self.clone();
+        Members { stopped, stopped_since, stopped_tables, trial, ..Members::default() }
     }
 
     pub fn has_stopped(&self, view: ViewId) -> bool {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::kept::{Forgetful, InputAfter, Kept, KeptId, KeptState, Resumed};
-use freshet_protocol::team::Replica;
+use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{TableId, TeamId, Timestamp, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +63,8 @@ impl ReplicaLedger<'_> {
 impl Ledger {
     pub(super) fn saved_views(&self) -> Saved {
         let mut saved = Saved::new();
-        for (replica, rules) in self.replicas().filter_map(|it| Some((it, self.rules_of(&it.id.team)?))) {
+        let firsts = self.replicas().filter(|replica| replica.id.twin == Twin::A);
+        for (replica, rules) in firsts.filter_map(|it| Some((it, self.rules_of(&it.id.team)?))) {
             for view in rules.forgetful.iter().filter(|view| replica.has_saved(view)) {
                 // Of two checkpoints the newer one needs less input.
                 if saved.get(&view.origin).is_none_or(|(.., other)| other.epoch < replica.checkpoint.epoch) {

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use freshet_protocol::gateway::{Irreplaceable, PoolSettings, TeamRules};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
-use freshet_protocol::stop::{Culprit, StoppedTable};
-use freshet_protocol::team::Replica;
+use freshet_protocol::stop::{Culprit, DROPPED, StoppedTable};
+use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, TableId, TeamId, ViewId};
 use serde::{Deserialize, Serialize};
@@ -180,6 +180,21 @@ impl<'a> ReplicaLedger<'a> {
         })
     }
 
+    /// Whether these members compute what this replica's do. What the team no longer has does not count, since each twin
+    /// stops that only if it is stuck on it.
+    pub fn has_same_stops(&self, others: &Members) -> bool {
+        let counts = |stop: &&Failure| {
+            stop.code != DROPPED && (self.computes(stop.view) || stop.view.is_narrowing() || stop.view.is_replan())
+        };
+        self.members.stopped.iter().filter(counts).eq(others.stopped.iter().filter(counts))
+            && self.stopped_tables(self.members).eq(self.stopped_tables(others))
+    }
+
+    /// These members' stops of the tables that still exist.
+    pub fn stopped_tables<'b>(&'b self, members: &'b Members) -> impl Iterator<Item = &'b StoppedTable> {
+        members.stopped_tables.iter().filter(|stop| self.tables.contains_key(&stop.table))
+    }
+
     /// Whether only other teams have the view, and this team has not had it since its checkpoint.
     pub fn has_moved_away(&self, view: ViewId) -> bool {
         !self.computes(view)
@@ -258,7 +273,7 @@ impl Ledger {
         self.replicas.0.keys().map(|id| self.replica(id))
     }
 
-    /// There is none unless the team is open.
+    /// Twin A comes first. There is none unless the team is open.
     pub fn replicas_of(&self, team: &TeamId) -> impl Iterator<Item = ReplicaLedger<'_>> {
         self.replicas().filter(move |replica| replica.id.team == *team)
     }
@@ -288,7 +303,7 @@ impl Ledger {
             let version = self.sealed().catalog.version;
             let is_current =
                 |it: ReplicaLedger| (it.checkpoint.catalog.version, it.checkpoint.built) == (version, version);
-            return self.replicas_of(&team.first_of_pool()).any(is_current);
+            return self.replicas_of(&team.first_of_pool()).next().is_some_and(is_current);
         }
         team.is_default() || self.replicas_of(team).any(|replica| replica.state.forked < self.sealed().epoch)
     }
@@ -389,10 +404,7 @@ impl Ledger {
             |stop: &&Failure| rules.views.iter().any(|view| [view, view.narrowing()].contains(&stop.view));
         let members = Members {
             stopped: first.members.stopped.iter().filter(concerns_it).cloned().collect(),
-            stopped_since: first.members.stopped_since.clone(),
-            stopped_tables: first.members.stopped_tables.clone(),
-            trial: first.members.trial.clone(),
-            ..Members::default()
+            ..first.members.vacated()
         };
         let state = ReplicaState {
             opened: self.next_entry,
@@ -439,6 +451,18 @@ impl Ledger {
                 self.replicas.0.insert(name.clone(), replica);
             }
             ReplicaRecord::Lent => self.lend(name),
+            ReplicaRecord::Twinned => {
+                let first = self.replica(&name.other_twin()).state;
+                let second = ReplicaState {
+                    opened: self.next_entry,
+                    partial: None,
+                    members: first.members.vacated().into(),
+                    rebalances: VecDeque::new(),
+                    ..first.clone()
+                };
+                self.replicas.0.insert(name.clone(), second);
+            }
+            ReplicaRecord::Closed if name.twin == Twin::B => _ = self.replicas.0.remove(name),
             ReplicaRecord::Closed => {
                 let closed = self.replicas.0.remove(name).filter(|_| name.team.is_in_default_pool());
                 self.former_late_rows += closed.map_or(0, |replica| replica.checkpoint.late_rows);

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_placement::{deal, neediest};
-use freshet_protocol::Name;
-use freshet_protocol::team::{Replica, team_workers_min};
+use freshet_protocol::team::{Replica, Twin, replica_workers_min, team_workers_min};
+use freshet_protocol::{Name, TeamId};
 use tokio::time::Instant;
 
 /// Workers change teams for load only if the busiest team's workers have this many times as much to do as they would then.
@@ -36,8 +36,10 @@ pub struct Demand {
 }
 
 /// A worker that the leader knows.
+#[derive(Clone)]
 pub struct Hand {
     pub name: Name,
+    pub machine: Name,
     /// Whether its team can count on it. One that is down, slow or leaving keeps its home, in case it comes back.
     pub is_fit: bool,
 }
@@ -55,6 +57,9 @@ pub struct Dealer {
     /// How many deals for load there have been in a row, and when the last was.
     deals: Option<(u32, Instant)>,
     raised: Option<Instant>,
+    /// It deals out one [side](super::Sides) of a pool with twins.
+    pub is_for_twins: bool,
+    is_redeal_due: bool,
 }
 
 impl Dealer {
@@ -67,6 +72,30 @@ impl Dealer {
         self.is_shared && self.weights.contains_key(team) || self.home(worker) == Some(team)
     }
 
+    pub fn weights(&self) -> BTreeMap<TeamId, f64> {
+        self.weights.iter().map(|(replica, weight)| (replica.team.clone(), *weight)).collect()
+    }
+
+    /// Has the next review give this twin of each team the workers that these weights call for.
+    pub fn redeal(&mut self, twin: Twin, weights: &BTreeMap<TeamId, f64>) {
+        self.weights = weights.iter().map(|(team, weight)| (Replica { team: team.clone(), twin }, *weight)).collect();
+        self.is_redeal_due = true;
+    }
+
+    /// The highest load on one of so many workers, if they were dealt out by these loads.
+    pub fn best_case(&self, workers: usize, loads: &[f64]) -> f64 {
+        highest(loads, &deal(workers, loads, self.least(workers, loads.len())))
+    }
+
+    fn least(&self, workers: usize, teams: usize) -> usize {
+        let least = if self.is_for_twins {
+            replica_workers_min(2 * workers, 2 * teams)
+        } else {
+            team_workers_min(workers, teams)
+        };
+        least.min(workers / teams)
+    }
+
     /// The first of `teams` is the pool's first team. The workers of one machine are next to each other among the `hands`.
     /// Until `has_heard_all`, a team's workers may only have yet to call, so none is replaced.
     pub fn review(&mut self, now: Instant, teams: &[Demand], hands: &[Hand], has_heard_all: bool) {
@@ -75,12 +104,12 @@ impl Dealer {
         self.homes.retain(|worker, home| known.contains(worker) && self.weights.contains_key(home));
         let fit: Vec<&Name> = hands.iter().filter(|hand| hand.is_fit).map(|hand| &hand.name).collect();
         self.transferred = fit.iter().filter(|it| self.transferred.contains(**it)).map(|it| Name::clone(it)).collect();
-        self.is_shared = has_heard_all && fit.len() < 2 * teams.len();
+        self.is_shared = has_heard_all && fit.len() < if self.is_for_twins { 1 } else { 2 } * teams.len();
 
         let size = |team: &Demand| fit.iter().filter(|worker| self.home(worker) == Some(&team.replica)).count();
         let mut sizes: Vec<usize> = teams.iter().map(size).collect();
         let mut weights: Vec<f64> = teams.iter().map(|team| self.weights[&team.replica]).collect();
-        let least = team_workers_min(fit.len(), teams.len()).min(fit.len() / teams.len());
+        let least = self.least(fit.len(), teams.len());
         for hand in hands {
             if !self.homes.contains_key(&hand.name) {
                 let home = first_home(&hand.name, teams, &weights, &sizes, least);
@@ -91,12 +120,13 @@ impl Dealer {
         if !has_heard_all {
             return;
         }
-        let is_depleted = deal(fit.len(), &weights).iter().zip(&sizes).any(|(due, size)| 2 * size < *due);
-        if self.raise_for_memory(now, teams, &mut weights)
+        let is_depleted = deal(fit.len(), &weights, least).iter().zip(&sizes).any(|(due, size)| 2 * size < *due);
+        if std::mem::take(&mut self.is_redeal_due)
+            || self.raise_for_memory(now, teams, &mut weights)
             || is_depleted
             || self.adopt_loads(now, teams, &mut weights, &sizes, least)
         {
-            let due = deal(fit.len(), &weights);
+            let due = deal(fit.len(), &weights, least);
             tracing::info!(pool = %teams[0].replica, from = ?sizes, to = ?due, "dealing workers out to teams");
             self.transfer(teams, &fit, sizes, &due);
             self.weights = teams.iter().map(|team| team.replica.clone()).zip(weights).collect();
@@ -146,13 +176,10 @@ impl Dealer {
         sizes: &[usize],
         least: usize,
     ) -> bool {
-        let highest = |loads: &[f64], sizes: &[usize]| {
-            loads.iter().zip(sizes).map(|(load, size)| load / (*size).max(1) as f64).fold(0.0, f64::max)
-        };
         let measured: Option<Vec<f64>> = teams.iter().map(|team| team.load).collect();
         let loads = measured.map(|loads| if highest(&loads, sizes) >= BUSY_MIN { loads } else { weights.clone() });
         let is_uneven = |loads: &Vec<f64>| {
-            let due = deal(sizes.iter().sum(), loads);
+            let due = deal(sizes.iter().sum(), loads, least);
             highest(loads, sizes) > GAIN_MIN * highest(loads, &due) || sizes.iter().any(|size| *size < least)
         };
         let Some(loads) = loads.filter(|loads| !self.is_shared && is_uneven(loads)) else {
@@ -179,6 +206,11 @@ impl Dealer {
             }
         }
     }
+}
+
+/// The highest load on one worker.
+fn highest(loads: &[f64], sizes: &[usize]) -> f64 {
+    loads.iter().zip(sizes).map(|(load, size)| load / (*size).max(1) as f64).fold(0.0, f64::max)
 }
 
 /// A member stays where it is. In a split it is a member of the first team too, which it is about to leave.
@@ -208,8 +240,11 @@ mod tests {
 
     impl Bench {
         fn new() -> Bench {
-            let hands =
-                Vec::from_iter((0..24).map(|number| Hand { name: format!("w{number:02}").into(), is_fit: true }));
+            let hands = Vec::from_iter((0..24).map(|number| Hand {
+                name: format!("w{number:02}").into(),
+                machine: "".into(),
+                is_fit: true,
+            }));
             let team = |number, members, starting_share| {
                 let replica = Replica::of(&TeamId::numbered("default", number));
                 Demand { replica, members, starting_share, load: Some(0.0), lacks_memory: false }
@@ -264,7 +299,7 @@ mod tests {
         bench.load([3.0, 6.0, 3.0]);
         bench.hands[0].is_fit = false;
         assert_eq!((bench.run(100), bench.sizes()), (0, vec![5, 12, 6]));
-        bench.hands.push(Hand { name: "joiner".into(), is_fit: true });
+        bench.hands.push(Hand { name: "joiner".into(), machine: "".into(), is_fit: true });
         assert_eq!((bench.run(100), bench.sizes()), (0, vec![6, 12, 6]));
     }
 

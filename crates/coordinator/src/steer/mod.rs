@@ -14,6 +14,7 @@ mod preloads;
 mod proof;
 mod replay;
 mod roster;
+mod sides;
 mod skew;
 mod slow;
 mod storeless;
@@ -21,6 +22,7 @@ mod target;
 #[cfg(test)]
 mod tests_of_room;
 mod traffic;
+mod twinning;
 mod warden;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,7 +39,9 @@ pub use dealer::{Dealer, Demand, Hand};
 pub use failure::RECONNECT_GRACE;
 pub use parts::RunOrders;
 pub use roster::{Deal, Known, Roster, Sharers};
-pub use target::Target;
+pub use sides::Sides;
+pub use target::{Target, machines};
+pub use twinning::{Change, Outlook, Twinning};
 
 use crate::Config;
 use crate::log::{ReplicaLedger, ReplicaRecord};
@@ -75,6 +79,19 @@ const STORE_CALM: Duration = Duration::from_secs(10);
 const FAR_BEHIND: Duration = Duration::from_secs(10);
 /// The successors of a member begin to load its vnodes once it has been silent for this share of the failure timeout.
 const SUSPECT_SHARE: f32 = 0.4;
+
+/// A move whose vnodes are preloaded waits this long at most for the other twin to be able to hide its pause.
+const COVER_WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// What a replica knows of the other twin of its team.
+#[derive(Clone, Copy)]
+pub struct OtherTwin {
+    pub is_moving: bool,
+    /// It is pausing, recovering or behind, so results depend on this replica.
+    pub needs_cover: bool,
+    /// The share of the time that its busiest member spends computing.
+    pub busiest: f32,
+}
 
 /// A generation has begun, and has not caught up with the epochs that were sealed by then.
 pub struct CatchUp {
@@ -115,6 +132,7 @@ pub struct Steering {
     hurried: BTreeSet<Name>,
     /// The newest epoch that the members have been sent.
     pub dispatched: Epoch,
+    pub twin: Option<OtherTwin>,
 }
 
 impl Steering {
@@ -140,6 +158,7 @@ impl Steering {
             suspects: BTreeSet::new(),
             hurried: BTreeSet::new(),
             dispatched: ledger.sealed().epoch,
+            twin: None,
         }
     }
 
@@ -242,6 +261,7 @@ impl Steering {
                             records.extend(self.finish_catch_up(now));
                         } else if records.is_empty() {
                             let may_pause = self.is_store_calm(now, ledger)
+                                && self.twin.is_none_or(|twin| !twin.is_moving && !twin.needs_cover)
                                 && (self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE);
                             let lags = !ledger.settings().backpressure && admission.backlog_age(now) > FAR_BEHIND;
                             self.advance_move(now, ledger, may_pause, lags);
@@ -334,8 +354,9 @@ impl Steering {
                 match moving.preload(now, &self.roster, &self.preloads, ledger.members) {
                     Preload::Underway => {}
                     Preload::Done => {
-                        moving.preloaded.get_or_insert(now);
-                        moving.last_epoch = self.saving.is_none().then_some(self.dispatched);
+                        let waited = now - *moving.preloaded.get_or_insert(now);
+                        let must_serve = self.twin.is_some_and(|twin| twin.needs_cover) && waited < COVER_WAIT_MAX;
+                        moving.last_epoch = (self.saving.is_none() && !must_serve).then_some(self.dispatched);
                     }
                     Preload::Stuck(joiners) => {
                         tracing::warn!(?joiners, "going on without joiners that can't load their vnodes");
@@ -436,7 +457,7 @@ impl Steering {
             && ledger.checkpoint.built >= ledger.sealed().ready_in(&ledger.id.team)
             && !self.is_rebalancing()
             && now - self.last_save < self.config.checkpoint_interval_max
-            && self.replay_cost.is_low(unsaved_epochs, admission.latency());
+            && self.replay_cost.is_low(unsaved_epochs, admission.latency(), self.twin.is_some());
         let due = now - self.last_save >= interval && !can_wait
             || is_wanted
             || admission.needs_checkpoint()

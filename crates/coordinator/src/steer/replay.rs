@@ -10,6 +10,8 @@ use tokio::time::Instant;
 
 /// A lost worker may cost 2 s. It takes one of those to be sure that a silent one is lost, and loading needs time too.
 const REPLAY_MAX: Duration = Duration::from_millis(500);
+/// Nobody waits for the replay of a twin. Its length is only the time for which a second fault would not be hidden.
+const TWIN_REPLAY_MAX: Duration = Duration::from_millis(1500);
 
 pub struct ReplayCost {
     /// For how long the busiest member has computed since the last checkpoint was ordered.
@@ -20,7 +22,7 @@ pub struct ReplayCost {
 impl ReplayCost {
     /// For a new leader, which has not seen what the unsaved epochs took.
     pub fn unknown(now: Instant) -> ReplayCost {
-        ReplayCost { work: REPLAY_MAX, observed: now }
+        ReplayCost { work: TWIN_REPLAY_MAX, observed: now }
     }
 
     /// The busiest member has computed for this share of the time since the last call.
@@ -34,8 +36,9 @@ impl ReplayCost {
     }
 
     /// Idle workers replay no faster than their reads and barriers allow, so an epoch's `latency` counts too.
-    pub fn is_low(&self, epochs: u64, latency: Duration) -> bool {
-        self.work.max(latency.mul_f64(epochs as f64 / BEGUN_EPOCHS_MAX as f64)) < REPLAY_MAX
+    pub fn is_low(&self, epochs: u64, latency: Duration, has_twin: bool) -> bool {
+        self.work.max(latency.mul_f64(epochs as f64 / BEGUN_EPOCHS_MAX as f64))
+            < if has_twin { TWIN_REPLAY_MAX } else { REPLAY_MAX }
     }
 }
 
@@ -47,11 +50,11 @@ mod tests {
     fn epochs_until_due(busy: f32, latency_ms: u64) -> u32 {
         let start = Instant::now();
         let mut cost = ReplayCost::unknown(start);
-        assert!(!cost.is_low(0, Duration::ZERO));
+        assert!(!cost.is_low(0, Duration::ZERO, true));
         cost.reset();
         let is_due = |&epoch: &u32| {
             cost.observe(start + Duration::from_millis(100) * epoch, busy);
-            !cost.is_low(epoch.into(), Duration::from_millis(latency_ms))
+            !cost.is_low(epoch.into(), Duration::from_millis(latency_ms), false)
         };
         (1..1000).find(is_due).unwrap()
     }

@@ -139,6 +139,8 @@ pub struct Sharers {
 
 pub struct Roster {
     pub deal: Deal,
+    /// For a twin with one member, which has no peer of its own to be compared with.
+    pub yardstick: Option<super::slow::Yardstick>,
     pub failure_timeout: Duration,
     workers: BTreeMap<Name, Known>,
     names: BTreeMap<Peer, Name>,
@@ -152,6 +154,7 @@ impl Roster {
     pub fn new(failure_timeout: Duration, now: Instant) -> Roster {
         Roster {
             deal: Deal::default(),
+            yardstick: None,
             failure_timeout,
             workers: BTreeMap::new(),
             names: BTreeMap::new(),

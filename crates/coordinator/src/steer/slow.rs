@@ -140,7 +140,18 @@ impl Speed {
     }
 }
 
+/// How fast a worker of another replica is.
+#[derive(Clone, Copy)]
+pub struct Yardstick {
+    effort: f32,
+    stretch: f32,
+}
+
 impl Known {
+    pub fn yardstick(&self) -> Option<Yardstick> {
+        Some(Yardstick { effort: self.vitals.pace.effort, stretch: stretch(self) }).filter(|it| it.effort > 0.0)
+    }
+
     pub fn has_hung_disk(&self) -> bool {
         Duration::from_millis(self.vitals.disk_wait_ms.into()) > DISK_WAIT_MAX
     }
@@ -227,8 +238,9 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
     if reporting().next().is_none() {
         return;
     }
-    let usual_effort = median(efforts()).unwrap_or(f32::INFINITY);
-    let usual_stretch = median(reporting().map(stretch).collect()).unwrap_or(1.0);
+    let usual_effort = roster.yardstick.map(|it| it.effort).or(median(efforts())).unwrap_or(f32::INFINITY);
+    let usual_stretch =
+        roster.yardstick.map(|it| it.stretch).or(median(reporting().map(stretch).collect())).unwrap_or(1.0);
     let usual_distance = median(reporting().map(distance).collect()).unwrap_or(1.0);
     let usual_latency = median(reporting().filter_map(disk_latency).collect());
     let knocks = reporting().filter_map(|known| Some(known.speed.knock?.0.as_secs_f32()));

@@ -26,7 +26,6 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use freshet_protocol::gateway::Verdict;
-use freshet_protocol::team::Replica;
 use freshet_protocol::{DEFAULT_POOL, TeamId};
 use serde_json::{Value, json};
 
@@ -66,7 +65,7 @@ fn routes(gateway: Gateway, options: &Options) -> Router {
         .with_state(gateway)
 }
 
-/// `owners` has the vnodes of all of the pool's teams, one team after another.
+/// `owners` has the vnodes of all of the pool's teams and twins, one after another.
 async fn placement(State(gateway): State<Gateway>, parameters: parameters::Parameters) -> Result<Json<Value>> {
     let (pool, cluster) = (parameters.text("pool").unwrap_or(DEFAULT_POOL), gateway.uplink.cluster());
     if pool != DEFAULT_POOL
@@ -75,11 +74,11 @@ async fn placement(State(gateway): State<Gateway>, parameters: parameters::Param
         return Err(invalid(format!("the pool \"{pool}\" has no worker")));
     }
     let (mut newest, mut all_owners, mut teams) = (None, Vec::new(), Vec::new());
-    for (Replica { team, .. }, placement) in &cluster.placements {
-        if team.pool() == pool && cluster.computed_epoch(team).is_some() && !placement.names.is_empty() {
+    for (replica, placement) in &cluster.placements {
+        if replica.team.pool() == pool && cluster.computed_by(replica).is_some() && !placement.names.is_empty() {
             let owners: Vec<&str> = placement.owners.iter().map(|rank| &*placement.names[rank.index()]).collect();
             let epoch = cluster.numbering.public(placement.epoch);
-            teams.push(json!({"name": team, "epoch": epoch, "owners": owners}));
+            teams.push(json!({"name": replica.to_string(), "epoch": epoch, "owners": owners}));
             newest = newest.max(Some(epoch));
             all_owners.extend(owners);
         }

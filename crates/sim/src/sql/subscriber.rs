@@ -64,6 +64,7 @@ async fn visit(
         let message: Message = serde_json::from_slice(&bytes).expect("a message is JSON");
         tracing::info!(heading = ?message.heading(), "MESSAGE");
         assert!(!matches!(message, Message::End { .. }), "a subscription has ended: {message:?}");
+        assert_eq!(delivery.disagreements(), [""; 0]);
         replica.apply(&message).expect("each message follows the last");
         let views = replica.views().iter().map(|(name, view)| {
             let numbers = |row: &Vec<serde_json::Value>| row.iter().map(|value| value.as_i64()).collect();

@@ -7,15 +7,18 @@ use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-pub struct Dice(SmallRng);
+pub struct Dice {
+    generator: SmallRng,
+    pub seed: u64,
+}
 
 impl Dice {
     pub fn new(seed: u64) -> Dice {
-        Dice(SmallRng::seed_from_u64(seed))
+        Dice { generator: SmallRng::seed_from_u64(seed), seed }
     }
 
     pub fn seed(&mut self) -> u64 {
-        self.0.random()
+        self.generator.random()
     }
 
     /// Dice of their own for one part of the world, so that its throws don't shift those of the others.
@@ -24,11 +27,11 @@ impl Dice {
     }
 
     pub fn chance(&mut self, probability: f64) -> bool {
-        probability > 0.0 && self.0.random_bool(probability)
+        probability > 0.0 && self.generator.random_bool(probability)
     }
 
     pub fn within<T: SampleUniform>(&mut self, range: impl SampleRange<T>) -> T {
-        self.0.random_range(range)
+        self.generator.random_range(range)
     }
 
     pub fn pick<T: Clone>(&mut self, choices: &[T]) -> T {

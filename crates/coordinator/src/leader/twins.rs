@@ -1,0 +1,203 @@
+//! Opens and closes each team's twin B, and keeps either twin from holding anything back.
+//!
+//! - Twin A is the team as it would be without twins. It alone stops views, and splits, sinks and stopped views use only
+//!   its checkpoints. So twin B can be closed at any moment, and nothing is lost.
+//! - Twin B begins from A's checkpoint, and runs only for as long as it has stopped the same views as A.
+//! - Sealing, admission and backfills go by the twin that is ahead.
+//! - A twin does not pause for a move while the other is pausing, recovering or behind.
+
+use std::time::Duration;
+
+use freshet_protocol::TeamId;
+use freshet_protocol::team::{Replica, Twin};
+use tokio::time::Instant;
+
+use super::Leader;
+use super::workers::{Crew, DISPATCH_AHEAD_MAX};
+use crate::log::{Record, ReplicaRecord};
+use crate::steer::{Known, OtherTwin, Outlook};
+
+/// A twin is behind once rows have waited this much longer for it than for the other.
+const BEHIND: Duration = Duration::from_millis(300);
+/// A pool gives its twins up once one has been behind for this long. The log is kept for it meanwhile.
+const STRAGGLING_MAX: Duration = Duration::from_secs(30);
+/// A new twin has this long to load its state and to catch up.
+const STARTING_MAX: Duration = Duration::from_secs(180);
+/// A replica is strained if a member is this busy. Journal 3040 has the measurements.
+const BUSY_MAX: f32 = 0.9;
+/// It is also strained if a member is this busy, and rows wait this long for it or for room in an epoch.
+const BUSY_WHILE_LATE: f32 = 0.5;
+const LATE: Duration = Duration::from_millis(600);
+/// A backfill or a new catalog keeps members busy whatever the load. Only a wait of this length counts then.
+const LATE_IN_FLUX: Duration = Duration::from_millis(1500);
+const NEW_CATALOG_EPOCHS: u64 = 20;
+/// A twin that was closed is opened again after this long, doubled for each time in a row that it was closed young.
+const REOPEN_AFTER: Duration = Duration::from_secs(1);
+const REOPEN_DOUBLINGS_MAX: u32 = 6;
+const YOUNG: Duration = Duration::from_secs(30);
+
+/// When a team's twin B was last closed, and how often in a row it was young then.
+pub struct Closure {
+    at: Instant,
+    young: u32,
+}
+
+impl Leader {
+    pub(super) fn may_have_twin(&self, team: &TeamId) -> bool {
+        self.ledger.replicas_of(team).next().is_some_and(|ledger| !ledger.is_starting() && !ledger.is_closing())
+    }
+
+    /// Whether it has had members, and has caught up with them once.
+    pub(super) fn has_started(&self, crew: &Crew) -> bool {
+        !self.ledger.replica(&crew.id).members.workers.is_empty()
+            && crew.steering.catch_up.as_ref().is_none_or(|catch_up| !catch_up.is_first)
+    }
+
+    pub(super) fn twin_of(&self, crew: &Crew) -> Option<&Crew> {
+        self.crews.get(&crew.id.other_twin()).filter(|twin| self.ledger.is_open(&twin.id))
+    }
+
+    pub(super) fn started_twin_of(&self, crew: &Crew) -> Option<&Crew> {
+        self.twin_of(crew).filter(|twin| self.has_started(twin))
+    }
+
+    /// This crew, or its twin if that holds producers back less.
+    pub(super) fn foremost<'a>(&'a self, now: Instant, crew: &'a Crew) -> &'a Crew {
+        let lead = |Crew { admission, .. }: &Crew| {
+            (admission.short_of_memory.is_none() && admission.room(now) > 0, admission.computed())
+        };
+        self.started_twin_of(crew).filter(|twin| lead(twin) > lead(crew)).unwrap_or(crew)
+    }
+
+    fn is_behind(&self, now: Instant, crew: &Crew, twin: &Crew) -> bool {
+        let is_down =
+            |crew: &Crew| !self.has_started(crew) || crew.steering.is_recovering(now, &self.ledger.replica(&crew.id));
+        is_down(crew) && !is_down(twin) || crew.admission.backlog_age(now) > twin.admission.backlog_age(now) + BEHIND
+    }
+
+    /// Tells a crew what its twin is doing. Call it just before the crew decides, since the twin may just have.
+    pub(super) fn show_twin(&mut self, now: Instant, name: &Replica) {
+        let crew = &self.crews[name];
+        let twin = self.started_twin_of(crew);
+        let is_held_up = |crew: &Crew| crew.admission.restraint(now).is_some();
+        let straggles = twin.is_some_and(|it| self.is_behind(now, crew, it) || is_held_up(crew) && !is_held_up(it));
+        let other = twin.map(|twin| OtherTwin {
+            is_moving: twin.steering.is_rebalancing(),
+            needs_cover: twin.steering.is_handing_over()
+                || twin.steering.catch_up.is_some() && !straggles
+                || self.is_behind(now, twin, crew),
+            busiest: self.busiest(twin),
+        });
+        let is_alone = self.members_of(crew).count() == 1;
+        let yardstick = twin.filter(|_| is_alone).and_then(|twin| self.members_of(twin).find_map(Known::yardstick));
+        let crew = self.crews.get_mut(name).expect("it was just read");
+        crew.steering.roster.yardstick = yardstick;
+        crew.steering.twin = other;
+        crew.straggling_since = straggles.then(|| crew.straggling_since.unwrap_or(now));
+    }
+
+    /// Adds the records that open and close twins to those that the crews have proposed.
+    pub(super) fn open_and_close_twins(&mut self, now: Instant, changes_catalog: bool, records: &mut Vec<Record>) {
+        let proposes = |name: &Replica, counts: &dyn Fn(&ReplicaRecord) -> bool| {
+            records.iter().any(|record| matches!(record, Record::Replica(of, record) if of == name && counts(record)))
+        };
+        let (mut opened, mut closed) = (Vec::new(), Vec::new());
+        for first in self.crews.values().filter(|crew| crew.id.twin == Twin::A) {
+            let Some(second) = self.twin_of(first) else {
+                if !changes_catalog && self.is_ready_for_twin(now, first) && !proposes(&first.id, &|_| true) {
+                    opened.push(first.id.other_twin());
+                }
+                continue;
+            };
+            let departs = |crew: &Crew| {
+                proposes(&crew.id, &|record| match record {
+                    ReplicaRecord::Members(members) => !self.ledger.replica(&crew.id).has_same_stops(members),
+                    ReplicaRecord::Opened(_) | ReplicaRecord::Closed => true,
+                    _ => false,
+                })
+            };
+            let agrees = self.ledger.replica(&first.id).has_same_stops(self.ledger.replica(&second.id).members);
+            if !agrees || departs(first) || departs(second) || !self.needs_twin(now, first, second) {
+                closed.push((second.id.clone(), now - second.opened < YOUNG));
+            }
+        }
+        for (name, is_young) in closed {
+            let before = self.twin_closures.get(&name.team).map_or(0, |closure| closure.young);
+            self.twin_closures
+                .insert(name.team.clone(), Closure { at: now, young: u32::from(is_young) * (before + 1) });
+            records.retain(|record| !matches!(record, Record::Replica(of, _) if *of == name));
+            records.insert(0, Record::Replica(name, ReplicaRecord::Closed));
+        }
+        self.twin_closures.retain(|team, _| self.ledger.is_open(&Replica::of(team)));
+        records.extend(opened.into_iter().map(|name| Record::Replica(name, ReplicaRecord::Twinned)));
+    }
+
+    fn is_ready_for_twin(&self, now: Instant, first: &Crew) -> bool {
+        let has_rested = |it: &Closure| now - it.at >= REOPEN_AFTER * (1 << it.young.min(REOPEN_DOUBLINGS_MAX));
+        self.has_twins(first.id.team.pool())
+            && self.may_have_twin(&first.id.team)
+            && self.has_started(first)
+            && !first.steering.is_rebalancing()
+            && first.steering.dispatched.0 <= first.admission.computed().0 + DISPATCH_AHEAD_MAX
+            && self.twin_closures.get(&first.id.team).is_none_or(has_rested)
+            && self.has_free_workers(&first.id.other_twin())
+    }
+
+    /// When a pool gives its twins up, twin B still serves until A has caught up on the workers of both.
+    fn needs_twin(&self, now: Instant, first: &Crew, second: &Crew) -> bool {
+        let lacks_memory = |crew: &Crew| crew.admission.short_of_memory.is_some() || crew.steering.shortage().is_some();
+        let pool = first.id.team.pool();
+        self.has_twins(pool) || self.is_behind(now, first, second) && !self.crews_of(pool).any(lacks_memory)
+    }
+
+    fn members_of<'a>(&'a self, crew: &'a Crew) -> impl Iterator<Item = &'a Known> {
+        self.ledger.replica(&crew.id).members.workers.iter().filter_map(|worker| crew.steering.roster.process(worker))
+    }
+
+    fn busiest(&self, crew: &Crew) -> f32 {
+        self.members_of(crew).map(|known| known.busy).fold(0.0, f32::max)
+    }
+
+    /// How many workers' worth of time a team needs just now. Of two twins the lesser counts, as one may have a slow worker.
+    pub(super) fn present_load(&self, first: &Crew) -> f64 {
+        let load = |crew| self.members_of(crew).map(|known| f64::from(known.busy)).sum::<f64>();
+        self.started_twin_of(first).map_or(f64::INFINITY, load).min(load(first))
+    }
+
+    fn is_strained(&self, now: Instant, crew: &Crew) -> bool {
+        let (ledger, busiest) = (self.ledger.replica(&crew.id), self.busiest(crew));
+        let held_back = if ledger.settings().backpressure { self.sealer.waited(now) } else { Duration::ZERO };
+        let waited = crew.admission.backlog_age(now).max(held_back);
+        let is_in_flux = ledger.is_building() || crew.furthest.0 < ledger.sealed().catalog.since.0 + NEW_CATALOG_EPOCHS;
+        busiest > BUSY_WHILE_LATE
+            && if is_in_flux { waited > LATE_IN_FLUX } else { waited > LATE || busiest > BUSY_MAX }
+    }
+
+    /// All of a pool's outlook that does not depend on how its workers are dealt out.
+    pub(super) fn outlook(&self, now: Instant, pool: &str) -> Outlook {
+        let mut outlook = Outlook { is_unused: true, is_settled: true, ..Outlook::default() };
+        let mut members = 0;
+        for crew in self.crews_of(pool) {
+            let ledger = self.ledger.replica(&crew.id);
+            outlook.is_unused &= !ledger.has_views(&crew.id.team);
+            outlook.is_settled &= !crew.steering.is_rebalancing() && !ledger.is_building() && !ledger.is_starting();
+            outlook.is_strained |= self.has_started(crew)
+                && crew.steering.catch_up.is_none()
+                && self.is_strained(now, crew)
+                && self.started_twin_of(crew).is_none_or(|twin| self.is_strained(now, twin));
+            let patience = if self.has_started(crew) { STRAGGLING_MAX } else { STARTING_MAX };
+            outlook.has_straggler |= crew.straggling_since.is_some_and(|since| now - since > patience);
+            outlook.has_stopped_table |= ledger.stopped_tables(ledger.members).any(|stop| stop.is_stopped());
+            let is_full = crew.admission.short_of_memory.is_some() || crew.steering.shortage().is_some();
+            outlook.memory = outlook.memory.max(is_full.into());
+            for known in self.members_of(crew) {
+                let memory = known.vitals.state_bytes as f64 / known.identity.memory_budget as f64;
+                outlook.memory = outlook.memory.max(memory);
+                outlook.busy += f64::from(known.busy);
+                members += 1;
+            }
+        }
+        outlook.busy /= f64::from(members.max(1));
+        outlook
+    }
+}
