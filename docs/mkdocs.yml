@@ -67,6 +67,7 @@ nav:
       - docs/explanation/query-costs.md
       - docs/explanation/plans.md
       - docs/explanation/teams.md
+      - docs/explanation/twins.md
       - docs/explanation/memory-and-disk.md
       - docs/explanation/state.md
       - docs/explanation/stops.md

@@ -26,6 +26,7 @@ import record
 import recoveries  # noqa: F401 (it adds its scenarios, and those of edges.py and corners.py)
 import rig
 import transactions  # noqa: F401 (it adds its scenario)
+import twins  # noqa: F401 (it adds its scenarios)
 from scenarios import SCENARIOS
 
 

@@ -58,6 +58,7 @@ pub struct Layout {
     pub gateway_flags: Vec<String>,
     /// More flags for every worker.
     pub worker_flags: Vec<String>,
+    pub coordinator_flags: Vec<String>,
     /// An administrator's token. If it is set, every gateway requires a token.
     pub token: Option<String>,
 }
@@ -78,6 +79,7 @@ impl Layout {
             token: None,
             gateway_flags: Vec::new(),
             worker_flags: Vec::new(),
+            coordinator_flags: Vec::new(),
         }
     }
 }
@@ -182,6 +184,8 @@ impl Cluster {
             command.args(["--threads", &layout.threads.to_string()]);
             command.args(node.pool.iter().flat_map(|pool| ["--pool", pool]));
             command.args(&layout.worker_flags);
+        } else if node.role == Role::Coordinator {
+            command.args(&layout.coordinator_flags);
         } else if name == "g1" {
             command.args(&layout.gateway_flags);
         }

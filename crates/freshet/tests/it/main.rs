@@ -34,4 +34,5 @@ mod support;
 mod teams;
 mod transactions;
 mod tutorial;
+mod twins;
 mod upgrade;

@@ -15,7 +15,7 @@ const SLOW_EPOCHS_SHOWN = 3;
 export function clusterPage() {
   const [glance, map, causes, moves, stalls, paces] = [history(), vnodeMap(), h("div.columns"), h("div"), h("div"), h("div")];
   const crew = workers({ point: map.point });
-  const division = h("div");
+  const [division, doubles] = [h("div"), h("div")];
 
   function draw() {
     [glance, map, crew].forEach((part) => part.draw());
@@ -26,10 +26,12 @@ export function clusterPage() {
     paces.hidden = cluster.status.pools.length <= 1;
     division.hidden = cluster.status.teams.length <= cluster.status.pools.length;
     patch(division, !division.hidden && teams(cluster.status));
+    doubles.hidden = division.hidden && cluster.status.teams.every((team) => team.twins.length === 0);
+    patch(doubles, !doubles.hidden && twins(cluster.status));
     patch(moves, rebalances(cluster.status));
   }
 
-  const [left, right] = [h("div.stack", glance.element, paces, division, causes, stalls, crew.element), h("div.stack", map.element, moves)];
+  const [left, right] = [h("div.stack", glance.element, paces, division, doubles, causes, stalls, crew.element), h("div.stack", map.element, moves)];
   return { element: h("div.split", left, right), draw };
 }
 
@@ -94,6 +96,26 @@ function teams({ teams }) {
     ["views", "workers", "busy workers", "behind"].map((text) => h("th.number", text)),
   );
   return card("Teams", h("span.faint", "made by table, and given workers by load"), h("table", headings, teams.map(row)));
+}
+
+function twins({ pools, teams }) {
+  const row = ({ name, state, workers, load, lag_ms }) =>
+    h(
+      "tr",
+      h("td", name),
+      h("td", h(`span.pill.${toneOf(state)}`, state)),
+      [grouped(workers), load.toFixed(1)].map((text) => h("td.number", text)),
+      h(lag_ms > LAG_MS_MAX ? "td.number.bad.toned" : "td.number", duration(lag_ms)),
+    );
+  const headings = h(
+    "tr",
+    ["name", "state"].map((text) => h("th", text)),
+    ["workers", "busy workers", "behind"].map((text) => h("th.number", text)),
+  );
+  const rows = teams.flatMap((team) => team.twins).map(row);
+  const reasons = pools.map(({ name, twins_reason }) => h("p", `In the pool ${name}, ${twins_reason}.`));
+  const note = h("span.faint", rows.length > 0 ? "each epoch comes from the twin that has it first" : "none just now");
+  return card("Twins", note, reasons, rows.length > 0 && h("table", headings, rows));
 }
 
 function slowEpochs({ slow_epochs }) {

@@ -1,0 +1,74 @@
+//! Each team runs twice, and clients are served by whichever twin is ahead.
+
+use std::collections::BTreeSet;
+
+use freshet_launch::Layout;
+use serde_json::Value;
+
+use crate::loaded::{Loaded, QUERY, until};
+use crate::support::cluster;
+
+/// SQL leaves the rows of the first two open. The third is in error in one epoch of three, on many rows at once.
+const UNDETERMINED: &str = "
+    CREATE MATERIALIZED VIEW tied AS SELECT kind, n FROM t ORDER BY n / 50 DESC LIMIT 3;
+    CREATE MATERIALIZED VIEW numbered AS SELECT n, row_number() OVER (PARTITION BY n / 9 ORDER BY kind / 4) FROM t;
+    CREATE MATERIALIZED VIEW failing AS
+        SELECT n, n / ((n + total) % 21 / 7) AS x FROM t, (SELECT count(*) AS total FROM t) AS all_rows
+        WHERE n % 21 = 0 AND n < 200 ORDER BY x DESC LIMIT 4";
+
+impl Loaded {
+    /// Waits until both twins are healthy, and gives the workers of each.
+    async fn twins(&mut self) -> [Vec<String>; 2] {
+        until("twins", async || self.client.status().await.is_ok_and(|it| it.teams[0].twins.len() == 2)).await;
+        let status = self.cluster.settle().await.unwrap();
+        ["default", "default+"].map(|twin| {
+            status.workers.iter().filter(|worker| worker.teams == [twin]).map(|worker| worker.name.clone()).collect()
+        })
+    }
+
+    async fn get(&self, path: &str) -> reqwest::Response {
+        reqwest::get(self.client.gateways()[0].join(path).unwrap()).await.unwrap().error_for_status().unwrap()
+    }
+}
+
+/// The failure timeout is so long that only the other twin can serve while a worker is paused.
+#[tokio::test(flavor = "multi_thread")]
+async fn either_twin_alone_serves_screens_queries_and_ddl_and_both_agree() {
+    let coordinator_flags = ["--twins-from=5", "--failure-timeout=600s"].map(String::from).into();
+    let (directory, cluster) = cluster(|layout| Layout { workers: 5, coordinator_flags, ..layout }).await;
+    let mut it = Loaded::on(directory, cluster.client(), cluster, &[]).await;
+    it.sql(UNDETERMINED).await;
+    let screen = it.watch(&["plain"]).await;
+    // The gateway compares the twins' changes of the views that it watches, and `finish` would hear of a difference.
+    let _watched = it.get("/v1/subscribe?views=tied,numbered,failing").await;
+
+    let sides = it.twins().await;
+    assert_eq!(sides.each_ref().map(Vec::len), [3, 2]);
+    let placement: Value = serde_json::from_str(&it.get("/v1/placement").await.text().await.unwrap()).unwrap();
+    for (twin, workers) in sides.iter().enumerate() {
+        let owners = placement["teams"][twin]["owners"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+        assert_eq!(BTreeSet::from_iter(owners), workers.iter().map(String::as_str).collect());
+    }
+    let metrics = it.get("/metrics").await.text().await.unwrap();
+    assert!(metrics.contains(r#"freshet_twin_workers{pool="default",team="default",twin="default+"} 2"#), "{metrics}");
+
+    for (side, view) in [(0, "without_a"), (1, "without_b")] {
+        let paused = it.twins().await[side].remove(0);
+        it.cluster.pause(&paused).unwrap();
+        it.keeps_up(&screen).await;
+        it.sql(&format!("CREATE MATERIALIZED VIEW {view} AS {QUERY}")).await;
+        it.watch(&["plain", view]).await;
+        it.selects(&format!("SELECT kind, total FROM {view} JOIN kinds ON kind = id")).await;
+        it.cluster.resume(&paused).unwrap();
+    }
+
+    // Twin B serves until twin A has recovered on B's own workers.
+    for worker in it.twins().await[0].clone() {
+        it.cluster.kill(&worker).unwrap();
+    }
+    until("one replica", async || it.client.status().await.unwrap().teams[0].twins.is_empty()).await;
+    assert_eq!(it.cluster.settle().await.unwrap().teams[0].twins_reason, "the pool has too few workers");
+    it.keeps_up(&screen).await;
+    assert_eq!(screen.snapshots(), 1);
+    it.finish().await;
+}
