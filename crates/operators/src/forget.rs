@@ -30,10 +30,12 @@ pub struct Slots {
     pub maps: &'static [u8],
     pub indexes: &'static [u8],
     pub bags: &'static [u8],
+    /// Those of the `indexes` that are used as bags.
+    pub unordered_indexes: &'static [u8],
 }
 
 impl Slots {
-    pub const NONE: Self = Self { maps: &[], indexes: &[], bags: &[] };
+    pub const NONE: Self = Self { maps: &[], indexes: &[], bags: &[], unordered_indexes: &[] };
 
     /// The owned vnodes in which they have anything.
     pub fn vnodes(self, tables: Tables) -> Vec<Vnode> {
@@ -82,12 +84,14 @@ impl Slots {
                 keys.iter().for_each(|key| map.remove(*key));
             }
         }
-        for mut index in self.indexes.iter().map(|slot| tables.index(*slot)) {
+        let ordered = self.indexes.iter().filter(|slot| !self.unordered_indexes.contains(slot));
+        for mut index in ordered.map(|slot| tables.index(*slot)) {
             for (key, _) in keys_of(&index, vnode).iter().filter(|(key, _)| is_closed(key)) {
                 remove_rows(&mut index, Key::new(vnode, key), None);
             }
         }
-        for mut bag in self.bags.iter().map(|slot| tables.bag(*slot)) {
+        let unordered = self.unordered_indexes.iter().map(|slot| tables.index(*slot));
+        for mut bag in self.bags.iter().map(|slot| tables.bag(*slot)).chain(unordered.map(Into::into)) {
             let mut closed = Vec::new();
             bag.for_each_term(vnode, u64::MAX, |key, row, count| {
                 closed.extend(is_closed(key.bytes()).then(|| (key.bytes().to_vec(), row.to_vec(), count)));
@@ -95,7 +99,7 @@ impl Slots {
             closed.iter().for_each(|(key, row, count)| bag.discard(Key::new(vnode, key), row, *count));
             if !closed.is_empty() {
                 // Until then, each row and its removal would both be kept.
-                bag.file(vnode);
+                bag.prepare_all(&[(vnode, usize::MAX)]);
             }
         }
     }

@@ -107,8 +107,12 @@ impl Layout {
 
     /// The kept columns of these keys and rows.
     pub fn decode<'a>(&self, entries: impl IntoIterator<Item = (&'a [u8], &'a [u8])>) -> Vec<ArrayRef> {
-        let (mut keys, mut rows): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
-        let mut fields = self.key.take_columns(&mut keys);
+        let (mut keys, rows): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+        self.decode_rows(self.key.take_columns(&mut keys), rows)
+    }
+
+    /// As [`Layout::decode`], given the decoded fields of the keys.
+    pub fn decode_rows(&self, mut fields: Vec<ArrayRef>, mut rows: Vec<&[u8]>) -> Vec<ArrayRef> {
         fields.extend(self.row.take_columns(&mut rows));
         self.positions.iter().map(|position| fields[*position].clone()).collect()
     }

@@ -42,7 +42,7 @@ pub use disk::Unreadable;
 pub use index::{Index, Rows};
 pub use key::{Key, PREFETCH_KEYS};
 pub use map::{Map, Update};
-pub use memory::prefetch;
+pub use memory::{append, prefetch};
 pub use memory_store::MemoryStore;
 pub use order::compare;
 pub use record::Malformed;

@@ -1,5 +1,7 @@
 //! What tables know of the allocator and the cache.
 
+use std::mem::MaybeUninit;
+
 /// What one [`prefetch`] brings in.
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
 
@@ -21,4 +23,30 @@ pub fn prefetch<T>(address: *const T) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
+}
+
+/// As `out.extend_from_slice(bytes)`. Keys and rows are short, so a call to `memcpy` would cost more than the copy.
+#[inline(always)]
+pub fn append(out: &mut Vec<u8>, bytes: &[u8]) {
+    /// Copies from `N` to `2 * N` bytes, as two pieces that may overlap.
+    #[inline(always)]
+    fn ends<const N: usize>(to: &mut [MaybeUninit<u8>], from: &[u8]) {
+        to[..N].write_copy_of_slice(&from[..N]);
+        to[from.len() - N..][..N].write_copy_of_slice(&from[from.len() - N..][..N]);
+    }
+    if out.capacity() - out.len() < bytes.len() {
+        out.reserve(bytes.len());
+    }
+    let room = &mut out.spare_capacity_mut()[..bytes.len()];
+    match bytes.len() {
+        0 => {}
+        1 => ends::<1>(room, bytes),
+        2..=4 => ends::<2>(room, bytes),
+        5..8 => ends::<4>(room, bytes),
+        8..16 => ends::<8>(room, bytes),
+        16..=32 => ends::<16>(room, bytes),
+        _ => _ = room.write_copy_of_slice(bytes),
+    }
+    // SAFETY: each arm has filled all of `room`.
+    unsafe { out.set_len(out.len() + bytes.len()) };
 }

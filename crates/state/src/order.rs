@@ -19,6 +19,12 @@ pub fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
     word(&a[..common]).cmp(&word(&b[..common])).then(a.len().cmp(&b.len()))
 }
 
+/// As `a == b`.
+#[inline(always)]
+pub(crate) fn equal(a: &[u8], b: &[u8]) -> bool {
+    a.len() == b.len() && if a.len() <= size_of::<u64>() { word(a) == word(b) } else { compare(a, b).is_eq() }
+}
+
 /// Of up to 8 bytes: a number that sorts as they do among others of their length. Some count twice.
 #[inline(always)]
 fn word(bytes: &[u8]) -> u64 {

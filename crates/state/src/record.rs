@@ -1,5 +1,7 @@
 //! One change to a table, as journals and checkpoints spell it, and the integers and strings that it is made of.
 
+use crate::memory::append;
+
 /// Stored bytes that no `save` could have written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a checkpoint section is malformed: {0}")]
@@ -20,6 +22,14 @@ pub(crate) mod tag {
     pub const ADD: u8 = 3;
     pub const TABLE: u8 = 4;
     pub const RUN: u8 = 5;
+    /// A bit that marks the short form of [`ADD`], for a count of 1 or -1. It has no count, and no length before its key.
+    pub const SHORT_ADD: u8 = 0x80;
+    /// A bit that a bag's log may set in either form. It means nothing in a section.
+    pub const STRUCK: u8 = 0x40;
+    /// The bit that makes a short form's count -1.
+    pub const RETRACTS: u8 = 0x20;
+    /// The bits that hold the length of a short form's key.
+    pub const KEY_LEN: u8 = 0x1f;
 }
 
 impl<'a> Record<'a> {
@@ -28,7 +38,7 @@ impl<'a> Record<'a> {
         key
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn write(self, out: &mut Vec<u8>) {
         match self {
             Record::Set { key, value } => {
@@ -45,19 +55,38 @@ impl<'a> Record<'a> {
         }
     }
 
+    /// As [`Record::write`], but in the short form if it has one.
+    #[inline(always)]
+    pub fn write_briefly(self, out: &mut Vec<u8>) {
+        match self {
+            Record::Add { key, row, count: count @ (-1 | 1) } if key.len() <= tag::KEY_LEN.into() => {
+                out.push(tag::SHORT_ADD | count as u8 & tag::RETRACTS | key.len() as u8);
+                append(out, key);
+                write_bytes(out, row);
+            }
+            _ => self.write(out),
+        }
+    }
+
     #[inline(always)]
     pub fn read(input: &mut Reader<'a>) -> Option<Self> {
         match input.byte()? {
+            short @ tag::SHORT_ADD.. => {
+                let count = if short & tag::RETRACTS == 0 { 1 } else { -1 };
+                Some(Record::Add { key: input.take((short & tag::KEY_LEN).into())?, row: input.bytes()?, count })
+            }
             tag::PUT => Some(Record::Set { key: input.bytes()?, value: Some(input.bytes()?) }),
             tag::REMOVE => Some(Record::Set { key: input.bytes()?, value: None }),
-            tag::ADD => Some(Record::Add { key: input.bytes()?, row: input.bytes()?, count: input.signed()? }),
+            long if long & !tag::STRUCK == tag::ADD => {
+                Some(Record::Add { key: input.bytes()?, row: input.bytes()?, count: input.signed()? })
+            }
             _ => None,
         }
     }
 }
 
 /// LEB128.
-#[inline]
+#[inline(always)]
 pub(crate) fn write_unsigned(out: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
@@ -66,20 +95,20 @@ pub(crate) fn write_unsigned(out: &mut Vec<u8>, mut number: u64) {
     out.push(number as u8);
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn unsigned_len(number: usize) -> usize {
     (number | 1).ilog2() as usize / 7 + 1
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn write_signed(out: &mut Vec<u8>, number: i64) {
     write_unsigned(out, ((number << 1) ^ (number >> 63)) as u64);
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn write_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     write_unsigned(out, bytes.len() as u64);
-    out.extend_from_slice(bytes);
+    append(out, bytes);
 }
 
 /// The bytes that are still to be read. Each method gives `None` if they end too soon.
@@ -87,17 +116,21 @@ pub(crate) fn write_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
 pub(crate) struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn byte(&mut self) -> Option<u8> {
-        self.0.split_off_first().copied()
+        let (first, rest) = self.0.split_first()?;
+        self.0 = rest;
+        Some(*first)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn take(&mut self, len: usize) -> Option<&'a [u8]> {
-        self.0.split_off(..len)
+        let (taken, rest) = self.0.split_at_checked(len)?;
+        self.0 = rest;
+        Some(taken)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn unsigned(&mut self) -> Option<u64> {
         let first = self.byte()?;
         if first < 0x80 {
@@ -114,12 +147,12 @@ impl<'a> Reader<'a> {
         None
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn signed(&mut self) -> Option<i64> {
         self.unsigned().map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bytes(&mut self) -> Option<&'a [u8]> {
         let len = self.unsigned()?;
         self.take(len as usize)

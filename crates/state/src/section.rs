@@ -14,7 +14,6 @@ use freshet_plan::NodeId;
 use freshet_protocol::step::Step;
 use freshet_protocol::{VNODES, Vnode};
 
-use crate::backlog::Backlog;
 use crate::disk::Disk;
 use crate::netting::Netting;
 use crate::record::{Malformed, Reader, Record, tag, write_unsigned};
@@ -85,6 +84,13 @@ impl State {
             let name = table.name;
             let write = |vnode: Vnode, record: &[u8]| sections[vnode.index()][0].of(name).extend_from_slice(record);
             netting.describe(table, (after, upto), |vnode| !is_whole[vnode.index()], write);
+            let later = table.marks.by_vnode(|step| step > upto);
+            for (vnode, bytes) in table.marks.by_vnode(|step| after < step && step <= upto).0 {
+                if !is_whole[vnode.index()] {
+                    let backlog = table.shards.get(vnode).and_then(Shard::backlog).expect("a mark has its log");
+                    backlog.save(later.of(vnode)..later.of(vnode) + bytes, sections[vnode.index()][0].of(name));
+                }
+            }
             let is_large = large.contains(&name);
             if whole.is_empty() && (flushed.is_empty() || !is_large) {
                 continue;
@@ -93,7 +99,9 @@ impl State {
             let is_dumped = |vnode: Vnode| is_whole[vnode.index()] || part(vnode) == 1;
             for (vnode, shard) in table.shards.iter() {
                 if is_dumped(vnode) && !shard.is_empty() {
-                    dump(shard, name.kind(), sections[vnode.index()][part(vnode)].of(name));
+                    let out = sections[vnode.index()][part(vnode)].of(name);
+                    shard.backlog().inspect(|backlog| backlog.dump(later.of(vnode), out));
+                    dump(shard, name.kind(), out);
                 }
             }
             let later: Vec<_> = table.journal.after(upto).filter(|change| is_dumped(change.vnode)).collect();
@@ -235,8 +243,6 @@ fn dump(shard: &Shard, kind: Kind, out: &mut Vec<u8>) {
     for key in shard.tombstones() {
         Record::Set { key, value: None }.write(out);
     }
-    let deferred = shard.backlog().into_iter().flat_map(Backlog::iter);
-    deferred.for_each(|(key, row, count)| Record::Add { key, row, count }.write(out));
     for (key, value) in shard.entries.iter() {
         match kind {
             Kind::Map => Record::Set { key, value: Some(value) }.write(out),

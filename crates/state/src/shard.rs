@@ -62,10 +62,7 @@ impl Shard {
     pub fn weight(&self) -> Weight {
         let mut weight = Weight { size: self.entries.size(), footprint: self.entries.footprint() };
         self.extras.as_ref().inspect(|extras| weight.adjust(Weight::default(), extras.weight));
-        if let Some(backlog) = self.backlog() {
-            weight.adjust(Weight::default(), backlog.weight);
-            weight.footprint += backlog.overhead_bytes();
-        }
+        self.backlog().inspect(|backlog| weight.adjust(Weight::default(), backlog.weight()));
         weight
     }
 
@@ -98,20 +95,30 @@ impl Shard {
         self.backlog.as_deref()
     }
 
-    /// Adds to a bag.
     #[inline]
-    pub fn defer(&mut self, key: Key, row: &[u8], count: i64) {
-        self.backlog.get_or_insert_default().add(key, row, count);
+    pub fn backlog_mut(&mut self) -> &mut Backlog {
+        self.backlog.get_or_insert_default()
     }
 
-    /// Moves as much of a bag's backlog under its keys as one more scan of it pays for.
-    pub fn file_some(&mut self, vnode: Vnode, scratch: &mut Vec<u8>) {
-        let Some(mut backlog) = self.backlog.take() else { return };
-        backlog.charge();
-        while let Some(page) = backlog.take_due() {
-            page.iter().for_each(|(key, row, count)| _ = self.add(Key::new(vnode, key), row, count, scratch));
+    /// Changes a bag's backlog, and frees it if that leaves it empty.
+    pub fn shrink_backlog(&mut self, shrink: impl FnOnce(&mut Backlog)) {
+        shrink(self.backlog_mut());
+        self.backlog.take_if(|backlog| backlog.is_empty());
+    }
+
+    /// Announces so many reads of a bag.
+    pub fn prepare(&mut self, vnode: Vnode, reads: usize, scratch: &mut Vec<u8>) {
+        if let Some(mut backlog) = self.backlog.take_if(|backlog| backlog.note_reads(reads)) {
+            backlog.index(|(key, row, count)| _ = self.add(Key::new(vnode, key), row, count, scratch));
+            self.backlog = Some(backlog);
         }
-        self.backlog = Some(backlog).filter(|backlog| !backlog.is_empty());
+    }
+
+    /// Moves a key's rows from a bag's backlog to its entries.
+    pub fn file(&mut self, key: Key, scratch: &mut Vec<u8>) {
+        let Some(mut backlog) = self.backlog.take() else { return };
+        backlog.take_key(key, |(bytes, row, count)| _ = self.add(Key::new(key.vnode, bytes), row, count, scratch));
+        self.backlog = Some(backlog);
     }
 
     /// The rows of the index entry with this key and value.
@@ -174,8 +181,10 @@ impl Shard {
                     self.add_tombstone(key);
                 }
             }
-            Record::Add { key, row, count } if table.kind() == Kind::Bag => {
-                self.defer(Key::new(vnode, key), row, count)
+            Record::Add { key, row, count }
+                if table.kind() == Kind::Bag && !self.backlog().is_some_and(Backlog::has_journal) =>
+            {
+                self.backlog_mut().add(std::iter::once((key, row, count)), false);
             }
             Record::Add { key, row, count } => {
                 self.add(Key::new(vnode, key), row, count, scratch);
@@ -185,6 +194,9 @@ impl Shard {
 
     /// Removes an index's rows that sort below the bound, under every key.
     pub fn remove_below(&mut self, bound: &[u8]) {
+        if self.backlog.is_some() {
+            self.shrink_backlog(|backlog| backlog.remove_below(bound));
+        }
         if let Some(Extras { trees, weight, .. }) = self.extras.as_deref_mut() {
             trees.retain(|_, tree| {
                 let before = Weight::of(tree);
@@ -288,12 +300,6 @@ impl Shards {
     /// The bytes that it holds apart from what the shards allocate.
     pub fn footprint(&self) -> usize {
         self.shards.capacity() * size_of::<Shard>() + size_of_val(&*self.places)
-    }
-
-    pub fn prefetch_backlogs(&self, keys: &[Key]) {
-        let backlogs = keys.iter().filter_map(|key| self.get(key.vnode)?.backlog());
-        backlogs.clone().for_each(Backlog::prefetch_head);
-        backlogs.for_each(Backlog::prefetch_end);
     }
 
     pub fn prefetch(&self, keys: &[Key]) {

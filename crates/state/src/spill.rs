@@ -76,6 +76,8 @@ struct Survey {
     /// The part that no flush frees: the descriptions of runs, the tables' directories of shards, and the shared vnode.
     fixed_bytes: u64,
     journal_bytes: u64,
+    /// The part of the bags' logs that serves as their journal.
+    logged_bytes: u64,
     stored_bytes: u64,
     /// The tables that a flush takes, and the memory of their shards.
     large_tables: BTreeSet<TableName>,
@@ -110,7 +112,7 @@ impl State {
     /// Whether a node has so many recent changes in memory that any which can wait for a checkpoint should do so.
     pub fn has_long_journals(&self, node: NodeId) -> bool {
         let tables = self.nodes.get(&node).into_iter().flat_map(Node::tables);
-        tables.map(|table| table.journal.footprint() as u64).sum::<u64>()
+        tables.map(|table| (table.journal.footprint() + table.marks.bytes()) as u64).sum::<u64>()
             > self.share(LONG_JOURNALS_PERCENT).max(FLUSH_BYTES_MIN)
     }
 
@@ -135,10 +137,11 @@ impl State {
     fn survey(&self, other_bytes: u64) -> Survey {
         let descriptions: usize = self.vnodes.disk.stacks.iter().map(|stack| stack.footprint).sum();
         let mut pinned_bytes = other_bytes + descriptions as u64;
-        let (mut journal_bytes, mut stored_bytes, mut tables) = (0, 0, Vec::new());
+        let (mut journal_bytes, mut logged_bytes, mut stored_bytes, mut tables) = (0, 0, 0, Vec::new());
         for table in self.nodes.values().flat_map(Node::tables) {
             pinned_bytes += table.footprint() as u64;
-            journal_bytes += table.journal.footprint() as u64;
+            journal_bytes += (table.journal.footprint() + table.marks.footprint()) as u64;
+            logged_bytes += table.marks.bytes() as u64;
             stored_bytes += table.stored_bytes();
             tables.push((table.stored_bytes(), table.flushable_bytes() as u64, table.name));
         }
@@ -156,7 +159,16 @@ impl State {
                 }
             }
         }
-        Survey { spilled_tables, pinned_bytes, fixed_bytes, journal_bytes, stored_bytes, large_tables, large_bytes }
+        Survey {
+            spilled_tables,
+            pinned_bytes,
+            fixed_bytes,
+            journal_bytes,
+            logged_bytes,
+            stored_bytes,
+            large_tables,
+            large_bytes,
+        }
     }
 
     /// How much of the large tables should be flushed.
@@ -186,7 +198,8 @@ impl State {
 
     /// The vnodes to flush, in order.
     fn plan_flush(&self, survey: &Survey) -> Vec<Vnode> {
-        let ration = self.share(FLUSH_PERCENT_MAX).min(survey.journal_bytes.max(FLUSH_BYTES_ALLOWED));
+        let ration =
+            self.share(FLUSH_PERCENT_MAX).min((survey.journal_bytes + survey.logged_bytes).max(FLUSH_BYTES_ALLOWED));
         // What is beyond the budget holds producers back until it has been flushed.
         let overflow = survey.pinned_bytes.saturating_sub(self.share(100)).min(FLUSH_BYTES_ALLOWED);
         let mut wanted = self.excess(survey).min(ration.max(overflow).max(FLUSH_BYTES_MIN));
@@ -266,7 +279,9 @@ impl State {
         let [sections, set_aside] = self.describe(after, upto, &[whole, &restarted].concat(), &flushed, tables);
         let sections = sections.into_iter().map(|(vnode, section)| (vnode, section.into())).collect();
         let tables = self.nodes.values().flat_map(Node::tables);
-        let journal_bytes = tables.map(|table| table.journal.bytes_between(after, upto) as u64).sum();
+        let journal_bytes = tables
+            .map(|table| (table.journal.bytes_between(after, upto) + table.marks.bytes_between(after, upto)) as u64)
+            .sum();
         if set_aside.is_empty() {
             return Capture { sections, flushed: restarted, journal_bytes, ..Capture::default() };
         }

@@ -8,6 +8,7 @@ use freshet_plan::NodeId;
 use freshet_protocol::step::Step;
 use freshet_protocol::{Epoch, VNODES, Vnode};
 
+use crate::backlog::Marks;
 use crate::disk::{Disk, SMALL_BYTES_MAX, Stored};
 use crate::journal::{Change, Journal};
 use crate::key::{Key, PREFETCH_KEYS, SPILLED_PREFETCH_KEYS};
@@ -118,6 +119,8 @@ pub(crate) struct Table {
     stored: Option<Box<StoredPart>>,
     pub shards: Shards,
     pub journal: Journal,
+    /// What is added to a bag is noted here, and not in the journal.
+    pub marks: Marks,
     pub scratch: Vec<u8>,
     weight: Weight,
     expiry: Expiry,
@@ -246,7 +249,11 @@ impl Table {
     }
 
     pub fn footprint(&self) -> usize {
-        size_of::<Self>() + self.weight.footprint + self.shards.footprint() + self.journal.footprint()
+        size_of::<Self>()
+            + self.weight.footprint
+            + self.shards.footprint()
+            + self.journal.footprint()
+            + self.marks.footprint()
     }
 
     /// About how many bytes it has in a vnode, in memory and in sorted runs.
@@ -288,6 +295,7 @@ impl Table {
         for vnode in occupied {
             self.take_shard(vnodes, vnode);
         }
+        self.marks.retain(|vnode| !gone.contains(vnode));
         if let Some(stored) = &mut self.stored {
             stored.vnodes.subtract(gone);
         }
@@ -303,9 +311,12 @@ impl Table {
         for change in later.iter().rev().filter(|_| is_cached) {
             self.apply(vnodes, change.vnode, change.inverse);
         }
+        self.forget_logs(vnodes, checkpoint);
         for &vnode in flushed {
-            if let Some(shard) = self.take_shard(vnodes, vnode).filter(|_| is_cached) {
-                update_cache(&vnodes.disk, self.name, vnode, &shard);
+            match self.take_shard(vnodes, vnode) {
+                Some(shard) if shard.backlog().is_some() => self.keep_log_end(vnodes, vnode, &shard),
+                Some(shard) if is_cached => update_cache(&vnodes.disk, self.name, vnode, &shard),
+                _ => {}
             }
         }
         for change in later {
@@ -317,15 +328,13 @@ impl Table {
 
     /// Goes back to `step`, which becomes the start of its history.
     pub fn undo(&mut self, vnodes: &Vnodes, step: Step) {
+        self.undo_logs(vnodes, step);
         let journal = std::mem::take(&mut self.journal);
         for changes in journal.steps_after(step).rev() {
             let changes: Vec<_> = changes.collect();
             for changes in changes.rchunks(PREFETCH_KEYS) {
                 let keys: Vec<_> = changes.iter().map(|change| Key::new(change.vnode, change.inverse.key())).collect();
-                match self.name.kind() {
-                    Kind::Bag => self.shards.prefetch_backlogs(&keys),
-                    Kind::Map | Kind::Index => self.shards.prefetch(&keys),
-                }
+                self.shards.prefetch(&keys);
                 for &Change { vnode, inverse, .. } in changes.iter().rev() {
                     self.apply(vnodes, vnode, inverse);
                 }
@@ -350,6 +359,7 @@ impl Table {
     /// Nothing will go back before `step`, so rows that had expired by then can go without a trace in the journal.
     pub fn forget(&mut self, vnodes: &Vnodes, step: Step) {
         self.journal.forget(step);
+        self.forget_logs(vnodes, step);
         let settled = self.expiry.bounds.partition_point(|(since, _)| *since <= step.whole_epoch());
         let Some((since, bound)) = self.expiry.bounds.drain(..settled).next_back() else { return };
         let added = self.size().saturating_sub(self.expiry.size);
@@ -363,7 +373,7 @@ impl Table {
             let vnode = self.shards.vnodes()[self.expiry.cursor];
             // A preloaded vnode may stand at an earlier epoch, but will be brought past this one before anything reads it.
             self.expiry.credit -= self.change(vnodes, vnode, |shard, _, _| {
-                let swept = shard.entries.size();
+                let swept = shard.entries.size() + shard.backlog().map_or(0, |backlog| backlog.weight().size);
                 shard.remove_below(&bound);
                 swept as isize
             });

@@ -9,7 +9,13 @@ use crate::{Forget, Horizon, Slots, Watermarks, watermark_of};
 impl Forget for Join {
     /// As [`super::Place::rows`] and [`super::Place::matches`].
     fn slots(&self) -> Slots {
-        Slots { indexes: &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11], bags: &[0, 4], ..Slots::NONE }
+        let unordered_indexes: &[u8] = match [LEFT, RIGHT].map(|side| self.shape.always_needs_order(side)) {
+            [false, false] => &[0, 1],
+            [false, true] => &[0],
+            [true, false] => &[1],
+            [true, true] => &[],
+        };
+        Slots { unordered_indexes, indexes: &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11], bags: &[0, 4], ..Slots::NONE }
     }
 
     fn horizon(&self, watermarks: &Watermarks) -> Horizon {

@@ -1,8 +1,7 @@
 //! Where one side's rows are kept.
 
 use freshet_protocol::Vnode;
-use freshet_protocol::step::Fuel;
-use freshet_state::{Bag, Index, Key, Rows};
+use freshet_state::{Bag, Index, Key, PREFETCH_KEYS, Rows};
 
 use crate::change::Change;
 use crate::counts;
@@ -13,11 +12,10 @@ const UNCHECKED_COPIES_MAX: i64 = 1 << 16;
 /// A checked change may leave this many copies of a row. From there it takes 2^46 unchecked changes of that row to overflow.
 const STORED_COPIES_MAX: i128 = 1 << 62;
 
-/// About how much fuel it takes to go over stored rows.
-const PAIR_BYTES_PER_STORED_BYTE: u64 = 2;
+/// A key with no more rows than this is read in one go, and in no order.
+pub const FEW_ROWS: usize = 32;
 
-/// A left side is mostly facts that look up a right side that seldom changes. Unless they must be found by range or
-/// be counted, they go into a bag, which costs next to nothing until it is read.
+/// A bag is much cheaper to write. It puts a key's rows in order only when they are many, and are read.
 pub enum Kept<'a> {
     Ordered(Index<'a>),
     Unordered(Bag<'a>),
@@ -52,23 +50,85 @@ impl Kept<'_> {
         }
     }
 
-    /// Announces that these keys will be read. Those in a vnode that is too much for the `fuel` get [`Kept::ordered_rows`].
-    pub fn prepare<'k>(&mut self, keys: impl Iterator<Item = Key<'k>>, fuel: Fuel) {
+    /// Announces that these keys will be read. It is quickest if those of one vnode are together.
+    pub fn prepare<'k>(&mut self, keys: impl Iterator<Item = Key<'k>>) {
         let Kept::Unordered(bag) = self else { return };
-        let prepare = |key: &Key| match bag.size(key.vnode()) > fuel.bytes / PAIR_BYTES_PER_STORED_BYTE {
-            true => bag.file(key.vnode()),
-            false => bag.prepare(key.vnode()),
-        };
-        let keys: Vec<Key> = keys.inspect(prepare).collect();
-        bag.prefetch_rows(&keys);
+        let mut reads: Vec<(Vnode, usize)> = Vec::new();
+        keys.for_each(|key| match reads.last_mut() {
+            Some((vnode, count)) if *vnode == key.vnode() => *count += 1,
+            _ => reads.push((key.vnode(), 1)),
+        });
+        bag.prepare_all(&reads);
     }
 
-    /// A key's rows, if a cursor can point into them.
-    pub fn ordered_rows(&self, key: Key) -> Option<Rows<'_>> {
+    /// How many keys to give [`Kept::prefetch`] at a time.
+    pub fn prefetch_keys(&self) -> usize {
         match self {
-            Kept::Ordered(index) => Some(index.rows(key)),
-            Kept::Unordered(bag) => bag.ordered_rows(key),
+            Kept::Ordered(index) => index.prefetch_keys(),
+            Kept::Unordered(bag) => bag.prefetch_keys(),
         }
+    }
+
+    pub fn prefetch(&self, keys: &[Key]) {
+        match self {
+            Kept::Ordered(index) => index.prefetch(keys),
+            Kept::Unordered(bag) => bag.prefetch_rows(keys),
+        }
+    }
+
+    /// Makes `rows` those of a key, unless it has more than `rows_max`, or some that must first be added up. It then returns
+    /// false, and the key must be [filed](Kept::file).
+    #[inline]
+    pub fn few_rows<'s>(&'s self, key: Key, rows_max: usize, rows: &mut Vec<(&'s [u8], i64)>) -> bool {
+        rows.clear();
+        let Kept::Unordered(bag) = self else { return false };
+        bag.find(key, |row, count| {
+            rows.push((row, count));
+            count > 0 && rows.len() <= rows_max
+        })
+    }
+
+    /// Puts a key's rows in order, until the next are added.
+    pub fn file(&mut self, key: Key) {
+        if let Kept::Unordered(bag) = self {
+            bag.file(key);
+        }
+    }
+
+    /// The rows of a key that has been filed. A cursor can point into them.
+    #[inline]
+    pub fn filed_rows(&self, key: Key) -> Rows<'_> {
+        match self {
+            Kept::Ordered(index) => index.rows(key),
+            Kept::Unordered(bag) => bag.filed_rows(key),
+        }
+    }
+
+    /// For each key, whether it has any row.
+    pub fn has_rows(&mut self, keys: &[Key]) -> Vec<bool> {
+        self.prepare(keys.iter().copied());
+        let mut answers = Vec::with_capacity(keys.len());
+        for keys in keys.chunks(self.prefetch_keys()) {
+            self.prefetch(keys);
+            let (mut rows, mut unknown) = (Vec::new(), Vec::new());
+            for key in keys {
+                if let Kept::Unordered(bag) = &*self
+                    && let Some(answer) = bag.has_rows(*key)
+                {
+                    answers.push(answer);
+                    continue;
+                }
+                if !self.few_rows(*key, FEW_ROWS, &mut rows) {
+                    unknown.push((answers.len(), *key));
+                }
+                answers.push(!rows.is_empty());
+            }
+            for (at, key) in unknown {
+                self.file(key);
+                answers[at] = !self.filed_rows(key).is_empty();
+            }
+        }
+        answers
     }
 
     /// All of a key's rows.
@@ -80,13 +140,22 @@ impl Kept<'_> {
     }
 }
 
-/// Adds a change to a bag, whose counts would wrap around by themselves.
-#[inline]
-pub fn add_to_bag(bag: &mut Bag, change: &Change) {
-    if change.count > UNCHECKED_COPIES_MAX {
-        check_room(bag, change);
+/// Adds changes to a bag, whose counts would wrap around by themselves. It is quickest if those of one vnode are together.
+pub fn add_to_bag(bag: &mut Bag, changes: &[Change]) {
+    let is_unchecked = |change: &Change| change.count <= UNCHECKED_COPIES_MAX;
+    let runs: Vec<_> = changes.chunk_by(|a, b| a.key.vnode() == b.key.vnode() && is_unchecked(b)).collect();
+    let mut keys = Vec::with_capacity(PREFETCH_KEYS);
+    for runs in runs.chunks(PREFETCH_KEYS) {
+        keys.clear();
+        keys.extend(runs.iter().map(|run| run[0].key));
+        bag.prefetch(&keys);
+        for run in runs {
+            if !is_unchecked(&run[0]) {
+                check_room(bag, &run[0]);
+            }
+            bag.add_all(run[0].key.vnode(), run.iter().map(|change| (change.key.bytes(), change.row, change.count)));
+        }
     }
-    bag.add(change.key, change.row, change.count);
 }
 
 /// Adds a change to an index without reading its key, which may be on disk.

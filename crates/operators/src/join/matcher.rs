@@ -8,7 +8,6 @@ use freshet_state::{Index, Key, Rows};
 use hashbrown::HashMap;
 
 use super::LEFT;
-use super::kept::Kept;
 use super::shape::Shape;
 use super::side::Span;
 use crate::change::{Change, Pending};
@@ -188,15 +187,6 @@ impl<'a, 'b> Matcher<'a, 'b> {
         self.fuel_rows > 0
     }
 
-    /// Takes a span of a key's rows, which must be all of them unless they are ordered.
-    pub fn offer_kept(&mut self, change: usize, key: Key<'a>, kept: &'a Kept, span: &Span) -> Result<(), OverBudget> {
-        match kept.ordered_rows(key) {
-            Some(rows) => self.offer_span(change, key, rows, span),
-            None if self.admits(change, key, span) => self.offer(change, key, kept.rows(key).into_iter(), None),
-            None => Ok(()),
-        }
-    }
-
     #[inline]
     pub fn offer_span(&mut self, change: usize, key: Key<'a>, rows: Rows<'a>, span: &Span) -> Result<(), OverBudget> {
         if rows.size() == 0 || !self.admits(change, key, span) {
@@ -330,10 +320,12 @@ impl<'a, 'b> Matcher<'a, 'b> {
     }
 
     fn decode(&self) -> Batch {
-        let changes = self.pairs.iter().map(|pair| (pair.key.bytes(), self.changes[pair.change].row));
-        let changed = self.shape.sides[self.side].layout.decode(changes);
-        let found =
-            self.shape.sides[1 - self.side].layout.decode(self.pairs.iter().map(|pair| (pair.key.bytes(), pair.row)));
+        let [own, other] = [self.side, 1 - self.side].map(|side| &self.shape.sides[side].layout);
+        let keys = || self.pairs.iter().map(|pair| pair.key.bytes());
+        let own_keys = own.key().decode(keys());
+        let other_keys = if other.key() == own.key() { own_keys.clone() } else { other.key().decode(keys()) };
+        let changed = own.decode_rows(own_keys, self.pairs.iter().map(|pair| self.changes[pair.change].row).collect());
+        let found = other.decode_rows(other_keys, self.pairs.iter().map(|pair| pair.row).collect());
         let counts: Vec<_> =
             self.pairs.iter().map(|pair| counts::multiply(pair.count, self.changes[pair.change].count)).collect();
         Batch::new(in_order(self.side, changed, found), counts)

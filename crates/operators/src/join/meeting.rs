@@ -9,14 +9,13 @@
 use std::collections::BTreeSet;
 use std::ops::Bound::{Included, Unbounded};
 
-use freshet_protocol::step::Fuel;
 use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
-use freshet_state::{Index, Key, PREFETCH_KEYS, Rows};
+use freshet_state::{Index, Key, Rows};
 
 use super::crossing::Move;
 use super::cursor::{Broadcast, Cursor, Leftovers};
-use super::kept::{Kept, add_to_bag, append_to_index};
+use super::kept::{FEW_ROWS, Kept, add_to_bag, append_to_index};
 use super::matcher::{Matcher, Probed, Unmet, Visits, is_square};
 use super::place::Place;
 use super::shape::Shape;
@@ -29,11 +28,11 @@ use crate::{Context, Emit, OverBudget, Watermarks, counts};
 
 /// Up to this size it is cheaper to test all of a key's rows than to compute the range that may match.
 const SCAN_BYTES_MAX: usize = 128;
+/// The same for rows that would first have to be put in order.
+const SCAN_ROWS_MAX: usize = 12;
 
 /// Up to so many broadcast changes meet all vnodes in one go, and leave a cursor for each that they do not get to.
 const FEW_CHANGES: usize = 8;
-/// Without fuel every vnode is too large to read at once.
-const NO_FUEL: Fuel = Fuel { rows: 0, bytes: 0 };
 
 pub struct Meeting<'a> {
     shape: &'a Shape,
@@ -176,16 +175,15 @@ impl<'a> Meeting<'a> {
             }
             let changes: Vec<_> = cursors.iter().map(|cursor| cursor.change).collect();
             let keys: Vec<_> = changes.iter().flat_map(|change| probes(change.key, lanes)).collect();
-            let begun = keys.iter().zip(cursors).filter(|(_, cursor)| cursor.is_begun);
-            self.rows[other].prepare(begun.map(|(key, _)| *key), NO_FUEL);
-            self.rows[other].prepare(keys.iter().copied(), out.fuel());
+            keys.iter().for_each(|key| self.rows[other].file(*key));
+            self.rows[other].prefetch(&keys);
             let mut matcher =
                 Matcher::new(self.shape, side, &changes, &mut self.matches[other], &mut self.visits[side], out);
             for (at, (cursor, key)) in cursors.iter().zip(keys).enumerate() {
                 if cursor.is_begun {
                     matcher.resume(key);
                 }
-                matcher.offer_kept(at, key, &self.rows[other], &cursor.rest)?;
+                matcher.offer_span(at, key, self.rows[other].filed_rows(key), &cursor.rest)?;
             }
             let mut probed = matcher.finish()?;
             for (matched, cursor) in probed.matched.iter_mut().zip(cursors) {
@@ -265,25 +263,73 @@ impl<'a> Meeting<'a> {
         if !shape.yields_pairs && shape.condition.is_none() && side == RIGHT {
             return Ok(Probed { matched: vec![0; changes.len()], unmet: Vec::new() });
         }
-        self.rows[other].prepare(changes.iter().flat_map(|change| probes(change.key, lanes)), out.fuel());
+        let mut probed = Probed { matched: vec![0; changes.len()], unmet: Vec::new() };
+        let mut rest = Vec::with_capacity(changes.len());
+        match lanes {
+            None => rest.extend(changes.iter().map(|change| change.key).enumerate()),
+            Some(_) => {
+                rest.extend((0..).zip(changes).flat_map(|(at, it)| probes(it.key, lanes).map(move |key| (at, key))))
+            }
+        }
+        if let Kept::Unordered(_) = self.rows[other] {
+            probed = self.probe_small_keys(side, changes, &mut rest, out)?;
+        }
+        if !rest.is_empty() {
+            let Probed { matched, unmet } = self.probe_in_order(side, changes, &rest, out)?;
+            probed.matched.iter_mut().zip(matched).for_each(|(sum, more)| *sum = counts::add(*sum, more));
+            probed.unmet.extend(unmet);
+        }
+        Ok(probed)
+    }
+
+    /// Each of the `probes` is a change's position, and a key for it to look up. Those that find many rows are left in the list.
+    fn probe_small_keys<'k>(
+        &mut self,
+        side: usize,
+        changes: &[Change<'k>],
+        probes: &mut Vec<(usize, Key<'k>)>,
+        out: &mut dyn Emit,
+    ) -> Result<Probed, OverBudget> {
+        let (shape, other) = (self.shape, 1 - side);
+        self.rows[other].prepare(probes.iter().map(|(_, key)| *key));
+        let rows_max = if shape.sides[other].is_bounded() { SCAN_ROWS_MAX } else { FEW_ROWS };
+        let (kept, mut keys, mut rows) = (&self.rows[other], Vec::new(), Vec::new());
         let mut matcher = Matcher::new(shape, side, changes, &mut self.matches[other], &mut self.visits[side], out);
-        let Kept::Ordered(index) = &self.rows[other] else {
-            for (at, change) in changes.iter().enumerate() {
-                probes(change.key, lanes)
-                    .try_for_each(|key| matcher.offer_kept(at, key, &self.rows[other], Span::ALL))?;
+        for chunk in std::mem::take(probes).chunks(kept.prefetch_keys()) {
+            keys.clear();
+            keys.extend(chunk.iter().map(|(_, key)| *key));
+            kept.prefetch(&keys);
+            for &(at, key) in chunk {
+                if !kept.few_rows(key, rows_max, &mut rows) {
+                    // Without fuel, the key is filed in a later step. But a cursor must know its range.
+                    if shape.sides[other].is_bounded() || matcher.admits(at, key, Span::ALL) {
+                        probes.push((at, key));
+                    }
+                } else if !rows.is_empty() && matcher.admits(at, key, Span::ALL) {
+                    matcher.offer(at, key, rows.iter().copied(), None)?;
+                }
             }
-            return matcher.finish();
-        };
-        let (mut positions, mut keys, mut large) = (Vec::new(), Vec::new(), Vec::new());
-        for (at, change) in changes.iter().enumerate() {
-            keys.extend(probes(change.key, lanes));
-            positions.resize(keys.len(), at);
-            if keys.len() < index.prefetch_keys() && at + 1 < changes.len() {
-                continue;
-            }
-            index.prefetch(&keys);
-            for (at, key) in positions.drain(..).zip(keys.drain(..)) {
-                let rows = index.rows(key);
+        }
+        matcher.finish()
+    }
+
+    fn probe_in_order<'k>(
+        &mut self,
+        side: usize,
+        changes: &[Change<'k>],
+        probes: &[(usize, Key<'k>)],
+        out: &mut dyn Emit,
+    ) -> Result<Probed, OverBudget> {
+        let (shape, other) = (self.shape, 1 - side);
+        probes.iter().for_each(|(_, key)| self.rows[other].file(*key));
+        let (kept, mut keys, mut large) = (&self.rows[other], Vec::new(), Vec::new());
+        let mut matcher = Matcher::new(shape, side, changes, &mut self.matches[other], &mut self.visits[side], out);
+        for probes in probes.chunks(kept.prefetch_keys()) {
+            keys.clear();
+            keys.extend(probes.iter().map(|(_, key)| *key));
+            kept.prefetch(&keys);
+            for &(at, key) in probes {
+                let rows = kept.filed_rows(key);
                 if rows.size() > SCAN_BYTES_MAX && shape.sides[other].is_bounded() {
                     large.push((at, key, rows));
                 } else {
@@ -333,13 +379,9 @@ impl<'a> Meeting<'a> {
         let (mut keys, mut flips) = (Vec::new(), Vec::new());
         let index = match &mut self.rows[side] {
             Kept::Ordered(index) => index,
+            Kept::Unordered(_) if watches_keys => return self.store_watched(side, changes),
             Kept::Unordered(bag) => {
-                for changes in changes.chunks(PREFETCH_KEYS) {
-                    keys.clear();
-                    keys.extend(changes.iter().map(|change| change.key));
-                    bag.prefetch(&keys);
-                    changes.iter().for_each(|change| add_to_bag(bag, change));
-                }
+                add_to_bag(bag, changes);
                 return flips;
             }
         };
@@ -367,6 +409,30 @@ impl<'a> Meeting<'a> {
         flips
     }
 
+    /// As [`Meeting::store`], for a bag. It looks at each touched key before and after.
+    fn store_watched<'k>(&mut self, side: usize, changes: &[Change<'k>]) -> Vec<(Key<'k>, bool)> {
+        let (kept, append_only) = (&mut self.rows[side], self.shape.sides[side].append_only);
+        let mut keys: Vec<_> = changes.iter().map(|change| change.key).collect();
+        if !append_only {
+            keys.sort_unstable();
+        }
+        keys.dedup();
+        let before = kept.has_rows(&keys);
+        let Kept::Unordered(bag) = kept else { unreachable!("it is a bag") };
+        if !append_only {
+            add_to_bag(bag, changes);
+            let after = kept.has_rows(&keys);
+            return (0..keys.len()).filter(|at| before[*at] != after[*at]).map(|at| (keys[at], after[at])).collect();
+        }
+        let mut before = before.into_iter();
+        keys.retain(|_| before.next() == Some(false));
+        let mut firsts: Vec<_> = keys.into_iter().map(|key| Change { key, row: &[], count: 1 }).collect();
+        Change::net(&mut firsts);
+        // For `EXISTS`, only a key's first row makes any difference.
+        add_to_bag(bag, if self.shape.yields_pairs { changes } else { &firsts });
+        firsts.into_iter().map(|first| (first.key, true)).collect()
+    }
+
     /// Emits a side's rows alone, since their keys have gained their first partner or lost their last. Each of the `flips` is
     /// as [`Tag::Flip`] describes.
     fn flip(&mut self, side: usize, flips: &[Change], out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -374,18 +440,26 @@ impl<'a> Meeting<'a> {
             return Ok(());
         }
         let (kept, mut fuel) = (&mut self.rows[side], out.fuel());
-        kept.prepare(flips.iter().filter(|flip| !flip.row.is_empty()).map(|flip| flip.key), NO_FUEL);
-        kept.prepare(flips.iter().filter(|_| !fuel.is_empty()).map(|flip| flip.key), fuel);
+        let keys: Vec<_> = flips.iter().filter(|_| !fuel.is_empty()).map(|flip| flip.key).collect();
+        let has_rows = kept.has_rows(&keys);
+        let flips: Vec<_> =
+            (0..flips.len()).filter(|at| has_rows.get(*at) != Some(&false)).map(|at| &flips[at]).collect();
+        for flip in flips.iter().filter(|_| !fuel.is_empty()) {
+            if !flip.row.is_empty() || !kept.few_rows(flip.key, FEW_ROWS, &mut Vec::new()) {
+                kept.file(flip.key);
+            }
+        }
+        let mut unordered = Vec::new();
         let (layout, mut pending) = (&self.shape.sides[side].layout, Pending::default());
         for flip in flips {
             if fuel.is_empty() {
                 self.leftovers.defer(Tag::Flip, *flip, out);
                 continue;
             }
-            let ordered = kept.ordered_rows(flip.key);
-            let unordered = if ordered.is_none() { kept.rows(flip.key) } else { Vec::new() };
+            let is_few = flip.row.is_empty() && kept.few_rows(flip.key, FEW_ROWS, &mut unordered);
+            let ordered = (!is_few).then(|| kept.filed_rows(flip.key));
             let rest = ordered.into_iter().flat_map(|rows| rows.range(Included(flip.row), Unbounded));
-            for (row, count) in rest.chain(unordered) {
+            for (row, count) in rest.chain(unordered.drain(..).filter(|_| is_few)) {
                 if fuel.is_empty() && ordered.is_some() {
                     self.leftovers.defer(Tag::Flip, Change { row, ..*flip }, out);
                     break;
@@ -404,11 +478,12 @@ impl<'a> Meeting<'a> {
     /// since the condition is false for them or no probe reaches them.
     pub fn expire(&mut self, watermarks: &Watermarks) {
         for side in [LEFT, RIGHT] {
-            if let Some(horizon) = self.shape.horizon(side, watermarks)
-                && let Kept::Ordered(rows) = &mut self.rows[side]
-            {
+            if let Some(horizon) = self.shape.horizon(side, watermarks) {
                 let bound = self.shape.sides[side].layout.order().encode_values(&[freshet_plan::Value::Int(horizon)]);
-                rows.expire_below(&bound);
+                match &mut self.rows[side] {
+                    Kept::Ordered(index) => index.expire_below(&bound),
+                    Kept::Unordered(bag) => bag.expire_below(&bound),
+                }
                 self.matches[side].expire_below(&bound);
             }
         }

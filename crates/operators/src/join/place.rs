@@ -37,6 +37,9 @@ impl Place {
         let slot = 4 * self as u8 + side as u8;
         if side == LEFT && self != Place::RightSpread && shape.is_left_unordered() {
             Kept::Unordered(tables.bag(slot))
+        } else if self == Place::Home && !shape.always_needs_order(side) {
+            // Checkpoints of format 2 hold these rows as an index.
+            Kept::Unordered(tables.index(slot).into())
         } else {
             Kept::Ordered(tables.index(slot))
         }

@@ -80,6 +80,12 @@ impl Shape {
         left.order.is_none() && right.alone.is_none() && (left.alone.is_none() || !self.counts_matches)
     }
 
+    /// Whether even a key with few rows needs them in order: to count each row's matches, or for a bound to move through them.
+    pub fn always_needs_order(&self, side: usize) -> bool {
+        let this = &self.sides[side];
+        this.alone.is_some() && self.condition.is_some() || side == LEFT && self.mover.is_some()
+    }
+
     /// Whether a watermark might let it forget rows.
     pub fn may_expire(&self) -> bool {
         self.lows.iter().any(|lows| !lows.is_empty())

@@ -1,10 +1,16 @@
 //! The kinds of record that a join sends. Each has the form of a [`Change`], and concerns one side.
 
-use freshet_protocol::Vnode;
+use freshet_protocol::{VNODES, Vnode};
+use freshet_state::prefetch;
 
 use super::place::Place;
 use crate::change::{self, Change};
 use crate::{Outbox, Record};
+
+/// With fewer records than this, hardly any two have the same vnode.
+const SORTED_RECORDS_MIN: usize = 256;
+/// So many records ahead, one is asked for.
+const PREFETCH_DISTANCE: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Tag {
@@ -53,7 +59,7 @@ impl Tag {
     }
 }
 
-/// A step's records, by kind and side.
+/// A step's records, by kind and side. Unless they are few, those of one vnode are together.
 pub struct Inbox<'a>([Vec<Change<'a>>; 2 * Tag::KINDS]);
 
 impl<'a> Inbox<'a> {
@@ -61,7 +67,14 @@ impl<'a> Inbox<'a> {
         let mut lens = [0; 2 * Tag::KINDS];
         records.iter().for_each(|record| lens[usize::from(Change::tag(record))] += 1);
         let mut inbox = Self(lens.map(Vec::with_capacity));
-        records.iter().for_each(|record| inbox.0[usize::from(Change::tag(record))].push(Change::read(record)));
+        let order = order_by_vnode(records);
+        let record = |at: usize| order.get(at).map(|position| &records[*position as usize]);
+        for (at, position) in order.iter().enumerate() {
+            record(at + 2 * PREFETCH_DISTANCE).inspect(|later| prefetch(*later));
+            record(at + PREFETCH_DISTANCE).inspect(|later| prefetch(later.bytes.as_ptr()));
+            let record = &records[*position as usize];
+            inbox.0[usize::from(Change::tag(record))].push(Change::read(record));
+        }
         inbox
     }
 
@@ -72,4 +85,23 @@ impl<'a> Inbox<'a> {
     pub fn take(&mut self, tag: Tag, side: usize) -> Vec<Change<'a>> {
         std::mem::take(&mut self.0[tag.number(side)])
     }
+}
+
+/// The positions of the records after a counting sort, which keeps the order within each vnode.
+fn order_by_vnode(records: &[Record]) -> Vec<u32> {
+    let len = u32::try_from(records.len()).expect("a step has under 2^32 records");
+    if records.len() < SORTED_RECORDS_MIN {
+        return (0..len).collect();
+    }
+    let (mut starts, mut order, mut sum) = (vec![0u32; VNODES + 1], vec![0; records.len()], 0);
+    records.iter().for_each(|record| starts[record.vnode.index()] += 1);
+    for start in &mut starts {
+        sum += std::mem::replace(start, sum);
+    }
+    for (position, record) in (0..len).zip(records) {
+        let start = &mut starts[record.vnode.index()];
+        order[*start as usize] = position;
+        *start += 1;
+    }
+    order
 }

@@ -114,7 +114,13 @@ fn index_key(rng: &mut SmallRng) -> Vec<u8> {
     bytes(rng, distinct)
 }
 
-/// The bag is given the same rows as the index.
+/// Half of the keys are in a bag that is stored as an index.
+fn bag_of<'a>(state: &'a mut State, epoch: Epoch, key: &[u8]) -> freshet_state::Bag<'a> {
+    let tables = state.tables(BAG, epoch);
+    if key.last().is_some_and(|byte| byte % 2 == 1) { tables.index(11).into() } else { tables.bag(11) }
+}
+
+/// The bags are given the same rows as the index.
 fn run_epoch(state: &mut State, model: &mut Model, epoch: Epoch, rng: &mut SmallRng) {
     for _ in 0..rng.random_range(0..250) {
         let vnode = *VNODES.choose(rng).unwrap();
@@ -124,7 +130,7 @@ fn run_epoch(state: &mut State, model: &mut Model, epoch: Epoch, rng: &mut Small
             continue;
         }
         let (key, row, count) = (index_key(rng), bytes(rng, 600), *[-1, 1, 1].choose(rng).unwrap());
-        state.tables(BAG, epoch).bag(11).add(Key::new(vnode, &key), &row, count);
+        bag_of(state, epoch, &key).add(Key::new(vnode, &key), &row, count);
         if rng.random_bool(0.5) {
             model.apply(state, epoch, &Change::Add(vnode, key, row, count));
         } else {
@@ -165,10 +171,14 @@ fn check_some_keys(state: &mut State, model: &Model, epoch: Epoch, rng: &mut Sma
     let scanned = index.scan(vnode).map(|(_, rows)| rows.iter().count()).sum::<usize>();
     assert_eq!(scanned, model.index.keys().filter(|(other, ..)| *other == vnode).count());
     drop(index);
-    let mut bag = state.tables(BAG, epoch).bag(11);
-    bag.prefetch_rows(&keys[4..]);
-    bag.prepare(keys[0].vnode());
     for &key in &keys {
+        let mut bag = bag_of(state, epoch, key.bytes());
+        match rng.random_range(0..12) {
+            0 => bag.file(key),
+            1..3 => bag.prepare(key.vnode()),
+            3..8 => bag.prefetch_rows(&[key]),
+            _ => {}
+        }
         let mut sums = BTreeMap::<_, i64>::new();
         for (row, count) in bag.rows(key) {
             *sums.entry(row).or_default() += count;
