@@ -24,6 +24,7 @@ mod unnest;
 mod watermark;
 mod window;
 
+pub use aggregate::PartialRecords;
 pub use evaluate::{Evaluator, Predicate};
 pub use forget::{Forget, Horizon, Slots};
 use freshet_plan::{Node, Op, Task, Type, WindowCall};

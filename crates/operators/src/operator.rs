@@ -14,7 +14,7 @@ use freshet_rows::Batch;
 use freshet_scalar::Error;
 use freshet_state::Tables;
 
-use crate::{Forget, Outbox, Record, StoredInput, Watermarks};
+use crate::{Forget, Outbox, PartialRecords, Record, StoredInput, Watermarks};
 
 /// The epoch must be given up: it was interrupted, a view is past its limit of memory or CPU time, or a receiving half has
 /// more rows than it can handle. Pass it up at once. The epoch will be undone, so nothing need be left in order.
@@ -33,6 +33,11 @@ pub trait Emit: Errors {
     /// Runs what reads `output` on a batch of up to about [`freshet_rows::BATCH_ROWS_MAX`] rows and
     /// [`freshet_rows::BATCH_BYTES_MAX`] bytes. It may be empty.
     fn emit(&mut self, output: u32, batch: Batch) -> Result<(), OverBudget>;
+
+    /// As [`Emit::emit`], for an output of a pre-aggregation.
+    fn emit_records(&mut self, output: u32, records: PartialRecords) -> Result<(), OverBudget> {
+        self.emit(output, records.to_batch())
+    }
 
     /// Says that the work from here on is done for these outputs, or for all of them if the list is empty, and asks whether
     /// to go on. It costs a few nanoseconds.
@@ -157,6 +162,12 @@ pub trait Operator: Send {
 
     /// The sending half. It has no state, and may run for a later epoch before an earlier one is received.
     fn push(&mut self, input: usize, batch: &Batch, outbox: &mut Outbox);
+
+    /// As [`Operator::push`], for an input that is a pre-aggregation. It must hold nothing back.
+    fn push_records(&mut self, input: usize, records: PartialRecords, outbox: &mut Outbox) {
+        self.push(input, &records.to_batch(), outbox);
+        self.flush(outbox);
+    }
 
     /// Ends a stage in which it was pushed to. It may hold rows back until now, but no longer.
     fn flush(&mut self, _outbox: &mut Outbox) {}

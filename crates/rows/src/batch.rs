@@ -21,6 +21,19 @@ pub struct Batch {
     pub counts: ScalarBuffer<i64>,
 }
 
+/// One column's part of [`Batch::bytes`], in a batch of so many rows.
+pub fn column_bytes(column: &ArrayRef, rows: usize) -> usize {
+    let span = |offsets: &[i32]| (offsets[offsets.len() - 1] - offsets[0]) as usize;
+    match column.data_type() {
+        DataType::Null => 0,
+        DataType::Boolean => rows.div_ceil(8),
+        DataType::Dictionary(..) => 4 * rows,
+        DataType::Utf8 => 8 * rows + span(column.as_string::<i32>().value_offsets()),
+        DataType::Binary => 8 * rows + span(column.as_binary::<i32>().value_offsets()),
+        _ => 8 * rows,
+    }
+}
+
 impl Batch {
     /// A batch of these columns, which must all have one value for each count.
     pub fn new(columns: Vec<ArrayRef>, counts: impl Into<ScalarBuffer<i64>>) -> Self {
@@ -59,16 +72,7 @@ impl Batch {
     /// Estimates the size of the batch's rows in bytes. If its columns are slices of longer arrays, only the sliced
     /// part counts.
     pub fn bytes(&self) -> usize {
-        let span = |offsets: &[i32]| (offsets[offsets.len() - 1] - offsets[0]) as usize;
-        let bytes = |column: &ArrayRef| match column.data_type() {
-            DataType::Null => 0,
-            DataType::Boolean => self.len().div_ceil(8),
-            DataType::Dictionary(..) => 4 * self.len(),
-            DataType::Utf8 => 8 * self.len() + span(column.as_string::<i32>().value_offsets()),
-            DataType::Binary => 8 * self.len() + span(column.as_binary::<i32>().value_offsets()),
-            _ => 8 * self.len(),
-        };
-        self.columns.iter().map(bytes).sum()
+        self.columns.iter().map(|column| column_bytes(column, self.len())).sum()
     }
 
     /// The bytes of the columns that only repeat an earlier one. They take no memory until the rows are copied.

@@ -23,13 +23,14 @@ mod slice;
 mod values;
 pub mod varint;
 
-pub use batch::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch};
+pub use batch::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, column_bytes};
 pub use changes::Changes;
+pub use codec::scalar::{encode_text, integer_word, text_word};
 pub use codec::{Codec, Rows};
 pub use distinct::Distinct;
 pub use field::Field;
 pub use hash::{key_hash, vnode_of, vnode_of_hash};
-pub use partitioner::Partitioner;
+pub use partitioner::{Partitioner, Spread, key_entropy};
 pub use slice::{decode_slice, encode_slice};
 pub use values::{array_of, data_type, value_at};
 

@@ -25,35 +25,50 @@ const MINUTE_MICROS: i64 = 60_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Partitioner {
-    placement: Placement,
-    /// The keys are on the vnodes from this one on.
-    origin: usize,
+    spread: Spread,
     fields: Vec<Field>,
 }
 
 impl Partitioner {
     /// For keys that are encoded as these ascending fields.
     pub fn new(placement: Placement, fields: &[Field]) -> Self {
-        Self { placement, origin: hash(placement, &[]), fields: fields.to_vec() }
+        let is_fixed = placement.vnodes_min == placement.vnodes_max;
+        Self { spread: Spread::new(placement), fields: if is_fixed { Vec::new() } else { fields.to_vec() } }
     }
 
     #[inline]
     pub fn vnode(&self, key: &[u8]) -> Vnode {
-        match self.vnodes(key) {
-            VNODES => Vnode(hash(self.placement, key) as u16),
-            vnodes => self.among(key, vnodes),
-        }
+        self.spread.vnode(key, key_entropy(&self.fields, key), None)
     }
 
     /// The vnode of all keys, if they have the same.
     pub fn only_vnode(&self) -> Option<Vnode> {
-        (self.placement.vnodes_max == 1).then(|| self.among(&[], 1))
+        (self.spread.placement.vnodes_max == 1).then(|| self.spread.among(&[], 1))
+    }
+}
+
+/// A [`Partitioner`] for keys whose [`key_entropy`] is known already.
+#[derive(Clone, Copy, Debug)]
+pub struct Spread {
+    placement: Placement,
+    /// The keys are on the vnodes from this one on.
+    origin: usize,
+}
+
+impl Spread {
+    pub fn new(placement: Placement) -> Self {
+        Self { placement, origin: hash(placement, &[]) }
     }
 
-    /// As [`Partitioner::vnode`], but with at most so many vnodes for all keys.
+    /// With a `limit`, all keys are on at most so many vnodes.
     #[inline]
-    pub fn vnode_within(&self, key: &[u8], vnodes_max: usize) -> Vnode {
-        self.among(key, self.vnodes(key).min(vnodes_max))
+    pub fn vnode(&self, key: &[u8], entropy: u8, limit: Option<usize>) -> Vnode {
+        let Placement { vnodes_min, vnodes_max, .. } = self.placement;
+        let wanted = 1u16 << u32::from(entropy).saturating_sub(VNODE_BITS).min(VNODES.ilog2());
+        match (usize::from(wanted.clamp(vnodes_min, vnodes_max)), limit) {
+            (VNODES, None) => Vnode(hash(self.placement, key) as u16),
+            (vnodes, _) => self.among(key, vnodes.min(limit.unwrap_or(VNODES))),
+        }
     }
 
     #[inline]
@@ -65,20 +80,6 @@ impl Partitioner {
         };
         Vnode(((self.origin + offset) % VNODES) as u16)
     }
-
-    /// Over how many vnodes keys like this one are spread.
-    #[inline]
-    fn vnodes(&self, mut key: &[u8]) -> usize {
-        let Placement { vnodes_min, vnodes_max, .. } = self.placement;
-        if vnodes_min == vnodes_max {
-            return vnodes_min.into();
-        }
-        let mut bits = 0;
-        for field in &self.fields {
-            bits += take_entropy(*field, &mut key);
-        }
-        (1 << bits.saturating_sub(VNODE_BITS).min(VNODES.ilog2())).clamp(vnodes_min.into(), vnodes_max.into())
-    }
 }
 
 #[inline]
@@ -86,13 +87,24 @@ fn hash(placement: Placement, key: &[u8]) -> usize {
     vnode_of_hash(key_hash(key) ^ u64::from(placement.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15)).index()
 }
 
-/// Takes a field off a key, and estimates the logarithm of how many values like it a column has. A DISTINCT clears some
-/// bits of a key's last byte, so that byte never decides where a field ends.
+/// Estimates the logarithm of how many keys like this one there can be. It is the saturating sum of that of each field by itself.
+///
+/// A DISTINCT clears some bits of a key's last byte. That does no harm unless it is the only byte of the last field.
+#[inline]
+pub fn key_entropy(fields: &[Field], mut key: &[u8]) -> u8 {
+    let mut bits = 0u8;
+    for field in fields {
+        bits = bits.saturating_add(take_entropy(*field, &mut key) as u8);
+    }
+    bits
+}
+
+/// Takes a field off a key, and estimates its entropy.
 #[inline]
 fn take_entropy(field: Field, key: &mut &[u8]) -> u32 {
     let bits_of = |number: i64| i64::BITS - number.unsigned_abs().leading_zeros();
     match field.ty {
-        _ if field.is_null(key) || key.len() == 1 => {
+        _ if field.is_null(key) => {
             *key = &key[1..];
             0
         }

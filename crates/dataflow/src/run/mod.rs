@@ -11,7 +11,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use freshet_limits::interruption_point;
 use freshet_operators::{
-    ChangeId, Context, Emit, Errors, Outbox, OverBudget, Pairing, Record, Records, StepSize, Wake, Watermarks,
+    ChangeId, Context, Emit, Errors, Outbox, OverBudget, Pairing, PartialRecords, Record, Records, StepSize, Wake,
+    Watermarks,
 };
 use freshet_plan::Placement;
 use freshet_protocol::Vnode;
@@ -298,6 +299,20 @@ impl<'a> Run<'a> {
         if batch.is_empty() { Ok(()) } else { readers.iter().try_for_each(|reader| self.push(*reader, batch)) }
     }
 
+    /// Sends a pre-aggregation's records straight to their owners. The time is the pre-aggregation's.
+    fn emit_records(&mut self, output: Port, records: PartialRecords) -> Result<(), OverBudget> {
+        let circuit = self.circuit;
+        circuit.costs.count_output(output.vertex, records.rows());
+        for &Port { vertex, index } in &circuit.vertices[output.vertex].outputs[output.index].readers {
+            circuit.costs.count_input(vertex, records.rows());
+            let Role::Stateful(owner) = &mut *circuit.vertices[vertex].role.borrow_mut() else {
+                unreachable!("only an aggregate reads a pre-aggregation")
+            };
+            self.send(vertex, Some(index), records.rows(), |outbox| owner.push_records(index, records, outbox))?;
+        }
+        Ok(())
+    }
+
     pub fn push(&mut self, Port { vertex, index }: Port, batch: &Batch) -> Result<(), OverBudget> {
         self.flight.unflushed.insert(vertex);
         self.circuit.costs.count_input(vertex, batch.len());
@@ -438,6 +453,17 @@ impl<'r, 'a> Emitter<'r, 'a> {
         }
     }
 
+    /// Counts rows that are about to be emitted.
+    fn count(&mut self, rows: usize) -> Result<(), OverBudget> {
+        self.rows += rows as u64;
+        if self.rows > self.run.room.rows && !self.run.circuit.vertices[self.vertex].inputs.is_empty() {
+            self.run.runaway = Some(self.vertex);
+            return Err(OverBudget);
+        }
+        interruption_point();
+        Ok(())
+    }
+
     fn is_exploding(&self) -> bool {
         self.pairing.repeated_rows > EXPLOSION_PAIRS + EXPLOSION_FACTOR * self.pairing.first_rows
     }
@@ -451,14 +477,9 @@ impl Errors for Emitter<'_, '_> {
 
 impl Emit for Emitter<'_, '_> {
     fn emit(&mut self, output: u32, batch: Batch) -> Result<(), OverBudget> {
-        self.rows += batch.len() as u64;
-        if self.rows > self.run.room.rows && !self.run.circuit.vertices[self.vertex].inputs.is_empty() {
-            self.run.runaway = Some(self.vertex);
-            return Err(OverBudget);
-        }
+        self.count(batch.len())?;
         let this = &self.run.circuit.vertices[self.vertex];
         let port = Port { vertex: self.vertex, index: output as usize };
-        interruption_point();
         if !self.is_receiving {
             return self.run.emit(port, &batch);
         }
@@ -491,6 +512,14 @@ impl Emit for Emitter<'_, '_> {
             credit.sent_facts(rows, stored_bytes, self.run.settled_nanos - unsettled_since);
         }
         Ok(())
+    }
+
+    fn emit_records(&mut self, output: u32, records: PartialRecords) -> Result<(), OverBudget> {
+        if self.is_receiving {
+            return self.emit(output, records.to_batch());
+        }
+        self.count(records.rows())?;
+        self.run.emit_records(Port { vertex: self.vertex, index: output as usize }, records)
     }
 
     fn fuel(&self) -> Fuel {

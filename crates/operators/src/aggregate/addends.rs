@@ -8,8 +8,8 @@ use arrow::datatypes::{DataType, Float64Type};
 use freshet_rows::value_at;
 
 use super::exact::Exact;
-use super::tallies::{Tally, is_negative_zero};
-use crate::select::{Column, Evaluated};
+use super::tallies::Tally;
+use crate::select::{Column, Evaluated, Part, bounds, gather};
 
 /// What is taken of each value.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,12 +64,21 @@ pub struct Input<'a> {
 
 impl<'a> Input<'a> {
     pub fn new(column: &'a Column, summand: Summand, rows: &'a [u32]) -> Self {
-        let addends = column.values.addends.get(summand, || Addends::new(&column.values, summand));
+        let addends = match summand {
+            Summand::Tally(Tally::Values) if !column.values.has_nulls => &Addends::Ones,
+            Summand::Tally(Tally::NaNs | Tally::Infinities | Tally::NegativeInfinities | Tally::NegativeZeros)
+                if column.values.are_usual_floats() =>
+            {
+                &Addends::Zeros
+            }
+            _ => column.values.addends.get(summand, || Addends::new(&column.values, summand)),
+        };
         Self { addends, positions: column.positions(), rows }
     }
 }
 
 /// How often each of some rows counts.
+#[derive(Clone)]
 pub struct Weights {
     pub of_row: Vec<i64>,
     /// No sum of their magnitudes is longer.
@@ -78,28 +87,42 @@ pub struct Weights {
 
 impl Weights {
     pub fn new(of_row: Vec<i64>) -> Self {
-        Self { bits: bits_of(&of_row) + usize::BITS - of_row.len().leading_zeros(), of_row }
+        Self::with_bits(bits_of(bounds(&of_row)), of_row)
+    }
+
+    /// The counts of these parts' rows.
+    pub fn of(parts: &[Part]) -> Self {
+        let (mut of_row, mut bits) = (Vec::with_capacity(parts.iter().map(|part| part.rows.len()).sum()), 0);
+        for Part { chunk, rows, .. } in parts {
+            match chunk.count_bounds() {
+                (least, greatest) if least == greatest => of_row.resize(of_row.len() + rows.len(), least),
+                _ => gather(chunk.counts(), None, rows, &mut of_row),
+            }
+            bits = bits.max(bits_of(chunk.count_bounds()));
+        }
+        Self::with_bits(bits, of_row)
+    }
+
+    fn with_bits(of_each: u32, of_row: Vec<i64>) -> Self {
+        Self { bits: of_each + usize::BITS - of_row.len().leading_zeros(), of_row }
     }
 }
 
-fn bits_of(integers: &[i64]) -> u32 {
-    let mut all = 0;
-    for integer in integers {
-        all |= integer.unsigned_abs();
-    }
-    u64::BITS - all.leading_zeros()
+/// The length of the greatest magnitude within these bounds.
+fn bits_of((least, greatest): (i64, i64)) -> u32 {
+    u64::BITS - (least.unsigned_abs() | greatest.unsigned_abs()).leading_zeros()
 }
 
 impl Addends {
     fn new(values: &Evaluated, summand: Summand) -> Self {
-        let (array, has_nulls) = (&values.array, values.array.null_count() > 0);
+        let (array, has_nulls) = (&values.array, values.has_nulls);
         let each = |addend: &dyn Fn(usize) -> (u16, Exact)| {
             let addend = |row| if has_nulls && array.is_null(row) { (0, Exact::ZERO) } else { addend(row) };
             Self::scaled((0..array.len()).map(addend).collect())
         };
         let without_nulls = |mut integers: Vec<i64>| {
             array.nulls().inspect(|nulls| (!nulls.inner()).set_indices().for_each(|row| integers[row] = 0));
-            Self::Small { bits: bits_of(&integers), integers }
+            Self::Small { bits: bits_of(bounds(&integers)), integers }
         };
         let tally = match summand {
             Summand::Tally(tally) => tally,
@@ -113,12 +136,8 @@ impl Addends {
             }
         };
         let floats = array.as_primitive_opt::<Float64Type>().map(|floats| &floats.values()[..]);
-        // Without an early exit this is compiled to vector instructions.
-        let are_usual = |floats: &[f64]| floats.iter().fold(true, |all, x| all & x.is_finite() & !is_negative_zero(*x));
         match (tally, array.data_type()) {
-            (Tally::Values, _) if has_nulls => without_nulls(vec![1; array.len()]),
-            (Tally::Values, _) => Self::Ones,
-            _ if tally.is_count() && floats.is_some_and(are_usual) => Self::Zeros,
+            (Tally::Values, _) => without_nulls(vec![1; array.len()]),
             (Tally::Total, _) if let Some(scaled) = floats.and_then(|floats| Self::of_floats(floats, array)) => scaled,
             (Tally::Total, ty)
                 if !ty.is_floating()

@@ -4,11 +4,11 @@
 
 use arrow::array::AsArray;
 use freshet_plan::{AggregateFunction, Expr, Partial, TotalsCall};
-use freshet_rows::{Batch, varint};
+use freshet_rows::{Batch, Field, key_entropy, varint};
 
 use super::Accumulation;
 use super::exact::Exact;
-use super::pass::Records;
+use super::messages::Records;
 use super::vector::{Slots, Vector};
 use crate::{Emit, OverBudget, Transform};
 
@@ -17,6 +17,7 @@ pub struct Counted(Vec<Member>);
 
 struct Member {
     output: u32,
+    group: Vec<Field>,
     slots: Slots,
     /// The slots of the calls that count the values. The other calls are fed by other inputs.
     counting: Vec<usize>,
@@ -43,7 +44,8 @@ impl Counted {
             );
             let (counting, unsummed) =
                 (counting.map(|(_, slots)| slots[0]), slots.of_call.iter().filter(|it| it.is_empty()));
-            Member { output, counting: counting.collect(), unsummed: unsummed.count(), slots }
+            let group = aggregate.group.iter().map(|expr| Field::key(expr.ty)).collect();
+            Member { output, group, counting: counting.collect(), unsummed: unsummed.count(), slots }
         };
         // The outputs of stopped views have no calls.
         Self(partials.iter().zip(0..).filter(|(partial, _)| !partial.aggregate.calls.is_empty()).map(member).collect())
@@ -53,10 +55,11 @@ impl Counted {
 impl Transform for Counted {
     fn push(&mut self, _input: usize, batch: &Batch, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (keys, are_values) = (batch.columns[0].as_binary::<i32>(), batch.columns[1].as_boolean());
-        for Member { output, slots, counting, unsummed } in &self.0 {
+        for Member { output, group, slots, counting, unsummed } in &self.0 {
             out.work(&[*output])?;
-            let (mut records, mut vector) = (Records::new(*output, batch.len()), Vector::default());
+            let (mut records, mut vector) = (Records::new(), Vector::default());
             for (row, count) in batch.counts.iter().enumerate() {
+                records.bytes.push(key_entropy(group, keys.value(row)));
                 varint::put_bytes(&mut records.bytes, keys.value(row));
                 Exact::write_integer((*count).into(), &mut records.bytes);
                 vector.reset(slots);
@@ -65,9 +68,9 @@ impl Transform for Counted {
                 }
                 vector.write(slots, &mut records.bytes);
                 records.bytes.resize(records.bytes.len() + unsummed, 0);
-                records.close(out)?;
+                records.close(*output, out)?;
             }
-            records.emit(out)?;
+            records.emit(*output, out)?;
         }
         out.work(&[])
     }

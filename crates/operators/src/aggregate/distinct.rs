@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BinaryBuilder, BooleanArray};
+use arrow::array::{BinaryBuilder, BooleanArray};
 use foldhash::fast::FixedState;
 use freshet_plan::Value;
 use freshet_protocol::Vnode;
-use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, Partitioner, varint};
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, varint};
 use freshet_state::{Tables, Update};
 use indexmap::IndexMap;
 
 use super::blocks::{BLOCK_ROWS, BlockChanges, offsets, split};
-use super::group::take_bytes;
+use super::messages::PartialRecords;
 use super::totals::ByKey;
 use crate::{
     Context, Division, Emit, Forget, Horizon, Operator, Outbox, OverBudget, Record, Slots, Watermarks, counts,
@@ -61,12 +61,12 @@ impl Operator for Distinct {
         Some(self)
     }
 
-    fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
-        let records = batch.columns[0].as_binary::<i32>();
-        let partitioner = Partitioner::new(outbox.placement(), self.key.fields());
-        for record in (0..batch.len()).map(|row| records.value(row)) {
-            outbox.send(partitioner.vnode(take_bytes(&mut &*record)), &[record]);
-        }
+    fn push(&mut self, input: usize, batch: &Batch, outbox: &mut Outbox) {
+        self.push_records(input, PartialRecords::of(batch), outbox);
+    }
+
+    fn push_records(&mut self, _input: usize, records: PartialRecords, outbox: &mut Outbox) {
+        records.send(|_| None, outbox);
     }
 
     fn division(&self) -> Division {

@@ -58,15 +58,24 @@ impl<'a> Coded<'a> {
         dictionary.value(codes[row as usize])
     }
 
-    /// Writes one row's values after their length.
-    #[inline]
-    pub fn write(&self, row: u32, out: &mut Vec<u8>) {
-        let start = out.len();
+    /// Writes one row's values after their length, and returns their entropy.
+    #[inline(always)]
+    pub fn write(&self, row: u32, out: &mut Vec<u8>) -> u8 {
+        let (start, mut entropy) = (out.len(), 0u8);
         out.push(0);
         for (codes, dictionary) in &self.0 {
-            dictionary.write(codes[row as usize], out);
+            entropy = entropy.saturating_add(dictionary.write(codes[row as usize], out));
         }
         varint::close_bytes(out, start);
+        entropy
+    }
+
+    /// Begins a [record](super::messages) whose key is one row's values.
+    #[inline(always)]
+    pub fn write_key(&self, row: u32, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.push(0);
+        out[start] = self.write(row, out);
     }
 }
 

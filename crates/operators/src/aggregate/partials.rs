@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use freshet_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, Function, Partial, TotalsCall, Value};
 use freshet_rows::{Batch, Field};
 use freshet_scalar::can_fail;
-use indexmap::IndexMap;
+use smallvec::SmallVec;
 
+use super::messages::Records;
 use super::pass::Pass;
 use super::vector::Slots;
 use super::{Accumulation, cells};
@@ -20,13 +21,14 @@ pub struct Partials {
 /// Views that read the same chunks: one of the [`cells::families`], or all the others.
 struct Cohort {
     selector: Selector,
-    /// By output.
-    members: IndexMap<u32, Member>,
+    /// In ascending order, and the member of each.
+    outputs: Vec<u32>,
+    members: Vec<Member>,
     is_family: bool,
 }
 
 pub(super) struct Member {
-    pub group: Vec<(Term, Coding)>,
+    pub group: SmallVec<[(Term, Coding); 4]>,
     pub calls: Vec<Call>,
     pub slots: Slots,
     /// As [`Partial::is_distinct`].
@@ -36,12 +38,12 @@ pub(super) struct Member {
 pub(super) struct Call {
     pub accumulation: Accumulation,
     /// What it is ordered by, and then its argument.
-    pub terms: Vec<Term>,
+    pub terms: SmallVec<[Term; 2]>,
     pub filter: Option<Term>,
     /// If it adds up `CASE WHEN test THEN 1 ELSE 0 END`, that test. It then has no terms.
     pub indicator: Option<Term>,
     /// If it keeps values, its terms and how they are encoded.
-    pub coded: Vec<(Term, Coding)>,
+    pub coded: SmallVec<[(Term, Coding); 1]>,
     /// Its filter is false, since another part of the aggregate feeds it.
     pub takes_nothing: bool,
     pub skips_nulls: bool,
@@ -70,26 +72,28 @@ impl Cohort {
         is_family: bool,
         concerns: Option<usize>,
     ) -> Self {
-        let (mut terms, mut members, mut wants) = (Terms::default(), IndexMap::new(), Vec::new());
+        let (mut terms, mut members, mut wants) = (Terms::default(), Vec::new(), Vec::new());
         for output in outputs {
             let Partial { filter, aggregate, append_only, is_distinct } = &partials[output as usize];
             let coding =
                 |at| if *is_distinct && at + 1 == aggregate.group.len() { Coding::Blocks } else { Coding::Values };
             let group = aggregate.group.iter().enumerate();
-            let group: Vec<_> = group.map(|(at, expr)| (terms.add(expr), coding(at)(Field::key(expr.ty)))).collect();
+            let group: SmallVec<_> =
+                group.map(|(at, expr)| (terms.add(expr), coding(at)(Field::key(expr.ty)))).collect();
             let calls: Vec<_> =
                 aggregate.calls.iter().map(|call| Call::new(call, *append_only, is_family, &mut terms)).collect();
             let of_calls = calls.iter().flat_map(|call| call.terms.iter().chain(&call.filter).chain(&call.indicator));
             let terms = group.iter().map(|(term, _)| term).chain(of_calls).copied().collect();
             wants.push(Wants { output, filter, lenient: false, terms });
             let slots = Slots::new(calls.iter().map(|call| &call.accumulation));
-            members.insert(output, Member { group, calls, slots, is_distinct: *is_distinct });
+            members.push(Member { group, calls, slots, is_distinct: *is_distinct });
         }
+        let outputs: Vec<u32> = wants.iter().map(|wants| wants.output).collect();
         // A family's cells are cut by all that is indexed.
         let calls =
-            members.keys().filter(|_| !is_family).flat_map(|output| &partials[*output as usize].aggregate.calls);
+            outputs.iter().filter(|_| !is_family).flat_map(|output| &partials[*output as usize].aggregate.calls);
         let tests: Vec<_> = calls.flat_map(|call| call.filter.iter().chain(indicated(call))).collect();
-        Self { selector: Selector::new(&wants, &tests, terms, concerns), members, is_family }
+        Self { selector: Selector::new(&wants, &tests, terms, concerns), outputs, members, is_family }
     }
 
     fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -104,14 +108,16 @@ impl Cohort {
             && self.selector.concerns_all(chunk)
         {
             self.selector.prepare_classes(chunk, out)?;
-            out.work(&self.members.keys().copied().collect::<Vec<_>>())?;
+            out.work(&self.outputs)?;
             if let Some((cells, sums)) = cells::condense(chunk, &self.selector, &self.members[0]) {
                 (*chunk, summed) = (cells, Some(sums));
             }
         }
+        let mut records = Records::new();
         self.selector.select(&chunks, out, |outputs, parts, out| {
             let pass = |output| Pass { parts, summed: summed.as_ref(), output };
-            outputs.iter().try_for_each(|output| pass(*output).run(&self.members[output], out))
+            let member = |output| &self.members[self.outputs.partition_point(|other| other < output)];
+            outputs.iter().try_for_each(|output| pass(*output).run(member(output), &mut records, out))
         })?;
         drop(chunks);
         self.selector.release();
@@ -132,7 +138,7 @@ impl Call {
             Accumulation::Least(field) => std::slice::from_ref(field),
             Accumulation::Bag(fields) => &fields[..],
         };
-        let own: Vec<Term> = order.iter().map(|key| &key.expr).chain(arg).map(|expr| terms.add(expr)).collect();
+        let own: SmallVec<_> = order.iter().map(|key| &key.expr).chain(arg).map(|expr| terms.add(expr)).collect();
         Self {
             coded: own.iter().copied().zip(fields.iter().copied().map(Coding::Values)).collect(),
             extreme: matches!(call.function, AggregateFunction::Min | AggregateFunction::Max).then(|| fields[0]),

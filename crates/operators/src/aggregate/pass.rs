@@ -2,11 +2,8 @@
 //!
 //! The rows are numbered through, one chunk's after another's. All vectors here have an item for each of them.
 
-use std::sync::Arc;
-
-use arrow::array::{Array, BinaryArray};
-use arrow::buffer::OffsetBuffer;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Field};
+use freshet_rows::Field;
+use smallvec::SmallVec;
 
 use super::Accumulation;
 use super::addends::{Addends, Input, Summand, Weights};
@@ -15,15 +12,13 @@ use super::cells::Summed;
 use super::exact::Exact;
 use super::extremes::{self, Extremes};
 use super::grouping::{Coded, Groups};
+use super::messages::Records;
 use super::partials::{Call, Member};
 use super::tallies::Tally;
 use super::values::Values;
 use super::vector::{Slots, Vector};
-use crate::select::{Column, Memo, OFFSET_BITS, Part, Term, gather, rows_with};
+use crate::select::{Column, Memo, OFFSET_BITS, Part, Term, gather};
 use crate::{Emit, Errors, OverBudget};
-
-/// Records are emitted when they take this much, even if they are few.
-const BATCH_BYTES_MAX: usize = 1024 * 1024;
 
 /// One of a record's fields that is not a sum, for each group.
 enum Piece<'a> {
@@ -50,19 +45,18 @@ pub struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    pub fn run(&self, member: &Member, out: &mut dyn Emit) -> Result<(), OverBudget> {
+    pub fn run(&self, member: &Member, records: &mut Records, out: &mut dyn Emit) -> Result<(), OverBudget> {
         out.work(&[self.output])?;
-        let mut counts = Vec::with_capacity(self.parts.iter().map(|part| part.rows.len()).sum());
-        self.parts.iter().for_each(|part| gather(part.chunk.counts(), None, part.rows, &mut counts));
-        member.group.iter().for_each(|(term, _)| self.report_failures(*term, &counts, out));
+        let counts = Weights::of(self.parts);
+        member.group.iter().for_each(|(term, _)| self.report_failures(*term, &counts.of_row, out));
         if member.is_distinct {
-            return self.distinct(member, &counts, out);
+            return self.distinct(member, &counts.of_row, records, out);
         }
         for call in member.calls.iter().filter(|call| !call.coded.is_empty() && !self.has_ranks(call)) {
             Coded::prepare(self.parts, &call.coded);
         }
         let key = Coded::new(self.parts, &member.group);
-        let groups = Groups::new(counts.len(), key.digits());
+        let groups = Groups::new(counts.of_row.len(), key.digits());
         let (all, filtered) = (self.subset(counts, &groups), Memo::default());
         let (mut pieces, known, mut columns) = (Vec::new(), Memo::default(), Columns::new(&member.slots));
         for (call, slots) in member.calls.iter().zip(&member.slots.of_call) {
@@ -70,8 +64,7 @@ impl<'a> Pass<'a> {
                 pieces.extend(slots.is_empty().then_some(Piece::Nothing));
                 continue;
             }
-            let mut passing =
-                |test, of: &Subset| self.subset(self.passing(test, of.weights.of_row.clone(), out), &groups);
+            let mut passing = |test, of: &Subset| self.subset(self.passing(test, of.weights.clone(), out), &groups);
             let subset = call.filter.map_or(&all, |filter| filtered.get((call.filter, None), || passing(filter, &all)));
             if let Some(test) = call.indicator {
                 columns.add(slots[0], &subset.sizes);
@@ -92,10 +85,10 @@ impl<'a> Pass<'a> {
             }
         }
 
-        let (mut records, mut scratch) = (Records::new(self.output, groups.len()), Default::default());
+        let mut scratch = Default::default();
         for (group, row) in groups.examples.iter().enumerate() {
             let bytes = &mut records.bytes;
-            key.write(*row, bytes);
+            key.write_key(*row, bytes);
             let key_end = bytes.len();
             match &all.sizes {
                 Addends::Small { integers, .. } => Exact::write_integer(integers[group].into(), bytes),
@@ -109,14 +102,20 @@ impl<'a> Pass<'a> {
             if bytes[key_end] == 0 && bytes[key_end..].iter().all(|byte| *byte == 0) {
                 records.discard();
             } else {
-                records.close(out)?;
+                records.close(self.output, out)?;
             }
         }
-        records.emit(out)
+        records.emit(self.output, out)
     }
 
     /// Writes the records of a DISTINCT, one for each block.
-    fn distinct(&self, member: &Member, counts: &[i64], out: &mut dyn Emit) -> Result<(), OverBudget> {
+    fn distinct(
+        &self,
+        member: &Member,
+        counts: &[i64],
+        records: &mut Records,
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
         let mut key = Coded::new(self.parts, &member.group);
         let (last, _) = key.0.last_mut().expect("a DISTINCT has a column");
         let mut offsets = vec![0; last.len()];
@@ -124,29 +123,27 @@ impl<'a> Pass<'a> {
             (*offset, *code) = ((*code % (1 << OFFSET_BITS)) as u8, *code >> OFFSET_BITS);
         }
         let groups = Groups::new(counts.len(), key.digits());
-        let mut records = Records::new(self.output, groups.len());
         blocks::net(&groups, &offsets, counts, |group, changes| {
-            key.write(groups.examples[group], &mut records.bytes);
+            key.write_key(groups.examples[group], &mut records.bytes);
             changes.write(&mut records.bytes);
-            records.close(out)
+            records.close(self.output, out)
         })?;
-        records.emit(out)
+        records.emit(self.output, out)
     }
 
-    fn subset(&self, weights: Vec<i64>, groups: &Groups) -> Subset {
-        let (weights, ones) =
-            (Weights::new(weights), Input { addends: &Addends::Ones, positions: None, rows: &groups.of_row });
+    fn subset(&self, weights: Weights, groups: &Groups) -> Subset {
+        let ones = Input { addends: &Addends::Ones, positions: None, rows: &groups.of_row };
         Subset { sizes: Addends::sum(&[ones], &weights, &groups.of_row, groups.len()), weights }
     }
 
     /// Makes the weights zero of the rows that do not pass a test, and reports its errors.
-    fn passing(&self, test: Term, mut weights: Vec<i64>, errors: &mut dyn Errors) -> Vec<i64> {
-        let mut rest = &mut weights[..];
+    fn passing(&self, test: Term, mut weights: Weights, errors: &mut dyn Errors) -> Weights {
+        let mut rest = &mut weights.of_row[..];
         for Part { chunk, matcher, rows } in self.parts {
             let passing = matcher.and_then(|matcher| matcher.passing(test)).unwrap_or_else(|| {
                 let column = chunk.column(test);
                 column.report_failures(rows, chunk.counts(), self.output, errors);
-                rows_with(column, true).into()
+                column.rows_with(true).into()
             });
             let words = &passing[..];
             for (weight, row) in rest.split_off_mut(..rows.len()).expect("a weight for each row").iter_mut().zip(*rows)
@@ -180,16 +177,16 @@ impl<'a> Pass<'a> {
     ) -> Option<Addends> {
         if let Some(summed) = self.summed {
             // A cell's sums have its rows' counts in them already.
-            let mut once = vec![1; groups.of_row.len()];
+            let mut once = Weights::new(vec![1; groups.of_row.len()]);
             if let Some(filter) = call.filter {
                 once = self.passing(filter, once, errors);
             }
             let input =
                 Input { addends: &summed[&(call.terms[0], summand)], positions: None, rows: self.parts[0].rows };
-            return Some(Addends::sum(&[input], &Weights::new(once), &groups.of_row, groups.len()));
+            return Some(Addends::sum(&[input], &once, &groups.of_row, groups.len()));
         }
         let inputs = self.parts.iter().map(|part| Input::new(part.chunk.column(call.terms[0]), summand, part.rows));
-        let inputs: Vec<Input> = inputs.collect();
+        let inputs: SmallVec<[Input; 8]> = inputs.collect();
         let are_ones = inputs.iter().all(|input| matches!(input.addends, Addends::Ones));
         (!are_ones).then(|| Addends::sum(&inputs, &subset.weights, &groups.of_row, groups.len()))
     }
@@ -206,7 +203,7 @@ impl<'a> Pass<'a> {
     fn piece(&self, call: &Call, groups: &Groups, weights: &Weights) -> Piece<'a> {
         let (arg, mut weights) = (call.terms[call.terms.len() - 1], &weights.of_row[..]);
         let mut present = Vec::new();
-        if call.skips_nulls && self.columns(arg).any(|(column, _)| column.values.array.null_count() > 0) {
+        if call.skips_nulls && self.columns(arg).any(|(column, _)| column.values.has_nulls) {
             for (column, rows) in self.columns(arg) {
                 match Input::new(column, Summand::Tally(Tally::Values), rows).addends {
                     Addends::Small { integers, .. } => gather(integers, column.positions(), rows, &mut present),
@@ -291,43 +288,5 @@ impl<'a> Columns<'a> {
             }
         }
         self.vector.write(self.slots, out);
-    }
-}
-
-/// The records for one output, while they are written.
-pub struct Records {
-    output: u32,
-    pub bytes: Vec<u8>,
-    /// A zero, and then the offset at which each record ends.
-    ends: Vec<i32>,
-}
-
-impl Records {
-    pub fn new(output: u32, expected: usize) -> Self {
-        let records = expected.min(BATCH_ROWS_MAX) + 1;
-        let mut ends = Vec::with_capacity(records);
-        ends.push(0);
-        Self { output, bytes: Vec::with_capacity(32 * records), ends }
-    }
-
-    /// Takes back what was written since the last record.
-    fn discard(&mut self) {
-        self.bytes.truncate(self.ends[self.ends.len() - 1] as usize);
-    }
-
-    /// Ends the record that was written, and emits the batch if it is full.
-    #[inline]
-    pub fn close(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        self.ends.push(i32::try_from(self.bytes.len()).expect("a chunk is far smaller"));
-        if self.ends.len() > BATCH_ROWS_MAX || self.bytes.len() > BATCH_BYTES_MAX {
-            std::mem::replace(self, Self::new(self.output, self.ends.len())).emit(out)?;
-        }
-        Ok(())
-    }
-
-    pub fn emit(self, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let records = BinaryArray::new(OffsetBuffer::new(self.ends.into()), self.bytes.into(), None);
-        let len = records.len();
-        out.emit(self.output, Batch::inserts(vec![Arc::new(records)], len))
     }
 }

@@ -109,7 +109,6 @@ impl Tally {
     }
 }
 
-#[inline]
-pub fn is_negative_zero(float: f64) -> bool {
+fn is_negative_zero(float: f64) -> bool {
     float.to_bits() == (-0.0f64).to_bits()
 }

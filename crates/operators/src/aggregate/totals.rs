@@ -2,14 +2,14 @@
 
 use std::hash::BuildHasher;
 
-use arrow::array::AsArray;
 use foldhash::fast::FixedState;
 use freshet_protocol::Vnode;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Partitioner, varint};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, varint};
 use freshet_state::{Key, Map, Tables, Update, compare};
 
 use super::bags::{Bags, PAGES, VALUES};
 use super::group::{Schema, Stored, Written, take_bytes};
+use super::messages::PartialRecords;
 use super::pruning::{Cache, Pruning, ROWS_AT_ONCE};
 use super::ranking::Ranking;
 use super::results::{Results, Unfinished};
@@ -71,16 +71,14 @@ impl Operator for Totals {
         self.cache = Cache::default();
     }
 
-    fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
-        let records = batch.columns[0].as_binary::<i32>();
-        let partitioner = Partitioner::new(outbox.placement(), self.schema.key.fields());
-        for record in (0..batch.len()).map(|row| records.value(row)) {
-            let key = take_bytes(&mut &*record);
-            let salts = if key.len() <= SHORT_KEY_BYTES { self.salts.min(SHORT_KEY_SALTS) } else { self.salts };
-            let vnode =
-                if self.rankings.is_empty() { partitioner.vnode(key) } else { partitioner.vnode_within(key, salts) };
-            outbox.send(vnode, &[record]);
-        }
+    fn push(&mut self, input: usize, batch: &Batch, outbox: &mut Outbox) {
+        self.push_records(input, PartialRecords::of(batch), outbox);
+    }
+
+    fn push_records(&mut self, _input: usize, records: PartialRecords, outbox: &mut Outbox) {
+        let salts =
+            |key: &[u8]| if key.len() <= SHORT_KEY_BYTES { self.salts.min(SHORT_KEY_SALTS) } else { self.salts };
+        records.send(|key| (!self.rankings.is_empty()).then(|| salts(key)), outbox);
     }
 
     fn division(&self) -> Division {

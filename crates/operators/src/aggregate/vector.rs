@@ -12,6 +12,7 @@
 //! | only with exceptions | their length in bytes, and for each its slot and its [`Exact`] value |
 
 use freshet_rows::varint;
+use smallvec::SmallVec;
 
 use super::Accumulation;
 use super::exact::Exact;
@@ -25,7 +26,7 @@ const PACKED_BITS_MAX: u32 = 61;
 /// Where the sums of one aggregate's calls are in its vectors.
 pub struct Slots {
     /// For each call, the slot of each of its tallies.
-    pub of_call: Vec<Vec<usize>>,
+    pub of_call: Vec<SmallVec<[usize; 6]>>,
     /// How many of the slots count rows.
     counts: usize,
     len: usize,

@@ -1,174 +1,92 @@
 //! Rows, and all that any view has had computed from them so far.
 
-use std::cell::{Cell, OnceCell, Ref, RefCell};
+use std::cell::{OnceCell, Ref};
+use std::rc::Rc;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
-use arrow::buffer::ScalarBuffer;
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::compute::take;
 use arrow::datatypes::UInt32Type;
-use freshet_plan::{Expr, ExprKind, Function};
 use freshet_rows::Batch;
-use freshet_scalar::Program;
-use indexmap::IndexSet;
 
-use super::{Coding, Column, Dictionary, Evaluated, Memo};
+use super::gather::{bitmap_of_comparison, bounds, gather};
+use super::terms::{Arrays, Compiled, CompiledTerms, Split};
+use super::{Coding, Column, Dictionary, Evaluated, Memo, Term};
 use crate::aggregate::Groups;
 
-/// A kernel keeps a column's dictionary from one epoch to the next if it has no more values than this.
-const LASTING_VALUES_MAX: usize = 1024;
-/// Starting an evaluation costs about as much as this many rows do.
-const EVALUATION_ROWS: usize = 48;
 /// A term over more dictionaries than this is evaluated for each row.
 const COMBINED_INPUTS_MAX: usize = 3;
-/// No budget counts what a term keeps between stages, so that is at most this large, with its inputs.
-const LASTING_BYTES_MAX: usize = 128 * 1024;
 
-/// One of the distinct expressions that a node evaluates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Term(pub(super) usize);
+type Positions = ScalarBuffer<u32>;
 
-#[derive(Default)]
-pub struct Terms(IndexSet<Expr>);
-
-impl Terms {
-    pub fn add(&mut self, expr: &Expr) -> Term {
-        Term(self.0.get_index_of(expr).unwrap_or_else(|| self.0.insert_full(expr.clone()).0))
-    }
-
-    /// The input columns that any of them reads, and each term compiled over just those.
-    pub(super) fn compile(&mut self) -> (Vec<usize>, Vec<Compiled>) {
-        let splits: Vec<_> = self.0.clone().iter().map(|expr| self.split(expr)).collect();
-        let read: IndexSet<usize> = self.0.iter().flat_map(Expr::columns).collect();
-        let compile = |(expr, split): (&Expr, _)| {
-            let columns = expr.columns();
-            let inputs = columns.iter().filter_map(|column| read.get_index_of(column)).collect();
-            Compiled {
-                program: Program::compile_remapped(expr, &|column| columns.range(..column).count()),
-                inputs,
-                split,
-                last: RefCell::default(),
-                spent: Cell::default(),
-                dictionaries: Memo::default(),
-                codes_max: Cell::default(),
-            }
-        };
-        let compiled = self.0.iter().zip(splits.into_iter().chain(std::iter::repeat(None))).map(compile).collect();
-        (read.into_iter().collect(), compiled)
-    }
-
-    /// Makes terms of the sides of a comparison between columns, such as a time and a sliding window's bound.
-    fn split(&mut self, expr: &Expr) -> Option<(Program, [Term; 2])> {
-        let ExprKind::Call(function @ Function::Compare(_), sides) = &expr.kind else { return None };
-        if sides.iter().any(|side| side.columns().is_empty()) || sides.iter().all(|side| side.as_column().is_some()) {
-            return None;
-        }
-        let columns = sides.iter().enumerate().map(|(position, side)| Expr::column(position, side.ty)).collect();
-        let program = Program::compile(&Expr::call(function.clone(), columns, expr.ty));
-        Some((program, [self.add(&sides[0]), self.add(&sides[1])]))
-    }
-}
-
-pub(super) struct Compiled {
-    program: Program,
-    inputs: Vec<usize>,
-    /// A quicker way to the same result if neither side fails: each side by itself, and then their comparison.
-    split: Option<(Program, [Term; 2])>,
-    /// The last small dictionaries that it was evaluated for, and the results.
-    last: RefCell<Option<(Vec<ArrayRef>, Arc<Evaluated>)>>,
-    /// The address of the last dictionary that it has met, and what the rows with that one have cost.
-    spent: Cell<(usize, usize)>,
-    dictionaries: Memo<Coding, RefCell<Dictionary>>,
-    /// The [size](Dictionary::size) of the largest of those.
-    codes_max: Cell<usize>,
-}
-
-impl Compiled {
-    /// Frees the term's dictionaries, unless they have little more than the values that the next chunk will probably have too.
-    pub(super) fn release(&mut self) {
-        let last = self.last.get_mut();
-        if self.codes_max.get() > last.as_ref().map_or(0, |(_, values)| 2 * values.array.len()) {
-            (*last, self.dictionaries, self.codes_max) = Default::default();
-        }
-    }
-
-    /// The results for the values of some dictionaries, unless they fail or are not worth computing for so few rows.
-    fn for_dictionaries(&self, inputs: Vec<ArrayRef>, rows: usize) -> Option<Arc<Evaluated>> {
-        let (mut last, len) = (self.last.borrow_mut(), inputs[0].len());
-        if let Some((known, values)) = &*last
-            && known.iter().zip(&inputs).all(|(known, input)| Arc::ptr_eq(known, input))
-        {
-            return Some(values.clone());
-        }
-        // A dictionary may gain a value at any time. So it is evaluated only once its rows have cost as much as that would.
-        let (address, (former, spent)) = (Arc::as_ptr(&inputs[0]).addr(), self.spent.get());
-        let spent = rows + EVALUATION_ROWS + if address == former { spent } else { 0 };
-        self.spent.set((address, spent));
-        if len > rows.max(spent.min(LASTING_VALUES_MAX)) {
-            return None;
-        }
-        let values = Some(Evaluated::new(self.program.evaluate(&inputs, len))).filter(|values| !values.fails())?;
-        let bytes: usize = inputs.iter().chain([&values.array]).map(|array| array.get_buffer_memory_size()).sum();
-        if len <= LASTING_VALUES_MAX && bytes <= LASTING_BYTES_MAX {
-            *last = Some((inputs, values.clone()));
-        }
-        Some(values)
-    }
-}
-
-/// A node's terms, ready to be evaluated.
-pub(super) struct CompiledTerms {
-    pub terms: Vec<Compiled>,
-    /// Those whose dictionaries have grown since they were last released.
-    pub grown: RefCell<Vec<Term>>,
+/// An input column, taken apart if it is dictionary-encoded.
+#[derive(Clone, Copy)]
+struct Source<'a> {
+    values: &'a ArrayRef,
+    positions: Option<&'a Positions>,
 }
 
 pub struct Chunk<'a> {
     terms: &'a CompiledTerms,
-    pub(super) inputs: &'a [ArrayRef],
-    /// The rows of the inputs that it has, unless it has all.
-    rows: Option<UInt32Array>,
+    sources: Rc<[Source<'a>]>,
+    /// The columns that follow those of the terms.
+    pub(super) concerns: &'a [ArrayRef],
+    /// The rows of the sources that it has, unless it has all.
+    rows: Option<Positions>,
     counts: ScalarBuffer<i64>,
+    /// No count is less than the first of these, or greater than the second.
+    count_bounds: OnceCell<(i64, i64)>,
     columns: Vec<OnceCell<Box<Column>>>,
-    /// For some inputs, by their positions, as [`combinations`] gives them.
-    combinations: Memo<[usize; COMBINED_INPUTS_MAX], Option<(UInt32Array, Vec<ArrayRef>)>>,
+    /// For some inputs, by their positions, as [`Chunk::combine`] gives them.
+    combinations: Memo<[u32; COMBINED_INPUTS_MAX], Option<(Positions, Arrays)>>,
 }
 
 impl<'a> Chunk<'a> {
-    pub(super) fn new(batch: &'a Batch, terms: &'a CompiledTerms) -> Self {
-        let columns = terms.terms.iter().map(|_| OnceCell::new()).collect();
-        Self {
-            terms,
-            inputs: &batch.columns,
-            rows: None,
-            counts: batch.counts.clone(),
-            columns,
-            combinations: Memo::default(),
-        }
+    /// The terms read the first `width` columns of the batch.
+    pub(super) fn new(batch: &'a Batch, width: usize, terms: &'a CompiledTerms) -> Self {
+        let (inputs, concerns) = batch.columns.split_at(width);
+        let source = |input: &'a ArrayRef| match input.as_dictionary_opt::<UInt32Type>() {
+            Some(encoded) => Source { values: encoded.values(), positions: Some(encoded.keys().values()) },
+            None => Source { values: input, positions: None },
+        };
+        let (sources, columns) =
+            (inputs.iter().map(source).collect(), terms.terms.iter().map(|_| OnceCell::new()).collect());
+        let (rows, count_bounds, combinations) = Default::default();
+        Self { terms, sources, concerns, rows, counts: batch.counts.clone(), count_bounds, columns, combinations }
     }
 
-    /// Some rows of a whole chunk, for which nothing is computed yet.
+    /// Some rows of a whole chunk, for which nothing is computed yet. They concern all who read them.
     pub fn narrowed(&self, rows: &[u32]) -> Self {
         let counts = rows.iter().map(|row| self.counts[*row as usize]).collect();
-        let columns = self.columns.iter().map(|_| OnceCell::new()).collect();
-        Self { rows: Some(rows.to_vec().into()), counts, columns, combinations: Memo::default(), ..*self }
+        let (sources, columns) = (self.sources.clone(), self.columns.iter().map(|_| OnceCell::new()).collect());
+        let (rows, (concerns, count_bounds, combinations)) = (Some(rows.to_vec().into()), Default::default());
+        Self { terms: self.terms, sources, concerns, rows, counts, count_bounds, columns, combinations }
     }
 
     #[must_use]
     pub fn with_counts(self, counts: Vec<i64>) -> Self {
-        Self { counts: counts.into(), ..self }
+        Self { counts: counts.into(), count_bounds: OnceCell::new(), ..self }
     }
 
     pub(super) fn is_whole(&self) -> bool {
         self.rows.is_none()
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
         self.counts.len()
     }
 
+    #[inline]
     pub fn counts(&self) -> &ScalarBuffer<i64> {
         &self.counts
+    }
+
+    /// The least and the greatest count.
+    #[inline]
+    pub fn count_bounds(&self) -> (i64, i64) {
+        *self.count_bounds.get_or_init(|| bounds(&self.counts))
     }
 
     #[inline]
@@ -177,88 +95,94 @@ impl<'a> Chunk<'a> {
     }
 
     /// The code of each of a column's [values](Column::values) in the term's [dictionary](Chunk::dictionary).
+    #[inline]
     pub fn codes(&self, term: Term, coding: Coding) -> &[u32] {
-        let (values, compiled) = (&self.column(term).values, &self.terms.terms[term.0]);
-        let encode = || {
-            let mut dictionary = compiled.dictionaries.get(coding, RefCell::default).borrow_mut();
-            let codes = dictionary.encode(values, coding);
-            compiled.codes_max.update(|most| most.max(dictionary.size()));
-            self.terms.grown.borrow_mut().push(term);
-            codes
-        };
-        values.codes.get(coding, encode).as_slice()
+        let values = &self.column(term).values;
+        values.codes.get(coding, || self.terms.encode(term, values, coding)).as_slice()
     }
 
     /// All chunks of a node share it. None of them can compute new [`Chunk::codes`] of the term while it is held.
+    #[inline]
     pub fn dictionary(&self, term: Term, coding: Coding) -> Ref<'a, Dictionary> {
-        self.terms.terms[term.0].dictionaries.get(coding, RefCell::default).borrow()
+        self.terms.terms[term.0].dictionary(coding).borrow()
+    }
+
+    fn sources(&self, term: &Compiled) -> impl Iterator<Item = Source<'a>> + Clone {
+        term.inputs.iter().map(|input| self.sources[*input as usize])
     }
 
     fn evaluate(&self, term: &Compiled) -> Column {
-        let Compiled { program, inputs, split, .. } = term;
-        let of_rows = |program: &Program, inputs: &[ArrayRef]| {
-            Column::new(Evaluated::new(program.evaluate(inputs, self.len())), None)
-        };
-        if let Some((comparison, sides)) = split {
-            let sides = sides.map(|side| self.column(side));
-            if !sides.iter().any(|side| side.fails()) {
-                return of_rows(comparison, &sides.map(|side| side.array().clone()));
-            }
+        if let Some(compared) = term.split.as_ref().and_then(|split| self.compare(split)) {
+            return Column::new(compared, None);
         }
-        let inputs: Vec<&ArrayRef> = inputs.iter().map(|input| &self.inputs[*input]).collect();
-        if let Some((positions, values)) = common_dictionary(&inputs)
-            && let Some(values) = term.for_dictionaries(values, self.len())
+        let sources = self.sources(term);
+        // The columns of one lookup may have the very same positions.
+        if let Some(first) = sources.clone().next().and_then(|first| first.positions)
+            && sources.clone().skip(1).all(|other| other.positions.is_some_and(|other| other.ptr_eq(first)))
+            && let Some(values) = term.for_dictionaries(sources.clone().map(|source| source.values), self.len())
         {
-            let own = if self.is_whole() { positions.clone() } else { self.own_rows(positions).as_primitive().clone() };
-            return Column::new(values, Some(own));
+            return Column::new(values, self.own_positions(Some(first)));
         }
-        if self.is_whole() && (2..=COMBINED_INPUTS_MAX).contains(&inputs.len()) {
-            let key = std::array::from_fn(|at| term.inputs[at.min(inputs.len() - 1)]);
-            if let Some((positions, values)) = self.combinations.get(key, || combinations(&inputs))
-                && let values = Evaluated::new(program.evaluate(values, values[0].len()))
-                && !values.fails()
+        if self.is_whole() && (2..=COMBINED_INPUTS_MAX).contains(&term.inputs.len()) {
+            let key = std::array::from_fn(|at| term.inputs[at.min(term.inputs.len() - 1)]);
+            if let Some((positions, values)) = self.combinations.get(key, || self.combine(term))
+                && let Some(values) = term.for_dictionaries(values.iter(), self.len())
             {
                 return Column::new(values, Some(positions.clone()));
             }
         }
-        let plain = |input: &ArrayRef| match input.as_dictionary_opt::<UInt32Type>() {
-            Some(encoded) => take(encoded.values(), &self.own_rows(encoded.keys()), None).expect("a bounded batch"),
-            None if self.is_whole() => input.clone(),
-            None => self.own_rows(input),
+        let plain = |Source { values, positions }| match self.own_positions(positions) {
+            Some(positions) => taken(values, positions),
+            None => values.clone(),
         };
-        of_rows(program, &inputs.into_iter().map(plain).collect::<Vec<_>>())
+        Column::new(term.evaluate(&sources.map(plain).collect::<Arrays>(), self.len()), None)
     }
 
-    /// This chunk's part of a column of the whole batch.
-    fn own_rows(&self, column: &dyn Array) -> ArrayRef {
-        match &self.rows {
-            Some(rows) => take(column, rows, None).expect("fewer rows than it had"),
-            None => column.slice(0, column.len()),
+    /// `None` if a side fails in any row.
+    fn compare(&self, Split { sides, program, holds }: &Split) -> Option<Arc<Evaluated>> {
+        let ([left, right], len) = (sides.map(|side| self.column(side)), self.len());
+        if left.fails() || right.fails() {
+            return None;
+        }
+        let by_ordinals = |holds| Some(bitmap_of_comparison(&left.ordinals()?, &right.ordinals()?, holds));
+        let Some(words) = holds.and_then(by_ordinals) else {
+            return Some(Evaluated::new(program.evaluate(&[left, right].map(|side| side.array().clone()), len)));
+        };
+        let nulls = NullBuffer::union(left.nulls(len).as_ref(), right.nulls(len).as_ref());
+        Some(Evaluated::new((Arc::new(BooleanArray::new(BooleanBuffer::new(words.into(), 0, len), nulls)), Vec::new())))
+    }
+
+    /// Where this chunk's rows are among the values of a source, unless they are just those.
+    fn own_positions(&self, of_source: Option<&Positions>) -> Option<Positions> {
+        match (of_source, &self.rows) {
+            (Some(all), Some(rows)) => Some(gathered(all, rows)),
+            (all, rows) => all.or(rows.as_ref()).cloned(),
         }
     }
+
+    /// If a term's inputs are all dictionary-encoded and their rows have few combinations of values, then each row's combination,
+    /// and each input's value in each combination. So a sliding window's bound is computed once, and not for each row.
+    fn combine(&self, term: &Compiled) -> Option<(Positions, Arrays)> {
+        let digit = |source: Source<'a>| Some((&source.positions?[..], source.values.len()));
+        let digits = self.sources(term).map(digit).collect::<Option<Vec<_>>>()?;
+        let varies =
+            |(positions, _): &(&[u32], _)| positions.len() > 1 && positions[1..] != positions[..positions.len() - 1];
+        let Groups { of_row, examples } = Groups::new(self.len(), digits.iter().copied().filter(varies));
+        if 2 * examples.len() > of_row.len() + 1 {
+            return None;
+        }
+        let values =
+            self.sources(term).zip(digits).map(|(source, (all, _))| taken(source.values, gathered(all, &examples)));
+        Some((of_row.into(), self.terms.recall(&term.inputs, values.collect())))
+    }
 }
 
-/// If all of these columns are dictionary-encoded with the very same positions, as those of one lookup of a star join
-/// are, then those positions and each column's values.
-fn common_dictionary<'a>(columns: &[&'a ArrayRef]) -> Option<(&'a UInt32Array, Vec<ArrayRef>)> {
-    let positions = columns.first()?.as_dictionary_opt::<UInt32Type>()?.keys();
-    let values = |column: &&ArrayRef| {
-        let encoded = column.as_dictionary_opt::<UInt32Type>()?;
-        encoded.keys().values().ptr_eq(positions.values()).then(|| encoded.values().clone())
-    };
-    Some((positions, columns.iter().map(values).collect::<Option<_>>()?))
+fn gathered(all: &[u32], rows: &[u32]) -> Positions {
+    let mut positions = Vec::new();
+    gather(all, None, rows, &mut positions);
+    positions.into()
 }
 
-/// If these columns are all dictionary-encoded and their rows have few combinations of values, then each row's combination, and
-/// each column's value in each combination. So a sliding window's bound is computed once, and not for each row.
-fn combinations(columns: &[&ArrayRef]) -> Option<(UInt32Array, Vec<ArrayRef>)> {
-    let columns = columns.iter().map(|column| column.as_dictionary_opt::<UInt32Type>()).collect::<Option<Vec<_>>>()?;
-    let digits = columns.iter().map(|column| (&column.keys().values()[..], column.values().len()));
-    let Groups { of_row, examples } = Groups::new(columns[0].len(), digits);
-    let examples = Some(UInt32Array::from(examples)).filter(|examples| 2 * examples.len() <= of_row.len())?;
-    let values = columns.iter().map(|column| {
-        let positions = take(column.keys(), &examples, None).expect("fewer rows than it had");
-        take(column.values(), &positions, None).expect("a bounded batch")
-    });
-    Some((of_row.into(), values.collect()))
+fn taken(values: &ArrayRef, positions: Positions) -> ArrayRef {
+    take(values, &UInt32Array::new(positions, None), None).expect("a bounded batch")
 }

@@ -8,7 +8,6 @@
 
 use std::ops::Range;
 
-use arrow::array::Array;
 use freshet_plan::{Comparison, Type, Value};
 use freshet_rows::{Codec, Field, array_of};
 use hashbrown::HashMap;
@@ -137,16 +136,30 @@ impl Classifier {
         self.null_class() as usize + 1
     }
 
+    /// The index of a chunk's rows, for a term with more than 64 classes.
     pub fn classify(&self, chunk: &Chunk) -> Classes {
         Classes::new(self.of_rows(chunk), self.len())
     }
 
-    pub fn of_rows(&self, chunk: &Chunk) -> Vec<u32> {
-        let column = chunk.column(self.term);
-        column.of_rows(column.values.classes.get_or_init(|| self.of_values(&column.values)))
+    /// A bitmap of the rows in some classes, if there are so few in all that they need no index.
+    pub fn by_mask(&self, chunk: &Chunk, set: &ClassSet) -> Option<Vec<u64>> {
+        (self.len() <= u64::BITS as usize).then(|| {
+            let wanted = set.0.iter().flat_map(Range::clone).fold(0, |wanted, class| wanted | 1 << class);
+            let column = chunk.column(self.term);
+            column.bitmap(bitmap_of_classes(self.of_values(&column.values), wanted))
+        })
     }
 
-    fn of_values(&self, values: &Evaluated) -> Vec<u32> {
+    pub fn of_rows(&self, chunk: &Chunk) -> Vec<u32> {
+        let column = chunk.column(self.term);
+        column.of_rows(self.of_values(&column.values))
+    }
+
+    fn of_values<'a>(&self, values: &'a Evaluated) -> &'a [u32] {
+        values.classes.get_or_init(|| self.search(values))
+    }
+
+    fn search(&self, values: &Evaluated) -> Vec<u32> {
         let mut of_row: Vec<u32> = match (values.ordinals(), &self.edges, &self.table) {
             (Some(ordinals), Some(edges), Some(table)) => {
                 let (below, last) = (edges[0] - 1, edges[edges.len() - 1]);
@@ -156,14 +169,14 @@ impl Classifier {
                 ordinals.iter().map(|ordinal| edges.partition_point(|edge| edge <= ordinal) as u32).collect()
             }
             _ => {
-                let mut dictionary = Dictionary::default();
-                let codes = dictionary.encode(values, Coding::Values(self.field));
+                let mut dictionary = Dictionary::new(Coding::Values(self.field));
+                let codes = dictionary.encode(values);
                 let class = |code| class_of(&self.encoded, dictionary.value(code));
                 let of_code: Vec<u32> = (0..dictionary.len() as u32).map(class).collect();
                 codes.iter().map(|code| of_code[*code as usize]).collect()
             }
         };
-        if let Some(nulls) = values.array.nulls() {
+        if let Some(nulls) = values.nulls() {
             (!nulls.inner()).set_indices().for_each(|row| of_row[row] = self.null_class());
         }
         of_row
@@ -177,8 +190,6 @@ fn class_of(constants: &[Vec<u8>], bytes: &[u8]) -> u32 {
 
 /// A chunk's rows by class.
 pub enum Classes {
-    /// The class of each row, if there are at most 64 classes.
-    Few(Vec<u32>),
     /// For each class, and for one more, a bitmap of the rows that are in a lower class. They are end to end.
     Bitmaps {
         below: Vec<u64>,
@@ -196,9 +207,6 @@ pub struct Sorted {
 
 impl Classes {
     fn new(of_row: Vec<u32>, classes: usize) -> Self {
-        if classes <= u64::BITS as usize {
-            return Self::Few(of_row);
-        }
         if classes > BITMAPS_MAX {
             let (sorted, starts) = sort_by_bucket(&of_row, classes);
             return Self::Sorted(Sorted { of_row, sorted, starts });
@@ -218,10 +226,6 @@ impl Classes {
     pub fn bitmap(&self, set: &ClassSet) -> Vec<u64> {
         let (below, rows) = match self {
             Self::Bitmaps { below, rows } => (below, *rows),
-            Self::Few(of_row) => {
-                let wanted = set.0.iter().flat_map(Range::clone).fold(0, |wanted, class| wanted | 1 << class);
-                return bitmap_of_classes(of_row, wanted);
-            }
             Self::Sorted(sorted) => return sorted.bitmap(set),
         };
         let mut bitmap = vec![0; rows.div_ceil(64)];

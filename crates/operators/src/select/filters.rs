@@ -14,9 +14,10 @@ use freshet_scalar::can_fail;
 use indexmap::IndexMap;
 
 use super::classes::{ClassSet, Classes, Classifier, Sorted};
+use super::column::words_of;
 use super::conditions::{Condition, Conditions, leaves};
-use super::gather::{bitmap_of_classes, list_set_bits};
-use super::{Chunk, Column, Term, Terms, Wants};
+use super::gather::list_set_bits;
+use super::{Chunk, Term, Terms, Wants};
 use crate::{Emit, Errors, OverBudget};
 
 /// Rows are tested one by one if they are fewer than one in so many.
@@ -190,7 +191,9 @@ impl<'a> Matcher<'a> {
                 filter.conditions.iter().filter(|id| **id != first).for_each(|id| self.narrow(*id, rows));
                 within.inspect(|within| retain(rows, |row| within.value(row)));
             }
-            _ if let Some(within) = within => self.list(&self.intersect(words_of(within), &filter.conditions), rows),
+            _ if let Some(within) = within => {
+                self.list(&self.intersect(words_of(within).collect(), &filter.conditions), rows)
+            }
             _ if let Some((_, _, runs)) = concerned.filter(|_| filter.conditions.len() == 1) => {
                 runs.for_each(|run| rows.extend(run));
             }
@@ -267,14 +270,16 @@ impl<'a> Matcher<'a> {
 
     fn bitmap(&self, condition: usize) -> &[u64] {
         let compute = || match &self.filters.conditions[condition] {
-            Condition::Is(term, wanted) => rows_with(self.chunk.column(*term), *wanted),
-            Condition::Among(classifier, set) => self.classes(*classifier).bitmap(set),
+            Condition::Is(term, wanted) => self.chunk.column(*term).rows_with(*wanted),
+            Condition::Among(classifier, set) => self.filters.classifiers[*classifier]
+                .by_mask(self.chunk, set)
+                .unwrap_or_else(|| self.classes(*classifier).bitmap(set)),
             Condition::HasBit(term, bits) => {
                 let mut bitmap = BooleanBufferBuilder::new(self.chunk.len());
                 for run in self.chunk.column(*term).runs() {
                     bitmap.append_n(run.rows.len(), run.value & bits != 0);
                 }
-                words_of(&bitmap.finish())
+                words_of(&bitmap.finish()).collect()
             }
             Condition::All(parts) => self.all(parts).into_owned(),
             Condition::Any(parts) => {
@@ -314,20 +319,6 @@ impl<'a> Matcher<'a> {
         list_set_bits(words, rows);
         while rows.pop_if(|row| *row as usize >= self.chunk.len()).is_some() {}
     }
-}
-
-fn words_of(bits: &BooleanBuffer) -> Vec<u64> {
-    bits.bit_chunks().iter_padded().take(bits.len().div_ceil(64)).collect()
-}
-
-/// A bitmap of the rows in which a boolean column has this value.
-pub fn rows_with(column: &Column, wanted: bool) -> Vec<u64> {
-    if column.positions().is_some() {
-        return bitmap_of_classes(&column.of_rows(column.values.truths()), 1 << u32::from(wanted));
-    }
-    let truth = column.array().as_boolean();
-    let values = if wanted { truth.values().clone() } else { !truth.values() };
-    words_of(&truth.nulls().map(|nulls| &values & nulls.inner()).unwrap_or(values))
 }
 
 /// Without a branch, which could not be predicted.

@@ -12,17 +12,18 @@ mod dictionary;
 mod filters;
 mod gather;
 mod selector;
+mod terms;
 
 use arrow::array::{AsArray, UInt32Array};
-pub(crate) use chunk::{Chunk, Term, Terms};
+pub(crate) use chunk::Chunk;
 pub(crate) use classes::sort_by_bucket;
 pub(crate) use column::{Column, Evaluated, Memo, ordinals};
 pub(crate) use dictionary::{Coding, Dictionary, OFFSET_BITS};
-pub(crate) use filters::rows_with;
 use freshet_plan::{Expr, Selection};
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
-pub(crate) use gather::gather;
+pub(crate) use gather::{bounds, gather};
 pub(crate) use selector::{Part, Selector, Wants};
+pub(crate) use terms::{Term, Terms};
 
 use crate::{Emit, OverBudget, Transform};
 

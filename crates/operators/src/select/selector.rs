@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::DataType;
+use arrow::datatypes::UInt32Type;
 use freshet_plan::Expr;
-use freshet_rows::Batch;
+use freshet_rows::{Batch, column_bytes};
+use smallvec::SmallVec;
 
-use super::chunk::CompiledTerms;
 use super::filters::{Filter, Filters, Matcher};
+use super::terms::CompiledTerms;
 use super::{Chunk, Term, Terms};
 use crate::{Emit, OverBudget};
 
@@ -23,9 +24,10 @@ const CHUNK_BYTES_MAX: usize = 32 * 1024 * 1024;
 const NARROWING_ROWS: usize = 64;
 
 pub struct Selector {
-    /// The input columns that anything reads.
+    /// The input columns that the terms read, of which there are `width`, and then the members' [concerns](crate::Input::concerns).
     read: Vec<usize>,
-    /// For each output, the position in `read` of its [concerns](crate::Input::concerns), if the input has them.
+    width: usize,
+    /// For each output, its position among those concerns, if the input has them.
     concerns: Option<Vec<usize>>,
     terms: CompiledTerms,
     filters: Filters,
@@ -67,18 +69,20 @@ impl Selector {
         let share =
             |terms: &BTreeSet<_>| terms.iter().map(|term| 1.0 / sharers[term]).sum::<f32>() / terms.len().max(1) as f32;
         let (mut read, terms) = terms.compile();
+        let width = read.len();
         let concerns = concerns.map(|first| {
             let mut positions = vec![0; members.last().map_or(0, |last| last.output as usize + 1)];
             for output in members.iter().map(|member| member.output as usize) {
-                positions[output] = read.len();
+                positions[output] = read.len() - width;
                 read.push(first + output);
             }
             positions
         });
         Self {
             read,
+            width,
             concerns,
-            terms: CompiledTerms { terms, grown: Default::default() },
+            terms,
             filters,
             shares: wanted.iter().map(share).collect(),
             gathered: Vec::new(),
@@ -91,16 +95,13 @@ impl Selector {
     /// Returns whether enough has been gathered.
     pub fn gather(&mut self, batch: &Batch) -> bool {
         let columns: Vec<ArrayRef> = self.read.iter().map(|column| batch.columns[*column].clone()).collect();
-        let mut values: Vec<ArrayRef> = Vec::new();
-        for column in columns.iter().filter(|column| !matches!(column.data_type(), DataType::Null | DataType::Boolean))
-        {
-            let dictionary = column.as_any_dictionary_opt();
+        for column in &columns[..self.width] {
+            let dictionary = column.as_dictionary_opt::<UInt32Type>();
             self.is_plain &= dictionary.is_none();
-            values.push(dictionary.map_or(column, |dictionary| dictionary.values()).clone());
+            self.bytes += column_bytes(dictionary.map_or(column, |dictionary| dictionary.values()), batch.len());
         }
         self.is_plain &= self.concerns.is_none();
         self.rows += batch.len();
-        self.bytes += Batch { columns: values, counts: batch.counts.clone() }.bytes();
         self.gathered.push(Batch::new(columns, batch.counts.clone()));
         self.rows >= CHUNK_ROWS_MAX || self.bytes >= CHUNK_BYTES_MAX
     }
@@ -119,13 +120,12 @@ impl Selector {
 
     /// Frees the dictionaries that are of no use to later chunks.
     pub fn release(&mut self) {
-        let CompiledTerms { terms, grown } = &mut self.terms;
-        grown.get_mut().drain(..).for_each(|term| terms[term.0].release());
+        self.terms.release();
     }
 
     /// Of what [`Selector::take`] gave.
     pub fn chunk<'a>(&'a self, batch: &'a Batch) -> Chunk<'a> {
-        Chunk::new(batch, &self.terms)
+        Chunk::new(batch, self.width, &self.terms)
     }
 
     /// As [`Filters::prepare_classes`].
@@ -146,7 +146,7 @@ impl Selector {
     }
 
     fn concern<'a>(&self, chunk: &Chunk<'a>, output: u32) -> Option<&'a ArrayRef> {
-        Some(&chunk.inputs[self.concerns.as_ref().filter(|_| chunk.is_whole())?[output as usize]])
+        chunk.concerns.get(self.concerns.as_ref()?[output as usize])
     }
 
     /// Visits the members of each filter that has any rows, with those rows of each chunk that has some.
@@ -177,7 +177,7 @@ impl Selector {
                         continue;
                     }
                     let is_sparse = ((2 * rows.len() + NARROWING_ROWS) as f32) < share * chunk.len() as f32;
-                    let narrowed = (chunk.is_whole() && is_sparse).then(|| chunk.narrowed(rows));
+                    let narrowed = (chunk.is_whole() && is_sparse).then(|| Box::new(chunk.narrowed(rows)));
                     if narrowed.is_some() {
                         rows.iter_mut().zip(0..).for_each(|(row, position)| *row = position);
                     }
@@ -188,7 +188,7 @@ impl Selector {
                         Some(chunk) => Part { chunk, matcher: None, rows },
                         None => Part { chunk: matcher.chunk, matcher: Some(matcher), rows },
                     });
-                    visit(members, &parts.collect::<Vec<_>>(), out)?;
+                    visit(members, &parts.collect::<SmallVec<[_; 8]>>(), out)?;
                 }
             }
         }

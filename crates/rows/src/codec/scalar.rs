@@ -46,6 +46,29 @@ pub fn put_int(out: &mut [u8], value: i64) -> usize {
     if small { 1 } else { 1 + len }
 }
 
+/// The ascending encoding of an integer as a little-endian number, and its length.
+#[inline(always)]
+pub fn integer_word(value: i64) -> (u128, usize) {
+    let len = 8 - ((value ^ (value >> 63)) | 1).leading_zeros() as usize / 8;
+    let tail = ((value << (64 - 8 * len)) as u64).swap_bytes();
+    let small = (SMALL_BASE.wrapping_add(value as u8), 0, 0);
+    let (head, tail, len) =
+        std::hint::select_unpredictable(value as u64 <= SMALL_MAX.into(), small, (int_head(value < 0, len), tail, len));
+    (u128::from(tail) << 8 | u128::from(head), 1 + len)
+}
+
+/// As [`integer_word`], for the first `len` bytes of `text`, which must be fewer than 16.
+#[inline(always)]
+pub fn text_word(text: &[u8], len: usize) -> (u128, usize) {
+    const SHIFTS: u128 = u128::from_le_bytes([TEXT_SHIFT; 16]);
+    let bytes = match text.first_chunk() {
+        Some(bytes) => u128::from_le_bytes(*bytes),
+        None => u128::from(word(text)) | u128::from(word(text.get(8..).unwrap_or_default())) << 64,
+    };
+    let end = u128::from(TEXT_END) << (8 * len);
+    (bytes.wrapping_add(SHIFTS) & (end - 1) | end, len + 1)
+}
+
 #[inline(always)]
 pub fn take_int(bytes: &mut &[u8], mask: u8) -> i64 {
     let head = bytes[0] ^ mask;
@@ -128,6 +151,14 @@ pub fn put_text(out: &mut [u8], text: &[u8], len: usize) -> usize {
     }
     out[len] = TEXT_END;
     len + 1
+}
+
+/// Makes `out` the ascending encoding of a text.
+#[inline]
+pub fn encode_text(text: &[u8], out: &mut Vec<u8>) {
+    out.resize(text.len() + 8, 0);
+    let len = put_text(out, text, text.len());
+    out.truncate(len);
 }
 
 /// The length of an encoded text, without its terminator.
