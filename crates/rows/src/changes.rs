@@ -51,6 +51,11 @@ impl Changes {
         self.0.extend_from_slice(&other.0);
     }
 
+    /// Removes all changes, and keeps the allocation.
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
     /// Each encoded row and its count, in the order in which they were added.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], i64)> + Clone {
         Self::read(&self.0)

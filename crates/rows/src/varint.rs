@@ -68,16 +68,31 @@ pub fn put_prefix<const N: usize>(out: &mut Vec<u8>, bytes: [u8; N], len: usize)
     }
 }
 
+/// As [`put_bytes`], for what `write` appends.
+#[inline(always)]
+pub fn put_written<T>(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    let start = out.len();
+    out.push(0);
+    let result = write(out);
+    close_bytes(out, start);
+    result
+}
+
 /// As [`put_bytes`], for bytes that have been written in place already, after one spare byte at `start`.
-#[inline]
+#[inline(always)]
 pub fn close_bytes(out: &mut Vec<u8>, start: usize) {
-    let written = out.len() - start - 1;
-    if len(written as u64) == 1 {
-        out[start] = written as u8;
-    } else {
-        let bytes = out.split_off(start + 1);
+    fn close_long(out: &mut Vec<u8>, start: usize, written: usize) {
+        let mut length = [0; 10];
+        put(out, written as u64);
+        let length = &mut length[..len(written as u64)];
+        length.copy_from_slice(&out[start + 1 + written..]);
+        out.copy_within(start + 1..start + 1 + written, start + length.len());
+        out[start..start + length.len()].copy_from_slice(length);
         out.pop();
-        put_bytes(out, &bytes);
+    }
+    match out.len() - start - 1 {
+        written @ ..0x80 => out[start] = written as u8,
+        written => close_long(out, start, written),
     }
 }
 

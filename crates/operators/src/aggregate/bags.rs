@@ -8,78 +8,55 @@ use freshet_rows::{Changes, Codec, Field, varint};
 use freshet_state::{Key, Rows, Tables, compare};
 
 use super::group::{Stored, Written, take_bytes};
+use super::minimums::Minimums;
 use super::quantile::{Bookmark, nth, percentile};
-use crate::heap::{Entry, Head, Heaps};
+use crate::heap::Entry;
 use crate::sorting::{DIRECT_BYTES_MAX, Item, sort_in_runs};
 
 pub const VALUES: u8 = 0;
 pub const PAGES: u8 = 1;
+pub const RANK_PAGES: u8 = 2;
 
 pub struct Bags<'a> {
     tables: Tables<'a>,
     append_only: bool,
-    heaps: Option<Heaps<'a>>,
+    minimums: Minimums<'a>,
     key: Vec<u8>,
     note: Vec<u8>,
-    /// The head of a heap that has one value, which is not stored.
-    single: Vec<u8>,
 }
 
 impl<'a> Bags<'a> {
     pub fn new(tables: Tables<'a>, append_only: bool) -> Self {
-        Self { tables, append_only, heaps: None, key: Vec::new(), note: Vec::new(), single: Vec::new() }
+        Self { tables, append_only, minimums: Minimums::new(tables), key: Vec::new(), note: Vec::new() }
     }
 
     /// Applies changes to the bag of a group's `index`th call. Reads the call's part of the `old` state, if there is
     /// one, and writes it to the `new`: the result, encoded as [`result_field`] says or empty for NULL, and a note of
-    /// the call's own, such as the head of a heap.
+    /// the call's own, such as the head of a heap. None of the records' `parts` may be empty.
     pub fn update<'b>(
         &mut self,
         (group, index): (Key, usize),
         (call, fields): (&TotalsCall, &[Field]),
-        parts: impl Iterator<Item = &'b [u8]>,
+        parts: &[&'b [u8]],
         old: &mut Option<Stored<'b>>,
         new: &mut Written,
     ) {
         let (result, note) =
             old.as_mut().map(|old| (take_bytes(&mut old.shown), take_bytes(&mut old.hidden))).unwrap_or_default();
-        let mut parts = parts.filter(|part| !part.is_empty());
-        let Some(first) = parts.next() else {
+        if parts.is_empty() {
             varint::put_bytes(&mut new.hidden, note);
             return varint::put_bytes(&mut new.shown, result);
-        };
-        let second = parts.next();
-        let is_extreme = matches!(call.function, AggregateFunction::Min | AggregateFunction::Max);
-        self.note.clear();
-        let note = if is_extreme && note.is_empty() && !result.is_empty() {
-            Head::write_single(result, &mut self.single);
-            &self.single[..]
-        } else {
-            note
-        };
-        if is_extreme
-            && second.is_none()
-            && only_change(first).is_some_and(|change| Head::read(note).write_changed(change, 1, &mut self.note))
-        {
-            return write_extreme(&self.note, new);
         }
-        let parts = [first].into_iter().chain(second).chain(parts);
         self.key.clear();
         self.key.extend_from_slice(group.bytes());
         varint::put(&mut self.key, index as u64);
         let key = Key::new(group.vnode(), &self.key);
 
-        if is_extreme {
-            let heaps = self.heaps.get_or_insert_with(|| Heaps::new(self.tables.index(PAGES)));
-            let mut update = heaps.open(key, Head::read(note));
-            for mut part in parts {
-                update.change(Changes::read(take_bytes(&mut part)));
-                std::iter::from_fn(|| varint::take_bytes(&mut part)).for_each(|page| update.file(page));
-            }
-            update.close(1, &mut self.note);
-            return write_extreme(&self.note, new);
+        if matches!(call.function, AggregateFunction::Min | AggregateFunction::Max) {
+            return self.minimums.update(key, fields[0], (result, note), parts, new);
         }
-        let changes = parts.flat_map(|mut part| Changes::read(take_bytes(&mut part)));
+        self.note.clear();
+        let changes = parts.iter().flat_map(|part| Changes::read(take_bytes(&mut &**part)));
         // One record may bring thousands of values, and its own credit does not cover that many.
         let changes = changes.inspect(|_| note_stored_rows(1));
         let result = match call.function {
@@ -123,22 +100,6 @@ fn in_filing_order<'a, 'b: 'a>(
         sort_in_runs(&mut changes, copies, |a, b| compare(a.0, b.0));
     }
     changes.into_iter().inspect(|_| interruption_point())
-}
-
-/// What a record changes in a heap, if that is one value and no page.
-#[inline]
-fn only_change(mut part: &[u8]) -> Option<(&[u8], i64)> {
-    let mut changes = take_bytes(&mut part);
-    let change = varint::take_bytes(&mut changes).zip(varint::take_signed(&mut changes));
-    change.filter(|_| changes.is_empty() && part.is_empty())
-}
-
-/// A heap with just one value needs no note, since that value is the result.
-#[inline]
-fn write_extreme(note: &[u8], new: &mut Written) {
-    let head = Head::read(note);
-    varint::put_bytes(&mut new.hidden, if head.has_one_value_at_most() { &[] } else { note });
-    varint::put_bytes(&mut new.shown, head.values().next().unwrap_or_default().0);
 }
 
 fn result_of(call: &TotalsCall, fields: &[Field], values: Rows) -> Value {

@@ -5,6 +5,7 @@
 use freshet_plan::TotalsCall;
 use freshet_rows::{Codec, varint};
 use freshet_state::Key;
+use smallvec::SmallVec;
 
 use super::Accumulation;
 use super::bags::Bags;
@@ -64,7 +65,9 @@ impl Schema {
         for &index in &self.unsummed {
             if let (call, Accumulation::Bag(fields)) = &self.calls[index] {
                 check_size(&new.hidden);
-                bags.update((key, index), (call, fields), parts.iter_mut().map(take), &mut old, new);
+                let mut own = SmallVec::<[_; 8]>::new();
+                parts.iter_mut().map(take).filter(|part| !part.is_empty()).for_each(|part| own.push(part));
+                bags.update((key, index), (call, fields), &own, &mut old, new);
             } else {
                 let values = parts.iter_mut().map(take).chain(old.as_mut().map(|old| take_bytes(&mut old.shown)));
                 varint::put_bytes(&mut new.shown, values.filter(|value| !value.is_empty()).min().unwrap_or_default());

@@ -16,6 +16,7 @@ mod finish;
 mod group;
 mod grouping;
 mod messages;
+mod minimums;
 mod partials;
 mod pass;
 mod pruning;

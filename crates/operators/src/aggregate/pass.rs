@@ -85,7 +85,6 @@ impl<'a> Pass<'a> {
             }
         }
 
-        let mut scratch = Default::default();
         for (group, row) in groups.examples.iter().enumerate() {
             let bytes = &mut records.bytes;
             key.write_key(*row, bytes);
@@ -96,7 +95,7 @@ impl<'a> Pass<'a> {
             }
             columns.write(group, bytes);
             for piece in &mut pieces {
-                piece.write(group, &mut scratch, bytes);
+                piece.write(group, bytes);
             }
             // A record of zeros changes nothing. Its group has no rows here, or its changes cancel for this view.
             if bytes[key_end] == 0 && bytes[key_end..].iter().all(|byte| *byte == 0) {
@@ -232,7 +231,7 @@ impl<'a> Pass<'a> {
         if only_adds {
             Piece::LeastRanks(extremes::least(groups, &ranks, weights), field)
         } else {
-            Piece::Extremes(Extremes::new(groups, field, &ranks, weights))
+            Piece::Extremes(Extremes::new(groups, &ranks, weights))
         }
     }
 }
@@ -240,16 +239,13 @@ impl<'a> Pass<'a> {
 impl Piece<'_> {
     /// Writes one group's part. If there is no value or no change, that is one zero byte.
     #[inline]
-    fn write(&mut self, group: usize, scratch: &mut [Vec<u8>; 2], out: &mut Vec<u8>) {
+    fn write(&mut self, group: usize, out: &mut Vec<u8>) {
         match self {
             Self::Nothing => out.push(0),
-            Self::LeastRanks(least, field) => match least[group] {
-                Some(rank) => extremes::write_value(*field, rank, out),
-                None => out.push(0),
-            },
+            Self::LeastRanks(least, field) => extremes::write_value(*field, least[group], out),
             Self::LeastValues(values) => values.write_least(group, out),
-            Self::Extremes(extremes) => extremes.write(group, scratch, out),
-            Self::Bag(values) => values.write(group, &mut scratch[0], out),
+            Self::Extremes(extremes) => extremes.write(group, out),
+            Self::Bag(values) => values.write(group, out),
         }
     }
 }

@@ -7,7 +7,7 @@ use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, varint};
 use freshet_state::{Key, Map, Tables, Update, compare};
 
-use super::bags::{Bags, PAGES, VALUES};
+use super::bags::{Bags, PAGES, RANK_PAGES, VALUES};
 use super::group::{Schema, Stored, Written, take_bytes};
 use super::messages::PartialRecords;
 use super::pruning::{Cache, Pruning, ROWS_AT_ONCE};
@@ -49,7 +49,7 @@ impl Totals {
 
 impl Forget for Totals {
     fn slots(&self) -> Slots {
-        Slots { maps: &[GROUPS], indexes: &[VALUES, PAGES], ..Slots::NONE }
+        Slots { maps: &[GROUPS], indexes: &[VALUES, PAGES, RANK_PAGES], ..Slots::NONE }
     }
 
     fn horizon(&self, watermarks: &Watermarks) -> Horizon {

@@ -40,28 +40,19 @@ impl<'a> Values<'a> {
     }
 
     /// Writes no bytes, or a group's [`freshet_rows::Changes`] after their length.
-    pub fn write(&self, group: usize, changes: &mut Vec<u8>, out: &mut Vec<u8>) {
-        changes.clear();
-        for (row, count) in self.of(group) {
-            if changes.len() > UNSUPERVISED_BYTES_MAX {
-                freshet_limits::interruption_point();
-            }
-            self.fields.write(*row, changes);
-            varint::put_signed(changes, *count);
+    pub fn write(&self, group: usize, out: &mut Vec<u8>) {
+        if self.of(group).is_empty() {
+            return out.push(0);
         }
-        write_bag(changes, &[], out);
-    }
-}
-
-/// Writes a bag's part of a record: changes, and pages of a heap with more of them, which the receiver files unread.
-#[inline]
-pub fn write_bag(changes: &[u8], pages: &[u8], out: &mut Vec<u8>) {
-    if changes.is_empty() && pages.is_empty() {
-        return out.push(0);
-    }
-    varint::put(out, (varint::len(changes.len() as u64) + changes.len() + pages.len()) as u64);
-    varint::put_bytes(out, changes);
-    if !pages.is_empty() {
-        out.extend_from_slice(pages);
+        let write_changes = |out: &mut Vec<u8>| {
+            for (row, count) in self.of(group) {
+                if out.len() > UNSUPERVISED_BYTES_MAX {
+                    freshet_limits::interruption_point();
+                }
+                self.fields.write(*row, out);
+                varint::put_signed(out, *count);
+            }
+        };
+        varint::put_written(out, |out| varint::put_written(out, write_changes));
     }
 }

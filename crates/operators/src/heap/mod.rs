@@ -9,8 +9,6 @@
 
 pub mod page;
 
-use std::cmp::Ordering;
-
 use foldhash::fast::FixedState;
 use freshet_rows::{Changes, key_hash, varint};
 use freshet_state::{Index, Key, compare};
@@ -21,9 +19,6 @@ use crate::recycled;
 
 /// How many values the head keeps beyond those wanted, so that retractions seldom exhaust it. It may grow to twice that.
 pub const SPARE_VALUES: usize = 8;
-
-/// A head is small if it takes no more than this for each value that it may keep.
-const SMALL_ENTRY_BYTES: usize = 12;
 
 /// Pages are checked for values that repeat or cancel when they take this much, and then as they multiply.
 const CHECKED_BYTES_MIN: usize = 4096;
@@ -59,51 +54,11 @@ impl<'a> Head<'a> {
         Changes::read(self.values)
     }
 
-    /// Makes `out` the head of a heap that has one copy of one value.
-    #[inline]
-    pub fn write_single(value: &[u8], out: &mut Vec<u8>) {
-        out.clear();
-        out.push(0);
-        write_entries(&[(value, 1)], out);
-        varint::close_bytes(out, 0);
-    }
-
     /// Whether the heap is empty, or has one copy of one value.
     #[inline]
     pub fn has_one_value_at_most(self) -> bool {
         let mut values = self.values();
         self.pages.is_none() && values.next().is_none_or(|(_, count)| count == 1) && values.next().is_none()
-    }
-
-    /// Writes the head after one change, and returns true, if it has no pages and needs none. Most heaps of an aggregate
-    /// with many groups are so small, and this takes a third of the time of an [`Update`].
-    #[inline]
-    pub fn write_changed(self, (value, count): Entry, wanted: usize, out: &mut Vec<u8>) -> bool {
-        if self.pages.is_some() || self.values.len() > wanted.saturating_add(SPARE_VALUES) * SMALL_ENTRY_BYTES {
-            return false;
-        }
-        let (mut after, mut count) = (self.values, count);
-        let mut before = 0;
-        loop {
-            let mut rest = after;
-            let Some((other, copies)) = varint::take_bytes(&mut rest).zip(varint::take_signed(&mut rest)) else {
-                break;
-            };
-            match compare(other, value) {
-                Ordering::Less => (before, after) = (self.values.len() - rest.len(), rest),
-                Ordering::Equal => (count, after) = (count + copies, rest),
-                Ordering::Greater => break,
-            }
-        }
-        let start = out.len();
-        out.push(0);
-        out.extend_from_slice(&self.values[..before]);
-        if count != 0 {
-            write_entries(&[(value, count)], out);
-        }
-        out.extend_from_slice(after);
-        varint::close_bytes(out, start);
-        true
     }
 }
 

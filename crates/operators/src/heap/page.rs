@@ -3,7 +3,7 @@
 //! A page is that value, a body, the value's length in four bytes, and a byte for the body's form:
 //! - 0: *listed*, as [`Changes`].
 //! - Otherwise *packed*: each value is the least one but for its last so many bytes, and the body has only those. The
-//!   form's sign is the count of each. A page of timestamps takes a third of the room in this way.
+//!   form's sign is the count of each. Only a minimum or maximum from a store of format 2 has such pages.
 
 use freshet_rows::{Changes, key_hash, varint};
 use freshet_state::compare;
@@ -73,14 +73,6 @@ fn last_word(word: u64, bytes: &[u8]) -> u64 {
     bytes.iter().fold(word, |word, byte| word << 8 | u64::from(*byte))
 }
 
-/// Makes `page` a listed one, of the [`Changes`] that are written.
-pub fn write_listed(least: &[u8], page: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
-    page.clear();
-    page.extend_from_slice(least);
-    write(page);
-    close(page, least.len(), 0);
-}
-
 /// Cuts changes into listed pages, each of which is written to `page` and then taken.
 pub fn write_all(mut entries: &[Entry], page: &mut Vec<u8>, mut take: impl FnMut(&[u8])) {
     while !entries.is_empty() {
@@ -92,7 +84,11 @@ pub fn write_all(mut entries: &[Entry], page: &mut Vec<u8>, mut take: impl FnMut
         });
         let paged = entries.split_off(..fitting.count()).expect("no more than there are");
         let least = paged.iter().map(|entry| entry.0).min_by(|a, b| compare(a, b)).expect("one at least fits");
-        write_listed(least, page, |out| write_entries(paged, out));
+        page.clear();
+        page.extend_from_slice(least);
+        write_entries(paged, page);
+        page.extend_from_slice(&(least.len() as u32).to_le_bytes());
+        page.push(0);
         take(page);
     }
 }
@@ -105,75 +101,16 @@ pub fn write_entries(entries: &[Entry], out: &mut Vec<u8>) {
     }
 }
 
-fn close(page: &mut Vec<u8>, least_len: usize, form: i8) {
-    page.extend_from_slice(&(least_len as u32).to_le_bytes());
-    page.push(form as u8);
-}
-
-/// What some values of one length have in common. Each is then known by its *ending*: the rest of it, as a number.
-pub struct Stem {
-    bytes: Vec<u8>,
-    /// Of an ending, from 1 to 8 bytes.
-    width: usize,
-}
-
-impl Stem {
-    /// Of the values from one to another. `None` if these differ in length, or before their last eight bytes, or not at all.
-    pub fn of(least: &[u8], greatest: &[u8]) -> Option<Self> {
-        let len = least.iter().zip(greatest).take_while(|(a, b)| a == b).count();
-        let width = least.len() - len;
-        (least.len() == greatest.len() && (1..=8).contains(&width))
-            .then(|| Self { bytes: least[..len].to_vec(), width })
-    }
-
-    /// Endings are in the order of their values.
-    pub fn ending(&self, value: &[u8]) -> u64 {
-        value.iter().skip(self.bytes.len()).fold(0, |ending, byte| ending << 8 | u64::from(*byte))
-    }
-
-    /// Cuts values that each have a count of `sign` into packed pages, and adds each to `out` after its length.
-    pub fn write_packed(&self, endings: &[u64], sign: i8, out: &mut Vec<u8>) {
-        let (len, shift) = (self.bytes.len() + self.width, 64 - 8 * self.width);
-        for endings in endings.chunks(PAGE_BYTES_MAX / self.width) {
-            let body = endings.len() * self.width;
-            varint::put(out, (len + body + size_of::<u32>() + 1) as u64);
-            self.write_value(*endings.iter().min().expect("a chunk is not empty"), out);
-            let start = out.len();
-            // Whole words are quicker to write, and each overwrites the excess of the one before.
-            out.resize(start + body + size_of::<u64>(), 0);
-            for (index, ending) in endings.iter().enumerate() {
-                out[start + index * self.width..][..8].copy_from_slice(&(ending << shift).to_be_bytes());
-            }
-            out.truncate(start + body);
-            close(out, len, sign * self.width as i8);
-        }
-    }
-
-    #[inline]
-    fn write_value(&self, ending: u64, out: &mut Vec<u8>) {
-        out.extend_from_slice(&self.bytes);
-        out.extend_from_slice(&ending.to_be_bytes()[8 - self.width..]);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn packed_pages_give_back_their_values() {
-        for shift in [0, 13, 50] {
-            let value = |number: u64| [&b"stem"[..], &(number << shift).to_be_bytes()].concat();
-            let values: Vec<_> = (3..5000).rev().map(value).collect();
-            let stem = Stem::of(values.last().unwrap(), &values[0]).unwrap();
-            let (mut pages, mut read) = (Vec::new(), Vec::new());
-            stem.write_packed(&values.iter().map(|value| stem.ending(value)).collect::<Vec<_>>(), -1, &mut pages);
-            let mut pages = &pages[..];
-            while let Some(page) = varint::take_bytes(&mut pages).map(Page::read) {
-                page.visit(|value, count| read.push((value.to_vec(), count)));
-                assert_eq!(page.least, read.last().unwrap().0);
-            }
-            assert!(read.into_iter().eq(values.into_iter().map(|value| (value, -1))));
-        }
+        let (page, mut read, mut sampled) = (Page::read(b"stem12341299\x06\0\0\0\xfe"), Vec::new(), Vec::new());
+        page.visit(|value, count| read.push((value.to_vec(), count)));
+        page.visit_sample(1, |value, count| sampled.push((value.to_vec(), count)));
+        assert_eq!(read, [b"stem34", b"stem12", b"stem99"].map(|value| (value.to_vec(), -1)));
+        assert_eq!((page.least, sampled), (&b"stem12"[..], read));
     }
 }

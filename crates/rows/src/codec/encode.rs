@@ -137,6 +137,18 @@ impl Field {
         self.encode_number(|out| put_float(out, value, self.canonical))
     }
 
+    /// Undoes [`Field::encode_integer`]. A `numeric` may be wider than what that takes.
+    #[inline]
+    pub fn decode_integer(self, mut bytes: &[u8]) -> i128 {
+        take_wide(&mut bytes, self.mask())
+    }
+
+    /// Undoes [`Field::encode_float`].
+    #[inline]
+    pub fn decode_float(self, mut bytes: &[u8]) -> f64 {
+        take_float(&mut bytes, self.mask())
+    }
+
     #[inline(always)]
     fn encode_number(self, put: impl FnOnce(&mut [u8]) -> usize) -> ([u8; 9], usize) {
         let mut bytes = [0; 9];
