@@ -65,6 +65,8 @@ pub(crate) enum Renewal {
     /// It can't be told yet, so nothing may be sent.
     Unknown,
     Replanned(Box<[Followed]>),
+    /// As `Replanned`, where what she has followed has gone to another schema, and still runs.
+    Swapped(Box<[Followed]>),
     Ended(Reason),
 }
 
@@ -145,11 +147,21 @@ impl Origin {
         if self.relations.iter().any(was_dropped) {
             return Renewal::Ended(Reason::ViewDropped);
         }
+        let has_changed_schema = |(name, relation, _): &(String, Relation, Usage)| {
+            let schema = |name| version.catalog.split_name(name).0.to_owned();
+            version.catalog.defined_in(*relation).is_some()
+                && schema(version.catalog.describe(*relation).0) != schema(name)
+        };
+        let is_swapped = self.unfit.is_empty() && self.relations.iter().any(has_changed_schema);
         // She may use former names even if she holds nothing yet.
         match shared.resolve(self.interest.clone(), held.or(Some(version.since)), &version, true).await {
             Ok(Resolved::Following(followed, origin)) => {
                 *self = origin;
-                Renewal::Replanned(followed)
+                if is_swapped && self.unfit.is_empty() {
+                    Renewal::Swapped(followed)
+                } else {
+                    Renewal::Replanned(followed)
+                }
             }
             Err(Refusal::NoCatalog(_) | Refusal::Query { may_pass: true, .. }) => Renewal::Unknown,
             Ok(Resolved::Dropped(_)) | Err(Refusal::NoSuchView(_)) => Renewal::Ended(Reason::ViewDropped),

@@ -187,6 +187,12 @@ impl Snapshot {
         }
     }
 
+    /// Lists of changes that add up to its rows. It must not be relayed.
+    pub(crate) fn parts(&self) -> impl Iterator<Item = Bytes> {
+        assert!(self.relay.is_none(), "a relayed snapshot has only some of its rows at hand");
+        self.pages.iter().chain(self.since.iter().map(|since| &since.changes)).cloned()
+    }
+
     /// The next rows, in no particular order and with positive counts, or `None` after the last. It is safe to cancel.
     pub async fn next_batch(&mut self) -> Result<Option<Batch>, CutShort> {
         let shape = self.shape.clone();

@@ -3,6 +3,8 @@
 //! Each message takes it from there to the newest epoch shown, in one step and for all views together. The cursor moves
 //! only when a message is handed out, so every future here is safe to cancel.
 
+mod handover;
+
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -16,6 +18,7 @@ use freshet_protocol::{CatalogVersion, Epoch, Name, PublicEpoch};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use self::handover::Handover;
 use crate::channel::{Channel, Found, Shortage, State, Unheld};
 use crate::deferred::{self, Unloaded};
 use crate::delta::Filter;
@@ -44,6 +47,7 @@ const ROOM_WAIT_MAX: Duration = Duration::from_secs(10);
 /// So she does if there has been no room even for one view's changes for this long. Live queries may hold it for good.
 const DEFERRED_WAIT_MAX: Duration = Duration::from_secs(30);
 
+#[derive(Clone)]
 pub(crate) struct Followed {
     /// As the subscriber asked for it.
     pub name: Name,
@@ -73,7 +77,7 @@ impl Followed {
 pub struct Subscription {
     shared: Arc<Shared>,
     followed: Box<[Followed]>,
-    /// `None` if it only has to tell of a drop.
+    /// `None` if it only has to tell of a drop, or is part of a [`Handover`].
     origin: Option<Box<Origin>>,
     position: Position,
     /// The client holds this epoch, which is not of this log. She is told of no other before her snapshot.
@@ -102,6 +106,8 @@ pub struct Subscription {
     was_cut_short: bool,
     /// Its views' rows do not fit into the gateway, so its next snapshot is relayed from the workers.
     needs_relay: bool,
+    /// Spares her the snapshot while she is stranded by a swap of schemas.
+    handover: Option<Box<Handover>>,
     ticket: Ticket,
 }
 
@@ -149,7 +155,7 @@ impl Subscription {
         after: Option<Epoch>,
         every: Duration,
     ) -> Self {
-        shared.subscribers.fetch_add(1, Relaxed);
+        shared.subscribers.fetch_add(origin.is_some().into(), Relaxed);
         let position = after.map_or(Position::Empty, Position::Resuming);
         let ticket = shared.pacer.line_up();
         Subscription {
@@ -169,6 +175,7 @@ impl Subscription {
             prepared: None,
             was_cut_short: false,
             needs_relay: false,
+            handover: None,
             ticket,
         }
     }
@@ -431,10 +438,18 @@ impl Subscription {
         if let Position::Ended(_) = self.position {
             return None;
         }
-        match self.origin.as_mut()?.renew(&self.shared, held).await {
+        let renewal = self.origin.as_mut()?.renew(&self.shared, held).await;
+        match (&renewal, self.position) {
+            (Renewal::Swapped(new), Position::Holding(held)) => {
+                self.handover = Handover::new(&self.shared, &self.followed, new, held);
+            }
+            (Renewal::Unchanged | Renewal::Unknown, _) => {}
+            _ => self.handover = None,
+        }
+        match renewal {
             Renewal::Unchanged => None,
             Renewal::Unknown => Some(Step::Idle),
-            Renewal::Replanned(followed) => {
+            Renewal::Replanned(followed) | Renewal::Swapped(followed) => {
                 (self.followed, self.prepared) = (followed, None);
                 self.position = held.map_or(self.position, Position::Stranded);
                 Some(Step::Again)
@@ -467,7 +482,7 @@ impl Subscription {
             }
             Position::Resumed(epoch) | Position::Holding(epoch) => self.advance(epoch, shown.epoch).await,
             Position::Empty => Box::pin(self.snapshot(Epoch(1), shown)).await,
-            Position::Stranded(least) => Box::pin(self.snapshot(least, shown)).await,
+            Position::Stranded(least) => Box::pin(self.hand_over_or_snapshot(least, shown)).await,
             Position::Resuming(epoch) if epoch > shown.epoch => Step::Idle,
             Position::Resuming(epoch) => {
                 // A view's first rows come in no delta, so it can't be followed from before it was built.
@@ -616,6 +631,19 @@ impl Subscription {
             return Step::Say(upto, Body::Progress);
         }
         Step::Say(upto, Body::Delta { after: self.public(after), deltas, deferred, errors })
+    }
+
+    async fn hand_over_or_snapshot(&mut self, held: Epoch, shown: Sealed) -> Step {
+        let after_swap = self.exists_at(&shown).then(|| shown.clone());
+        let step = match &mut self.handover {
+            Some(handover) => Box::pin(handover.step(held, after_swap)).await,
+            None => None,
+        };
+        self.handover.take_if(|_| matches!(step, None | Some(Step::Say(..))));
+        match step {
+            Some(step) => step,
+            None => self.snapshot(held, shown).await,
+        }
     }
 
     /// A snapshot of the newest epoch shown, or else of an older one that is later than `least`.
@@ -828,6 +856,6 @@ fn ending(failure: Failure, held: Epoch) -> Step {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        self.shared.subscribers.fetch_sub(1, Relaxed);
+        self.shared.subscribers.fetch_sub(self.origin.is_some().into(), Relaxed);
     }
 }

@@ -134,16 +134,18 @@ impl Gateway {
     ) -> (Gateway, impl Future<Output = ()> + Send + use<>) {
         let name = options.name.clone();
         let (uplink, linking) = freshet_uplink::connect(name.clone(), store, network, options.clock);
+        let memory = limits::Memory::divide(options.memory_bytes);
+        uplink.limit_buffers(memory.ingest_buffer_bytes);
+        let (delivery, delivering) =
+            freshet_delivery::start(uplink.clone(), options.message_rate, memory.delivery.clone());
+        let for_rights = delivery.clone();
         let access = access::Access::new(
             options.token.as_deref(),
             options.jwt.clone(),
             options.memory_bytes,
             uplink.clock().clone(),
+            Arc::new(move || for_rights.catalogs().held()),
         );
-        let memory = limits::Memory::divide(options.memory_bytes);
-        uplink.limit_buffers(memory.ingest_buffer_bytes);
-        let (delivery, delivering) =
-            freshet_delivery::start(uplink.clone(), options.message_rate, memory.delivery.clone());
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let parts = Parts {
             name,

@@ -8,7 +8,7 @@ use freshet_delivery::{
 };
 use freshet_limits::{Budget, Exhausted};
 use freshet_live::Query;
-use freshet_plan::{Catalog, Op, Plan, Relation, ZoneName};
+use freshet_plan::{Catalog, Op, Plan, Relation, SearchPath, ZoneName};
 use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, ViewId};
 use freshet_sql::{LiveSelect, Parameter, Statement};
@@ -31,6 +31,7 @@ pub struct LiveSql {
     pub sql: String,
     pub parameters: Vec<Parameter>,
     pub time_zone: ZoneName,
+    pub search_path: SearchPath,
 }
 
 struct Subscriber {
@@ -53,7 +54,11 @@ impl Gateway {
         mut interest: Interest,
         queries: Vec<LiveSql>,
     ) -> Result<Subscription> {
-        interest.views.iter().try_for_each(|view| grant.may_read(view))?;
+        if interest.views.iter().any(|view| grant.may_read(view).is_err()) {
+            // The right may just have been granted, through another gateway.
+            self.delivery.catalogs().confirmed().await?;
+            interest.views.iter().try_for_each(|view| grant.may_read(view))?;
+        }
         check_queries(&queries, &interest.views)?;
         let subscriber = Subscriber { gateway: self.clone(), grant: grant.clone(), queries: queries.into() };
         interest.planner = Some(Arc::new(subscriber));
@@ -115,6 +120,7 @@ impl Planner for Subscriber {
         resumes: bool,
     ) -> BoxFuture<'_, Result<Vec<Result<LivePlan, UnfitQuery>>, Refusal>> {
         let plan = async move {
+            views.iter().try_for_each(|(name, _)| self.grant.may_read(name))?;
             for (_, id) in views.iter().filter(|(name, id)| version.catalog.views[id].name != *name) {
                 self.grant.may_resume(&version.catalog, *id)?;
             }
@@ -141,8 +147,9 @@ impl Planner for Subscriber {
                             .map(Ok),
                     );
                 }
-                for LiveSql { name, sql, parameters, time_zone } in queries.iter() {
-                    let statement = only_statement(sql)?.in_time_zone(time_zone.clone());
+                for LiveSql { name, sql, parameters, time_zone, search_path } in queries.iter() {
+                    let statement =
+                        only_statement(sql)?.in_time_zone(time_zone.clone()).with_search_path(search_path.clone());
                     let reader = grant.reader().unwrap_or_default();
                     let select = match freshet_sql::bind_live(catalog, &statement, parameters, reader, resumes) {
                         Ok(select) => select,

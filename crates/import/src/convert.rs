@@ -74,6 +74,12 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     }
     tree.edit("PendingSwap", |it| it.add("time_zones", EMPTY))?;
 
+    // Every relation was in `public`, even if its name has a dot.
+    tree.edit("Catalog", |catalog| {
+        catalog.add("schemas", EMPTY_MAP).and_then(|()| catalog.add("comments", EMPTY_MAP))
+    })?;
+    tree.edit("PendingSwap", |it| it.add("search_paths", EMPTY))?;
+
     tree.edit("Catalog", |catalog| catalog.take("script").map(drop))?;
     tree.edit("PendingSwap", |pending| pending.add("runner", NONE))?;
 

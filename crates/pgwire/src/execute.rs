@@ -186,11 +186,10 @@ impl Connection {
             sql: query.sql().into(),
             parameters: parameters.to_vec(),
             time_zone: self.session.settings.zone_name(),
+            search_path: self.session.settings.search_path(),
         };
         let queries = Vec::from_iter(subscribe.query.as_ref().map(live));
-        // A cut name may have meant another view in an earlier epoch, so only the whole one can be resumed.
-        let view =
-            if subscribe.after.is_some() { subscribe.view.clone() } else { self.whole_name(&subscribe.view).await? };
+        let view = self.subscribed_name(subscribe).await?;
         let interest = Interest {
             planner: None,
             views: if queries.is_empty() { vec![view] } else { Vec::new() },

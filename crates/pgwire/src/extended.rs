@@ -122,7 +122,7 @@ impl Connection {
                 Description { parameters, columns: feed_columns(&columns) }
             }
             Some(Directive::Subscribe(subscribe)) => {
-                let all = format!("TABLE \"{}\"", subscribe.view.replace('"', "\"\""));
+                let all = format!("TABLE {}", freshet_sql::written_name_as_sql(&subscribe.view));
                 let all = self.session.parse(all).await?.remove(0);
                 of_columns(feed_columns(&self.session.describe(all, Vec::new()).await?.columns))
             }

@@ -129,13 +129,13 @@ impl Connection {
         self.wire.send(CopyDone::new()).await.map(|()| sent)
     }
 
-    /// As [`freshet_plan::Catalog::whole_name`], in the newest catalog.
-    pub(super) async fn whole_name(&mut self, name: &str) -> Result<String> {
-        if !freshet_plan::may_be_cut(name) {
-            return Ok(name.to_owned());
-        }
-        let version = self.front.gateway.delivery.catalogs().confirmed().await.map_err(Error::from)?;
-        Ok(version.catalog.whole_name(name).to_owned())
+    /// The name in the newest catalog of the view that a `SUBSCRIBE` names.
+    pub(super) async fn subscribed_name(&mut self, subscribe: &freshet_sql::Subscribe) -> Result<String> {
+        let catalog = &self.front.gateway.delivery.catalogs().confirmed().await.map_err(Error::from)?.catalog;
+        let path = self.session.settings.search_path();
+        let name = freshet_sql::resolve_name(catalog, &path, &subscribe.view).map_err(Error::from)?;
+        // A cut name may have meant another view in an earlier epoch, so only the whole one can be resumed.
+        Ok(if subscribe.after.is_some() { name } else { catalog.whole_name(&name).to_owned() })
     }
 
     pub async fn copy_in(&mut self, table: &str, columns: &[String], format: &CopyFormat) -> Result<u64> {

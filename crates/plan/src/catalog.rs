@@ -21,6 +21,9 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: CatalogVersion,
+    /// The schemas other than `public`, each with the number that it took from [`Catalog::next_id`].
+    pub schemas: BTreeMap<String, u32>,
+    pub comments: BTreeMap<crate::Commented, String>,
     pub tables: BTreeMap<TableId, Table>,
     /// The external source of each table that gateways feed from Kafka or PostgreSQL.
     pub sources: BTreeMap<TableId, TableSource>,
@@ -361,13 +364,14 @@ impl Catalog {
     /// unless the cut one is the whole name of something else.
     pub fn whole_name<'a>(&'a self, name: &'a str) -> &'a str {
         let find = |name: &str| self.find(name);
-        if !may_be_cut(name) || find(name).is_some() || self.find_late_rows(find, name).is_some() {
+        if !may_be_cut(self.split_name(name).1) || find(name).is_some() || self.find_late_rows(find, name).is_some() {
             return name;
         }
         let relations = self.tables.keys().map(|id| Relation::Table(*id));
         let relations = relations.chain(self.views.keys().map(|id| Relation::View(*id)));
-        let mut alike: Vec<_> =
-            relations.filter(|it| !self.is_staged(*it) && cut_name(self.describe(*it).0) == name).collect();
+        let mut alike: Vec<_> = relations
+            .filter(|it| !self.is_staged(*it) && self.cut_qualified_name(self.describe(*it).0) == name)
+            .collect();
         let errors_tables: Vec<_> = alike.iter().filter_map(|it| self.errors_table(*it)).collect();
         alike.retain(|it| !errors_tables.contains(it));
         if let [only] = alike[..] { self.describe(only).0 } else { name }

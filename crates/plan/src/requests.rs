@@ -29,6 +29,8 @@ pub struct PendingSwap {
     pub statements: Vec<String>,
     /// The time zone of each statement. Those beyond its end are in UTC.
     pub time_zones: Vec<ZoneName>,
+    /// The search path of each statement. Those beyond its end have the default.
+    pub search_paths: Vec<crate::SearchPath>,
     /// Present if the request is a transaction whose writes must be applied with the swap. Only its own gateway has them,
     /// so any other can only give it up.
     pub runner: Option<RunnerId>,

@@ -68,6 +68,8 @@ pub struct Sink {
 pub struct SinkView {
     /// The sink follows this name, as a subscriber does.
     pub name: String,
+    /// That name without its schema.
+    pub own_name: String,
     /// The view that the name means now. All that it ever means have the same columns and key.
     pub view: ViewId,
     pub columns: Vec<Column>,
@@ -79,7 +81,7 @@ pub struct SinkView {
 impl SinkView {
     /// The name as PostgreSQL keeps it, which is at most 63 bytes of it.
     pub fn table_name(&self) -> &str {
-        &self.name[..self.name.floor_char_boundary(63)]
+        crate::cut_name(&self.own_name)
     }
 }
 

@@ -3,6 +3,8 @@
 use freshet_protocol::{CatalogVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::{Catalog, PUBLIC};
+
 /// An access token, with the rights of whoever presents its secret.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Token {
@@ -16,7 +18,7 @@ pub struct Token {
 }
 
 /// What a token allows. Tables and views are listed by name, so a right survives when one is dropped and created again.
-/// A name that ends in `*` is a prefix.
+/// A name that ends in `*` is a prefix; see [`Catalog::covers`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Rights {
@@ -33,7 +35,22 @@ pub struct Rights {
     pub max_queries: Option<u32>,
 }
 
-/// Whether one of these rights is for that name.
-pub fn covers(rights: &[String], name: &str) -> bool {
-    rights.iter().any(|right| right.strip_suffix('*').map_or(right == name, |prefix| name.starts_with(prefix)))
+/// The right that covers every relation of every schema.
+pub const ALL_SCHEMAS: &str = "*.*";
+
+impl Catalog {
+    /// Whether one of these rights is for that name. A prefix stays within its schema, so `*` is all of `public`.
+    ///
+    /// A name with a dot counts as one of `public` only while that schema has it. So a catalog that is newer than the name,
+    /// and has lost its schema, does not cover it either.
+    pub fn covers(&self, rights: &[String], name: &str) -> bool {
+        let is_in_use = || {
+            self.find(name).is_some() || self.former_names.contains_key(name) || self.vacated_names.contains_key(name)
+        };
+        let is_public = || !name.contains('.') || self.split_name(name).0 == PUBLIC && is_in_use();
+        rights.iter().any(|right| match right.strip_suffix('*') {
+            Some(prefix) => name.starts_with(prefix) && (prefix.contains('.') || is_public()) || right == ALL_SCHEMAS,
+            None => right == name,
+        })
+    }
 }

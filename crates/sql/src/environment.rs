@@ -67,6 +67,7 @@ impl Environment<'_> {
                 context.environment = Some(self);
                 context.reader = Some(self.reader);
                 let mut binder = Binder::new(context, &find, parameters.clone());
+                binder.search_path = self.settings.borrow().search_path();
                 binder.quotes_parameters = quotes_parameters;
                 let syntax = syntax::parse_statement(statement.sql())?;
                 let plan = |binder: &mut Binder| statement::plan(context, binder, &syntax);

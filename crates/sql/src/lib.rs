@@ -19,7 +19,7 @@ mod statement;
 mod syntax;
 mod system;
 
-use freshet_plan::{Catalog, Expr, Reader, Relation, Type, ZoneName};
+use freshet_plan::{Catalog, Expr, PendingSwap, Reader, Relation, SearchPath, Type, ZoneName};
 
 pub use command::*;
 use define::Definer;
@@ -32,7 +32,7 @@ pub use limits::STACK_BYTES;
 use limits::on_large_stack;
 pub use live::{LiveSelect, bind_live, named_relation};
 pub use settings::{Assignment, Control, Settings, zone_name};
-pub use syntax::{CopyFormat, Directive, Subscribe};
+pub use syntax::{CopyFormat, Directive, Subscribe, written_name_as_sql};
 
 /// One statement, known to parse.
 #[derive(Clone, Debug, PartialEq)]
@@ -44,6 +44,7 @@ pub struct Statement {
     /// Whether the statement says `OR REPLACE`.
     replaces: bool,
     time_zone: ZoneName,
+    search_path: SearchPath,
 }
 
 impl Statement {
@@ -57,6 +58,12 @@ impl Statement {
     #[must_use]
     pub fn in_time_zone(self, time_zone: ZoneName) -> Self {
         Self { time_zone, ..self }
+    }
+
+    /// The statement as sent by a session with this `search_path`. Like the time zone, it is for DDL and live queries.
+    #[must_use]
+    pub fn with_search_path(self, search_path: SearchPath) -> Self {
+        Self { search_path, ..self }
     }
 
     /// See [`Statement::in_time_zone`].
@@ -87,7 +94,9 @@ impl Statement {
 
     /// Whether the statement changes the catalog.
     pub fn is_ddl(&self) -> bool {
-        ["CREATE", "ALTER", "DROP", "TRUNCATE"].iter().any(|verb| self.tag.starts_with(verb))
+        ["CREATE", "ALTER", "DROP", "TRUNCATE", "COMMENT", "GRANT", "REVOKE"]
+            .iter()
+            .any(|verb| self.tag.starts_with(verb))
     }
 
     /// Whether the statement is a `RESUME`, whose effect [`define`] does not show.
@@ -112,14 +121,22 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
     on_large_stack(|| syntax::split(sql))
 }
 
-/// Parses the statements that the catalog has stored for a request, and gives each its time zone back.
-pub fn parse_stored(statements: &[String], time_zones: &[ZoneName]) -> Result<Vec<Statement>> {
+/// Parses the statements that the catalog has stored for a request, and gives each its session's settings back.
+fn parse_stored(pending: &PendingSwap) -> Result<Vec<Statement>> {
     let mut parsed = Vec::new();
-    for (position, sql) in statements.iter().enumerate() {
-        let time_zone = time_zones.get(position).cloned().unwrap_or_default();
-        parsed.extend(parse(sql)?.into_iter().map(|statement| statement.in_time_zone(time_zone.clone())));
+    for (position, sql) in pending.statements.iter().enumerate() {
+        parsed.extend(parse(sql)?.into_iter().map(|statement| Statement {
+            time_zone: pending.time_zones.get(position).cloned().unwrap_or_default(),
+            search_path: pending.search_paths.get(position).cloned().unwrap_or_default(),
+            ..statement
+        }));
     }
     Ok(parsed)
+}
+
+/// The name in the catalog of the relation that a [`Directive`] names. It may be [cut](Catalog::whole_name).
+pub fn resolve_name(catalog: &Catalog, path: &SearchPath, written: &str) -> Result<String> {
+    syntax::Names { catalog, path, find: &|name| catalog.find(name) }.existing(written)
 }
 
 /// Applies DDL statements in order, and returns whether anything changed. It leaves the catalog's `graph`, `build` and

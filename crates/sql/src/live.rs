@@ -56,6 +56,7 @@ pub fn bind_live(
         let find = |name: &str| catalog.find(name).or_else(|| find_vacated(name));
         context.reader = Some(reader);
         let mut binder = Binder::new(&context, &find, Parameters::Given(parameters));
+        binder.search_path = statement.search_path.clone();
         binder.quotes_parameters = quotes_parameters;
         let bound = binder.with_settled_parameters(statement.sql(), &syntax, |binder| binder.query(query))?;
         check_one_select(statement.sql())?;
@@ -90,10 +91,13 @@ pub fn named_relation(catalog: &Catalog, statement: &Statement) -> Option<String
         let (context, named) = (Context::new(catalog), Cell::new(None));
         // FROM is bound first, and binding ends at the first name, since none is found.
         let find = |name: &str| {
-            named.set(named.take().or_else(|| Some(name.to_owned())));
+            let is_better = |earlier: &String| catalog.find(earlier).is_some() || catalog.find(name).is_none();
+            named.set(named.take().filter(is_better).or_else(|| Some(name.to_owned())));
             None
         };
-        Binder::new(&context, &find, Parameters::Given(&[])).query(&query).err()?;
+        let mut binder = Binder::new(&context, &find, Parameters::Given(&[]));
+        binder.search_path = statement.search_path.clone();
+        binder.query(&query).err()?;
         named.take()
     })
 }

@@ -344,9 +344,13 @@ impl Settings {
         Condition::READ_ONLY.unless(is_writable, format_args!("cannot execute {tag} in a read-only transaction"))
     }
 
-    /// Whether the names of tables and views are printed without their schema.
-    pub(crate) fn searches_public(&self) -> bool {
-        self.value("search_path").split(',').any(|schema| schema.trim().trim_matches('"') == "public")
+    /// The schemas that `search_path` names. No schema's name has a comma.
+    pub fn search_path(&self) -> freshet_plan::SearchPath {
+        let name = |written: &str| match written.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+            Some(quoted) => quoted.replace("\"\"", "\""),
+            None => written.to_ascii_lowercase(),
+        };
+        freshet_plan::SearchPath(self.value("search_path").split(',').map(str::trim).map(name).collect())
     }
 
     /// Whether the transaction's isolation level is `REPEATABLE READ`.

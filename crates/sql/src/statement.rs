@@ -67,7 +67,9 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         }
         Syntax::SetViewOptions(_) | Syntax::AlterPool(_) | Syntax::Resume(..) => Ok(Command::Define),
         Syntax::Alter(_) | Syntax::Truncate(_) => Ok(Command::Define),
-        Syntax::Policy(_) | Syntax::Sink(_) => Ok(Command::Define),
+        Syntax::Policy(_) | Syntax::Sink(_) | Syntax::Schema(_) | Syntax::Comment(..) | Syntax::Grant(_) => {
+            Ok(Command::Define)
+        }
         Syntax::Query(query) => {
             let query = binder.query(query)?;
             select(context, binder.in_listed_order(query)).map(Command::Select)
@@ -76,7 +78,7 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         Syntax::Update(update) => write((binder.update(update)?, Replacement::default()), Operation::Insert),
         Syntax::Delete(delete) => write((binder.delete(delete)?, Replacement::default()), Operation::Delete),
         Syntax::ExplainQuery(query) => explained(binder.query(query)?),
-        Syntax::ExplainView { name, analyze } => match catalog.find(catalog.whole_name(name)) {
+        Syntax::ExplainView { name, analyze } => match catalog.find(catalog.whole_name(&binder.resolve_name(name)?)) {
             Some(Relation::View(id)) if catalog.views[&id].materialized.is_some() => {
                 Ok(Command::Explain(if *analyze { Explain::Analysis(id) } else { Explain::View(id) }))
             }
@@ -84,7 +86,9 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
                 Err(Error::unsupported("EXPLAIN ANALYZE of anything but a materialized view"))
             }
             Some(Relation::View(id)) => explained(binder.view_query(&catalog.views[&id])?),
-            _ => Err(Condition::UNDEFINED_TABLE.error(format!("view \"{name}\" does not exist"))),
+            _ => {
+                Err(Condition::UNDEFINED_TABLE.error(format!("view \"{}\" does not exist", binder.resolve_name(name)?)))
+            }
         },
         Syntax::Show(name) if name == "sinks" => Ok(Command::ShowSinks),
         Syntax::Show(name) => {
@@ -98,7 +102,8 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
 fn show(context: &Context, name: &str) -> Result<String> {
     let relations = |kinds: &str| {
         format!(
-            "SELECT relname AS name, CASE relkind WHEN 'r' THEN 'table' WHEN 'v' THEN 'view' ELSE 'materialized view' END AS kind
+            "SELECT concat(nullif(relnamespace::regnamespace::text, 'public') || '.', relname) AS name,
+                 CASE relkind WHEN 'r' THEN 'table' WHEN 'v' THEN 'view' ELSE 'materialized view' END AS kind
              FROM pg_catalog.pg_class WHERE relkind IN ({kinds}) ORDER BY name"
         )
     };

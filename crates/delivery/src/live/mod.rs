@@ -236,6 +236,12 @@ impl Following {
     }
 }
 
+impl Clone for Following {
+    fn clone(&self) -> Following {
+        Following::new(self.0.clone())
+    }
+}
+
 impl std::ops::Deref for Following {
     type Target = Arc<LiveQuery>;
 

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use freshet_delivery::Version;
-use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token, covers, cut_name};
+use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token, cut_name};
 use freshet_protocol::gateway::TOKEN_PREFIX;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Epoch, Timestamp, ViewId};
@@ -49,9 +49,12 @@ const FIRST_SEATS: usize = 4;
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 type Digest = [u8; 32];
+/// Gives the newest catalog that this gateway has read, which is never older than one that a request is using.
+type HeldCatalog = Arc<dyn Fn() -> Arc<Version> + Send + Sync>;
 
 pub(crate) struct Access {
     root: Option<Digest>,
+    catalog: HeldCatalog,
     clock: ClusterClock,
     jwt: Option<Verifier>,
     /// The most HTTP requests of one subject that may wait for their replies.
@@ -62,7 +65,9 @@ pub(crate) struct Access {
 
 struct Bearer {
     name: String,
+    /// As the token was first seen. `GRANT` and `REVOKE` change its names, so those are looked up in the `catalog`.
     rights: Rights,
+    catalog: HeldCatalog,
     expires: Option<Timestamp>,
     clock: ClusterClock,
     created: CatalogVersion,
@@ -143,6 +148,12 @@ impl Bearer {
         Ok(Grant { seat: Some(Seat { quota, _connection }.into()), ..grant })
     }
 
+    fn has_right(&self, kind: fn(&Rights) -> &[String], name: &str) -> bool {
+        let catalog = &(self.catalog)().catalog;
+        let token = catalog.tokens.get(&self.name).filter(|token| token.created == self.created);
+        token.is_some_and(|token| catalog.covers(kind(&token.rights), name))
+    }
+
     fn quota(&self, subject: &str) -> Arc<Quota> {
         let mut quotas = self.quotas.lock().expect("its holders do not panic");
         if let Some(quota) = quotas.get(subject).and_then(Weak::upgrade) {
@@ -175,9 +186,22 @@ impl Bearer {
 }
 
 impl Access {
-    pub fn new(root: Option<&str>, jwt: Option<JwtOptions>, memory_bytes: usize, clock: ClusterClock) -> Access {
+    pub fn new(
+        root: Option<&str>,
+        jwt: Option<JwtOptions>,
+        memory_bytes: usize,
+        clock: ClusterClock,
+        catalog: HeldCatalog,
+    ) -> Access {
         let requests_max = memory_bytes / MEMORY_PER_REQUEST;
-        Access { root: root.map(digest), clock, jwt: jwt.map(Verifier::new), requests_max, tokens: Mutex::default() }
+        Access {
+            root: root.map(digest),
+            catalog,
+            clock,
+            jwt: jwt.map(Verifier::new),
+            requests_max,
+            tokens: Mutex::default(),
+        }
     }
 
     /// Why the keys for JWTs can't be read.
@@ -195,6 +219,7 @@ impl Access {
                     Bearer {
                         name: name.clone(),
                         rights: rights.clone(),
+                        catalog: self.catalog.clone(),
                         expires: *expires,
                         clock: self.clock.clone(),
                         created: *created,
@@ -339,11 +364,11 @@ impl Grant {
     }
 
     pub fn may_ingest(&self, table: &str) -> Result<()> {
-        self.check(|rights| covers(&rights.ingest, table), format_args!("write to \"{table}\""))
+        self.check(|bearer| bearer.has_right(|rights| &rights.ingest, table), format_args!("write to \"{table}\""))
     }
 
     pub fn may_read(&self, name: &str) -> Result<()> {
-        self.check(|rights| covers(&rights.subscribe, name), format_args!("read \"{name}\""))
+        self.check(|bearer| bearer.has_right(|rights| &rights.subscribe, name), format_args!("read \"{name}\""))
     }
 
     /// Whether she may go on with a materialized view under a former name. She needs a right to its present name, or to one
@@ -456,14 +481,14 @@ impl Grant {
         self.bearer.as_deref().filter(|bearer| !bearer.rights.admin)
     }
 
-    fn check(&self, allows: impl FnOnce(&Rights) -> bool, what: std::fmt::Arguments) -> Result<()> {
+    fn check(&self, allows: impl FnOnce(&Bearer) -> bool, what: std::fmt::Arguments) -> Result<()> {
         if self.bearer.as_ref().is_some_and(|bearer| bearer.revoked.is_cancelled()) {
             return Err(Error::new(Kind::Unauthorized, "unauthorized", "the token has been revoked"));
         }
         if self.time_left() == Some(Duration::ZERO) {
             return Err(Error::new(Kind::Unauthorized, "unauthorized", "the token has expired").hint("Get a new one."));
         }
-        let Some(bearer) = self.limited().filter(|bearer| !allows(&bearer.rights)) else { return Ok(()) };
+        let Some(bearer) = self.limited().filter(|bearer| !allows(bearer)) else { return Ok(()) };
         Err(Error::new(Kind::Forbidden, "forbidden", format!("the token \"{}\" may not {what}", bearer.name)))
     }
 }
@@ -484,7 +509,8 @@ mod tests {
             Token { digest: digest("role"), rights: Rights::default(), expires: None, created: CatalogVersion(1) };
         let catalog =
             Catalog { version: CatalogVersion(1), tokens: [("role".into(), token)].into(), ..Catalog::default() };
-        let access = Access::new(None, None, 4 * MEMORY_PER_REQUEST, ClusterClock::new(Clock::System));
+        let access =
+            Access::new(None, None, 4 * MEMORY_PER_REQUEST, ClusterClock::new(Clock::System), Arc::new(Arc::default));
         let mut version = Version::default();
         version.catalog = catalog;
         let bearer = access.find(&version, Some(&digest("role"))).unwrap();
@@ -506,7 +532,7 @@ mod tests {
         let mut version = Version::default();
         version.catalog =
             Catalog { version: CatalogVersion(1), tokens: [("role".into(), token)].into(), ..Catalog::default() };
-        let bearer = Access::new(None, None, 1 << 30, ClusterClock::new(Clock::System))
+        let bearer = Access::new(None, None, 1 << 30, ClusterClock::new(Clock::System), Arc::new(Arc::default))
             .find(&version, Some(&digest("role")))
             .unwrap();
         let quota = bearer.quota("a");

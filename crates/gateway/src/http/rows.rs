@@ -31,6 +31,10 @@ pub(super) async fn ingest(
     body: Body,
 ) -> Result<Json<Receipt>> {
     let upload = Upload::new(&headers, body, BATCH_BYTES_MAX);
+    if table.as_ref().is_ok_and(|table| grant.may_ingest(&table.0).is_err()) {
+        // The right may just have been granted, through another gateway.
+        gateway.delivery.catalogs().confirmed().await.ok();
+    }
     let destination = table.map_err(Error::from).and_then(|table| {
         let mut destination = destination(table.0, &parameters)?;
         grant.scope(&mut destination).map(|()| destination)

@@ -115,7 +115,13 @@ fn queries(parameters: &Parameters) -> Result<Vec<LiveSql>> {
     }
     let query = |(name, sql)| {
         let time_zone = time_zone(parameters)?;
-        Ok(LiveSql { parameters: parameters.values(&format!("params.{name}"))?, name, sql, time_zone })
+        Ok(LiveSql {
+            parameters: parameters.values(&format!("params.{name}"))?,
+            name,
+            sql,
+            time_zone,
+            search_path: Default::default(),
+        })
     };
     parameters.with_prefix("query.").into_iter().map(query).collect()
 }

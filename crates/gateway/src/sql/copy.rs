@@ -46,7 +46,8 @@ impl Session {
     pub async fn begin_copy(&mut self, name: &str, columns: &[String]) -> Result<CopyIn> {
         let schema = self.schema(&self.start()?, true).await?;
         let (catalog, operation) = (schema.catalog(), Operation::Insert);
-        let name = catalog.whole_name(name);
+        let name = freshet_sql::resolve_name(catalog, &self.settings.search_path(), name)?;
+        let name = catalog.whole_name(&name);
         self.grant.may_ingest(name)?;
         self.settings.check_writable("COPY FROM")?;
         self.transaction.check_unaltered(&schema.stored.catalog)?;

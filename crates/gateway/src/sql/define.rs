@@ -123,8 +123,12 @@ impl Gateway {
             if builds && !defined.has_changed {
                 // `IF NOT EXISTS` found its view, which may be one that is still being built.
                 let names: BTreeSet<_> = statements.iter().flat_map(Statement::words).collect();
-                found =
-                    catalog.views.iter().filter(|(_, view)| names.contains(&view.name)).map(|(id, _)| *id).collect();
+                found = catalog
+                    .views
+                    .iter()
+                    .filter(|(_, view)| names.contains(catalog.split_name(&view.name).1))
+                    .map(|(id, _)| *id)
+                    .collect();
             }
             if let Some(pending) = catalog.pending.as_mut().filter(|pending| pending.version == catalog.version) {
                 pending.runner = runner;
@@ -360,6 +364,7 @@ fn draft(
             needs_idle.extend(sealed.building.keys().filter(reads).cloned());
         }
     }
+    needs_idle.extend(backfills_of_swapped_views(old, &new, sealed));
     let rules = new.tables.iter().map(|(id, table)| TableRules {
         id: *id,
         retention: if table.key.is_some() { Some(Duration::ZERO) } else { table.retention },
@@ -377,6 +382,17 @@ fn draft(
         building,
         new,
     }))
+}
+
+/// The teams that are still backfilling a view which is to take another's name by a change of its schema.
+fn backfills_of_swapped_views(old: &Version, new: &Catalog, sealed: &Sealed) -> Vec<TeamId> {
+    let is_swapped = |id: &&ViewId| {
+        let (before, name) = (old.catalog.views.get(id), &new.views[id].name);
+        before.is_some_and(|it| old.catalog.split_name(&it.name).0 != new.split_name(name).0)
+            && old.find(name).is_some()
+    };
+    let replicas = new.views.keys().filter(is_swapped).flat_map(|id| old.catalog.replicas(*id).to_vec());
+    replicas.filter(|it| sealed.building.get(&it.team) == Some(&it.since)).map(|it| it.team).collect()
 }
 
 fn forget_unmentioned_epochs(catalog: &mut Catalog) {

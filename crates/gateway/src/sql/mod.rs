@@ -183,8 +183,11 @@ impl Session {
         self.check_not_failed(None)?;
         self.settings.check_writable(statements[0].tag())?;
         self.grant.may_administer()?;
-        let (running, zone) = (self.start()?, self.settings.zone_name());
-        let statements = statements.iter().map(|statement| statement.clone().in_time_zone(zone.clone())).collect();
+        let (running, zone, path) = (self.start()?, self.settings.zone_name(), self.settings.search_path());
+        let statements = statements
+            .iter()
+            .map(|statement| statement.clone().in_time_zone(zone.clone()).with_search_path(path.clone()))
+            .collect();
         let define = async |session: &mut Session| match session.is_alone() {
             true => session.define_now(&running, statements, None, None).await,
             false => session.define_later(&running, statements).await,

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use freshet_delivery::{Route, Version};
 use freshet_live::{Evaluator, Query, common_lookup};
-use freshet_plan::{Op, Plan, Type, Value};
+use freshet_plan::{Op, Plan, Type, Value, qualified_name};
 use freshet_protocol::CatalogVersion;
 use freshet_protocol::results::Source;
 use freshet_rows::Codec;
 use freshet_rows::lookup::{Condition, Test, Visible};
-use freshet_sql::{Command, Parameter, Select};
+use freshet_sql::{Command, Environment, Parameter, Select, Settings};
 use tokio::time::timeout;
 
 use super::select::{INLINE_BYTES_MAX, sorted_rows, sources};
@@ -51,6 +51,7 @@ struct Parts<'a> {
     /// All before `WHERE`, and all after the conditions.
     head: &'a str,
     tail: &'a str,
+    schema: Option<&'a str>,
     relation: &'a str,
     conditions: Vec<(&'a str, Written<'a>)>,
 }
@@ -101,7 +102,8 @@ impl<'a> Parts<'a> {
                 return None;
             }
         }
-        let (relation, mut conditions) = (word(rest), Vec::new());
+        let (first, mut conditions) = (word(rest), Vec::new());
+        let (schema, relation) = if symbol(rest, '.') { (Some(first), word(rest)) } else { (None, first) };
         let head = &sql[..sql.len() - rest.len()];
         while keyword(rest, if conditions.is_empty() { "where" } else { "and" }) {
             let column = word(rest);
@@ -125,7 +127,7 @@ impl<'a> Parts<'a> {
         let is_plain = tail
             .bytes()
             .all(|byte| byte.is_ascii_alphanumeric() || byte.is_ascii_whitespace() || b"_,".contains(&byte));
-        (is_tail && is_plain && !conditions.is_empty()).then_some(Parts { head, tail, relation, conditions })
+        (is_tail && is_plain && !conditions.is_empty()).then_some(Parts { head, tail, schema, relation, conditions })
     }
 
     /// What all statements of one template have in common.
@@ -184,10 +186,16 @@ fn only_picks(plan: &Plan) -> bool {
 
 impl Template {
     /// An error if the statement's own values are in the way, so that nothing is to be remembered of its shape.
-    fn plan(version: &Version, sql: &str, parameters: &[Parameter]) -> Result<Option<Template>> {
+    fn plan(version: &Version, settings: Settings, sql: &str, parameters: &[Parameter]) -> Result<Option<Template>> {
         let (catalog, parts) = (&version.catalog, Parts::read(sql).expect("it was read before"));
+        let own = parts.relation.to_ascii_lowercase();
+        let named = match parts.schema {
+            Some(schema) => qualified_name(&schema.to_ascii_lowercase(), &own),
+            None => catalog.search(&settings.search_path(), &own, |name| version.find(name).is_some()),
+        };
+        let environment = Environment { settings: settings.into(), ..Environment::default() };
         let bind = |sql: &str, parameters| -> Result<_> {
-            let command = freshet_sql::bind(catalog, &freshet_sql::parse(sql)?[0], parameters)?;
+            let command = environment.bind(catalog, &freshet_sql::parse(sql)?[0], parameters)?;
             Ok(if let Command::Select(select) = command { Some(select) } else { None })
         };
         let (Some(full), Some(select)) =
@@ -214,7 +222,7 @@ impl Template {
         let all_rows = Visible::default();
         let (planned, query) =
             (common_lookup(&full.plan, source, &all_rows), Query::new(&select.plan, source, all, None));
-        let agrees = name == parts.relation.to_ascii_lowercase()
+        let agrees = name == named
             && planned.conditions.len() == conditions.len()
             && conditions.iter().all(|condition| planned.conditions.contains(condition));
         // Under a policy, an index may begin with columns that only the policy gives.
@@ -274,13 +282,18 @@ impl Session {
         parts: &Parts<'_>,
         parameters: &[Parameter],
     ) -> Option<Rows> {
-        let (gateway, catalog, shape) = (&self.gateway, &version.catalog, parts.shape());
+        let (gateway, catalog, mut shape) = (&self.gateway, &version.catalog, parts.shape());
+        shape.extend(catalog.searched(&self.settings.search_path()).into_iter().flat_map(|schema| [",", schema]));
         let template = match gateway.sql.templates.of(catalog.version, |templates| templates.get(&shape).cloned())? {
             Some(template) => template?,
             None => {
                 let (version, sql, parameters) = (version.clone(), sql.to_owned(), parameters.to_vec());
-                let template =
-                    running.compute(move || Template::plan(&version, &sql, &parameters)).await.ok()?.map(Arc::new);
+                let settings = self.settings.clone();
+                let template = running
+                    .compute(move || Template::plan(&version, settings, &sql, &parameters))
+                    .await
+                    .ok()?
+                    .map(Arc::new);
                 gateway.sql.templates.of(catalog.version, |templates| templates.insert(shape, template.clone()));
                 template?
             }

@@ -242,6 +242,7 @@ impl Binder<'_> {
         context.trial = Some(trial.clone());
         context.asks_for_types.set(true);
         let mut binder = Binder::new(&context, self.find, self.parameters.clone());
+        binder.search_path = self.search_path.clone();
         (binder.parameter_types, binder.later_uses) = (self.parameter_types.clone(), self.later_uses.clone());
 
         let (noted, has_values) = (trial.clone(), matches!(self.parameters, Parameters::Given(_)));

@@ -11,7 +11,7 @@ use super::scope::{Named, Scope};
 use super::{Binder, Mention, Parameters, Query};
 use crate::rel::exprs::{boolean, coalesce, reads_any};
 use crate::rel::{Rel, Var};
-use crate::syntax::{name_parts, parse_query, relation_name, whole_identifier};
+use crate::syntax::{name_parts, own_name, parse_query, relation_name, whole_identifier};
 use crate::{Condition, Error, Result};
 
 pub type Tables = (Rel, Scope);
@@ -53,7 +53,7 @@ impl Binder<'_> {
                 return Ok((rel, scope));
             }
             TableFactor::Table { name, alias, args: None, sample: None, version: None, .. } => {
-                (self.relation(name, alias.is_none())?, Some(relation_name(name)?), alias)
+                (self.relation(name, alias.is_none())?, Some(own_name(name)), alias)
             }
             TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
                 let query = self.query(subquery)?;
@@ -98,7 +98,7 @@ impl Binder<'_> {
 
     /// Binds the name of a CTE, a table or a view. A plain view is expanded. For `is_own_alias`, see [`Mention`].
     pub(super) fn relation(&mut self, written: &ast::ObjectName, is_own_alias: bool) -> Result<Query> {
-        let name = relation_name(written)?;
+        let name = own_name(written);
         let (catalog, cut) = (self.context.catalog, cut_name(&name));
         if let Some(query) = if written.0.len() == 1 { self.cte(cut)? } else { None } {
             let is_other = cut != name
@@ -111,6 +111,8 @@ impl Binder<'_> {
             }
             return Ok(query);
         }
+        let name = self.resolve_name(&relation_name(written)?)?;
+        let is_searched = written.0.len() == 1 && catalog.split_name(&name).0 != freshet_plan::PUBLIC;
         let is_cut = catalog.whole_name(&name) != name;
         let name = catalog.whole_name(&name).to_owned();
         let late = || catalog.find_late_rows(self.find, &name).map(|id| (Relation::Table(id), true));
@@ -118,7 +120,7 @@ impl Binder<'_> {
             return Err(Condition::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")));
         };
         self.reads.insert(relation);
-        self.mentions.push(Mention { relation, is_late, span: written.span(), is_own_alias, is_cut });
+        self.mentions.push(Mention { relation, is_late, span: written.span(), is_own_alias, is_cut, is_searched });
         match relation {
             Relation::Table(id) => {
                 let table = &catalog.tables[&id];
@@ -157,8 +159,9 @@ impl Binder<'_> {
         }
     }
 
-    /// Binds a view's SQL, in the view's own time zone.
+    /// Binds a view's SQL, in the view's own time zone and without the session's search path.
     pub fn view_query(&mut self, view: &freshet_plan::View) -> Result<Query> {
+        self.search_path = Default::default();
         let zone = freshet_scalar::Zone::stored(&view.definition.time_zone);
         freshet_scalar::in_time_zone(&zone, || self.query(&*parse_query(&view.sql)?))
     }

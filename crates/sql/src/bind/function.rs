@@ -17,7 +17,7 @@ use super::{Binder, Clause};
 use crate::error::refuse;
 use crate::rel::Var;
 use crate::rel::exprs::{and, boolean, compare, if_else, integer, is_not_null, null, or, text};
-use crate::syntax::{builtin_name, identifier, relation_name};
+use crate::syntax::{builtin_name, identifier, own_name};
 use crate::{Condition, Error, Result};
 
 /// The volatile functions, which are refused. Their results do not follow from the input, so neither two workers nor a
@@ -66,7 +66,7 @@ impl<'a> Call<'a> {
         let (args, table) = match (name.as_str(), &list.args[..]) {
             ("count", [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) => (Vec::new(), None),
             ("count", [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))]) => {
-                (Vec::new(), Some(relation_name(table)?))
+                (Vec::new(), Some(own_name(table)))
             }
             (_, [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) => {
                 let error = Condition::UNDEFINED_FUNCTION.error(format!("function {name}(*) does not exist"));

@@ -35,7 +35,7 @@ mod write;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{AggregateCall, Column, Expr, Op, Relation, SortKey, Type};
+use freshet_plan::{AggregateCall, Column, Expr, Op, Relation, SearchPath, SortKey, Type};
 use sqlparser::ast;
 use sqlparser::tokenizer::Span;
 
@@ -61,6 +61,7 @@ pub type Find<'a> = dyn Fn(&str) -> Option<Relation> + 'a;
 pub struct Binder<'a> {
     context: &'a Context<'a>,
     find: &'a Find<'a>,
+    pub search_path: SearchPath,
     pub parameters: Parameters<'a>,
     /// The types that the first uses of given parameters have settled on, by the parameters' positions. On trial, each
     /// use has a type of its own, and so its place is part of the key.
@@ -103,6 +104,15 @@ pub struct Mention {
     pub is_own_alias: bool,
     /// The name is written as the system catalog shows it, and is not all of the relation's long name.
     pub is_cut: bool,
+    /// The relation is outside `public`, and was found through the search path.
+    pub is_searched: bool,
+}
+
+impl Mention {
+    /// Whether the same words could come to mean another relation.
+    pub fn is_abridged(&self) -> bool {
+        self.is_cut || self.is_searched
+    }
 }
 
 /// The statement's `$n` parameters: either their values, or their types while it is only being described.
@@ -184,6 +194,7 @@ impl<'a> Binder<'a> {
         Self {
             context,
             find,
+            search_path: SearchPath::default(),
             parameters,
             parameter_types: BTreeMap::new(),
             later_uses: BTreeMap::new(),
@@ -201,6 +212,12 @@ impl<'a> Binder<'a> {
             is_policy: false,
             any_reader: None,
         }
+    }
+
+    /// The name in the catalog that a [written one](crate::syntax::relation_name) stands for. It may be cut.
+    pub fn resolve_name(&self, written: &str) -> Result<String> {
+        crate::syntax::Names { catalog: self.context.catalog, path: &self.search_path, find: self.find }
+            .existing(written)
     }
 
     /// The tables and views that the SQL named.

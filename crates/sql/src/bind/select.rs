@@ -15,7 +15,7 @@ use crate::error::refuse;
 use crate::limits::{COLUMNS_MAX, too_complex};
 use crate::rel::exprs::{ascending, reads_any, replace};
 use crate::rel::{Ids, Rel, op_exprs};
-use crate::syntax::{identifier, relation_name};
+use crate::syntax::{identifier, own_name};
 use crate::{Condition, Error, Result};
 
 impl Binder<'_> {
@@ -143,7 +143,7 @@ impl Binder<'_> {
                 SelectItem::ExprWithAlias { expr, alias } => columns.push((identifier(alias), self.expr(expr)?)),
                 SelectItem::Wildcard(_) => columns.extend(self.wildcard(None)?),
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
-                    columns.extend(self.wildcard(Some(&relation_name(table)?))?);
+                    columns.extend(self.wildcard(Some(&own_name(table)))?);
                 }
                 _ => return Err(Error::unsupported(item)),
             }

@@ -1,6 +1,6 @@
 //! The system catalog's relations in `FROM`, and the casts between the numbers and the names of its objects.
 
-use freshet_plan::{Column, Expr, Function, Op, Type, Value, cut_name};
+use freshet_plan::{Column, Expr, Function, Op, Type, Value, cut_name, qualified_name};
 
 use freshet_scalar::oid::{KNOWN_TYPES, format_type, named_oid, oid_of};
 use freshet_scalar::text::quote_identifier;
@@ -11,7 +11,7 @@ use super::literal::{data_type, item_type};
 use super::{Binder, Parameters, Query};
 use crate::rel::exprs::{as_literal, coalesce, null, text};
 use crate::syntax::{builtin_name, name_parts, parse_name, parse_query, parse_type};
-use crate::system::{self, Class, SCHEMAS, SystemColumn, SystemRelation};
+use crate::system::{self, Class, SystemColumn, SystemRelation};
 use crate::{Condition, Environment, Error, Result};
 
 /// PostgreSQL's pseudo-types. No value has them, but tools name them to filter out the functions that take or return
@@ -118,7 +118,8 @@ impl<'a> Binder<'a> {
     /// The system relation of this name, unless a CTE, a table or a view of the same name hides it.
     pub(super) fn find_system_relation(&self, written: &ast::ObjectName) -> Option<&'static SystemRelation> {
         let parts = name_parts(written);
-        let is_hidden = || matches!(&parts[..], [name] if self.has_cte(name) || (self.find)(name).is_some());
+        let is_own = |name| self.resolve_name(name).is_ok_and(|name| (self.find)(&name).is_some());
+        let is_hidden = || matches!(&parts[..], [name] if self.has_cte(name) || is_own(name));
         system::find(&parts).filter(|_| !is_hidden())
     }
 
@@ -135,11 +136,14 @@ impl<'a> Binder<'a> {
         };
         let given = if let Some(sql) = relation.query() {
             // The query's names refer to the system catalog, whatever the user's tables are called.
-            let mut binder =
-                Binder { depth: self.depth, ..Binder::new(self.context, &|_| None, Parameters::Given(&[])) };
+            let mut binder = Binder {
+                depth: self.depth,
+                search_path: self.search_path.clone(),
+                ..Binder::new(self.context, &|_| None, Parameters::Given(&[]))
+            };
             binder.query(&*parse_query(sql)?)?
         } else {
-            let rows = system::rows(relation.name, &self.classes(relation.name)?, &environment.settings.borrow());
+            let rows = system::rows(relation.name, self.context.catalog, environment);
             let column = |name: &str| relation.columns.iter().find(|column| column.name == name).expect("it is listed");
             let given: Vec<_> = match rows.first() {
                 Some(row) => row.iter().map(|(name, _)| column(name)).collect(),
@@ -161,10 +165,25 @@ impl<'a> Binder<'a> {
         Ok(Query { names: relation.columns.iter().map(|column| column.name.to_owned()).collect(), outputs, ..given })
     }
 
-    /// The name of a table or view as SQL, with its schema if the session's `search_path` lacks that.
+    /// Whether the relation of this name is the one that is found without its schema.
+    pub(super) fn is_first_found(&self, name: &str) -> bool {
+        let (schema, own) = self.context.catalog.split_name(name);
+        let has_it = |other: &&str| *other == schema || (self.find)(&qualified_name(other, own)).is_some();
+        self.context.catalog.searched(&self.search_path).into_iter().find(has_it) == Some(schema)
+    }
+
+    /// The name of a table or view as SQL, with its schema unless the search path finds it without.
     pub(super) fn printed_name(&self, name: &str) -> String {
-        let is_found = self.context.environment.is_none_or(|it| it.settings.borrow().searches_public());
-        format!("{}{}", if is_found { "" } else { "public." }, quote_identifier(cut_name(name)))
+        let (schema, own) = self.context.catalog.split_name(name);
+        match self.is_first_found(name) && self.search_path.0.iter().any(|listed| listed == schema) {
+            true => quote_identifier(cut_name(own)),
+            false => self.name_with_schema(name),
+        }
+    }
+
+    pub(super) fn name_with_schema(&self, name: &str) -> String {
+        let (schema, own) = self.context.catalog.split_name(name);
+        format!("{}.{}", quote_identifier(schema), quote_identifier(cut_name(own)))
     }
 
     /// The number and the printed name of each object of a kind.
@@ -183,7 +202,7 @@ impl<'a> Binder<'a> {
                 system::types().map(|oid| (oid, format_type(oid, -1))).chain(pseudo).collect()
             }
             Object::Procedure => system::procedures(),
-            Object::Schema => SCHEMAS.map(|(oid, name)| (oid, name.to_owned())).into(),
+            Object::Schema => system::schemas(self.context.catalog).map(|(oid, name)| (oid, name.to_owned())).collect(),
             Object::Role => vec![(system::USER_OID, system::NAME.to_owned())],
         })
     }
@@ -200,8 +219,15 @@ impl<'a> Binder<'a> {
         let name = parse_name(sql)?;
         let printed = match (object, &name[..]) {
             (Object::Class, _) if let Some(relation) = system::find(&name) => return Ok(Some(relation.oid)),
-            (Object::Class, [name]) => self.printed_name(name),
-            (Object::Class, [.., schema, name]) if schema == "public" => self.printed_name(name),
+            (Object::Class, [name]) => {
+                let is_meant = |it: &Class| {
+                    cut_name(self.context.catalog.split_name(&it.name).1) == name && self.is_first_found(&it.name)
+                };
+                return Ok(self.classes("regclass")?.into_iter().find(is_meant).map(|class| class.oid));
+            }
+            (Object::Class, [.., schema, name]) if self.context.catalog.has_schema(schema) => {
+                self.printed_name(&qualified_name(schema, name))
+            }
             (Object::Procedure, [.., name]) | (_, [name]) => name.clone(),
             _ => return Ok(None),
         };
@@ -221,9 +247,11 @@ impl<'a> Binder<'a> {
         let mut names = self.objects(object)?;
         for class in if object == Object::Class { self.classes("regclass")? } else { Vec::new() } {
             let spellings = |name: &str| [quote_identifier(name), format!("\"{}\"", name.replace('"', "\"\""))];
-            let cut = Some(cut_name(&class.name)).filter(|cut| *cut != class.name);
-            for name in cut.into_iter().chain([&*class.name]).flat_map(spellings) {
-                names.extend(["", "public.", "\"public\"."].map(|schema| (class.oid, format!("{schema}{name}"))));
+            let (schema, own) = self.context.catalog.split_name(&class.name);
+            let cut = Some(cut_name(own)).filter(|cut| *cut != own);
+            for name in cut.into_iter().chain([own]).flat_map(spellings) {
+                names.extend(spellings(schema).map(|schema| (class.oid, format!("{schema}.{name}"))));
+                names.extend(self.is_first_found(&class.name).then_some((class.oid, name)));
             }
         }
         for known in KNOWN_TYPES.iter().filter(|_| object == Object::Type) {

@@ -1,6 +1,6 @@
 //! The functions that ask about the session and the system catalog.
 
-use freshet_plan::{Element, Expr, Type, Value, View};
+use freshet_plan::{Element, Expr, Relation, Type, Value, View};
 use freshet_scalar::oid::split_named_oid;
 use freshet_scalar::text::quote_identifier;
 use freshet_scalar::{self as scalar, nested};
@@ -19,11 +19,10 @@ use crate::{Assignment, Result};
 const CONSTANTS: &[(&[&str], Option<&str>, Type)] = &[
     (&["current_database", "current_catalog", "pg_get_userbyid"], Some(system::NAME), Type::Text),
     (&["current_user", "current_role", "session_user", "user"], Some(system::NAME), Type::Text),
-    (&["current_schema"], Some("public"), Type::Text),
     (&["version"], Some(concat!("PostgreSQL 15.0 (Freshet ", env!("CARGO_PKG_VERSION"), ")")), Type::Text),
     (&["pg_encoding_to_char", "pg_client_encoding", "getdatabaseencoding"], Some("UTF8"), Type::Text),
     (&["pg_advisory_unlock_all", "pg_tablespace_location"], Some(""), Type::Text),
-    (&["obj_description", "col_description", "shobj_description"], None, Type::Text),
+    (&["shobj_description"], None, Type::Text),
     (&["pg_get_expr", "pg_get_triggerdef", "pg_get_ruledef", "pg_get_partkeydef"], None, Type::Text),
     (&["pg_get_serial_sequence", "pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns"], None, Type::Text),
     (&["pg_get_function_result", "pg_get_function_arguments", "pg_get_function_identity_arguments"], None, Type::Text),
@@ -52,6 +51,24 @@ impl<'a> Binder<'a> {
                 let given = self.expr(given)?;
                 self.named_object(object, given)?
             }
+            ("pg_table_is_visible", [oid]) => {
+                let (oid, classes) = (self.expr_near(oid, Type::Oid)?, self.classes(name)?);
+                let hidden =
+                    classes.iter().filter(|it| !self.is_first_found(&it.name)).map(|it| (it.oid, String::new()));
+                if_else(is_null(oid.clone()), null(Type::Bool), is_null(text_by_oid(oid, hidden)?))
+            }
+            ("obj_description", [oid] | [oid, _]) | ("col_description", [oid, _]) => {
+                let column = if name == "col_description" { self.expr_near(args[1], Type::Int4)? } else { integer(0) };
+                let oid = scalar::coerce(self.expr_near(oid, Type::Oid)?, Type::Oid)?;
+                let comments = system::comments(self.context.catalog, &self.classes(name)?);
+                let texts = comments.into_iter().map(|it| (format!("{} {}", it.oid, it.column), it.text));
+                look_up(scalar::resolve("concat", vec![oid, text(" "), column])?, texts)?
+            }
+            ("current_schema", []) => {
+                // A view's query is bound again without the search path, and must then mean the same.
+                let path = self.context.environment.map(|it| it.settings.borrow().search_path()).unwrap_or_default();
+                typed(text(self.context.catalog.searched(&path)[0]))
+            }
             (_, [oid]) if name.starts_with("pg_") && name.ends_with("_is_visible") => {
                 if_else(is_null(self.expr_near(oid, Type::Oid)?), null(Type::Bool), boolean(true))
             }
@@ -60,10 +77,9 @@ impl<'a> Binder<'a> {
                 if self.is_true(with_implicit)? {
                     schemas.push("pg_catalog");
                 }
-                if self.environment(name)?.settings.borrow().searches_public() {
-                    schemas.push("public");
-                }
-                scalar::cast(text(format!("{{{}}}", schemas.join(","))), Type::Array(Element::Text))?
+                let path = self.environment(name)?.settings.borrow().search_path();
+                schemas.extend(path.0.iter().map(String::as_str).filter(|it| self.context.catalog.has_schema(it)));
+                scalar::cast(text(system::array_text(schemas)), Type::Array(Element::Text))?
             }
             ("current_setting", [setting, missing_is_null @ ..]) if missing_is_null.len() <= 1 => {
                 let missing_is_null = missing_is_null.first().map_or(Ok(false), |arg| self.is_true(arg))?;
@@ -179,13 +195,18 @@ impl<'a> Binder<'a> {
     /// A view's query, such that it means the same under the session's `search_path` and has the view's column names.
     fn view_sql(&self, view: &View) -> Result<String> {
         let mut sql = view.sql.clone();
-        if !self.environment("pg_get_viewdef")?.settings.borrow().searches_public() {
+        let is_qualified = |it: Relation| {
+            let (name, _) = self.context.catalog.describe(it);
+            self.printed_name(name) == self.name_with_schema(name)
+        };
+        if view.reads.iter().copied().any(is_qualified) {
             let context = crate::rel::Context::new(self.context.catalog);
             let find = |name: &str| context.catalog.find(name);
             let mut binder = Binder::new(&context, &find, Parameters::Given(&[]));
             binder.written_at = view.definition.next_id;
             binder.view_query(view)?;
-            let mut spans: Vec<_> = binder.mentions.iter().map(|mention| mention.span).collect();
+            let mut spans: Vec<_> =
+                binder.mentions.iter().filter(|it| is_qualified(it.relation)).map(|mention| mention.span).collect();
             spans.sort();
             spans.dedup();
             let mut offsets = Offsets::new(&view.sql);
@@ -204,13 +225,11 @@ impl<'a> Binder<'a> {
         let ((oid, classes), mut parts) = (self.class_argument(index)?, Vec::new());
         for class in classes {
             let Kind::Index { on: (_, on), is_primary } = class.kind else { continue };
-            let on = if is_pretty {
-                self.printed_name(on)
-            } else {
-                format!("public.{}", quote_identifier(freshet_plan::cut_name(on)))
-            };
-            let (unique, name) =
-                (if is_primary { "UNIQUE " } else { "" }, quote_identifier(freshet_plan::cut_name(&class.name)));
+            let on = if is_pretty { self.printed_name(on) } else { self.name_with_schema(on) };
+            let (unique, name) = (
+                if is_primary { "UNIQUE " } else { "" },
+                quote_identifier(freshet_plan::cut_name(self.context.catalog.split_name(&class.name).1)),
+            );
             let whole = format!("CREATE {unique}INDEX {name} ON {on} USING btree ({})", class.column_list());
             let texts = [whole].into_iter().chain(class.columns.iter().map(|it| quote_identifier(&it.column.name)));
             parts.extend(texts.enumerate().map(|(at, text)| (format!("{} {at}", class.oid), text)));

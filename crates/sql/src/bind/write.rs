@@ -98,8 +98,12 @@ impl<'a> Binder<'a> {
             }
             None => Ok(((id, rel, row), Replacement::default())),
             Some(OnInsert::OnConflict(conflict)) => {
-                let alias =
-                    insert.table_alias.as_ref().map_or(table.name.clone(), |alias| whole_identifier(&alias.alias));
+                let alias = insert
+                    .table_alias
+                    .as_ref()
+                    .map_or(self.context.catalog.split_name(&table.name).1.to_owned(), |alias| {
+                        whole_identifier(&alias.alias)
+                    });
                 Ok((self.on_conflict((id, rel, row), order, &alias, conflict)?, Replacement::default()))
             }
             Some(other) => Err(Error::unsupported(other)),
@@ -242,7 +246,7 @@ impl<'a> Binder<'a> {
     }
 
     fn target(&self, name: &ast::ObjectName) -> Result<(TableId, &'a Table)> {
-        let name = relation_name(name)?;
+        let name = self.resolve_name(&relation_name(name)?)?;
         match (self.find)(self.context.catalog.whole_name(&name)) {
             Some(Relation::Table(id)) => Ok((id, &self.context.catalog.tables[&id])),
             Some(Relation::View(_)) => {

@@ -1,18 +1,15 @@
 //! What `ALTER` does to a table or a view. None of it changes any view's rows.
 
-use std::collections::BTreeSet;
-
-use freshet_plan::{Column, Definition, FormerName, LATE_SUFFIX, Relation, Table, TableSource, cut_name};
+use freshet_plan::{Column, Relation, Table, TableSource};
 use freshet_protocol::{TableId, ViewId};
 use sqlparser::ast::{ColumnDef, ColumnOption, SqlOption};
-use sqlparser::keywords::ALL_KEYWORDS;
 
 use super::table::{position, set_option, unsupported_constraint, whole_name};
 use super::{Bound, Definer};
-use crate::bind::{Mention, data_type, declared};
+use crate::bind::{data_type, declared};
 use crate::limits::{COLUMNS_MAX, too_complex};
-use crate::syntax::{Action, Alter, DropRelations, Offsets, RelationKind, identifier, parse_query};
-use crate::{Condition, Error, Result};
+use crate::syntax::{Action, Alter, DropRelations, RelationKind, identifier, parse_query};
+use crate::{Condition, Result};
 
 impl Definer<'_> {
     pub(super) fn alter(&mut self, Alter { kind, if_exists, name, actions }: &Alter) -> Result<bool> {
@@ -26,13 +23,23 @@ impl Definer<'_> {
         }
         let relation = self.existing(name, *kind)?;
         // As in PostgreSQL, ALTER TABLE can rename a view too. It also sets any relation's row security.
-        if *kind != RelationKind::Table || !matches!(actions[..], [Action::Rename(_) | Action::RowSecurity { .. }]) {
+        if *kind != RelationKind::Table
+            || !matches!(
+                actions[..],
+                [Action::Rename(_) | Action::SetSchema(_) | Action::SetOwner | Action::RowSecurity { .. }]
+            )
+        {
             self.check_kind(relation, *kind)?;
         }
         let mut has_changed = false;
         for action in actions {
             has_changed |= match (action, relation) {
-                (Action::Rename(name), _) => self.rename(relation, name).map(|()| true)?,
+                (Action::Rename(name), _) => {
+                    self.claim(name)?;
+                    self.rename_all(&[(relation, name.clone())]).map(|()| true)?
+                }
+                (Action::SetSchema(schema), _) => self.set_schema(relation, schema)?,
+                (Action::SetOwner, _) => false,
                 (Action::RowSecurity { enables }, _) => self.set_row_security(relation, *enables)?,
                 (_, Relation::View(_)) => unreachable!("the grammar has these actions only for tables"),
                 (Action::AddColumn { column, if_not_exists }, Relation::Table(id)) => {
@@ -76,7 +83,7 @@ impl Definer<'_> {
     }
 
     /// The table whose name or columns are about to change. Records this version as its latest alteration.
-    fn altered(&mut self, id: TableId) -> &mut Table {
+    pub(super) fn altered(&mut self, id: TableId) -> &mut Table {
         let table = self.catalog.tables.get_mut(&id).expect("it has a name");
         table.alterations.version = self.catalog.version;
         table
@@ -167,8 +174,11 @@ impl Definer<'_> {
 
     /// Binds the SQL of a view that exists.
     pub(super) fn bind_again(&self, view: ViewId, plans: bool) -> Result<Bound> {
-        let view = &self.catalog.views[&view];
-        self.bind(&*parse_query(&view.sql)?, &view.definition, plans)
+        self.bind_stored(&self.catalog.views[&view], plans)
+    }
+
+    pub(super) fn bind_stored(&self, view: &freshet_plan::View, plans: bool) -> Result<Bound> {
+        self.bind((&*parse_query(&view.sql)?, &Default::default()), &view.definition, plans)
     }
 
     fn set_options(&mut self, id: TableId, options: &[SqlOption]) -> Result<bool> {
@@ -185,105 +195,4 @@ impl Definer<'_> {
         }
         Ok((table.retention, table.timestamp_unit) != (retention, unit))
     }
-
-    fn rename(&mut self, relation: Relation, name: &str) -> Result<()> {
-        self.claim(name)?;
-        if matches!(relation, Relation::Table(id) if self.catalog.tables[&id].watermark.is_some()) {
-            self.claim(&format!("{name}{LATE_SUFFIX}"))?;
-        }
-        let readers = self.readers_of(relation);
-        for &reader in &readers {
-            let mut mentions = self.bind_again(reader, false)?.mentions;
-            mentions.retain(|mention| mention.relation == relation);
-            let view = self.catalog.views.get_mut(&reader).expect("it was just listed");
-            view.sql = with_new_name(&view.sql, mentions, name);
-        }
-
-        let (old_name, _) = self.describe(relation);
-        self.pass_row_security(relation, name);
-        self.names.remove(&old_name);
-        self.names.insert(name.to_owned(), relation);
-        match relation {
-            Relation::Table(id) => {
-                self.altered(id).name = name.to_owned();
-                self.catalog.vacated_names.insert(old_name, (relation, self.catalog.version));
-            }
-            Relation::View(id) => {
-                let view = self.catalog.views.get_mut(&id).expect("it has a name");
-                self.catalog.vacated_names.insert(old_name.clone(), (relation, view.definition.named));
-                if view.materialized.is_some() {
-                    let former = FormerName { view: id, named: view.definition.named, given_up: self.catalog.version };
-                    self.catalog.former_names.insert(old_name, former);
-                }
-                view.name = name.to_owned();
-                view.definition.named = self.catalog.version;
-            }
-        }
-
-        for reader in readers {
-            let view = &self.catalog.views[&reader];
-            if !self.bind_again(reader, false).is_ok_and(|bound| bound.reads == view.reads) {
-                let message = format!("the query of view \"{}\" can't be rewritten for the new name", view.name);
-                return Err(Error::unsupported(message).hint("Replace that view first."));
-            }
-        }
-        Ok(())
-    }
-
-    /// A view's query with the whole names of these relations in place of the cut ones. A cut name would stop meaning its
-    /// relation as soon as another name began alike.
-    pub(super) fn with_whole_names(
-        &self,
-        sql: &str,
-        definition: &Definition,
-        relations: BTreeSet<Relation>,
-    ) -> Result<String> {
-        relations.into_iter().try_fold(sql.to_owned(), |sql, relation| {
-            let query = parse_query(&sql)?;
-            let mut mentions = self.bind(&query, definition, false)?.mentions;
-            mentions.retain(|mention| mention.relation == relation && mention.is_cut);
-            Ok(with_new_name(&sql, mentions, &self.describe(relation).0))
-        })
-    }
-}
-
-/// The SQL with the name of a relation replaced. Where the old name also served as an alias, it stays as one.
-fn with_new_name(sql: &str, mut mentions: Vec<Mention>, name: &str) -> String {
-    // A common table expression is bound once for each use, and so may be mentioned several times.
-    mentions.sort_by_key(|mention| mention.span);
-    mentions.dedup_by_key(|mention| mention.span);
-    // A common table expression of the new name would hide the relation, unless that is qualified with its schema.
-    let (lower_case, written) = (sql.to_ascii_lowercase(), cut_name(name).to_ascii_lowercase().replace('"', "\"\""));
-    let may_be_hidden = lower_case.contains("with") && lower_case.contains(&written);
-
-    let (mut offsets, mut text, mut copied) = (Offsets::new(sql), String::new(), 0);
-    for Mention { is_late, span, is_own_alias, .. } in mentions {
-        let (start, end) = (offsets.of(span.start), offsets.of(span.end));
-        text += &sql[copied..start];
-        if may_be_hidden {
-            text += "public.";
-        }
-        text += &quoted(&format!("{name}{}", if is_late { LATE_SUFFIX } else { "" }));
-        if is_own_alias {
-            text += " AS ";
-            text += last_part(&sql[start..end]);
-        }
-        copied = end;
-    }
-    text + &sql[copied..]
-}
-
-/// The last part of a name that may begin with a schema.
-fn last_part(name: &str) -> &str {
-    let is_outside_quotes = |dot: &usize| name[..*dot].matches('"').count().is_multiple_of(2);
-    let last_dot = name.rmatch_indices('.').map(|(dot, _)| dot).find(is_outside_quotes);
-    &name[last_dot.map_or(0, |dot| dot + 1)..]
-}
-
-/// The name as an identifier, with quotes unless it is certain to need none.
-fn quoted(name: &str) -> String {
-    let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase())
-        && name.chars().all(|letter| matches!(letter, 'a'..='z' | '0'..='9' | '_'))
-        && ALL_KEYWORDS.binary_search(&name.to_uppercase().as_str()).is_err();
-    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }

@@ -3,7 +3,7 @@
 
 use freshet_plan::{Definition, Relation, Type, Value, View};
 use freshet_protocol::ViewId;
-use sqlparser::ast::{Query, SqlOption};
+use sqlparser::ast::SqlOption;
 
 use super::Definer;
 use super::pools::constant;
@@ -26,8 +26,9 @@ pub fn split_option(options: &[SqlOption]) -> Result<(bool, Vec<SqlOption>)> {
 }
 
 impl Definer<'_> {
-    /// Whether `new` should leave the old view running, because it has the same rows and a backfill might lose history.
-    pub(super) fn can_stand_for(&self, old: ViewId, new: &View, query: &Query) -> bool {
+    /// Whether `new` should leave the old view running, because it has the same rows, and a backfill would either lose
+    /// history or build what is there already.
+    pub(super) fn can_stand_for(&self, old: ViewId, new: &View) -> bool {
         let has_history = |view: &ViewId| {
             let materialized = self.catalog.views[view].materialized.as_ref();
             materialized.is_some_and(|it| self.forgetful_table(&it.plan).is_some())
@@ -35,11 +36,18 @@ impl Definer<'_> {
         // Replacing is a way to start a stopped view again. Its readers are stopped too, and keep their history.
         let spares_readers =
             || !self.stops.views.contains_key(&old) && self.all_readers([Relation::View(old)]).iter().any(has_history);
-        if !has_history(&old) && !spares_readers() {
+        let is_up_to_date = || {
+            let plan = |view: &View| view.materialized.as_ref().map(|it| it.plan.clone());
+            let mut affected = self.all_readers([Relation::View(old)]).into_iter().chain([old]);
+            let is_imported = |id| self.catalog.tables.values().any(|it| it.alterations.finite_for.contains_key(&id));
+            plan(&self.catalog.views[&old]) == plan(new)
+                && !affected.any(|id| self.is_stopped(id) || is_imported(self.catalog.origin(id)))
+        };
+        if !has_history(&old) && !spares_readers() && !is_up_to_date() {
             return false;
         }
         // The old view's own plan may be from an earlier release, or from before its tables got more columns.
-        let (Ok(before), Ok(after)) = (self.bind_again(old, true), self.bind(query, &new.definition, true)) else {
+        let (Ok(before), Ok(after)) = (self.bind_again(old, true), self.bind_stored(new, true)) else {
             return false;
         };
         let (view, [plan, new_plan]) = (&self.catalog.views[&old], [before, after].map(|it| Some(it.optimized?.plan)));

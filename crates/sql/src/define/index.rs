@@ -1,6 +1,6 @@
 //! `CREATE INDEX`. An index is a materialized view with all rows and columns of one relation; see [`View::index`].
 
-use freshet_plan::{Definition, Materialized, Op, Plan, Relation, View};
+use freshet_plan::{Definition, Materialized, Op, Plan, Relation, View, qualified_name};
 use freshet_rows::lookup::is_comparable;
 
 use super::Definer;
@@ -71,7 +71,8 @@ impl Definer<'_> {
     /// As PostgreSQL names it: `late_desk_idx`, then `late_desk_idx1` and so on.
     pub(super) fn unused_index_name(&self, on: &str, columns: &[String], label: &str) -> String {
         let labels = std::iter::once(label.to_owned()).chain((1..).map(|number| format!("{label}{number}")));
-        let mut names = labels.map(|label| derived_name(on, &columns.join("_"), &label));
+        let (schema, on) = self.catalog.split_name(on);
+        let mut names = labels.map(|label| qualified_name(schema, &derived_name(on, &columns.join("_"), &label)));
         names.find(|name| self.claim(name).is_ok()).expect("there are more numbers than names")
     }
 }

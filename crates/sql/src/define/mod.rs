@@ -2,15 +2,18 @@
 //! readers.
 
 mod alter;
+mod grant;
 mod history;
 mod index;
 mod placement;
 mod policy;
 pub mod policy_indexes;
 mod pools;
+mod rename;
 mod replace;
 mod resume;
 mod row_security;
+mod schema;
 mod sink;
 mod sink_options;
 mod source;
@@ -21,8 +24,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use freshet_plan::{
-    Catalog, Column, Definition, Dropped, KafkaSource, LATE_SUFFIX, Materialized, Relation, Stops, Table, TableSource,
-    View, cut_name, may_be_cut,
+    Catalog, Column, Definition, Dropped, KafkaSource, LATE_SUFFIX, Materialized, Relation, SearchPath, Stops, Table,
+    TableSource, View, may_be_cut,
 };
 use freshet_protocol::{CatalogVersion, Name, TableId, ViewId};
 use freshet_scalar::{Zone, in_time_zone};
@@ -32,7 +35,7 @@ use crate::bind::{Binder, Mention, Parameters};
 use crate::limits::on_large_stack;
 use crate::optimize::{Optimized, optimize};
 use crate::rel::Context;
-use crate::syntax::{CreateTable, CreateView, DropRelations, RelationKind, Syntax, parse_statement};
+use crate::syntax::{CreateTable, CreateView, DropRelations, Names, RelationKind, Syntax, parse_statement};
 use crate::{Condition, Error, Result, Statement};
 
 /// How many dropped views the catalog remembers. A subscriber who resumes an older one is told that it does not exist.
@@ -123,6 +126,7 @@ impl<'a> Definer<'a> {
             policy::check_policies(self.catalog)?;
             self.check_no_new_view_reads_resumed_table()?;
             self.forget_what_is_gone();
+            schema::forget_comments(self.catalog);
             self.redirect_sinks()?;
             self.catalog.note_row_security_of_sources();
             Ok(has_changed)
@@ -143,7 +147,12 @@ impl<'a> Definer<'a> {
     }
 
     fn apply(&mut self, statement: &Statement) -> Result<bool> {
-        match parse_statement(statement.sql())?.with_whole_names(self.catalog) {
+        let names =
+            Names { catalog: self.catalog, path: &statement.search_path, find: &|it| self.names.get(it).copied() };
+        match names.resolve(parse_statement(statement.sql())?)? {
+            Syntax::Schema(schema) => self.schema(&schema),
+            Syntax::Comment(target, text) => self.comment(&target, &text),
+            Syntax::Grant(grant) => self.grant(&grant),
             Syntax::CreateTable(create) => self.create_table(&create),
             Syntax::CreateView(create) => self.create_view(&create, statement).map_err(|error| Error {
                 message: format!("{} (in view \"{}\")", error.message, create.name),
@@ -171,11 +180,11 @@ impl<'a> Definer<'a> {
     /// other relation once its own was dropped.
     fn claim(&self, name: &str) -> Result<()> {
         Condition::DUPLICATE_TABLE.unless(!self.is_taken(name), format_args!("relation \"{name}\" already exists"))?;
-        let cut = cut_name(name);
+        let cut = self.catalog.cut_qualified_name(name);
         let clashes = |(other, relation): (&String, &Relation)| {
-            (other == cut || cut_name(other) == name) && !self.catalog.is_staged(*relation)
+            (other == cut || self.catalog.cut_qualified_name(other) == name) && !self.catalog.is_staged(*relation)
         };
-        if may_be_cut(cut) && self.names.iter().any(clashes) {
+        if may_be_cut(self.catalog.split_name(cut).1) && self.names.iter().any(clashes) {
             let error = Condition::DUPLICATE_TABLE.error(format!("relation \"{cut}\" already exists"));
             return Err(error.hint("Choose a name that differs within its first 63 bytes."));
         }
@@ -237,11 +246,10 @@ impl<'a> Definer<'a> {
         let (named, time_zone) = (self.catalog.version, time_zone(create, statement)?);
         let definition = Definition { column_names, next_id, named, time_zone, ..Definition::default() };
         let Bound { columns, reads, mentions, optimized, outer_names, declared } =
-            self.bind(&create.query, &definition, create.materialized)?;
-        let cut_names = mentions.iter().filter(|mention| mention.is_cut).map(|mention| mention.relation).collect();
+            self.bind((&create.query, &statement.search_path), &definition, create.materialized)?;
         let view = View {
             name: create.name.clone(),
-            sql: self.with_whole_names(create.query_text(statement.sql()), &definition, cut_names)?,
+            sql: self.with_whole_names(create.query_text(statement.sql()), mentions),
             definition: Definition { outer_names, declared, ..definition },
             columns,
             reads,
@@ -256,7 +264,7 @@ impl<'a> Definer<'a> {
         };
         match replaced {
             Some(Relation::View(old)) if discards_history => self.replace_view(old, view)?,
-            Some(Relation::View(old)) if self.can_stand_for(old, &view, &create.query) => {
+            Some(Relation::View(old)) if self.can_stand_for(old, &view) => {
                 return Ok(self.restate(old, view));
             }
             Some(Relation::View(old)) => {
@@ -274,15 +282,22 @@ impl<'a> Definer<'a> {
     }
 
     /// Binds a view's query to the relations that there are now. It also plans it if `plans` is set.
-    fn bind(&self, query: &ast::Query, definition: &Definition, plans: bool) -> Result<Bound> {
+    fn bind(&self, query: (&ast::Query, &SearchPath), definition: &Definition, plans: bool) -> Result<Bound> {
         let bind = || Context::planning(self.catalog, |context| self.bind_in(context, query, definition, plans));
         in_time_zone(&Zone::stored(&definition.time_zone), bind)
     }
 
-    fn bind_in(&self, context: &Context, query: &ast::Query, definition: &Definition, plans: bool) -> Result<Bound> {
+    fn bind_in(
+        &self,
+        context: &Context,
+        (query, path): (&ast::Query, &SearchPath),
+        definition: &Definition,
+        plans: bool,
+    ) -> Result<Bound> {
         let find = |name: &str| self.names.get(name).copied();
         let mut binder = Binder::new(context, &find, Parameters::Given(&[]));
         binder.written_at = definition.next_id;
+        binder.search_path = path.clone();
         let mut query = binder.query(query)?;
         query.rename(&definition.column_names)?;
         let mut columns = query.columns();
@@ -341,6 +356,10 @@ impl<'a> Definer<'a> {
                     .unless(drop.if_exists, format_args!("{} \"{name}\" does not exist", drop.kind.name()))?,
             }
         }
+        self.drop_all(doomed, drop.cascade)
+    }
+
+    fn drop_all(&mut self, mut doomed: BTreeSet<Relation>, cascade: bool) -> Result<bool> {
         for (&table, source) in &self.catalog.sources {
             let TableSource::Kafka(source) = source else { continue };
             if doomed.contains(&Relation::Table(table)) {
@@ -355,14 +374,14 @@ impl<'a> Definer<'a> {
         while let Some(relation) = unvisited.pop() {
             for reader in self.readers.remove(&relation).into_iter().flatten() {
                 if self.catalog.views.contains_key(&reader) && doomed.insert(Relation::View(reader)) {
-                    if !drop.cascade && self.catalog.views[&reader].index.is_none() {
+                    if !cascade && self.catalog.views[&reader].index.is_none() {
                         return Err(self.still_read(relation, reader));
                     }
                     unvisited.push(Relation::View(reader));
                 }
             }
         }
-        self.cascaded.extend(doomed.iter().filter(|_| drop.cascade));
+        self.cascaded.extend(doomed.iter().filter(|_| cascade));
         for relation in doomed.iter() {
             self.remove(*relation);
         }

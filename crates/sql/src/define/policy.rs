@@ -40,6 +40,9 @@ impl Definer<'_> {
                 return Condition::UNDEFINED_OBJECT.unless(is_optional, missing).map(|()| false);
             }
         };
+        if new.as_ref() == self.catalog.policies.get(&relation).and_then(|policies| policies.get(name)) {
+            return Ok(false);
+        }
         let policies = self.catalog.policies.entry(relation).or_default();
         match new {
             Some(policy) => policies.insert(name.clone(), policy),
@@ -50,8 +53,9 @@ impl Definer<'_> {
         Ok(true)
     }
 
-    /// Moves the policies of a relation to the relation that replaces it.
+    /// Moves the policies and the comments of a relation to the relation that replaces it.
     pub(super) fn pass_policies(&mut self, old: Relation, new: Relation) {
+        self.pass_comments(old, new);
         if let Some(policies) = self.catalog.policies.remove(&old) {
             self.catalog.policies.insert(new, policies);
         }

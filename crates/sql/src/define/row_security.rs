@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Catalog, Column, Expr, Relation, RowSecurity, covers, may_be_cut};
+use freshet_plan::{Catalog, Column, Expr, Relation, RowSecurity, may_be_cut};
 
 use super::Definer;
 use crate::bind::policy_for_any_reader;
@@ -34,17 +34,17 @@ impl Definer<'_> {
         had_it
     }
 
-    /// Gives the name that a relation is about to get the row security of the name that it has.
-    pub(super) fn pass_row_security(&mut self, relation: Relation, new_name: &str) {
-        let (old_name, kind) = self.describe(relation);
-        let security = match self.catalog.row_security.get(&old_name) {
-            _ if kind == RelationKind::Index => None,
-            Some(RowSecurity::OfSources) if kind == RelationKind::View => None,
-            other => other,
+    /// Gives the names that relations are about to get the row security of the names that they have.
+    pub(super) fn pass_row_security(&mut self, names: &[(Relation, String)]) {
+        let is_secured = |(relation, _): &&(Relation, String)| {
+            let (old_name, kind) = self.describe(*relation);
+            match self.catalog.row_security.get(&old_name) {
+                Some(RowSecurity::OfSources) if kind == RelationKind::View => false,
+                other => other.is_some() && kind != RelationKind::Index,
+            }
         };
-        if security.is_some() {
-            self.catalog.row_security.insert(new_name.to_owned(), RowSecurity::Enabled);
-        }
+        let secured = Vec::from_iter(names.iter().filter(is_secured).map(|(_, it)| (it.clone(), RowSecurity::Enabled)));
+        self.catalog.row_security.extend(secured);
     }
 
     /// A deployment builds a relation's next version under another name, and then renames it. A token whose right is a
@@ -54,10 +54,11 @@ impl Definer<'_> {
         let catalog = &*self.catalog;
         let limited = catalog.tokens.values().filter(|it| !it.rights.admin).map(|it| &it.rights.subscribe[..]);
         // Whoever has named it in a right meant that token to read it.
-        let readers = Vec::from_iter(limited.filter(|it| covers(it, name) && !it.iter().any(|right| right == name)));
+        let readers =
+            Vec::from_iter(limited.filter(|it| catalog.covers(it, name) && !it.iter().any(|right| right == name)));
         let is_copy_of = |secured: &str| {
             let Some(&original) = self.names.get(secured) else { return false };
-            let mut readers = readers.iter().filter(|rights| covers(rights, secured)).peekable();
+            let mut readers = readers.iter().filter(|rights| catalog.covers(rights, secured)).peekable();
             readers.peek().is_some()
                 && (name.starts_with(secured) && could_succeed(catalog, original, columns)
                     || resembles(catalog, original, columns, reads)
@@ -90,7 +91,7 @@ fn is_open(catalog: &Catalog, rights: &[String], relations: &[Relation]) -> bool
             Relation::View(id) if catalog.views[&id].materialized.is_none() => {
                 unvisited.extend(catalog.views[&id].reads.iter().filter(|read| seen.insert(**read)));
             }
-            _ if !covers(rights, catalog.describe(relation).0) => return false,
+            _ if !catalog.covers(rights, catalog.describe(relation).0) => return false,
             _ => {}
         }
     }
@@ -111,6 +112,6 @@ fn could_succeed(catalog: &Catalog, relation: Relation, columns: &[Column]) -> b
 
 /// Whether the name is one that dbt derives from `original`, as in `board__dbt_tmp`. It shortens the original to fit.
 fn is_working_copy(name: &str, original: &str) -> bool {
-    name.rsplit_once("__dbt_")
-        .is_some_and(|(stem, _)| stem == original || may_be_cut(name) && original.starts_with(stem))
+    let is_full = may_be_cut(name) || name.split_once('.').is_some_and(|(_, own)| may_be_cut(own));
+    name.rsplit_once("__dbt_").is_some_and(|(stem, _)| stem == original || is_full && original.starts_with(stem))
 }

@@ -62,7 +62,8 @@ impl Definer<'_> {
                     .hint("Select a primary key or all columns of the GROUP BY, or use emit = 'inserts'."));
             }
             let columns = self.catalog.views[&view].columns.clone();
-            views.push(SinkView { name: name.clone(), view, columns, key, backlog: BacklogId(0) });
+            let own_name = self.catalog.split_name(name).1.to_owned();
+            views.push(SinkView { name: name.clone(), own_name, view, columns, key, backlog: BacklogId(0) });
         }
         let tables = BTreeSet::from_iter(views.iter().map(SinkView::table_name));
         Condition::DUPLICATE_OBJECT

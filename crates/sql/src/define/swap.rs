@@ -64,6 +64,7 @@ pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &S
                 version: catalog.version,
                 statements: statements.iter().map(|statement| statement.sql().to_owned()).collect(),
                 time_zones: statements.iter().map(|statement| statement.time_zone().clone()).collect(),
+                search_paths: statements.iter().map(|statement| statement.search_path.clone()).collect(),
                 runner: None,
                 stops: stops.clone(),
                 first_id: before.next_id,
@@ -123,7 +124,9 @@ fn create_beside_swap(catalog: &mut Catalog, statements: &[Statement], stops: &S
     let has_changed = definer.apply_all(statements).ok()?;
     swap(&mut after.clone()).ok()?;
     let words: BTreeSet<_> = statements.iter().flat_map(Statement::words).collect();
-    let is_named = |it: &Relation| catalog.defined_in(*it).is_some() && words.contains(catalog.describe(*it).0);
+    let is_named = |it: &Relation| {
+        catalog.defined_in(*it).is_some() && words.contains(catalog.split_name(catalog.describe(*it).0).1)
+    };
     // A table that is being widened has columns that may be taken back.
     if !pending.widened.is_empty() || pending.changed.iter().any(is_named) {
         return None;
@@ -187,7 +190,7 @@ pub fn swap(catalog: &mut Catalog) -> Result<()> {
         set_pools(catalog, *view, staged.from.clone());
     }
 
-    let statements = parse_stored(&pending.statements, &pending.time_zones)?;
+    let statements = parse_stored(&pending)?;
     let before = catalog.clone();
     if pending.first_id < pending.end_id {
         catalog.next_id = pending.first_id;

@@ -17,9 +17,12 @@ pub struct Alter {
     pub actions: Vec<Action>,
 }
 
-/// One change. Only a table takes any but `Rename` and `RowSecurity`. `Rename` stands alone.
+/// One change. Only a table takes those about columns and options. `Rename`, `SetSchema` and `SetOwner` stand alone.
 pub enum Action {
     Rename(String),
+    SetSchema(String),
+    /// It changes nothing, since all administrators own everything.
+    SetOwner,
     AddColumn {
         column: ast::ColumnDef,
         if_not_exists: bool,
@@ -44,6 +47,10 @@ pub fn alter(parser: &mut Parser) -> Result<Syntax> {
     let mut actions = Vec::new();
     if parser.parse_keywords(&[Keyword::RENAME, Keyword::TO]) {
         actions.push(Action::Rename(super::whole_identifier(&parser.parse_identifier()?)));
+    } else if parser.parse_keywords(&[Keyword::SET, Keyword::SCHEMA]) {
+        actions.push(Action::SetSchema(identifier(&parser.parse_identifier()?)));
+    } else if parser.parse_keywords(&[Keyword::OWNER, Keyword::TO]) {
+        actions.push(parser.parse_identifier().map(|_| Action::SetOwner)?);
     } else if parser.peek_keyword(Keyword::RENAME) {
         return Err(Error::unsupported("renaming a column").hint("Give the column its new name in a view."));
     } else if kind == RelationKind::Table {
@@ -54,7 +61,7 @@ pub fn alter(parser: &mut Parser) -> Result<Syntax> {
     } else if let Some(action) = row_security(parser).filter(|_| kind != RelationKind::Index) {
         actions.push(action);
     } else {
-        return expected(parser, "RENAME TO");
+        return expected(parser, "RENAME TO or SET SCHEMA");
     }
     Ok(Syntax::Alter(Alter { kind, if_exists, name, actions }))
 }

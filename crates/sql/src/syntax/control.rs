@@ -105,6 +105,9 @@ fn set(parser: &mut Parser) -> Result<Vec<Assignment>> {
     while parser.consume_token(&Token::Comma) {
         values.push(super::directive::value(parser)?);
     }
+    for schema in values.iter_mut().filter(|it| name == "search_path" && !it.contains(',')) {
+        *schema = freshet_scalar::text::quote_identifier(schema);
+    }
     Ok(vec![Assignment { name, value: Some(values.join(", ")), is_local }])
 }
 

@@ -88,8 +88,20 @@ pub fn relation_kind(parser: &mut Parser) -> Result<RelationKind> {
     } else if parser.peek_keyword(Keyword::UNIQUE) {
         Err(Error::unsupported("a unique index").hint("Leave out UNIQUE. Only a PRIMARY KEY keeps rows distinct."))
     } else {
+        refuse_other_object(parser)?;
         expected(parser, "TABLE, VIEW, MATERIALIZED VIEW or INDEX")
     }
+}
+
+/// Fails if the next word begins a kind of object that only PostgreSQL has, or has in this place.
+pub fn refuse_other_object(parser: &Parser) -> Result<()> {
+    const FIRST_WORDS: &str = "access aggregate cast collation constraint conversion database default domain event \
+        extension foreign function global group language large local operator owned policy procedural procedure \
+        publication recursive role routine rule sequence server statistics subscription system tablespace temp \
+        temporary text transform trigger trusted type unlogged user";
+    let word = parser.peek_token_ref().to_string();
+    let is_other = FIRST_WORDS.split(' ').any(|known| known.eq_ignore_ascii_case(&word));
+    crate::error::refuse(is_other, &format!("{} {word} ..", parser.get_current_token()).to_uppercase())
 }
 
 pub fn create(parser: &mut Parser) -> Result<Syntax> {
@@ -124,7 +136,11 @@ pub fn create(parser: &mut Parser) -> Result<Syntax> {
     let query = parser.parse_query()?;
     let query_span = Span::new(start, parser.get_current_token().span.end);
     let materialized = kind == RelationKind::MaterializedView;
-    let _with_data = materialized && parser.parse_keywords(&[Keyword::WITH, Keyword::DATA]);
+    // A dump creates a view `WITH NO DATA` and refreshes it at its end. Here it is fresh from the start.
+    if materialized && parser.parse_keyword(Keyword::WITH) {
+        _ = parser.parse_keyword(Keyword::NO);
+        parser.expect_keyword_is(Keyword::DATA)?;
+    }
     Ok(Syntax::CreateView(CreateView {
         name,
         materialized,

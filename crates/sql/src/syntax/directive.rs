@@ -44,7 +44,7 @@ pub enum Directive {
 /// A `SUBSCRIBE` statement.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Subscribe {
-    /// The name of the view. It is empty if there is a `query` instead.
+    /// The name of the view, for [`crate::resolve_name`]. It is empty if there is a `query` instead.
     pub view: String,
     /// A live query.
     pub query: Option<Statement>,
@@ -222,7 +222,7 @@ fn copy(parser: &mut Parser, sql: &str) -> Result<Directive> {
         let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
         let list =
             if columns.is_empty() { "*".to_owned() } else { columns.iter().map(quoted).collect::<Vec<_>>().join(", ") };
-        split(&format!("SELECT {list} FROM {}", quoted(&table)))?.remove(0)
+        split(&format!("SELECT {list} FROM {}", super::written_name_as_sql(&table)))?.remove(0)
     };
     parser.expect_keyword_is(Keyword::TO)?;
     skip(parser, &["stdout"]).then_some(()).ok_or_else(no_files)?;

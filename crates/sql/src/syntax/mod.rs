@@ -7,13 +7,16 @@ mod control;
 mod ddl;
 mod dialect;
 mod directive;
+mod grant;
+mod names;
 mod policy;
 mod pools;
 mod resume;
+mod schema;
 mod sink;
 mod tokens;
 
-use freshet_plan::{Catalog, cut_name};
+use freshet_plan::cut_name;
 use sqlparser::ast::{self, Ident, ObjectName};
 
 use sqlparser::keywords::Keyword;
@@ -23,14 +26,17 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use alter::{Action, Alter};
 pub use ddl::{CreateIndex, CreateTable, CreateView, DropRelations, RelationKind};
 pub use directive::{CopyFormat, Directive, Subscribe};
+pub use grant::{GrantStatement, GrantTarget};
+pub use names::{Names, name_as_sql, name_in_schema, no_such_schema, own_name, relation_name, written_name_as_sql};
 pub use policy::{PolicyAction, PolicyStatement};
 pub use pools::SetOptions;
+pub use schema::{CommentTarget, SchemaStatement};
 pub use sink::{SinkAction, SinkStatement};
 pub use tokens::words;
 pub use tokens::{Offsets, tokenize};
 
 use crate::limits::SYNTAX_DEPTH_MAX;
-use crate::{Condition, Control, Error, Result, Statement};
+use crate::{Control, Error, Result, Statement};
 
 pub enum Syntax {
     CreateTable(Box<CreateTable>),
@@ -45,6 +51,10 @@ pub enum Syntax {
     Resume(RelationKind, String, bool),
     Policy(PolicyStatement),
     Sink(SinkStatement),
+    Schema(SchemaStatement),
+    /// An empty text removes the comment.
+    Comment(CommentTarget, String),
+    Grant(GrantStatement),
     Query(Box<ast::Query>),
     Insert(Box<ast::Insert>),
     Update(Box<ast::Update>),
@@ -60,27 +70,6 @@ pub enum Syntax {
 }
 
 impl Syntax {
-    /// Gives each relation that DDL names its [`Catalog::whole_name`].
-    pub fn with_whole_names(mut self, catalog: &Catalog) -> Self {
-        let names = match &mut self {
-            Self::CreateTable(create) => vec![&mut create.name],
-            Self::CreateView(create) => vec![&mut create.name],
-            Self::CreateIndex(create) => create.name.iter_mut().chain([&mut create.relation]).collect(),
-            Self::Drop(DropRelations { names, .. }) | Self::Truncate(names) => names.iter_mut().collect(),
-            Self::SetViewOptions(SetOptions { name, .. }) | Self::Resume(_, name, _) => vec![name],
-            Self::Alter(Alter { name, actions, .. }) => {
-                let new =
-                    actions.iter_mut().filter_map(|it| if let Action::Rename(new) = it { Some(new) } else { None });
-                new.chain([name]).collect()
-            }
-            Self::Policy(statement) => vec![&mut statement.relation],
-            Self::Sink(SinkStatement { action: SinkAction::Create { views, .. }, .. }) => views.iter_mut().collect(),
-            _ => Vec::new(),
-        };
-        names.into_iter().for_each(|name| *name = catalog.whole_name(name).to_owned());
-        self
-    }
-
     fn tag(&self) -> &'static str {
         match self {
             Self::CreateTable(_) => "CREATE TABLE",
@@ -106,6 +95,10 @@ impl Syntax {
             Self::Resume(..) => "ALTER MATERIALIZED VIEW",
             Self::Policy(statement) => statement.tag(),
             Self::Sink(statement) => statement.tag(),
+            Self::Schema(statement) => statement.tag(),
+            Self::Comment(..) => "COMMENT",
+            Self::Grant(statement) if statement.grants => "GRANT",
+            Self::Grant(_) => "REVOKE",
             Self::Query(_) => "SELECT",
             Self::Insert(_) => "INSERT",
             Self::Update(_) => "UPDATE",
@@ -131,12 +124,21 @@ pub fn split(script: &str) -> Result<Vec<Statement>> {
                 control: None,
                 replaces: false,
                 time_zone: Default::default(),
+                search_path: Default::default(),
             },
             None => {
                 let syntax = parse_all(tokens, statement)?;
                 let replaces = matches!(&syntax, Syntax::CreateView(view) if view.or_replace);
                 let control = if let Syntax::Control(_, control) = &syntax { Some(control.clone()) } else { None };
-                Statement { sql, tag: syntax.tag(), directive: None, control, replaces, time_zone: Default::default() }
+                Statement {
+                    sql,
+                    tag: syntax.tag(),
+                    directive: None,
+                    control,
+                    replaces,
+                    time_zone: Default::default(),
+                    search_path: Default::default(),
+                }
             }
         })
     };
@@ -190,6 +192,12 @@ fn statement(parser: &mut Parser) -> Result<Syntax> {
     }
     if let Some(statement) = sink::statement(parser)? {
         return Ok(Syntax::Sink(statement));
+    }
+    if let Some(statement) = schema::statement(parser)? {
+        return Ok(statement);
+    }
+    if let Some(statement) = grant::statement(parser)? {
+        return Ok(Syntax::Grant(statement));
     }
     if let Some(alter) = pools::alter(parser)? {
         return Ok(alter);
@@ -262,17 +270,6 @@ pub fn name_parts(name: &ObjectName) -> Vec<String> {
 
 fn parts(name: &ObjectName, spell: fn(&Ident) -> String) -> Vec<String> {
     name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), spell)).collect()
-}
-
-/// The name of a table or view, without its schema. The only schema is `public`.
-pub fn relation_name(name: &ObjectName) -> Result<String> {
-    match &parts(name, whole_identifier)[..] {
-        [name] => Ok(name.clone()),
-        [.., schema, name] if schema == "public" => Ok(name.clone()),
-        parts => Err(Condition::UNDEFINED_TABLE
-            .error(format!("relation \"{}\" does not exist", parts.join(".")))
-            .hint("The only schema is \"public\".")),
-    }
 }
 
 /// The name of a function or a type, without the optional schema `pg_catalog`.

@@ -41,6 +41,8 @@ pub fn alter(parser: &mut Parser) -> Result<Option<Syntax>> {
         parser.expect_keywords(&[Keyword::ALTER, Keyword::MATERIALIZED, Keyword::VIEW])?;
         let name = parser.parse_object_name(false)?;
         parser.expect_keyword_is(Keyword::SET)?;
+        parser.expect_token(&Token::LParen)?;
+        parser.prev_token();
         parser.prev_token();
         Ok(name)
     })?;

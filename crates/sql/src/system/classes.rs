@@ -26,6 +26,7 @@ pub enum Kind<'a> {
 /// A table, a view or an index.
 pub struct Class<'a> {
     pub oid: u32,
+    /// With its schema, unless that is `public`.
     pub name: String,
     pub kind: Kind<'a>,
     pub columns: Vec<Attribute<'a>>,
@@ -45,10 +46,14 @@ pub struct Attribute<'a> {
 
 /// The number of a table or a view. It stays the same for as long as that exists.
 pub fn oid_of(relation: Relation) -> u32 {
-    let id = match relation {
+    oid_of_number(match relation {
         Relation::Table(id) => id.0,
         Relation::View(id) => id.0,
-    };
+    })
+}
+
+/// The number of whatever has taken this one from [`Catalog::next_id`].
+pub fn oid_of_number(id: u32) -> u32 {
     FIRST_OID.wrapping_add(id.wrapping_mul(OIDS_PER_RELATION))
 }
 

@@ -15,12 +15,17 @@ use std::sync::LazyLock;
 use freshet_plan::Type;
 
 pub use classes::{Class, Kind, classes, derived_name};
-pub use rows::{Row, procedures, rows, types};
+pub use rows::{Row, array_text, comments, procedures, rows, types};
 
 use crate::bind::named_type;
 
 /// The number and the name of each schema.
-pub const SCHEMAS: [(u32, &str); 3] = [(11, "pg_catalog"), (2200, "public"), (13000, "information_schema")];
+pub fn schemas(catalog: &freshet_plan::Catalog) -> impl Iterator<Item = (u32, &str)> {
+    let own = catalog.schemas.iter().map(|(name, number)| (classes::oid_of_number(*number), name.as_str()));
+    [(11, "pg_catalog"), (PUBLIC_OID, "public"), (13000, "information_schema")].into_iter().chain(own)
+}
+
+const PUBLIC_OID: u32 = 2200;
 
 /// The number of the one user, who owns everything.
 pub const USER_OID: u32 = 10;

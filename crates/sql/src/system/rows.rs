@@ -1,12 +1,12 @@
 //! The rows of the system relations that describe Freshet's own tables, views, types and settings.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::Type;
+use freshet_plan::{Catalog, Commented, Type};
 use freshet_scalar::oid::{BPCHAR, BPCHAR_ARRAY, KNOWN_TYPES, KnownType, known_type, modifier_of, oid_of};
 
-use super::{Class, Kind, SCHEMAS, classes};
-use crate::{Control, Settings};
+use super::{Class, Kind, PUBLIC_OID, classes, schemas};
+use crate::{Control, Environment};
 
 /// One row, as the names and text values of the columns that it sets. All rows of a relation set the same columns.
 pub type Row = Vec<(&'static str, String)>;
@@ -17,6 +17,7 @@ macro_rules! row {
 
 const PG_CLASS: u32 = 1259;
 const PG_CONSTRAINT: u32 = 2606;
+const PG_NAMESPACE: u32 = 2615;
 const PG_REWRITE: u32 = 2618;
 const HEAP: u32 = 2;
 const BTREE: u32 = 403;
@@ -25,21 +26,29 @@ const DEFAULT_COLLATION: u32 = 100;
 const FIRST_PROCEDURE: u32 = 8000;
 
 /// The rows of the relation of this name in `pg_catalog`.
-pub fn rows(relation: &str, classes: &[Class], settings: &Settings) -> Vec<Row> {
+pub fn rows(relation: &str, catalog: &Catalog, environment: &Environment) -> Vec<Row> {
+    let (classes, settings) = (&classes(catalog, environment), environment.settings.borrow());
     match relation {
+        "pg_description" => {
+            let row = |it: Comment| row![objoid: it.oid, classoid: it.class, objsubid: it.column, description: it.text];
+            comments(catalog, classes).into_iter().map(row).collect()
+        }
+        // A policy's condition may name other readers.
+        "pg_policies" if !environment.reader.obeys_policies() => policies(catalog),
+        "role_table_grants" | "table_privileges" => grants(catalog, classes, environment),
         "pg_attribute" => classes.iter().flat_map(attributes).collect(),
         "pg_class" => {
             let on = |class: &Class| if let Kind::Index { on, .. } = class.kind { Some(on.0) } else { None };
             let indexed: BTreeSet<u32> = classes.iter().filter_map(on).collect();
-            classes.iter().map(|it| class(it, indexed.contains(&it.oid))).collect()
+            classes.iter().map(|it| class(catalog, it, indexed.contains(&it.oid))).collect()
         }
-        "pg_constraint" => classes.iter().filter_map(constraint).collect(),
+        "pg_constraint" => classes.iter().filter_map(|it| constraint(catalog, it)).collect(),
         "pg_depend" => {
             let visible = classes.iter().map(|class| class.oid).collect();
             classes.iter().flat_map(|class| dependencies(class, &visible)).collect()
         }
         "pg_index" => classes.iter().filter_map(index).collect(),
-        "pg_namespace" => SCHEMAS.iter().map(|(oid, name)| row![oid: oid, nspname: name]).collect(),
+        "pg_namespace" => schemas(catalog).map(|(oid, name)| row![oid: oid, nspname: name]).collect(),
         "pg_proc" => procedures().into_iter().map(|(oid, name)| row![oid: oid, proname: name, prosrc: name]).collect(),
         "pg_rewrite" => classes.iter().filter_map(|it| Some(row![oid: it.rule_oid()?, ev_class: it.oid])).collect(),
         "pg_settings" => {
@@ -53,7 +62,80 @@ pub fn rows(relation: &str, classes: &[Class], settings: &Settings) -> Vec<Row> 
     }
 }
 
-fn class(class: &Class, has_index: bool) -> Row {
+/// The number of the schema that a class is in.
+fn namespace(catalog: &Catalog, class: &Class) -> u32 {
+    catalog.schemas.get(catalog.split_name(&class.name).0).map_or(PUBLIC_OID, |number| classes::oid_of_number(*number))
+}
+
+/// An array of these texts, as it is written in a constant.
+pub fn array_text<'a>(items: impl IntoIterator<Item = &'a str>) -> String {
+    let quoted = items.into_iter().map(|item| format!("\"{}\"", item.replace('\\', "\\\\").replace('"', "\\\"")));
+    format!("{{{}}}", Vec::from_iter(quoted).join(","))
+}
+
+/// A row of `pg_description`.
+pub struct Comment<'a> {
+    class: u32,
+    pub oid: u32,
+    /// Counted from 1. It is 0 for the whole object.
+    pub column: usize,
+    pub text: &'a str,
+}
+
+/// The comments on schemas, and on these classes and their columns.
+pub fn comments<'a>(catalog: &'a Catalog, classes: &[Class]) -> Vec<Comment<'a>> {
+    let by_oid = BTreeMap::from_iter(classes.iter().map(|class| (class.oid, class)));
+    let comment = |(commented, text): (&Commented, &'a String)| match commented {
+        Commented::Schema(name) => {
+            let (oid, _) = schemas(catalog).find(|(_, schema)| schema == name)?;
+            Some(Comment { class: PG_NAMESPACE, oid, column: 0, text })
+        }
+        Commented::Relation(relation, column) => {
+            let Class { oid, columns, .. } = by_oid.get(&classes::oid_of(*relation))?;
+            let number = |name| columns.iter().find(|it| it.column.name == name).map(|it| it.number);
+            Some(Comment { class: PG_CLASS, oid: *oid, column: column.as_deref().map_or(Some(0), number)?, text })
+        }
+    };
+    catalog.comments.iter().filter_map(comment).collect()
+}
+
+fn policies(catalog: &Catalog) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for (relation, policies) in &catalog.policies {
+        let (schema, own) = catalog.split_name(catalog.describe(*relation).0);
+        for (name, policy) in policies {
+            let roles =
+                array_text(policy.roles.iter().map(String::as_str).chain(policy.roles.is_empty().then_some("public")));
+            rows.push(row![
+                schemaname: schema,
+                tablename: own,
+                policyname: name,
+                permissive: "PERMISSIVE",
+                roles: roles,
+                cmd: "SELECT",
+                qual: policy.condition,
+            ]);
+        }
+    }
+    rows
+}
+
+/// The rights that tokens have to whole names, which `REVOKE` can take away. A token sees only its own.
+fn grants(catalog: &Catalog, classes: &[Class], environment: &Environment) -> Vec<Row> {
+    let (mut rows, reader) = (Vec::new(), environment.reader);
+    let existing = BTreeSet::from_iter(classes.iter().map(|class| &class.name));
+    for (role, token) in catalog.tokens.iter().filter(|(role, _)| !reader.obeys_policies() || *role == reader.role) {
+        let reads = token.rights.subscribe.iter().map(|name| (name, "SELECT"));
+        let writes = token.rights.ingest.iter().flat_map(|name| ["INSERT", "UPDATE", "DELETE"].map(|it| (name, it)));
+        for (name, privilege) in reads.chain(writes).filter(|(name, _)| existing.contains(name)) {
+            let (schema, own) = catalog.split_name(name);
+            rows.push(row![grantee: role, table_schema: schema, table_name: own, privilege_type: privilege]);
+        }
+    }
+    rows
+}
+
+fn class(catalog: &Catalog, class: &Class, has_index: bool) -> Row {
     let (kind, access_method) = match class.kind {
         Kind::Table => ('r', HEAP),
         Kind::View(view) if view.materialized.is_some() => ('m', HEAP),
@@ -70,7 +152,8 @@ fn class(class: &Class, has_index: bool) -> Row {
     row![
         oid: class.oid,
         reloptions: options,
-        relname: class.name,
+        relname: catalog.split_name(&class.name).1,
+        relnamespace: namespace(catalog, class),
         relkind: kind,
         relam: access_method,
         relnatts: class.columns.len(),
@@ -132,10 +215,17 @@ fn index(class: &Class) -> Option<Row> {
     ])
 }
 
-fn constraint(class: &Class) -> Option<Row> {
+fn constraint(catalog: &Catalog, class: &Class) -> Option<Row> {
     let Kind::Index { on, .. } = class.kind else { return None };
     let key = format!("{{{}}}", column_numbers(class, ","));
-    Some(row![oid: class.constraint_oid()?, conname: class.name, conrelid: on.0, conindid: class.oid, conkey: key])
+    Some(row![
+        oid: class.constraint_oid()?,
+        conname: catalog.split_name(&class.name).1,
+        connamespace: namespace(catalog, class),
+        conrelid: on.0,
+        conindid: class.oid,
+        conkey: key,
+    ])
 }
 
 /// As in PostgreSQL, it is a view's rule that depends on what the view reads.

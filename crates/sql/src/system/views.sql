@@ -8,23 +8,23 @@ pg_collation: SELECT * FROM (VALUES (100, 'default', 'd', NULL, NULL), (950, 'C'
 
 pg_database: SELECT 5 AS oid, current_database() AS datname;
 
-pg_indexes: SELECT 'public' AS schemaname, t.relname AS tablename, i.relname AS indexname, pg_get_indexdef(i.oid) AS indexdef
+pg_indexes: SELECT t.relnamespace::regnamespace::text AS schemaname, t.relname AS tablename, i.relname AS indexname, pg_get_indexdef(i.oid) AS indexdef
     FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
 
-pg_matviews: SELECT 'public' AS schemaname, relname AS matviewname, current_user AS matviewowner, relhasindex AS hasindexes,
+pg_matviews: SELECT relnamespace::regnamespace::text AS schemaname, relname AS matviewname, current_user AS matviewowner, relhasindex AS hasindexes,
         true AS ispopulated, pg_get_viewdef(oid) AS definition
     FROM pg_class WHERE relkind = 'm';
 
 pg_roles: SELECT 10 AS oid, current_user AS rolname, false AS rolsuper, true AS rolinherit, false AS rolcreaterole,
     false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit, false AS rolbypassrls;
 
-pg_stat_all_tables: SELECT oid AS relid, 'public' AS schemaname, relname FROM pg_class WHERE relkind IN ('r', 'm');
+pg_stat_all_tables: SELECT oid AS relid, relnamespace::regnamespace::text AS schemaname, relname FROM pg_class WHERE relkind IN ('r', 'm');
 
 pg_stat_user_tables: TABLE pg_stat_all_tables;
 
 pg_statio_all_tables: SELECT relid, schemaname, relname FROM pg_stat_all_tables;
 
-pg_tables: SELECT 'public' AS schemaname, relname AS tablename, current_user AS tableowner, relhasindex AS hasindexes,
+pg_tables: SELECT relnamespace::regnamespace::text AS schemaname, relname AS tablename, current_user AS tableowner, relhasindex AS hasindexes,
         false AS hasrules, false AS hastriggers, relrowsecurity AS rowsecurity
     FROM pg_class WHERE relkind = 'r';
 
@@ -34,10 +34,10 @@ pg_user: SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb,
         rolreplication AS userepl, rolbypassrls AS usebypassrls
     FROM pg_roles;
 
-pg_views: SELECT 'public' AS schemaname, relname AS viewname, current_user AS viewowner, pg_get_viewdef(oid) AS definition
+pg_views: SELECT relnamespace::regnamespace::text AS schemaname, relname AS viewname, current_user AS viewowner, pg_get_viewdef(oid) AS definition
     FROM pg_class WHERE relkind = 'v';
 
-columns: SELECT current_database() AS table_catalog, 'public' AS table_schema, relname AS table_name, attname AS column_name,
+columns: SELECT current_database() AS table_catalog, relnamespace::regnamespace::text AS table_schema, relname AS table_name, attname AS column_name,
         attnum AS ordinal_position,
         CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
         CASE WHEN typelem <> 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END AS data_type,
@@ -58,26 +58,26 @@ constraint_column_usage: SELECT table_catalog, table_schema, table_name, column_
         constraint_name
     FROM information_schema.key_column_usage;
 
-key_column_usage: SELECT current_database() AS constraint_catalog, 'public' AS constraint_schema, conname AS constraint_name,
-        current_database() AS table_catalog, 'public' AS table_schema, relname AS table_name, attname AS column_name,
+key_column_usage: SELECT current_database() AS constraint_catalog, relnamespace::regnamespace::text AS constraint_schema, conname AS constraint_name,
+        current_database() AS table_catalog, relnamespace::regnamespace::text AS table_schema, relname AS table_name, attname AS column_name,
         array_position(conkey, attnum) AS ordinal_position
     FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey);
 
 schemata: SELECT current_database() AS catalog_name, nspname AS schema_name, current_user AS schema_owner FROM pg_namespace;
 
-table_constraints: SELECT current_database() AS constraint_catalog, 'public' AS constraint_schema, conname AS constraint_name,
-        current_database() AS table_catalog, 'public' AS table_schema, relname AS table_name, 'PRIMARY KEY' AS constraint_type,
+table_constraints: SELECT current_database() AS constraint_catalog, relnamespace::regnamespace::text AS constraint_schema, conname AS constraint_name,
+        current_database() AS table_catalog, relnamespace::regnamespace::text AS table_schema, relname AS table_name, 'PRIMARY KEY' AS constraint_type,
         'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
     FROM pg_constraint JOIN pg_class c ON c.oid = conrelid;
 
 -- PostgreSQL leaves materialized views out of information_schema. Tools know that, and would list their columns twice.
-tables: SELECT current_database() AS table_catalog, 'public' AS table_schema, relname AS table_name,
+tables: SELECT current_database() AS table_catalog, relnamespace::regnamespace::text AS table_schema, relname AS table_name,
         CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
         CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
     FROM pg_class WHERE relkind IN ('r', 'v');
 
-view_table_usage: SELECT current_database() AS view_catalog, 'public' AS view_schema, v.relname AS view_name,
-        current_database() AS table_catalog, 'public' AS table_schema, t.relname AS table_name
+view_table_usage: SELECT current_database() AS view_catalog, relnamespace::regnamespace::text AS view_schema, v.relname AS view_name,
+        current_database() AS table_catalog, relnamespace::regnamespace::text AS table_schema, t.relname AS table_name
     FROM pg_rewrite r JOIN pg_depend ON objid = r.oid AND deptype = 'n'
         JOIN pg_class v ON v.oid = ev_class JOIN pg_class t ON t.oid = refobjid
     WHERE v.relkind = 'v' AND t.relkind <> 'm';
