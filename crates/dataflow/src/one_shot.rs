@@ -227,6 +227,7 @@ fn table_of(types: &[Type]) -> Table {
         watermark: None,
         retention: None,
         timestamp_unit: None,
+        constraints: Default::default(),
         alterations: Default::default(),
     }
 }

@@ -57,7 +57,7 @@ impl Version {
     fn new(catalog: Catalog, since: Epoch) -> Version {
         let tables = catalog.tables.iter().map(|(id, table)| (table.name.clone(), Relation::Table(*id)));
         let views = catalog.views.iter().map(|(id, view)| (view.name.clone(), Relation::View(*id)));
-        let names = tables.chain(views).filter(|(_, relation)| !catalog.is_staged(*relation)).collect();
+        let names = tables.chain(views).filter(|(_, relation)| catalog.is_named(*relation)).collect();
         Version { names, catalog, since, access_paths: OnceLock::new() }
     }
 

@@ -55,7 +55,7 @@ pub use catalogs::{Catalogs, NoCatalog, Version};
 pub use channel::Shape;
 pub use deferred::Deferred;
 pub use delta::{Delta, DeltaRows};
-pub use live::{Definition, LivePlan, PLAN_BYTES_FREE, Planner, UnfitQuery};
+pub use live::{Definition, LivePlan, PLAN_BYTES_FREE, Planner, SUBQUERY_PREFIX, UnfitQuery};
 pub use message::{Body, InError, Json, Message, Reason};
 pub use relay::CutShort;
 pub use snapshot::Snapshot;

@@ -35,6 +35,10 @@ pub(crate) struct Origin {
     pub unfit: Vec<InError>,
     /// The tables behind it that have a source, as of `checked`.
     pub fed_tables: Vec<TableId>,
+    /// The subqueries of her policies.
+    pub subqueries: Box<[Followed]>,
+    /// Whether their rows have changed since her views and queries were planned.
+    pub has_new_members: bool,
 }
 
 /// How a subscription comes to depend on a relation.
@@ -67,6 +71,8 @@ pub(crate) enum Renewal {
     Replanned(Box<[Followed]>),
     /// As `Replanned`, where what she has followed has gone to another schema, and still runs.
     Swapped(Box<[Followed]>),
+    /// Only her row filters have changed, with the rows of their subqueries.
+    Refiltered(Box<[Followed]>),
     Ended(Reason),
 }
 
@@ -102,6 +108,8 @@ impl Origin {
             concealed_errors: Vec::new(),
             unfit,
             fed_tables: Vec::new(),
+            subqueries: Box::default(),
+            has_new_members: false,
         };
         origin.note_checked(catalog);
         origin
@@ -126,6 +134,10 @@ impl Origin {
         }
     }
 
+    pub fn set_members(&mut self, members: freshet_plan::Members) {
+        self.has_new_members |= self.interest.planner.as_ref().is_some_and(|planner| planner.set_members(members));
+    }
+
     /// Looks at the newest catalog, for a subscriber who holds this epoch. It is safe to cancel.
     pub async fn renew(&mut self, shared: &Arc<Shared>, held: Option<Epoch>) -> Renewal {
         let Ok(version) = shared.catalogs.newest().await else { return Renewal::Unknown };
@@ -134,7 +146,8 @@ impl Origin {
                 && (version.find(name) == Some(*relation)
                     || usage.meaning(&version, name).is_none_or(|(bearer, _)| bearer == *relation))
         };
-        if self.relations.iter().all(is_unchanged) {
+        let are_unchanged = self.relations.iter().all(is_unchanged);
+        if are_unchanged && !self.has_new_members {
             self.note_checked(&version.catalog);
             return Renewal::Unchanged;
         }
@@ -156,8 +169,10 @@ impl Origin {
         // She may use former names even if she holds nothing yet.
         match shared.resolve(self.interest.clone(), held.or(Some(version.since)), &version, true).await {
             Ok(Resolved::Following(followed, origin)) => {
-                *self = origin;
-                if is_swapped && self.unfit.is_empty() {
+                *self = *origin;
+                if are_unchanged {
+                    Renewal::Refiltered(followed)
+                } else if is_swapped && self.unfit.is_empty() {
                     Renewal::Swapped(followed)
                 } else {
                     Renewal::Replanned(followed)

@@ -13,7 +13,7 @@ use crate::delta::Filter;
 use crate::live::LiveQuery;
 use crate::origin::{Origin, meaning};
 use crate::subscription::Followed;
-use crate::{Delivery, InError, LivePlan, NoCatalog, Planner, Shape, Shared, Subscription, Version};
+use crate::{Delivery, InError, LivePlan, NoCatalog, Planner, SUBQUERY_PREFIX, Shape, Shared, Subscription, Version};
 
 /// What a subscriber asks for.
 #[derive(Clone, Debug, Default)]
@@ -75,7 +75,7 @@ const RESUMING_CHECK_MAX: Duration = Duration::from_millis(50);
 
 /// What the names in a request stand for.
 pub(crate) enum Resolved {
-    Following(Box<[Followed]>, Origin),
+    Following(Box<[Followed]>, Box<Origin>),
     /// She comes back to a view whose last epoch this was.
     Dropped(Epoch),
 }
@@ -114,8 +114,7 @@ impl Delivery {
         }
         Ok(match resolved? {
             Resolved::Following(followed, origin) => {
-                let mut subscription =
-                    Subscription::new(self.0.clone(), followed, Some(origin.into()), after, interest.every);
+                let mut subscription = Subscription::new(self.0.clone(), followed, Some(origin), after, interest.every);
                 if let (Some(lost), Some(Err(before_gap))) = (interest.after, held) {
                     subscription.come_from_lost_epoch(lost, before_gap);
                 }
@@ -161,6 +160,7 @@ impl Shared {
                 Err(query) => unfit_queries.push(query),
             }
         }
+        let subqueries = Vec::from_iter(plans.extract_if(.., |plan| plan.definition.name.starts_with(SUBQUERY_PREFIX)));
         let queries = plans.iter().filter(|plan| !interest.views.contains(&plan.definition.name));
         let with_name = |relation: &Relation| (version.catalog.describe(*relation).0.to_owned(), *relation);
         let as_named = |plan: &LivePlan| {
@@ -169,7 +169,8 @@ impl Shared {
         };
         let mut queried: Vec<_> = queries.clone().filter_map(as_named).collect();
         queried.extend(unfit_queries.iter().map(|query| query.reads.clone()));
-        let underlying = queries.flat_map(|plan| plan.relations.iter().skip(1)).map(with_name).collect();
+        let underlying = queries.flat_map(|plan| plan.relations.iter().skip(1));
+        let underlying = underlying.chain(subqueries.iter().flat_map(|plan| &plan.relations)).map(with_name).collect();
         let was_read =
             |dropped: &Dropped| !dropped.name_was_taken && queried.iter().any(|(name, _)| *name == dropped.name);
         if let Some(last) = dropped(&was_read) {
@@ -223,8 +224,14 @@ impl Shared {
                 return Err(refusal);
             }
         }
-        let origin = Origin::new(interest, queried, subscribed, underlying, unfit, version);
-        Ok(Resolved::Following(followed.into(), origin))
+        let follow = |plan: LivePlan| {
+            let (name, channel) = (plan.definition.name.as_str().into(), self.watch(version, plan.definition.source));
+            let live = Some(LiveQuery::find_or_create(self, version, plan, &channel, &reader));
+            Followed { name, channel, live, filter: Filter::default() }
+        };
+        let mut origin = Origin::new(interest, queried, subscribed, underlying, unfit, version);
+        origin.subqueries = subqueries.into_iter().map(follow).collect();
+        Ok(Resolved::Following(followed.into(), origin.into()))
     }
 }
 

@@ -4,6 +4,7 @@
 //! only when a message is handed out, so every future here is safe to cancel.
 
 mod handover;
+mod members;
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -106,8 +107,9 @@ pub struct Subscription {
     was_cut_short: bool,
     /// Its views' rows do not fit into the gateway, so its next snapshot is relayed from the workers.
     needs_relay: bool,
-    /// Spares her the snapshot while she is stranded by a swap of schemas.
+    /// Spares her the snapshot while she is stranded by a swap of schemas, or by a change in a policy's subquery.
     handover: Option<Box<Handover>>,
+    subqueries: Option<Box<members::Subqueries>>,
     ticket: Ticket,
 }
 
@@ -176,6 +178,7 @@ impl Subscription {
             was_cut_short: false,
             needs_relay: false,
             handover: None,
+            subqueries: None,
             ticket,
         }
     }
@@ -362,7 +365,8 @@ impl Subscription {
             )
         };
         // A view that has ended keeps the pace of any team, so that its subscribers come to its end.
-        let each = self.followed.iter().map(|followed| {
+        let subqueries = self.origin.iter().flat_map(|origin| &origin.subqueries);
+        let each = self.followed.iter().chain(subqueries).map(|followed| {
             let state = followed.channel.state();
             if state.ring.end().is_some() { foremost.clone() } else { state.shown.clone() }
         });
@@ -419,7 +423,12 @@ impl Subscription {
         if is_unchecked && let Some(step) = Box::pin(self.renew()).await {
             return Some(step);
         }
-        let step = self.step_as_planned(shown.clone()).await?;
+        let has_subqueries = self.origin.as_ref().is_some_and(|origin| !origin.subqueries.is_empty());
+        let instead = if has_subqueries { Box::pin(self.follow_subqueries(&shown)).await } else { None };
+        let step = match instead {
+            Some(step) => step,
+            None => self.step_as_planned(shown.clone()).await?,
+        };
         // Workers may drop a view before the epoch that does so is shown, and something may have taken its place.
         if let (Step::Say(_, Body::End(Reason::ViewDropped)), Some(_)) = (&step, &self.origin) {
             // They may even know of that version before this gateway does.
@@ -440,7 +449,7 @@ impl Subscription {
         }
         let renewal = self.origin.as_mut()?.renew(&self.shared, held).await;
         match (&renewal, self.position) {
-            (Renewal::Swapped(new), Position::Holding(held)) => {
+            (Renewal::Swapped(new) | Renewal::Refiltered(new), Position::Holding(held)) => {
                 self.handover = Handover::new(&self.shared, &self.followed, new, held);
             }
             (Renewal::Unchanged | Renewal::Unknown, _) => {}
@@ -449,8 +458,15 @@ impl Subscription {
         match renewal {
             Renewal::Unchanged => None,
             Renewal::Unknown => Some(Step::Idle),
-            Renewal::Replanned(followed) | Renewal::Swapped(followed) => {
+            Renewal::Refiltered(followed) => {
                 (self.followed, self.prepared) = (followed, None);
+                if let Position::Holding(held) | Position::Resumed(held) = self.position {
+                    self.position = Position::Stranded(held);
+                }
+                Some(Step::Again)
+            }
+            Renewal::Replanned(followed) | Renewal::Swapped(followed) => {
+                (self.followed, self.prepared, self.subqueries) = (followed, None, None);
                 self.position = held.map_or(self.position, Position::Stranded);
                 Some(Step::Again)
             }
@@ -652,6 +668,7 @@ impl Subscription {
         let overtaken = self.overtaken_base().and_then(|epoch| self.shared.uplink.cluster().at_or_before(epoch));
         if let Some(older) = overtaken.filter(|older| least < older.epoch && older.epoch < shown.epoch)
             && !self.needs_relay
+            && self.subqueries.is_none()
             && let Ok(snapshot @ Step::Say(..)) = self.snapshot_at(least, older).await
         {
             return snapshot;

@@ -29,6 +29,7 @@ fn main() {
         watermark: None,
         retention: None,
         timestamp_unit: None,
+        constraints: Default::default(),
         alterations: Default::default(),
     };
 

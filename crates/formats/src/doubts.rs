@@ -22,14 +22,19 @@ impl Doubts {
         }
     }
 
-    /// `missing` are the columns for which no row had a field. They are named if some field was ignored, which may be
+    pub fn has_ignored(&self) -> bool {
+        !self.ignored.is_empty()
+    }
+
+    /// `missing` are the columns for which no row had a field, and `stored` is what they got.
+    /// They are named if some field was ignored, which may be
     /// one of them under another name, or if a header leaves them out of rows that replace others. JSON's writers often
     /// leave out what is NULL, so there that alone is no sign of a mistake.
-    pub fn warning(&self, missing: &[&str], replaces: bool, format: Format) -> Option<String> {
+    pub fn warning(&self, (missing, stored): (&[&str], &str), replaces: bool, format: Format) -> Option<String> {
         let mut parts = Vec::new();
         if !missing.is_empty() && (!self.ignored.is_empty() || replaces && format != Format::Ndjson) {
             let erased = if replaces { " in place of any earlier value" } else { "" };
-            parts.push(format!("no field was found for {}, so NULL was stored{erased}", listed(missing)));
+            parts.push(format!("no field was found for {}, so {stored} was stored{erased}", listed(missing)));
             parts.extend(
                 (!self.ignored.is_empty()).then(|| format!("no column was found for {}", listed(&self.ignored))),
             );

@@ -5,6 +5,7 @@
 //! field is for.
 
 mod builder;
+mod constraints;
 mod csv;
 mod doubts;
 mod epoch;
@@ -21,9 +22,11 @@ mod unreadable;
 use arrow::array::ArrayRef;
 pub use finite::check_finite;
 use freshet_plan::Table;
+use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
 pub use freshet_scalar::type_name;
 
+pub use self::constraints::{Violation, complete_rows, default_values, random_uuid};
 pub use self::csv::{CsvLineBreaks, CsvRowEnds};
 pub use self::epoch::timestamp_of_number;
 pub use self::error::RowError;
@@ -65,7 +68,7 @@ impl Format {
 }
 
 /// Decodes a batch into pieces, in order. Each has at least one row, and all of the table's columns; in a delete,
-/// those outside the key are NULL.
+/// those outside the key are NULL. It is for looking at rows, not for storing them, since a default reads 1970 as the time.
 pub fn decode(
     format: Format,
     body: &[u8],
@@ -73,17 +76,18 @@ pub fn decode(
     operation: Operation,
 ) -> Result<Vec<Vec<ArrayRef>>, RowError> {
     let mut pieces = Vec::new();
-    decode_each(format, body, table, operation, &mut |piece| pieces.push(piece))?;
+    decode_each(format, body, table, (operation, Timestamp(0)), &mut |piece| pieces.push(piece))?;
     Ok(pieces)
 }
 
 /// Like [`decode`], but passes each piece to `take` as soon as it is complete, so that the whole batch is never in
-/// memory as columns. After an error, the caller must discard the pieces that it has been given.
+/// memory as columns. After an error, the caller must discard the pieces that it has been given. The operation comes
+/// with the time that defaults read as `now()`.
 pub fn decode_each(
     format: Format,
     body: &[u8],
     table: &Table,
-    operation: Operation,
+    operation: (Operation, Timestamp),
     take: &mut dyn FnMut(Vec<ArrayRef>),
 ) -> Result<(), RowError> {
     decode_with_defaults(format, body, &[], table, operation, take).map(drop)
@@ -96,11 +100,11 @@ pub fn decode_with_defaults(
     body: &[u8],
     defaults: &[(String, String)],
     table: &Table,
-    operation: Operation,
+    (operation, now): (Operation, Timestamp),
     take: &mut dyn FnMut(Vec<ArrayRef>),
 ) -> Result<Option<String>, RowError> {
     let mut target = Target::new(table, operation, take)?;
-    target.set_defaults(defaults)?;
+    target.set_defaults(defaults, now)?;
     let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     let outcome = match format {
         Format::Ndjson => ndjson::read(text, &mut target),
@@ -110,7 +114,7 @@ pub fn decode_with_defaults(
     };
     outcome.map_err(|error| check_head(format, body).err().unwrap_or(error))?;
     let warning = target.warning(format);
-    target.finish();
+    target.finish()?;
     Ok(warning)
 }
 
@@ -132,6 +136,6 @@ pub fn decode_values<'v>(
         }
         target.end_row()?;
     }
-    target.finish();
+    target.finish()?;
     Ok(pieces)
 }

@@ -7,10 +7,12 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::compute::concat;
 use freshet_plan::{Column, Declared, Table, Type, Value};
+use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
 use freshet_rows::data_type;
 
 use crate::builder::Builder;
+use crate::constraints::{complete_batch, default_values, with_defaults};
 use crate::doubts::Doubts;
 use crate::finite::{self, check_finite, must_be_finite, names_infinity};
 use crate::names::{FieldNames, Likeness};
@@ -31,6 +33,11 @@ pub(crate) struct Target<'a> {
     pub names: FieldNames<'a>,
     /// Some columns, each with its text for the rows that have no field for it.
     defaults: Vec<(usize, &'a str)>,
+    operation: Operation,
+    /// What the table's own defaults read as `now()`. Without it they do not apply.
+    now: Option<Timestamp>,
+    /// The first row that the table's constraints have refused. No piece is handed over after it.
+    violation: Option<RowError>,
     doubts: Doubts,
     required: Vec<bool>,
     /// The bytes that one row takes, apart from the contents of its strings.
@@ -56,6 +63,8 @@ struct Slot {
     /// The number of the last row for which [`Target::note_field`] was called, and what it was given.
     noted: (usize, Likeness),
     is_in_header: bool,
+    /// If the table has a default for the column, the open rows that had no field for it.
+    missing: Option<Vec<usize>>,
     must_be_finite: bool,
 }
 
@@ -69,6 +78,11 @@ impl<'a> Target<'a> {
             (Operation::Insert, _) => &table.required,
             (Operation::Update { kept }, Some(_)) => {
                 let is_given = |column: &usize| *column >= 64 || kept >> column & 1 == 0;
+                let freshet_plan::Constraints { generated, checks, .. } = &table.constraints;
+                let read = generated.values().chain(checks.values()).flat_map(|formula| formula.expr.columns());
+                if !read.chain(generated.keys().copied()).all(|column| is_given(&column)) {
+                    return Err(RowError::batch("the update lacks a value that a check or a generated column needs"));
+                }
                 &table.required.iter().copied().filter(is_given).collect()
             }
             (Operation::Delete, Some(key)) => key,
@@ -82,14 +96,20 @@ impl<'a> Target<'a> {
             filled: 0,
             noted: (0, Likeness::Exact),
             is_in_header: false,
+            missing: None,
             must_be_finite: must_be_finite(table, column.ty),
         };
         Ok(Self {
             table,
             defaults: Vec::new(),
+            operation,
+            now: None,
+            violation: None,
             doubts: Doubts::default(),
             names: if operation == Operation::Delete { FieldNames::of_key(table) } else { FieldNames::new(table) },
-            required: (0..table.columns.len()).map(|column| required.contains(&column)).collect(),
+            required: (0..table.columns.len())
+                .map(|column| required.contains(&column) && !table.is_generated(column))
+                .collect(),
             row_bytes,
             piece_rows: (PIECE_FIXED_BYTES_MAX / row_bytes.max(1)).clamp(1, PIECE_ROWS_MAX),
             bytes: 0,
@@ -119,7 +139,12 @@ impl<'a> Target<'a> {
         Ok(columns)
     }
 
-    pub fn set_defaults(&mut self, defaults: &'a [(String, String)]) -> Result<(), RowError> {
+    /// Sets the batch's own defaults, and makes those of the table apply where these do not.
+    pub fn set_defaults(&mut self, defaults: &'a [(String, String)], now: Timestamp) -> Result<(), RowError> {
+        if self.has_whole_rows() {
+            self.now = Some(now);
+            self.table.constraints.defaults.keys().for_each(|column| self.slots[*column].missing = Some(Vec::new()));
+        }
         let columns = self.names.columns(defaults.iter().map(|(field, _)| &**field))?;
         self.defaults = columns.into_iter().zip(defaults).filter_map(|(at, (_, text))| Some((at?, &**text))).collect();
         Ok(())
@@ -128,6 +153,22 @@ impl<'a> Target<'a> {
     /// The text that a column gets in a row that has no field for it.
     pub fn default(&self, column: usize) -> Option<&'a str> {
         self.defaults.iter().find(|(other, _)| *other == column).map(|(_, text)| *text)
+    }
+
+    fn has_whole_rows(&self) -> bool {
+        matches!(self.operation, Operation::Insert | Operation::Update { .. })
+    }
+
+    pub fn has_table_default(&self, column: usize) -> bool {
+        self.slots[column].missing.is_some()
+    }
+
+    /// The values of a column that [has a default](Self::has_table_default), for so many rows.
+    pub fn table_default(&mut self, column: usize, rows: usize) -> Result<ArrayRef, RowError> {
+        let (table, now) = (self.table, self.now.expect("defaults apply"));
+        let compute = |rows| default_values(table, column, rows, now).map_err(|it| RowError { row: None, ..it.error });
+        self.reserve(rows.saturating_mul(compute(1)?.to_data().get_slice_memory_size().unwrap_or_default()))?;
+        compute(rows)
     }
 
     /// Notes a field that is for no column.
@@ -146,10 +187,13 @@ impl<'a> Target<'a> {
         let is_missing = |(column, _): &(usize, _)| {
             let Slot { filled, noted, is_in_header, .. } = self.slots[*column];
             let had_field = filled > 0 || noted.0 > 0 || is_in_header || self.default(*column).is_some();
-            !had_field && self.names.is_read(*column)
+            let is_computed =
+                self.table.is_generated(*column) || self.has_table_default(*column) && !self.doubts.has_ignored();
+            !had_field && !is_computed && self.names.is_read(*column)
         };
         let missing = Vec::from_iter(self.table.live_columns().filter(is_missing).map(|(_, it)| &*it.name));
-        self.doubts.warning(&missing, self.table.key.is_some(), format).filter(|_| self.rows > 0)
+        let stored = if self.table.constraints.defaults.is_empty() { "NULL" } else { "the default" };
+        self.doubts.warning((&missing, stored), self.table.key.is_some(), format).filter(|_| self.rows > 0)
     }
 
     pub fn builder(&self, ty: Type) -> Builder {
@@ -311,8 +355,10 @@ impl<'a> Target<'a> {
             self.fill_defaults()?;
         }
         for (column, slot) in self.slots.iter_mut().enumerate().filter(|(_, slot)| slot.filled <= self.rows) {
-            if self.required[column] {
-                return Err(self.error(0, Some(column), NULL_REFUSED));
+            match &mut slot.missing {
+                Some(missing) if !slot.is_in_header => missing.push(self.open_rows),
+                _ if self.required[column] => return Err(self.error(0, Some(column), NULL_REFUSED)),
+                _ => {}
             }
             slot.builder.push_null();
         }
@@ -357,7 +403,29 @@ impl<'a> Target<'a> {
                 false => concat(&parts).expect("a batch fits an array"),
             }
         };
-        let given: Vec<ArrayRef> = self.slots.iter_mut().enumerate().map(finish).collect();
+        let given = self.slots.iter_mut().enumerate().map(finish).collect();
+        if self.violation.is_none() {
+            match self.as_stored(given) {
+                Ok(piece) => (self.take)(piece),
+                Err(error) => {
+                    self.violation =
+                        Some(RowError { row: error.row.map(|row| self.rows - self.open_rows + row), ..error })
+                }
+            }
+        }
+        self.open_text_bytes = 0;
+        freshet_limits::interruption_point();
+        self.open_rows = 0;
+    }
+
+    /// Applies the table's defaults, its columns' declarations and its other constraints to the columns of a piece.
+    fn as_stored(&mut self, mut given: Vec<ArrayRef>) -> Result<Vec<ArrayRef>, RowError> {
+        for &column in self.table.constraints.defaults.keys() {
+            let missing = self.slots[column].missing.as_mut().map(std::mem::take).unwrap_or_default();
+            if !missing.is_empty() {
+                given[column] = with_defaults(&given[column], &missing, &self.table_default(column, missing.len())?);
+            }
+        }
         let piece = given.iter().cloned().enumerate().map(|(column, values)| {
             let ty = self.table.columns[column].ty;
             match self.table.declared.get(&column) {
@@ -378,16 +446,18 @@ impl<'a> Target<'a> {
                 _ => values,
             }
         });
-        (self.take)(piece.collect());
-        self.open_text_bytes = 0;
-        freshet_limits::interruption_point();
-        self.open_rows = 0;
+        let mut piece = Vec::from_iter(piece);
+        if self.has_whole_rows() && self.table.constraints != Default::default() {
+            complete_batch(self.table, &mut piece)?;
+        }
+        Ok(piece)
     }
 
-    pub fn finish(mut self) {
+    pub fn finish(mut self) -> Result<(), RowError> {
         if self.open_rows > 0 {
             self.close_piece();
         }
+        self.violation.map_or(Ok(()), Err)
     }
 }
 

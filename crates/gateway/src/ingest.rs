@@ -180,7 +180,8 @@ impl Admission {
         body: Bytes,
         defaults: Vec<(String, String)>,
     ) -> Result<(Acknowledgement, Option<String>)> {
-        let (operation, (warn, mut warning)) = (self.destination.operation, tokio::sync::oneshot::channel());
+        let operation = (self.destination.operation, self.gateway.uplink.now());
+        let (warn, mut warning) = tokio::sync::oneshot::channel();
         let ingested = self.ingest_each(move |table, take| {
             warn.send(freshet_formats::decode_with_defaults(format, &body, &defaults, table, operation, take)?).ok();
             Ok(())

@@ -1,21 +1,23 @@
 //! Plans a subscriber's live queries for delivery, with her rights and her row filters.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use freshet_delivery::{
-    Definition, Interest, LivePlan, PLAN_BYTES_FREE, Planner, Refusal, Route, Subscription, UnfitQuery, Version,
+    Definition, Interest, LivePlan, PLAN_BYTES_FREE, Planner, Refusal, Route, SUBQUERY_PREFIX, Subscription,
+    UnfitQuery, Version,
 };
 use freshet_limits::{Budget, Exhausted};
 use freshet_live::Query;
-use freshet_plan::{Catalog, Op, Plan, Relation, SearchPath, ZoneName};
+use freshet_plan::{Catalog, Members, Op, Plan, Relation, SearchPath, ZoneName};
 use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, ViewId};
 use freshet_sql::{LiveSelect, Parameter, Statement};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use crate::sql::{patiently, sources};
+use crate::access::PolicyInputs;
+use crate::sql::{members, patiently, sources};
 use crate::{Error, Gateway, Grant, Kind, Result};
 
 /// Of one subscription.
@@ -38,6 +40,8 @@ struct Subscriber {
     gateway: Gateway,
     grant: Grant,
     queries: Arc<[LiveSql]>,
+    /// What the subqueries of her policies have last given.
+    members: Mutex<Option<Arc<Members>>>,
 }
 
 impl fmt::Debug for Subscriber {
@@ -60,7 +64,12 @@ impl Gateway {
             interest.views.iter().try_for_each(|view| grant.may_read(view))?;
         }
         check_queries(&queries, &interest.views)?;
-        let subscriber = Subscriber { gateway: self.clone(), grant: grant.clone(), queries: queries.into() };
+        let subscriber = Subscriber {
+            gateway: self.clone(),
+            grant: grant.clone(),
+            queries: queries.into(),
+            members: Mutex::default(),
+        };
         interest.planner = Some(Arc::new(subscriber));
         Ok(self.delivery.subscribe(interest).await?)
     }
@@ -84,7 +93,7 @@ fn check_queries(queries: &[LiveSql], views: &[String]) -> Result<()> {
         if name.len() + sql.len() + parameter_bytes.sum::<usize>() > QUERY_BYTES_MAX {
             return refuse(format!("a live query can have at most {} KiB", QUERY_BYTES_MAX / 1024));
         }
-        if name.is_empty() || views.contains(name) {
+        if name.is_empty() || name.starts_with(SUBQUERY_PREFIX) || views.contains(name) {
             return refuse(format!("`query.{name}` needs a name that none of the subscription's views has"));
         }
     }
@@ -113,6 +122,11 @@ impl Planner for Subscriber {
         self.grant.qualify("")
     }
 
+    fn set_members(&self, members: Members) -> bool {
+        let members = Arc::new(members);
+        self.members.lock().expect("its holders do not panic").replace(members.clone()) != Some(members)
+    }
+
     fn plan(
         &self,
         version: Arc<Version>,
@@ -133,7 +147,10 @@ impl Planner for Subscriber {
             if filtered.is_empty() && self.queries.is_empty() {
                 return Ok(Ok(Vec::new()));
             }
-            let (grant, queries, budget) = (self.grant.clone(), self.queries.clone(), self.gateway.memory.text.clone());
+            let members = self.members.lock().expect("its holders do not panic").clone();
+            members.as_deref().map_or(Ok(()), members::check_size)?;
+            let grant = self.grant.with_policy_inputs(members.map_or(PolicyInputs::Unread, PolicyInputs::Read));
+            let (queries, budget) = (self.queries.clone(), self.gateway.memory.text.clone());
             // All who share a token may come at once, when their gateway has died. They wait rather than being refused.
             let running = self.gateway.start_statement_in_turn(&self.grant).await;
             let planned_in = version.clone();
@@ -178,6 +195,12 @@ impl Planner for Subscriber {
                         grant.may_read(catalog.describe(select.source.into()).0)?;
                     }
                     plans.push(Ok(compile(&grant, &budget, &version, name.clone(), select)?));
+                }
+                let read = plans.iter().flatten().map(|plan| plan.definition.source);
+                for (number, subquery) in grant.policy_subqueries(catalog, read).into_iter().enumerate() {
+                    let (author, name) =
+                        (grant.with_policy_inputs(PolicyInputs::BeingRead), format!("{SUBQUERY_PREFIX}{number}"));
+                    plans.push(Ok(compile(&author, &budget, &version, name, subquery)?));
                 }
                 Ok(Ok(plans))
             };

@@ -49,6 +49,8 @@ pub fn admit(newest: &old::catalog::Catalog) -> Result<()> {
 pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     let mut tree = Tree::of(old);
     tree.edit("Table", |table| table.add("timestamp_unit", NONE))?;
+    tree.edit("Table", |table| table.add("constraints", freshet_plan::Constraints::default()))?;
+    tree.edit("Definition", |it| it.add("is_copy", false).and_then(|()| it.add("is_nameless", false)))?;
     tree.edit("Alterations", |alterations| alterations.add("finite_for", EMPTY_MAP))?;
     tree.edit("Catalog", |catalog| catalog.add("row_security", EMPTY_MAP))?;
     tree.edit("Catalog", |catalog| catalog.add("sinks", freshet_plan::Sinks::default()))?;
@@ -73,6 +75,8 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
         tree.edit(ty, |it| it.add("time_zone", ZoneName::default()))?;
     }
     tree.edit("PendingSwap", |it| it.add("time_zones", EMPTY))?;
+
+    tree.edit("Policy", |policy| policy.add("has_subquery", false))?;
 
     // Every relation was in `public`, even if its name has a dot.
     tree.edit("Catalog", |catalog| {

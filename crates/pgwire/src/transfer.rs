@@ -171,10 +171,11 @@ impl Connection {
             .await
             .map_err(|_| Error::new(Kind::TooSlow, "too_slow", "COPY's data took too long"))??;
 
+        let operation = (Operation::Insert, gateway.uplink.now());
         let written = self.session.copy(copy_in, move |table, take| {
             let csv = copy::to_csv(&format, &columns, &zone, &{ body })?;
-            freshet_formats::decode_each(Format::Csv, &csv, table, Operation::Insert, take)
-                .map_err(|error| refusal("22P04", error))
+            freshet_formats::decode_each(Format::Csv, &csv, table, operation, take)
+                .map_err(|error| refusal(if error.violates_check() { "23514" } else { "22P04" }, error))
         });
         let written = written.await.map_err(|error| match error.kind {
             Kind::Invalid if error.sqlstate.starts_with("22") => {

@@ -95,6 +95,7 @@ pub struct Table {
     pub retention: Option<Duration>,
     /// What a number counts when it is sent for a timestamp. Without it, only likely milliseconds are accepted.
     pub timestamp_unit: Option<TimestampUnit>,
+    pub constraints: crate::Constraints,
     pub alterations: Alterations,
 }
 
@@ -185,7 +186,7 @@ pub struct View {
     pub sql: String,
     pub definition: Definition,
     pub columns: Vec<Column>,
-    /// The tables and views that its SQL names.
+    /// The tables and views that its SQL names, and after those its [original](View::original), if it is a copy.
     pub reads: Vec<Relation>,
     pub created: CatalogVersion,
     /// `None` for a plain view, which is expanded into each query that reads it.
@@ -193,6 +194,19 @@ pub struct View {
     /// If this is an index, the names of the indexed columns. An index is a materialized copy of the one relation that
     /// it `reads`, so it is backfilled, moved and stopped like any view. No statement can read it by its name.
     pub index: Option<Vec<String>>,
+}
+
+impl View {
+    /// The view that computes its rows, if it [is a copy](Definition::is_copy).
+    pub fn original(&self) -> Option<ViewId> {
+        let Op::View(id) = self.materialized.as_ref().filter(|_| self.definition.is_copy)?.plan.op else { return None };
+        Some(id)
+    }
+
+    /// The tables and views that its SQL names.
+    pub fn named_reads(&self) -> &[Relation] {
+        &self.reads[..self.reads.len() - usize::from(self.definition.is_copy)]
+    }
 }
 
 /// What is known of a view's definition beside its SQL.
@@ -213,6 +227,11 @@ pub struct Definition {
     pub time_zone: ZoneName,
     /// Whether it is an index that no statement has asked for. Gateways make and drop those as the policies need them.
     pub is_automatic: bool,
+    /// Whether its plan only reads a view of another schema, which had the plan that its SQL gives.
+    pub is_copy: bool,
+    /// Whether it has been dropped or replaced, and only runs because a copy depends on it. Nobody can read it, and its
+    /// name is only for the status and for `RESUME`.
+    pub is_nameless: bool,
 }
 
 /// A name that a view had before it was renamed, and under which subscribers can still follow it.
@@ -348,7 +367,7 @@ impl Catalog {
     pub fn find(&self, name: &str) -> Option<Relation> {
         let table = || self.tables.iter().find(|(_, table)| table.name == name).map(|(id, _)| Relation::Table(*id));
         let view = || self.views.iter().find(|(_, view)| view.name == name).map(|(id, _)| Relation::View(*id));
-        table().or_else(view).filter(|relation| !self.is_staged(*relation))
+        table().or_else(view).filter(|relation| self.is_named(*relation))
     }
 
     /// The table whose late rows go by this name, if there is one. `find` looks up a table or view.
@@ -370,7 +389,7 @@ impl Catalog {
         let relations = self.tables.keys().map(|id| Relation::Table(*id));
         let relations = relations.chain(self.views.keys().map(|id| Relation::View(*id)));
         let mut alike: Vec<_> = relations
-            .filter(|it| !self.is_staged(*it) && self.cut_qualified_name(self.describe(*it).0) == name)
+            .filter(|it| self.is_named(*it) && self.cut_qualified_name(self.describe(*it).0) == name)
             .collect();
         let errors_tables: Vec<_> = alike.iter().filter_map(|it| self.errors_table(*it)).collect();
         alike.retain(|it| !errors_tables.contains(it));
@@ -380,6 +399,16 @@ impl Catalog {
     /// Whether the relation belongs to the [`PendingSwap`], so that no statement can use it yet.
     pub fn is_staged(&self, relation: Relation) -> bool {
         self.pending.as_ref().is_some_and(|pending| pending.staged.contains(&relation))
+    }
+
+    /// Whether the relation can be found by its name, since it is neither staged nor [nameless](Definition::is_nameless).
+    pub fn is_named(&self, relation: Relation) -> bool {
+        !self.is_staged(relation) && self.defined_in(relation).is_some()
+    }
+
+    /// The view that computes this one's rows, which is itself unless it is a copy.
+    pub fn original(&self, view: ViewId) -> ViewId {
+        self.views[&view].original().unwrap_or(view)
     }
 
     /// The table of a relation's bad records, if it is fed from Kafka.
@@ -397,11 +426,11 @@ impl Catalog {
         }
     }
 
-    /// The version that created the relation or last [redefined](Catalog::redefined) it. `None` if it does not exist.
+    /// The version that created the relation or last [redefined](Catalog::redefined) it. `None` if it does not exist for readers.
     pub fn defined_in(&self, relation: Relation) -> Option<CatalogVersion> {
         let created = match relation {
             Relation::Table(id) => self.tables.get(&id).map(|_| CatalogVersion(0))?,
-            Relation::View(id) => self.views.get(&id)?.created,
+            Relation::View(id) => self.views.get(&id).filter(|view| !view.definition.is_nameless)?.created,
         };
         Some(self.redefined.get(&relation).map_or(created, |redefined| created.max(*redefined)))
     }

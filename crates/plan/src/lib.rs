@@ -5,6 +5,7 @@
 //! here evaluates anything, and nothing depends on Arrow.
 
 mod catalog;
+mod constraints;
 mod coverage;
 mod depth;
 mod expr;
@@ -28,6 +29,7 @@ mod visit;
 mod zone;
 
 pub use catalog::*;
+pub use constraints::*;
 pub use coverage::Coverage;
 pub use expr::*;
 pub use frontier::{Clock, Frontier};

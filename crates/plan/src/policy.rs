@@ -3,11 +3,11 @@
 //! Tokens have their rights to names, so row security belongs to a name too, and outlives whatever has that name. Policies
 //! belong to the relation whose columns they read. A relation with row security and no policy shows no rows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Relation, ZoneName};
+use crate::{Catalog, Plan, Relation, Value, ZoneName};
 
 /// Why a name is in [`Catalog::row_security`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,34 @@ pub struct Policy {
     pub written_on: String,
     /// The time zone of the session that wrote the condition. A reader's own plays no part.
     pub time_zone: ZoneName,
+    /// Whether the condition has an `IN (SELECT ..)`, so that it can't be bound without the reader's [`Members`].
+    pub has_subquery: bool,
+}
+
+/// The most rows that a policy's subquery may give for one reader. They are constants in each of her plans.
+pub const MEMBERS_MAX: usize = 10_000;
+
+/// The values that the subqueries of one reader's policies give at some epoch, by the subqueries' plans.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Members {
+    by_plan: HashMap<Plan, BTreeSet<Value>>,
+    is_too_large: bool,
+}
+
+impl Members {
+    pub fn insert(&mut self, plan: Plan, values: Vec<Value>) {
+        self.is_too_large |= values.len() > MEMBERS_MAX;
+        self.by_plan.insert(plan, values.into_iter().collect());
+    }
+
+    pub fn get(&self, plan: &Plan) -> Option<&BTreeSet<Value>> {
+        self.by_plan.get(plan).filter(|_| !self.is_too_large)
+    }
+
+    /// Whether a subquery has more than [`MEMBERS_MAX`] rows, of which only some have been read.
+    pub fn is_too_large(&self) -> bool {
+        self.is_too_large
+    }
 }
 
 /// The identity for which row policies are evaluated. The default has neither a role nor claims.
@@ -39,6 +67,8 @@ pub struct Reader<'a> {
     pub role: &'a str,
     /// The claims of the reader's JWT, as JSON.
     pub claims: Option<&'a str>,
+    /// A policy passes no rows unless this has the values of all its subqueries.
+    pub members: Option<&'a Members>,
 }
 
 impl Reader<'_> {

@@ -101,6 +101,7 @@ impl KafkaSource {
             watermark: None,
             retention: None,
             timestamp_unit: None,
+            constraints: Default::default(),
             alterations: Default::default(),
         }
     }

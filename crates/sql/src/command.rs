@@ -34,12 +34,14 @@ pub struct Write {
     pub table: TableId,
     pub operation: Operation,
     /// Yields all of the table's columns, in their types, followed by any that only `repeated_keys` needs. The caller
-    /// must still check `NOT NULL`.
+    /// must still compute generated columns, and test `NOT NULL` and checks.
     pub plan: Plan,
     pub repeated_keys: RepeatedKeys,
     /// The columns that a plain `INSERT` into a keyed table leaves out. The caller must refuse to replace a row that has
     /// a value in one of them.
     pub omitted: Vec<usize>,
+    /// The columns for which the caller must compute the default, since it is random and the rows are those of a query.
+    pub random: Vec<usize>,
 }
 
 /// What becomes of two rows of one statement that have the same key.

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use freshet_plan::{Catalog, Column, Plan, Reader, Type, Value};
+use freshet_protocol::Timestamp;
 
 use crate::bind::{Binder, Parameters, with_either_typing};
 use crate::limits::on_large_stack;
@@ -22,6 +23,9 @@ pub struct Environment<'a> {
     pub may_write: &'a dyn Fn(&str) -> bool,
     /// The session's client, whose claims a query may ask for.
     pub reader: Reader<'a>,
+    /// What the defaults of an `INSERT` read as `now()`, and what makes their random UUIDs.
+    pub now: Timestamp,
+    pub random_uuid: fn() -> Value,
     /// Runs the steps of a `WITH RECURSIVE` while the query is planned.
     pub evaluate: &'a Evaluate<'a>,
 }
@@ -34,6 +38,8 @@ impl Default for Environment<'_> {
             may_read: &|_| true,
             may_write: &|_| true,
             reader: Reader::default(),
+            now: Timestamp(0),
+            random_uuid: || Value::Null,
             evaluate: &|_| Err(Error::unsupported("recursion")),
         }
     }

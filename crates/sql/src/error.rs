@@ -49,6 +49,7 @@ conditions! {
     INVALID_NAME "42602" "invalid_name",
     RESERVED_NAME "42939" "reserved_name",
     DUPLICATE_SCHEMA "42P06" "duplicate_schema",
+    GENERATED_ALWAYS "428C9" "generated_always",
     SYNTAX "42601" "syntax_error",
     DUPLICATE_COLUMN "42701" "duplicate_column",
     AMBIGUOUS_PARAMETER "42P08" "ambiguous_parameter",

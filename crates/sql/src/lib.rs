@@ -15,6 +15,7 @@ mod live;
 mod optimize;
 mod rel;
 mod settings;
+mod show_create;
 mod statement;
 mod syntax;
 mod system;
@@ -105,6 +106,29 @@ impl Statement {
             && on_large_stack(|| matches!(syntax::parse_statement(&self.sql), Ok(syntax::Syntax::Resume(..))))
     }
 
+    /// Whether the statement is an `ALTER TABLE .. ADD PRIMARY KEY`.
+    pub fn adds_key(&self) -> bool {
+        self.name_to_key().is_some()
+    }
+
+    /// The append-only table to which the statement adds a primary key. Applying the statement leaves the table empty, so
+    /// the caller must read its rows before, and write them again in the same transaction.
+    pub fn table_to_key(&self, catalog: &Catalog) -> Option<freshet_protocol::TableId> {
+        let name = resolve_name(catalog, &self.search_path, &self.name_to_key()?).ok()?;
+        let Relation::Table(id) = catalog.find(catalog.whole_name(&name))? else { return None };
+        catalog.tables[&id].key.is_none().then_some(id)
+    }
+
+    fn name_to_key(&self) -> Option<String> {
+        let name = || match syntax::parse_statement(&self.sql).ok()? {
+            syntax::Syntax::Alter(alter) if matches!(alter.actions[..], [syntax::Action::AddKey(_)]) => {
+                Some(alter.name)
+            }
+            _ => None,
+        };
+        (self.tag == "ALTER TABLE").then(|| on_large_stack(name))?
+    }
+
     /// Whether the statement is DDL that leaves all existing tables and views as they are.
     pub fn only_creates(&self) -> bool {
         self.tag.starts_with("CREATE") && !self.replaces
@@ -155,6 +179,13 @@ pub fn define(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
 pub fn row_filter(catalog: &Catalog, relation: Relation, reader: Reader) -> Option<Expr> {
     let policies = catalog.policies.get(&relation).into_iter().flat_map(|policies| policies.values());
     catalog.is_protected(relation).then(|| on_large_stack(|| bind::any_policy(catalog, relation, policies, reader)))
+}
+
+/// The subqueries whose values [`row_filter`] needs in [`Reader::members`]. It is quick if there are none.
+pub fn policy_subqueries(catalog: &Catalog, relation: Relation, reader: Reader) -> Vec<LiveSelect> {
+    let has_any = catalog.policies.get(&relation).is_some_and(|policies| policies.values().any(|it| it.has_subquery));
+    let bind = || on_large_stack(|| bind::policy_subqueries(catalog, relation, reader));
+    if has_any && catalog.is_protected(relation) { bind() } else { Vec::new() }
 }
 
 /// [`Environment::bind`], in a new session.

@@ -74,9 +74,13 @@ const HARMLESS: &[(&str, &str, Rule)] = &[
     ("row_security", "on", Rule::Switch),
     ("synchronize_seqscans", "on", Rule::Switch),
     ("synchronous_commit", "on", Rule::Any),
+    ("transaction_timeout", "0", Rule::Fixed(&[])),
     ("work_mem", "4MB", Rule::Any),
     ("xmloption", "content", Rule::Any),
 ];
+
+/// The settings that last for one transaction, and otherwise follow those with `default_` before their names.
+const TRANSACTION_MODES: [&str; 2] = ["transaction_isolation", "transaction_read_only"];
 
 /// The most settings that a session may hold. The bound is needed because a client can invent settings, whose names
 /// have a dot.
@@ -275,7 +279,7 @@ impl Settings {
             && self.initial.len() + self.session.len() + self.local.len() < SETTINGS_MAX;
         Condition::INVALID_PARAMETER.unless(is_small, "the session's settings are too many or too long")?;
         self.local.remove(&name);
-        let is_local = *is_local || name.starts_with("transaction_");
+        let is_local = *is_local || TRANSACTION_MODES.contains(&name.as_str());
         if is_local { &mut self.local } else { &mut self.session }.insert(name, value);
         Ok(())
     }
@@ -293,7 +297,7 @@ impl Settings {
         let value = [&self.local, &self.session, &self.initial].into_iter().find_map(|values| values.get(&lower_case));
         match (known(name), value) {
             (known, Some(value)) => Ok((known.map_or(name, |known| known.0), value)),
-            (Some((name, ..)), None) if name.starts_with("transaction_") => {
+            (Some((name, ..)), None) if TRANSACTION_MODES.contains(name) => {
                 Ok((name, self.value(known(&format!("default_{name}")).expect("it has a default").0)))
             }
             (Some((name, default, _)), None) => Ok((name, default)),

@@ -49,14 +49,14 @@ fn certain_set_configs(syntax: &Syntax) -> usize {
 
 fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Command> {
     let catalog = context.catalog;
-    let write = |((table, rel, mut row), Replacement { order, omitted }), operation| {
+    let write = |((table, rel, mut row), Replacement { order, omitted, random }), operation| {
         let repeated_keys = match (syntax, order) {
             (Syntax::Insert(insert), _) if updates_on_conflict(insert) => RepeatedKeys::Refused,
             (_, Some(order)) => RepeatedKeys::ByOrder(by_columns(order, &mut row)),
             (_, None) => RepeatedKeys::LastWins,
         };
         let plan = optimize(context, rel, row)?.plan;
-        Ok(Command::Write(Write { table, operation, plan, repeated_keys, omitted }))
+        Ok(Command::Write(Write { table, operation, plan, repeated_keys, omitted, random }))
     };
     let explained = |query: Query| {
         Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))
@@ -94,8 +94,23 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         Syntax::Show(name) => {
             select(context, binder.query(&*parse_query(&show(context, name)?)?)?).map(Command::Select)
         }
+        Syntax::ShowCreate(name) => {
+            let query = show_create(context, catalog.whole_name(&binder.resolve_name(name)?))?;
+            select(context, binder.query(&*parse_query(&query)?)?).map(Command::Select)
+        }
         Syntax::Control(..) => Ok(Command::Nothing),
     }
+}
+
+/// The query that `SHOW CREATE` stands for. Like the system catalog, it knows only what the session may read or write.
+fn show_create(context: &Context, name: &str) -> Result<String> {
+    let session = context.environment.expect("a statement has a session");
+    let Some(relation) = context.catalog.find(name).filter(|_| (session.may_read)(name) || (session.may_write)(name))
+    else {
+        return Err(Condition::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")));
+    };
+    let sql = crate::show_create::create_statement(context.catalog, relation, !session.reader.obeys_policies());
+    Ok(format!("SELECT {} AS name, {} AS create_sql", quote_literal(name), quote_literal(&sql)))
 }
 
 /// The query that `SHOW name` stands for.

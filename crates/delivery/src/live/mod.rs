@@ -57,6 +57,10 @@ const LINGER: Duration = Duration::from_secs(10);
 /// A live query claims the memory of its plan with that of its rows, up to this size.
 pub const PLAN_BYTES_FREE: usize = 16 * 1024;
 
+/// A [`LivePlan`] whose name begins with this is a subquery of a policy. Its rows go to [`Planner::set_members`], and
+/// never to the subscriber.
+pub const SUBQUERY_PREFIX: char = '\0';
+
 /// Plans one subscriber's live queries. Delivery knows neither SQL nor who may see what.
 pub trait Planner: Debug + Send + Sync {
     /// Whether policies apply to her. They do not to an administrator.
@@ -64,6 +68,11 @@ pub trait Planner: Debug + Send + Sync {
 
     /// Who she is. The subscribers for whom it is the same have one share of the threads between them.
     fn reader(&self) -> String;
+
+    /// Takes the rows of her policies' subqueries for later plans, and tells whether they differ from the last.
+    fn set_members(&self, _: freshet_plan::Members) -> bool {
+        false
+    }
 
     /// Gives her own queries, and one for each of `views` of which she may see only some rows, under that view's name.
     /// It is called again when a relation that she reads has been redefined. One who `resumes` may use the names that

@@ -1,6 +1,6 @@
-//! Takes a subscriber through a swap of schemas with one delta, in place of a snapshot.
+//! Takes a subscriber through a swap of schemas, or to new row filters, with one delta in place of a snapshot.
 //!
-//! The views that she has followed still run under their other names. So the rows that she holds are their rows at a
+//! The views and queries that she has followed are still running. So the rows that she holds are their rows at a
 //! later epoch, less their changes since. Her delta is the new views' rows at that epoch, less the rows that she holds.
 //! Whatever stands in the way of this, she gets a snapshot instead.
 

@@ -131,6 +131,7 @@ impl Fields {
                         target.reserve(text.len() * rows)?;
                         convert::convert(Arc::new(StringArray::new_repeated(text, rows)), column, ty, target)
                     }
+                    None if target.has_table_default(column) => target.table_default(column, rows),
                     None => Ok(new_null_array(&data_type(ty), rows)),
                 },
             });

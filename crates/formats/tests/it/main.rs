@@ -22,6 +22,7 @@ fn table(ty: Type) -> Table {
         watermark: None,
         retention: None,
         timestamp_unit: None,
+        constraints: Default::default(),
         alterations: Default::default(),
     }
 }

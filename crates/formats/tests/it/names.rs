@@ -116,8 +116,15 @@ fn a_column_with_a_default_is_not_sought_in_other_fields() {
     for (format, body) in nested.chain(bodies(&["id", "_v"])) {
         let (defaults, mut found) = ([("v".to_owned(), "7".to_owned())], None);
         let mut take = |piece: Vec<ArrayRef>| found = Some(freshet_rows::value_at(&piece[1], 0));
-        decode_with_defaults(format, &body, &defaults, &crate::table(Type::Int8), Operation::Insert, &mut take)
-            .unwrap();
+        decode_with_defaults(
+            format,
+            &body,
+            &defaults,
+            &crate::table(Type::Int8),
+            (Operation::Insert, Default::default()),
+            &mut take,
+        )
+        .unwrap();
         assert_eq!(found, Some(Value::Int(7)), "{format:?}");
     }
 }
@@ -158,7 +165,15 @@ fn a_default_fills_a_column_without_a_field_and_any_other_is_reported() {
         for (format, body) in bodies(fields) {
             let (defaults, mut found) = ([(default.to_owned(), "7".to_owned())], None);
             let mut take = |piece: Vec<ArrayRef>| found = Some(freshet_rows::value_at(&piece[1], 0));
-            let said = decode_with_defaults(format, &body, &defaults, &table, Operation::Insert, &mut take).unwrap();
+            let said = decode_with_defaults(
+                format,
+                &body,
+                &defaults,
+                &table,
+                (Operation::Insert, Default::default()),
+                &mut take,
+            )
+            .unwrap();
             // JSON's writers leave out the fields that are NULL.
             let expected = expected.clone().filter(|_| format != Ndjson || fields.len() > 1);
             assert_eq!((found, said), (Some(value.clone()), expected), "{fields:?} as {format:?}");

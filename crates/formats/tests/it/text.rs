@@ -92,7 +92,15 @@ fn csv_as_people_type_it_is_read_or_warned_of() {
     assert_eq!(read(Csv, Type::Text, "id,v\n1,a\n \t \r\n2,b\n  "), r#"[1,"a"][2,"b"]"#);
     let table = freshet_plan::Table { key: None, required: Vec::new(), ..table(Type::Text) };
     let warning = |body: &str| {
-        freshet_formats::decode_with_defaults(Csv, body.as_bytes(), &[], &table, Operation::Insert, &mut drop).unwrap()
+        freshet_formats::decode_with_defaults(
+            Csv,
+            body.as_bytes(),
+            &[],
+            &table,
+            (Operation::Insert, Default::default()),
+            &mut drop,
+        )
+        .unwrap()
     };
     assert!(warning("id,v\n1,a\n,\n").unwrap().contains("nothing but commas"));
     assert!(warning("id, v\n1, a\n").unwrap().contains("a space after each comma"));

@@ -8,6 +8,7 @@ mod clients;
 mod commands;
 mod console;
 mod deployment;
+mod deploys;
 mod documents;
 mod durability;
 mod faults;

@@ -76,6 +76,7 @@ impl Sample {
                 watermark: None,
                 retention: None,
                 timestamp_unit: TimestampUnit::ALL.get(rng.random_range(0..8)).copied(),
+                constraints: Default::default(),
                 alterations: Default::default(),
             },
             values,
@@ -120,7 +121,8 @@ impl Sample {
         let decode = || {
             let mut pieces = Vec::new();
             let mut take = |piece| pieces.push(piece);
-            decode_with_defaults(format, &body, &defaults, &self.table, operation, &mut take).map(|_| pieces)
+            decode_with_defaults(format, &body, &defaults, &self.table, (operation, Default::default()), &mut take)
+                .map(|_| pieces)
         };
         let (outcome, peak) = peak_bytes(|| freshet_limits::supervise(check, decode));
         assert!(peak <= PEAK_BYTES_MAX, "{} bytes took {peak}, and the supervisor did not stop them", body.len());

@@ -13,10 +13,11 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use freshet_delivery::Version;
-use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token, cut_name};
+use freshet_plan::{Catalog, Expr, Members, Reader, Relation, Rights, Token, cut_name};
 use freshet_protocol::gateway::TOKEN_PREFIX;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Epoch, Timestamp, ViewId};
+use freshet_sql::LiveSelect;
 use freshet_uplink::ClusterClock;
 use sha2::{Digest as _, Sha256};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -133,12 +134,24 @@ pub struct Grant {
     seat: Option<Arc<Seat>>,
     /// If it came with a JWT.
     claims: Option<Arc<Claims>>,
+    policy_inputs: PolicyInputs,
+}
+
+/// What a grant knows of the subqueries in its policies.
+#[derive(Clone, Default)]
+pub(crate) enum PolicyInputs {
+    /// A policy that has a subquery passes no rows.
+    #[default]
+    Unread,
+    /// The grant is for running those subqueries, which see all rows of their tables, as their author does.
+    BeingRead,
+    Read(Arc<Members>),
 }
 
 impl Bearer {
     /// Lets one more connection in, of whoever shows the token itself or of a JWT's subject.
     fn admit(self: Arc<Self>, claims: Option<Arc<Claims>>) -> Result<Grant> {
-        let grant = Grant { bearer: Some(self.clone()), seat: None, claims };
+        let grant = Grant { bearer: Some(self.clone()), claims, ..Grant::default() };
         grant.is_valid()?;
         if self.rights.admin {
             return Ok(grant);
@@ -398,8 +411,38 @@ impl Grant {
     /// Whatever changes its result must also be noted in [`Catalog::redefined`], so that open streams follow.
     pub(crate) fn row_filter(&self, catalog: &Catalog, source: Source) -> Option<Expr> {
         let bearer = self.limited().filter(|_| self.has_row_filter(catalog, source))?;
+        match &self.policy_inputs {
+            PolicyInputs::Unread => {}
+            PolicyInputs::BeingRead => return None,
+            PolicyInputs::Read(members) => {
+                return freshet_sql::row_filter(
+                    catalog,
+                    source.into(),
+                    Reader { members: Some(members), ..self.reader()? },
+                );
+            }
+        }
         let filters = self.claims.as_ref().map_or(&bearer.row_filters, |claims| &claims.row_filters);
         filters.get(catalog, source.into(), self.reader()?)
+    }
+
+    /// The subqueries of her policies on these relations, each once. [`Grant::row_filter`] needs their values.
+    pub(crate) fn policy_subqueries(
+        &self,
+        catalog: &Catalog,
+        sources: impl IntoIterator<Item = Source>,
+    ) -> Vec<LiveSelect> {
+        let (Some(reader), mut found) = (self.reader(), Vec::<LiveSelect>::new()) else { return Vec::new() };
+        for subquery in sources.into_iter().flat_map(|it| freshet_sql::policy_subqueries(catalog, it.into(), reader)) {
+            if found.iter().all(|other| other.plan != subquery.plan) {
+                found.push(subquery);
+            }
+        }
+        found
+    }
+
+    pub(crate) fn with_policy_inputs(&self, policy_inputs: PolicyInputs) -> Grant {
+        Grant { policy_inputs, ..self.clone() }
     }
 
     /// Checks a batch's destination, and gives a limited token producers of its own. If it could use another's name, it
@@ -420,7 +463,11 @@ impl Grant {
 
     /// Who it is that policies apply to. `None` for an administrator, who sees all rows.
     pub fn reader(&self) -> Option<Reader<'_>> {
-        Some(Reader { role: &self.limited()?.name, claims: self.claims.as_ref().map(|claims| &*claims.json) })
+        Some(Reader {
+            role: &self.limited()?.name,
+            claims: self.claims.as_ref().map(|claims| &*claims.json),
+            members: None,
+        })
     }
 
     /// Resolves when the token is revoked or expires, which may be never.
@@ -517,8 +564,11 @@ mod tests {
         let open_all = |subject: &str| {
             let quota = bearer.quota(subject);
             let _connection = quota.connections.clone().try_acquire_owned().unwrap();
-            let grant =
-                Grant { bearer: Some(bearer.clone()), seat: Some(Seat { quota, _connection }.into()), claims: None };
+            let grant = Grant {
+                bearer: Some(bearer.clone()),
+                seat: Some(Seat { quota, _connection }.into()),
+                ..Grant::default()
+            };
             Vec::from_iter(std::iter::from_fn(|| grant.begin_request().ok()))
         };
         assert_eq!(["a", "b", "c"].map(open_all).map(|open| open.len()), [4, 2, 0]);
@@ -537,7 +587,7 @@ mod tests {
             .unwrap();
         let quota = bearer.quota("a");
         let _connection = quota.connections.clone().try_acquire_owned().unwrap();
-        let grant = Grant { bearer: Some(bearer), seat: Some(Seat { quota, _connection }.into()), claims: None };
+        let grant = Grant { bearer: Some(bearer), seat: Some(Seat { quota, _connection }.into()), ..Grant::default() };
         let turns = (0..QUERIES_MAX).map_while(|_| futures::FutureExt::now_or_never(grant.wait_for_turn()));
         assert_eq!(Vec::from_iter(turns).len(), QUERIES_MAX / 2);
     }

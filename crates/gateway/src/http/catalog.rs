@@ -22,8 +22,8 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
     let tables: Value = catalog.tables.values().map(table).collect();
     let status = gateway.uplink.cluster().status().cloned().unwrap_or_default();
     let mut bounds = Vec::from_iter(catalog.plans.by_team.values().map(|plan| StateBounds::new(catalog, &plan.graph)));
-    let views = catalog.views.iter().filter(|(_, view)| view.index.is_none()).map(|(id, view)| {
-        let coverage = status.coverage.iter().filter(|coverage| coverage.version == catalog.covers_as_of(*id));
+    let views = catalog.views.iter().filter(|(_, view)| view.index.is_none() && !view.definition.is_nameless).map(|(id, view)| {
+        let coverage = status.coverage.iter().filter(|coverage| coverage.version == catalog.covers_as_of(catalog.original(*id)));
         let covers = coverage
             .filter(|it| catalog.sources_of(*id).contains(&Relation::Table(it.table)))
             .filter_map(|it| Some((catalog.tables.get(&it.table)?.name.clone(), gateway.uplink.public(it.since).0)));
@@ -35,6 +35,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
             "materialized": view.materialized.is_some(),
             "pools": catalog.serving_replicas(*id).iter().map(|replica| replica.team.pool()).collect::<BTreeSet<_>>(),
             "sql": view.sql,
+            "copy_of": view.original().map(|original| &catalog.views[&original].name),
             "timezone": view.definition.time_zone.0,
             "covers": covers.collect::<Value>(),
             "state": state.map(|state| json!({"bound": state.bound.name(), "notes": state.notes})),
@@ -56,6 +57,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
     let secured = catalog.row_security.iter().filter(|(_, security)| **security == RowSecurity::Enabled);
     Ok(Json(json!({
         "version": catalog.version,
+        "schemas": Vec::from_iter(catalog.schemas.keys()),
         "tables": tables,
         "views": views,
         "indexes": indexes,

@@ -42,7 +42,7 @@ impl CopyIn {
 }
 
 impl Session {
-    /// Begins to copy into these columns of a table, or into all of them if none are named.
+    /// Begins to copy into these columns of a table, or into all that are not generated if none are named.
     pub async fn begin_copy(&mut self, name: &str, columns: &[String]) -> Result<CopyIn> {
         let schema = self.schema(&self.start()?, true).await?;
         let (catalog, operation) = (schema.catalog(), Operation::Insert);
@@ -57,13 +57,16 @@ impl Session {
         check_target(catalog, id, operation)?;
         let table = &catalog.tables[&id];
         let columns = named_columns(table, columns)?;
-        let omitted = table.live_columns().filter(|(_, column)| table.key.is_some() && !columns.contains(column));
+        let omitted = table
+            .live_columns()
+            .filter(|(at, column)| table.key.is_some() && !columns.contains(column) && !table.is_generated(*at));
         let write = Write {
             table: id,
             operation,
             plan: Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: types_of(table) },
             repeated_keys: RepeatedKeys::LastWins,
             omitted: omitted.map(|(at, _)| at).collect(),
+            random: Vec::new(),
         };
         refuse_blind_insert(&self.grant, catalog, &write, "COPY")?;
         let way = if self.is_alone() && write.omitted.is_empty() {
@@ -112,5 +115,6 @@ fn named_columns(table: &Table, names: &[String]) -> Result<Vec<Column>> {
         let missing = || Error { sqlstate: "42703", ..Error::new(Kind::Invalid, "undefined_column", message()) };
         all().find(|column| column.name == *name).ok_or_else(missing)
     };
-    if names.is_empty() { Ok(all().collect()) } else { names.iter().map(named).collect() }
+    let given = table.live_columns().filter(|(at, _)| !table.is_generated(*at)).map(|(_, column)| column.clone());
+    if names.is_empty() { Ok(given.collect()) } else { names.iter().map(named).collect() }
 }

@@ -1,5 +1,6 @@
 //! Runs SQL: DDL as a change of the catalog, a query over the workers' rows at one epoch, a write as a batch.
 
+mod add_key;
 mod buffer;
 mod commit;
 mod copy;
@@ -9,6 +10,7 @@ mod failure;
 mod fair;
 mod history;
 mod locks;
+pub(crate) mod members;
 mod order;
 mod point;
 mod policy_indexes;
@@ -184,10 +186,13 @@ impl Session {
         self.settings.check_writable(statements[0].tag())?;
         self.grant.may_administer()?;
         let (running, zone, path) = (self.start()?, self.settings.zone_name(), self.settings.search_path());
-        let statements = statements
+        let statements: Arc<[_]> = statements
             .iter()
             .map(|statement| statement.clone().in_time_zone(zone.clone()).with_search_path(path.clone()))
             .collect();
+        if statements.iter().any(Statement::adds_key) {
+            return Box::pin(self.define_with_keys(&running, statements)).await.map(|()| self.done(0));
+        }
         let define = async |session: &mut Session| match session.is_alone() {
             true => session.define_now(&running, statements, None, None).await,
             false => session.define_later(&running, statements).await,
@@ -267,7 +272,9 @@ impl Session {
                 permit(grant, schema.catalog(), &environment.bind(schema.catalog(), &statement, &nulls)?)?;
                 Ok(description)
             };
-            running.compute(move || Ok(in_session(&grant, settings, |environment| describe(environment, &grant))?.0))
+            running.compute(move || {
+                Ok(in_session(&grant, settings, Timestamp(0), |environment| describe(environment, &grant))?.0)
+            })
         };
         match attempt(schema.clone()).await {
             Err(error) => attempt(self.newer_schema(&schema).await.ok_or(error)?).await,
@@ -325,7 +332,8 @@ impl Session {
             Ok(command)
         };
         self.transaction.check_unaltered(&version.catalog)?;
-        let (command, settings) = running.compute(move || in_session(&grant, settings, bind)).await?;
+        let now = gateway.uplink.now();
+        let (command, settings) = running.compute(move || in_session(&grant, settings, now, bind)).await?;
         if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &command {
             self.check_readable(schema, plan).await?;
         }
@@ -374,9 +382,11 @@ impl Session {
 }
 
 /// Plans as a session with this token and these settings. Also gives the settings as the planning left them.
+/// `now` matters only for a write that is going to be run.
 fn in_session<T>(
     grant: &Grant,
     settings: Settings,
+    now: Timestamp,
     plan: impl FnOnce(&Environment) -> Result<T>,
 ) -> Result<(T, Settings)> {
     let evaluate =
@@ -386,6 +396,8 @@ fn in_session<T>(
         may_read: &|name| grant.may_read(name).is_ok(),
         may_write: &|name| grant.may_ingest(name).is_ok(),
         reader: grant.reader().unwrap_or_default(),
+        now,
+        random_uuid: freshet_formats::random_uuid,
         evaluate: &evaluate,
     };
     Ok((plan(&environment)?, environment.settings.into_inner()))

@@ -300,6 +300,7 @@ impl Session {
         };
         let Template { select, query, source, route, columns } = &*template;
         self.grant.may_read(catalog.describe((*source).into()).0).ok()?;
+        self.grant.policy_subqueries(catalog, [*source]).is_empty().then_some(())?;
         // The template's query is for those who see all rows. A row filter must fit into the conditions of the lookup.
         let query = match self.grant.row_filter(catalog, *source) {
             None => query.clone(),

@@ -69,8 +69,9 @@ impl Session {
             for statement in statements.iter() {
                 statement.control().map_or(Ok(()), |control| settings.apply(control))?;
                 let command;
-                (command, settings) =
-                    in_session(&grant, settings, |it| Ok(it.bind(schema.catalog(), statement, &[])?))?;
+                (command, settings) = in_session(&grant, settings, Default::default(), |it| {
+                    Ok(it.bind(schema.catalog(), statement, &[])?)
+                })?;
                 permit(&grant, schema.catalog(), &command)?;
                 commands.push(command);
             }

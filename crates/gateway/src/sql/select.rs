@@ -142,6 +142,23 @@ impl Running {
         pinned: Option<Sealed>,
         moment: Option<&Arc<Moment>>,
     ) -> Result<Rows> {
+        let read = sources(&select.plan).into_iter().map(|(source, _)| source);
+        let (subqueries, query) = (self.grant().policy_subqueries(&version.catalog, read), (select, overlays));
+        if subqueries.is_empty() {
+            return self.select_as_is(version, query, min_epoch, pinned, moment).await;
+        }
+        Box::pin(self.select_as_member((version, &subqueries), query, min_epoch, pinned, moment)).await
+    }
+
+    /// As [`Running::select`], with what the grant already knows of its policies' subqueries.
+    pub(super) async fn select_as_is(
+        &self,
+        version: &Arc<Version>,
+        (select, overlays): (Select, Overlays),
+        min_epoch: Epoch,
+        pinned: Option<Sealed>,
+        moment: Option<&Arc<Moment>>,
+    ) -> Result<Rows> {
         let read: Vec<Source> = stored_sources(&select.plan, version).into_iter().map(|(source, _)| source).collect();
         tokio::select! {
             biased;

@@ -80,11 +80,10 @@ impl StatementThreads {
 
 /// One running statement. It counts against its token's limit until all its clones and pieces are gone.
 #[derive(Clone)]
-pub struct Running(Arc<Shared>);
+pub struct Running(Arc<Shared>, Grant);
 
 struct Shared {
     gateway: Gateway,
-    grant: Grant,
     spent_micros: AtomicU64,
     _slot: QuerySlot,
 }
@@ -101,7 +100,7 @@ impl Gateway {
     }
 
     fn running(&self, grant: &Grant, _slot: QuerySlot) -> Running {
-        Running(Arc::new(Shared { gateway: self.clone(), grant: grant.clone(), spent_micros: 0.into(), _slot }))
+        Running(Arc::new(Shared { gateway: self.clone(), spent_micros: 0.into(), _slot }), grant.clone())
     }
 }
 
@@ -111,7 +110,12 @@ impl Running {
     }
 
     pub fn grant(&self) -> &Grant {
-        &self.0.grant
+        &self.1
+    }
+
+    /// The same statement, with a grant that knows this of its policies' subqueries.
+    pub(super) fn with_policy_inputs(&self, inputs: crate::access::PolicyInputs) -> Running {
+        Running(self.0.clone(), self.grant().with_policy_inputs(inputs))
     }
 
     /// An empty claim on the memory for statements.

@@ -173,6 +173,14 @@ impl Session {
         self.settings.note_change();
     }
 
+    /// Notes that a write has been computed from a table as it was at this epoch.
+    pub(super) fn note_source(&mut self, schema: &Schema, source: TableId, epoch: Epoch) {
+        if schema.stored.catalog.tables.contains_key(&source) && !self.transaction.sources.contains_key(&source) {
+            self.transaction.sources.insert(source, epoch);
+            self.note(Step::Source(source));
+        }
+    }
+
     /// Adds DDL to the transaction.
     pub(super) async fn define_later(&mut self, running: &Running, statements: Arc<[Statement]>) -> Result<()> {
         let mut first = None;
@@ -206,10 +214,7 @@ impl Session {
         }
         let rows = self.compute(running, schema, (&write, given), self.min_epoch).await?;
         for source in tables_behind(schema.catalog(), relations_read(&write)) {
-            if schema.stored.catalog.tables.contains_key(&source) && !self.transaction.sources.contains_key(&source) {
-                self.transaction.sources.insert(source, rows.epoch);
-                self.note(Step::Source(source));
-            }
+            self.note_source(schema, source, rows.epoch);
         }
         if rows.batches.iter().all(Batch::is_empty) {
             return Ok(0);

@@ -12,12 +12,13 @@ use std::time::Duration;
 
 use arrow::array::Array;
 use freshet_delivery::Route;
+use freshet_formats::{RowError, Violation, complete_rows, default_values};
 use freshet_limits::Claim;
 use freshet_plan::{Catalog, Column, Op, Relation, SortKey, Table};
 use freshet_protocol::gateway::{Keys, Read};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
-use freshet_protocol::{Epoch, TableId};
+use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::{Batch, Codec};
 use freshet_sql::{RepeatedKeys, Select, Write};
 use tokio::time::Instant;
@@ -194,6 +195,11 @@ impl Session {
                 batches.push(batch);
             }
         }
+        if write.operation != Operation::Delete && table.constraints != Default::default() {
+            let (table, random, now) = (table.clone(), write.random.clone(), self.gateway.uplink.now());
+            let complete = move || batches.into_iter().map(|batch| complete(&table, &random, now, batch)).collect();
+            batches = running.compute(complete).await?;
+        }
         for batch in &batches {
             check_required(table, write.operation, batch)?;
             freshet_formats::check_finite(table, &batch.columns).map_err(|error| Error {
@@ -224,6 +230,19 @@ pub(super) fn relations_read(write: &Write) -> impl Iterator<Item = Relation> {
 
 pub(super) fn reads_its_target(catalog: &Catalog, write: &Write) -> bool {
     tables_behind(catalog, relations_read(write)).contains(&write.table)
+}
+
+/// Computes the `random` defaults and the generated columns of rows, and tests their table's checks.
+fn complete(table: &Table, random: &[usize], now: Timestamp, mut batch: Batch) -> Result<Batch> {
+    let refusal = |Violation { condition: (code, sqlstate), error }| {
+        let message = format!("a new row of \"{}\" is refused: {}", table.name, RowError { row: None, ..error });
+        Error { sqlstate, ..Error::new(Kind::Invalid, code, message) }
+    };
+    for &column in random {
+        batch.columns[column] = default_values(table, column, batch.len(), now).map_err(refusal)?;
+    }
+    complete_rows(table, &mut batch.columns).map_err(refusal)?;
+    Ok(batch)
 }
 
 fn check_required(table: &Table, operation: Operation, batch: &Batch) -> Result<()> {

@@ -120,6 +120,21 @@ impl Cluster {
         Client::new(&[self.gateways[gateway].to_string()], None).unwrap()
     }
 
+    /// A client of the second gateway, with a new token that may read these names.
+    pub async fn reader(&self, name: &str, rights: &[&str]) -> Client {
+        let subscribe = rights.iter().map(|right| right.to_string()).collect();
+        let token = freshet_client::Token { name: name.into(), subscribe, ..Default::default() };
+        let secret = self.client(0).create_token(&token).await.unwrap();
+        Client::new(&[self.gateways[1].to_string()], Some(secret)).unwrap()
+    }
+
+    /// The code of the error with which these statements are refused.
+    pub async fn refusal(&self, statements: &str) -> String {
+        let (status, answer) = self.post(0, "/v1/sql", "application/sql", statements.to_owned()).await;
+        assert_eq!(status / 100, 4, "{statements}: {answer}");
+        answer["error"]["code"].as_str().unwrap().to_owned()
+    }
+
     pub fn url(&self, gateway: usize, path: &str) -> String {
         format!("http://{}{path}", self.gateways[gateway])
     }

@@ -426,7 +426,8 @@ impl Reader {
             let (records, last_row) = (std::mem::take(&mut queue.records), queue.last_row.take());
             let (shared, schemas, work) = (feed.clone(), schemas.clone(), work.clone());
             let job = move || {
-                let stretch = Stretch { partition, records: &records[range], last_row: last_row.as_ref() };
+                let now = shared.context.gateway.uplink.now();
+                let stretch = Stretch { partition, records: &records[range], last_row: last_row.as_ref(), now };
                 Ok((partition, work(&shared, &schemas, stretch), (records, last_row)))
             };
             jobs.push(feed.context.gateway.cores.run(job));

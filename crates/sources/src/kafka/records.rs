@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, UInt32Array};
 use arrow::compute::take_arrays;
 use arrow::datatypes::TimestampMicrosecondType;
 use foldhash::HashMap;
-use freshet_formats::{Format, RowError, decode};
+use freshet_formats::{Format, RowError, decode_each};
 use freshet_gateway::encode_keys;
 use freshet_kafka::Record;
 use freshet_plan::{Envelope, KafkaSource, Table, Value};
@@ -52,6 +52,8 @@ pub(super) struct Stretch<'a> {
     pub records: &'a [Record],
     /// The last record with a value that came before them, if it is known.
     pub last_row: Option<&'a Record>,
+    /// What the table's defaults read as `now()`.
+    pub now: Timestamp,
 }
 
 impl<'a> Stretch<'a> {
@@ -70,6 +72,7 @@ pub(super) fn chunks<'a>(
     conflicts: &'a [(i32, u64)],
 ) -> impl Iterator<Item = Chunk<'a>> {
     let mut translator = Translator::new(table, source, schemas);
+    translator.now = rest.now;
     std::iter::from_fn(move || {
         let chunk = (!rest.records.is_empty()).then(|| first_chunk(&mut translator, rest, conflicts))?;
         rest.last_row = rest.row_before(chunk.records.last()?.offset + 1);
@@ -103,7 +106,7 @@ pub(super) fn event_times(
 
 fn first_chunk<'a>(
     translator: &mut Translator<'a>,
-    stretch @ Stretch { partition, records, mut last_row }: Stretch<'a>,
+    stretch @ Stretch { partition, records, mut last_row, .. }: Stretch<'a>,
     conflicts: &[(i32, u64)],
 ) -> Chunk<'a> {
     let (table, is_debezium) = (translator.table, translator.source.envelope == Envelope::Debezium);
@@ -172,7 +175,11 @@ impl<'a> Group<'a> {
     /// pieces, so this returns one group for each piece, in order.
     fn decode(mut self, translator: &mut Translator, mut refuse: impl FnMut(&'a Record, String)) -> Vec<Self> {
         let table = translator.table;
-        let read = |text: &[u8]| decode(Format::Ndjson, text, table, self.operation);
+        let operation = (self.operation, translator.now);
+        let read = |text: &[u8]| {
+            let mut pieces = Vec::new();
+            decode_each(Format::Ndjson, text, table, operation, &mut |piece| pieces.push(piece)).map(|()| pieces)
+        };
         let all = |lines: &[Line]| lines.iter().map(|line| &line.json[..]).collect::<Vec<_>>().concat();
         // A line that lacks a column of the key is no row. So it costs other topics nothing to look for those only now.
         let pieces = read(&all(&self.lines)).or_else(|error| {
@@ -180,10 +187,13 @@ impl<'a> Group<'a> {
             if amended > 0 { read(&all(&self.lines)) } else { Err(error) }
         });
         let pieces = pieces.unwrap_or_else(|_| {
+            let mut singles = Vec::new();
             self.lines.retain(|Line { record, json, .. }| {
-                read(json).map_err(|error| refuse(record, RowError { row: None, ..error }.to_string())).is_ok()
+                let outcome = read(json).map(|pieces| singles.extend(pieces));
+                outcome.map_err(|error| refuse(record, RowError { row: None, ..error }.to_string())).is_ok()
             });
-            read(&all(&self.lines)).expect("each of them is a row")
+            // A check may refuse a random default that it has passed before.
+            read(&all(&self.lines)).unwrap_or(singles)
         });
         let mut lines = self.lines.into_iter();
         let mut groups = Vec::new();

@@ -29,6 +29,8 @@ type Part<'a> = (Cow<'a, [u8]>, Option<&'a Arc<Hints>>);
 pub(super) struct Translator<'a> {
     pub table: &'a Table,
     pub source: &'a KafkaSource,
+    /// What the table's defaults read as `now()`.
+    pub now: freshet_protocol::Timestamp,
     /// If the format is Avro, a reader for each schema.
     avro: Option<BTreeMap<SchemaId, Result<avro::Reader<'a>, String>>>,
     debezium: debezium::Reader<'a>,
@@ -49,6 +51,7 @@ impl<'a> Translator<'a> {
         Translator {
             table,
             source,
+            now: Default::default(),
             avro: source.registry.as_ref().map(|_| readers.collect()),
             debezium: debezium::Reader::new(table, source),
             rows: Matcher::new(FieldNames::new(table)),

@@ -52,6 +52,7 @@ impl Binder<'_> {
                 _ => return Err(Error::unsupported(written)),
             },
             E::Nested(inner) => self.expr(inner)?,
+            E::InSubquery { expr, subquery, negated } if self.is_policy => self.membership(expr, subquery, *negated)?,
             E::TypedString(typed) => self.context.as_written(literal(written)?, &typed.data_type),
             E::Value(_) | E::Interval(_) => match parameter_index(written) {
                 Some(index) => self.parameter(index, written.span())?,

@@ -30,6 +30,7 @@ const VOLATILE: &[&str] = &[
     "pg_sleep",
     "random",
     "setseed",
+    "setval",
     "timeofday",
     "uuid_generate_v4",
 ];
@@ -143,6 +144,11 @@ impl Binder<'_> {
                 let zone = if name == "localtimestamp" { TimezoneInfo::None } else { TimezoneInfo::Tz };
                 let ty = DataType::Timestamp(self.row_count(Some(places), "a precision")?, zone);
                 cast(self.now()?, &ty)
+            }
+            ("gen_random_uuid" | "uuidv4" | "uuid_generate_v4" | "public.uuid_generate_v4", [])
+                if self.random_uuid.is_some() =>
+            {
+                Ok(self.random_uuid.take().expect("it was just there").expr())
             }
             ("try", [arg]) => self.or_null(|binder| binder.expr(arg)),
             (

@@ -9,6 +9,7 @@ mod array;
 mod bits;
 mod expr;
 mod first_use;
+mod formula;
 mod from;
 mod function;
 mod grouping;
@@ -41,10 +42,11 @@ use sqlparser::tokenizer::Span;
 
 use array::Unnesting;
 pub use first_use::{Trial, has_several_readings};
+pub use formula::{default_formula, row_formula};
 pub use literal::{data_type, literal, named_type};
 pub use padding::declared;
 pub use parameter::with_either_typing;
-pub use policy::{any_policy, policy_condition, policy_for_any_reader};
+pub use policy::{any_policy, bind_policy, policy_condition, policy_for_any_reader, policy_subqueries};
 use query::Cte;
 use scope::Scope;
 use window::WindowUse;
@@ -91,6 +93,10 @@ pub struct Binder<'a> {
     is_policy: bool,
     /// What stands for the reader's name and claims in a policy that is bound for no reader in particular.
     any_reader: Option<Var>,
+    /// The subqueries that a policy's condition has had so far.
+    policy_subqueries: Vec<crate::LiveSelect>,
+    /// In a default, what the first call of `gen_random_uuid()` stands for.
+    random_uuid: Option<Var>,
 }
 
 /// A place where the SQL names a table or a view.
@@ -211,6 +217,8 @@ impl<'a> Binder<'a> {
             is_trying: false,
             is_policy: false,
             any_reader: None,
+            policy_subqueries: Vec::new(),
+            random_uuid: None,
         }
     }
 

@@ -1,16 +1,17 @@
 //! Binds row policies for one reader. The reader's claims become constants, so the result is a plain condition on one
-//! row.
+//! row. So do the values of an `IN (SELECT ..)`, which the caller reads beforehand.
 
-use freshet_plan::{Catalog, Expr, Function, Policy, Reader, Relation, Type, Value};
+use freshet_plan::{Catalog, Expr, Function, Op, Policy, Reader, Relation, SearchPath, Type, Value};
+use freshet_protocol::results::Source;
 use freshet_scalar::{self as scalar, Zone};
 use sqlparser::ast;
 
 use super::scope::Scope;
-use super::{Binder, Parameters, literal};
-use crate::rel::exprs::{as_literal, boolean, null, or, text};
+use super::{Binder, Mention, Parameters, literal};
+use crate::rel::exprs::{as_literal, boolean, not, null, or, text};
 use crate::rel::{Context, Var};
 use crate::syntax::parse_expression;
-use crate::{Error, Result};
+use crate::{Condition, Error, LiveSelect, Result};
 
 /// The setting that holds a JWT's claims. The name is PostgREST's.
 const CLAIMS_SETTING: &str = "request.jwt.claims";
@@ -22,7 +23,7 @@ pub fn any_policy<'a>(
     policies: impl Iterator<Item = &'a Policy>,
     reader: Reader,
 ) -> Expr {
-    let own = policies.filter(|policy| policy.roles.is_empty() || policy.roles.iter().any(|role| role == reader.role));
+    let own = policies.filter(|policy| applies_to(policy, reader));
     // Every policy was checked to bind without claims. So a failure here is caused by this reader's claims, such as a
     // word where a number should be, and the policy then passes no rows.
     let conditions: Vec<_> =
@@ -39,17 +40,45 @@ pub fn any_policy<'a>(
     }
 }
 
+fn applies_to(policy: &Policy, reader: Reader) -> bool {
+    policy.roles.is_empty() || policy.roles.iter().any(|role| role == reader.role)
+}
+
+/// The subqueries of those of a relation's policies that apply to this reader.
+pub fn policy_subqueries(catalog: &Catalog, relation: Relation, reader: Reader) -> Vec<LiveSelect> {
+    let policies = catalog.policies.get(&relation).into_iter().flat_map(|policies| policies.values());
+    let own = policies.filter(|policy| policy.has_subquery && applies_to(policy, reader));
+    let bound =
+        own.filter_map(|policy| bind_policy(catalog, (relation, policy), &SearchPath::default(), Some(reader)).ok());
+    bound.flat_map(|bound| bound.subqueries).collect()
+}
+
+/// A policy's condition, and what it reads beside its row.
+pub struct BoundPolicy {
+    condition: Expr,
+    pub subqueries: Vec<LiveSelect>,
+    pub mentions: Vec<Mention>,
+}
+
 /// Binds one policy's condition. The result refers to the relation's columns by position.
 pub fn policy_condition(catalog: &Catalog, relation: Relation, policy: &Policy, reader: Reader) -> Result<Expr> {
-    bind(catalog, relation, policy, Some(reader))
+    let bound = bind_policy(catalog, (relation, policy), &SearchPath::default(), Some(reader))?;
+    let is_known = |subquery: &LiveSelect| reader.members.is_some_and(|members| members.get(&subquery.plan).is_some());
+    Ok(if bound.subqueries.iter().all(is_known) { bound.condition } else { boolean(false) })
 }
 
 /// As [`policy_condition`], but the reader's name and claims are a column of text that follows the relation's own.
 pub fn policy_for_any_reader(catalog: &Catalog, relation: Relation, policy: &Policy) -> Result<Expr> {
-    bind(catalog, relation, policy, None)
+    Ok(bind_policy(catalog, (relation, policy), &SearchPath::default(), None)?.condition)
 }
 
-fn bind(catalog: &Catalog, relation: Relation, policy: &Policy, reader: Option<Reader>) -> Result<Expr> {
+/// Only a new policy needs a search path. A stored one has whole names.
+pub fn bind_policy(
+    catalog: &Catalog,
+    (relation, policy): (Relation, &Policy),
+    path: &SearchPath,
+    reader: Option<Reader>,
+) -> Result<BoundPolicy> {
     let columns = match relation {
         Relation::Table(id) => &catalog.tables[&id].columns,
         Relation::View(id) => &catalog.views[&id].columns,
@@ -61,21 +90,83 @@ fn bind(catalog: &Catalog, relation: Relation, policy: &Policy, reader: Option<R
     context.declare(relation, &vars);
     let scope = Scope::new(Some(&policy.written_on), columns.iter().map(|column| column.name.clone()), &vars);
     let any_reader = reader.is_none().then(|| context.var(Type::Text));
-    let mut binder = Binder { is_policy: true, any_reader, ..Binder::new(&context, &find, Parameters::Given(&[])) };
+    let mut binder = Binder {
+        is_policy: true,
+        any_reader,
+        search_path: path.clone(),
+        ..Binder::new(&context, &find, Parameters::Given(&[]))
+    };
     let written = parse_expression(&policy.condition)?;
     binder.within(scope, |binder| {
         let condition = scalar::in_time_zone(&Zone::stored(&policy.time_zone), || binder.condition(&written))?;
         let condition = scalar::fold(condition);
         if !binder.level().attachments.is_empty() {
-            return Err(Error::unsupported("a subquery or the time in a policy")
+            return Err(Error::unsupported("the time, or a subquery other than IN (SELECT ..), in a policy")
                 .hint("Compute that as a column of the view, and compare the column with the claims."));
         }
         scalar::check_constants(&condition)?;
-        Ok(condition)
+        let (subqueries, mentions) =
+            (std::mem::take(&mut binder.policy_subqueries), std::mem::take(&mut binder.mentions));
+        Ok(BoundPolicy { condition, subqueries, mentions })
     })
 }
 
 impl Binder<'_> {
+    /// Binds `value [NOT] IN (SELECT ..)` in a policy, as a comparison with the reader's values of that subquery.
+    pub(super) fn membership(&mut self, value: &ast::Expr, query: &ast::Query, negated: bool) -> Result<Expr> {
+        let (value, subquery) = (self.expr(value)?, self.policy_subquery(query)?);
+        let ty = subquery.columns[0].ty;
+        let listed: Vec<Expr> =
+            match (self.any_reader, self.context.reader.and_then(|it| it.members?.get(&subquery.plan))) {
+                (Some(reader), _) => vec![Expr::call(Function::Cast, vec![reader.expr()], ty); 2],
+                (None, values) => values.into_iter().flatten().map(|it| Expr::literal(it.clone(), ty)).collect(),
+            };
+        self.policy_subqueries.push(subquery);
+        // A column stands for the values, since a constant text would take any type.
+        let value = scalar::unify(vec![value, Expr::column(0, ty)])?.swap_remove(0);
+        let mut args = vec![value];
+        for item in listed {
+            args.push(if ty == args[0].ty { item } else { scalar::fold(scalar::cast(item, args[0].ty)?) });
+        }
+        let is_among = if args.len() > 1 { Expr::call(Function::In, args, Type::Bool) } else { boolean(false) };
+        Ok(if negated { not(is_among) } else { is_among })
+    }
+
+    fn policy_subquery(&mut self, query: &ast::Query) -> Result<LiveSelect> {
+        let refusal = || {
+            Error::unsupported("this subquery in a policy").hint(
+                "It may select one column of one keyed table, with a WHERE that reads only that table and the reader.",
+            )
+        };
+        let mut context = Context::new(self.context.catalog);
+        context.reader = self.context.reader;
+        let mut binder = Binder::new(&context, self.find, Parameters::Given(&[]));
+        (binder.is_policy, binder.depth, binder.search_path) = (true, self.depth, self.search_path.clone());
+        let bound = binder.query(query).map_err(|error| if self.query(query).is_ok() { refusal() } else { error })?;
+        Condition::SYNTAX.unless(bound.outputs.len() == 1, "subquery must have exactly one column")?;
+        let source = match (&binder.mentions[..], &binder.policy_subqueries[..]) {
+            ([Mention { relation: Relation::Table(id), .. }], []) if context.catalog.tables[id].key.is_some() => {
+                Source::Table(*id)
+            }
+            _ => return Err(refusal()),
+        };
+        if !only_filters(&bound.rel) {
+            return Err(refusal());
+        }
+        self.mentions.append(&mut binder.mentions);
+        let columns = bound.columns();
+        let plan = crate::optimize::optimize(&context, bound.rel, bound.outputs)?.plan;
+        Ok(LiveSelect {
+            plan,
+            source,
+            columns,
+            declared: [].into(),
+            key: None,
+            relations: vec![source.into()],
+            vacated_name: None,
+        })
+    }
+
     /// Binds the functions that identify the reader, such as `current_user`. `None` for any other call.
     pub(super) fn reader_function(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Expr>> {
         let Some(reader) = self.context.reader else { return Ok(None) };
@@ -91,6 +182,10 @@ impl Binder<'_> {
             _ => Ok(None),
         }
     }
+}
+
+fn only_filters(rel: &crate::rel::Rel) -> bool {
+    matches!(rel.op, Op::Table(_) | Op::Filter(_) | Op::Project(_)) && rel.inputs.iter().all(only_filters)
 }
 
 fn is_claims_setting(name: &ast::Expr) -> bool {

@@ -23,7 +23,7 @@ const CONSTANTS: &[(&[&str], Option<&str>, Type)] = &[
     (&["pg_encoding_to_char", "pg_client_encoding", "getdatabaseencoding"], Some("UTF8"), Type::Text),
     (&["pg_advisory_unlock_all", "pg_tablespace_location"], Some(""), Type::Text),
     (&["shobj_description"], None, Type::Text),
-    (&["pg_get_expr", "pg_get_triggerdef", "pg_get_ruledef", "pg_get_partkeydef"], None, Type::Text),
+    (&["pg_get_triggerdef", "pg_get_ruledef", "pg_get_partkeydef"], None, Type::Text),
     (&["pg_get_serial_sequence", "pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns"], None, Type::Text),
     (&["pg_get_function_result", "pg_get_function_arguments", "pg_get_function_identity_arguments"], None, Type::Text),
     (&["pg_relation_size", "pg_table_size", "pg_indexes_size", "pg_total_relation_size"], None, Type::Int8),
@@ -64,6 +64,8 @@ impl<'a> Binder<'a> {
                 let texts = comments.into_iter().map(|it| (format!("{} {}", it.oid, it.column), it.text));
                 look_up(scalar::resolve("concat", vec![oid, text(" "), column])?, texts)?
             }
+            // An expression is kept as its SQL.
+            ("pg_get_expr", [tree, _] | [tree, _, _]) => typed(scalar::coerce(self.expr(tree)?, Type::Text)?),
             ("current_schema", []) => {
                 // A view's query is bound again without the search path, and must then mean the same.
                 let path = self.context.environment.map(|it| it.settings.borrow().search_path()).unwrap_or_default();
@@ -108,8 +110,11 @@ impl<'a> Binder<'a> {
                     self.expr_near(pretty, Type::Bool)?;
                 }
                 let key =
-                    |index: Class| Some((index.constraint_oid()?, format!("PRIMARY KEY ({})", index.column_list())));
-                text_by_oid(self.expr_near(oid, Type::Oid)?, self.classes(name)?.into_iter().filter_map(key))?
+                    |index: &Class| Some((index.constraint_oid()?, format!("PRIMARY KEY ({})", index.column_list())));
+                let classes = self.classes(name)?;
+                let checks =
+                    system::checks(&classes).map(|(oid, (_, (_, check)))| (oid, format!("CHECK ({})", check.sql)));
+                text_by_oid(self.expr_near(oid, Type::Oid)?, classes.iter().filter_map(key).chain(checks))?
             }
             ("has_table_privilege" | "has_any_column_privilege", [table, rights] | [_, table, rights])
             | ("has_column_privilege", [table, _, rights] | [_, table, _, rights]) => self.privilege(table, rights)?,
@@ -199,7 +204,7 @@ impl<'a> Binder<'a> {
             let (name, _) = self.context.catalog.describe(it);
             self.printed_name(name) == self.name_with_schema(name)
         };
-        if view.reads.iter().copied().any(is_qualified) {
+        if view.named_reads().iter().copied().any(is_qualified) {
             let context = crate::rel::Context::new(self.context.catalog);
             let find = |name: &str| context.catalog.find(name);
             let mut binder = Binder::new(&context, &find, Parameters::Given(&[]));
@@ -246,7 +251,9 @@ impl<'a> Binder<'a> {
         let rights = rights.to_ascii_lowercase();
         let has_right = |class: &Class, right: &str| match right.trim() {
             "select" => (environment.may_read)(&class.name),
-            "insert" | "update" | "delete" => matches!(class.kind, Kind::Table) && (environment.may_write)(&class.name),
+            "insert" | "update" | "delete" => {
+                matches!(class.kind, Kind::Table(_)) && (environment.may_write)(&class.name)
+            }
             _ => false,
         };
         let granted = classes.iter().filter(|class| rights.split(',').any(|right| has_right(class, right)));

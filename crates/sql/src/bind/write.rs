@@ -1,7 +1,8 @@
 //! `INSERT`, `UPDATE` and `DELETE`, each as the query for the batch that it ingests.
 
 use freshet_plan::{
-    Comparison, Declared, Expr, JoinKind, KafkaSource, Op, Relation, SortKey, Table, TableSource, TopN, Type,
+    Comparison, Declared, Expr, Formula, JoinKind, KafkaSource, Op, Relation, SortKey, Table, TableSource, TopN, Type,
+    Value,
 };
 use freshet_protocol::TableId;
 use freshet_scalar as scalar;
@@ -29,6 +30,8 @@ pub struct Replacement {
     pub order: Option<Vec<SortKey>>,
     /// As [`crate::Write::omitted`].
     pub omitted: Vec<usize>,
+    /// As [`crate::Write::random`].
+    pub random: Vec<usize>,
 }
 
 /// Whether the statement says `ON CONFLICT DO UPDATE`.
@@ -44,8 +47,11 @@ impl<'a> Binder<'a> {
         }
         refuse(insert.partitioned.is_some() || !insert.after_columns.is_empty(), "INSERT with PARTITION")?;
         let keeps_first = insert.on.is_some() && !updates_on_conflict(insert);
-        let (TableObject::TableName(name), Some(source)) = (&insert.table, &insert.source) else {
-            return Err(Error::unsupported("INSERT without rows"));
+        let TableObject::TableName(name) = &insert.table else { return Err(Error::unsupported(&insert.table)) };
+        let source = match &insert.source {
+            Some(source) => source,
+            // It is `DEFAULT VALUES`.
+            None => &crate::syntax::parse_query("VALUES (DEFAULT)")?,
         };
         let (id, table) = self.target(name)?;
         let mut targets = positions(table, insert.columns.iter())?;
@@ -57,14 +63,22 @@ impl<'a> Binder<'a> {
             Condition::SYNTAX.unless(fits, format_args!("INSERT has {width} expressions for {} columns", targets.len()))
         };
         let (replaces, mut is_listed) = (insert.on.is_none() && table.key.is_some(), false);
+        let is_written_out = matches!(*source.body, SetExpr::Values(_))
+            && source.with.is_none()
+            && source.limit_clause.is_none()
+            && source.fetch.is_none();
+        // A random default is drawn for each row of a `VALUES`, and follows the values that were written.
+        let is_random = |at: &usize| table.constraints.defaults[at].reads(Formula::RANDOM_UUID);
+        let (all_random, mut drawn) = (table.constraints.defaults.keys().copied().filter(is_random), Vec::new());
         let Query { rel, outputs, order, .. } = match &*source.body {
-            SetExpr::Values(values)
-                if source.with.is_none() && source.limit_clause.is_none() && source.fetch.is_none() =>
-            {
+            SetExpr::Values(values) if is_written_out => {
                 let rows = values.rows.iter().map(|row| {
                     check(row.len())?;
                     self.context.next_part();
-                    self.values_row(row, |binder, at, value| binder.stored(value, table, targets[at]))
+                    drawn = all_random.clone().filter(|at| !targets[..row.len()].contains(at)).collect();
+                    let mut row = self.values_row(row, |binder, at, value| binder.stored(value, table, targets[at]))?;
+                    row.outputs.extend(drawn.iter().map(|at| self.default(table, *at)));
+                    Ok(row)
                 });
                 let mut rows = rows.collect::<Result<Vec<_>>>()?;
                 let is_constant =
@@ -82,10 +96,17 @@ impl<'a> Binder<'a> {
             _ if replaces && source.order_by.is_none() => Query { order: Vec::new(), ..self.query(source)? },
             _ => self.query(source)?,
         };
-        check(outputs.len())?;
-        targets.truncate(outputs.len());
-        let omitted = table.live_columns().map(|(at, _)| at).filter(|at| !targets.contains(at)).collect();
-        let mut row: Vec<Expr> = table.columns.iter().map(|column| null(column.ty)).collect();
+        check(outputs.len() - drawn.len())?;
+        targets.truncate(outputs.len() - drawn.len());
+        if !is_written_out {
+            targets.iter().try_for_each(|at| check_not_generated(table, *at))?;
+        }
+        let is_omitted = |at: &usize| !targets.contains(at) && !table.is_generated(*at);
+        let omitted = table.live_columns().map(|(at, _)| at).filter(is_omitted).collect();
+        targets.extend(drawn);
+        let random = Vec::from_iter(all_random.filter(|at| !targets.contains(at)));
+        refuse(insert.on.is_some() && !random.is_empty(), "ON CONFLICT after a query whose rows get a random default")?;
+        let mut row: Vec<Expr> = (0..table.columns.len()).map(|at| self.default(table, at)).collect();
         for (output, at) in outputs.into_iter().zip(targets) {
             self.note_stored(&output, table, at);
             row[at] = assign(output, table, at)?;
@@ -94,10 +115,14 @@ impl<'a> Binder<'a> {
         self.context.spell_row(table, &mut row);
         match &insert.on {
             None if replaces => {
-                Ok(((id, rel, row), Replacement { order: Some(order).filter(|_| !is_listed), omitted }))
+                Ok(((id, rel, row), Replacement { order: Some(order).filter(|_| !is_listed), omitted, random }))
             }
-            None => Ok(((id, rel, row), Replacement::default())),
+            None => Ok(((id, rel, row), Replacement { random, ..Replacement::default() })),
             Some(OnInsert::OnConflict(conflict)) => {
+                // The clause may read them through `excluded`.
+                for (at, formula) in &table.constraints.generated {
+                    row[*at] = formula.expr.substitute(&|column, _| row[column].clone());
+                }
                 let alias = insert
                     .table_alias
                     .as_ref()
@@ -182,6 +207,8 @@ impl<'a> Binder<'a> {
                     Error::unsupported("updating a primary key").hint("INSERT the new row and DELETE the old one.")
                 );
             }
+            let is_random = table.constraints.defaults.get(&at).is_some_and(|it| it.reads(Formula::RANDOM_UUID));
+            refuse(is_random && is_default(value), "setting a column to its random DEFAULT")?;
             row[at] = self.stored(value, table, at)?;
         }
         Ok(())
@@ -256,13 +283,24 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// A value for a table's column. Every column's default is NULL.
+    /// A value of a column's default. It is NULL if the column has none.
+    fn default(&self, table: &Table, at: usize) -> Expr {
+        let input = |input, ty| match self.context.environment {
+            Some(session) if input == Formula::NOW => Expr::literal(Value::Int(session.now.0), ty),
+            Some(session) => Expr::literal((session.random_uuid)(), ty),
+            None => null(ty),
+        };
+        let Some(default) = table.constraints.defaults.get(&at) else { return null(table.columns[at].ty) };
+        let inputs = [input(Formula::NOW, Type::TimestampTz), input(Formula::RANDOM_UUID, Type::Uuid)];
+        scalar::fold(default.expr.substitute(&|input, _| inputs[input].clone()))
+    }
+
+    /// A value for a table's column.
     fn stored(&mut self, value: &ast::Expr, table: &Table, at: usize) -> Result<Expr> {
         match value {
-            ast::Expr::Identifier(word) if word.quote_style.is_none() && identifier(word) == "default" => {
-                Ok(null(table.columns[at].ty))
-            }
+            _ if is_default(value) => Ok(self.default(table, at)),
             _ => {
+                check_not_generated(table, at)?;
                 let typed = self.expr_near(value, table.columns[at].ty)?;
                 self.note_stored(&typed, table, at);
                 if self.later_use(value).is_some() {
@@ -276,7 +314,16 @@ impl<'a> Binder<'a> {
     }
 }
 
-fn assign(value: Expr, table: &Table, at: usize) -> Result<Expr> {
+fn is_default(value: &ast::Expr) -> bool {
+    matches!(value, ast::Expr::Identifier(word) if word.quote_style.is_none() && identifier(word) == "default")
+}
+
+fn check_not_generated(table: &Table, at: usize) -> Result<()> {
+    let message = format_args!("column \"{}\" is generated, so it can only be set to DEFAULT", table.columns[at].name);
+    Condition::GENERATED_ALWAYS.unless(!table.is_generated(at), message)
+}
+
+pub(super) fn assign(value: Expr, table: &Table, at: usize) -> Result<Expr> {
     let column = &table.columns[at];
     let assigned = scalar::assign(value, column.ty).map_err(Error::from);
     let named = |error: Error| Error { message: format!("column \"{}\": {}", column.name, error.message), ..error };

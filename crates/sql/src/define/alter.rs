@@ -53,6 +53,16 @@ impl Definer<'_> {
                         self.drop_column(id, name, *cascade).map(|()| true)?
                     }
                 }
+                (Action::SetDefault(column, default), Relation::Table(id)) => {
+                    self.set_default(id, column, default.as_deref()).map(|()| true)?
+                }
+                (Action::AddKey(columns), Relation::Table(id)) => self.add_primary_key(id, columns).map(|()| true)?,
+                (Action::AddConstraint { constraint, validates }, Relation::Table(id)) => {
+                    self.add_later_constraint(id, constraint, *validates).map(|()| true)?
+                }
+                (Action::DropConstraint { name, if_exists }, Relation::Table(id)) => {
+                    self.drop_constraint(id, name, *if_exists)?
+                }
                 (Action::Set(options), Relation::Table(id)) => self.set_options(id, options)?,
             };
         }
@@ -151,6 +161,7 @@ impl Definer<'_> {
         readers.retain(|reader| self.catalog.views[reader].index.is_none());
         let before: Vec<_> = readers.iter().map(|reader| self.meaning(*reader)).collect();
         let table = self.altered(id);
+        super::constraints::drop_with_column(table, at)?;
         table.columns[at].name.clear();
         table.required.retain(|required| *required != at);
         let changed = readers.into_iter().zip(before).filter(|(reader, before)| self.meaning(*reader) != *before);

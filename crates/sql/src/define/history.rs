@@ -6,6 +6,7 @@ use freshet_protocol::ViewId;
 use sqlparser::ast::SqlOption;
 
 use super::Definer;
+use super::copies::over_originals;
 use super::pools::constant;
 use crate::syntax::identifier;
 use crate::{Condition, Result};
@@ -30,17 +31,17 @@ impl Definer<'_> {
     /// history or build what is there already.
     pub(super) fn can_stand_for(&self, old: ViewId, new: &View) -> bool {
         let has_history = |view: &ViewId| {
-            let materialized = self.catalog.views[view].materialized.as_ref();
+            let materialized = self.catalog.views[&self.catalog.original(*view)].materialized.as_ref();
             materialized.is_some_and(|it| self.forgetful_table(&it.plan).is_some())
         };
         // Replacing is a way to start a stopped view again. Its readers are stopped too, and keep their history.
         let spares_readers =
             || !self.stops.views.contains_key(&old) && self.all_readers([Relation::View(old)]).iter().any(has_history);
         let is_up_to_date = || {
-            let plan = |view: &View| view.materialized.as_ref().map(|it| it.plan.clone());
+            let plan = |view: &View| view.materialized.as_ref().map(|it| over_originals(self.catalog, &it.plan));
             let mut affected = self.all_readers([Relation::View(old)]).into_iter().chain([old]);
             let is_imported = |id| self.catalog.tables.values().any(|it| it.alterations.finite_for.contains_key(&id));
-            plan(&self.catalog.views[&old]) == plan(new)
+            plan(&self.catalog.views[&self.catalog.original(old)]) == plan(new)
                 && !affected.any(|id| self.is_stopped(id) || is_imported(self.catalog.origin(id)))
         };
         if !has_history(&old) && !spares_readers() && !is_up_to_date() {
@@ -70,7 +71,7 @@ impl Definer<'_> {
 
     /// Notes the tables that must still have all their rows if this view is replaced. Only the log knows whether they do.
     pub(super) fn note_history_at_stake(&mut self, view: ViewId) {
-        let mut tables = self.catalog.logged_tables(view);
+        let mut tables = self.catalog.logged_tables(self.catalog.original(view));
         tables.retain(|table| table.0 < self.first_id && self.is_from_before(view));
         let name = &self.catalog.views[&view].name;
         self.history_at_stake.extend(tables.into_iter().map(|table| (table, name.clone())));

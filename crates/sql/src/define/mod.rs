@@ -2,6 +2,8 @@
 //! readers.
 
 mod alter;
+mod constraints;
+mod copies;
 mod grant;
 mod history;
 mod index;
@@ -31,11 +33,14 @@ use freshet_protocol::{CatalogVersion, Name, TableId, ViewId};
 use freshet_scalar::{Zone, in_time_zone};
 use sqlparser::ast;
 
+pub use self::source::options_of_source;
 use crate::bind::{Binder, Mention, Parameters};
 use crate::limits::on_large_stack;
 use crate::optimize::{Optimized, optimize};
 use crate::rel::Context;
-use crate::syntax::{CreateTable, CreateView, DropRelations, Names, RelationKind, Syntax, parse_statement};
+use crate::syntax::{
+    CreateTable, CreateView, DropRelations, Names, RelationKind, Syntax, parse_query, parse_statement,
+};
 use crate::{Condition, Error, Result, Statement};
 
 /// How many dropped views the catalog remembers. A subscriber who resumes an older one is told that it does not exist.
@@ -69,6 +74,8 @@ pub struct Definer<'a> {
     history_at_stake: BTreeMap<TableId, String>,
     /// What `DROP .. CASCADE` has dropped. Sinks go with it, unless other views have taken the names by the end.
     cascaded: BTreeSet<Relation>,
+    /// The views that the present statement has dropped or replaced.
+    removed_views: BTreeMap<ViewId, View>,
 }
 
 /// A view's query after binding, and after planning if that was asked for.
@@ -84,11 +91,11 @@ struct Bound {
 impl<'a> Definer<'a> {
     pub fn new(catalog: &'a mut Catalog) -> Self {
         let tables = catalog.tables.iter().map(|(id, table)| (table.name.clone(), Relation::Table(*id)));
-        let names =
-            tables.chain(catalog.views.iter().map(|(id, view)| (view.name.clone(), Relation::View(*id)))).collect();
+        let views = catalog.views.iter().filter(|(_, view)| !view.definition.is_nameless);
+        let names = tables.chain(views.clone().map(|(id, view)| (view.name.clone(), Relation::View(*id)))).collect();
         let mut readers = BTreeMap::<_, Vec<_>>::new();
-        for (id, view) in &catalog.views {
-            for read in &view.reads {
+        for (id, view) in views {
+            for read in view.named_reads() {
                 readers.entry(*read).or_default().push(*id);
             }
         }
@@ -109,6 +116,7 @@ impl<'a> Definer<'a> {
             to_resume: Vec::new(),
             history_at_stake: BTreeMap::new(),
             cascaded: BTreeSet::new(),
+            removed_views: BTreeMap::new(),
         }
     }
 
@@ -117,7 +125,8 @@ impl<'a> Definer<'a> {
         on_large_stack(|| {
             let mut has_changed = false;
             for statement in statements {
-                has_changed |= self.apply(statement)?;
+                has_changed |= in_time_zone(&Zone::stored(&statement.time_zone), || self.apply(statement))?;
+                self.keep_originals();
             }
             Condition::NOT_IN_PREREQUISITE_STATE.unless(
                 self.to_resume.is_empty() || statements.len() == 1,
@@ -218,6 +227,7 @@ impl<'a> Definer<'a> {
         }
         self.secure_next_version(&table.name, &table.columns, &[]);
         self.add_table(id, table);
+        self.add_constraints(id, create)?;
         Ok(true)
     }
 
@@ -247,9 +257,15 @@ impl<'a> Definer<'a> {
         let definition = Definition { column_names, next_id, named, time_zone, ..Definition::default() };
         let Bound { columns, reads, mentions, optimized, outer_names, declared } =
             self.bind((&create.query, &statement.search_path), &definition, create.materialized)?;
-        let view = View {
+        let mut sql = create.query_text(statement.sql()).to_owned();
+        if mentions.iter().any(Mention::is_abridged) {
+            // Those mentions have their places in the statement, and not in the query.
+            let in_query = self.bind((&*parse_query(&sql)?, &statement.search_path), &definition, false)?.mentions;
+            sql = self.with_whole_names(&sql, in_query);
+        }
+        let mut view = View {
             name: create.name.clone(),
-            sql: self.with_whole_names(create.query_text(statement.sql()), mentions),
+            sql,
             definition: Definition { outer_names, declared, ..definition },
             columns,
             reads,
@@ -275,6 +291,7 @@ impl<'a> Definer<'a> {
                 if create.materialized {
                     self.secure_next_version(&view.name, &view.columns, &view.reads);
                 }
+                self.share_with_namesake(&mut view);
                 self.add_view(view);
             }
         }
@@ -325,7 +342,7 @@ impl<'a> Definer<'a> {
 
     fn add_view(&mut self, view: View) -> ViewId {
         let id = ViewId(self.next_id());
-        for read in &view.reads {
+        for read in view.named_reads() {
             self.readers.entry(*read).or_default().push(id);
         }
         self.names.insert(view.name.clone(), Relation::View(id));
@@ -407,12 +424,13 @@ impl<'a> Definer<'a> {
                 self.catalog.resumed.remove(&id);
             }
             Relation::View(id) => {
-                let View { created, materialized, .. } = self.catalog.views.remove(&id).expect("it has a name");
+                let view = self.catalog.views.remove(&id).expect("it has a name");
                 // Nobody has seen a view that was created in this same version, unless it replaced an older one. So its
                 // drop needs no record.
-                if materialized.is_some() && (created != self.catalog.version || self.is_from_before(id)) {
-                    self.note_drop(id, name, created);
+                if view.materialized.is_some() && (view.created != self.catalog.version || self.is_from_before(id)) {
+                    self.note_drop(id, name, view.created);
                 }
+                self.removed_views.insert(id, view);
             }
         }
     }

@@ -3,7 +3,7 @@
 use freshet_plan::{Catalog, Policy, Reader, Relation};
 
 use super::Definer;
-use crate::bind::policy_condition;
+use crate::bind::{bind_policy, policy_condition};
 use crate::syntax::{PolicyAction, PolicyStatement};
 use crate::{Condition, Error, Result, Statement};
 
@@ -18,20 +18,28 @@ impl Definer<'_> {
         let old = self.catalog.policies.get(&relation).and_then(|policies| policies.get(name));
         let condition = statement.condition(sent.sql()).map(str::to_owned);
         let time_zone = sent.time_zone().clone();
-        let new = match (action, old) {
+        let own_name = self.catalog.split_name(on).1.to_owned();
+        let mut new = match (action, old) {
             (PolicyAction::Create, None) => {
                 self.check_protectable(relation, on)?;
                 self.set_row_security(relation, true)?;
                 let condition = condition.expect("the grammar requires it");
-                Some(Policy { roles: roles.clone().unwrap_or_default(), condition, written_on: on.clone(), time_zone })
+                Some(Policy {
+                    roles: roles.clone().unwrap_or_default(),
+                    condition,
+                    written_on: own_name,
+                    time_zone,
+                    has_subquery: false,
+                })
             }
             (PolicyAction::Create, Some(_)) => {
                 return Err(Condition::DUPLICATE_OBJECT.error(format!("policy \"{name}\" for \"{on}\" already exists")));
             }
             (PolicyAction::Alter, Some(old)) => Some(Policy {
                 roles: roles.as_ref().unwrap_or(&old.roles).clone(),
-                written_on: if condition.is_some() { on.clone() } else { old.written_on.clone() },
+                written_on: if condition.is_some() { own_name } else { old.written_on.clone() },
                 time_zone: if condition.is_some() { time_zone } else { old.time_zone.clone() },
+                has_subquery: old.has_subquery,
                 condition: condition.unwrap_or_else(|| old.condition.clone()),
             }),
             (PolicyAction::Drop { .. }, Some(_)) => None,
@@ -40,6 +48,15 @@ impl Definer<'_> {
                 return Condition::UNDEFINED_OBJECT.unless(is_optional, missing).map(|()| false);
             }
         };
+        // A condition without a subquery is bound only at the request's end, so later statements may add its columns.
+        if let Some(policy) = new.as_mut().filter(|_| statement.condition(sent.sql()).is_some())
+            && crate::syntax::words(&policy.condition).iter().any(|word| word == "select" || word == "table")
+                | policy.has_subquery
+        {
+            let bound = bind_policy(self.catalog, (relation, policy), &sent.search_path, Some(Reader::default()))?;
+            policy.has_subquery = !bound.subqueries.is_empty();
+            policy.condition = self.with_whole_names(&policy.condition, bound.mentions);
+        }
         if new.as_ref() == self.catalog.policies.get(&relation).and_then(|policies| policies.get(name)) {
             return Ok(false);
         }

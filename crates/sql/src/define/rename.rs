@@ -1,4 +1,4 @@
-//! Renames relations, and keeps the SQL of the views that read them in step.
+//! Renames relations, and keeps the SQL of the views and policies that read them in step.
 //!
 //! Invariant: a view's stored SQL has the whole name of each relation that it reads, with its schema unless that is
 //! `public`. So it means the same whatever the `search_path` is, and whatever is created later.
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_plan::{Catalog, FormerName, LATE_SUFFIX, PUBLIC, Relation, cut_name};
 
 use super::Definer;
-use crate::bind::Mention;
+use crate::bind::{Mention, bind_policy};
 use crate::syntax::{Offsets, name_as_sql, parse_name};
 use crate::{Error, Result};
 
@@ -26,6 +26,7 @@ impl Definer<'_> {
             self.catalog.views.get_mut(&reader).expect("it was just listed").sql = sql;
         }
 
+        self.rename_in_policies(&new_names)?;
         self.pass_row_security(names);
         for (relation, _) in names {
             self.names.remove(self.catalog.describe(*relation).0);
@@ -40,11 +41,24 @@ impl Definer<'_> {
 
         for reader in readers {
             let view = &self.catalog.views[&reader];
-            if !self.bind_again(reader, false).is_ok_and(|bound| bound.reads == view.reads) {
+            if !self.bind_again(reader, false).is_ok_and(|bound| bound.reads == view.named_reads()) {
                 let message = format!("the query of view \"{}\" can't be rewritten for the new name", view.name);
                 return Err(Error::unsupported(message).hint("Replace that view first."));
             }
         }
+        Ok(())
+    }
+
+    fn rename_in_policies(&mut self, new_names: &BTreeMap<Relation, &str>) -> Result<()> {
+        let mut all = std::mem::take(&mut self.catalog.policies);
+        for (relation, policies) in &mut all {
+            for policy in policies.values_mut().filter(|policy| policy.has_subquery) {
+                let mentions = bind_policy(self.catalog, (*relation, policy), &Default::default(), None)?.mentions;
+                let new_name = |mention: &Mention| new_names.get(&mention.relation).copied();
+                policy.condition = with_names(self.catalog, &policy.condition, mentions, new_name);
+            }
+        }
+        self.catalog.policies = all;
         Ok(())
     }
 

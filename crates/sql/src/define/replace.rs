@@ -113,7 +113,12 @@ impl Definer<'_> {
             materialized.plan = optimized.plan.into();
             materialized.key = optimized.key;
         }
-        let definition = Definition { named: self.catalog.version, declared: bound.declared, ..old.definition.clone() };
+        let definition = Definition {
+            named: self.catalog.version,
+            declared: bound.declared,
+            is_copy: false,
+            ..old.definition.clone()
+        };
         let (columns, reads, created) = (bound.columns, bound.reads, self.catalog.version);
         self.succeed(id, View { definition, columns, reads, created, materialized, ..old });
         Ok(())
@@ -121,7 +126,7 @@ impl Definer<'_> {
 
     /// Whether all that a view reads is still there, or has been replaced by a view with the same rows.
     fn reads_same_rows(&self, view: &View) -> bool {
-        view.reads.iter().all(|read| match read {
+        view.named_reads().iter().all(|read| match read {
             Relation::Table(table) => self.catalog.tables.contains_key(table),
             Relation::View(view) => self.catalog.views.contains_key(view) || self.with_same_rows.contains_key(view),
         })
@@ -136,6 +141,7 @@ impl Definer<'_> {
         view.materialized
             .iter_mut()
             .for_each(|materialized| renumber(std::sync::Arc::make_mut(&mut materialized.plan), &self.with_same_rows));
+        view.reads.extend(view.original().map(Relation::View));
         let new = self.succeed(old, view);
         self.with_same_rows.insert(old, new);
         self.catalog.origins.insert(new, origin);
@@ -175,6 +181,7 @@ impl Definer<'_> {
             && before.definition.time_zone == view.definition.time_zone
             && self.reads_same_rows(&before)
             && view.materialized.as_ref().is_none_or(|view| self.forgetful_table(&view.plan).is_none());
+        self.removed_views.insert(old, before);
         let id = self.add_view(view);
         self.with_same_rows.extend(has_same_rows.then_some((old, id)));
         self.pass_policies(Relation::View(old), Relation::View(id));

@@ -15,7 +15,9 @@ use crate::{Condition, Error, Result};
 
 impl Definer<'_> {
     pub(super) fn resume(&mut self, kind: RelationKind, name: &str, cascades: bool) -> Result<bool> {
-        let Some(&relation) = self.names.get(name) else {
+        let nameless =
+            || self.catalog.views.iter().find(|(_, view)| view.name == name).map(|(id, _)| Relation::View(*id));
+        let Some(relation) = self.names.get(name).copied().or_else(nameless) else {
             return Err(Condition::UNDEFINED_TABLE.error(format!("{} \"{name}\" does not exist", kind.name())));
         };
         Condition::WRONG_OBJECT_TYPE
@@ -180,14 +182,16 @@ impl Definer<'_> {
                 if let Relation::View(id) = read {
                     *id = *new_ids.get(id).unwrap_or(id);
                 }
-                self.readers.entry(*read).or_default().push(*new);
             }
             if let Some(materialized) = &mut view.materialized {
                 renumber(std::sync::Arc::make_mut(&mut materialized.plan), &new_ids);
                 let failure = left_stopped.remove(old).map(|failure| (*new, Failure { view: *new, ..failure }));
                 self.catalog.left_stopped.extend(failure);
             }
-            self.names.insert(view.name.clone(), Relation::View(*new));
+            if !view.definition.is_nameless {
+                view.named_reads().iter().for_each(|read| self.readers.entry(*read).or_default().push(*new));
+                self.names.insert(view.name.clone(), Relation::View(*new));
+            }
             self.catalog.views.insert(*new, view);
             self.pass_policies(Relation::View(*old), Relation::View(*new));
             self.pass_vacated_names(Relation::View(*old), Relation::View(*new));

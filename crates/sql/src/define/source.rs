@@ -7,7 +7,7 @@ use freshet_plan::{
     TableSource, Type, Value,
 };
 use freshet_protocol::TableId;
-use percent_encoding::percent_decode_str;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use sqlparser::ast::SqlOption;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
@@ -16,7 +16,7 @@ use url::Url;
 
 use crate::bind::literal;
 use crate::rel::exprs::as_literal;
-use crate::syntax::identifier;
+use crate::syntax::{identifier, quoted};
 use crate::{Condition, Result};
 
 const INVALID: Condition = Condition::INVALID_PARAMETER;
@@ -43,18 +43,18 @@ pub(super) const CONNECTION_OPTIONS: &[Known] = &[
     ("postgres_url", "", &[]),
     ("postgres_password_secret", "", &[]),
 ];
-const SOURCE_OPTIONS: &[Known] = &[
-    ("envelope", "", &["none", "debezium", "debezium_flattened"]),
-    ("binary_handling_mode", "", &["bytes", "base64", "base64-url-safe", "hex"]),
-    ("postgres_table", "", &[]),
-];
+/// In the order of the variants of [`Envelope`], and of [`BinaryHandling`].
+const ENVELOPES: &[&str] = &["none", "debezium", "debezium_flattened"];
+const BINARY_MODES: &[&str] = &["bytes", "base64", "base64-url-safe", "hex"];
+const SOURCE_OPTIONS: &[Known] =
+    &[("envelope", "", ENVELOPES), ("binary_handling_mode", "", BINARY_MODES), ("postgres_table", "", &[])];
 /// The settings whose values must not be stored in the catalog. Their options name a secret that the gateways hold.
 const SECRETS: &[&str] = &["sasl.password", "ssl.key.pem"];
 /// The parameters that the query string of a `postgres_url` may set.
 const URL_SETTINGS: &[&str] = &["user", "sslmode", "sslrootcert"];
 const SSL_MODES: &[&str] = &["disable", "prefer", "require", "verify-full"];
 
-pub(super) type Options = BTreeMap<&'static str, String>;
+pub type Options = BTreeMap<&'static str, String>;
 
 /// Whether the option belongs to a source, so that [`source`] has to check it.
 pub fn is_source_option(option: &SqlOption) -> bool {
@@ -76,6 +76,52 @@ pub fn source(options: &[SqlOption], table: &mut Table, catalog: &Catalog, numbe
     } else {
         Ok(Some(TableSource::Kafka(kafka(options, table, TableId(number))?)))
     }
+}
+
+/// The options that [`source`] would make this source from.
+pub fn options_of_source(source: &TableSource) -> Options {
+    let kafka = match source {
+        TableSource::Kafka(kafka) => kafka,
+        TableSource::Postgres(PostgresSource { database, schema, table }) => {
+            let mut options = options_of_database(database);
+            options.insert("postgres_table", format!("{}.{}", quoted(schema), quoted(table)));
+            return options;
+        }
+    };
+    let of_client = |(name, setting, _): &Known| {
+        Some((*name, kafka.settings.get(*setting).or(kafka.secrets.get(*setting))?.clone()))
+    };
+    let mut options: Options = CONNECTION_OPTIONS.iter().filter_map(of_client).collect();
+    options.insert("kafka_topic", kafka.topic.clone());
+    if let Some(SchemaRegistry { url, login }) = kafka.registry.clone() {
+        options.extend([("format", "avro".to_owned()), ("schema_registry", url)]);
+        let login = login
+            .map(|(user, secret)| [("schema_registry_username", user), ("schema_registry_password_secret", secret)]);
+        options.extend(login.into_iter().flatten());
+    }
+    options.extend(
+        (kafka.envelope != Envelope::None).then(|| ("envelope", ENVELOPES[kafka.envelope as usize].to_owned())),
+    );
+    options.extend(kafka.binary.map(|mode| ("binary_handling_mode", BINARY_MODES[mode as usize].to_owned())));
+    options
+}
+
+fn options_of_database(
+    PostgresDatabase { host, port, name, settings, password_secret, .. }: &PostgresDatabase,
+) -> Options {
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-').remove(b'.');
+    let encoded = |text: &str| utf8_percent_encode(text, ESCAPED).to_string();
+    let host = if host.contains(':') { format!("[{host}]") } else { host.clone() };
+    let mut url = format!("postgresql://{}@{host}:{port}/{}", encoded(&settings["user"]), encoded(name));
+    for (position, (setting, value)) in settings.iter().filter(|(setting, _)| *setting != "user").enumerate() {
+        url += &format!("{}{setting}={}", if position == 0 { '?' } else { '&' }, encoded(value));
+    }
+    password_secret
+        .clone()
+        .map(|secret| ("postgres_password_secret", secret))
+        .into_iter()
+        .chain([("postgres_url", url)])
+        .collect()
 }
 
 pub(super) fn read_options(options: &[SqlOption], known: &[Known]) -> Result<Options> {

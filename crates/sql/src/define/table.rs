@@ -24,25 +24,18 @@ pub fn table(create: &CreateTable) -> Result<Table> {
         columns.push(Column { name: identifier(&column.name), ty: data_type(&column.data_type)? });
         for option in &column.options {
             match &option.option {
-                ColumnOption::Null => {}
                 ColumnOption::NotNull => required.push(at),
                 ColumnOption::PrimaryKey(_) => keys.push(vec![at]),
-                other => return Err(unsupported_constraint(other)),
+                // The others are bound once the table is in the catalog.
+                _ => {}
             }
         }
     }
     check_columns(&columns)?;
     for constraint in &create.constraints {
-        let TableConstraint::PrimaryKey(key) = constraint else { return Err(unsupported_constraint(constraint)) };
-        let mut positions = Vec::new();
-        for part in &key.columns {
-            let ast::Expr::Identifier(name) = &part.column.expr else { return Err(unsupported_constraint(constraint)) };
-            let at = position(&columns, &identifier(name))?;
-            Condition::DUPLICATE_COLUMN
-                .unless(!positions.contains(&at), format_args!("{name} appears twice in the primary key"))?;
-            positions.push(at);
+        if let TableConstraint::PrimaryKey(key) = constraint {
+            keys.push(key_positions(&columns, &key.columns)?);
         }
-        keys.push(positions);
     }
     INVALID.unless(keys.len() <= 1, "a table can have only one primary key")?;
     INVALID.unless(create.watermarks.len() <= 1, "a table can have only one watermark")?;
@@ -62,6 +55,7 @@ pub fn table(create: &CreateTable) -> Result<Table> {
         watermark,
         retention: None,
         timestamp_unit: None,
+        constraints: Default::default(),
         alterations: Default::default(),
     };
     for option in create.options.iter().filter(|option| !is_source_option(option)) {
@@ -76,13 +70,29 @@ pub fn table(create: &CreateTable) -> Result<Table> {
     Ok(table)
 }
 
+/// The positions of the columns that a key lists.
+pub(super) fn key_positions(columns: &[Column], key: &[ast::IndexColumn]) -> Result<Vec<usize>> {
+    let mut positions = Vec::new();
+    for part in key {
+        let ast::Expr::Identifier(name) = &part.column.expr else {
+            return Err(Error::unsupported("a key on an expression"));
+        };
+        let at = position(columns, &identifier(name))?;
+        Condition::DUPLICATE_COLUMN
+            .unless(!positions.contains(&at), format_args!("{name} appears twice in the key"))?;
+        positions.push(at);
+    }
+    Ok(positions)
+}
+
 /// The name that was written for the column, if that has been cut.
 pub(super) fn whole_name(column: &ast::ColumnDef) -> Option<String> {
     Some(whole_identifier(&column.name)).filter(|whole| *whole != identifier(&column.name))
 }
 
 pub(super) fn unsupported_constraint(constraint: &impl std::fmt::Display) -> Error {
-    Error::unsupported(constraint).hint("A table can have PRIMARY KEY and NOT NULL. A missing value is always NULL.")
+    Error::unsupported(constraint)
+        .hint("A table can have PRIMARY KEY, NOT NULL, DEFAULT, CHECK and GENERATED ALWAYS AS (..).")
 }
 
 pub(super) fn position(columns: &[Column], name: &str) -> Result<usize> {

@@ -32,6 +32,19 @@ pub enum Action {
         if_exists: bool,
         cascade: bool,
     },
+    /// A column and its new default, if it is to have one.
+    SetDefault(String, Option<Box<ast::Expr>>),
+    /// `ADD PRIMARY KEY`, which stands alone.
+    AddKey(Vec<ast::IndexColumn>),
+    AddConstraint {
+        constraint: Box<ast::TableConstraint>,
+        /// Whether it lacks `NOT VALID`.
+        validates: bool,
+    },
+    DropConstraint {
+        name: String,
+        if_exists: bool,
+    },
     Set(Vec<ast::SqlOption>),
     /// `ENABLE` or `DISABLE ROW LEVEL SECURITY`.
     RowSecurity {
@@ -63,6 +76,8 @@ pub fn alter(parser: &mut Parser) -> Result<Syntax> {
     } else {
         return expected(parser, "RENAME TO or SET SCHEMA");
     }
+    let adds_key = actions.iter().any(|action| matches!(action, Action::AddKey(_)));
+    crate::error::refuse(adds_key && actions.len() > 1, "ADD PRIMARY KEY beside other changes in one statement")?;
     Ok(Syntax::Alter(Alter { kind, if_exists, name, actions }))
 }
 
@@ -79,13 +94,36 @@ fn table_action(parser: &mut Parser) -> Result<Action> {
     if parser.peek_keyword(Keyword::SET) {
         return Ok(Action::Set(parser.parse_options(Keyword::SET)?));
     }
+    if parser.parse_keyword(Keyword::ALTER) {
+        let _is_optional = parser.parse_keyword(Keyword::COLUMN);
+        let column = identifier(&parser.parse_identifier()?);
+        if parser.parse_keywords(&[Keyword::SET, Keyword::DEFAULT]) {
+            return Ok(Action::SetDefault(column, Some(parser.parse_expr()?.into())));
+        }
+        let drops = parser.parse_keywords(&[Keyword::DROP, Keyword::DEFAULT]);
+        return crate::error::refuse(!drops, "changing anything of a column but its default")
+            .map(|()| Action::SetDefault(column, None));
+    }
     let Some(verb) = parser.parse_one_of_keywords(&[Keyword::ADD, Keyword::DROP]) else {
         return Err(Error::unsupported(format_args!("ALTER TABLE .. {}", parser.peek_token_ref()))
-            .hint("A table can be changed by ADD COLUMN, DROP COLUMN, RENAME TO, SET (retention = .., timestamp_unit = ..), and ENABLE or DISABLE ROW LEVEL SECURITY."));
+            .hint("A table can be changed by ADD or DROP of a COLUMN or a CONSTRAINT, SET or DROP DEFAULT, RENAME TO, SET SCHEMA, SET (retention = .., timestamp_unit = ..), and ENABLE or DISABLE ROW LEVEL SECURITY."));
     };
-    let constraints = [Keyword::CONSTRAINT, Keyword::PRIMARY, Keyword::UNIQUE, Keyword::FOREIGN, Keyword::CHECK];
-    if parser.peek_one_of_keywords(&constraints).is_some() {
-        return Err(Error::unsupported("changing a table's constraints"));
+    if verb == Keyword::DROP && parser.parse_keyword(Keyword::CONSTRAINT) {
+        let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
+        let name = identifier(&parser.parse_identifier()?);
+        _ = parser.parse_one_of_keywords(&[Keyword::CASCADE, Keyword::RESTRICT]);
+        return Ok(Action::DropConstraint { name, if_exists });
+    }
+    if verb == Keyword::ADD
+        && let Some(constraint) = parser.parse_optional_table_constraint()?
+    {
+        return Ok(match constraint {
+            ast::TableConstraint::PrimaryKey(key) => Action::AddKey(key.columns),
+            other => Action::AddConstraint {
+                constraint: other.into(),
+                validates: !parser.parse_keywords(&[Keyword::NOT, Keyword::VALID]),
+            },
+        });
     }
     let _is_optional = parser.parse_keyword(Keyword::COLUMN);
     if verb == Keyword::ADD {

@@ -27,7 +27,9 @@ pub use alter::{Action, Alter};
 pub use ddl::{CreateIndex, CreateTable, CreateView, DropRelations, RelationKind};
 pub use directive::{CopyFormat, Directive, Subscribe};
 pub use grant::{GrantStatement, GrantTarget};
-pub use names::{Names, name_as_sql, name_in_schema, no_such_schema, own_name, relation_name, written_name_as_sql};
+pub use names::{
+    Names, name_as_sql, name_in_schema, no_such_schema, own_name, quoted, relation_name, written_name_as_sql,
+};
 pub use policy::{PolicyAction, PolicyStatement};
 pub use pools::SetOptions;
 pub use schema::{CommentTarget, SchemaStatement};
@@ -65,6 +67,8 @@ pub enum Syntax {
         analyze: bool,
     },
     Show(String),
+    /// `SHOW CREATE` of the relation with this name, whatever kind the statement says that it has.
+    ShowCreate(String),
     /// A statement that concerns only the session, with its command tag.
     Control(&'static str, Control),
 }
@@ -104,7 +108,7 @@ impl Syntax {
             Self::Update(_) => "UPDATE",
             Self::Delete(_) => "DELETE",
             Self::ExplainQuery(_) | Self::ExplainView { .. } => "EXPLAIN",
-            Self::Show(_) => "SHOW",
+            Self::Show(_) | Self::ShowCreate(_) => "SHOW",
             Self::Control(tag, _) => tag,
         }
     }
@@ -212,6 +216,10 @@ fn statement(parser: &mut Parser) -> Result<Syntax> {
         Some(Keyword::CREATE) => ddl::create(parser),
         Some(Keyword::DROP) => ddl::drop(parser),
         Some(Keyword::EXPLAIN) => explain(parser),
+        Some(_) if parser.parse_keyword(Keyword::CREATE) => {
+            ddl::relation_kind(parser)?;
+            relation_name(&parser.parse_object_name(false)?).map(Syntax::ShowCreate)
+        }
         Some(_) => control::setting(parser).map(Syntax::Show),
         None => {
             let first_word = parser.peek_token_ref().to_string().to_uppercase();

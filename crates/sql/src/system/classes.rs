@@ -1,6 +1,6 @@
 //! The tables, views and indexes that a session may know of, as `pg_class` sees them.
 
-use freshet_plan::{Catalog, Column, Relation, View};
+use freshet_plan::{Catalog, Column, Formula, Relation, Table, View};
 use freshet_scalar::text::quote_identifier;
 
 use crate::Environment;
@@ -11,10 +11,13 @@ const FIRST_OID: u32 = 16384;
 /// its rewrite rule.
 const OIDS_PER_RELATION: u32 = 4;
 
+/// Checks and defaults have no lasting numbers, and are counted from here whenever they are listed.
+pub const FIRST_PASSING_OID: u32 = 2_000_000_000;
+
 /// What a [`Class`] is.
 #[derive(Clone, Copy)]
 pub enum Kind<'a> {
-    Table,
+    Table(&'a Table),
     View(&'a View),
     /// An index. `on` has the number and the name of the indexed relation.
     Index {
@@ -42,6 +45,8 @@ pub struct Attribute<'a> {
     pub is_required: bool,
     /// Its length, if it is a table's `char(n)`.
     pub padded_to: Option<u32>,
+    pub default: Option<&'a Formula>,
+    pub generated: Option<&'a Formula>,
 }
 
 /// The number of a table or a view. It stays the same for as long as that exists.
@@ -59,19 +64,19 @@ pub fn oid_of_number(id: u32) -> u32 {
 
 /// All tables and views that the session may read or write, and their indexes.
 pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class<'a>> {
-    let is_visible = |relation, name| {
-        !catalog.is_staged(relation) && ((environment.may_read)(name) || (environment.may_write)(name))
-    };
+    let is_visible =
+        |relation, name| catalog.is_named(relation) && ((environment.may_read)(name) || (environment.may_write)(name));
     let mut classes = Vec::new();
     for (id, table) in catalog.tables.iter().filter(|(id, table)| is_visible(Relation::Table(**id), &table.name)) {
         let attribute = |((at, column), number)| {
             let padded_to =
                 if let Some(freshet_plan::Declared::Char(length)) = table.declared.get(&at) { *length } else { None };
-            Attribute { column, number, is_required: table.required.contains(&at), padded_to }
+            let (default, generated) = (table.constraints.defaults.get(&at), table.constraints.generated.get(&at));
+            Attribute { column, number, is_required: table.required.contains(&at), padded_to, default, generated }
         };
         let (oid, columns) = (oid_of(Relation::Table(*id)), table.live_columns().zip(1..).map(attribute).collect());
         let has_row_security = catalog.is_protected(Relation::Table(*id));
-        let class = Class { oid, name: table.name.clone(), kind: Kind::Table, columns, has_row_security };
+        let class = Class { oid, name: table.name.clone(), kind: Kind::Table(table), columns, has_row_security };
         let key = table.key.as_ref().map(|key| Class {
             oid: oid + 1,
             name: derived_name(&table.name, "", "pkey"),
@@ -85,7 +90,7 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
     for (id, view) in catalog
         .views
         .iter()
-        .filter(|(id, view)| !catalog.is_staged(Relation::View(**id)) && !view.definition.is_automatic)
+        .filter(|(id, view)| catalog.is_named(Relation::View(**id)) && !view.definition.is_automatic)
     {
         let (oid, name) = (oid_of(Relation::View(*id)), view.name.clone());
         if let Some(key) = &view.index {
@@ -97,7 +102,14 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
             let kind = Kind::Index { on: (on.oid, on_name), is_primary: false };
             classes.push(Class { oid, name, kind, columns: on.columns_named(key.iter()), has_row_security: false });
         } else if is_visible(Relation::View(*id), &view.name) {
-            let attribute = |(column, number)| Attribute { column, number, is_required: false, padded_to: None };
+            let attribute = |(column, number)| Attribute {
+                column,
+                number,
+                is_required: false,
+                padded_to: None,
+                default: None,
+                generated: None,
+            };
             let columns = freshet_plan::visible(&view.columns).iter().zip(1..).map(attribute).collect();
             let has_row_security = catalog.is_protected(Relation::View(*id));
             classes.push(Class { oid, name, kind: Kind::View(view), columns, has_row_security });
@@ -106,7 +118,20 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
     classes
 }
 
+/// The checks of all these classes, each with its number, its class and its name. The numbers hold for one catalog.
+pub fn checks<'c, 'a>(
+    classes: &'c [Class<'a>],
+) -> impl Iterator<Item = (u32, (&'c Class<'a>, (&'a String, &'a Formula)))> {
+    (FIRST_PASSING_OID..).zip(classes.iter().flat_map(|class| class.checks().map(move |check| (class, check))))
+}
+
 impl<'a> Class<'a> {
+    /// A table's checks, with their names.
+    pub fn checks(&self) -> impl Iterator<Item = (&'a String, &'a Formula)> + use<'a> {
+        let table = if let Kind::Table(table) = self.kind { Some(table) } else { None };
+        table.into_iter().flat_map(|table| &table.constraints.checks)
+    }
+
     fn columns_named<'n>(&self, names: impl Iterator<Item = &'n String>) -> Vec<Attribute<'a>> {
         names.filter_map(|name| self.columns.iter().find(|it| it.column.name == *name)).copied().collect()
     }

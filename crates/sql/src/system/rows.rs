@@ -42,7 +42,19 @@ pub fn rows(relation: &str, catalog: &Catalog, environment: &Environment) -> Vec
             let indexed: BTreeSet<u32> = classes.iter().filter_map(on).collect();
             classes.iter().map(|it| class(catalog, it, indexed.contains(&it.oid))).collect()
         }
-        "pg_constraint" => classes.iter().filter_map(|it| constraint(catalog, it)).collect(),
+        "pg_constraint" => {
+            classes.iter().filter_map(|it| constraint(catalog, it)).chain(checks(catalog, classes)).collect()
+        }
+        "pg_attrdef" => {
+            let columns = classes.iter().filter(|it| matches!(it.kind, Kind::Table(_)));
+            let columns = columns.flat_map(|class| class.columns.iter().map(|column| (class.oid, column)));
+            let row = |(oid, (class, column)): (u32, (u32, &classes::Attribute))| {
+                Some(
+                    row![oid: oid, adrelid: class, adnum: column.number, adbin: column.default.or(column.generated)?.sql],
+                )
+            };
+            (classes::FIRST_PASSING_OID..).zip(columns).filter_map(row).collect()
+        }
         "pg_depend" => {
             let visible = classes.iter().map(|class| class.oid).collect();
             classes.iter().flat_map(|class| dependencies(class, &visible)).collect()
@@ -137,7 +149,7 @@ fn grants(catalog: &Catalog, classes: &[Class], environment: &Environment) -> Ve
 
 fn class(catalog: &Catalog, class: &Class, has_index: bool) -> Row {
     let (kind, access_method) = match class.kind {
-        Kind::Table => ('r', HEAP),
+        Kind::Table(_) => ('r', HEAP),
         Kind::View(view) if view.materialized.is_some() => ('m', HEAP),
         Kind::View(_) => ('v', 0),
         Kind::Index { .. } => ('i', BTREE),
@@ -157,6 +169,7 @@ fn class(catalog: &Catalog, class: &Class, has_index: bool) -> Row {
         relkind: kind,
         relam: access_method,
         relnatts: class.columns.len(),
+        relchecks: class.checks().count(),
         relhasindex: has_index,
         relrowsecurity: class.has_row_security,
         relhasrules: class.rule_oid().is_some(),
@@ -181,6 +194,8 @@ fn attributes<'a>(class: &'a Class) -> impl Iterator<Item = Row> + 'a {
             attndims: u8::from(is_array),
             attstorage: storage(size),
             attnotnull: attribute.is_required && !matches!(class.kind, Kind::Index { .. }),
+            atthasdef: attribute.default.or(attribute.generated).is_some() && matches!(class.kind, Kind::Table(_)),
+            attgenerated: if attribute.generated.is_some() { "s" } else { "" },
             attcollation: collation(known_type(ty)),
         ]
     })
@@ -225,7 +240,29 @@ fn constraint(catalog: &Catalog, class: &Class) -> Option<Row> {
         conrelid: on.0,
         conindid: class.oid,
         conkey: key,
+        contype: 'p',
+        connoinherit: true,
     ])
+}
+
+fn checks(catalog: &Catalog, classes: &[Class]) -> Vec<Row> {
+    let mut rows = Vec::new();
+    for (oid, (class, (name, check))) in classes::checks(classes) {
+        let Kind::Table(table) = class.kind else { unreachable!("only a table has checks") };
+        let read = table.live_columns().zip(1..).filter(|((at, _), _)| check.reads(*at));
+        let numbers = Vec::from_iter(read.map(|(_, number): (_, usize)| number.to_string()));
+        rows.push(row![
+            oid: oid,
+            conname: name,
+            connamespace: namespace(catalog, class),
+            conrelid: class.oid,
+            conindid: 0,
+            conkey: array_text(numbers.iter().map(String::as_str)),
+            contype: 'c',
+            connoinherit: false,
+        ]);
+    }
+    rows
 }
 
 /// As in PostgreSQL, it is a view's rule that depends on what the view reads.
@@ -234,7 +271,8 @@ fn dependencies(class: &Class, visible: &BTreeSet<u32>) -> Vec<Row> {
     let own = (PG_CLASS, class.oid);
     match (class.kind, class.rule_oid(), class.constraint_oid()) {
         (Kind::View(view), Some(rule), _) => {
-            let reads = view.reads.iter().map(|read| classes::oid_of(*read)).filter(|read| visible.contains(read));
+            let reads =
+                view.named_reads().iter().map(|read| classes::oid_of(*read)).filter(|read| visible.contains(read));
             let reads = reads.map(|read| depends((PG_REWRITE, rule), 'n', (PG_CLASS, read)));
             reads.chain([depends((PG_REWRITE, rule), 'i', own)]).collect()
         }

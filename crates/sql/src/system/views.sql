@@ -49,9 +49,13 @@ columns: SELECT current_database() AS table_catalog, relnamespace::regnamespace:
         CASE WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) % 65536 WHEN typname ~ '^int\d' THEN 0 END AS numeric_scale,
         CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN 6 END AS datetime_precision,
         current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, typname AS udt_name, attnum AS dtd_identifier,
-        'NO' AS is_self_referencing, 'NO' AS is_identity, 'NO' AS identity_cycle, 'NEVER' AS is_generated,
+        'NO' AS is_self_referencing, 'NO' AS is_identity, 'NO' AS identity_cycle,
+        CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END AS is_generated,
+        CASE attgenerated WHEN '' THEN adbin END AS column_default, CASE attgenerated WHEN 's' THEN adbin END AS generation_expression,
         CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
-    FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid WHERE relkind IN ('r', 'v')
+    FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid
+        LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+    WHERE relkind IN ('r', 'v')
     ORDER BY c.oid, attnum;
 
 constraint_column_usage: SELECT table_catalog, table_schema, table_name, column_name, constraint_catalog, constraint_schema,
@@ -61,12 +65,14 @@ constraint_column_usage: SELECT table_catalog, table_schema, table_name, column_
 key_column_usage: SELECT current_database() AS constraint_catalog, relnamespace::regnamespace::text AS constraint_schema, conname AS constraint_name,
         current_database() AS table_catalog, relnamespace::regnamespace::text AS table_schema, relname AS table_name, attname AS column_name,
         array_position(conkey, attnum) AS ordinal_position
-    FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey);
+    FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+    WHERE contype = 'p';
 
 schemata: SELECT current_database() AS catalog_name, nspname AS schema_name, current_user AS schema_owner FROM pg_namespace;
 
 table_constraints: SELECT current_database() AS constraint_catalog, relnamespace::regnamespace::text AS constraint_schema, conname AS constraint_name,
-        current_database() AS table_catalog, relnamespace::regnamespace::text AS table_schema, relname AS table_name, 'PRIMARY KEY' AS constraint_type,
+        current_database() AS table_catalog, relnamespace::regnamespace::text AS table_schema, relname AS table_name,
+        CASE contype WHEN 'p' THEN 'PRIMARY KEY' ELSE 'CHECK' END AS constraint_type,
         'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
     FROM pg_constraint JOIN pg_class c ON c.oid = conrelid;
 
@@ -76,8 +82,8 @@ tables: SELECT current_database() AS table_catalog, relnamespace::regnamespace::
         CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
     FROM pg_class WHERE relkind IN ('r', 'v');
 
-view_table_usage: SELECT current_database() AS view_catalog, relnamespace::regnamespace::text AS view_schema, v.relname AS view_name,
-        current_database() AS table_catalog, relnamespace::regnamespace::text AS table_schema, t.relname AS table_name
+view_table_usage: SELECT current_database() AS view_catalog, v.relnamespace::regnamespace::text AS view_schema, v.relname AS view_name,
+        current_database() AS table_catalog, t.relnamespace::regnamespace::text AS table_schema, t.relname AS table_name
     FROM pg_rewrite r JOIN pg_depend ON objid = r.oid AND deptype = 'n'
         JOIN pg_class v ON v.oid = ev_class JOIN pg_class t ON t.oid = refobjid
     WHERE v.relkind = 'v' AND t.relkind <> 'm';

@@ -9,9 +9,9 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-const NAMES: [&str; 4] = ["a", "a__dbt_tmp", "b", "c"];
+const NAMES: [&str; 6] = ["a", "a__dbt_tmp", "b", "s.a", "s.b", "t.a"];
 /// `X` and `Y` stand for names.
-const STATEMENTS: [&str; 23] = [
+const STATEMENTS: [&str; 30] = [
     "CREATE TABLE X (id INT PRIMARY KEY, owner TEXT)",
     "CREATE TABLE X (id INT, owner TEXT) WITH (retention = '1 day')",
     "CREATE OR REPLACE VIEW X AS SELECT id, owner FROM Y",
@@ -30,6 +30,13 @@ const STATEMENTS: [&str; 23] = [
     "ALTER TABLE X ADD note TEXT",
     "ALTER TABLE X DROP note",
     "TRUNCATE X",
+    "ALTER SCHEMA s SWAP WITH t",
+    "ALTER TABLE X SET SCHEMA s",
+    "ALTER TABLE X SET SCHEMA public",
+    "DROP SCHEMA t CASCADE; CREATE SCHEMA t",
+    "CREATE MATERIALIZED VIEW IF NOT EXISTS t.a AS TABLE Y; CREATE MATERIALIZED VIEW IF NOT EXISTS s.a AS TABLE Y",
+    "CREATE MATERIALIZED VIEW b AS SELECT id, owner FROM t.a; CREATE MATERIALIZED VIEW s.b AS SELECT id, owner FROM s.a",
+    "CREATE POLICY p ON X USING (id IN (SELECT id FROM Y WHERE owner = current_user))",
     "CREATE SINK s FROM X WITH (parquet_path = '/files')",
     "DROP SINK s",
     "DROP TABLE X CASCADE",
@@ -47,6 +54,14 @@ fn apply(catalog: &Catalog, sql: &str) -> Option<(Catalog, bool)> {
     }
     PolicyIndexes::of(&new).apply(&mut new).unwrap();
     assert!(PolicyIndexes::of(&new).are_in_place(), "{sql}");
+    for (id, view) in &new.views {
+        let exists = |read: &Relation| match read {
+            Relation::Table(table) => new.tables.contains_key(table),
+            Relation::View(read) => new.views.contains_key(read) && read < id,
+        };
+        assert!(view.reads.iter().all(exists), "{sql}");
+        assert!(!view.definition.is_nameless || new.with_readers(&[*id]).len() > 1, "{sql}");
+    }
     for (_, followed) in new.sinks.followed() {
         assert_eq!(new.views[&followed.view].columns, followed.columns, "{sql}");
     }
@@ -61,8 +76,8 @@ fn protected(catalog: &Catalog) -> BTreeMap<&'static str, Relation> {
 
 #[test]
 fn ddl_never_lifts_row_security_or_drops_history_unasked() {
-    let schema = "CREATE TABLE pings (id INT, owner TEXT) WITH (retention = '1 day')";
-    let mut applied = BTreeSet::new();
+    let schema = "CREATE SCHEMA s; CREATE SCHEMA t; CREATE TABLE pings (id INT, owner TEXT) WITH (retention = '1 day')";
+    let (mut applied, mut has_kept_an_original) = (BTreeSet::new(), false);
     for seed in 0..100 {
         let (mut random, mut catalog) = (SmallRng::seed_from_u64(seed), apply(&Catalog::default(), schema).unwrap().0);
         let mut secured = BTreeSet::new();
@@ -93,8 +108,10 @@ fn ddl_never_lifts_row_security_or_drops_history_unasked() {
             };
             let may_lose = is_at_stake || sql.contains("CASCADE");
             assert!(may_lose || !catalog.views.keys().any(is_rebuilt), "seed {seed}: {sql}");
+            has_kept_an_original |= new.views.values().any(|view| view.definition.is_nameless);
             catalog = new;
         }
     }
+    assert!(has_kept_an_original);
     assert_eq!(applied.len(), STATEMENTS.len());
 }

@@ -205,7 +205,7 @@ fn column_type_not_kept_by_a_policy() {
     let filter = |constant: &str| {
         let sql = format!("CREATE TABLE t (k CHAR(4) PRIMARY KEY); CREATE POLICY p ON t USING (k <> '{constant}')");
         let catalog = Scene::new(&sql).catalog;
-        let reader = freshet_plan::Reader { role: "reader", claims: None };
+        let reader = freshet_plan::Reader { role: "reader", ..Default::default() };
         freshet_sql::row_filter(&catalog, catalog.find("t").unwrap(), reader).unwrap()
     };
     assert_eq!(filter("ab  "), filter("ab"));

@@ -1,0 +1,92 @@
+//! Follows the subqueries of a subscriber's policies, as in `desk IN (SELECT desk FROM members WHERE name = current_user)`.
+//!
+//! Each is a live query whose rows she is never sent. Her row filters have those rows as constants. Before she is taken to
+//! an epoch, the subqueries are taken there, and if their rows have changed, her views and queries are planned again.
+
+use std::time::Duration;
+
+use freshet_plan::{MEMBERS_MAX, Members};
+use freshet_protocol::Epoch;
+use freshet_protocol::gateway::Sealed;
+use freshet_rows::value_at;
+
+use super::{Position, Step, Subscription};
+use crate::{Body, Reason};
+
+pub(super) struct Subqueries {
+    cursor: Subscription,
+    /// The epoch at which their rows are known to be those that her planner has.
+    known_at: Option<Epoch>,
+}
+
+impl Subscription {
+    /// What to do instead of going on to this epoch, unless her row filters are right for it.
+    pub(super) async fn follow_subqueries(&mut self, shown: &Sealed) -> Option<Step> {
+        let origin = self.origin.as_mut().filter(|_| !matches!(self.position, Position::Ended(_)))?;
+        let subqueries = self.subqueries.get_or_insert_with(|| {
+            let cursor = Subscription::new(self.shared.clone(), origin.subqueries.clone(), None, None, Duration::ZERO);
+            Subqueries { cursor, known_at: None }.into()
+        });
+        let resumed = if let Position::Resuming(held) = self.position { Some(held) } else { None };
+        if let Some(since) = subqueries.known_at.or(resumed) {
+            match subqueries.have_changed(since, shown.epoch).await {
+                Err(step) => return Some(step),
+                Ok(false) => subqueries.known_at = subqueries.known_at.and(Some(shown.epoch)),
+                // The filters under which a returning subscriber got her rows are not known.
+                Ok(true) => {
+                    (subqueries.known_at, self.position) = (None, resumed.map_or(self.position, Position::Stranded))
+                }
+            }
+        }
+        if subqueries.known_at.is_none() {
+            match subqueries.read(shown).await {
+                Ok(members) => origin.set_members(members),
+                Err(Step::Say(_, end)) => return Some(Step::Say(self.epoch().unwrap_or(Epoch(1)), end)),
+                Err(step) => return Some(step),
+            }
+            subqueries.known_at = Some(shown.epoch);
+        }
+        if !origin.has_new_members {
+            return None;
+        }
+        // She goes on to this very epoch with the new plans, or rows that change in every epoch would keep her planning.
+        self.renew().await.filter(|step| !matches!(step, Step::Again) || self.subqueries.is_none())
+    }
+}
+
+impl Subqueries {
+    /// Whether their rows may differ between two epochs. The error says what to wait for.
+    async fn have_changed(&mut self, since: Epoch, upto: Epoch) -> Result<bool, Step> {
+        if since == upto {
+            return Ok(false);
+        }
+        self.cursor.position = Position::Holding(since);
+        match self.cursor.advance(since, upto).await {
+            Step::Say(reached, Body::Progress) => Ok(reached < upto),
+            Step::Say(..) | Step::Again => Ok(true),
+            wait => Err(wait),
+        }
+    }
+
+    /// Their rows at an epoch. One that is in error is left out, so that its policy passes no rows.
+    async fn read(&self, at: &Sealed) -> Result<Members, Step> {
+        let snapshots = match self.cursor.snapshot_at(Epoch(1), at.clone()).await.unwrap_or(Step::Idle) {
+            Step::Say(_, Body::Snapshot { snapshots, .. }) => snapshots,
+            // The table has been redefined, and her subscription is about to be renewed.
+            Step::Say(_, Body::End(Reason::ViewDropped)) | Step::Again => return Err(Step::Idle),
+            other => return Err(other),
+        };
+        let mut members = Members::default();
+        for (name, mut snapshot) in snapshots {
+            let mut values = Vec::new();
+            while values.len() <= MEMBERS_MAX
+                && let Some(batch) = snapshot.next_batch().await.map_err(|_| Step::Idle)?
+            {
+                values.extend((0..batch.len()).map(|row| value_at(&batch.columns[0], row)));
+            }
+            let query = self.cursor.followed.iter().find(|it| it.name == name).and_then(|it| it.live.as_ref());
+            members.insert(query.expect("it is one of these live queries").definition().plan.clone(), values);
+        }
+        Ok(members)
+    }
+}

@@ -1,0 +1,99 @@
+//! Reads the results of the subqueries in a reader's policies, at the epoch that her query reads.
+
+use std::sync::Arc;
+
+use freshet_delivery::{Route, Version};
+use freshet_plan::{MEMBERS_MAX, Members};
+use freshet_protocol::Epoch;
+use freshet_protocol::gateway::Sealed;
+use freshet_rows::value_at;
+use freshet_sql::{LiveSelect, Select};
+
+use super::buffer::Overlays;
+use super::select::{patiently, stored_sources};
+use super::snapshot::Moment;
+use super::{Rows, Running};
+use crate::access::PolicyInputs;
+use crate::{Error, Kind, Result};
+
+/// How often a query is tried if the workers move on from its epoch before it has read both its subqueries and its rows.
+const ATTEMPTS_MAX: usize = 5;
+
+impl Running {
+    /// As [`Running::select`], for a reader whose policies have these subqueries.
+    pub(super) async fn select_as_member(
+        &self,
+        (version, subqueries): (&Arc<Version>, &[LiveSelect]),
+        query: (Select, Overlays),
+        min_epoch: Epoch,
+        mut pinned: Option<Sealed>,
+        moment: Option<&Arc<Moment>>,
+    ) -> Result<Rows> {
+        let (gateway, read) = (self.gateway(), stored_sources(&query.0.plan, version));
+        let read =
+            Vec::from_iter(read.into_iter().map(|(source, _)| source).chain(subqueries.iter().map(|it| it.source)));
+        let routes = Vec::from_iter(read.iter().map(|source| Route::of(&version.catalog, *source)));
+        let copied = gateway.copied_by(&version.catalog, read.iter().map(|source| (*source).into())).await?;
+        let mut least = min_epoch.max(version.since).max(copied);
+        gateway.catch_up_with_statements(&routes).await;
+        for _ in 0..ATTEMPTS_MAX {
+            let at = match pinned.take() {
+                Some(pinned) => pinned,
+                None => tokio::select! {
+                    at = patiently("an epoch", gateway.delivery.until_readable(&routes, least)) => at?,
+                    error = gateway.until_stopped(&version.catalog, &read) => return Err(error),
+                },
+            };
+            if let Some(members) = self.read_members(version, subqueries, &at).await? {
+                let member = self.with_policy_inputs(PolicyInputs::Read(members.into()));
+                let rows = member.select_as_is(version, query.clone(), least, Some(at.clone()), moment).await?;
+                if rows.epoch == at.epoch {
+                    return Ok(rows);
+                }
+            }
+            least = least.max(at.epoch.next());
+        }
+        Err(Error::unavailable("the workers kept no epoch for long enough to read both a policy's table and the rows"))
+    }
+
+    /// `None` if the workers no longer have the epoch.
+    async fn read_members(
+        &self,
+        version: &Arc<Version>,
+        subqueries: &[LiveSelect],
+        at: &Sealed,
+    ) -> Result<Option<Members>> {
+        let (author, mut members) = (self.with_policy_inputs(PolicyInputs::BeingRead), Members::default());
+        for LiveSelect { plan, columns, .. } in subqueries {
+            let select = Select { plan: plan.clone(), columns: columns.clone(), order: Vec::new() };
+            let read = async {
+                let mut rows =
+                    author.select_as_is(version, (select, Overlays::new()), at.epoch, Some(at.clone()), None).await?;
+                let mut values = Vec::new();
+                while values.len() <= MEMBERS_MAX
+                    && let Some(batch) = rows.next().await?
+                {
+                    values.extend((0..batch.len()).map(|row| value_at(&batch.columns[0], row)));
+                }
+                Ok::<_, Error>((rows.epoch == at.epoch).then_some(values))
+            };
+            match read.await {
+                Ok(Some(values)) => members.insert(plan.clone(), values),
+                Ok(None) => return Ok(None),
+                // The error may quote a row that she must not see. Without its result, the policy passes no rows.
+                Err(error) if error.sqlstate.starts_with("22") => {}
+                Err(error) => return Err(error),
+            }
+        }
+        check_size(&members).map(|()| Some(members))
+    }
+}
+
+pub(crate) fn check_size(members: &Members) -> Result<()> {
+    if !members.is_too_large() {
+        return Ok(());
+    }
+    let message = format!("a subquery of a policy gives this reader over {MEMBERS_MAX} rows");
+    Err(Error { sqlstate: "54000", ..Error::new(Kind::Invalid, "program_limit_exceeded", message) }
+        .hint("Let the policy compare something coarser, such as a region in place of a customer."))
+}

@@ -1,0 +1,45 @@
+//! A table's defaults, generated columns and checks. Gateways compute them before a row reaches the log, so workers and
+//! replays know nothing of them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Expr, Table};
+
+/// What a table's definition says about its rows, beyond their types, their key and `NOT NULL`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Constraints {
+    /// By their columns' positions. They read only [`Formula::NOW`] and [`Formula::RANDOM_UUID`].
+    pub defaults: BTreeMap<usize, Formula>,
+    /// By their columns' positions. They read the row's columns that are not generated.
+    pub generated: BTreeMap<usize, Formula>,
+    /// By their names. A row is refused if one of them is false.
+    pub checks: BTreeMap<String, Formula>,
+    /// The SQL of the constraints that are `NOT ENFORCED`, by their names. Nothing relies on them.
+    pub unenforced: BTreeMap<String, String>,
+}
+
+/// An expression, both as SQL and bound.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Formula {
+    pub sql: String,
+    pub expr: Expr,
+}
+
+impl Formula {
+    /// In a default, the column with the cluster's time at the gateway, as a `timestamptz`.
+    pub const NOW: usize = 0;
+    /// In a default, the column that has another random UUID for each row.
+    pub const RANDOM_UUID: usize = 1;
+
+    pub fn reads(&self, column: usize) -> bool {
+        self.expr.columns().contains(&column)
+    }
+}
+
+impl Table {
+    pub fn is_generated(&self, column: usize) -> bool {
+        self.constraints.generated.contains_key(&column)
+    }
+}

@@ -1,0 +1,96 @@
+//! `SHOW CREATE`: the statement that would make a table, a view or an index as it is now.
+
+use std::time::Duration;
+
+use freshet_plan::{Catalog, Declared, Relation, Table, Type, View, ZoneName};
+use freshet_scalar::text::quote_literal;
+use freshet_scalar::type_name;
+
+use crate::syntax::{name_as_sql, quoted};
+
+/// A source's options name hosts and users, so they are left out unless `shows_source` is set.
+pub fn create_statement(catalog: &Catalog, relation: Relation, shows_source: bool) -> String {
+    match relation {
+        Relation::Table(id) => {
+            let (table, source) = (&catalog.tables[&id], catalog.sources.get(&id).filter(|_| shows_source));
+            let mut options = Vec::from_iter(table.retention.map(|time| ("retention", interval(time))));
+            options.extend(table.timestamp_unit.map(|unit| ("timestamp_unit", unit.name().to_owned())));
+            options.extend(source.into_iter().flat_map(crate::define::options_of_source));
+            let elements = table_elements(table).join(",\n    ");
+            format!("CREATE TABLE {} (\n    {elements}\n){}", name_as_sql(catalog, &table.name), with(&options))
+        }
+        Relation::View(id) => view(catalog, &catalog.views[&id]),
+    }
+}
+
+fn view(catalog: &Catalog, view: &View) -> String {
+    if let Some(columns) = &view.index {
+        let (name, on) =
+            (quoted(catalog.split_name(&view.name).1), name_as_sql(catalog, catalog.describe(view.reads[0]).0));
+        return format!("CREATE INDEX {name} ON {on} ({})", list(columns));
+    }
+    let (definition, pools) = (&view.definition, view.materialized.as_ref().map(|it| it.pools.join(",")));
+    let mut options = Vec::from_iter(pools.filter(|pools| !pools.is_empty()).map(|pools| ("pool", pools)));
+    options.extend((definition.time_zone != ZoneName::default()).then(|| ("timezone", definition.time_zone.0.clone())));
+    let kind = if view.materialized.is_some() { "MATERIALIZED VIEW" } else { "VIEW" };
+    let columns = if definition.column_names.is_empty() {
+        String::new()
+    } else {
+        format!(" ({})", list(&definition.column_names))
+    };
+    format!("CREATE {kind} {}{columns}{} AS {}", name_as_sql(catalog, &view.name), with(&options), view.sql)
+}
+
+fn table_elements(table: &Table) -> Vec<String> {
+    let (constraints, mut elements) = (&table.constraints, Vec::new());
+    for (at, column) in table.live_columns() {
+        let mut text = format!("{} {}", quoted(&column.name), declared_type(column.ty, table.declared.get(&at)));
+        text.extend(constraints.defaults.get(&at).map(|it| format!(" DEFAULT {}", it.sql)));
+        text.extend(constraints.generated.get(&at).map(|it| format!(" GENERATED ALWAYS AS ({}) STORED", it.sql)));
+        text.extend(table.required.contains(&at).then_some(" NOT NULL"));
+        elements.push(text);
+    }
+    let key = table.key.as_ref().map(|key| list(key.iter().map(|at| &table.columns[*at].name)));
+    elements.extend(key.map(|key| format!("PRIMARY KEY ({key})")));
+    elements
+        .extend(constraints.checks.iter().map(|(name, it)| format!("CONSTRAINT {} CHECK ({})", quoted(name), it.sql)));
+    elements.extend(constraints.unenforced.iter().map(|(name, sql)| format!("CONSTRAINT {} {sql}", quoted(name))));
+    elements.extend(table.watermark.map(|watermark| {
+        let column = quoted(&table.columns[watermark.column].name);
+        format!("WATERMARK FOR {column} AS {column} - INTERVAL '{}'", interval(watermark.delay))
+    }));
+    elements
+}
+
+fn declared_type(ty: Type, declared: Option<&Declared>) -> String {
+    let (item, brackets) = if let Type::Array(element) = ty { (element.ty(), "[]") } else { (ty, "") };
+    let name = match (declared, item) {
+        (Some(Declared::Char(Some(length))), _) => format!("char({length})"),
+        (Some(Declared::Char(None)), _) => "bpchar".to_owned(),
+        (Some(Declared::Varchar(Some(length))), _) => format!("varchar({length})"),
+        (Some(Declared::Varchar(None)), _) => "varchar".to_owned(),
+        (Some(Declared::Name), _) => "name".to_owned(),
+        (Some(Declared::Places(places)), _) => format!("{}({places})", freshet_scalar::oid::known_type(item).name),
+        (_, Type::Numeric { precision, scale }) => format!("numeric({precision},{scale})"),
+        _ => type_name(item),
+    };
+    name + brackets
+}
+
+fn list<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
+    Vec::from_iter(names.into_iter().map(|name| quoted(name))).join(", ")
+}
+
+fn with(options: &[(&str, String)]) -> String {
+    let pairs = Vec::from_iter(options.iter().map(|(name, value)| format!("{name} = {}", quote_literal(value))));
+    if pairs.is_empty() { String::new() } else { format!(" WITH ({})", pairs.join(", ")) }
+}
+
+/// A duration in the largest unit that counts it whole.
+fn interval(time: Duration) -> String {
+    let units = [("day", 86_400_000_000), ("hour", 3_600_000_000), ("minute", 60_000_000), ("second", 1_000_000)];
+    let (unit, size) =
+        units.into_iter().find(|(_, size)| time.as_micros().is_multiple_of(*size)).unwrap_or(("microsecond", 1));
+    let count = time.as_micros() / size;
+    format!("{count} {unit}{}", if count == 1 { "" } else { "s" })
+}
