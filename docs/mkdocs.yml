@@ -43,6 +43,8 @@ nav:
       - docs/how-to/time.md
       - docs/how-to/bad-data.md
       - docs/how-to/changes.md
+      - docs/how-to/schemas.md
+      - docs/how-to/dbt.md
       - docs/how-to/security.md
       - clients/README.md
   - Running a cluster:

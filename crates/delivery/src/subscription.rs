@@ -390,7 +390,7 @@ impl Subscription {
     fn say(&mut self, epoch: Epoch, body: Body, shown: &Sealed) -> Message {
         self.position = match (&body, self.position) {
             (Body::End(_), _) => Position::Ended(epoch),
-            (Body::Progress, stranded @ Position::Stranded(_)) => stranded,
+            (Body::Progress, stranded @ Position::Stranded(held)) if held == epoch => stranded,
             (_, resuming @ Position::Resuming(_)) => resuming,
             (_, resumed @ Position::Resumed(held)) if held == epoch => resumed,
             _ => Position::Holding(epoch),

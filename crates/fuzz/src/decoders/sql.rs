@@ -22,6 +22,10 @@ const STATEMENTS: &[&str] = &[
     "CREATE SINK IF NOT EXISTS s FROM v0, public.v1 WITH (postgres_url = 'postgresql://u@h:1/d', snapshot = false)",
     "CREATE SINK s FROM v0 WITH (parquet_path = 's3://b/p', max_backlog = INTERVAL '1 day', commit_interval = '1.5 s')",
     "ALTER SINK IF EXISTS s SET (webhook_url = 'http://h/'); ALTER SINK s PAUSE; ALTER SINK s RESUME FROM NOW; DROP SINK s",
+    "CREATE SCHEMA a; CREATE SCHEMA b; ALTER TABLE t0 SET SCHEMA a; ALTER SCHEMA a SWAP WITH b; DROP SCHEMA a CASCADE",
+    "COMMENT ON COLUMN public.t0.c0 IS 'c'; GRANT SELECT ON ALL TABLES IN SCHEMA public TO r; REVOKE ALL ON t0 FROM r",
+    "CREATE TABLE u (a INT DEFAULT 1 + 1 CHECK (a > 0), b INT GENERATED ALWAYS AS (a * 2) STORED, UNIQUE (a) NOT ENFORCED)",
+    "CREATE TABLE m (k INT PRIMARY KEY, u TEXT); CREATE POLICY p ON t0 USING (1 IN (SELECT k FROM m WHERE u = user))",
     "SET search_path = public; BEGIN; SHOW timezone",
 ];
 

@@ -87,10 +87,7 @@ pub(super) async fn create(
     if let Some(field) = given.keys().find(|field| !known.contains_key(*field)) {
         return Err(unknown("field", field, known.keys().map(String::as_str)).hint(example));
     }
-    let Rights { admin, ingest, subscribe, max_connections, max_queries, .. } = &description.rights;
-    if !admin && ingest.is_empty() && subscribe.is_empty() {
-        return Err(invalid("the token would have no rights").hint(example));
-    }
+    let Rights { admin, max_connections, max_queries, .. } = &description.rights;
     if *admin && max_connections.or(*max_queries).is_some() {
         return Err(invalid("an administrator's token has no limits"));
     }

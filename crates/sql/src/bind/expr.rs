@@ -41,6 +41,9 @@ impl Binder<'_> {
 
     fn expr_unchecked(&mut self, written: &ast::Expr) -> Result<Expr> {
         use ast::Expr as E;
+        if let (E::InSubquery { expr, subquery, negated }, true) = (written, self.is_policy) {
+            return self.membership(expr, subquery, *negated);
+        }
         if let Some(value) = self.subquery(written)? {
             return Ok(value);
         }
@@ -52,7 +55,6 @@ impl Binder<'_> {
                 _ => return Err(Error::unsupported(written)),
             },
             E::Nested(inner) => self.expr(inner)?,
-            E::InSubquery { expr, subquery, negated } if self.is_policy => self.membership(expr, subquery, *negated)?,
             E::TypedString(typed) => self.context.as_written(literal(written)?, &typed.data_type),
             E::Value(_) | E::Interval(_) => match parameter_index(written) {
                 Some(index) => self.parameter(index, written.span())?,

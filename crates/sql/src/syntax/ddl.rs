@@ -97,8 +97,8 @@ pub fn relation_kind(parser: &mut Parser) -> Result<RelationKind> {
 pub fn refuse_other_object(parser: &Parser) -> Result<()> {
     const FIRST_WORDS: &str = "access aggregate cast collation constraint conversion database default domain event \
         extension foreign function global group language large local operator owned policy procedural procedure \
-        publication recursive role routine rule sequence server statistics subscription system tablespace temp \
-        temporary text transform trigger trusted type unlogged user";
+        publication recursive role routine rule sequence server source statistics subscription system tablespace \
+        temp temporary text transform trigger trusted type unlogged user";
     let word = parser.peek_token_ref().to_string();
     let is_other = FIRST_WORDS.split(' ').any(|known| known.eq_ignore_ascii_case(&word));
     crate::error::refuse(is_other, &format!("{} {word} ..", parser.get_current_token()).to_uppercase())

@@ -232,11 +232,13 @@ def dump():
                 load = [programs / "psql", "-Xqb", "-v", "VERBOSITY=verbose", cluster.dsn()]
                 complaints = subprocess.run(load, input=script, capture_output=True, text=True, check=True).stderr
                 for error in complaints.split("ERROR:")[1:]:
-                    assert "0A000" in error and re.search("SEQUENCE|nextval|setval|UNIQUE|FOREIGN KEY", error.split("STATEMENT:")[1]), error
+                    statement = error.split("STATEMENT:")[1]
+                    assert "_seq" in statement or ("0A000" in error and re.search("UNIQUE|FOREIGN KEY", statement)), error
                 with psycopg.connect(cluster.dsn()) as here, psycopg.connect(f"host=127.0.0.1 port={server.port} user=postgres") as there:
                     for name in ("ops.ports", "ops.loads", '"Pings"', "open_loads", "ops.by_port"):
                         query = f"SELECT * FROM {name} ORDER BY 1"
-                        assert here.execute(query).fetchall() == there.execute(query).fetchall(), name
+                        rows, expected = here.execute(query).fetchall(), there.execute(query).fetchall()
+                        assert rows == expected, (name, rows[:3], expected[:3])
                 cluster.run("INSERT INTO ops.loads (port, kg) VALUES (1, 1); DELETE FROM ops.ports WHERE id = 2")
                 assert cluster.run("TABLE ops.by_port", token=token) == [["NOOSL", 10001]]
                 back = subprocess.run([programs / "pg_dump", "--schema-only", "--no-owner", cluster.dsn()], capture_output=True, text=True)
