@@ -215,7 +215,7 @@ DUMPED = """
     CREATE TABLE "Pings" (n BIGINT GENERATED ALWAYS AS IDENTITY, day DATE DEFAULT CURRENT_DATE);
     CREATE INDEX ON ops.loads (port); COMMENT ON COLUMN ops.loads.kg IS 'It''s gross';
     CREATE VIEW open_loads AS SELECT l.id, p.code FROM ops.loads l JOIN ops.ports p ON p.id = l.port WHERE state <> 'done';
-    INSERT INTO ops.ports (code) VALUES ('NOOSL'), ('X'); INSERT INTO "Pings" DEFAULT VALUES;
+    INSERT INTO ops.ports (code) VALUES ('NOOSL'), ('SEGOT'); INSERT INTO "Pings" DEFAULT VALUES;
     INSERT INTO ops.loads (port, kg) SELECT 1 + n % 2, n FROM generate_series(1, 20000) n;
     CREATE MATERIALIZED VIEW ops.by_port AS SELECT code, count(*) FROM open_loads GROUP BY code;
     GRANT USAGE ON SCHEMA ops TO reader; GRANT SELECT ON ops.by_port TO reader"""
