@@ -4,7 +4,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from dbt.adapters.base import AdapterPlugin
-from dbt.adapters.postgres import PostgresAdapter, PostgresConnectionManager, PostgresCredentials
+from dbt.adapters.postgres import (
+    PostgresAdapter,
+    PostgresConnectionManager,
+    PostgresCredentials,
+)
 
 
 @dataclass

@@ -4,7 +4,12 @@ import json
 import os
 
 import pytest
-from dbt.tests.adapter.basic import test_empty, test_ephemeral, test_generic_tests, test_singular_tests
+from dbt.tests.adapter.basic import (
+    test_empty,
+    test_ephemeral,
+    test_generic_tests,
+    test_singular_tests,
+)
 from dbt.tests.util import check_relations_equal, run_dbt
 
 pytest_plugins = ["dbt.tests.fixtures.project"]
