@@ -187,6 +187,26 @@ impl<'a> Outbox<'a> {
         }
     }
 
+    /// As [`Outbox::send`] of these three parts, and quicker if they are short.
+    #[inline(always)]
+    pub fn send_short(&mut self, vnode: Vnode, head: [u8; 3], key: &[u8], row: &[u8]) {
+        let len = head.len() + key.len() + row.len();
+        if let Some(owner) = self.owners.get(vnode.index())
+            && let Payload { bytes, run: Some((node, start)) } = &mut self.payloads.0[owner.index()]
+            && *node == self.node
+            && bytes.len() - *start <= RUN_BYTES_MAX
+            && len < 0x80
+        {
+            let [low, high] = vnode.0.to_le_bytes();
+            varint::put_prefix(bytes, [low, high, len as u8, head[0], head[1], head[2]], 6);
+            freshet_state::append(bytes, key);
+            freshet_state::append(bytes, row);
+            self.sent += 3 + len;
+        } else {
+            self.send(vnode, &[&head, key, row]);
+        }
+    }
+
     /// Places a key differently for each node, so that many nodes with the same few keys still use all workers.
     #[inline]
     pub fn own_vnode(&self, key: &[u8]) -> Vnode {

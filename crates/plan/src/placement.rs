@@ -12,6 +12,9 @@ use crate::Catalog;
 
 /// The relations that are computed from one table use about this many vnodes between them, at least.
 const SHARED_VNODES: usize = 512;
+/// The same for the joins of a plan, and the least that any of them uses. One join can be much of the work.
+const SHARED_JOIN_VNODES: usize = 2 * VNODES;
+const JOIN_VNODES_MIN: usize = 256;
 
 /// It is chosen when the state is first built, and can never change after that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +45,12 @@ impl Placement {
     pub fn one_of(relations: usize, seed: u32) -> Self {
         let vnodes_min =
             if relations <= 2 { VNODES } else { (SHARED_VNODES / relations).next_power_of_two().min(VNODES) };
+        Self { vnodes_min: vnodes_min as u16, ..Self::on_all_vnodes(seed) }
+    }
+
+    /// For one of so many joins in a plan. On fewer vnodes, more of a step's rows are stored with one write.
+    pub fn of_join(joins: usize, seed: u32) -> Self {
+        let vnodes_min = (SHARED_JOIN_VNODES / joins).next_power_of_two().clamp(JOIN_VNODES_MIN, VNODES);
         Self { vnodes_min: vnodes_min as u16, ..Self::on_all_vnodes(seed) }
     }
 }

@@ -1,8 +1,8 @@
-//! Chooses the [`Placement`] of each new aggregate.
+//! Chooses the [`Placement`] of each new aggregate and join.
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{NodeId, Placement, Task};
+use freshet_plan::{NodeId, Op, Placement, Task};
 
 use crate::circuit::Circuit;
 
@@ -21,5 +21,14 @@ pub fn place_aggregates(circuit: &Circuit, first: NodeId, placements: &mut BTree
         for id in aggregates.iter().filter(|id| **id >= first) {
             placements.entry(*id).or_insert(Placement::one_of(aggregates.len(), id.0));
         }
+    }
+}
+
+/// As [`place_aggregates`], for joins.
+pub fn place_joins(circuit: &Circuit, first: NodeId, placements: &mut BTreeMap<NodeId, Placement>) {
+    let has_keys = |task: &Task| matches!(task, Task::Op(Op::Join(join)) if !join.keys.is_empty());
+    let joins: Vec<NodeId> = circuit.iter().filter(|(_, part)| has_keys(&part.task)).map(|(id, _)| *id).collect();
+    for id in joins.iter().filter(|id| **id >= first) {
+        placements.entry(*id).or_insert(Placement::of_join(joins.len(), id.0));
     }
 }

@@ -26,7 +26,7 @@ use crate::draft::{Draft, draft};
 use crate::kernel::coverage::{self, Store};
 use crate::narrowing::without_narrowed;
 use crate::normalize;
-use crate::placements::place_aggregates;
+use crate::placements::{place_aggregates, place_joins};
 use crate::predicates::{ALTERNATIVES_MAX, alternatives};
 use crate::resume::{Group, Resumable, Site, groups};
 use crate::scaffolding::{erect, narrowest, start, without_gates};
@@ -137,6 +137,7 @@ pub(crate) fn update_team(
     let mut circuit = std::mem::take(&mut change.circuit);
     prune(&mut circuit, |_, task| is_live(task));
     place_aggregates(&circuit, old.graph.next, &mut change.placed_as);
+    place_joins(&circuit, old.graph.next, &mut change.placed_as);
     let build = build.map(|(version, mut scaffolding, seeds)| {
         prune(&mut scaffolding, |id, task| is_live(task) || circuit.contains_key(&id));
         Build { version, graph: change.graph(&scaffolding), seeds }

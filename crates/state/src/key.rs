@@ -36,10 +36,12 @@ impl<'a> Key<'a> {
         Self { vnode, ..self }
     }
 
+    #[inline]
     pub fn vnode(self) -> Vnode {
         self.vnode
     }
 
+    #[inline]
     pub fn bytes(self) -> &'a [u8] {
         self.bytes
     }

@@ -31,8 +31,11 @@ pub fn append(out: &mut Vec<u8>, bytes: &[u8]) {
     /// Copies from `N` to `2 * N` bytes, as two pieces that may overlap.
     #[inline(always)]
     fn ends<const N: usize>(to: &mut [MaybeUninit<u8>], from: &[u8]) {
-        to[..N].write_copy_of_slice(&from[..N]);
-        to[from.len() - N..][..N].write_copy_of_slice(&from[from.len() - N..][..N]);
+        for start in [0, from.len() - N] {
+            let piece: [u8; N] = from[start..start + N].try_into().expect("it has that length");
+            // SAFETY: the slice has room for the array, which needs no alignment.
+            unsafe { to[start..start + N].as_mut_ptr().cast::<[u8; N]>().write(piece) };
+        }
     }
     if out.capacity() - out.len() < bytes.len() {
         out.reserve(bytes.len());

@@ -56,21 +56,25 @@ struct Hot {
     /// The epoch in which all heard of it.
     since: Epoch,
     ready: bool,
+    home: Vnode,
 }
 
 impl Hot {
     fn to_bytes(self) -> Vec<u8> {
-        [&[self.side as u8, self.ready.into()], &self.since.0.to_le_bytes()[..]].concat()
+        [&[self.side as u8, self.ready.into()], &self.since.0.to_le_bytes()[..], &self.home.0.to_le_bytes()].concat()
     }
 
-    fn from_bytes(bytes: &[u8]) -> Self {
-        let since = bytes[2..].try_into().expect("a hot key was stored");
-        Self { side: bytes[0].into(), ready: bytes[1] != 0, since: Epoch(u64::from_le_bytes(since)) }
+    /// Format 2 has no home, since it places all keys by their hashes.
+    fn from_bytes(key: &[u8], bytes: &[u8]) -> Self {
+        let (since, home) = bytes[2..].split_first_chunk().expect("a hot key was stored");
+        let home = home.try_into().map_or_else(|_| vnode_of(key), |home| Vnode(u16::from_le_bytes(home)));
+        Self { side: bytes[0].into(), ready: bytes[1] != 0, since: Epoch(u64::from_le_bytes(*since)), home }
     }
 }
 
 enum Notice {
-    Hot,
+    /// With the key's home, which is sent as the count.
+    Hot(Vnode),
     /// With what the replicas lack.
     Ready(Changes),
 }
@@ -106,14 +110,14 @@ impl HotKeys {
             self.watched = [false; 2];
         }
         for (key, hot) in tables.map(0).scan(Vnode::SHARED) {
-            self.remember(tables, key, Hot::from_bytes(hot));
+            self.remember(tables, key, Hot::from_bytes(key, hot));
         }
         self.unready.sort_unstable();
     }
 
     fn remember(&mut self, tables: Tables, key: &[u8], hot: Hot) {
         self.keys.insert(key.into(), hot);
-        if !hot.ready && tables.owns(vnode_of(key)) {
+        if !hot.ready && tables.owns(hot.home) {
             self.unready.push(key.into());
         }
     }
@@ -138,7 +142,7 @@ impl HotKeys {
             let mut broadcast =
                 |tag: Tag, side, row: &[u8], count| tag.send(outbox, Vnode::SHARED, side, &key, row, count);
             match notice {
-                Notice::Hot => broadcast(Tag::Hot, side, &[], 1),
+                Notice::Hot(home) => broadcast(Tag::Hot, side, &[], home.0.into()),
                 Notice::Ready(lacking) => {
                     let tag = Tag::Change(Place::spreading(side));
                     lacking.iter().for_each(|(row, count)| broadcast(tag, 1 - side, row, count));
@@ -151,12 +155,13 @@ impl HotKeys {
     /// Every worker gets the same notices, and draws the same conclusions.
     pub fn take_notices(&mut self, context: &Context, inbox: &mut Inbox) {
         for (tag, side) in [(Tag::Hot, LEFT), (Tag::Hot, RIGHT), (Tag::Ready, LEFT), (Tag::Ready, RIGHT)] {
-            let mut keys: Vec<_> = inbox.take(tag, side).iter().map(|notice| notice.key.bytes()).collect();
+            let mut keys: Vec<_> =
+                inbox.take(tag, side).iter().map(|notice| (notice.key.bytes(), Vnode(notice.count as u16))).collect();
             keys.sort_unstable();
-            for key in keys {
+            for (key, home) in keys {
                 let hot = match self.keys.get(key) {
                     Some(hot) if tag == Tag::Ready => Hot { ready: true, ..*hot },
-                    None if self.keys.len() < HOT_KEYS_MAX => Hot { side, since: context.epoch, ready: false },
+                    None if self.keys.len() < HOT_KEYS_MAX => Hot { side, since: context.epoch, ready: false, home },
                     _ => continue,
                 };
                 context.tables.map(0).put(Key::new(Vnode::SHARED, key), &hot.to_bytes());
@@ -176,7 +181,7 @@ impl HotKeys {
                     && !self.notices.iter().any(|(_, noticed, _)| **noticed == *key)
                     && is_small(&Place::Home.rows(shape, 1 - side, context.tables), change.key)
                 {
-                    self.notices.push((Notice::Hot, key.into(), side));
+                    self.notices.push((Notice::Hot(change.key.vnode()), key.into(), side));
                 }
             }
         }
@@ -187,10 +192,10 @@ impl HotKeys {
         let is_mirrored_by_all =
             |key: &mut Box<[u8]>| self.keys[&**key].since.0 + BEGUN_EPOCHS_MAX as u64 <= context.epoch.0 + 1;
         for key in self.unready.extract_if(.., is_mirrored_by_all) {
-            let side = self.keys[&key].side;
+            let Hot { side, home: vnode, .. } = self.keys[&key];
             let [home, replica] =
                 [Place::Home, Place::spreading(side)].map(|place| place.rows(shape, 1 - side, context.tables));
-            let all = home.rows(Key::new(vnode_of(&key), &key)).into_iter();
+            let all = home.rows(Key::new(vnode, &key)).into_iter();
             let mirrored = replica.rows(Key::new(Vnode::SHARED, &key)).into_iter();
             let lacking = Changes::net(all.chain(mirrored.map(|(row, count)| (row, -count))));
             self.notices.push((Notice::Ready(lacking), key, side));

@@ -26,7 +26,7 @@ use arrow::array::Array;
 use arrow::buffer::NullBuffer;
 use freshet_plan::{JoinKind, Type};
 use freshet_protocol::Vnode;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, vnode_of};
+use freshet_rows::{BATCH_ROWS_MAX, Batch};
 use freshet_state::{Key, Tables};
 
 use self::cursor::Broadcast;
@@ -77,13 +77,13 @@ impl Join {
         }
     }
 
-    #[inline]
-    fn send(&self, side: usize, key: &[u8], row: &[u8], count: i64, dealer: &mut Dealer, outbox: &mut Outbox) {
+    #[inline(always)]
+    fn send(&self, side: usize, (key, row, count): (&[u8], &[u8], i64), dealer: &mut Dealer, outbox: &mut Outbox) {
         let route = self.hot.route(side, key).unwrap_or(self.routes[side]);
-        let mut send = |place, vnode| Tag::Change(place).send(outbox, vnode, side, key, row, count);
         if matches!(route, Route::Home | Route::Mirrored) {
-            send(Place::Home, vnode_of(key));
+            Tag::Change(Place::Home).send(outbox, dealer.home(key), side, key, row, count);
         }
+        let mut send = |place, vnode| Tag::Change(place).send(outbox, vnode, side, key, row, count);
         match route {
             Route::Home => {}
             Route::Spread => send(Place::spreading(side), dealer.lane(key, row)),
@@ -114,7 +114,7 @@ impl Operator for Join {
     fn push(&mut self, side: usize, batch: &Batch, outbox: &mut Outbox) {
         let this = &self.shape.sides[side];
         let shows_unmatched = this.alone == Some(Alone::IfUnmatched);
-        let mut dealer = Dealer::new(this.append_only);
+        let mut dealer = Dealer::new(this, outbox.placement());
         let (admitted, refused) = this.admit(batch, outbox);
         if let Some(refused) = refused.filter(|_| shows_unmatched) {
             for (key, row, count) in this.unmatchable.encode(&batch.filter(&refused), outbox).iter() {
@@ -134,12 +134,14 @@ impl Operator for Join {
             } else if row.is_empty() {
                 bare_keys.push(Change { key: Key::new(Vnode::SHARED, key), row, count });
             } else {
-                self.send(side, key, row, count, &mut dealer, outbox);
+                self.send(side, (key, row, count), &mut dealer, outbox);
             }
         }
         // Rows that are nothing but a key, as on the right of `EXISTS`, repeat often enough to be worth adding up.
         Change::net(&mut bare_keys);
-        bare_keys.iter().for_each(|bare| self.send(side, bare.key.bytes(), bare.row, bare.count, &mut dealer, outbox));
+        bare_keys
+            .iter()
+            .for_each(|bare| self.send(side, (bare.key.bytes(), bare.row, bare.count), &mut dealer, outbox));
     }
 
     fn flush(&mut self, outbox: &mut Outbox) {

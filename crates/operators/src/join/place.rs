@@ -1,12 +1,14 @@
 //! A join is linear in each side that it does not count matches of. So that side's rows can be dealt out at will, as
 //! long as each share meets all of the other side, and the shares' outputs add up to the answer.
 
+use freshet_plan::Placement;
 use freshet_protocol::{VNODES, Vnode};
-use freshet_rows::key_hash;
+use freshet_rows::{Partitioner, key_hash};
 use freshet_state::{Index, Tables};
 
 use super::kept::Kept;
 use super::shape::Shape;
+use super::side::Side;
 use super::{LEFT, RIGHT};
 
 /// Over how many vnodes the rows of a join without keys are dealt. Each tick of a clock has to probe them all. The rows
@@ -65,16 +67,29 @@ impl Place {
     }
 }
 
-/// Picks the lanes of one batch's rows.
+/// Picks the vnodes of one batch's rows.
 pub struct Dealer {
+    homes: Partitioner,
     append_only: bool,
     dealt: usize,
     lane: u64,
 }
 
 impl Dealer {
-    pub fn new(append_only: bool) -> Self {
-        Self { append_only, dealt: 0, lane: 0 }
+    pub fn new(side: &Side, placement: Placement) -> Self {
+        // A join on all vnodes has no seed, as in format 2.
+        let placement = if usize::from(placement.vnodes_min) == VNODES { Placement::BY_HASH } else { placement };
+        Self {
+            homes: Partitioner::new(placement, side.layout.key().fields()),
+            append_only: side.append_only,
+            dealt: 0,
+            lane: 0,
+        }
+    }
+
+    #[inline(always)]
+    pub fn home(&self, key: &[u8]) -> Vnode {
+        self.homes.vnode(key)
     }
 
     #[inline]

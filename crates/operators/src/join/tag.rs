@@ -53,7 +53,7 @@ impl Tag {
         usize::from(Change::tag(record)) % 2
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn send(self, outbox: &mut Outbox, vnode: Vnode, side: usize, key: &[u8], row: &[u8], count: i64) {
         change::send(outbox, vnode, self.number(side) as u8, key, row, count);
     }

@@ -9,6 +9,8 @@ use crate::record::{Reader, Record, tag};
 /// No page is larger, unless it has only one record.
 pub(super) const PAGE_BYTES: usize = 16 * 1024;
 const PAGE_BYTES_MIN: usize = 64;
+/// The first page grows by copying up to this size. Most shards are small, and a list of tiny pages would double their memory.
+const GROWN_BYTES_MAX: usize = 1024;
 /// The most that a record takes beside its key and its row.
 const HEAD_BYTES_MAX: usize = 21;
 
@@ -109,14 +111,15 @@ impl Log {
         Record::Add { key, row, count }.write_briefly(&mut self.last);
     }
 
-    /// The first page grows by copying. Most shards are small, and a list of tiny pages would double their memory.
     #[cold]
     fn make_room(&mut self, needed: usize) {
         let len = self.last.len();
-        if self.full.is_empty() && len + needed <= PAGE_BYTES {
-            return self.last.reserve_exact(block_size(len + len / 4 + needed).clamp(PAGE_BYTES_MIN, PAGE_BYTES) - len);
+        if self.full.is_empty() && len + needed <= GROWN_BYTES_MAX {
+            return self
+                .last
+                .reserve_exact(block_size(len + len / 2 + needed).clamp(PAGE_BYTES_MIN, GROWN_BYTES_MAX) - len);
         }
-        let page = Vec::with_capacity(block_size(self.size() / 4).min(PAGE_BYTES).max(needed));
+        let page = Vec::with_capacity(block_size(self.size() / 4).clamp(GROWN_BYTES_MAX / 2, PAGE_BYTES).max(needed));
         let full = std::mem::replace(&mut self.last, page);
         if !full.is_empty() {
             self.full_size += full.len();
