@@ -1,7 +1,8 @@
 //! Scenarios for the rewrites that depend on what kind of table a query reads. Their views are in `rules.txt`.
 //!
 //! The tables `f`, `g` and `u` have integers `c0`, `c1` and `c3`, a time `c2` and a decimal `c4`. `f` is append-only, `u` is
-//! keyed by `c0`, and `g` is of any kind. `d` and `e` are small, have only two integers, and seldom have a key.
+//! keyed by `c0`, and `g` is of any kind. `d` and `e` are small, have only two integers, and seldom have a key. So are
+//! `c0s` and `dim_c0`, whose first columns are named like their keys. Those values repeat all the same.
 
 use freshet_protocol::work::Operation;
 use rand::prelude::*;
@@ -35,7 +36,7 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
     let (mut steps, mut minute, mut views) = (Vec::new(), 0, 0);
     for epoch in 0..rng.random_range(8..16) {
         for (position, table) in tables.iter().enumerate() {
-            let rows = rng.random_range(1..=[facts_max, 6, 6, 3, 3][position]);
+            let rows = rng.random_range(1..=[facts_max, 6, 6, 3, 3, 3, 3][position]);
             steps.extend(rng.random_bool(0.7).then(|| write(position, table, rows, minute, rng)));
         }
         if epoch == 0 || rng.random_bool(0.15) {
@@ -69,7 +70,17 @@ fn tables(rng: &mut SmallRng) -> Vec<Table> {
         kind,
         retention_minutes: None,
     };
-    [("f", Kind::AppendOnly, 5), ("g", any, 5), ("u", Kind::Keyed(1), 5), ("d", d, 2), ("e", e, 2)].map(table).into()
+    [
+        ("f", Kind::AppendOnly, 5),
+        ("g", any, 5),
+        ("u", Kind::Keyed(1), 5),
+        ("d", d, 2),
+        ("e", e, 2),
+        ("c0s", d, 2),
+        ("dim_c0", e, 2),
+    ]
+    .map(table)
+    .into()
 }
 
 fn write(position: usize, table: &Table, rows: usize, minute: i64, rng: &mut SmallRng) -> Step {
