@@ -23,10 +23,12 @@ impl Bucket {
         Self { hash, place: u32::try_from(offset / ALIGN + 1).expect("a table has under 16 GiB in one vnode") }
     }
 
+    #[inline]
     fn is_free(self) -> bool {
         self.place == 0
     }
 
+    #[inline]
     fn offset(self) -> usize {
         (self.place as usize - 1) * ALIGN
     }
@@ -52,16 +54,19 @@ pub(crate) struct Found {
 }
 
 impl Entries {
+    #[inline]
     pub fn len(&self) -> usize {
         self.len as usize
     }
 
     /// The bytes of the live entries.
+    #[inline]
     pub fn size(&self) -> usize {
         self.arena.len() - self.dead as usize * ALIGN
     }
 
     /// The bytes allocated.
+    #[inline]
     pub fn footprint(&self) -> usize {
         self.arena.capacity() + size_of_val(&*self.buckets)
     }

@@ -205,7 +205,11 @@ impl<'a> Run<'a> {
 
     /// Only those for this lane.
     fn read_records<'p>(&self, run: Records<'p>, records: &mut Vec<Record<'p>>) -> Result<(), Malformed> {
-        run.visit(|record| records.extend(self.owned[record.vnode.index()].then_some(record)))
+        run.visit(|record| {
+            if self.owned[record.vnode.index()] {
+                records.push(record);
+            }
+        })
     }
 
     /// Has a vertex work on records, with the credit that they earn.

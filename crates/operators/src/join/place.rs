@@ -16,6 +16,8 @@ use super::{LEFT, RIGHT};
 const KEYLESS_LANES: usize = 256;
 /// So many appended rows go to one lane together, to find the same part of its state in cache.
 const RUN_ROWS: usize = 64;
+/// There are too few keys of this length to need more than the least number of vnodes. Checkpoints depend on it.
+const SHORT_KEY_BYTES: usize = 4;
 
 /// Each is a join of its own, with its own tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +71,8 @@ impl Place {
 
 /// Picks the vnodes of one batch's rows.
 pub struct Dealer {
-    homes: Partitioner,
+    /// For keys of up to [`SHORT_KEY_BYTES`], and for longer ones.
+    homes: [Partitioner; 2],
     append_only: bool,
     dealt: usize,
     lane: u64,
@@ -80,7 +83,8 @@ impl Dealer {
         // A join on all vnodes has no seed, as in format 2.
         let placement = if usize::from(placement.vnodes_min) == VNODES { Placement::BY_HASH } else { placement };
         Self {
-            homes: Partitioner::new(placement, side.layout.key().fields()),
+            homes: [Placement { vnodes_max: placement.vnodes_min, ..placement }, placement]
+                .map(|it| Partitioner::new(it, side.layout.key().fields())),
             append_only: side.append_only,
             dealt: 0,
             lane: 0,
@@ -89,7 +93,7 @@ impl Dealer {
 
     #[inline(always)]
     pub fn home(&self, key: &[u8]) -> Vnode {
-        self.homes.vnode(key)
+        self.homes[usize::from(key.len() > SHORT_KEY_BYTES)].vnode(key)
     }
 
     #[inline]

@@ -1,38 +1,34 @@
 //! A hash index of a log's records, which takes about 7 bytes for each.
 //!
-//! Each record has a slot of its own, found by linear probing, so a key's records are all fetched at once and not along a
+//! Each record has a slot of its own, in a bucket that is one cache line, so a key's records are all fetched at once and not along a
 //! chain. When a key has [`BLOCK_SLOTS`] of them, they move into a block, to which one slot then points. So no key has
 //! more slots than that, and at most one of them, and one in each block, points to a block.
 
 use super::Change;
 use super::log::Log;
 use crate::key::{self, Key};
-use crate::memory::{block_size, prefetch};
+use crate::memory::prefetch;
 use crate::order::equal;
 
 const BLOCK_SLOTS: usize = 8;
+const BUCKET_SLOTS: usize = 16;
 const ADDRESS_BITS: u32 = 23;
 /// So many insertions ahead, a slot is asked for.
 const PREFETCH_DISTANCE: usize = 16;
 
-/// From the highest bit down: 8 bits of a key's hash, which are not all zero; whether it points to a block; and the address of a
+/// From the highest bit down: 8 bits of a key's hash, which are at least 2; whether it points to a block; and the address of a
 /// record or the position of that block.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Slot(u32);
 
 impl Slot {
-    const FREE: Self = Self(0);
-    /// It is free, but a probe must go on past it.
-    const VACATED: Self = Self(1);
+    const FREE: u8 = 0;
+    /// The tag of a slot that is free, but that a probe must go on past.
+    const VACATED: u8 = 1;
 
     #[inline(always)]
     fn new(hash: u32, is_block: bool, target: usize) -> Self {
-        Self(tag_of(hash) << (ADDRESS_BITS + 1) | u32::from(is_block) << ADDRESS_BITS | target as u32)
-    }
-
-    #[inline(always)]
-    fn tag(self) -> u32 {
-        self.0 >> (ADDRESS_BITS + 1)
+        Self(u32::from(tag_of(hash)) << (ADDRESS_BITS + 1) | u32::from(is_block) << ADDRESS_BITS | target as u32)
     }
 
     #[inline(always)]
@@ -47,14 +43,55 @@ impl Slot {
 }
 
 #[inline(always)]
-fn tag_of(hash: u32) -> u32 {
-    (hash & 0xff).max(1)
+fn tag_of(hash: u32) -> u8 {
+    (hash as u8).max(Slot::VACATED + 1)
+}
+
+/// Slots, each parted into its highest byte and the others. They are filled in order, and overflow into the next bucket.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket {
+    tags: [u8; BUCKET_SLOTS],
+    rests: [[u8; 3]; BUCKET_SLOTS],
+}
+
+impl Bucket {
+    /// A word with a byte for each slot, whose highest bit says whether the slot has this tag.
+    #[inline(always)]
+    fn matching(&self, tag: u8) -> u128 {
+        const LOW_BITS: u128 = u128::from_le_bytes([0x7f; _]);
+        let differences = u128::from_le_bytes(self.tags) ^ u128::from_le_bytes([tag; _]);
+        !(((differences & LOW_BITS) + LOW_BITS) | differences | LOW_BITS)
+    }
+
+    #[inline(always)]
+    fn may_overflow(&self) -> bool {
+        self.tags[BUCKET_SLOTS - 1] != Slot::FREE
+    }
+
+    #[inline(always)]
+    fn get(&self, at: usize) -> Slot {
+        let [low, middle, high] = self.rests[at];
+        Slot(u32::from_le_bytes([low, middle, high, self.tags[at]]))
+    }
+
+    #[inline(always)]
+    fn set(&mut self, at: usize, slot: Slot) {
+        let [rest @ .., tag] = slot.0.to_le_bytes();
+        (self.rests[at], self.tags[at]) = (rest, tag);
+    }
+}
+
+/// The position of the first slot that [`Bucket::matching`] has found.
+#[inline(always)]
+fn first_of(matching: u128) -> usize {
+    matching.trailing_zeros() as usize / 8 % BUCKET_SLOTS
 }
 
 #[derive(Default)]
 pub(super) struct Slots {
-    /// At most three quarters of them are not [`Slot::FREE`].
-    slots: Box<[Slot]>,
+    /// At most three quarters of their slots are not [`Slot::FREE`].
+    buckets: Box<[Bucket]>,
     used: usize,
     blocks: Vec<[Slot; BLOCK_SLOTS]>,
 }
@@ -68,28 +105,37 @@ impl Slots {
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.slots.is_empty()
+        self.buckets.is_empty()
     }
 
     #[inline]
     pub fn footprint(&self) -> usize {
-        size_of_val(&*self.slots) + self.blocks.capacity() * size_of::<[Slot; BLOCK_SLOTS]>()
+        size_of_val(&*self.buckets) + self.blocks.capacity() * size_of::<[Slot; BLOCK_SLOTS]>()
     }
 
     #[inline(always)]
     fn home(&self, hash: u32) -> usize {
-        ((u64::from(hash) * self.slots.len() as u64) >> 32) as usize
+        ((u64::from(hash) * self.buckets.len() as u64) >> 32) as usize
     }
 
     #[inline(always)]
     fn after(&self, at: usize) -> usize {
-        if at + 1 == self.slots.len() { 0 } else { at + 1 }
+        if at + 1 == self.buckets.len() { 0 } else { at + 1 }
     }
 
     /// The slots that may be those of a key with this hash.
     #[inline(always)]
     fn candidates(&self, hash: u32) -> Candidates<'_> {
-        Candidates { of: self, at: self.home(hash), tag: tag_of(hash) }
+        let (at, tag) = (self.home(hash), tag_of(hash));
+        Candidates { of: self, at, tag, matching: self.buckets.get(at).map_or(0, |bucket| bucket.matching(tag)) }
+    }
+
+    /// Empties a slot, and returns what it held.
+    fn vacate(&mut self, at: usize) -> Slot {
+        let bucket = &mut self.buckets[at / BUCKET_SLOTS];
+        let slot = bucket.get(at % BUCKET_SLOTS);
+        bucket.tags[at % BUCKET_SLOTS] = Slot::VACATED;
+        slot
     }
 
     #[inline(always)]
@@ -103,7 +149,7 @@ impl Slots {
 
     #[inline(always)]
     pub fn prefetch(&self, hash: u32) {
-        prefetch(self.slots.as_ptr().wrapping_add(self.home(hash)));
+        prefetch(self.buckets.as_ptr().wrapping_add(self.home(hash)));
     }
 
     #[inline]
@@ -121,7 +167,7 @@ impl Slots {
     /// Adds records, each given by its key's hash and its address.
     pub fn insert_all(&mut self, records: &[(u32, u32)], log: &Log) {
         for (at, &(hash, address)) in records.iter().enumerate() {
-            if (self.used + 1) * 4 > self.slots.len() * 3 {
+            if (self.used + 1) * 4 > self.buckets.len() * BUCKET_SLOTS * 3 {
                 self.grow(records.len() - at, log);
             }
             if let Some((later, _)) = records.get(at + PREFETCH_DISTANCE) {
@@ -136,17 +182,22 @@ impl Slots {
     /// Takes a slot, and returns how many candidates the hash has now.
     #[inline(always)]
     fn point(&mut self, hash: u32, new: Slot) -> usize {
-        let (mut at, mut vacated, mut alike) = (self.home(hash), None, 1);
-        while self.slots[at] != Slot::FREE {
-            alike += usize::from(self.slots[at].tag() == new.tag());
-            if self.slots[at] == Slot::VACATED {
-                vacated.get_or_insert(at);
+        let (mut at, mut vacated, mut alike) = (self.home(hash), None, 0);
+        loop {
+            let bucket = &self.buckets[at];
+            let matching = bucket.matching(tag_of(hash));
+            alike += (matching as u64 | (matching >> 65) as u64).count_ones() as usize;
+            if let (None, matching @ 1..) = (vacated, bucket.matching(Slot::VACATED)) {
+                vacated = Some((at, first_of(matching)));
+            }
+            if !bucket.may_overflow() {
+                self.used += usize::from(vacated.is_none());
+                let (at, place) = vacated.unwrap_or((at, first_of(bucket.matching(Slot::FREE))));
+                self.buckets[at].set(place, new);
+                return alike + 1;
             }
             at = self.after(at);
         }
-        self.used += usize::from(vacated.is_none());
-        self.slots[vacated.unwrap_or(at)] = new;
-        alike
     }
 
     /// Moves a key's slots into a block, if it has enough.
@@ -160,8 +211,8 @@ impl Slots {
             }
         }
         if len == BLOCK_SLOTS {
-            let block = places.map(|at| std::mem::replace(&mut self.slots[at], Slot::VACATED));
-            self.slots[places[0]] = Slot::new(hash, true, self.blocks.len());
+            let block = places.map(|at| self.vacate(at));
+            self.point(hash, Slot::new(hash, true, self.blocks.len()));
             if self.blocks.len() == self.blocks.capacity() {
                 self.blocks.reserve_exact(self.blocks.len() / 4 + 2);
             }
@@ -171,10 +222,12 @@ impl Slots {
 
     #[cold]
     fn grow(&mut self, expected: usize, log: &Log) {
-        let mut taken = std::mem::take(&mut self.slots).into_vec();
-        taken.retain(|slot| slot.tag() != 0);
+        let mut taken = Vec::with_capacity(self.used);
+        for bucket in &self.buckets {
+            taken.extend((0..BUCKET_SLOTS).filter(|at| bucket.tags[*at] > Slot::VACATED).map(|at| bucket.get(at)));
+        }
         let len = (taken.len() * 5 / 2).max((taken.len() + expected) * 3 / 2) + 4;
-        (self.slots, self.used) = (vec![Slot::FREE; block_size(len * size_of::<Slot>()) / size_of::<Slot>()].into(), 0);
+        (self.buckets, self.used) = (vec![Bucket::default(); len.div_ceil(BUCKET_SLOTS)].into(), 0);
         for slots in taken.chunks(key::PREFETCH_KEYS) {
             slots.iter().for_each(|slot| self.prefetch_target(*slot, log));
             for &slot in slots {
@@ -219,7 +272,7 @@ impl Slots {
         let is_it = |change: Change| equal(change.0, key) && is_wanted(change);
         let mut candidates = self.candidates(key::hash(key));
         let (at, slot) = candidates.find(|(_, slot)| !slot.is_block() && is_it(log.get(slot.target()).change))?;
-        self.slots[at] = Slot::VACATED;
+        self.vacate(at);
         Some(slot.target())
     }
 
@@ -228,7 +281,7 @@ impl Slots {
         let own = self.candidates(key::hash(key)).filter(|(_, slot)| equal(self.key_of(*slot, log), key));
         let mut addresses = Vec::new();
         for (at, slot) in Vec::from_iter(own) {
-            self.slots[at] = Slot::VACATED;
+            self.vacate(at);
             if slot.is_block() {
                 self.visit_blocks(slot, log, &mut |address| {
                     addresses.push(address);
@@ -246,7 +299,9 @@ impl Slots {
 struct Candidates<'a> {
     of: &'a Slots,
     at: usize,
-    tag: u32,
+    tag: u8,
+    /// What is left of [`Bucket::matching`].
+    matching: u128,
 }
 
 impl Iterator for Candidates<'_> {
@@ -254,15 +309,13 @@ impl Iterator for Candidates<'_> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<(usize, Slot)> {
-        loop {
-            let (at, slot) = (self.at, *self.of.slots.get(self.at)?);
-            if slot == Slot::FREE {
-                return None;
-            }
-            self.at = self.of.after(at);
-            if slot.tag() == self.tag {
-                return Some((at, slot));
-            }
+        while self.matching == 0 {
+            self.of.buckets.get(self.at).filter(|bucket| bucket.may_overflow())?;
+            self.at = self.of.after(self.at);
+            self.matching = self.of.buckets[self.at].matching(self.tag);
         }
+        let place = first_of(self.matching);
+        self.matching &= self.matching - 1;
+        Some((self.at * BUCKET_SLOTS + place, self.of.buckets[self.at].get(place)))
     }
 }
