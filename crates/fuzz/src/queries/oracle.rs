@@ -129,6 +129,10 @@ impl<'a> Oracle<'a> {
         self.session.query(&format!("DROP VIEW IF EXISTS {view} CASCADE")).map(drop)
     }
 
+    fn calls_age(&mut self, view: &str) -> Result<bool, Refusal> {
+        Ok(!self.session.query(&format!(r"SELECT 1 WHERE pg_get_viewdef('{view}') ~ '\mage\('"))?.is_empty())
+    }
+
     /// Fails if PostgreSQL has no opinion: it can't plan the query, takes too long, or fails on constants that no
     /// row may ever have reached.
     pub fn read(&mut self, view: &str) -> Result<Expected, Refusal> {
@@ -137,6 +141,8 @@ impl<'a> Oracle<'a> {
             Ok(rows) => Ok(Expected::Rows(rows)),
             // Times are also subtracted where SQL does not say on which rows that is done.
             Err(refusal) if refusal.message.contains("infinite") => Err(refusal),
+            // PostgreSQL 15's `age` computes with the integer that stands for an infinity. Later versions know better.
+            Err(refusal) if refusal.message == "timestamp out of range" && self.calls_age(view)? => Err(refusal),
             Err(refusal) if refusal.sqlstate.starts_with('2') => {
                 self.session.query(&format!("EXPLAIN SELECT * FROM {view}"))?;
                 Ok(Expected::Failure(refusal))

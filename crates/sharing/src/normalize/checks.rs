@@ -11,6 +11,36 @@ use crate::predicates::{conjuncts, null, or_null, truth};
 use crate::sources::{Query, Source};
 
 impl Normalizer<'_> {
+    /// The same join with a single row, but for that row's errors. They now count only while there is a left row, since
+    /// PostgreSQL runs a subquery only when a row asks for it.
+    pub(super) fn check_bounds_apart(&mut self, join: &Join, left: &Query, right: &Query) -> Join {
+        let (mut join, width) = (join.clone(), left.columns.len());
+        let inline = |expr: &Expr| right.inline(&expr.remap(&|at| at - width));
+        let is_right = |expr: &Expr| expr.columns().first().is_some_and(|first| *first >= width);
+        let mut on = Vec::from_iter(join.condition.iter().flat_map(Expr::conjuncts).cloned());
+        let mut row = right.rows.clone();
+        row.filter.extend(on.iter().filter(|it| is_right(it)).map(inline).filter(|gate| !can_fail(gate)));
+
+        let mut soften = |expr: &mut Expr, bound: Expr| {
+            if !is_tame(&bound) {
+                self.check_bound(&left.rows, &row, &bound);
+                *expr = or_null(expr.clone());
+            }
+        };
+        // Any other join computes such an operand only for a pair of rows.
+        let probes = join.keys.is_empty() && on.iter().all(|it| compares_sides(it, width) || is_right(it));
+        for conjunct in on.iter_mut().filter(|it| probes && compares_sides(it, width)) {
+            if let ExprKind::Call(_, operands) = &mut conjunct.kind {
+                operands.iter_mut().filter(|it| is_right(it)).for_each(|operand| soften(operand, inline(operand)));
+            }
+        }
+        for key in &mut join.keys {
+            let bound = right.inline(&key.right);
+            soften(&mut key.right, bound);
+        }
+        Join { condition: Expr::all(on), ..join }
+    }
+
     /// The same join, but for the errors that are now checked apart.
     pub(super) fn check_apart(&mut self, join: &Join, sides: [&Query; 2]) -> Join {
         if join.kind == JoinKind::Full || join.keys.is_empty() {

@@ -30,7 +30,11 @@ impl Normalizer<'_> {
         if let Some(query) = self.sliding_window(join, &left_query, &right_query, [left, right]) {
             return query;
         }
-        let softened = &self.check_apart(join, [&left_query, &right_query]);
+        let softened = match self.cardinality(right) {
+            Some(_) if !is_full => self.check_bounds_apart(join, &left_query, &right_query),
+            _ => join.clone(),
+        };
+        let softened = &self.check_apart(&softened, [&left_query, &right_query]);
         let mut query = match self.lookup_either_way(softened, &left_query, &right_query) {
             Some(query) => query,
             // A window's bound must not pass through a join, in which each of its moves would change every row.

@@ -24,7 +24,7 @@ use crate::sources::{Lookup, Query, Rows, Source, Window, columns_of};
 
 /// How many rows a relation is known to have.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Cardinality {
+pub(super) enum Cardinality {
     ExactlyOne,
     AtMostOne,
 }
@@ -126,8 +126,8 @@ impl Normalizer<'_> {
         }
     }
 
-    /// Makes the view fail while the bound does and any fact reaches it, since the window itself takes NULL for such a bound.
-    fn check_bound(&mut self, facts: &Rows, dimension: &Rows, bound: &Expr) {
+    /// Makes the view fail while the bound does and any fact reaches it, since its window or join takes NULL for such a bound.
+    pub(super) fn check_bound(&mut self, facts: &Rows, dimension: &Rows, bound: &Expr) {
         // A condition that can fail must not do so here for a fact that has left the window.
         let mut facts = facts.clone();
         facts.filter.retain(|conjunct| !can_fail(conjunct));
@@ -147,7 +147,7 @@ impl Normalizer<'_> {
     }
 
     /// `None` if it may have several rows.
-    fn cardinality(&self, plan: &Plan) -> Option<Cardinality> {
+    pub(super) fn cardinality(&self, plan: &Plan) -> Option<Cardinality> {
         match &plan.op {
             Op::Now => Some(Cardinality::ExactlyOne),
             Op::Aggregate(aggregate) if aggregate.group.is_empty() => Some(Cardinality::ExactlyOne),

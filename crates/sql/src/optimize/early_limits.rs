@@ -29,7 +29,6 @@ fn sink(context: &Context, top: &TopN, rel: &mut Rel) -> bool {
     let Some(kind @ (JoinKind::Left | JoinKind::Semi)) = rel.join_kind() else { return false };
     let (left, columns) = (&rel.inputs[0], rel.inputs[0].ids());
     let mut exprs = top.partition.iter().chain(top.order.iter().map(|key| &key.expr));
-    // Even a failing bound further down counts: below a join it fails without any row, and below a top-N it does not.
     if left.can_fail() || !exprs.all(|expr| reads_only(expr, &columns) && !can_fail(expr)) {
         return false;
     }
