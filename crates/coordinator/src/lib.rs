@@ -11,6 +11,7 @@
 mod config;
 mod leader;
 mod log;
+mod merger;
 mod node;
 mod seal;
 mod standby;
@@ -20,7 +21,7 @@ mod trace;
 pub use config::Config;
 pub use freshet_exchange::Routing;
 pub use log::{
-    BackupError, Copied, Entry, Imported, Ledger, PATIENCE, ReplicaState, back_up, extend_backup, restore,
+    BackupError, Census, Copied, Entry, Imported, Ledger, PATIENCE, ReplicaState, back_up, extend_backup, restore,
     restore_found, unless_failing,
 };
 pub use node::run;

@@ -16,7 +16,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
 use crate::Config;
 use crate::leader::{Leader, Reading, TICK};
-use crate::log::{Collector, Entry, Ledger, Log, Page, write_page};
+use crate::log::{Collector, Entry, Ledger, Log, Page, Record, write_page};
+use crate::merger::Merger;
 use crate::standby::{Memory, Refutation, stand_by};
 
 /// The leader's address is written again this often, in case a deposed leader's write of its own has landed late.
@@ -109,7 +110,7 @@ impl Node {
         // None of these waits for another. A collection may take so long that a page from its ledger would be too old,
         // and in a full store writes end only after a collection.
         let (collecting, compacting, paging) = (Fuse::terminated(), Fuse::terminated(), Fuse::terminated());
-        let reading = Fuse::terminated();
+        let (reading, mut merger) = (Fuse::terminated(), Merger::new(store.clone()));
         pin_mut!(collecting, compacting, paging, reading);
         // A store that throttles gets fewer entries, with more batches in each.
         let mut append_at = Instant::now();
@@ -129,6 +130,10 @@ impl Node {
                     Ok(Some(entry)) => {
                         leader.slow_store = self.log.read_latency.complaint();
                         leader.committed(Instant::now(), &entry);
+                        let has_new_page = |record: &Record| matches!(record, Record::Paged(_) | Record::Merged(_));
+                        if leader.merged.is_none() && entry.records.iter().any(has_new_page) {
+                            merger.start(leader.ledger());
+                        }
                     }
                     lost => break lost.err(),
                 },
@@ -161,6 +166,7 @@ impl Node {
                 _ = &mut advertising => {}
                 () = &mut compacting => {}
                 page = &mut paging => page.into_iter().for_each(|page| leader.page_written(page)),
+                progress = merger.progress() => leader.merged = merger.advance(progress, leader.ledger()),
                 (rested, outcome) = &mut collecting => {
                     let rest = (collect_began.elapsed() * COLLECT_DUTY).min(collect_interval * COLLECT_DUTY);
                     (collector, collect_at) = (Some(rested), Instant::now() + collect_interval.max(rest));

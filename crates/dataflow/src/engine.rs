@@ -296,7 +296,7 @@ impl Engine for Dataflow {
             .map(|(index, (input, bytes))| Reading { input: *input, bytes, live: index < work.inputs.len() })
             .collect();
         let lanes = self.lanes.len();
-        self.run_stage(work.epoch, readings.iter().map(|reading| reading.bytes.len()).sum(), |index, lane| {
+        self.run_stage(work.epoch, readings.iter().map(Reading::size).sum(), |index, lane| {
             reading(|| lane.begin(work, step, readings.iter().skip(index).step_by(lanes)))?
         })
     }

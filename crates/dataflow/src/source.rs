@@ -29,8 +29,16 @@ pub struct Reading {
 }
 
 impl Reading {
+    /// Its own part of `bytes`, which the slices of a bundle share.
+    pub fn size(&self) -> usize {
+        self.input.slice.bundled.map_or(self.bytes.len(), |_| self.input.slice.bytes as usize)
+    }
+
     fn decode(&self, entrance: &Entrance) -> Result<Vec<ArrayRef>, Stop> {
-        let columns = decode_slice(self.bytes.clone(), &entrance.types)?;
+        let pieces = self.input.slice.pieces(&self.bytes);
+        let pieces = pieces.ok_or_else(|| Stop::Malformed("a bundle lacks a slice that the log names".into()))?;
+        let pieces = pieces.into_iter().map(|piece| decode_slice(piece, &entrance.types));
+        let columns = concatenate(&pieces.collect::<Result<Vec<_>, _>>()?);
         let rows = self.input.slice.rows as usize;
         if columns.iter().any(|column| column.len() != rows) {
             return Err(Stop::Malformed(format!("a slice does not have the {rows} rows that the log says")));
@@ -71,17 +79,17 @@ impl Run<'_> {
                 let arrival = |input: &Input| input.replayed.filter(|_| needs_arrival).map_or(present, |it| it.epoch);
                 self.flight.arrival = arrival(input);
                 // Every batch costs something in each operator that reads the table, so small slices go in together.
-                let (mut pieces, mut rows, mut bytes) = (vec![columns], input.slice.rows as usize, first.bytes.len());
+                let (mut pieces, mut rows, mut bytes) = (vec![columns], input.slice.rows as usize, first.size());
                 while let Some(next) = readings.next_if(|next| {
                     (next.live, next.input.table, next.input.watermark) == (*live, input.table, input.watermark)
                         && arrival(&next.input) == arrival(input)
                         && gates_of(&next.input).eq(gates.iter().copied())
                         && rows + next.input.slice.rows as usize <= BATCH_ROWS_MAX
-                        && bytes + next.bytes.len() <= MERGED_BYTES_MAX
+                        && bytes + next.size() <= MERGED_BYTES_MAX
                 }) {
                     pieces.push(self.decode(next, entrance)?);
                     rows += next.input.slice.rows as usize;
-                    bytes += next.bytes.len();
+                    bytes += next.size();
                 }
                 let rows = Batch::inserts(concatenate(&pieces), rows);
                 for rows in rows.chunks() {

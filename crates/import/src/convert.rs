@@ -14,7 +14,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_coordinator::{Ledger, ReplicaState};
+use freshet_coordinator::{Census, Ledger, ReplicaState};
 use freshet_format2 as old;
 use freshet_plan::{Catalog, Envelope, Plans, Relation, RowSecurity, TeamPlan, ZoneName};
 use freshet_protocol::index::{Chain, Index};
@@ -146,7 +146,7 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
     // No state of format 2 holds an epoch's number, so what earlier restores have renumbered does not matter.
     tree.edit("Ledger", |ledger| ledger.add("renumbered", EMPTY))?;
     tree.edit("Work", |work| work.add("renumbered_from", NONE))?;
-    add_epochs_of_arrival(&mut tree)?;
+    convert_inputs(&mut tree)?;
     // Every checkpoint lay at the end of an epoch.
     tree.edit("Checkpoint", |checkpoint| checkpoint.add("within", NONE))?;
     tree.edit("PoolState", |pool| pool.add("partial", NONE))?;
@@ -154,6 +154,7 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
         let epoch = sources.take("epoch")?.into_type()?;
         sources.add("step", Step::end_of(epoch))
     })?;
+    tree.edit("PageRef", |page| page.add("census", Census::default()))?;
     tree.edit("Table", |table| table.add("diversion", NONE))?;
     let errors: Vec<_> = newest.sources.keys().filter_map(|fed| newest.errors_table(Relation::Table(*fed))).collect();
     tree.edit("TableRules", |rules| {
@@ -186,12 +187,13 @@ fn pools_to_teams(tree: &mut Tree) -> Result<()> {
 
 pub fn page(old: &old::epochs::Page) -> Result<Page> {
     let mut tree = Tree::of(old);
-    add_epochs_of_arrival(&mut tree)?;
+    convert_inputs(&mut tree)?;
     tree.into_type()
 }
 
-/// Any epoch will do, since no plan of format 2 asks in which a row arrived.
-fn add_epochs_of_arrival(tree: &mut Tree) -> Result<()> {
+fn convert_inputs(tree: &mut Tree) -> Result<()> {
+    tree.edit("Slice", |slice| slice.add("bundled", NONE))?;
+    // Any epoch will do, since no plan of format 2 asks in which a row arrived.
     tree.edit("Replayed", |replayed| replayed.add("epoch", Epoch(0)))
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_coordinator::Imported;
+use freshet_coordinator::{Census, Imported};
 use freshet_format2::log::Ledger;
 use freshet_protocol::{Epoch, Extent, Kind};
 use freshet_store::{Block, Store};
@@ -39,10 +39,15 @@ pub async fn rewrite(store: &Store, old: Ledger) -> Result<Imported, ImportError
     let rewritten = Store::over(Arc::new(InMemory::new()), rand::random());
     let (mut places, mut objects) = (BTreeMap::new(), Vec::<freshet_store::Object>::new());
 
+    let mut censuses = BTreeMap::new();
+
     let stale = extents.into_iter().filter(|extent| extent.object.kind != Kind::Segment);
     let read = |extent| store.read_one(extent).map_ok(move |block| (extent, block));
     let mut blocks = stream::iter(stale).map(read).buffered(READS_MAX);
     while let Some((extent, block)) = blocks.try_next().await? {
+        if extent.object.kind == Kind::History {
+            censuses.insert(extent, Census::of(&convert::page(&read::decode(store, extent, &block)?)?));
+        }
         let (kind, block) = (extent.object.kind, on_deep_stack(|| convert_block(store, extent, &block))?);
         if objects.last().is_none_or(|object| object.key().kind != kind || object.size() >= OBJECT_BYTES) {
             objects.push(rewritten.object(kind, born));
@@ -51,7 +56,9 @@ pub async fn rewrite(store: &Store, old: Ledger) -> Result<Imported, ImportError
     }
     let rewritten_keys = objects.iter().map(|object| object.key()).collect();
     rewritten.put_all(objects, false).await;
-    let ledger = convert::ledger(&old, &newest, &places)?;
+    let mut ledger = convert::ledger(&old, &newest, &places)?;
+    let censuses: BTreeMap<_, _> = censuses.into_iter().map(|(extent, census)| (places[&extent], census)).collect();
+    ledger.pages.iter_mut().for_each(|page| page.census = censuses[&page.extent]);
     Ok(Imported { ledger, rewritten, rewritten_keys })
 }
 

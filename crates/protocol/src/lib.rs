@@ -5,6 +5,7 @@
 
 mod admission;
 pub mod backlog;
+pub mod bundle;
 pub mod control;
 pub mod cursor;
 pub mod engine;

@@ -200,7 +200,7 @@ mod tests {
     fn each_input_is_read_once_even_if_a_successor_has_other_fuel() {
         let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let input = |((rows, bytes), position)| {
-            let (table, operation, slice) = (TableId(1), Operation::Insert, Slice { extent, rows, bytes });
+            let (table, operation, slice) = (TableId(1), Operation::Insert, Slice::new(extent, rows, bytes));
             Input { table, operation, slice, position, watermark: None, replayed: None }
         };
         let mut inputs =

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::bundle::Bundled;
 use crate::kept::Restore;
 use crate::results::Failure;
 use crate::{CatalogRef, CatalogVersion, Epoch, Extent, TableId, Timestamp, ViewId};
@@ -30,6 +31,8 @@ pub struct Slice {
     pub rows: u32,
     /// Its size before compression.
     pub bytes: u32,
+    /// Where it is in its block, if that is a bundle. In a backfill it may stand for several neighbours there.
+    pub bundled: Option<Bundled>,
 }
 
 /// A slice, as the log sealed it into an epoch.
@@ -40,7 +43,7 @@ pub struct Input {
     pub slice: Slice,
     /// How many rows of the epoch come before it. Of two rows with one key, the later wins.
     pub position: u64,
-    /// The table's watermark in the epoch that sealed it. Rows behind it are late.
+    /// The table's watermark in the epoch that sealed it, if any of its rows is behind that, and so late.
     pub watermark: Option<Timestamp>,
     /// Set if it is an old input that is fed to a build.
     pub replayed: Option<Replayed>,

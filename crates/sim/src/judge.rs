@@ -101,7 +101,12 @@ impl<'a> Judge<'a> {
             let watermark = newest.map(|newest| newest - WATERMARK_DELAY);
             assert_eq!(seen.work.watermarks, Vec::from_iter(watermark.map(|at| (EVENTS, at))), "at epoch {epoch}");
             for (input, (batch, _)) in seen.inputs.values() {
-                assert_eq!(input.watermark, watermark.filter(|_| input.table == EVENTS), "at epoch {epoch}");
+                let is_late = |at: &Timestamp| self.history.batches[*batch].newest.is_some_and(|time| time < *at);
+                assert_eq!(
+                    input.watermark,
+                    watermark.filter(|at| input.table == EVENTS && is_late(at)),
+                    "at epoch {epoch}"
+                );
                 newest = newest.max(self.history.batches[*batch].newest);
             }
         }
@@ -140,9 +145,11 @@ impl<'a> Judge<'a> {
             .flat_map(|(seen, _)| &seen.replayed)
             .filter(|((of, _), input)| *of == pool && input.table == view.table);
         let epochs = replayed.map(|((_, part), input)| {
+            let sealed = self.sealed[part].1;
+            let Input { slice, position, .. } = if input.slice.bundled.is_some() { sealed } else { *input };
             assert_eq!(
-                Input { replayed: None, ..*input },
-                self.sealed[part].1,
+                Input { replayed: None, slice, position, ..*input },
+                sealed,
                 "an input was replayed otherwise than it was sealed"
             );
             self.sealed[part].0

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use freshet_protocol::work::Slice;
 use freshet_protocol::{Epoch, Extent, Kind, ObjectKey, version};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -199,12 +200,14 @@ impl Store {
             // Blocks share the reply's memory, unless they would keep much more of it alive than they need.
             let is_sparse =
                 request.serves.iter().map(|&i| extents[i].len as usize).sum::<usize>() < bytes.len() * 3 / 4;
-            for i in request.serves {
+            for readers in request.serves.chunk_by(|a, b| extents[*a] == extents[*b]) {
+                let i = readers[0];
                 let start = (extents[i].offset - request.range.start) as usize;
                 let stored = bytes.slice(start.min(bytes.len())..(start + extents[i].len as usize).min(bytes.len()));
                 let stored = if is_sparse { Bytes::copy_from_slice(&stored) } else { stored };
-                blocks[i] = unpack(&stored, &path, extents[i].offset)
+                let block = unpack(&stored, &path, extents[i].offset)
                     .map_err(|reason| StoreError::Damaged { path: self.stored_name(&path), reason })?;
+                readers.iter().for_each(|reader| blocks[*reader] = block.clone());
             }
             // Lets heartbeats through while a large read is unpacked.
             if bytes.len() as u64 > REQUEST_BYTES_MAX / 4 {
@@ -212,6 +215,12 @@ impl Store {
             }
         }
         Ok(blocks)
+    }
+
+    /// As [`Slice::pieces`], for a block that was read from this store.
+    pub fn pieces(&self, slice: &Slice, block: &Bytes) -> Result<Vec<Bytes>, StoreError> {
+        let reason = "it lacks a slice that the log names";
+        slice.pieces(block).ok_or_else(|| StoreError::Damaged { path: self.stored_name(slice.extent.object), reason })
     }
 
     /// Like [`Store::read`], for a single block.

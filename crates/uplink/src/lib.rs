@@ -26,8 +26,8 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{
-    Batch, BuildChanges, CatalogChange, CaughtUp, Keys, Lock, LockId, Problems, Request, RunnerId, TableRules,
-    TeamRules, Ticket, Verdict, Write, WriterId,
+    Batch, BuildChanges, CatalogChange, CaughtUp, Keys, Lock, LockId, Problems, Request, Retained, RunnerId,
+    TableRules, TeamRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
 use freshet_protocol::team::{Replica, Twin};
@@ -422,13 +422,15 @@ impl Uplink {
         after: Option<Epoch>,
         epoch: Epoch,
     ) -> Result<Option<RetainedSlices>, Unanswered> {
+        let retained = self.ask_retained(table, epoch).await?;
+        Ok(retained.map(|retained| RetainedSlices::new(self.clone(), table, epoch, after, retained)))
+    }
+
+    async fn ask_retained(&self, table: TableId, epoch: Epoch) -> Result<Option<Retained>, Unanswered> {
         let ((reply, verdict), (answer, mut retained)) = (oneshot::channel(), oneshot::channel());
         self.command(Command::Request(Unsent::Retained(table, answer), requests::Waiter { reply, room: None }));
         await_verdict(verdict).await?;
-        let retained = retained.try_recv().ok().filter(|retained| retained.upto >= epoch);
-        Ok(retained.map(|retained| {
-            RetainedSlices::new(self.store.clone(), table, epoch, after, Arc::unwrap_or_clone(retained))
-        }))
+        Ok(retained.try_recv().ok().filter(|retained| retained.upto >= epoch).map(Arc::unwrap_or_clone))
     }
 
     async fn request(&self, request: impl FnOnce(Ticket) -> Request + Send + 'static) -> Result<Verdict, Unanswered> {

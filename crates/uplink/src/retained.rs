@@ -7,40 +7,59 @@ use bytes::Bytes;
 use freshet_protocol::gateway::Retained;
 use freshet_protocol::work::{Input, Page};
 use freshet_protocol::{Epoch, Extent, TableId, Timestamp};
-use freshet_store::{Store, StoreError};
+use freshet_store::StoreError;
+
+use crate::Uplink;
 
 /// One read ends with the slice that takes it past this size.
 const READ_BYTES_MAX: u64 = 4 << 20;
 
+/// Encoded slices, each with the watermark behind which its rows are late.
+type Slices = Vec<(Bytes, Option<Timestamp>)>;
+
 /// A cursor over one table's slices.
 #[derive(Clone)]
 pub struct RetainedSlices {
-    store: Store,
+    uplink: Uplink,
     table: TableId,
     after: Option<Epoch>,
     upto: Epoch,
+    /// The epoch and the position from which on all slices have been read.
+    read_from: (Epoch, u64),
     expired: Option<Timestamp>,
     /// As [`Retained::is_whole`].
     pub is_whole: bool,
-    /// The pages that have not been read, and the slices that have been listed but not read. The newest is last in each.
+    /// The table's pages, of which the first `unlisted_pages` have not been read.
     pages: Vec<Extent>,
-    inputs: Vec<Input>,
+    unlisted_pages: usize,
+    /// The slices that have been listed but not read. The newest is last.
+    inputs: Vec<(Epoch, Input)>,
     /// How many slices the next read may have.
     slices_max: usize,
 }
 
 impl RetainedSlices {
     pub(crate) fn new(
-        store: Store,
+        uplink: Uplink,
         table: TableId,
         upto: Epoch,
         after: Option<Epoch>,
         retained: Retained,
     ) -> RetainedSlices {
-        let Retained { expired, is_whole, pages, recent, .. } = retained;
-        let mut slices =
-            RetainedSlices { store, table, after, upto, expired, is_whole, pages, inputs: Vec::new(), slices_max: 1 };
-        slices.list(recent);
+        let mut slices = RetainedSlices {
+            uplink,
+            table,
+            after,
+            upto,
+            read_from: (upto.next(), 0),
+            expired: retained.expired,
+            is_whole: retained.is_whole,
+            pages: Vec::new(),
+            unlisted_pages: 0,
+            inputs: Vec::new(),
+            slices_max: 1,
+        };
+        slices.locate(retained);
         slices
     }
 
@@ -49,26 +68,61 @@ impl RetainedSlices {
         self.upto
     }
 
-    fn list(&mut self, mut page: Page) {
-        page.retain(|past| Some(past.epoch) > self.after && past.epoch <= self.upto && Some(past.time) > self.expired);
-        self.inputs = page.into_iter().flat_map(|past| past.inputs).filter(|input| input.table == self.table).collect();
+    fn locate(&mut self, retained: Retained) {
+        (self.unlisted_pages, self.pages) = (retained.pages.len(), retained.pages);
+        self.list(retained.recent);
     }
 
-    /// The next slices, each with the watermark behind which its rows are late, or `None` after the last.
+    fn list(&mut self, mut page: Page) {
+        page.retain(|past| Some(past.epoch) > self.after && Some(past.time) > self.expired);
+        let inputs = page.into_iter().flat_map(|past| past.inputs.into_iter().map(move |input| (past.epoch, input)));
+        let is_due = |(epoch, it): &(Epoch, Input)| it.table == self.table && (*epoch, it.position) < self.read_from;
+        self.inputs = inputs.filter(is_due).collect();
+    }
+
+    /// The next slices, or `None` after the last.
     ///
     /// An object is missing if it has passed the retention, and has been deleted, since the cursor was made.
-    pub async fn next(&mut self) -> Result<Option<Vec<(Bytes, Option<Timestamp>)>>, StoreError> {
+    pub async fn next(&mut self) -> Result<Option<Slices>, StoreError> {
+        loop {
+            match self.read().await {
+                Err(StoreError::Missing(_)) if self.follow_merges().await => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Asks again where the slices are. Returns whether they may have moved, and are all still listed.
+    async fn follow_merges(&mut self) -> bool {
+        let retained = self.uplink.ask_retained(self.table, self.upto).await.ok().flatten();
+        // A merge leaves out expired slices, and only the oldest page can have any.
+        let has_all =
+            |now: &Retained| now.is_whole || now.expired == self.expired || now.pages.first() == self.pages.first();
+        let moved = retained.filter(|now| now.pages != self.pages && has_all(now));
+        moved.map(|now| self.locate(now)).is_some()
+    }
+
+    async fn read(&mut self) -> Result<Option<Slices>, StoreError> {
+        let store = self.uplink.store.clone();
         while self.inputs.is_empty() {
-            let Some(page) = self.pages.pop() else { return Ok(None) };
-            self.list(self.store.read_value(page).await?);
+            let Some(page) = self.unlisted_pages.checked_sub(1) else { return Ok(None) };
+            self.list(store.read_value(self.pages[page]).await?);
+            self.unlisted_pages = page;
         }
-        let (mut extents, mut watermarks, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while let Some(input) = self.inputs.pop_if(|_| extents.len() < self.slices_max && bytes < READ_BYTES_MAX) {
-            bytes += u64::from(input.slice.extent.len);
-            extents.push(input.slice.extent);
-            watermarks.push(input.watermark);
+        let (mut inputs, mut bytes, mut read_from) = (Vec::new(), 0, self.read_from);
+        while let Some((epoch, input)) =
+            self.inputs.pop_if(|_| inputs.len() < self.slices_max && bytes < READ_BYTES_MAX)
+        {
+            bytes += u64::from(input.slice.bundled.map_or(input.slice.extent.len, |_| input.slice.bytes));
+            read_from = (epoch, input.position);
+            inputs.push(input);
         }
-        self.slices_max = 2 * extents.len();
-        Ok(Some(self.store.read(&extents).await?.into_iter().zip(watermarks).collect()))
+        let blocks = store.read(&Vec::from_iter(inputs.iter().map(|input| input.slice.extent))).await?;
+        let mut slices = Vec::new();
+        for (input, block) in inputs.iter().zip(&blocks) {
+            slices.extend(store.pieces(&input.slice, block)?.into_iter().map(|piece| (piece, input.watermark)));
+        }
+        (self.read_from, self.slices_max) = (read_from, 2 * inputs.len());
+        Ok(Some(slices))
     }
 }

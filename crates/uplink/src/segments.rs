@@ -57,8 +57,12 @@ impl Upload {
     pub(crate) fn place(self, segment: &mut Object) -> Batch {
         let Upload { mut batch, writes } = self;
         for Write { table, altered, operation, slices, event_times } in writes {
-            let place =
-                |(block, rows): (Block, u32)| Slice { bytes: block.unpacked_size(), extent: segment.push(block), rows };
+            let place = |(block, rows): (Block, u32)| Slice {
+                bytes: block.unpacked_size(),
+                extent: segment.push(block),
+                rows,
+                bundled: None,
+            };
             let slices = slices.into_iter().map(place).collect();
             batch.writes.push(Write { table, altered, operation, slices, event_times });
         }

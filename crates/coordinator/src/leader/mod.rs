@@ -26,7 +26,7 @@ use freshet_protocol::{DEFAULT_POOL, Extent, Message, Peer, TeamId, Term, Timest
 use tokio::time::Instant;
 
 use crate::Config;
-use crate::log::{Entry, Ledger, Page, PageRef, Record};
+use crate::log::{Entry, Ledger, Merged, Page, PageRef, Record};
 use crate::seal::{Asker, Sealer};
 use cut_off::{CutOff, Response};
 pub use time::Reading;
@@ -72,6 +72,8 @@ pub struct Leader {
     /// Whether the entry in flight changes the catalog.
     is_altering: bool,
     page: Option<PageRef>,
+    /// For the next entry.
+    pub merged: Option<Merged>,
     /// For the next entry, as in [`Record::Drain`].
     drains: Vec<u64>,
     leading_since: Instant,
@@ -125,6 +127,7 @@ impl Leader {
             unspoken: Vec::new(),
             is_altering: false,
             page: None,
+            merged: None,
             drains: Vec::new(),
             timings: Timings::default(),
             leading_since: now,
@@ -290,6 +293,12 @@ impl Leader {
         let page = self.page.take().filter(|page| self.ledger.is_next_page(page));
         records
             .extend(page.filter(|page| !self.sealer.is_too_old(page.extent.object, &self.ledger)).map(Record::Paged));
+        let merged = self.merged.take().filter(|merged| {
+            self.ledger.replaced_pages(merged).is_some()
+                && !self.sealer.is_too_old(merged.page.extent.object, &self.ledger)
+        });
+        // It goes before a new page, with which expired ones leave the ledger.
+        records.splice(0..0, merged.map(Record::Merged));
         let strictest = &self.crews[&self.strictest_crew(now).id].admission;
         let leap = self.timekeeper.unrecorded_leap;
         let seal = time.and_then(|time| self.sealer.seal(now, (time, leap), &self.ledger, strictest));
@@ -355,6 +364,7 @@ impl Leader {
                 }
                 Record::Replica(name, record) => self.crew_committed(now, name, record),
                 Record::Paged(_)
+                | Record::Merged(_)
                 | Record::Yielding(_)
                 | Record::Interrupted
                 | Record::SlowStore(_)
@@ -497,7 +507,7 @@ mod tests {
             let progress = Progress { generation, done: Some(done), ..Progress::default() };
             leader.receive(now, &peer, Message::Report(Report::Progress(progress)));
             let object = ObjectKey { kind: Kind::Segment, born: leader.ledger.sealed().epoch, nonce: 0 };
-            let slices = vec![Slice { extent: Extent { object, offset: 0, len: 0 }, rows: 20_000, bytes: 0 }];
+            let slices = vec![Slice::new(Extent { object, offset: 0, len: 0 }, 20_000, 0)];
             let writes =
                 vec![Write { table, altered, operation: Operation::Insert, slices, event_times: Default::default() }];
             let offers = vec![(0, Batch { writes, ..Batch::default() }); std::mem::take(&mut idle)];

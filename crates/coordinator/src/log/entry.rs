@@ -20,7 +20,7 @@ use freshet_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::PageRef;
+use super::{Merged, PageRef};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -37,7 +37,7 @@ pub struct Entry {
 impl Entry {
     /// The objects that the log names from this entry on.
     pub fn new_objects(&self) -> BTreeSet<ObjectKey> {
-        let mut extents = Vec::new();
+        let (mut extents, mut segments) = (Vec::new(), Vec::new());
         for record in &self.records {
             match record {
                 Record::Seal(Seal { work, .. }) => {
@@ -48,6 +48,10 @@ impl Entry {
                     extents.extend(checkpoint.parts.iter().map(|(_, index)| index));
                 }
                 Record::Paged(page) => extents.push(page.extent),
+                Record::Merged(merged) => {
+                    extents.push(merged.page.extent);
+                    segments.extend(&merged.segments);
+                }
                 Record::Replica(..)
                 | Record::Yielding(_)
                 | Record::Interrupted
@@ -56,7 +60,7 @@ impl Entry {
                 | Record::Drain(_) => {}
             }
         }
-        extents.iter().map(|extent| extent.object).collect()
+        extents.iter().map(|extent| extent.object).chain(segments).collect()
     }
 }
 
@@ -67,6 +71,7 @@ pub enum Record {
     Replica(Replica, ReplicaRecord),
     /// The inputs of old epochs have moved out of the ledger.
     Paged(PageRef),
+    Merged(Merged),
     /// The leader can reach only this much of its cluster, and falls silent so that a standby can try.
     Yielding(Reach),
     /// For a while, something else stood in the store's place. Objects that were written meanwhile are not in this store.

@@ -2,7 +2,7 @@
 //! small however long the history is.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use freshet_protocol::gateway::Retained;
@@ -11,7 +11,7 @@ use freshet_protocol::{Epoch, Extent, Kind, TableId, Timestamp};
 use freshet_store::{Block, Store};
 use serde::{Deserialize, Serialize};
 
-use super::Ledger;
+use super::{Census, Ledger};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PageRef {
@@ -25,9 +25,47 @@ pub struct PageRef {
     pub rows: Vec<(TableId, u64)>,
     /// The segments that it refers to were born in these epochs.
     pub born: Range<Epoch>,
+    pub census: Census,
+}
+
+impl PageRef {
+    /// Stores a page that stands for this span of epochs, each given with its time.
+    pub(super) async fn write(
+        store: &Store,
+        now: Epoch,
+        page: &Page,
+        span: RangeInclusive<(Epoch, Timestamp)>,
+    ) -> PageRef {
+        let ((first, first_time), (last, time)) = span.into_inner();
+        let (inputs, mut rows) = (|| page.iter().flat_map(|past| &past.inputs), BTreeMap::new());
+        inputs().for_each(|input| *rows.entry(input.table).or_default() += u64::from(input.slice.rows));
+        let births = || inputs().map(|input| input.slice.extent.object.born);
+        let born = births().min().unwrap_or_default()..births().max().map(Epoch::next).unwrap_or_default();
+        let mut object = store.object(Kind::History, now);
+        let extent = object.push(Block::of(page));
+        store.put(object).await;
+        PageRef {
+            extent,
+            first,
+            first_time,
+            last,
+            time,
+            rows: rows.into_iter().collect(),
+            born,
+            census: Census::of(page),
+        }
+    }
 }
 
 impl Ledger {
+    /// Takes the inputs that nobody will read again out of a page.
+    pub(super) fn drop_expired(&self, page: &mut Page) {
+        page.retain_mut(|past| {
+            past.inputs.retain(|input| self.retains(input.table, past.time));
+            !past.inputs.is_empty()
+        });
+    }
+
     /// Whether the page begins where the last one ended. One that was made before the last was logged does not.
     pub fn is_next_page(&self, page: &PageRef) -> bool {
         self.epochs.front().is_some_and(|oldest| oldest.epoch == page.first)
@@ -68,17 +106,7 @@ pub async fn write_page(store: &Store, ledger: &Ledger, epochs_min: u64) -> Opti
     let past = ledger.epochs.iter().take_while(|work| work.epoch <= checkpoint);
     let mut page: Page = past.map(|work| PastEpoch::from(&**work)).collect();
     let (last, time) = page.last().filter(|_| page.len() as u64 >= epochs_min).map(|past| (past.epoch, past.time))?;
-    let (first, first_time) = (page[0].epoch, page[0].time);
-    let mut rows = BTreeMap::new();
-    for past in &mut page {
-        past.inputs.retain(|input| ledger.retains(input.table, past.time));
-        past.inputs.iter().for_each(|input| *rows.entry(input.table).or_default() += u64::from(input.slice.rows));
-    }
-    page.retain(|past| !past.inputs.is_empty());
-    let births = || page.iter().flat_map(|past| &past.inputs).map(|input| input.slice.extent.object.born);
-    let born = births().min().unwrap_or_default()..births().max().map(Epoch::next).unwrap_or_default();
-    let mut object = store.object(Kind::History, ledger.sealed().epoch);
-    let extent = object.push(Block::of(&page));
-    store.put(object).await;
-    Some(PageRef { extent, first, first_time, last, time, rows: rows.into_iter().collect(), born })
+    let span = (page[0].epoch, page[0].time)..=(last, time);
+    ledger.drop_expired(&mut page);
+    Some(PageRef::write(store, ledger.sealed().epoch, &page, span).await)
 }

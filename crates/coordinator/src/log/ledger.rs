@@ -200,6 +200,11 @@ impl Ledger {
                     pages.retain(|page| page.rows.iter().any(|(table, _)| self.retains(*table, page.time)));
                     self.pages = pages;
                 }
+                Record::Merged(merged) => {
+                    let replaced =
+                        self.replaced_pages(merged).expect("a merge is logged only while its pages are there");
+                    self.pages.splice(replaced, [merged.page.clone()]);
+                }
             }
             saved.inspect(|saved| self.keep_unsaved_views(saved));
         }

@@ -20,6 +20,7 @@ mod kept;
 mod latency;
 mod lease;
 mod ledger;
+mod merge;
 mod replica;
 #[cfg(test)]
 mod tests;
@@ -42,6 +43,7 @@ use latency::Latency;
 pub use ledger::Ledger;
 #[cfg(test)]
 pub use ledger::Table;
+pub use merge::{Census, Merge, Merged};
 pub use replica::{ReplicaLedger, ReplicaState, Replicas};
 
 const ENTRIES: &str = "log";

@@ -618,7 +618,7 @@ mod tests {
         fn write(&mut self) -> Vec<u32> {
             let epoch = Epoch(self.0.epochs.len() as u64 + 1);
             let object = ObjectKey { kind: Kind::Segment, born: epoch, nonce: 0 };
-            let slice = Slice { extent: Extent { object, offset: 0, len: 1 }, rows: epoch.0 as u32, bytes: 0 };
+            let slice = Slice::new(Extent { object, offset: 0, len: 1 }, epoch.0 as u32, 0);
             let input = Input {
                 table: TABLE,
                 operation: Operation::Insert,

@@ -26,6 +26,7 @@ use crate::leader::Leader;
 use crate::seal::Builder;
 
 mod leases;
+mod merges;
 
 const TABLE: TableId = TableId(1);
 const ORPHAN_EPOCHS: u64 = 8;
@@ -69,7 +70,7 @@ impl Writer {
     /// The next epoch, with the row at this extent.
     fn next_seal(&self, extent: Extent) -> Seal {
         let (epoch, catalog) = (self.ledger.sealed().epoch.next(), self.ledger.sealed().catalog);
-        let (slice, built) = (Slice { extent, rows: 1, bytes: 0 }, CatalogVersion(0));
+        let (slice, built) = (Slice::new(extent, 1, 0), CatalogVersion(0));
         let inputs = vec![Input {
             table: TABLE,
             operation: Operation::Insert,
@@ -712,23 +713,4 @@ async fn newer_snapshot_after_older_one_strands_readers() {
         numbers.push(ledger.numbering.public(ledger.sealed().epoch.next()).0);
     }
     assert!(numbers.is_sorted_by(|earlier, later| earlier + 1000 < *later), "{numbers:?}");
-}
-
-/// A known issue. A leader logs a page every 20 s while there is input, and keeps each for as long as its rows are retained.
-#[tokio::test]
-#[should_panic(expected = "the ledger grows")]
-async fn pages_outgrow_ledger() {
-    let mut writer = Writer::over(in_memory()).await;
-    let extent = writer.segment(Epoch(1)).await;
-    let mut size_after = |pages| {
-        for _ in 0..pages {
-            let seal = writer.next_seal(extent);
-            let (epoch, time, rows) = (seal.work.epoch, seal.work.time, vec![(TABLE, 1)]);
-            let page = PageRef { extent, first: epoch, first_time: time, last: epoch, time, rows, born: epoch..epoch };
-            writer.ledger.apply(&writer.entry(vec![Record::Seal(seal), Record::Paged(page)]));
-        }
-        writer.ledger.pages.len()
-    };
-    let (first, second) = (size_after(1000), size_after(1000));
-    assert!(second < first + first / 2, "the ledger grows by every page: from {first} to {second}");
 }

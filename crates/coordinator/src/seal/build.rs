@@ -180,6 +180,21 @@ impl Build {
         ahead.find(|page| page.rows.iter().any(|(table, _)| self.needs(ledger, *table, page.time)))
     }
 
+    /// Makes one input of a bundle's neighbours, unless some view may have to tell their epochs apart.
+    fn join_neighbours(&self, ledger: &Ledger, inputs: &mut Vec<Input>) {
+        let is_timeless = |input: &Input| {
+            let table = ledger.tables.get(&input.table);
+            table.is_some_and(|table| table.expired_at(self.time, &ledger.leaps).is_none())
+                && input.replayed.is_some_and(|it| !self.resumed_input.includes(input.table, it.sealed))
+        };
+        inputs.sort_by_key(|input| input.slice.bundled.map(|_| input.table));
+        inputs.dedup_by(|next, last| {
+            let is_alike = last.watermark == next.watermark && is_timeless(last) && is_timeless(next);
+            let both = last.slice.followed_by(&next.slice).filter(|_| is_alike);
+            both.map(|both| last.slice = both).is_some()
+        });
+    }
+
     /// Moves inputs from one epoch into the step, and says whether there is room for more.
     fn feed(&mut self, ledger: &Ledger, past: &PastEpoch, step: &mut Vec<Input>, room: &mut Room) -> bool {
         let epoch = ledger.original_epoch(past.epoch);
@@ -301,6 +316,7 @@ impl Builder {
                 if usize::from(build.next_vnode) == VNODES { room.rows.saturating_sub(scanned_rows) } else { 0 };
             let is_all_fed =
                 usize::from(build.next_vnode) == VNODES && self.feed_history(ledger, build, &mut inputs, &mut room);
+            build.join_neighbours(ledger, &mut inputs);
             if scanned_rows > 0 || !inputs.is_empty() {
                 self.uncomputed = Some(ledger.sealed().epoch.next());
             }

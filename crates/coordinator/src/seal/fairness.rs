@@ -93,7 +93,7 @@ mod tests {
     fn batch(producer: &str, rows: u32) -> Batch {
         let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let sequence = Some(Sequence { producer: producer.into(), first: 1, last: 1 });
-        let slices = vec![Slice { extent, rows, bytes: 0 }];
+        let slices = vec![Slice::new(extent, rows, 0)];
         let writes = vec![Write {
             table: TableId(0),
             altered: Default::default(),

@@ -566,14 +566,14 @@ impl Intake {
         ledger: &Ledger,
     ) {
         let watermark = ledger.tables.get(&table).and_then(|table| table.watermark());
+        let watermark = watermark.filter(|watermark| event_times.oldest.is_some_and(|oldest| oldest < *watermark));
         self.batches.add(table, slices.iter().map(|slice| u64::from(slice.rows)).sum());
         for slice in slices {
             self.inputs.push(Input { table, operation, slice, position: self.rows, watermark, replayed: None });
             self.rows += u64::from(slice.rows);
             self.bytes += u64::from(slice.bytes);
         }
-        if let Some((_, watermark)) = event_times.oldest.zip(watermark).filter(|(oldest, watermark)| oldest < watermark)
-        {
+        if let Some(watermark) = watermark {
             self.late_batches.extend(sequence.cloned().map(|sequence| LateBatch { sequence, watermark }));
             *self.late.entry(table).or_default() += 1;
         }

@@ -143,7 +143,7 @@ impl Bench {
 
     fn batch(keys: Keys, read: Option<(u64, Option<LockId>)>) -> Batch {
         let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
-        let (slices, operation) = (vec![Slice { extent, rows: 1, bytes: 0 }], Operation::Insert);
+        let (slices, operation) = (vec![Slice::new(extent, 1, 0)], Operation::Insert);
         let writes = vec![Write {
             table: TABLE,
             altered: Default::default(),
@@ -334,7 +334,7 @@ fn cheap_rows_let_in_costly_ones() {
         let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         bench.sealer.offers.clear();
         for ticket in 0..20 {
-            let slices = vec![Slice { extent, rows: 5000, bytes: 0 }];
+            let slices = vec![Slice::new(extent, 5000, 0)];
             let writes =
                 vec![Write { table, altered, operation: Operation::Insert, slices, event_times: Default::default() }];
             bench.sealer.offer(bench.now, (GATEWAY, ticket), Batch { writes, ..Batch::default() });
@@ -366,7 +366,7 @@ fn a_swamped_cluster_refuses_numbered_batches_before_their_producers_give_up() {
             Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 },
         );
         let mut admission = Admission::new(bench.now, Epoch(0), 0);
-        let slice = Slice { extent, rows: backlog_rows, bytes: 0 };
+        let slice = Slice::new(extent, backlog_rows, 0);
         let inputs = vec![Input {
             table: TABLE,
             operation: Operation::Insert,
@@ -398,7 +398,7 @@ fn floods_do_not_shut_out_a_batch_that_spans_their_tables() {
     bench.define(tables.map(rules).into(), BuildChange::Keep);
     let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
     let batch = |tables: &[TableId], rows| {
-        let slices = vec![Slice { extent, rows, bytes: 0 }];
+        let slices = vec![Slice::new(extent, rows, 0)];
         let write = |&table| Write {
             table,
             altered,

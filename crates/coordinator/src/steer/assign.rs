@@ -140,7 +140,7 @@ mod tests {
         let readers = |share| {
             let extent =
                 Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
-            let slice = Slice { extent, rows: 1000, bytes: 0 };
+            let slice = Slice::new(extent, 1000, 0);
             let input = Input {
                 table: TableId(1),
                 operation: Operation::Insert,

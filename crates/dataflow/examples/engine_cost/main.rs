@@ -248,7 +248,7 @@ impl Bench {
                 let columns: Vec<_> = columns.iter().map(|column| column.slice(start, rows)).collect();
                 let extent =
                     Extent { object: ObjectKey { kind: Kind::Segment, born: work.epoch, nonce: 0 }, offset: 0, len: 0 };
-                let slice = Slice { extent, rows: rows as u32, bytes: 0 };
+                let slice = Slice::new(extent, rows as u32, 0);
                 work.inputs.push(Input {
                     replayed: None,
                     table,

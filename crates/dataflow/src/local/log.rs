@@ -127,6 +127,7 @@ impl Log {
             let len = self.rng.random_range(1..=rows).min(rows - start);
             let object = ObjectKey { kind: Kind::Segment, born: self.next.epoch, nonce: 0 };
             let slice = Slice {
+                bundled: None,
                 extent: Extent { object, offset: self.slices.len() as u64, len: 0 },
                 rows: len as u32,
                 bytes: 0,

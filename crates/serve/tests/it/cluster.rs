@@ -36,6 +36,14 @@ impl Cluster {
 
     /// `clock` is the coordinator's.
     pub async fn start_with_clock(ddl: &str, clock: Clock) -> Cluster {
+        Cluster::start_adjusted(ddl, clock, |_| {}).await
+    }
+
+    pub async fn start_adjusted(
+        ddl: &str,
+        clock: Clock,
+        adjust: impl FnOnce(&mut freshet_coordinator::Config),
+    ) -> Cluster {
         let mut cluster = Cluster {
             backend: Arc::default(),
             gateways: Vec::new(),
@@ -46,6 +54,7 @@ impl Cluster {
         let mut config = freshet_coordinator::Config::new("c".into(), address);
         // Tests share the machine, and none of these is about failure detection.
         (config.epoch_interval, config.failure_timeout) = (Duration::from_millis(20), Duration::from_secs(10));
+        adjust(&mut config);
         tokio::spawn(freshet_coordinator::run(config, cluster.store(), network, clock, Store::usage, pending()));
         for name in ["w1", "w2"] {
             let (network, address) = listen().await;

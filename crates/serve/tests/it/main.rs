@@ -12,6 +12,7 @@ mod instants;
 mod limits;
 mod live;
 mod members;
+mod old_batches;
 mod one_off;
 mod postgres;
 mod retained;

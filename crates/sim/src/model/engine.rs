@@ -264,7 +264,8 @@ impl Engine for Model {
             "epoch {epoch} must wait for the earlier"
         );
         assert_eq!(slices.len(), work.all_inputs().count());
-        let slices: Vec<Rows> = slices.iter().map(|slice| decode(slice)).collect();
+        let (work, slices) = unbundle(work, &slices);
+        let work = &work;
         self.recorder.history().saw(self.pool, work, self.catalog.as_ref().expect("the catalog is set first"), &slices);
 
         let greedy: Vec<_> =
@@ -490,4 +491,17 @@ impl Engine for Model {
             ..Meter::default()
         }
     }
+}
+
+/// The same work with an input for each slice, and those slices.
+fn unbundle(work: &Work, blocks: &[Bytes]) -> (Work, Vec<Rows>) {
+    let (mut inputs, mut slices, mut unbundled) = (Vec::new(), Vec::new(), work.clone());
+    for (input, block) in work.all_inputs().zip(blocks) {
+        for piece in input.slice.pieces(block).expect("a bundle has the slices that the log names") {
+            inputs.push(*input);
+            slices.push(decode(&piece));
+        }
+    }
+    unbundled.build.iter_mut().for_each(|step| step.inputs = inputs.split_off(work.inputs.len()));
+    (unbundled, slices)
 }
