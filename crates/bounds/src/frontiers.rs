@@ -66,11 +66,17 @@ impl Frontiers {
                     return Self::default();
                 };
                 let frontier = Frontier::at(Clock::Watermark(*id), table.columns[watermark.column].ty);
-                Self { leading: Some(watermark.column), ..Self::from_iter([(watermark.column, frontier)]) }
+                Self {
+                    leading: watermark.idle.is_none().then_some(watermark.column),
+                    ..Self::from_iter([(watermark.column, frontier)])
+                }
             }
             // It retracts the previous epoch's time.
             Op::Now => {
                 Self { is_clock: true, ..Self::from_iter([(0, Frontier::at(Clock::PreviousTime, Type::TimestampTz))]) }
+            }
+            Op::Late(id) if catalog.tables.get(id).is_some_and(|table| table.history.is_some()) => {
+                Self::from_iter([(freshet_plan::version::SINCE, Frontier::at(Clock::Time, Type::TimestampTz))])
             }
             Op::Late(_) | Op::View(_) | Op::Values(_) => Self::default(),
             Op::Filter(_) | Op::Unnest(_) => inputs[0].filtered(),
@@ -84,6 +90,9 @@ impl Frontiers {
                 output
             }
             Op::Join(join) => joins::frontiers(join, [inputs[0], inputs[1]], width),
+            Op::AsOf(join) => joins::as_of_frontier(join, [inputs[0], inputs[1]]).into_iter().collect(),
+            // A row comes only after its frontier has passed it.
+            Op::Closed(_) => Self::default(),
             Op::Aggregate(aggregate) => inputs[0].aggregated(aggregate),
             Op::TopN(top) => inputs[0].partitioned(&top.partition, top.order.first()),
             Op::Window(window) => inputs[0].windowed(window, width),
@@ -96,11 +105,6 @@ impl Frontiers {
             return Some(Frontier::default());
         }
         through(self.columns.get(&rises_with(expr)?)?, expr)
-    }
-
-    /// Whether the expression has a frontier that some clock moves.
-    pub fn passes(&self, expr: &Expr) -> bool {
-        self.of_expr(expr).is_some_and(|frontier| !frontier.0.is_empty())
     }
 
     pub(crate) fn filtered(&self) -> Self {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use freshet_plan::{
-    Aggregate, AggregateFunction, Catalog, Clock, Comparison, Expr, ExprKind, Frontier, Function, Graph, Join,
+    Aggregate, AggregateFunction, AsOf, Catalog, Clock, Comparison, Expr, ExprKind, Frontier, Function, Graph, Join,
     JoinKind, Node, Op, Stream, Task, TopN, Totals, Type, Value, Window, WindowCall,
 };
 use freshet_protocol::{TableId, ViewId};
@@ -85,9 +85,13 @@ const JOIN: Keeper = (
     "A join",
     "Give both tables a watermark and bound each side's time by the other's, or add a condition such as `time > now() - INTERVAL '1 day'`.",
 );
+const AS_OF: Keeper = (
+    "An as-of join",
+    "Give the times of both its sides a watermark, with the option `idle` for a table that seldom gets rows.",
+);
 const FACTS: Keeper = (
     "The store for lookups and sliding windows",
-    "Every view that shares it needs a condition such as `time > now() - INTERVAL '1 day'` on the same column.",
+    "Every view that shares it needs a condition such as `time > now() - INTERVAL '1 day'` on the same column. A lookup FOR SYSTEM_TIME AS OF needs no such store.",
 );
 const RESULT: Keeper =
     ("The result", "To keep only recent rows, add a condition such as `time > now() - INTERVAL '1 day'`.");
@@ -171,6 +175,16 @@ impl Growth {
             trimmed = trimmed.map(|it| it.max(self.groups(window.partition.iter().map(|expr| expr.ty))));
         }
         self.keep(WINDOW_FUNCTION, self.rows, unpassed(input, &window.partition).or(trimmed));
+        self.retracts = true;
+    }
+
+    fn join_as_of(&mut self, join: &AsOf, inputs: &[&Self], frontiers: &[Frontiers]) {
+        let [left, right] = [0, 1].map(|side| unpassed(&frontiers[side], [&join.times[side]]));
+        let last_of_each_key = left.and(right).map(|_| Bound::Keys);
+        for (side, open) in [(1, last_of_each_key), (0, if join.looks_back() { right } else { last_of_each_key })] {
+            (self.rows, self.table) = (inputs[side].rows, inputs[side].table);
+            self.keep(AS_OF, self.rows, open);
+        }
         self.retracts = true;
     }
 
@@ -271,7 +285,8 @@ fn growth(
     };
     match &node.task {
         Task::Op(Op::Table(id) | Op::Late(id)) => {
-            this.retracts = catalog.tables.get(id).is_some_and(|table| table.key.is_some());
+            this.retracts = node.task == Task::Op(Op::Table(*id))
+                && catalog.tables.get(id).is_some_and(|table| table.key.is_some());
             (this.rows, this.table) = (if this.retracts { Bound::Keys } else { Bound::Nothing }, Some(*id));
         }
         Task::Op(Op::Now) => this.retracts = true,
@@ -286,8 +301,11 @@ fn growth(
         Task::Op(Op::TopN(top)) | Task::Shortlist(top) => this.limit(top, &frontiers[0]),
         Task::Op(Op::Window(window)) => this.window(window, &frontiers[0]),
         Task::Op(Op::Join(join)) => this.join(join, inputs, frontiers, left_width(graph, node)),
+        Task::Op(Op::AsOf(join)) => this.join_as_of(join, inputs, frontiers),
         Task::Facts(facts) => {
-            this.keep(FACTS, this.rows, facts.expiry.as_ref().filter(|_| !this.retracts).map(|_| Bound::Window));
+            let moves_on = |table| !Frontiers::of_newest(catalog, table).columns.is_empty();
+            let expiry = facts.expiry.as_ref().filter(|it| !this.retracts && it.newest_of.is_none_or(moves_on));
+            this.keep(FACTS, this.rows, expiry.map(|_| Bound::Window));
         }
         Task::FactIndex(_) => this.keep(FACTS, this.rows, None),
         // A kernel's dimensions are left out, since most are there for other views. They are only copies of keyed tables.

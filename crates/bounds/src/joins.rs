@@ -1,6 +1,6 @@
 //! The frontiers of a join. Its output changes only where a row has just come or gone, or has met a change of the other side.
 
-use freshet_plan::{Comparison, Expr, ExprKind, Frontier, Function, Join, JoinKind};
+use freshet_plan::{AsOf, Comparison, Expr, ExprKind, Frontier, Function, Join, JoinKind};
 
 use crate::Frontiers;
 use crate::monotonic::{least, solve};
@@ -86,4 +86,10 @@ pub(crate) fn frontiers(join: &Join, inputs: [&Frontiers; 2], width: usize) -> F
         }
     }
     output
+}
+
+/// The frontier of the left side's time. A change of the right side reaches only the left rows from its own time on.
+pub(crate) fn as_of_frontier(join: &AsOf, [left, right]: [&Frontiers; 2]) -> Option<(usize, Frontier)> {
+    let (column, met) = solve(&join.times[0], right.of_expr(&join.times[1]).filter(|_| join.looks_back())?)?;
+    Some((column, least(left.columns.get(&column)?, &met)?))
 }

@@ -80,6 +80,9 @@ pub(crate) fn solve(expr: &Expr, frontier: Frontier) -> Option<(usize, Frontier)
     };
     match (function, &args[..]) {
         (Function::OrNull, [time]) => solve(time, frontier),
+        (Function::Cast, [time]) if is_time(time.ty) && is_time(expr.ty) => {
+            solve(time, through(&frontier, &Expr::call(Function::Cast, vec![Expr::column(0, expr.ty)], time.ty))?)
+        }
         (Function::Add, [time, shift] | [shift, time]) if is_duration(shift) => undo(Function::Subtract, time, shift),
         (Function::Subtract, [time, shift]) if is_duration(shift) => undo(Function::Add, time, shift),
         (Function::Named(name), [_, time, ..])

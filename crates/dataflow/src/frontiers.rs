@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use foldhash::HashMap;
 use freshet_bounds::{Frontiers, GraphFrontiers, value_at};
 use freshet_operators::{Forget, Horizon, Wake, Watermarks};
-use freshet_plan::{Catalog, Clock, Frontier, Graph, Task};
+use freshet_plan::{Catalog, Clock, Frontier, Graph, Op, Task};
 use freshet_protocol::{Epoch, Vnode};
 use freshet_state::{State, Tables};
 
@@ -46,6 +46,10 @@ impl CircuitFrontiers {
             let forgets = operator.forgetting().is_some();
             let mut of_inputs = || Vec::from_iter(node.inputs.iter().map(|input| frontiers.of(*input).clone()));
             let wanted = match &node.task {
+                // Its frontiers are a part of what the view means, and so hold during a backfill too.
+                Task::Op(Op::Closed(closings)) => {
+                    vec![closings.iter().map(|it| it.frontier.clone()).enumerate().collect()]
+                }
                 _ if vertex.gated || operator.wake() == Wake::OnInput && !forgets => continue,
                 Task::Totals(_) => vec![Frontiers::union(&Vec::from_iter(&of_inputs()))],
                 Task::Facts(facts) => {

@@ -77,6 +77,10 @@ impl Run<'_> {
                 let (mut contents, former) = (rows_of(node_of(&run.circuit.catalog, source)), rows_of(this.node));
                 if !former.is_empty() {
                     contents = Changes::net(contents.iter().chain(former.iter().map(|(row, count)| (row, -count))));
+                    if let Source::Late(_) = source {
+                        // The versions that have left a history since then are still right for the view.
+                        contents = contents.iter().filter(|(_, count)| *count > 0).collect();
+                    }
                 }
                 contents.batches(&Codec::rows(&this.outputs[0].types)).try_for_each(|rows| {
                     run.probe.credit.backfill(rows.len());

@@ -15,6 +15,7 @@ mod blame;
 mod circuit;
 mod engine;
 mod errors;
+mod expiring;
 mod frontiers;
 mod full_disk;
 mod gate;
@@ -34,6 +35,7 @@ mod shared_sources;
 mod source;
 mod streamed;
 mod unfinished;
+mod versions;
 
 pub use blame::{catch_aborts, excuse_cpu_time};
 pub use engine::Dataflow;

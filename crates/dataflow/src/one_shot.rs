@@ -226,6 +226,8 @@ fn table_of(types: &[Type]) -> Table {
         whole_names: Default::default(),
         watermark: None,
         retention: None,
+        expiry: None,
+        history: None,
         timestamp_unit: None,
         constraints: Default::default(),
         alterations: Default::default(),

@@ -28,6 +28,8 @@ fn main() {
         whole_names: Default::default(),
         watermark: None,
         retention: None,
+        expiry: None,
+        history: None,
         timestamp_unit: None,
         constraints: Default::default(),
         alterations: Default::default(),

@@ -21,6 +21,8 @@ enum Command {
     Stops(Seeds),
     /// Scenarios in which rows expire between the creations of views, against PostgreSQL.
     Retentions(Seeds),
+    /// As-of joins, histories, closed windows and expiring rows, against PostgreSQL.
+    EventTime(Seeds),
     /// Standing queries of the shapes that the planner has rules for, such as ties in a relation that is read twice, against PostgreSQL.
     Idioms(Seeds),
     /// Standing queries whose rewrites depend on the kinds of their tables, against PostgreSQL.
@@ -105,6 +107,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Truncations(seeds) => queries::run_truncations(&seeds.campaign(), &Server::start()?),
         Command::Stops(seeds) => queries::run_stops(&seeds.campaign(), &Server::start()?),
         Command::Retentions(seeds) => queries::run_retentions(&seeds.campaign(), &Server::start()?),
+        Command::EventTime(seeds) => queries::run_event_time(&seeds.campaign(), &Server::start()?),
         Command::Idioms(seeds) => queries::run_idioms(&seeds.campaign(), &Server::start()?),
         Command::Rules(seeds) => queries::run_rules(&seeds.campaign(), &Server::start()?),
         Command::Times(seeds) => queries::run_times(&seeds.campaign(), &Server::start()?),

@@ -51,6 +51,8 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     tree.edit("Table", |table| table.add("timestamp_unit", NONE))?;
     tree.edit("Table", |table| table.add("constraints", freshet_plan::Constraints::default()))?;
     tree.edit("Definition", |it| it.add("is_copy", false).and_then(|()| it.add("is_nameless", false)))?;
+    tree.edit("Table", |table| table.add("expiry", NONE).and_then(|()| table.add("history", NONE)))?;
+    tree.edit("Watermark", |watermark| watermark.add("idle", NONE))?;
     tree.edit("Alterations", |alterations| alterations.add("finite_for", EMPTY_MAP))?;
     tree.edit("Catalog", |catalog| catalog.add("row_security", EMPTY_MAP))?;
     tree.edit("Catalog", |catalog| catalog.add("sinks", freshet_plan::Sinks::default()))?;
@@ -156,6 +158,12 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
     })?;
     tree.edit("PageRef", |page| page.add("census", Census::default()))?;
     tree.edit("Table", |table| table.add("diversion", NONE))?;
+    tree.edit("Table", |table| {
+        let newest: Option<freshet_protocol::Timestamp> = table.take("newest")?.into_type()?;
+        let delay = table.get::<old::epochs::TableRules>("rules")?.watermark_delay;
+        table.add("watermark", newest.zip(delay).map(|(newest, delay)| newest - delay))?;
+        table.add("silent_since", NONE)
+    })?;
     let errors: Vec<_> = newest.sources.keys().filter_map(|fed| newest.errors_table(Relation::Table(*fed))).collect();
     tree.edit("TableRules", |rules| {
         let id: TableId = rules.get("id")?;

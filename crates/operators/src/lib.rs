@@ -4,9 +4,12 @@
 //! sends its input to the vnodes that hold its state. Neither knows of workers, faults or checkpoints.
 
 mod aggregate;
+mod as_of;
 mod change;
+mod closed;
 mod constant;
 pub mod counts;
+mod deadlines;
 mod evaluate;
 mod forget;
 mod heap;
@@ -25,6 +28,7 @@ mod watermark;
 mod window;
 
 pub use aggregate::PartialRecords;
+pub use deadlines::Deadlines;
 pub use evaluate::{Evaluator, Predicate};
 pub use forget::{Forget, Horizon, Slots};
 use freshet_plan::{Node, Op, Task, Type, WindowCall};
@@ -65,6 +69,8 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Op(Op::Filter(condition)) => stateless(simple::Filter(Predicate::new(condition))),
         Task::Op(Op::Project(exprs)) => stateless(simple::Project::new(exprs)),
         Task::Op(Op::Join(join)) => stateful(join::Join::new(join, inputs, &node.outputs[0])),
+        Task::Op(Op::AsOf(join)) => stateful(as_of::AsOf::new(join, inputs)),
+        Task::Op(Op::Closed(closings)) => stateful(closed::Closed::new(closings, &inputs[0])),
         Task::Op(Op::TopN(top)) => stateful(top::Top::new(top, &inputs[0])),
         Task::Op(Op::Window(window)) => match window.calls[..] {
             [WindowCall::Ntile(tiles)] => stateful(window::Tiles::new(window, tiles, &inputs[0])),

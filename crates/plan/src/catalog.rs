@@ -93,6 +93,9 @@ pub struct Table {
     pub whole_names: BTreeMap<usize, String>,
     pub watermark: Option<Watermark>,
     pub retention: Option<Duration>,
+    pub expiry: Option<crate::RowExpiry>,
+    /// For how long a keyed table keeps the versions of its rows after they are superseded. Once set, it stays set.
+    pub history: Option<Duration>,
     /// What a number counts when it is sent for a timestamp. Without it, only likely milliseconds are accepted.
     pub timestamp_unit: Option<TimestampUnit>,
     pub constraints: crate::Constraints,
@@ -176,6 +179,14 @@ pub fn visible(columns: &[Column]) -> &[Column] {
 pub struct Watermark {
     pub column: usize,
     pub delay: Duration,
+    /// After so long without a row, the epoch's time counts as the table's newest. The watermark may then be ahead of all its
+    /// rows, so once set, this stays set.
+    pub idle: Option<Duration>,
+}
+
+impl Watermark {
+    /// The value of [`Watermark::idle`] once the option has been taken away. It is longer than any that can be written.
+    pub const NO_LONGER_IDLE: Duration = Duration::from_secs(2_000 * 366 * 86_400);
 }
 
 /// The definition of a plain view, a materialized view or an index.

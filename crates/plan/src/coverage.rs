@@ -26,8 +26,8 @@ impl Catalog {
         let keeps_all = |table| self.tables.get(table).is_none_or(|table| table.retention.is_none());
         match relation {
             Op::Table(table) => keeps_all(table) || self.coverage.whole.contains(table),
-            // Late rows are read from the workers, where they go on expiring during a backfill.
-            Op::Late(table) => keeps_all(table),
+            // Late rows and versions are read from the workers, where they go on expiring during a backfill.
+            Op::Late(table) => keeps_all(table) && self.tables.get(table).is_none_or(|table| table.history.is_none()),
             _ => true,
         }
     }

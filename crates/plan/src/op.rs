@@ -20,7 +20,8 @@ pub struct Plan {
 pub enum Op {
     /// All columns of a table, without its late rows.
     Table(TableId),
-    /// The rows of a table that arrived behind its watermark.
+    /// The rows that a table keeps on the side: those that arrived behind its watermark, or if it is keyed, the
+    /// [versions](crate::version) of its history.
     Late(TableId),
     /// The rows of a materialized view. While that view is in error, so are its readers.
     View(ViewId),
@@ -45,6 +46,9 @@ pub enum Op {
     Aggregate(Aggregate),
     TopN(TopN),
     Window(Window),
+    AsOf(Box<crate::AsOf>),
+    /// The rows that any of these has made final.
+    Closed(Vec<crate::Closing>),
 }
 
 /// A join of two inputs. It yields the left columns and then, except for `Semi` and `Anti`, the right ones.

@@ -100,6 +100,8 @@ impl KafkaSource {
             whole_names: Default::default(),
             watermark: None,
             retention: None,
+            expiry: None,
+            history: None,
             timestamp_unit: None,
             constraints: Default::default(),
             alterations: Default::default(),

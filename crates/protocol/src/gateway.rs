@@ -323,6 +323,8 @@ pub struct TableRules {
     pub altered: CatalogVersion,
     /// How far its watermark trails its newest row.
     pub watermark_delay: Option<Duration>,
+    /// After so long without a row, the epoch's time counts as that of its newest row.
+    pub watermark_idle: Option<Duration>,
     /// The catalog version of the last `ALTER TABLE .. RESUME`. It undoes a stop that came before that version.
     pub resumed: CatalogVersion,
     /// Whether its rows are the records that a source could not put into another table.

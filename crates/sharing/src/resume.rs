@@ -54,7 +54,7 @@ pub fn source_behind_reader(old: &Catalog, new: &Catalog, resumables: &[Resumabl
     };
     let plan_of = |view| new.views.get(&view)?.materialized.as_ref().map(|view| &*view.plan);
     let has_watermark = |relation| match relation {
-        Relation::Table(table) => new.tables[&table].watermark.is_some(),
+        Relation::Table(table) => new.tables[&table].watermark.is_some() || new.tables[&table].history.is_some(),
         Relation::View(view) => plan_of(view).is_some_and(reads_clock),
     };
     resumed_views(old, new).find_map(|reader| {
@@ -185,6 +185,9 @@ impl Group<'_> {
                 Task::Op(Op::Table(table) | Op::Late(table)) => match catalog.tables.get(&table) {
                     Some(it) if it.key.is_none() => (Some(add(part.task.clone())), None),
                     _ if !sources.contains(&Relation::Table(table)) => (None, None),
+                    _ if part.task == Task::Op(Op::Late(table)) => {
+                        (Some(add(part.task.clone())), Some(Source::Late(table)))
+                    }
                     _ => (Some(add(part.task.clone())), Some(Source::Table(table))),
                 },
                 Task::Op(Op::View(view)) => {

@@ -21,6 +21,7 @@ pub fn explain(catalog: &Catalog, plan: &Plan) -> String {
 pub fn describe_operator(catalog: &Catalog, op: &Op, width: usize) -> String {
     match op {
         Op::Table(id) => format!("Table {}", catalog.tables[id].name),
+        Op::Late(id) if catalog.tables[id].key.is_some() => format!("History {}", catalog.tables[id].name),
         Op::Late(id) => format!("Late {}", catalog.tables[id].name),
         Op::View(id) => format!("View {}", catalog.views[id].name),
         Op::Values(rows) => format!("Values rows={}", rows.len()),
@@ -31,17 +32,14 @@ pub fn describe_operator(catalog: &Catalog, op: &Op, width: usize) -> String {
         Op::Unnest(array) => format!("Unnest {}", expr(array)),
         Op::Series { start, stop, step } => format!("Series {}", list([start, stop, step], expr)),
         Op::Join(join) => {
-            let keys = join.keys.iter().map(|key| {
-                let equals = if key.nulls_equal { "IS NOT DISTINCT FROM" } else { "=" };
-                format!("{} {equals} {}", operand(&key.left), operand(&key.right.remap(&|at| at + width)))
-            });
-            format!(
-                "Join {:?}{}{}",
-                join.kind,
-                labelled("keys", keys, |key| key),
-                labelled("if", &join.condition, expr)
-            )
+            format!("Join {:?}{}{}", join.kind, keys(&join.keys, width), labelled("if", &join.condition, expr))
         }
+        Op::AsOf(join) => {
+            let times = vec![join.times[0].clone(), join.times[1].remap(&|at| at + width)];
+            let nearest = Expr::call(freshet_plan::Function::Compare(join.comparison), times, freshet_plan::Type::Bool);
+            format!("AsOf Join{}{}", keys(&join.keys, width), labelled("nearest", [&nearest], expr))
+        }
+        Op::Closed(closings) => format!("Closed{}", labelled("by", closings, |closing| expr(&closing.time))),
         Op::Aggregate(aggregate) => {
             format!(
                 "Aggregate{}{}",
@@ -65,6 +63,13 @@ pub fn describe_operator(catalog: &Catalog, op: &Op, width: usize) -> String {
             format!("Window{order}{ties}{}", labelled("calls", &window.calls, window_call))
         }
     }
+}
+
+fn keys(keys: &[freshet_plan::JoinKey], width: usize) -> String {
+    labelled("keys", keys, |key| {
+        let equals = if key.nulls_equal { "IS NOT DISTINCT FROM" } else { "=" };
+        format!("{} {equals} {}", operand(&key.left), operand(&key.right.remap(&|at| at + width)))
+    })
 }
 
 fn list<T>(items: impl IntoIterator<Item = T>, show: impl Fn(T) -> String) -> String {

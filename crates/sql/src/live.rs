@@ -134,6 +134,7 @@ fn find_sources(catalog: &Catalog, rel: &Rel, sources: &mut Vec<Source>) -> Resu
         Op::View(id) => sources.push(Source::View(id)),
         Op::Table(id) if catalog.tables[&id].key.is_some() => sources.push(Source::Table(id)),
         Op::Table(_) | Op::Late(_) => return Err(refusal("reading an append-only table")),
+        Op::AsOf(_) | Op::Closed(_) => return Err(refusal("an as-of join")),
         Op::Window(_) => return Err(refusal("a window function")),
         Op::Series { .. } => return Err(refusal("a function that returns a set")),
         _ => {}

@@ -491,8 +491,15 @@ mod tests {
         let (name, address, replica) = ("w1".into(), "host:2".into(), Replica::default());
         let worker = Identity { name, address, replica, incarnation: 7, threads: 1, memory_budget: 1 << 40 };
         let (mut ledger, table, (altered, resumed)) = (Ledger::default(), TableId(1), Default::default());
-        let rules =
-            TableRules { id: table, retention: None, altered, watermark_delay: None, resumed, holds_errors: false };
+        let rules = TableRules {
+            id: table,
+            retention: None,
+            altered,
+            watermark_delay: None,
+            watermark_idle: None,
+            resumed,
+            holds_errors: false,
+        };
         ledger.tables.insert(table, Table::new(rules));
         let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), now, ledger, 0);
         leader.receive(now, &peer, Message::Report(Report::Hello(worker.into(), Progress::default())));

@@ -84,7 +84,10 @@ pub struct Ledger {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     pub rules: TableRules,
-    pub newest: Option<Timestamp>,
+    /// It never goes back, whatever becomes of the rules.
+    pub watermark: Option<Timestamp>,
+    /// The time of its last epoch with rows, or of the first one since which its silence counts.
+    pub silent_since: Option<Timestamp>,
     /// Inputs up to this time had expired under an earlier retention. They may be gone, so a longer one does not bring them back.
     pub expired: Option<Timestamp>,
     /// Ever sealed.
@@ -96,11 +99,26 @@ pub struct Table {
 
 impl Table {
     pub fn new(rules: TableRules) -> Table {
-        Table { rules, newest: None, expired: None, rows: 0, last_write: LastWrite::default(), diversion: None }
+        Table {
+            rules,
+            watermark: None,
+            silent_since: None,
+            expired: None,
+            rows: 0,
+            last_write: LastWrite::default(),
+            diversion: None,
+        }
     }
 
-    pub fn watermark(&self) -> Option<Timestamp> {
-        Some(self.newest? - self.rules.watermark_delay?)
+    /// Moves the watermark on after an epoch, in which this was the table's greatest event time.
+    fn advance_watermark(&mut self, newest: Option<Timestamp>, work: &Work) {
+        let Some(delay) = self.rules.watermark_delay else { return };
+        self.watermark = self.watermark.max(newest.map(|newest| newest - delay));
+        let idle = self.rules.watermark_idle;
+        self.silent_since = idle.map(|_| self.silent_since.filter(|_| newest.is_none()).unwrap_or(work.time));
+        if idle.zip(self.silent_since).is_some_and(|(idle, since)| since < work.time.ago(idle, &work.leaps)) {
+            self.watermark = self.watermark.max(Some(work.time.ago(delay, &work.leaps)));
+        }
     }
 
     /// Whether a view made at `now` covers an input that was sealed at `sealed`.
@@ -247,8 +265,8 @@ impl Ledger {
         for &(table, batches) in late {
             self.tables.entry(table).and_modify(|table| table.note_diverted(batches, work.time));
         }
-        for &(table, time) in newest {
-            self.tables.entry(table).and_modify(|table| table.newest = table.newest.max(Some(time)));
+        for (id, table) in &mut self.tables {
+            table.advance_watermark(newest.iter().find(|(table, _)| table == id).map(|(_, time)| *time), work);
         }
         for &(table, last) in written {
             self.tables.entry(table).and_modify(|table| table.last_write = last);

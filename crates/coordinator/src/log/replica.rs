@@ -574,8 +574,15 @@ mod tests {
         fn new(backpressure: bool) -> Stopped {
             let mut it = Stopped(Ledger::default());
             let (altered, resumed) = Default::default();
-            let rules =
-                TableRules { id: TABLE, retention: None, altered, watermark_delay: None, resumed, holds_errors: false };
+            let rules = TableRules {
+                id: TABLE,
+                retention: None,
+                altered,
+                watermark_delay: None,
+                watermark_idle: None,
+                resumed,
+                holds_errors: false,
+            };
             it.0.tables.insert(TABLE, Table::new(rules));
             let settings = PoolSettings { backpressure, ..PoolSettings::default() };
             it.0.team_rules.push(TeamRules {

@@ -87,6 +87,7 @@ impl Writer {
             retention,
             altered: built,
             watermark_delay: None,
+            watermark_idle: None,
             resumed: built,
             holds_errors: false,
         };

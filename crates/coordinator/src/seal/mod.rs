@@ -307,7 +307,7 @@ impl Sealer {
             time,
             leaps: leaps(ledger, Leap { to: time, length: leap }),
             catalog,
-            watermarks: ledger.tables.iter().filter_map(|(&id, table)| Some((id, table.watermark()?))).collect(),
+            watermarks: ledger.tables.iter().filter_map(|(&id, table)| Some((id, table.watermark?))).collect(),
             quiet: intake.inputs.is_empty(),
             inputs: intake.inputs,
             batches: intake.batches,
@@ -565,7 +565,7 @@ impl Intake {
         sequence: Option<&Sequence>,
         ledger: &Ledger,
     ) {
-        let watermark = ledger.tables.get(&table).and_then(|table| table.watermark());
+        let watermark = ledger.tables.get(&table).and_then(|table| table.watermark);
         let watermark = watermark.filter(|watermark| event_times.oldest.is_some_and(|oldest| oldest < *watermark));
         self.batches.add(table, slices.iter().map(|slice| u64::from(slice.rows)).sum());
         for slice in slices {

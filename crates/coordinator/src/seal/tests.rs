@@ -61,7 +61,15 @@ fn a_leap_expires_nothing_and_is_forgotten_once_no_retention_reaches_it() {
     let (mut bench, seconds) = (Bench::new(), Duration::from_secs);
     let (altered, resumed) = Default::default();
     let retention = Some(seconds(10));
-    let rules = TableRules { id: TABLE, retention, altered, watermark_delay: None, resumed, holds_errors: false };
+    let rules = TableRules {
+        id: TABLE,
+        retention,
+        altered,
+        watermark_delay: None,
+        watermark_idle: None,
+        resumed,
+        holds_errors: false,
+    };
     bench.define(vec![rules], BuildChange::Keep);
     let sealed = bench.seal(Timestamp(0) + seconds(100));
     let leap = seconds(86_400);
@@ -111,7 +119,15 @@ fn a_build_that_needs_every_row_is_refused_once_one_has_expired() {
     for (age, is_refused) in [(9, false), (11, true)] {
         let (mut bench, (altered, resumed)) = (Bench::new(), Default::default());
         let retention = Some(Duration::from_secs(10));
-        let rules = TableRules { id: TABLE, retention, altered, watermark_delay: None, resumed, holds_errors: false };
+        let rules = TableRules {
+            id: TABLE,
+            retention,
+            altered,
+            watermark_delay: None,
+            watermark_idle: None,
+            resumed,
+            holds_errors: false,
+        };
         bench.define(vec![rules], BuildChange::Keep);
         bench.write(1, key(1), None);
         let sealed = bench.seal(Timestamp(0));
@@ -130,8 +146,15 @@ impl Bench {
     fn with_table() -> Bench {
         let mut bench = Bench::new();
         let (altered, resumed) = Default::default();
-        let rules =
-            TableRules { id: TABLE, retention: None, altered, watermark_delay: None, resumed, holds_errors: false };
+        let rules = TableRules {
+            id: TABLE,
+            retention: None,
+            altered,
+            watermark_delay: None,
+            watermark_idle: None,
+            resumed,
+            holds_errors: false,
+        };
         assert_eq!(bench.define(vec![rules], BuildChange::Keep), Verdict::Applied(Epoch(1)));
         bench
     }
@@ -326,7 +349,15 @@ fn healthy_while_epochs_stand() {
 fn cheap_rows_let_in_costly_ones() {
     let (mut bench, cheap, costly) = (Bench::new(), TableId(1), TableId(2));
     let (altered, resumed) = Default::default();
-    let rules = |id| TableRules { id, retention: None, altered, watermark_delay: None, resumed, holds_errors: false };
+    let rules = |id| TableRules {
+        id,
+        retention: None,
+        altered,
+        watermark_delay: None,
+        watermark_idle: None,
+        resumed,
+        holds_errors: false,
+    };
     bench.define(vec![rules(cheap), rules(costly)], BuildChange::Keep);
     let mut admission = Admission::new(bench.now, Epoch(1), 0);
     // Offers twenty batches of 5,000 rows, and gives the number that get in. Their epoch is computed if `is_quick`.
@@ -394,7 +425,15 @@ fn a_swamped_cluster_refuses_numbered_batches_before_their_producers_give_up() {
 fn floods_do_not_shut_out_a_batch_that_spans_their_tables() {
     let (mut bench, tables) = (Bench::new(), [1, 2, 3, 4, 5, 6].map(TableId));
     let (altered, resumed) = Default::default();
-    let rules = |id| TableRules { id, retention: None, altered, watermark_delay: None, resumed, holds_errors: false };
+    let rules = |id| TableRules {
+        id,
+        retention: None,
+        altered,
+        watermark_delay: None,
+        watermark_idle: None,
+        resumed,
+        holds_errors: false,
+    };
     bench.define(tables.map(rules).into(), BuildChange::Keep);
     let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
     let batch = |tables: &[TableId], rows| {

@@ -22,12 +22,14 @@ use super::{
 };
 use crate::bag::{Bag, Placer};
 use crate::blame::Wiring;
+use crate::expiring::ExpiringTable;
 use crate::full_disk::Purge;
 use crate::gate::{Gate, LoggedGate};
 use crate::keyed::KeyedTable;
 use crate::late::Retention;
 use crate::meter::Costs;
 use crate::unfinished::pace::Pace;
+use crate::versions::Versions;
 
 /// The name of a vertex that has no state, gets no records and makes no errors.
 const NAMELESS: NodeId = NodeId(u32::MAX - 1);
@@ -134,15 +136,25 @@ impl Compiler<'_> {
         let outputs = std::slice::from_ref(&types);
         let column = table.watermark.map(|watermark| watermark.column);
         let role = match &table.key {
+            Some(key) if table.expiry.is_some() || table.history.is_some() => {
+                Role::Stateful(Box::new(ExpiringTable::new(table, &types, key)))
+            }
             Some(key) => Role::Stateful(Box::new(KeyedTable::new(&types, key))),
             None => Role::Source,
         };
         let keyed = table.key.is_some();
-        let vertex = self.add(node_of(self.catalog, Source::Table(id)), role, keyed.into(), Vec::new(), outputs);
+        let own_outputs = vec![types.clone(); 1 + usize::from(table.history.is_some())];
+        let vertex = self.add(node_of(self.catalog, Source::Table(id)), role, keyed.into(), Vec::new(), &own_outputs);
         self.circuit.vertices[vertex].table = Some(id);
         if keyed && self.circuit.depth() == 1 {
             // A barrier must follow its stage, by which it can say that it has work left.
             self.circuit.stages.push(Operators::default());
+        }
+        if let Some((key, kept_for)) = table.key.as_ref().zip(table.history) {
+            let types = Vec::from_iter(table.side_columns().iter().map(|column| column.ty));
+            let role = Role::Stateful(Box::new(Versions::new(&types, key, kept_for)));
+            let inputs = [0, 1].map(|index| Port { vertex, index }).into();
+            self.add(node_of(self.catalog, Source::Late(id)), role, 2, inputs, &[types]);
         }
         let late = column.map(|column| {
             let source = self.add(NAMELESS, Role::Source, 0, Vec::new(), outputs);
@@ -178,7 +190,7 @@ impl Compiler<'_> {
             Task::Sink(view) => {
                 let layout = IndexLayout::of(self.catalog, Source::View(view));
                 let placement = self.catalog.placement(Source::View(view));
-                let bag = Bag::new(self.types(inputs[0]), self.key(Source::View(view)), layout, placement);
+                let bag = Bag::new(self.types(inputs[0]), self.key(Source::View(view)).as_deref(), layout, placement);
                 let sink = self.add(node_of(self.catalog, Source::View(view)), Role::Bag(bag), deeper, inputs, &[]);
                 self.circuit.vertices[sink].view = Some(view);
                 self.circuit.vertices[sink].history = self.catalog.views[&view].index.is_none().then_some(view);
@@ -285,9 +297,10 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
         };
         let gate = match logged {
             Some(_) => Gate::Logged { is_open: !self.circuit.is_restoring },
-            None => {
-                Gate::Stored { source, placer: Placer::new(&types, self.key(source), self.catalog.placement(source)) }
-            }
+            None => Gate::Stored {
+                source,
+                placer: Placer::new(&types, self.key(source).as_deref(), self.catalog.placement(source)),
+            },
         };
         let stage = self.circuit.vertices[input.vertex].stage;
         let vertex = self.add(id, Role::Gate(gate), stage, vec![input], &[types]);
@@ -337,6 +350,7 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
         let vertex = self.circuit.by_node[&node_of(self.catalog, source)];
         let port = match source {
             Source::Table(_) => Port { vertex, index: 0 },
+            Source::Late(table) if self.circuit.entrances[&table].keyed => Port { vertex, index: 0 },
             Source::Late(_) | Source::View(_) => self.circuit.vertices[vertex].inputs[0],
         };
         self.aliases.insert(id, (source, port));
@@ -381,11 +395,13 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
             && self.circuit.vertices[self.port(stream).vertex].append_only
     }
 
-    fn key(&self, source: Source) -> Option<&[usize]> {
+    fn key(&self, source: Source) -> Option<Vec<usize>> {
         match source {
-            Source::Table(table) => self.catalog.tables[&table].key.as_deref(),
-            Source::View(view) => self.catalog.views[&view].materialized.as_ref()?.key.as_deref(),
-            Source::Late(_) => None,
+            Source::Table(table) => self.catalog.tables[&table].key.clone(),
+            Source::View(view) => self.catalog.views[&view].materialized.as_ref()?.key.clone(),
+            Source::Late(table) => Some(
+                self.catalog.tables[&table].key.as_ref()?.iter().map(|at| at + freshet_plan::version::WIDTH).collect(),
+            ),
         }
     }
 }

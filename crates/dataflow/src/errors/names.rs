@@ -51,7 +51,8 @@ impl Names<'_> {
         let node = &self.graph.nodes[&stream.node];
         let named = |columns: &[Column]| columns.get(at).map(|column| column.name.clone());
         let name = match &node.task {
-            Task::Op(Op::Table(table) | Op::Late(table)) => named(&self.catalog.tables[table].columns),
+            Task::Op(Op::Table(table)) => named(&self.catalog.tables[table].columns),
+            Task::Op(Op::Late(table)) => named(&self.catalog.tables[table].side_columns()),
             Task::Op(Op::View(view)) | Task::Sink(view) => {
                 self.catalog.views.get(view).and_then(|it| named(&it.columns))
             }
@@ -83,6 +84,8 @@ impl Names<'_> {
                 Op::Filter(_)
                 | Op::Union
                 | Op::Join(_)
+                | Op::AsOf(_)
+                | Op::Closed(_)
                 | Op::TopN(_)
                 | Op::Window(_)
                 | Op::Series { .. }

@@ -291,7 +291,8 @@ impl Local {
                 self.follow(view, epoch, &rows);
                 &self.log.catalog.views[&view].columns
             }
-            Source::Table(table) | Source::Late(table) => &self.log.catalog.tables[&table].columns,
+            Source::Table(table) => &self.log.catalog.tables[&table].columns,
+            Source::Late(table) => &self.log.catalog.tables[&table].side_columns(),
         };
         let codec = Codec::rows(&columns.iter().map(|column| column.ty).collect::<Vec<_>>());
         Ok(rows.iter().map(|(row, count)| (codec.values(row), count)).collect())

@@ -31,7 +31,10 @@ fn with_tables(mut local: Local, has_watermarks: bool) -> Local {
     local.define(&format!(
         "CREATE TABLE e (ts TIMESTAMPTZ, id BIGINT, visit BIGINT, k INT, x INT{watermark});
          CREATE TABLE f (ts TIMESTAMPTZ, id BIGINT, visit BIGINT, k INT, x INT{watermark});
-         CREATE TABLE d (k INT PRIMARY KEY, a INT)"
+         CREATE TABLE d (k INT PRIMARY KEY, a INT);
+         CREATE TABLE versioned (k INT PRIMARY KEY, a INT) WITH (history = '20 seconds');
+         CREATE TABLE expiring (ts TIMESTAMPTZ, id BIGINT PRIMARY KEY, visit BIGINT, k INT, x INT)
+             WITH (ttl_expiration_expression = $$ts + INTERVAL '4 seconds'$$)"
     ));
     local
 }
@@ -41,7 +44,8 @@ fn run_epoch(local: &mut Local, number: i64, events: i64, null_share: f64) {
     let rng = &mut SmallRng::seed_from_u64(number as u64);
     local.pass_time(Duration::from_secs(1));
     let now = local.time().0;
-    for table in ["e", "f"] {
+    let is_read = |name: &str| local.catalog().views.values().any(|view| view.sql.contains(name));
+    for table in ["e", "f"].into_iter().chain(Some("expiring").filter(|name| is_read(name))) {
         let event = |at| {
             let (ts, visit) =
                 (now - rng.random_range(0..2 * SECOND), (number * events + rng.random_range(0..5 * events)) / 4);
@@ -56,7 +60,7 @@ fn run_epoch(local: &mut Local, number: i64, events: i64, null_share: f64) {
         rows.extend_from_within(..2);
         local.write(local.table(table), Insert, &rows);
     }
-    local.insert("d", &[[number % 5, rng.random_range(0..3)]]);
+    ["d", "versioned"].into_iter().for_each(|table| local.insert(table, &[[number % 5, rng.random_range(0..3)]]));
     local.seal();
 }
 
@@ -77,7 +81,9 @@ fn state_is_flat_or_grows_only_by_the_result() {
         let state = StateBounds::new(local.catalog(), &local.catalog().graph).of(view).unwrap();
 
         // Sizes are the greatest of a period, since windows close and sweeps come in turn.
-        let [before, _, after] = [0..20, 20..40, 40..60].map(|epochs| {
+        // A keyed table's changes are kept for a minute, for its subscribers.
+        let start = if query.contains("expiring") { 60 } else { 0 };
+        let [before, _, after] = [0..start + 20, start + 20..start + 40, start + 40..start + 60].map(|epochs| {
             let sizes = epochs.map(|number| {
                 run_epoch(&mut local, number, EVENTS_PER_EPOCH, 0.0);
                 state_bytes(&mut local)

@@ -29,6 +29,13 @@ keys: SELECT e.k, count(*) FROM e JOIN f ON e.visit = f.visit AND f.ts BETWEEN e
 keys: SELECT k, count(*) FROM e WHERE NOT EXISTS (SELECT FROM f WHERE e.visit = f.visit AND f.ts BETWEEN e.ts AND e.ts + INTERVAL '1 second') GROUP BY 1
 result: SELECT date_trunc('second', f.ts), count(DISTINCT e.id::text) FROM e JOIN f ON e.id = f.id AND f.ts > e.ts - INTERVAL '1 second' AND f.ts < e.ts + INTERVAL '1 second' GROUP BY 1
 watermark: SELECT count(*) FROM TUMBLE(e, ts, INTERVAL '2 seconds') a JOIN TUMBLE(f, ts, INTERVAL '2 seconds') b USING (window_start, visit)
+-- As-of joins, and what else the clauses for event time make flat.
+keys: SELECT e.k, sum(e.x * f.x) FROM e ASOF JOIN f ON e.k = f.k AND e.ts >= f.ts GROUP BY 1
+keys: SELECT e.k, sum(f.x) FROM e ASOF LEFT JOIN f ON e.k = f.k AND e.ts < f.ts GROUP BY 1
+keys: SELECT k, sum((SELECT x FROM f WHERE f.k = e.k AND f.ts < e.ts ORDER BY ts DESC, id LIMIT 1)) FROM e GROUP BY 1
+keys: SELECT a, sum(x) FROM e JOIN versioned FOR SYSTEM_TIME AS OF e.ts USING (k) GROUP BY a
+result: SELECT date_trunc('second', ts), a, count(DISTINCT id::text) FROM e JOIN versioned FOR SYSTEM_TIME AS OF e.ts USING (k) GROUP BY 1, 2
+keys: SELECT k, count(*) FROM expiring WHERE ts > now() - INTERVAL '3 seconds' GROUP BY k
 -- These do grow, and must be said to.
 nothing: SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM e
 nothing: SELECT count(*) FROM e JOIN f USING (id)

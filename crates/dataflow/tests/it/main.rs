@@ -3,6 +3,7 @@ mod changes;
 mod courier;
 mod distinct;
 mod errors;
+mod event_time;
 mod failures;
 mod forgetting;
 mod full_disk;

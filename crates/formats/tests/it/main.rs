@@ -21,6 +21,8 @@ fn table(ty: Type) -> Table {
         whole_names: Default::default(),
         watermark: None,
         retention: None,
+        expiry: None,
+        history: None,
         timestamp_unit: None,
         constraints: Default::default(),
         alterations: Default::default(),

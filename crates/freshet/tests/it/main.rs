@@ -11,6 +11,7 @@ mod deployment;
 mod deploys;
 mod documents;
 mod durability;
+mod event_time;
 mod faults;
 mod files;
 mod golden;

@@ -75,6 +75,8 @@ impl Sample {
                 whole_names: Default::default(),
                 watermark: None,
                 retention: None,
+                expiry: None,
+                history: None,
                 timestamp_unit: TimestampUnit::ALL.get(rng.random_range(0..8)).copied(),
                 constraints: Default::default(),
                 alterations: Default::default(),

@@ -4,6 +4,7 @@
 //! cluster and on PostgreSQL, and every view must have PostgreSQL's types, rows and failures at every epoch.
 
 mod generate;
+mod lifetimes;
 mod marks;
 mod oracle;
 mod play;
@@ -60,6 +61,11 @@ pub fn run_retentions(campaign: &Campaign, server: &Server) -> anyhow::Result<Re
 /// Plays scenarios of the other kinds, with infinite times in their rows and with views in several time zones.
 pub fn run_times(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
     run_scenarios(campaign, server, generate::times::scenario)
+}
+
+/// Plays scenarios with as-of joins, histories, closed windows and expiring rows.
+pub fn run_event_time(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_scenarios(campaign, server, generate::event_time::scenario)
 }
 
 /// Plays scenarios with thousands of rows and groups, on clusters of up to 64 members.

@@ -8,8 +8,8 @@ use freshet_protocol::work::Operation;
 use freshet_scalar::calendar::{MINUTE, is_infinite};
 use freshet_scalar::text;
 
-use super::marks;
 use super::scenario::{EVENT_TIME, Kind, Table, View, literals};
+use super::{lifetimes, marks};
 use crate::cells::Row;
 use crate::postgres::{Refusal, Session};
 
@@ -38,7 +38,12 @@ impl<'a> Oracle<'a> {
         // A view's plan is kept from when its tables were small.
         session.query("SET enable_nestloop = off")?;
         for table in tables {
-            session.query(&format!("CREATE TEMP TABLE {} ({})", table.name, table.columns()))?;
+            session.query(&format!(
+                "CREATE TEMP TABLE {} ({}); {}",
+                table.name,
+                table.columns(),
+                lifetimes::create(table)
+            ))?;
             if let Kind::Watermarked(_) = table.kind {
                 session.query(&format!("CREATE TEMP TABLE {0}_late (LIKE {0})", table.name))?;
             } else if expiry_minutes(table).is_some() {
@@ -80,6 +85,9 @@ impl<'a> Oracle<'a> {
     }
 
     pub fn seal(&mut self, now: Timestamp) -> Result<(), Refusal> {
+        let ends =
+            self.tables.iter().zip(&self.newest_sealed).map(|(table, newest)| lifetimes::seal(table, *newest, now.0));
+        self.session.query(&format!("SET timezone = 'UTC'; {}", ends.collect::<String>()))?;
         self.newest_sealed.clone_from(&self.newest);
         for table in self.tables.iter().filter(|table| expiry_minutes(table).is_some()) {
             self.session.query(&format!(

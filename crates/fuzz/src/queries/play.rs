@@ -182,6 +182,8 @@ impl Player<'_> {
                 {
                     "views that cover a part of their facts"
                 }
+                Task::Op(Op::AsOf(_)) => "as-of joins",
+                Task::Op(Op::Closed(_)) => "windows that close",
                 Task::Stamp => "facts with their epochs",
                 Task::Op(Op::Join(_)) if node.reason.is_some() => "lookups by a general join",
                 Task::Totals(_) if node.reason.is_some() => "deferred lookups",

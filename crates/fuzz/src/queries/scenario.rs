@@ -22,7 +22,8 @@ pub(super) struct Table {
     pub name: String,
     pub types: Vec<&'static str>,
     pub kind: Kind,
-    /// A table with a watermark must have one so long that nothing expires.
+    /// A table with a watermark must have one so long that nothing expires. For a keyed table, it is how long after their
+    /// [`EVENT_TIME`] its rows expire, and the table then keeps its history too.
     pub retention_minutes: Option<u64>,
 }
 
@@ -103,7 +104,14 @@ impl fmt::Display for Table {
             write!(f, ", WATERMARK FOR c{EVENT_TIME} AS c{EVENT_TIME} - INTERVAL '{delay} minutes'")?;
         }
         write!(f, ")")?;
-        self.retention_minutes.map_or(Ok(()), |minutes| write!(f, " WITH (retention = '{minutes} minutes')"))
+        match (self.retention_minutes, self.kind) {
+            (None, _) => Ok(()),
+            (Some(minutes), Kind::Keyed(_)) => write!(
+                f,
+                " WITH (history = '1 year', ttl_expiration_expression = $$c{EVENT_TIME} + '{minutes} minutes'$$)"
+            ),
+            (Some(minutes), _) => write!(f, " WITH (retention = '{minutes} minutes')"),
+        }
     }
 }
 

@@ -59,6 +59,15 @@ fn views_equal_postgres_over_infinite_times_and_in_time_zones() -> anyhow::Resul
 }
 
 #[test]
+fn as_of_joins_closed_windows_and_expiry_equal_their_definitions() -> anyhow::Result<()> {
+    let report = queries::run_event_time(&seeds(24), &Server::start()?)?;
+    let reached =
+        [("epochs of as-of joins", 300), ("epochs of windows that close", 200), ("answers compared: with rows", 1000)];
+    assert_clean(&report, &reached);
+    Ok(())
+}
+
+#[test]
 fn views_over_a_retention_equal_postgres_after_they_are_resumed() -> anyhow::Result<()> {
     let report = queries::run_stops(&seeds(24), &Server::start()?)?;
     let reached =

@@ -370,6 +370,7 @@ fn draft(
         retention: if table.key.is_some() { Some(Duration::ZERO) } else { table.retention },
         altered: table.alterations.version,
         watermark_delay: table.watermark.map(|watermark| watermark.delay),
+        watermark_idle: table.watermark.and_then(|watermark| watermark.idle),
         resumed: new.resumed.get(id).copied().unwrap_or_default(),
         holds_errors: crate::late::rejecting_table(&new, *id).is_some(),
     });

@@ -36,6 +36,14 @@ pub(crate) fn columns_read(plan: &Plan) -> BTreeMap<Source, BTreeSet<usize>> {
                 unvisited.push((right, of_right.chain(columns(join.keys.iter().map(|key| &key.right))).collect()));
                 unvisited.push((left, &wanted | &columns(join.keys.iter().map(|key| &key.left))));
             }
+            Op::AsOf(join) => {
+                let width = plan.inputs[0].types.len();
+                let of_right = wanted.split_off(&width).into_iter().map(|it| it - width).collect();
+                for ((input, wanted), exprs) in plan.inputs.iter().zip([wanted, of_right]).zip(join.clone().exprs_mut())
+                {
+                    unvisited.push((input, &wanted | &columns(exprs.into_iter().map(|expr| &*expr))));
+                }
+            }
             Op::Project(values) => unvisited.push((&plan.inputs[0], columns(values))),
             Op::Aggregate(aggregate) => unvisited.push((&plan.inputs[0], columns(aggregate.exprs()))),
             // The others pass their inputs' columns on, and may add some after them.

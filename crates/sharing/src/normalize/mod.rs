@@ -4,6 +4,7 @@
 //! evaluated only for the rows that need it, and only these can make it fail.
 
 mod aggregate;
+mod as_of;
 mod checks;
 mod deferred;
 mod inline;
@@ -14,6 +15,7 @@ mod sliding;
 mod step;
 mod top;
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use freshet_plan::{Catalog, Expr, ExprKind, Fingerprint, Op, Plan, Task, Type, View};
@@ -90,7 +92,10 @@ impl<'a> Normalizer<'a> {
                 query.columns.extend(plan.types[query.columns.len()..].iter().copied().map(null));
                 query
             }
-            Op::Union | Op::Series { .. } | Op::Unnest(_) | Op::TopN(_) | Op::Window(_) => self.step(plan, needed),
+            Op::AsOf(as_of) => self.as_of(as_of, plan, needed),
+            Op::Union | Op::Series { .. } | Op::Unnest(_) | Op::TopN(_) | Op::Window(_) | Op::Closed(_) => {
+                self.step(plan, needed)
+            }
         };
         for (position, column) in query.columns.iter_mut().enumerate() {
             if !needed.contains(&position) {
@@ -112,8 +117,9 @@ impl<'a> Normalizer<'a> {
         let append_only = table.is_some_and(|table| table.key.is_none()) || matches!(op, Op::Values(_));
         let since = (!self.catalog.can_replay(op)).then_some(self.version);
         // The table may have got more columns since the plan was made.
-        let all_types =
-            table.map_or_else(|| types.to_vec(), |table| table.columns.iter().map(|column| column.ty).collect());
+        let columns = table
+            .map(|table| if let Op::Late(_) = op { table.side_columns().into() } else { Cow::from(&table.columns) });
+        let all_types = columns.map_or_else(|| types.to_vec(), |all| all.iter().map(|column| column.ty).collect());
         let source = Source::Step { task: Task::Op(op.clone()), inputs: Vec::new(), types: all_types, since };
         let source = self.sources.add(source, append_only);
         if let (Op::Table(id), Some(table)) = (op, table) {

@@ -50,6 +50,7 @@ pub(super) fn exprs(op: &mut Op) -> Vec<&mut Expr> {
         Op::Unnest(array) => vec![array],
         Op::TopN(top) => top.partition.iter_mut().chain(top.order.iter_mut().map(|key| &mut key.expr)).collect(),
         Op::Window(window) => window.exprs_mut(),
+        Op::Closed(closings) => closings.iter_mut().map(|closing| &mut closing.time).collect(),
         _ => Vec::new(),
     }
 }

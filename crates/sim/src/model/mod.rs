@@ -48,6 +48,7 @@ const TABLES: [TableRules; 3] = [
         resumed: CatalogVersion(0),
         holds_errors: false,
         watermark_delay: Some(WATERMARK_DELAY),
+        watermark_idle: None,
     },
     TableRules {
         id: RECENT,
@@ -56,6 +57,7 @@ const TABLES: [TableRules; 3] = [
         resumed: CatalogVersion(0),
         holds_errors: false,
         watermark_delay: None,
+        watermark_idle: None,
     },
     TableRules {
         id: KEYED,
@@ -64,6 +66,7 @@ const TABLES: [TableRules; 3] = [
         resumed: CatalogVersion(0),
         holds_errors: false,
         watermark_delay: None,
+        watermark_idle: None,
     },
 ];
 

@@ -181,6 +181,7 @@ impl Client<'_> {
             altered: table.alterations.version,
             resumed: Default::default(),
             watermark_delay: None,
+            watermark_idle: None,
         };
         // It is planned afresh for each attempt, since a loan may have ended. Any one of the attempts may succeed.
         let new = loop {

@@ -91,6 +91,13 @@ impl Layout {
             // A large value is never NULL, so a NULL in the old row means that the old row leaves the column out too.
             let earlier = old.map(|old| self.value(old, column)).transpose()?.flatten().flatten();
             if earlier.is_none() {
+                if self.followed.table.expiry.is_some() {
+                    // The row that has the value may be gone.
+                    return Err(
+                        "an update leaves out a large value, and rows expire; give the table REPLICA IDENTITY FULL"
+                            .to_owned(),
+                    );
+                }
                 if column >= 64 || self.followed.key().contains(&column) {
                     return Err("an update leaves out a large value that can't be kept".to_owned());
                 }

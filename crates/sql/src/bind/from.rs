@@ -38,7 +38,8 @@ impl Binder<'_> {
                 ..Scope::default()
             };
             let right = self.factor(&join.relation, &visible)?;
-            left = self.join(left, right, &join.join_operator)?;
+            let bind = if crate::syntax::event_time::is_as_of(join) { Self::as_of_join } else { Self::join };
+            left = bind(self, left, right, &join.join_operator)?;
             self.context.check_depth(left.0.depth())?;
         }
         Ok(left)
@@ -54,6 +55,17 @@ impl Binder<'_> {
             }
             TableFactor::Table { name, alias, args: None, sample: None, version: None, .. } => {
                 (self.relation(name, alias.is_none())?, Some(own_name(name)), alias)
+            }
+            TableFactor::Table {
+                name,
+                alias,
+                args: None,
+                sample: None,
+                version: Some(ast::TableVersion::ForSystemTimeAsOf(time)),
+                ..
+            } => {
+                let table = self.relation(name, false)?;
+                (self.as_of_system_time(table, time, before)?, Some(relation_name(name)?), alias)
             }
             TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
                 let query = self.query(subquery)?;
@@ -252,7 +264,7 @@ impl Binder<'_> {
 
     /// Gives a [`Named::row_marker`] to the columns of a side that an outer join will pad. A row whose columns are all NULL
     /// could not be told from a missing one otherwise.
-    fn mark_rows(&self, rel: &mut Rel, scope: &mut Scope) {
+    pub(super) fn mark_rows(&self, rel: &mut Rel, scope: &mut Scope) {
         let present = rel.present(self.context);
         let never_null = scope.columns.iter().map(|column| column.var).find(|var| present.contains(&var.id));
         let marker = never_null.unwrap_or_else(|| self.context.name(rel, [boolean(true)])[0]);

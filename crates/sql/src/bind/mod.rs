@@ -7,6 +7,7 @@
 mod aggregate;
 mod array;
 mod bits;
+mod event_time;
 mod expr;
 mod first_use;
 mod formula;
@@ -41,6 +42,7 @@ use sqlparser::ast;
 use sqlparser::tokenizer::Span;
 
 use array::Unnesting;
+pub use event_time::expiry_time;
 pub use first_use::{Trial, has_several_readings};
 pub use formula::{default_formula, row_formula};
 pub use literal::{data_type, literal, named_type};

@@ -57,6 +57,8 @@ struct Clauses<'a> {
 
 impl<'a> Clauses<'a> {
     fn of(query: &'a ast::Query) -> Result<Self> {
+        let emits = query.locks.iter().any(crate::syntax::event_time::is_emit_clause);
+        refuse(emits, "EMIT ON WINDOW CLOSE anywhere but at the end of a materialized view")?;
         refuse(!query.locks.is_empty(), "locking rows")?;
         let is_foreign = query.for_clause.is_some() || query.settings.is_some() || query.format_clause.is_some();
         refuse(is_foreign || !query.pipe_operators.is_empty(), "this clause of another dialect")?;

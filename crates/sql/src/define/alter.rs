@@ -145,6 +145,7 @@ impl Definer<'_> {
         };
         refuse_if(table.key.iter().flatten().any(|key| *key == at), "which is in its primary key")?;
         refuse_if(table.watermark.is_some_and(|watermark| watermark.column == at), "which has its watermark")?;
+        refuse_if(table.expiry.iter().any(|it| it.time.columns().contains(&at)), "by which its rows expire")?;
         refuse_if(table.live_columns().count() == 1, "which is its last")?;
         refuse_if(self.catalog.followed(id).is_some(), "which follows a table of PostgreSQL")?;
 
@@ -193,9 +194,9 @@ impl Definer<'_> {
     }
 
     fn set_options(&mut self, id: TableId, options: &[SqlOption]) -> Result<bool> {
-        let table = self.catalog.tables.get_mut(&id).expect("it has a name");
-        let (retention, unit) = (table.retention, table.timestamp_unit);
-        options.iter().try_for_each(|option| set_option(table, option))?;
+        let mut table = self.catalog.tables[&id].clone();
+        let unit = table.timestamp_unit;
+        options.iter().try_for_each(|option| set_option(self.catalog, &mut table, option))?;
         Condition::INVALID_TABLE_DEFINITION.unless(
             table.key.is_none() || table.retention.is_none(),
             "a table with a primary key can't have a retention",
@@ -204,6 +205,6 @@ impl Definer<'_> {
             // A batch that was decoded in the old unit must not be stored after this.
             table.alterations.version = self.catalog.version;
         }
-        Ok((table.retention, table.timestamp_unit) != (retention, unit))
+        Ok(self.catalog.tables.insert(id, table).as_ref() != self.catalog.tables.get(&id))
     }
 }

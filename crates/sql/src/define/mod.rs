@@ -7,6 +7,7 @@ mod copies;
 mod grant;
 mod history;
 mod index;
+mod lifetimes;
 mod placement;
 mod policy;
 pub mod policy_indexes;
@@ -38,6 +39,7 @@ use crate::bind::{Binder, Mention, Parameters};
 use crate::limits::on_large_stack;
 use crate::optimize::{Optimized, optimize};
 use crate::rel::Context;
+use crate::syntax::event_time::without_emit_clause;
 use crate::syntax::{
     CreateTable, CreateView, DropRelations, Names, RelationKind, Syntax, parse_query, parse_statement,
 };
@@ -210,7 +212,7 @@ impl<'a> Definer<'a> {
         if create.if_not_exists && self.is_taken(&create.name) {
             return Ok(false);
         }
-        let mut table = table::table(create)?;
+        let mut table = table::table(self.catalog, create)?;
         self.claim(&table.name)?;
         if table.watermark.is_some() {
             self.claim(&format!("{}{LATE_SUFFIX}", table.name))?;
@@ -250,6 +252,10 @@ impl<'a> Definer<'a> {
         let predecessor = if let Some(Relation::View(old)) = replaced { self.catalog.views.get(&old) } else { None };
         Condition::INVALID_PARAMETER
             .unless(create.materialized || create.options.is_empty(), "a plain view has no option but timezone")?;
+        crate::error::refuse(
+            !create.materialized && without_emit_clause(&create.query).is_some(),
+            "EMIT ON WINDOW CLOSE in a plain view",
+        )?;
         let (discards_history, options) = history::split_option(&create.options)?;
         let pools = pools::of_new_view(&options, predecessor)?;
         let (column_names, next_id) = (create.column_names.clone(), self.catalog.next_id);
@@ -315,7 +321,8 @@ impl<'a> Definer<'a> {
         let mut binder = Binder::new(context, &find, Parameters::Given(&[]));
         binder.written_at = definition.next_id;
         binder.search_path = path.clone();
-        let mut query = binder.query(query)?;
+        let until_close = without_emit_clause(query);
+        let mut query = binder.query(until_close.as_ref().unwrap_or(query))?;
         query.rename(&definition.column_names)?;
         let mut columns = query.columns();
         check_columns(&columns)?;
@@ -333,7 +340,10 @@ impl<'a> Definer<'a> {
             }
         }
         let mut optimized = plans.then(|| optimize(context, query.rel, query.outputs)).transpose()?;
-        if let Some(Optimized { key, .. }) = &mut optimized {
+        if let Some(Optimized { key, plan }) = &mut optimized {
+            if until_close.is_some() {
+                crate::optimize::emit_on_close(self.catalog, plan)?;
+            }
             // Subscribers can't go by a column that they do not get.
             key.take_if(|key| key.iter().any(|at| columns[*at].name.is_empty()));
         }

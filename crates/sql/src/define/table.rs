@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_plan::{Column, Table, TimestampUnit, Type, Value, Watermark};
+use freshet_plan::{Catalog, Column, Table, TimestampUnit, Type, Value, Watermark};
 use freshet_scalar::{self as scalar};
 use sqlparser::ast::{self, BinaryOperator, ColumnOption, SqlOption, TableConstraint};
 
@@ -15,7 +15,7 @@ use crate::{Condition, Error, Result};
 
 const INVALID: Condition = Condition::INVALID_TABLE_DEFINITION;
 
-pub fn table(create: &CreateTable) -> Result<Table> {
+pub fn table(catalog: &Catalog, create: &CreateTable) -> Result<Table> {
     if create.columns.len() > COLUMNS_MAX {
         return Err(too_complex("has too many columns"));
     }
@@ -54,12 +54,14 @@ pub fn table(create: &CreateTable) -> Result<Table> {
         whole_names: (0..).zip(&create.columns).filter_map(|(at, it)| Some((at, whole_name(it)?))).collect(),
         watermark,
         retention: None,
+        expiry: None,
+        history: None,
         timestamp_unit: None,
         constraints: Default::default(),
         alterations: Default::default(),
     };
     for option in create.options.iter().filter(|option| !is_source_option(option)) {
-        set_option(&mut table, option)?;
+        set_option(catalog, &mut table, option)?;
     }
     if table.key.is_some() && (watermark.is_some() || table.retention.is_some()) {
         return Err(INVALID
@@ -114,11 +116,11 @@ fn watermark(columns: &[Column], name: &str, expr: &ast::Expr) -> Result<Waterma
                 .hint(format!("Write WATERMARK FOR {name} AS {name} - INTERVAL '5 minutes'.")));
         }
     };
-    Ok(Watermark { column, delay })
+    Ok(Watermark { column, delay, idle: None })
 }
 
 /// Applies an option that both `CREATE TABLE` and `ALTER TABLE ... SET` take.
-pub(super) fn set_option(table: &mut Table, option: &SqlOption) -> Result<()> {
+pub(super) fn set_option(catalog: &Catalog, table: &mut Table, option: &SqlOption) -> Result<()> {
     match option {
         SqlOption::KeyValue { key, value } if identifier(key) == "retention" => {
             table.retention = Some(duration(value)?)
@@ -126,12 +128,14 @@ pub(super) fn set_option(table: &mut Table, option: &SqlOption) -> Result<()> {
         SqlOption::KeyValue { key, value } if identifier(key) == "timestamp_unit" => {
             table.timestamp_unit = timestamp_unit(value)?
         }
+        _ if super::lifetimes::set_option(catalog, table, option)? => {}
         // Only its name is repeated, since its value might be a password.
         _ => {
             return Err(Condition::INVALID_PARAMETER
                 .error(format!("unrecognized option {}", option.to_string().split(' ').next().unwrap_or_default()))
                 .hint(
-                    "A table can have a retention, as in (retention = '1 day'), and a timestamp_unit. \
+                    "A table can have a retention, as in (retention = '1 day'), a timestamp_unit, a \
+                     ttl_expiration_expression, a history, and for its watermark the options watermark and idle. \
                      CREATE TABLE also takes a kafka_topic or a postgres_table.",
                 ));
         }

@@ -41,8 +41,8 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
     if outer.is_empty() {
         return Ok(left.join(kind, right, on));
     }
-    rewrite_as_of(context, &left, &mut right, &outer);
-    if let Some(found) = extreme_as_of(context, &left, &right, &outer).filter(|_| kind == JoinKind::Inner) {
+    rewrite_as_of(context, &mut right, &outer);
+    if let Some(found) = extreme_as_of(context, &right, &outer).filter(|_| kind == JoinKind::Inner) {
         return Ok(join_early(context, left, found, &outer)?.filter(on));
     }
     let is_filter = matches!(kind, JoinKind::Semi | JoinKind::Anti);

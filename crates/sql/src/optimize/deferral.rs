@@ -167,7 +167,8 @@ impl<'a> Deferral<'a> {
         let (catalog, describe) = (self.context.catalog, |expr: &Expr| self.describe(expr));
         let call = |call: &AggregateCall| self.describe_call(call);
         let names: Vec<String> = match &rel.op {
-            Op::Table(id) | Op::Late(id) => catalog.tables[id].columns.iter().map(|it| it.name.clone()).collect(),
+            Op::Late(id) => catalog.tables[id].side_columns().into_iter().map(|it| it.name).collect(),
+            Op::Table(id) => catalog.tables[id].columns.iter().map(|it| it.name.clone()).collect(),
             Op::View(id) => catalog.views[id].columns.iter().map(|it| it.name.clone()).collect(),
             Op::Project(exprs) => exprs.iter().map(describe).collect(),
             Op::Aggregate(it) => it.group.iter().map(describe).chain(it.calls.iter().map(call)).collect(),

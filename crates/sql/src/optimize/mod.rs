@@ -4,6 +4,7 @@
 mod alternatives;
 mod as_of;
 mod clock_tables;
+mod closing;
 mod constants;
 mod decorrelate;
 pub mod deferral;
@@ -20,10 +21,10 @@ mod moving;
 mod panes;
 mod partitions;
 mod peaks;
+mod periods;
 mod predicates;
 mod push_down;
 mod reducers;
-mod short_histories;
 mod single_rows;
 mod snowflakes;
 mod solving;
@@ -34,6 +35,8 @@ mod unnest;
 
 use freshet_plan::{Expr, Op, Plan};
 
+pub use closing::emit_on_close;
+pub use periods::Nearest;
 pub use predicates::opposite;
 use push_down::push_down;
 use trim::JoinOrder;
@@ -150,7 +153,7 @@ const PASSES: &[Pass] = &[
 ];
 
 /// The passes that run after lowering, on the plan in its canonical form, in which equal subplans can be recognized.
-const PLAN_PASSES: &[fn(Plan) -> Plan] = &[panes::add_up_panes, peaks::find_peaks];
+const PLAN_PASSES: &[fn(Plan) -> Plan] = &[periods::find_as_of_joins, panes::add_up_panes, peaks::find_peaks];
 
 /// Runs [`PASSES`] on a bound query, lowers it to a plan that yields `outputs`, and runs [`PLAN_PASSES`] on that.
 pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optimized> {
@@ -244,7 +247,7 @@ fn check_size(context: &Context, rel: &Rel) -> Result<()> {
 
 /// `stages` counts the operators with state above this one.
 fn check_plan(context: &Context, plan: &Plan, depth: usize, stages: usize) -> Result<()> {
-    let has_state = matches!(plan.op, Op::Join(_) | Op::Aggregate(_) | Op::TopN(_) | Op::Window(_));
+    let has_state = matches!(plan.op, Op::Join(_) | Op::AsOf(_) | Op::Aggregate(_) | Op::TopN(_) | Op::Window(_));
     let stages = stages + usize::from(has_state);
     context.check_depth(depth)?;
     check_depth(stages.div_ceil(context.room().stages))?;

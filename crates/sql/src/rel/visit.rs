@@ -16,6 +16,12 @@ macro_rules! expression_lists {
                     all.extend(keys.into_iter().flat_map(|key| [&$($mut)? key.left, &$($mut)? key.right]));
                     all.extend(condition);
                 }
+                Op::AsOf(join) => {
+                    let freshet_plan::AsOf { keys, times, ties, .. } = &$($mut)? **join;
+                    all.extend(keys.into_iter().flat_map(|key| [&$($mut)? key.left, &$($mut)? key.right]));
+                    all.extend(times.into_iter().chain(ties.into_iter().map(|key| &$($mut)? key.expr)));
+                }
+                Op::Closed(closings) => all.extend(closings.into_iter().map(|closing| &$($mut)? closing.time)),
                 Op::Aggregate(Aggregate { group, calls }) => {
                     all.extend(group);
                     all.extend(calls.into_iter().flat_map($of_call));

@@ -60,6 +60,10 @@ impl Dialect for Postgres {
         }
     }
 
+    fn supports_table_versioning(&self) -> bool {
+        true
+    }
+
     fn dialect(&self) -> TypeId {
         LIBRARY.dialect()
     }

@@ -7,6 +7,7 @@ mod control;
 mod ddl;
 mod dialect;
 mod directive;
+pub mod event_time;
 mod grant;
 mod names;
 mod policy;

@@ -241,6 +241,7 @@ pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
             None => adapted.push(token),
         }
     }
+    super::event_time::respell(&mut adapted);
     Ok(adapted)
 }
 

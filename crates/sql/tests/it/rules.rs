@@ -64,22 +64,21 @@ fn exists_compares_a_moving_bound_with_each_keys_extreme() {
 }
 
 #[test]
-fn as_of_lookup_by_the_outer_key_joins_short_histories_first() {
+fn as_of_lookup_gets_its_operator() {
     check(
         "SELECT (SELECT level FROM readings r WHERE r.device = d.id AND r.at <= d.seen ORDER BY r.at DESC LIMIT 1) FROM devices d",
-        |plan| plan.contains("> 64"),
+        |plan| plan.contains("AsOf Join") && !plan.contains("Window"),
         &[
             ("<= d.seen ORDER BY r.at DESC", "> d.seen ORDER BY r.at"),
             ("devices d", "pumps d JOIN sites s ON s.id = d.site WHERE d.site > 3"),
             ("= d.id", "= d.id AND r.sensor = d.site"),
-        ],
-        &[
             ("d.id", "d.site"),
             ("d.id", "d.id / 2"),
             ("readings", "recent"),
             ("d.seen", "d.seen + d.site * INTERVAL '1 day'"),
             ("devices", "(SELECT device AS id, at AS seen FROM readings)"),
         ],
+        &[("LIMIT 1", "LIMIT 2"), ("ORDER BY r.at DESC", "ORDER BY level")],
     );
 }
 

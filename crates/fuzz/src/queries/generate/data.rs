@@ -30,6 +30,10 @@ impl Source {
         if let Kind::Watermarked(_) = kind {
             classes[EVENT_TIME] = Class::Timestamp;
         }
+        Self::with_classes(position, kind, classes, scale, rng)
+    }
+
+    pub fn with_classes(position: usize, kind: Kind, classes: Vec<Class>, scale: Scale, rng: &mut SmallRng) -> Self {
         let bulk = match scale {
             Scale::Small => 1,
             Scale::Large if position == 0 => 800,

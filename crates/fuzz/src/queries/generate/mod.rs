@@ -10,6 +10,7 @@ mod aggregate;
 mod class;
 pub(super) mod dashboards;
 mod data;
+pub(super) mod event_time;
 mod expression;
 mod from;
 mod idiom;

@@ -5,12 +5,15 @@ use rand::prelude::*;
 use crate::queries::scenario::{Kind, Scenario, Step};
 
 pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
-    let mut scenario = match seed % 16 {
+    with_stops(match seed % 16 {
         0 => super::large::scenario(seed),
         1..8 => super::scenario(seed),
         _ => super::dashboards::scenario(seed),
-    };
-    let mut rng = SmallRng::seed_from_u64(!seed);
+    })
+}
+
+pub(super) fn with_stops(mut scenario: Scenario) -> Scenario {
+    let mut rng = SmallRng::seed_from_u64(!scenario.seed);
     for table in scenario.tables.iter_mut().filter(|table| !matches!(table.kind, Kind::Keyed(_))) {
         table.retention_minutes = rng.random_bool(0.8).then_some(1_000_000);
     }

@@ -1,0 +1,123 @@
+//! The history of a keyed table: for each key, a [version](freshet_plan::version) for each epoch that changed its row.
+//!
+//! A version leaves once it has been superseded for as long as the history is kept. As with a retention, that takes no row out
+//! of a view, so the versions that leave are not emitted.
+
+use std::time::Duration;
+
+use freshet_operators::{Context, Deadlines, Emit, Operator, Outbox, OverBudget, Record, Wake};
+use freshet_plan::{Placement, Type, Value, version};
+use freshet_rows::{Batch, Changes, Codec, varint, vnode_of};
+use freshet_state::{Index, Key};
+
+use crate::bag::Placer;
+
+/// The slots of its indexes. The versions are where a backfill reads any relation's rows.
+const VERSIONS: u8 = 0;
+/// The keys that have a superseded version, by the time at which it was.
+const SUPERSEDED: u8 = 1;
+
+pub struct Versions {
+    kept_for: Duration,
+    placer: Placer,
+    row_codec: Codec,
+    /// Of the columns that a version has before its row, and of all.
+    head_codec: Codec,
+    codec: Codec,
+    superseded: Deadlines,
+}
+
+/// As a record: the count, the key's length, the key and the row.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct RowChange<'a> {
+    key: Key<'a>,
+    row: &'a [u8],
+    count: i64,
+}
+
+impl<'a> RowChange<'a> {
+    fn read(&Record { vnode, mut bytes }: &Record<'a>) -> Self {
+        let (count, key) = varint::take_signed(&mut bytes).zip(varint::take_bytes(&mut bytes)).expect("it is whole");
+        Self { key: Key::new(vnode, key), row: bytes, count }
+    }
+}
+
+impl Versions {
+    /// `types` are those of a version.
+    pub fn new(types: &[Type], key: &[usize], kept_for: Duration) -> Self {
+        let (head, row) = types.split_at(version::WIDTH);
+        Self {
+            kept_for,
+            placer: Placer::new(row, Some(key), Placement::BY_HASH),
+            row_codec: Codec::rows(row),
+            head_codec: Codec::rows(head),
+            codec: Codec::rows(types),
+            superseded: Deadlines::new(SUPERSEDED, 0),
+        }
+    }
+
+    /// Removes a key's versions that were no longer in force at this time.
+    fn trim(&self, versions: &mut Index, key: Key, oldest: i64) {
+        let head = |bytes| self.head_codec.values(self.head_codec.split(bytes).0);
+        let is_older = |bytes| matches!(head(bytes)[version::SINCE], Value::Int(since) if since < oldest);
+        let mut older = Vec::from_iter(versions.rows(key).iter().take_while(|(bytes, _)| is_older(bytes)));
+        older.pop_if(|(bytes, _)| head(bytes)[version::IS_PRESENT] == Value::Bool(true));
+        Changes::from_iter(older).iter().for_each(|(bytes, count)| versions.discard(key, bytes, count));
+    }
+}
+
+impl Operator for Versions {
+    fn push(&mut self, _input: usize, changes: &Batch, outbox: &mut Outbox) {
+        let (keys, rows) = (self.placer.keys(changes), self.row_codec.encode(&changes.columns, changes.len()));
+        let mut head = Vec::new();
+        for ((key, row), count) in keys.iter().zip(rows.iter()).zip(&changes.counts) {
+            head.clear();
+            varint::put_signed(&mut head, *count);
+            varint::put_bytes(&mut head, key);
+            outbox.send(vnode_of(key), &[&head, row]);
+        }
+    }
+
+    fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (mut versions, mut superseded) = (context.tables.index(VERSIONS), self.superseded.open(context.tables));
+        let oldest = (context.time - self.kept_for).0;
+        for vnode in self.superseded.due(&superseded, context.epoch, oldest) {
+            for (key, _) in self.superseded.take(&mut superseded, vnode, oldest).iter() {
+                self.trim(&mut versions, Key::new(vnode, key), oldest);
+            }
+        }
+
+        let [deleted, present] = [false, true].map(|is_present| {
+            let (since, epoch) = (Value::Int(context.time.0), Value::Int(context.epoch.0 as i64));
+            self.head_codec.encode_values(&[since, epoch, Value::Bool(is_present)])
+        });
+        let (mut changes, mut emitted) = (Vec::from_iter(records.iter().map(RowChange::read)), Changes::default());
+        changes.sort_unstable();
+        for of_keys in Vec::from_iter(changes.chunk_by(|a, b| a.key == b.key)).chunks(versions.prefetch_keys()) {
+            versions.prefetch(&Vec::from_iter(of_keys.iter().map(|changes| changes[0].key)));
+            for changes in of_keys {
+                let (key, netted) = (changes[0].key, Changes::net(changes.iter().map(|it| (it.row, it.count))));
+                let Some((row, count)) = netted.iter().max_by_key(|(_, count)| *count) else { continue };
+                let latest = versions.rows(key).iter().next_back().map(|(bytes, _)| bytes.to_vec());
+                let mut add = |bytes: &[u8], count| {
+                    versions.append(key, bytes, count);
+                    emitted.push(bytes, count);
+                };
+                // An earlier step of this epoch may have changed the row too.
+                if let Some(earlier) = latest.as_ref().filter(|it| it.starts_with(&deleted) || it.starts_with(&present))
+                {
+                    add(earlier, -1);
+                }
+                add(&[if count > 0 { &present[..] } else { &deleted[..] }, row].concat(), 1);
+                if latest.is_some() {
+                    self.superseded.add(&mut superseded, key.vnode(), (context.time.0, key.bytes()), 1);
+                }
+            }
+        }
+        emitted.batches(&self.codec).try_for_each(|batch| out.emit(0, batch))
+    }
+
+    fn wake(&self) -> Wake {
+        Wake::EveryEpoch
+    }
+}
