@@ -3,6 +3,9 @@
 Each line is `["view", [row, ...]]`, which is what `freshet bench --oracle` reads. The folder's SQL must mean the same
 to DuckDB as to PostgreSQL under the collation "C". DuckDB gives averages and quotients as floats, and only floats are
 compared with a tolerance. Set ORACLE_THREADS and ORACLE_MEMORY to limit what it takes.
+
+If the folder follows the wall clock, each view is given as NAME@TIME, in microseconds since 1970. That is then the value of
+`localtimestamp`, and the time by which rows expire.
 """
 import argparse
 import json
@@ -18,6 +21,7 @@ import pyarrow.parquet as pq
 
 # The benchmark compares no view of more rows than this, so one more row is enough to show that a view is too large.
 ROWS_MAX = 200_000
+NOW = "getvariable('now')::TIMESTAMP"
 
 
 def files_of(directory, table):
@@ -29,19 +33,20 @@ def count_rows(files):
     return sum(pq.read_metadata(file).num_rows for file in files)
 
 
-def in_order(files, columns, events_per_row):
+def in_order(files, columns, events_per_row, shift_ms):
     """A query for the rows of the files, each with its position among the events and its number in the table."""
     queries, first = [], 0
     for file in files:
         names, number = pq.read_schema(file).names, f"({first} + file_row_number)"
         position = "_seq" if "_seq" in names else f"floor({number} * {events_per_row!r}::DOUBLE)"
-        values = ", ".join(f'CAST("{name}" AS {kind}) AS "{name}"' if name in names else f'NULL::{kind} AS "{name}"' for name, kind in columns)
+        shift = {"TIMESTAMP": f" + to_microseconds({shift_ms * 1000})"} if shift_ms else {}
+        values = ", ".join(f'CAST("{name}" AS {kind}){shift.get(kind.split()[0], "")} AS "{name}"' if name in names else f'NULL::{kind} AS "{name}"' for name, kind in columns)
         queries.append(f"SELECT {values}, {position} AS _seq, {number} AS _number FROM read_parquet('{file}', file_row_number = true)")
         first += count_rows([file])
     return " UNION ALL ".join(queries)
 
 
-def load(db, folder, events):
+def load(db, folder, events, shift_ms):
     """Replaces each table of the schema by its rows. Those of an append-only table stay in their files."""
     schema = re.sub(r"--.*", "", (folder / "schema.sql").read_text(encoding="utf-8"))
     # Watermarks and a table's options are Freshet's own, and change no answer while no row is late.
@@ -56,14 +61,17 @@ def load(db, folder, events):
         key = ", ".join(f'"{name}"' for name, _, _, role, *_ in described if role == "PRI")
         parts = []
         if files := files_of(folder / "initial", table):
-            parts.append(f"SELECT * REPLACE (-1 AS _seq) FROM ({in_order(files, columns, 0)})")
+            parts.append(f"SELECT * REPLACE (-1 AS _seq) FROM ({in_order(files, columns, 0, 0)})")
         if count_rows(files := files_of(folder / "data", table)):
-            parts.append(f"SELECT * FROM ({in_order(files, columns, all_events / count_rows(files))}) WHERE _seq < {events}")
+            parts.append(f"SELECT * FROM ({in_order(files, columns, all_events / count_rows(files), shift_ms)}) WHERE _seq < {events}")
         if parts:
             newest = f"QUALIFY row_number() OVER (PARTITION BY {key} ORDER BY _seq DESC, _number DESC) = 1" if key else ""
             db.execute(f'DROP TABLE "{table}"')
             db.execute(f"""CREATE {'TABLE' if key else 'VIEW'} "{table}" AS
                            SELECT * EXCLUDE (_seq, _number) FROM ({' UNION ALL '.join(parts)}) {newest}""")
+        if expiry := re.search(rf"(?i)CREATE TABLE {table}\b[^;]*ttl_expiration_expression = \$\$(.*?)\$\$", schema):
+            db.execute(f'ALTER TABLE "{table}" RENAME TO "all {table}"')
+            db.execute(f'CREATE VIEW "{table}" AS SELECT * FROM "all {table}" WHERE ({expiry[1]} < {NOW}) IS NOT TRUE')
 
 
 def as_json(value):
@@ -80,15 +88,20 @@ def main():
     parser.add_argument("folder", type=Path)
     parser.add_argument("events", type=int)
     parser.add_argument("views", nargs="*")
+    parser.add_argument("--shift-ms", type=int, help="what was added to the timestamps of a folder that follows the wall clock")
     options = parser.parse_args()
     limits = {"threads": os.environ.get("ORACLE_THREADS", 4), "memory_limit": os.environ.get("ORACLE_MEMORY", "8GB")}
     with tempfile.TemporaryDirectory() as spill, duckdb.connect(config=limits | {"temp_directory": spill}) as db:
         db.execute("SET enable_progress_bar = false")
         # As in PostgreSQL, a quotient of integers is an integer, and NULL sorts as the largest value.
         db.execute("SET integer_division = true; SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
-        load(db, options.folder, options.events)
-        db.execute(re.sub(r"(?i)\bMATERIALIZED\s+VIEW\b", "VIEW", (options.folder / "views.sql").read_text(encoding="utf-8")))
+        load(db, options.folder, options.events, options.shift_ms)
+        statements = re.sub(r"(?i)\blocaltimestamp\b", NOW, (options.folder / "views.sql").read_text(encoding="utf-8"))
+        db.execute(re.sub(r"(?i)\bMATERIALIZED\s+VIEW\b", "VIEW", statements))
         for view in options.views:
+            if options.shift_ms is not None:
+                view, micros = view.rsplit("@", 1)
+                db.execute(f"SET VARIABLE now = make_timestamp({micros})")
             rows = db.execute(f'SELECT * FROM "{view}" LIMIT {ROWS_MAX + 1}').fetchall()
             print(json.dumps([view, [[as_json(value) for value in row] for row in rows]]), flush=True)
 

@@ -21,7 +21,7 @@ use crate::{
     meter::Meter,
     pace::{Pace, Rendezvous, SHARDS_TABLE},
     producers::Lane,
-    record::{NEVER, Observed, Sent},
+    record::{NEVER, Observed, Sent, WallClock},
     schedule,
     source::Source,
     subscribers::Subscribers,
@@ -83,7 +83,9 @@ pub async fn drive(
         None => None,
     };
     let mut meter = if shard.index == 0 { Some(Meter::start(client).await?) } else { None };
-    let start = agreed.unwrap_or_else(Instant::now);
+    let (start, since_1970) = agreed.unwrap_or((Instant::now(), UNIX_EPOCH.elapsed()?));
+    let started_at_ms = since_1970.as_millis() as u64;
+    let shift_ms = source.shift_ms(started_at_ms);
     subscribers.start_clock(start);
     let _ = started.send(start);
 
@@ -99,7 +101,7 @@ pub async fn drive(
                 producer,
                 name: format!("{run}-{producer}-{table_index}"),
                 client: client.clone(),
-                reader: source.reader(table_index, table, producer, options, shard)?,
+                reader: source.reader(table_index, table, producer, options, shard, shift_ms)?,
                 options: options.clone(),
                 pace: pace.clone(),
                 start,
@@ -128,16 +130,18 @@ pub async fn drive(
         sleep(SAMPLE_PAUSE).await;
         meter.sample(start.elapsed().as_millis() as u64).await;
         progress.set_message("reading the answers");
-        let answers = read_answers(client, source.views_to_read(options, checks), source.answer_rows_max(), last).await;
+        let views = source.views_to_read(options, checks);
+        let mut answers = read_answers(client, views, source.answer_rows_max(), shift_ms.is_some(), last).await;
+        let wall_clock = shift_ms.map(|shift_ms| WallClock { shift_ms, read_at: take_times(&mut answers) });
         cluster = Some(Observed {
             views: source.view_count(),
             sample: source.sample_of_views(checks),
             elapsed_ms,
             readings: meter.readings,
             answers,
+            wall_clock,
         });
     }
-    let started_at_ms = (UNIX_EPOCH.elapsed()? - start.elapsed()).as_millis() as u64;
     Ok(Record { options: options.clone(), shard, started_at_ms, sent, audience, cluster, marks: Vec::new() })
 }
 
@@ -181,18 +185,26 @@ async fn wait_until_visible(client: &Client, epoch: Epoch) {
     }
 }
 
-/// Reads the views at the last epoch. Those with more than `rows_max` rows are left out.
+/// Reads the views at the last epoch. Those with more than `rows_max` rows are left out. `with_times` adds what [`take_times`]
+/// takes.
 async fn read_answers(
     client: &Client,
     views: Vec<String>,
     rows_max: Option<usize>,
+    with_times: bool,
     last: Epoch,
 ) -> BTreeMap<String, Result<Vec<Row>, String>> {
     let limit = rows_max.map_or(String::new(), |rows| format!(" LIMIT {}", rows + 1));
     let read = async |name: String| {
-        let mut attempts = 0..30;
+        let (mut query, mut attempts) = (format!("SELECT * FROM \"{name}\"{limit}"), 0..30);
+        if with_times {
+            query = format!(
+                "SELECT v.*, (extract(epoch FROM now()) * 1e6)::bigint::text FROM (SELECT 1) one \
+                 LEFT JOIN (SELECT *, true AS \"is a row\" FROM ({query}) v) v ON true"
+            );
+        }
         loop {
-            match client.select(&format!("SELECT * FROM \"{name}\"{limit}"), last).await {
+            match client.select(&query, last).await {
                 Err(Error::Unavailable { .. }) if attempts.next().is_some() => sleep(SAMPLE_PAUSE).await,
                 Ok(reply) if rows_max.is_some_and(|rows| reply.rows.len() > rows) => return None,
                 answer => return Some((name, answer.map(|reply| reply.rows).map_err(|error| error.to_string()))),
@@ -201,6 +213,17 @@ async fn read_answers(
     };
     let answers = stream::iter(views).map(read).buffer_unordered(SELECTS_AT_ONCE);
     answers.filter_map(std::future::ready).collect().await
+}
+
+/// Takes the last two columns off the answers: whether the row is one of the view, and the time at which it was read.
+fn take_times(answers: &mut BTreeMap<String, Result<Vec<Row>, String>>) -> BTreeMap<String, String> {
+    let take = |(name, answer): (&String, &mut Result<Vec<Row>, String>)| {
+        let rows = answer.as_mut().ok()?;
+        let time = rows.first()?.last()?.as_str()?.to_owned();
+        rows.retain_mut(|row| row.split_off(row.len() - 2)[0] == true);
+        Some((name.clone(), time))
+    };
+    answers.iter_mut().filter_map(take).collect()
 }
 
 /// A producer's name that no earlier run has used.

@@ -93,14 +93,18 @@ impl Rendezvous {
         Ok(Rendezvous { client: client.clone(), producer: Producer::new(client.clone(), run), shard, ready_ms: 0 })
     }
 
-    /// Says that this shard is ready, and waits for the others. The machines' clocks must agree.
-    pub async fn agree_on_start(&mut self) -> Result<Instant> {
+    /// Says that this shard is ready, and waits for the others. The machines' clocks must agree. The start is also
+    /// returned as the time since 1970, which is exactly the same for all shards.
+    pub async fn agree_on_start(&mut self) -> Result<(Instant, Duration)> {
         let unix_now = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         self.ready_ms = unix_now().as_millis() as u64;
         loop {
             if let Some((_, last_ready_ms, _)) = self.exchange(0).await? {
                 let start = Duration::from_millis(last_ready_ms) + COUNTDOWN;
-                return Ok(Instant::now() + start.saturating_sub(unix_now()) - unix_now().saturating_sub(start));
+                return Ok((
+                    Instant::now() + start.saturating_sub(unix_now()) - unix_now().saturating_sub(start),
+                    start,
+                ));
             }
         }
     }

@@ -97,6 +97,16 @@ pub struct Observed {
     pub readings: Readings,
     /// The views that were read after the last event: their rows, or why they could not be read.
     pub answers: BTreeMap<String, Result<Vec<Row>, String>>,
+    pub wall_clock: Option<WallClock>,
+}
+
+/// What an oracle must know of a run whose events follow the wall clock.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WallClock {
+    /// What was added to their timestamps.
+    pub shift_ms: i64,
+    /// The value of `now()` in each answer, in microseconds since 1970.
+    pub read_at: BTreeMap<String, String>,
 }
 
 /// Something that was done to the cluster, to report freshness around.

@@ -120,12 +120,23 @@ impl Source {
         producer: u64,
         options: &Options,
         shard: Shard,
+        shift_ms: Option<i64>,
     ) -> Result<Reader> {
         let share = Share { index: producer, count: options.producers.get() };
         Ok(match self {
             Source::Generated(workload) => Reader::Generated { workload: workload.clone(), table: index, share },
-            Source::Folder(folder) => Reader::Files(Arc::new(Mutex::new(folder.cursor(table, share, shard)?))),
+            Source::Folder(folder) => {
+                Reader::Files(Arc::new(Mutex::new(folder.cursor(table, share, shard, shift_ms)?)))
+            }
         })
+    }
+
+    /// As [`Folder::shift_ms`].
+    pub fn shift_ms(&self, started_at_ms: u64) -> Option<i64> {
+        match self {
+            Source::Generated(_) => None,
+            Source::Folder(folder) => folder.shift_ms(started_at_ms),
+        }
     }
 
     pub fn view_count(&self) -> usize {

@@ -4,7 +4,7 @@ use std::{ops::Range, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use arrow::{
-    array::{Array, AsArray, BooleanArray, RecordBatch},
+    array::{Array, ArrayRef, AsArray, BooleanArray, DurationMillisecondArray, RecordBatch, Scalar},
     compute::{cast, concat_batches, filter_record_batch},
     datatypes::{DataType, Schema, UInt64Type},
     row::{RowConverter, SortField},
@@ -30,13 +30,31 @@ pub struct Cursor {
     events_per_row: f64,
     key: Vec<String>,
     share: Share,
+    /// As [`super::Folder::shift_ms`].
+    shift_ms: Option<i64>,
 }
 
 impl Cursor {
     /// The `files` hold `rows` rows, and the workload has `events` in all.
-    pub fn new(files: Vec<PathBuf>, rows: u64, events: u64, key: Vec<String>, share: Share) -> Cursor {
+    pub fn new(
+        files: Vec<PathBuf>,
+        rows: u64,
+        events: u64,
+        key: Vec<String>,
+        share: Share,
+        shift_ms: Option<i64>,
+    ) -> Cursor {
         let events_per_row = events as f64 / rows as f64;
-        Cursor { batches: batches(files), pending: None, rows_decoded: 0, last_position: 0, events_per_row, key, share }
+        Cursor {
+            batches: batches(files),
+            pending: None,
+            rows_decoded: 0,
+            last_position: 0,
+            events_per_row,
+            key,
+            share,
+            shift_ms,
+        }
     }
 
     /// This producer's rows among some events. Rows before them are skipped for good.
@@ -77,6 +95,10 @@ impl Cursor {
         let in_order = [&self.last_position].into_iter().chain(&positions).is_sorted();
         ensure!(in_order, "each table's rows must be in the order of {POSITION_COLUMN}");
         self.last_position = positions.last().copied().unwrap_or(self.last_position);
+        if let Some(shift_ms) = self.shift_ms {
+            let shifted = rows.columns().iter().map(|column| shifted(column, shift_ms));
+            rows = RecordBatch::try_new(rows.schema(), shifted.collect::<Result<_>>()?)?;
+        }
         Ok(Some((rows, positions)))
     }
 
@@ -102,6 +124,13 @@ impl Cursor {
         };
         Ok(filter_record_batch(&rows, &own)?)
     }
+}
+
+/// The column, later by so much if it has timestamps.
+fn shifted(column: &ArrayRef, shift_ms: i64) -> Result<ArrayRef> {
+    let DataType::Timestamp(unit, _) = column.data_type() else { return Ok(column.clone()) };
+    let shift = cast(&DurationMillisecondArray::from(vec![shift_ms]), &DataType::Duration(*unit))?;
+    Ok(arrow::compute::kernels::numeric::add(column, &Scalar::new(shift))?)
 }
 
 /// The rows of the files, one file after another.

@@ -33,6 +33,8 @@ struct Settings {
     shown: Option<Vec<String>>,
     /// If given, the files hold only this shard's rows. Otherwise they hold all rows, and each shard picks its own.
     shard: Option<Shard>,
+    /// If given, the events follow the wall clock: this time of theirs, in milliseconds since 1970, becomes the start of the run.
+    starts_at_ms: Option<i64>,
 }
 
 /// What is known of a folder without reading its rows.
@@ -97,6 +99,11 @@ impl Folder {
         self.settings.step
     }
 
+    /// What is added to the events' timestamps in a run that starts at this time, if they follow the wall clock.
+    pub fn shift_ms(&self, started_at_ms: u64) -> Option<i64> {
+        Some(started_at_ms as i64 - self.settings.starts_at_ms?)
+    }
+
     /// The views that subscribers choose from, as one family, so that the first are the most popular.
     pub fn shown_views(&self) -> Vec<View> {
         let names = self.settings.shown.as_ref().unwrap_or(&self.views);
@@ -121,14 +128,14 @@ impl Folder {
     }
 
     /// Reads one producer's share of a table, in the process that plays `shard`.
-    pub fn cursor(&self, table: &Table, mut share: Share, shard: Shard) -> Result<Cursor> {
+    pub fn cursor(&self, table: &Table, mut share: Share, shard: Shard, shift_ms: Option<i64>) -> Result<Cursor> {
         if let Some(own) = self.settings.shard {
             ensure!(own == shard, "{} holds the rows of --shard {}/{}", self.path.display(), own.index, own.count);
             ensure!(share.count >= shard.count, "each shard has rows of its own, so each needs one of the --producers");
             share = Share { index: share.index / shard.count, count: shard.part_of(share.count).count() as u64 };
         }
         let (files, rows) = &self.data[&table.name];
-        Ok(Cursor::new(files.clone(), *rows, self.events(), table.key.clone(), share))
+        Ok(Cursor::new(files.clone(), *rows, self.events(), table.key.clone(), share, shift_ms))
     }
 }
 

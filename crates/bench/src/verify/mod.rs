@@ -125,8 +125,13 @@ pub async fn judge(
         if audience.stragglers > 0 {
             verdict.failures.push(format!("{} subscribers never got the last epoch", audience.stragglers));
         }
-        // A view that was too large to read has no answer.
-        let holdings = || audience.holdings.iter().filter(|(name, _)| cluster.answers.contains_key(name));
+        // A view that was too large to read has no answer. One that follows the wall clock has changed since it was held.
+        let holdings = || {
+            audience
+                .holdings
+                .iter()
+                .filter(|(name, _)| cluster.wall_clock.is_none() && cluster.answers.contains_key(name))
+        };
         verdict.holdings += holdings().count();
         let answer = |name| cluster.answers.get(name)?.as_ref().ok().map(digest);
         let wrong = holdings().filter(|(name, held)| answer(name) != Some(*held));

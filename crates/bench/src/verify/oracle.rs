@@ -18,7 +18,14 @@ pub async fn ask(program: &Path, folder: &Path, options: &Options, cluster: &Obs
     views.retain(|name| cluster.answers.contains_key(name));
     let events = schedule::phases(options).last().map_or(0, |phase| phase.events.end);
     let mut command = Command::new(program);
-    command.arg(folder).arg(events.to_string()).args(&views).stdout(Stdio::piped()).kill_on_drop(true);
+    command.arg(folder).arg(events.to_string()).stdout(Stdio::piped()).kill_on_drop(true);
+    if let Some(clock) = &cluster.wall_clock {
+        views.retain(|name| clock.read_at.contains_key(name));
+        command.args(views.iter().map(|name| format!("{name}@{}", clock.read_at[name])));
+        command.arg(format!("--shift-ms={}", clock.shift_ms));
+    } else {
+        command.args(&views);
+    }
     let running = command.spawn().with_context(|| format!("can't run {}", program.display()))?;
     let output = running.wait_with_output().await?;
     ensure!(output.status.success(), "{} failed ({})", program.display(), output.status);

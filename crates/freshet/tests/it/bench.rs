@@ -36,6 +36,10 @@ fn workloads_in_folders_agree_with_duckdb() {
     let report = succeeds(&mut bench("courier", "--rate max --verify-views 300"));
     assert!(report.contains("80,000 events") && report.contains("right: 300 of 1200 views"), "{report}");
 
+    run("workloads/courier/generate", &["--forever", "--seed=7", "--events=60000", "--rate=1000", "--out=forever"]);
+    let report = succeeds(&mut bench("forever", "--rate max --step 0 --verify-views 60"));
+    assert!(report.contains("right: 60 of 1200 views"), "{report}");
+
     run("workloads/python", &[in_repository("crates/freshet/tests/it/scripts/shop.py").to_str().unwrap()]);
     for options in ["--rate max --step 1k --producers 3", "--rate 10k --duration 1s --processes 2 --format csv"] {
         let report = succeeds(&mut bench("shop", options));
