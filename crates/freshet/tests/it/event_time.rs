@@ -12,6 +12,9 @@ fn redundant(layout: Layout) -> Layout {
 
 async fn kill(cluster: &mut Cluster, victim: &str) {
     cluster.inflict(&Fault::Kill(victim.to_owned())).await.unwrap();
+    if victim == "g1" {
+        cluster.restart(victim).unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
