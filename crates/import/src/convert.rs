@@ -167,6 +167,7 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
     let errors: Vec<_> = newest.sources.keys().filter_map(|fed| newest.errors_table(Relation::Table(*fed))).collect();
     tree.edit("TableRules", |rules| {
         let id: TableId = rules.get("id")?;
+        rules.add("watermark_idle", NONE)?;
         rules.add("holds_errors", errors.contains(&Relation::Table(id)))
     })?;
     pools_to_teams(&mut tree)?;

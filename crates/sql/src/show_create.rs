@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Declared, Relation, Table, Type, View, ZoneName};
+use freshet_plan::{Catalog, Declared, Relation, Table, Type, View, Watermark, ZoneName};
 use freshet_scalar::text::quote_literal;
 use freshet_scalar::type_name;
 
@@ -14,6 +14,10 @@ pub fn create_statement(catalog: &Catalog, relation: Relation, shows_source: boo
         Relation::Table(id) => {
             let (table, source) = (&catalog.tables[&id], catalog.sources.get(&id).filter(|_| shows_source));
             let mut options = Vec::from_iter(table.retention.map(|time| ("retention", interval(time))));
+            let idle = table.watermark.and_then(|it| it.idle).filter(|idle| *idle != Watermark::NO_LONGER_IDLE);
+            options.extend(idle.map(|time| ("idle", interval(time))));
+            options.extend(table.history.map(|time| ("history", interval(time))));
+            options.extend(table.expiry.as_ref().and_then(|it| Some(("ttl_expiration_expression", it.sql.clone()?))));
             options.extend(table.timestamp_unit.map(|unit| ("timestamp_unit", unit.name().to_owned())));
             options.extend(source.into_iter().flat_map(crate::define::options_of_source));
             let elements = table_elements(table).join(",\n    ");
