@@ -72,6 +72,7 @@ nav:
       - docs/explanation/twins.md
       - docs/explanation/memory-and-disk.md
       - docs/explanation/state.md
+      - docs/explanation/forks.md
       - docs/explanation/stops.md
       - docs/explanation/benchmarks.md
       - docs/explanation/scale.md

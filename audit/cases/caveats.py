@@ -33,7 +33,7 @@ def spinner_among_cheap_batches_holds_up_its_pool(cheap_batches=12):  # Control:
         batches = [[0] * 1000] * cheap_batches + [range(10_000, 30_000)]
         for thread in [spawn(lambda ids=ids: load(cluster, "t", "id", map(str, ids))) for ids in batches]:
             thread.join()
-        until(lambda: stops(cluster), 30)
+        until(cluster.forked, 30)
         waited = bystander.longest_wait()
         return waited > 2 * RUNAWAY_S, f"an unrelated view waited for at least {waited} s; stopped: {stops(cluster)}"
 
@@ -185,7 +185,7 @@ def spinner_on_swapped_memory_holds_up_its_pool(memory="32MiB"):  # Control: "2G
         cluster.run(f"""CREATE TABLE t (id INT, k INT); CREATE MATERIALIZED VIEW v AS
                         SELECT count(*) FROM {wide} a JOIN {wide} b USING (k) WHERE greatest(a.body, b.body) = ''""")
         assert load(cluster, "t", "id,k", (f"{n},1" for n in range(70_000)))
-        until(lambda: stops(cluster), 25)
+        time.sleep(25)
         waited = bystander.longest_wait()
         return waited > 2 * RUNAWAY_S, f"an unrelated view waited for at least {waited} s; stopped: {stops(cluster)}"
 

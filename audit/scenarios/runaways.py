@@ -12,6 +12,11 @@ async def stopped(traffic):
     return set((await status(traffic)).get("stopped_views", []))
 
 
+async def stuck(traffic):
+    forks = (await status(traffic)).get("forks", [])
+    return {view for fork in forks for view in fork["views"] if fork["lag_ms"] > 3000}
+
+
 async def expect_rows(traffic, query, epoch, rows):
     code, reply = await traffic.clients.sql(query, min_epoch=epoch)
     if code != 200 or reply["rows"] != rows:
@@ -20,7 +25,7 @@ async def expect_rows(traffic, query, epoch, rows):
 
 @scenario(memory="256MiB")
 async def runaway_views(cluster, traffic, rng):
-    """A view spins or outgrows memory while a node dies. Only that view is stopped, and it is right again once resumed."""
+    """A view spins or outgrows memory while a node dies. Only that view falls behind or is stopped, and it is right again once resumed."""
     clients = traffic.clients
     await clients.must(f"""
         CREATE TABLE sizes (id INT PRIMARY KEY, n INT);
@@ -37,10 +42,10 @@ async def runaway_views(cluster, traffic, rng):
         await sleep(rng.uniform(0, 1))
         await cluster.crash(victim, seconds=1)
         async with asyncio.timeout(60):
-            while not (names := await stopped(traffic)):
+            while not (names := await stopped(traffic) | (await stuck(traffic) if view == "spins" else set())):
                 await sleep(0.2)
         if names != {view}:
-            traffic.record.breach("stops", f"{view} ran away, and {names} were stopped")
+            traffic.record.breach("stops", f"{view} ran away, and {names} were stopped or left behind")
         await clients.must(f"INSERT INTO sizes VALUES ({key}, 3)")
         epoch = (await clients.must(f"ALTER MATERIALIZED VIEW {view} RESUME"))["epoch"]
         await expect_rows(traffic, f"SELECT {query} FROM {view}", epoch, rows)

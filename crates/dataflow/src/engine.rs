@@ -12,14 +12,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{ConcurrentReader, Engine, Halt, Layout, Load, Meter, Next, Watchdog};
+use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::kept::KeptId;
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::step::{Fuel, Remaining, Step};
-use freshet_protocol::stop::Trial;
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
-use freshet_protocol::{Epoch, ObjectKey, Stage, TeamId, Vnode};
+use freshet_protocol::{Epoch, ObjectKey, Stage, TeamId, ViewId, Vnode};
 use freshet_state::Unreadable;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -61,6 +61,8 @@ pub struct Dataflow {
     /// As [`Engine::take_awaited_cpu_time`].
     awaited_cpu_time: Duration,
     is_swapping: fn() -> bool,
+    /// As [`Dataflow::find_costly`].
+    costly: Option<ViewId>,
 }
 
 impl Dataflow {
@@ -81,6 +83,7 @@ impl Dataflow {
             shared_sources: SharedSources::default(),
             awaited_cpu_time: Duration::ZERO,
             is_swapping: || false,
+            costly: None,
         }
     }
 
@@ -132,6 +135,11 @@ impl Dataflow {
         self.under(limits)
     }
 
+    /// For a simulation: has the next stage halt as if this view had taken too much CPU time, if it runs here.
+    pub fn find_costly(&mut self, view: ViewId) {
+        self.costly = Some(view);
+    }
+
     /// The CPU time that the supervised lanes have spent on epochs, and on reviewing those.
     pub(crate) fn cpu_time(&self) -> (Duration, Duration) {
         let all: u64 = self.lanes.iter().map(|lane| lane.probe.cpu_nanos()).sum();
@@ -156,14 +164,12 @@ impl Dataflow {
     ) -> Result<Next, Halt> {
         let limits = self.lanes[0].limits.clone();
         if let Some(limits) = &limits {
-            let trial = self.lanes[0].trial(epoch);
-            let limits_each_step = trial.is_some_and(Trial::limits_each_step);
-            let held = if limits_each_step { 0 } else { self.meter.resident_bytes };
-            let room = room_beside(held, self.memory_budget)
+            let is_frugal = self.lanes[0].is_frugal();
+            let room = room_beside(self.meter.resident_bytes, self.memory_budget)
                 .saturating_add(STAGE_SLACK_BYTES)
                 .max(self.memory_budget / 4 + SMALL_WORKER_SLACK_BYTES);
-            let input_bytes = if trial.is_some() { 0 } else { input_bytes as u64 };
-            limits.begin_stage(room_beside_input(room, input_bytes), trial);
+            let input_bytes = if is_frugal { 0 } else { input_bytes as u64 };
+            limits.begin_stage(room_beside_input(room, input_bytes), self.team.is_fork(), is_frugal);
         }
         let mut steps = self.each_at_once(|index, lane| {
             let step = task(index, lane);
@@ -175,6 +181,11 @@ impl Dataflow {
         self.awaited_cpu_time += limits.as_ref().map_or(Duration::ZERO, |limits| limits.take_cpu_time_in_turns());
         // The first halt is the one that is reported, and it must be the cause of the others.
         steps.sort_by_key(|step| matches!(step, Err(Halt::Interrupted)));
+        let (circuit, is_fork) = (&self.lanes[0].circuit, self.team.is_fork());
+        let may_fork =
+            |view: &_| circuit.sinks.contains_key(view) && (!is_fork || circuit.wiring.serves_others_than(&[*view]));
+        let costly = self.costly.take().filter(may_fork);
+        steps.extend(costly.map(|view| Err(Halt::Costly(Fork { views: vec![view], cause: ForkCause::Cpu }))));
         let step = join_steps(steps);
         match step {
             Ok(_) if self.lanes[0].is_open(epoch) => {}
@@ -268,6 +279,7 @@ impl Engine for Dataflow {
         self.shared_sources.withdraw_all();
         if let Some(limits) = &self.lanes[0].limits {
             limits.interrupted.store(false, Relaxed);
+            self.lanes[0].delayed_by(&layout).into_iter().for_each(|open| limits.note_delayed(open));
         }
         let lanes = self.lanes.len();
         self.each(|index, lane| lane.restart(layout.clone(), |vnode| vnode.index() % lanes == index, keep));

@@ -160,7 +160,7 @@ impl Run<'_> {
             let operator = operator.forgetting().expect("it could forget when it was compiled");
             self.timed(vertex, |run| {
                 let watermarks = circuit.frontiers.watermarks(vertex, run.flight);
-                let reading = |bytes| run.probe.credit.read(0, bytes as usize);
+                let reading = |bytes| run.probe.reads.add_rows(0, bytes as usize);
                 sweep.advance(operator, state.tables(this.node, epoch), &watermarks, reading);
             });
         }

@@ -71,7 +71,7 @@ impl Run<'_> {
                     scan(state, node, source, before, Vnode(feeding.start)..Vnode(feeding.end), |row, count| {
                         rows.push(row, count)
                     });
-                    run.probe.credit.read(0, rows.as_bytes().len());
+                    run.probe.reads.add_rows(0, rows.as_bytes().len());
                     rows
                 };
                 let (mut contents, former) = (rows_of(node_of(&run.circuit.catalog, source)), rows_of(this.node));
@@ -82,10 +82,9 @@ impl Run<'_> {
                         contents = contents.iter().filter(|(_, count)| *count > 0).collect();
                     }
                 }
-                contents.batches(&Codec::rows(&this.outputs[0].types)).try_for_each(|rows| {
-                    run.probe.credit.backfill(rows.len());
-                    run.take_old_input(&rows, |run, rows| run.emit(Port { vertex, index: 0 }, rows))
-                })
+                contents
+                    .batches(&Codec::rows(&this.outputs[0].types))
+                    .try_for_each(|rows| run.take_rows(&rows, |run, rows| run.emit(Port { vertex, index: 0 }, rows)))
             })?;
         }
         Ok(())

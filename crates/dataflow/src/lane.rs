@@ -4,6 +4,7 @@
 //! catalog, the layout and the epochs of this generation alone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
@@ -12,17 +13,18 @@ use freshet_operators::OverBudget;
 use freshet_operators::counts::CountOverflow;
 use freshet_plan::TeamCatalog;
 use freshet_protocol::engine::{Halt, Layout, Next};
+use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::step::{Fuel, Remaining, Step};
-use freshet_protocol::stop::{Culprit, DROPPED, StoppedTable, Trial};
+use freshet_protocol::stop::{Culprit, DROPPED, StoppedTable};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, ObjectKey, TableId, Timestamp, ViewId, ViewSet, Vnode};
 use freshet_state::{Memory, State, Unreadable};
 
 use crate::backlog::Backlogs;
-use crate::blame::{self, CreditedReader, Limits, Probe};
+use crate::blame::{self, CountingReader, Limits, Probe};
 use crate::circuit::{Circuit, NeededState, Spares, TOO_MANY_ROWS, broken, bug, kept_tables, narrowed};
 use crate::history::History;
 use crate::ledger;
@@ -104,11 +106,6 @@ impl Lane {
             self.circuit = Circuit::default();
         }
         self.history.restart(layout.checkpoint.whole_epoch(), keep, &owned);
-        let stopped = culprits_among(&layout.stopped);
-        let has_new_stop = self.layout.as_ref().is_some_and(|old| stopped > culprits_among(&old.stopped));
-        if has_new_stop && let (Some(limits), Some(newest)) = (&self.limits, self.flights.keys().next_back()) {
-            limits.note_delayed(*newest, stopped);
-        }
         self.flights.clear();
         self.copy_sizes = CopySizes::default();
         self.stirred = true;
@@ -136,9 +133,8 @@ impl Lane {
         step: Step,
         readings: impl Iterator<Item = &'a Reading>,
     ) -> Result<Next, Halt> {
-        let fuel = self.fuel_for(step.epoch);
         if let Some(flight) = self.flights.get_mut(&work.epoch) {
-            flight.begin_later_step(step, fuel);
+            flight.begin_later_step(step, self.fuel);
         } else if !self.open(work, step)? {
             return Ok(Next::Done { late_rows: 0, remaining: Remaining::Nothing });
         }
@@ -180,14 +176,15 @@ impl Lane {
         let previous = self.previous.replace(Previous { time: work.time, watermarks: work.watermarks.clone() });
         let watermarks_moved = previous.as_ref().is_none_or(|previous| previous.watermarks != work.watermarks);
         let before = previous.as_ref().map(|previous| previous.time);
-        let follows_time = self.circuit.follows_time()
+        // Time stands still in the epochs that a fork skips.
+        let follows_time = self.circuit.follows_time() && before != Some(work.time)
             || self.circuit.expiring.iter().any(|(_, retention)| retention.is_due(before, work.time, &work.leaps));
         // No member knows whether another one's disk is full, or whether it has a backlog to work on.
         let may_purge = !self.circuit.purges.is_empty() || !self.circuit.backlogs.get_mut().is_empty();
         if work.quiet && work.build.is_none() && !first && !watermarks_moved && !follows_time && !may_purge {
             return Ok(false);
         }
-        let mut flight = Flight::new(work, step, self.fuel_for(work.epoch), &self.payload_bytes);
+        let mut flight = Flight::new(work, step, self.fuel, &self.payload_bytes);
         if flight.has_earlier_steps {
             for (node, queue) in Queue::load_all(&mut self.state, work.epoch) {
                 flight.queues.insert(self.circuit.find(node).expect("an epoch goes on with the same circuit"), queue);
@@ -229,14 +226,14 @@ impl Lane {
         self.flights.contains_key(&epoch)
     }
 
-    /// To prove that a join explodes, a trial must see all its changes at once.
-    fn fuel_for(&self, epoch: Epoch) -> Fuel {
-        if self.trial(epoch).is_some_and(Trial::limits_each_step) { Fuel::UNLIMITED } else { self.fuel }
+    pub fn is_frugal(&self) -> bool {
+        self.layout.as_ref().is_some_and(|layout| layout.is_frugal)
     }
 
-    /// The trial that this epoch is in.
-    pub fn trial(&self, epoch: Epoch) -> Option<&Trial> {
-        self.layout.as_ref()?.trial.as_ref().filter(|trial| epoch <= trial.upto)
+    /// The open epochs, if this layout of the next generation leaves out a view that was in their way.
+    pub fn delayed_by(&self, layout: &Layout) -> Option<RangeInclusive<Epoch>> {
+        let open = *self.flights.keys().next()?..=*self.flights.keys().next_back()?;
+        (culprits_among(&layout.stopped) > culprits_among(&self.layout.as_ref()?.stopped)).then_some(open)
     }
 
     /// Does some of an open epoch's work.
@@ -247,12 +244,8 @@ impl Lane {
     ) -> Result<(), Halt> {
         self.stirred = true;
         let room = match &self.limits {
-            Some(limits) => Room { bytes: u64::MAX, rows: u64::MAX, gathered_nanos: limits.gathered_nanos_max() },
-            None => Room {
-                bytes: room_beside(self.held, self.budget),
-                rows: self.budget / ROW_BYTES_MIN,
-                gathered_nanos: u64::MAX,
-            },
+            Some(_) => Room { bytes: u64::MAX, rows: u64::MAX },
+            None => Room { bytes: room_beside(self.held, self.budget), rows: self.budget / ROW_BYTES_MIN },
         };
         let layout = self.layout.as_ref().expect("a generation has started");
         let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
@@ -273,6 +266,12 @@ impl Lane {
         match outcome {
             Ok(Ok(())) => Ok(()),
             Ok(Err(Stop::OverBudget)) => Err(Halt::OutOfMemory(Culprit::Views(run.culprits()))),
+            Ok(Err(Stop::Broken(failures)))
+                if self.limits.is_some() && !self.is_frugal() && failures.iter().all(is_of_batch) =>
+            {
+                let views = failures.into_iter().map(|failure| failure.view).collect();
+                Err(Halt::Costly(Fork { views, cause: ForkCause::Memory }))
+            }
             Ok(Err(Stop::Broken(failures))) => Err(Halt::Broken(failures)),
             Ok(Err(Stop::Malformed(reason))) => Err(Halt::Malformed(reason)),
             // An epoch is deterministic, so a bug in an operator would take down each worker that replays it. The
@@ -327,7 +326,7 @@ impl Lane {
     /// may take `history_bytes` of that.
     pub fn spill_beyond(&mut self, budget: u64, history_bytes: u64, reader: Arc<dyn RunReader>) {
         self.history.disk = Some(Arc::clone(&reader));
-        self.state.spill_beyond(budget, Arc::new(CreditedReader { reader, probe: self.probe.clone() }));
+        self.state.spill_beyond(budget, Arc::new(CountingReader { reader, probe: self.probe.clone() }));
         self.history.bytes_max = Some(history_bytes as usize);
     }
 
@@ -462,6 +461,11 @@ fn without_history(job: RunJob) -> RunJob {
             |change: RunChange| RunChange { section: [&change.section[..], &NO_HISTORY].concat().into(), ..change };
         Ok(job(out)?.into_iter().map(frame).collect())
     })
+}
+
+/// Whether a batch has grown too large, which one of fewer rows may not.
+fn is_of_batch(failure: &Failure) -> bool {
+    failure.message == freshet_scalar::Error::OF_BATCH.message
 }
 
 /// How many of these views were stopped for what they did. One that was only dropped has used up nobody's patience.

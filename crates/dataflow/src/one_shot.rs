@@ -51,7 +51,7 @@ impl OneShot {
             stopped_since: Default::default(),
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
-            trial: None,
+            is_frugal: false,
             built: catalog.version,
         };
         let mut lane = Lane::new(BUDGET_BYTES);
@@ -102,7 +102,7 @@ impl OneShot {
 
     fn close_epoch(&mut self) -> Result<(), Error> {
         self.run_stages().map_err(|halt| match halt {
-            Halt::OutOfMemory(_) => Code::LimitExceeded.error(
+            Halt::Costly(_) | Halt::OutOfMemory(_) => Code::LimitExceeded.error(
                 "the query needs too much memory for a gateway; make it a materialized view, and select from that",
             ),
             Halt::Broken(failures) if failures.iter().any(|it| it.message == Error::OF_BATCH.message) => {

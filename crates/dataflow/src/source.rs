@@ -70,7 +70,7 @@ impl Run<'_> {
             if entrance.keyed {
                 let writes = keyed::writes(input, columns);
                 for writes in writes.chunks() {
-                    self.take_input(&writes, |run, writes| {
+                    self.take_rows(&writes, |run, writes| {
                         run.push(Port { vertex: entrance.vertex, index: 0 }, writes)
                     })?;
                 }
@@ -96,7 +96,7 @@ impl Run<'_> {
                     let gates = (!live).then_some(&gates[..]);
                     let append =
                         |run: &mut Self, rows: &Batch| run.append(entrance, rows.clone(), input.watermark, gates);
-                    if *live { self.take_input(&rows, append) } else { self.take_old_input(&rows, append) }?;
+                    self.take_rows(&rows, append)?;
                 }
             }
         }
@@ -107,13 +107,8 @@ impl Run<'_> {
         self.timed(entrance.vertex, |run| {
             let columns = reading.decode(entrance)?;
             let bytes = Batch::inserts(columns.clone(), reading.input.slice.rows as usize).bytes();
-            // Each batch is credited with its rows when its turn comes.
-            run.probe.credit.read(0, bytes);
-            if reading.live {
-                run.probe.credit.count_slice();
-            } else {
-                run.probe.credit.backfill(reading.input.slice.rows as usize);
-            }
+            // The rows of each batch are counted when its turn comes.
+            run.probe.reads.add_rows(0, bytes);
             Ok(columns)
         })
     }

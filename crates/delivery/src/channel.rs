@@ -1,6 +1,6 @@
 //! All that a gateway holds of one watched view, keyed table or live query, shared by its subscribers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use bytes::Bytes;
@@ -135,6 +135,8 @@ pub(crate) struct Channel {
 pub(crate) struct State {
     /// The teams that serve the view, without those in which it is known to be stopped.
     pub route: Route,
+    /// The forks that have ever been on the route. The view must not be shown at an epoch that one of them has skipped.
+    pub forks: BTreeSet<TeamId>,
     /// The newest epoch that any of them has published and that the ring reaches. A view that has ended needs no ring.
     pub shown: Sealed,
     /// The teams that are reading changes which their feeds' rounds have left out. Each has a [`crate::backlog::Backlog`].
@@ -227,6 +229,7 @@ impl Channel {
         memory: &Memory,
     ) -> Channel {
         let state = State {
+            forks: route.forks().collect(),
             route,
             shown: shown.clone(),
             catching_up: Vec::new(),

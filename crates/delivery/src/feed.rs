@@ -137,6 +137,7 @@ impl Shared {
             } else if route != Route::of(&watched.routed_by.catalog, source) {
                 self.note_use_of_teams(&route);
                 self.note_use_of_teams(&state.route);
+                state.forks.extend(route.forks());
                 state.route = route;
                 self.recall.reroute();
             }
@@ -165,6 +166,7 @@ impl Shared {
     }
 
     fn note_use_of_teams(&self, route: &Route) {
+        self.has_forks.fetch_or(route.forks().next().is_some(), std::sync::atomic::Ordering::Relaxed);
         if !route.is_default_team() {
             self.visible.send_if_modified(|visible| !std::mem::replace(&mut visible.uses_teams, true));
         }

@@ -80,6 +80,8 @@ struct Shared {
     nothing: Sealed,
     pacer: pacer::Pacer,
     subscribers: AtomicUsize,
+    /// Whether any watched view has ever been in a fork.
+    has_forks: std::sync::atomic::AtomicBool,
     memory: channel::Memory,
 }
 
@@ -104,6 +106,7 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
         nothing,
         pacer: pacer::Pacer::default(),
         subscribers: AtomicUsize::new(0),
+        has_forks: false.into(),
         memory: channel::Memory { catching_up: Budget::new(memory.capacity() / 4), main: memory },
     });
     let delivery = Delivery(shared.clone());

@@ -482,6 +482,17 @@ impl Subscription {
         sealed.catalog.version >= defined_in && self.followed.iter().all(|followed| is_built(&followed.channel))
     }
 
+    /// Whether a fork may have skipped an epoch, so that one of its views has no rows for it.
+    fn is_skipped(&self, epoch: Epoch) -> bool {
+        let of_view = |followed: &Followed| followed.channel.state().forks.clone();
+        let may_have_forks = self.shared.has_forks.load(Relaxed);
+        may_have_forks
+            && self.followed.iter().flat_map(of_view).any(|fork| {
+                let sealed = self.shared.uplink.cluster().at_or_before(epoch);
+                sealed.is_none_or(|sealed| sealed.epoch != epoch || sealed.skipped_by.contains(&fork))
+            })
+    }
+
     /// Its queries and filtered views that are in error because they do not fit their relations.
     fn unfit(&self) -> &[InError] {
         self.origin.as_ref().map_or(&[], |origin| &origin.unfit)
@@ -513,6 +524,10 @@ impl Subscription {
     }
 
     async fn advance(&mut self, after: Epoch, mut upto: Epoch) -> Step {
+        let has_end = || self.followed.iter().any(|followed| followed.end().is_some());
+        if after < upto && self.is_skipped(upto) && !has_end() {
+            return Step::Idle;
+        }
         let (mut found, mut lacking, mut rest) = (Vec::new(), None, self.followed.iter());
         let (mut errors, mut deferred, mut is_cut_short) = (Vec::new(), VecDeque::new(), false);
         let mut is_cramped =
@@ -596,6 +611,11 @@ impl Subscription {
         }
         if after >= upto || lacking.is_some() {
             return lacking.map_or(Step::Idle, Step::Lacking);
+        }
+        if self.is_skipped(upto) {
+            // The delta has been cut short there.
+            self.position = Position::Stranded(after);
+            return Step::Again;
         }
         let mut deltas = VecDeque::new();
         for (followed, changes) in found {
@@ -696,7 +716,7 @@ impl Subscription {
         if let Some(end) = self.followed.iter().find_map(Followed::end) {
             return Ok(ending(end.failure, least));
         }
-        if visible.epoch < least || !self.exists_at(&visible) {
+        if visible.epoch < least || !self.exists_at(&visible) || self.is_skipped(visible.epoch) {
             return Ok(Step::Idle);
         }
         let (mut parts, mut errors, mut lacking, mut rereads) = (Vec::new(), self.unfit().to_vec(), None, false);

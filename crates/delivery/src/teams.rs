@@ -48,6 +48,7 @@ impl Visible {
         let is_about_to_follow = |(other, shown): (&TeamId, &Sealed)| {
             other != team
                 && other.pool() == team.pool()
+                && !other.is_fork()
                 && shown.epoch < sealed.epoch
                 && sealed.time.since(shown.time) < SIBLING_LAG_MAX
         };
@@ -74,7 +75,7 @@ pub(crate) struct Server {
 
 impl Server {
     fn is_built_at(&self, sealed: &Sealed) -> bool {
-        self.since <= sealed.ready_in(&self.team)
+        self.since <= sealed.ready_in(&self.team) && !sealed.skipped_by.contains(&self.team)
     }
 }
 
@@ -95,6 +96,10 @@ impl Route {
     /// In order of their names.
     pub fn teams(&self) -> impl Iterator<Item = TeamId> {
         self.0.iter().map(|server| server.team.clone())
+    }
+
+    pub(crate) fn forks(&self) -> impl Iterator<Item = TeamId> {
+        self.teams().filter(TeamId::is_fork)
     }
 
     pub(crate) fn server(&self, team: &TeamId) -> Option<&Server> {

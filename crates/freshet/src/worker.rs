@@ -26,6 +26,8 @@ use crate::node::NodeFlags;
 use crate::process::stop_requested;
 
 const DISK_WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// A fork's thread gets a tenth of a processor that another thread wants too.
+const FORK_NICENESS: i32 = 10;
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -52,7 +54,7 @@ pub struct Flags {
     /// For tests of stopped tables: defer no work, and stop whatever does not fit in memory
     #[arg(long, hide = true)]
     undivided: bool,
-    /// A view is stopped if it takes this much CPU time on one thread in one epoch, and far more than the other views
+    /// The most CPU time that a view may take on one thread in one epoch before it is forked off, to fall behind alone
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME", default_value = "2s")]
     view_cpu_limit: Duration,
 }
@@ -108,7 +110,10 @@ pub async fn run(flags: Flags) -> Result<()> {
     let first = freshet_worker::run(config, store.clone(), listener.endpoint(""), compute, stop);
     let open = |replica: &Replica| {
         let path = replica.to_string();
-        let opened = cache.sibling().and_then(|cache| seat(replica, endpoint_address(&address, &path), cache));
+        let opened = cache.sibling().and_then(|cache| {
+            let open = || seat(replica, endpoint_address(&address, &path), cache);
+            if replica.team.is_fork() { at_low_priority(open) } else { open() }
+        });
         let (store, network) = (store.clone(), listener.endpoint(&path));
         let run = async move {
             match opened {
@@ -128,6 +133,17 @@ pub async fn run(flags: Flags) -> Result<()> {
         }
         Exit::EngineLost => Err(afresh().exec()).context("the worker could not start itself afresh"),
     }
+}
+
+/// Runs a task whose threads are to give way to all others. A thread inherits the priority of the one that starts it.
+fn at_low_priority<T: Send>(task: impl FnOnce() -> std::io::Result<T> + Send) -> std::io::Result<T> {
+    let run = || {
+        // Elsewhere a priority is the whole process's.
+        #[cfg(target_os = "linux")]
+        rustix::process::nice(FORK_NICENESS)?;
+        task()
+    };
+    std::thread::scope(|scope| std::thread::Builder::new().spawn_scoped(scope, run)?.join().expect("it does not panic"))
 }
 
 /// A worker whose disk hangs would be given up, so it does not join before the disk answers.

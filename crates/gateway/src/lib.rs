@@ -175,6 +175,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().sample_lag());
             tasks.spawn(gateway.clone().finish_moves());
             tasks.spawn(gateway.clone().organize_teams());
+            tasks.spawn(gateway.clone().adopt_forks());
             tasks.spawn(gateway.clone().tend_plans());
             tasks.spawn(gateway.clone().watch_swaps());
             tasks.spawn(gateway.clone().watch_policies());

@@ -42,6 +42,7 @@ impl Gateway {
         page.workers(&status.cluster.workers);
         page.pools(&status.pools);
         page.teams(&status.cluster.teams);
+        page.forks(&status.forks);
         page.processes(&status);
         page.sinks(&status.sinks);
         catalog.inspect(|catalog| page.views(&status, catalog));
@@ -135,6 +136,14 @@ impl Page {
         each("twin_healthy", "1 if the twin is healthy.", |twin| (twin.state == ClusterState::Healthy).into());
         each("twin_lag_seconds", "How long the oldest row has waited for the twin.", |twin| seconds(twin.lag_ms));
         each("twin_workers", "The twin's members.", |twin| twin.workers.into());
+    }
+
+    fn forks(&self, forks: &[crate::sql::forks::ForkStatus]) {
+        let lags = forks.iter().flat_map(|fork| {
+            fork.views.iter().map(|view| ([view.as_str(), fork.team.as_str(), fork.cause.name()], seconds(fork.lag_ms)))
+        });
+        let help = "Age of the newest results of a costly view, which falls behind alone.";
+        self.family("forked_view_lag_seconds", help, ["view", "team", "cause"], lags);
     }
 
     fn pools(&self, pools: &[TeamStatus]) {

@@ -7,6 +7,7 @@ use freshet_protocol::{CatalogVersion, Epoch, Name, PublicEpoch};
 
 use crate::Gateway;
 use crate::sources::SourceLag;
+use crate::sql::forks::ForkStatus;
 use crate::stops::{Stop, Stopped};
 
 /// How often a gateway without a leader asks the store why there is none.
@@ -27,6 +28,8 @@ pub struct Status {
     pub stopped_views: Vec<String>,
     /// The same, each with its reason.
     pub stops: Vec<Stop>,
+    /// The costly views, which fall behind alone.
+    pub forks: Vec<ForkStatus>,
     pub visible_epoch: PublicEpoch,
     /// How long ago `visible_epoch` was sealed.
     pub lag_ms: u64,
@@ -92,7 +95,7 @@ impl Gateway {
             (cluster.status().cloned(), cluster.has_leader(), cluster.sealed_epoch().unwrap_or_default())
         };
         let mut cluster = heard.as_deref().cloned().unwrap_or_default();
-        let serving = cluster.teams.iter().filter(|team| team.name.is_in_default_pool() && !team.is_in_transit);
+        let serving = cluster.teams.iter().filter(|team| team.name.always_holds_back() && !team.is_in_transit);
         let of_teams = serving.filter_map(|team| self.delivery.visible_in(&team.name));
         let visible = of_teams.fold(self.delivery.visible(), |a, b| std::cmp::min_by_key(a, b, |it| it.epoch));
         cluster.sealed_epoch = cluster.sealed_epoch.max(sealed);
@@ -140,12 +143,18 @@ impl Gateway {
         cluster.problems.extend(cluster.diversions.iter().filter_map(diverted));
         let stops = stopped.list(&version.catalog, |epoch| self.uplink.public(epoch));
         cluster.problems.extend(self.delivery.disagreements());
-        let is_divided = cluster.teams.iter().any(|team| team.name.is_in_default_pool() && !team.name.is_first());
+        let is_divided = cluster.teams.iter().any(|team| team.name.always_holds_back() && !team.name.is_first());
+        let mut forks = Vec::new();
         for team in &mut cluster.teams {
             team.reason = crate::sql::teams::reason_for(&team.name, &version.catalog);
             if let Some(visible) = self.delivery.visible_in(&team.name) {
                 team.visible_epoch = visible.epoch;
                 team.lag_ms = self.uplink.now().since(visible.time).as_millis() as u64;
+            }
+            if let Some(fork) = ForkStatus::of(team, &version.catalog) {
+                team.reason = fork.reason();
+                cluster.problems.push(fork.problem());
+                forks.push(fork);
             }
             if team.name.is_default() && !is_divided || !has_leader {
                 team.state = cluster.state;
@@ -172,6 +181,7 @@ impl Gateway {
             cluster,
             stopped_views: stops.iter().map(|stop| stop.name.clone()).collect(),
             stops,
+            forks,
             sources,
             sinks: self.sink_statuses(&version.catalog),
             is_behind_cluster,

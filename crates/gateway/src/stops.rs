@@ -57,6 +57,8 @@ pub(crate) struct Stopped {
     /// The teams that have no running worker.
     unavailable: BTreeSet<TeamId>,
     kept: Vec<Kept>,
+    /// As [`Stops::stuck`].
+    stuck: BTreeSet<ViewId>,
 }
 
 impl Stopped {
@@ -65,12 +67,12 @@ impl Stopped {
         let in_teams = status.teams.iter().flat_map(|team| stops_in(team).map(move |stop| (stop.table, team)));
         let is_served = |table: &TableId| {
             !in_teams.clone().any(|(it, team)| {
-                it == *table
-                    && (team.backpressure || team.name.is_in_default_pool() || team.full_tables.contains(table))
+                it == *table && (team.backpressure || team.name.always_holds_back() || team.full_tables.contains(table))
             })
         };
         let served = in_teams.clone().filter(|(table, _)| catalog.tables.contains_key(table) && is_served(table));
         let unavailable = status.teams.iter().filter(|team| team.state == ClusterState::Unavailable);
+        let behind = status.teams.iter().filter(|team| team.state != ClusterState::Healthy && !team.is_in_transit);
         let mut stopped = Stopped {
             views: BTreeMap::new(),
             tables: tables.map(|stop| (stop.table, stop.clone())).collect(),
@@ -78,6 +80,7 @@ impl Stopped {
             in_teams: status.teams.iter().map(|team| (team.name.clone(), catalog.stopped_in(team))).collect(),
             unavailable: unavailable.map(|team| team.name.clone()).collect(),
             kept: status.kept.clone(),
+            stuck: behind.flat_map(|team| &team.fork).flat_map(|fork| fork.views.iter().copied()).collect(),
         };
         let in_any_team = stopped.in_teams.values().flatten();
         let unserved = in_any_team.filter(|(view, _)| stopped.teams_serving(catalog, **view).is_empty());
@@ -150,7 +153,7 @@ impl Stopped {
 
     /// As the planner of DDL takes it.
     pub fn into_stops(self) -> Stops {
-        let mut stops = Stops { tables: self.tables.into_keys().collect(), views: BTreeMap::new() };
+        let mut stops = Stops { tables: self.tables.into_keys().collect(), views: BTreeMap::new(), stuck: self.stuck };
         for (team, views) in self.in_teams {
             for (view, failure) in views {
                 stops.views.entry(view).or_default().insert(team.pool().into(), failure);

@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 use freshet_coordinator::{Census, Ledger, ReplicaState};
 use freshet_format2 as old;
 use freshet_plan::{Catalog, Envelope, Plans, Relation, RowSecurity, TeamPlan, ZoneName};
+use freshet_protocol::fork::Skippers;
 use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::step::Step;
 use freshet_protocol::team::Replica;
@@ -77,6 +78,7 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
         tree.edit(ty, |it| it.add("time_zone", ZoneName::default()))?;
     }
     tree.edit("PendingSwap", |it| it.add("time_zones", EMPTY))?;
+    tree.edit("Stops", |stops| stops.add("stuck", EMPTY))?;
 
     tree.edit("Policy", |policy| policy.add("has_subquery", false))?;
 
@@ -170,6 +172,12 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
         rules.add("watermark_idle", NONE)?;
         rules.add("holds_errors", errors.contains(&Relation::Table(id)))
     })?;
+    // An epoch that was on trial runs like any other, and its costly views are forked off.
+    tree.edit("Members", |members| members.take("trial").and_then(|_| members.add("is_frugal", false)))?;
+    tree.edit("PoolRules", |rules| rules.take("irreplaceable").and_then(|_| rules.add("may_skip", false)))?;
+    tree.edit("Work", |work| work.take("batches").and_then(|_| work.add("skipped_by", Skippers::default())))?;
+    tree.edit("Sealed", |sealed| sealed.add("skipped_by", Skippers::default()))?;
+    tree.edit("PoolState", |pool| pool.add("fork", NONE))?;
     pools_to_teams(&mut tree)?;
     tree.into_type()
 }

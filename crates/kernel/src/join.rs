@@ -91,9 +91,6 @@ impl Shards<'_> {
             counts::multiply(chunk.facts[*fact as usize].count, if is_retracted { -1 } else { 1 })
         };
         let joined = Batch::new(columns, chunk.picks.iter().zip(&chunk.concerns).map(count).collect::<Vec<i64>>());
-        if chunk.edited.is_some() {
-            out.replaying(len);
-        }
         emit(joined, cache, &slots, out)
     }
 

@@ -3,7 +3,7 @@
 //! Paths change one at a time, while all others stand still. So the replays add up to exactly the change of the join, however
 //! many dimensions are edited in one epoch.
 
-use freshet_operators::{ChangeId, Emit, OverBudget};
+use freshet_operators::{Emit, OverBudget};
 use freshet_protocol::Vnode;
 use freshet_rows::BATCH_BYTES_MAX;
 use freshet_rowstore::{Postings, RowId};
@@ -183,12 +183,8 @@ impl Shards<'_> {
             }
             picks.truncate(len);
             concerns.truncate(len);
-            // In a trial, the work that one edit causes adds up.
-            let has_one_cause = out.step().is_some() && found.iter().all(|fact| fact.concern == found[0].concern);
-            out.caused_by(has_one_cause.then(|| ChangeId::of(edited.versions[found[0].concern as usize + 1])));
             let shards = &Vec::from_iter(found.iter().map(|fact| fact.shard));
             self.join(&Chunk { facts, shards, picks, concerns, sets, edited: Some(edited) }, out)?;
-            out.caused_by(None);
         }
         Ok(())
     }

@@ -20,8 +20,6 @@ thread_local! {
     static SUPERVISOR: RefCell<Option<Supervisor>> = const { RefCell::new(None) };
     /// The rows that [`note_stored_rows`] has counted, and the supervisor has not taken yet.
     static STORED_ROWS: Cell<usize> = const { Cell::new(0) };
-    /// The same for [`begin_text`].
-    static TEXTS: Cell<u64> = const { Cell::new(0) };
     /// The bytes that [`note_copied`] has counted since its last interruption point.
     static COPIED: Cell<usize> = const { Cell::new(0) };
 }
@@ -41,7 +39,6 @@ pub fn supervise<T, E: 'static>(
 ) -> Result<T, E> {
     assert!(!SUPERVISED.replace(true), "this thread is already supervised");
     STORED_ROWS.set(0);
-    TEXTS.set(0);
     COPIED.set(0);
     let (objection, start) = (Rc::new(RefCell::new(None)), held_bytes());
     let noted = objection.clone();
@@ -92,7 +89,7 @@ pub fn note_copied(bytes: usize) {
     }
 }
 
-/// Tells the supervisor that the computation has read so many more stored rows, so that it can allow time and memory in
+/// Tells the supervisor that the computation has read so many more stored rows, so that it can allow memory in
 /// proportion. Call it in a loop over a whole group, but not in one that may read the same rows over and over.
 #[inline]
 pub fn note_stored_rows(rows: usize) {
@@ -110,21 +107,6 @@ pub fn note_stored_rows(rows: usize) {
 #[inline]
 pub fn take_stored_rows() -> usize {
     STORED_ROWS.replace(0)
-}
-
-/// An [`interruption_point`] at which a function goes on to another text. So a supervisor can tell one call that never ends
-/// from many that are costly.
-#[inline]
-pub fn begin_text() {
-    if SUPERVISED.get() {
-        TEXTS.set(TEXTS.get() + 1);
-        consult_supervisor(0);
-    }
-}
-
-/// For a supervisor: how often this thread has called [`begin_text`] since the last call of this.
-pub fn take_texts() -> u64 {
-    TEXTS.replace(0)
 }
 
 #[cold]

@@ -13,7 +13,6 @@ mod runtime;
 pub use allocator::{CountingAllocator, adjust_held_bytes, held_bytes};
 pub use budget::{Budget, Claim, Exhausted, Owner};
 pub use interrupt::{
-    before_allocating, begin_text, interruption_point, note_copied, note_stored_rows, supervise, take_stored_rows,
-    take_texts,
+    before_allocating, interruption_point, note_copied, note_stored_rows, supervise, take_stored_rows,
 };
 pub use runtime::BackgroundRuntime;

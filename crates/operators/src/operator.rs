@@ -85,16 +85,10 @@ pub trait Emit: Errors {
     /// `pairs` has the columns of both sides, and the join's condition has not been applied to it.
     fn paired(&mut self, _pairing: Pairing, _pairs: &Batch) {}
 
-    /// How much a join is to work on next, if the epoch runs in small steps.
-    fn step(&self) -> Option<StepSize> {
-        None
+    /// The most rows that a join may make at once.
+    fn batch_rows_max(&self) -> usize {
+        freshet_rows::BATCH_ROWS_MAX
     }
-
-    /// In an epoch that runs in small steps, a join says which one change is the cause of all work from here on, if any is.
-    fn caused_by(&mut self, _change: Option<ChangeId>) {}
-
-    /// So many of the rows that a star join is about to emit are old facts, which it joins again for an edit.
-    fn replaying(&mut self, _rows: usize) {}
 
     /// A receiving half has read this much of its state, beside the rows that it emits. Work in proportion to that is never
     /// held against its views.
@@ -110,33 +104,6 @@ pub struct Pairing {
     pub first_bytes: u64,
     /// Those that it may have read for other changes already.
     pub repeated_rows: u64,
-    /// Those of the repeated ones that a change has found after thousands of others, provided that the epoch runs in small
-    /// steps, and that one batch's changes make a billion pairs with each other, or two billion with stored rows.
-    pub excess_rows: u64,
-}
-
-/// The most that a join may work on at once.
-#[derive(Clone, Copy)]
-pub struct StepSize {
-    /// Of facts, or of [`Pairing::first_rows`].
-    pub rows: usize,
-    /// Of pairs of any kind.
-    pub pairs: usize,
-    /// So many of the epoch's rows are not of its largest batch.
-    pub other_rows: usize,
-    /// The join is being resumed, and must get through rows of which each alone is within the limits.
-    pub is_last_chance: bool,
-}
-
-/// Tells one change from all others that a thread receives in one stage, even from equal ones.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ChangeId(pub usize);
-
-impl ChangeId {
-    /// `row` must be borrowed from the change's record, whose address no other record has.
-    pub fn of(row: &[u8]) -> Self {
-        Self(row.as_ptr().addr())
-    }
 }
 
 /// A node without state.

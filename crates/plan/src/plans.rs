@@ -48,6 +48,8 @@ pub struct TeamCatalog {
     pub ignored: BTreeSet<TableId>,
     /// The tables whose late rows another team of its pool counts.
     pub uncounted: BTreeSet<TableId>,
+    /// The team is a fork that this version has yet to adopt, so these are its parent's views.
+    pub is_parents: bool,
 }
 
 /// A backfill: the period in which new operators are fed the rows that arrived before they existed.
@@ -99,12 +101,14 @@ impl Plans {
 
 impl Catalog {
     pub fn into_team(mut self, team: &TeamId) -> TeamCatalog {
-        let ignored = self.ignored_by(team);
         let uncounted = self.tables.keys().copied().filter(|table| self.team_counting(*table) != *team).collect();
+        self.sinks.by_name.retain(|_, sink| TeamId::first(&sink.pool) == *team);
+        let planned_as = self.pools.teams.planned_as(team);
+        let (is_parents, team) = (planned_as != *team, &planned_as);
+        let ignored = self.ignored_by(team);
         let Plans { mut by_team, next_node } = std::mem::take(&mut self.plans);
         let TeamPlan { mut graph, build } = by_team.remove(team).unwrap_or_default();
         graph.next = next_node;
-        self.sinks.by_name.retain(|_, sink| TeamId::first(&sink.pool) == *team);
         let (mut elsewhere, mut replicated) = (BTreeSet::new(), BTreeSet::new());
         self.views.retain(|id, view| {
             let is_here = match self.pools.replicas.get_mut(id) {
@@ -125,7 +129,7 @@ impl Catalog {
             }
             is_here
         });
-        TeamCatalog { definitions: self, graph, build, elsewhere, replicated, ignored, uncounted }
+        TeamCatalog { definitions: self, graph, build, elsewhere, replicated, ignored, uncounted, is_parents }
     }
 
     /// The catalog as the first of the teams that serve a view sees it.

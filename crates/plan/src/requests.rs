@@ -74,6 +74,8 @@ pub struct Stops {
     pub tables: BTreeSet<TableId>,
     /// Each view that is stopped anywhere, with the pools that have stopped it or something that it reads.
     pub views: BTreeMap<ViewId, BTreeMap<Name, Failure>>,
+    /// The views that keep their forks behind. `RESUME` stops such a view first, since it may never finish its epoch.
+    pub stuck: BTreeSet<ViewId>,
 }
 
 /// What was given up, each with the reason.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_protocol::{TableId, TeamId, Timestamp};
+use freshet_protocol::{Generation, TableId, TeamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Op, Task, TeamPlan};
@@ -13,14 +13,16 @@ pub struct Teams {
     pub by_id: BTreeMap<TeamId, Team>,
     /// How many have ever been made.
     pub made: u32,
+    /// It has adopted the forks that are named after generations up to this one.
+    pub adopted: Generation,
     /// A split or a merge has been taken back, and none begins before this time.
     pub resting_until: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Team {
-    /// It was made for the views over this table of facts, and gets the new ones.
-    pub facts: TableId,
+    /// It was made for the views over this table of facts, and gets the new ones. A fork has none.
+    pub facts: Option<TableId>,
     /// The keyed tables that it has let go of. It can never get them back, so no view that reads one comes to it.
     pub lacks: BTreeSet<TableId>,
     pub phase: TeamPhase,
@@ -33,7 +35,7 @@ pub enum TeamPhase {
         share: f32,
     },
     Running,
-    /// It serves its views only until the first team has copied them.
+    /// It serves its views only until its [successor](Teams::successor) has copied them.
     Merging,
 }
 
@@ -44,7 +46,22 @@ impl Teams {
 
     /// The team whose state a team of the next version begins with: its own, unless that version splits it off.
     pub fn ancestor(&self, team: &TeamId) -> TeamId {
-        if team.is_first() || self.by_id.contains_key(team) { team.clone() } else { team.first_of_pool() }
+        if team.is_first() || self.by_id.contains_key(team) { team.clone() } else { team.parent() }
+    }
+
+    /// The team whose plan a team runs under this catalog: its own, unless it is a fork that only a later catalog adopts.
+    pub fn planned_as(&self, team: &TeamId) -> TeamId {
+        match team.forked_from() {
+            Some((parent, generation)) if generation > self.adopted => self.planned_as(&parent),
+            _ => team.clone(),
+        }
+    }
+
+    /// The team that takes a team's views in a merge.
+    pub fn successor(&self, team: &TeamId) -> TeamId {
+        let trunk = team.trunk();
+        let is_running = self.by_id.get(&trunk).is_some_and(|trunk| trunk.phase == TeamPhase::Running);
+        if team.is_fork() && is_running { trunk } else { team.first_of_pool() }
     }
 
     pub fn is_merging(&self, team: &TeamId) -> bool {
@@ -69,7 +86,7 @@ impl Catalog {
     pub fn team_counting(&self, table: TableId) -> TeamId {
         let is_append_only = self.tables.get(&table).is_some_and(|table| table.key.is_none());
         let counts = |(id, team): &(&TeamId, &Team)| {
-            is_append_only && team.facts == table && team.phase == TeamPhase::Running && id.is_in_default_pool()
+            is_append_only && team.facts == Some(table) && team.phase == TeamPhase::Running && id.is_in_default_pool()
         };
         self.pools.teams.by_id.iter().find(counts).map(|(id, _)| id.clone()).unwrap_or_default()
     }

@@ -11,7 +11,7 @@ use crate::results::Failure;
 use crate::status::FailingView;
 use crate::status::Usage;
 use crate::step::{Part, Step};
-use crate::stop::{Culprit, StoppedTable, Suspect, Trial};
+use crate::stop::{Culprit, StoppedTable, Suspect};
 use crate::team::Replica;
 use crate::trace::{Span, VnodeLoad};
 use crate::work::Work;
@@ -93,6 +93,8 @@ pub enum Fault {
     Severed(Vec<Rank>),
     /// These peers do not answer.
     Unreachable(Vec<Rank>),
+    /// As [`crate::engine::Halt::Costly`].
+    Costly(crate::fork::Fork),
     /// As [`crate::engine::Halt::OutOfMemory`].
     OutOfMemory(Culprit),
     /// As [`crate::engine::Halt::Broken`].
@@ -108,7 +110,7 @@ impl Fault {
     pub fn peers(&self) -> &[Rank] {
         match self {
             Fault::Severed(peers) | Fault::Unreachable(peers) => peers,
-            Fault::OutOfMemory(_) | Fault::Broken(_) | Fault::BrokenTable(_) | Fault::Malformed(_) => &[],
+            _ => &[],
         }
     }
 
@@ -280,7 +282,8 @@ pub struct Assignment {
     pub stopped_since: crate::stop::StoppedSince,
     pub stopped: Vec<Failure>,
     pub stopped_tables: Vec<StoppedTable>,
-    pub trial: Option<Trial>,
+    /// Whether rows go through the operators a few at a time, and epochs one at a time, to save memory.
+    pub is_frugal: bool,
     /// Where the vnodes that it owns are, [`Vnode::SHARED`] among them.
     pub checkpoint: Sources,
     /// Its own part of that checkpoint, if it wrote one.

@@ -171,7 +171,8 @@ pub struct Layout {
     pub stopped: Vec<Failure>,
     /// The tables that are stopped or once were. The views that have missed their input are stopped too.
     pub stopped_tables: Vec<StoppedTable>,
-    pub trial: Option<crate::stop::Trial>,
+    /// Whether rows go through the operators a few at a time, and epochs one at a time, to save memory.
+    pub is_frugal: bool,
     /// As [`Work::ready`] of the checkpoint's epoch.
     pub built: CatalogVersion,
 }
@@ -209,6 +210,8 @@ impl Next {
 /// The engine can't go on in this generation.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Halt {
+    /// These views hold the others up, and are to be forked off.
+    Costly(crate::fork::Fork),
     /// The culprit would take the worker past its memory budget.
     OutOfMemory(Culprit),
     /// These views can't be computed by any worker: they are past a limit, or an operator has a bug and panicked.

@@ -241,8 +241,6 @@ pub struct TeamRules {
     pub versions: std::collections::BTreeSet<CatalogVersion>,
     /// Whether another pool computes some of them too. Epochs then keep the pace of whichever is ahead.
     pub replicates: bool,
-    /// What it can't stop without losing acknowledged rows.
-    pub irreplaceable: Irreplaceable,
     /// Its views that read a table with a retention.
     pub forgetful: Vec<crate::kept::Forgetful>,
     /// The tables whose input it is not sent.
@@ -250,16 +248,11 @@ pub struct TeamRules {
     /// While it is being split off its pool's first team, which still serves all its views: the share of that team's
     /// work that it is expected to take.
     pub starting_share: Option<f32>,
+    /// Whether it is a fork that may compute several epochs as one.
+    pub may_skip: bool,
 }
 
-/// The views that can't be built again, because a retention deletes their input, and all that they read.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Irreplaceable {
-    pub views: ViewSet,
-    pub tables: std::collections::BTreeSet<TableId>,
-}
-
-/// What `ALTER POOL` sets. Neither setting applies to the default pool, which always holds producers back.
+/// What `ALTER POOL` sets. The default pool always holds producers back, and a fork never does.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PoolSettings {
     /// Whether producers are slowed down when the pool falls behind.
@@ -424,6 +417,8 @@ pub struct Sealed {
     pub catalog: CatalogRef,
     /// The teams whose build goes on after this epoch, each with the version that started it.
     pub building: BTreeMap<TeamId, CatalogVersion>,
+    /// The [forks](crate::fork) whose views must not be shown at this epoch.
+    pub skipped_by: crate::fork::Skippers,
 }
 
 impl Sealed {

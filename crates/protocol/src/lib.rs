@@ -9,6 +9,7 @@ pub mod bundle;
 pub mod control;
 pub mod cursor;
 pub mod engine;
+pub mod fork;
 pub mod gateway;
 mod ids;
 pub mod index;

@@ -115,6 +115,10 @@ pub struct TeamStatus {
     /// The views that this team has stopped. Those that read them here are stopped too, but only the catalog can tell
     /// which those are. Another team may still compute any of them.
     pub view_stops: Vec<Failure>,
+    /// The views that it leaves out of its replays, because a fork has taken them or has left them to its parent.
+    pub forked_views: Vec<ViewId>,
+    /// What it was made for, if it is a fork.
+    pub fork: Option<crate::fork::Fork>,
     /// The tables that this team has stopped, also those that it has resumed since.
     pub table_stops: Vec<StoppedTable>,
     /// Those of them for which it can hold no more batches, so that they are refused even without backpressure.
@@ -147,6 +151,10 @@ impl TeamStatus {
         let first = teams.iter().find(|team| team.name.as_str() == pool)?;
         let mut sum = TeamStatus { reason: String::new(), twins: Vec::new(), ..first.clone() };
         for team in teams.iter().filter(|team| team.name.pool() == pool && !team.name.is_first()) {
+            if team.name.is_fork() {
+                sum.view_stops.extend_from_slice(&team.view_stops);
+                continue;
+            }
             sum.state = std::cmp::max_by_key(sum.state, team.state, |state| state.severity());
             sum.rebalances.extend_from_slice(&team.rebalances);
             sum.load += team.load;

@@ -5,8 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use crate::results::Failure;
@@ -54,25 +52,6 @@ pub enum Culprit {
     Table(TableId),
 }
 
-/// A second attempt at epochs that have failed, to find out whether the failure is really their suspects' own.
-///
-/// These epochs run one at a time, and their rows go through the operators in small steps.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Trial {
-    /// The last epoch that it applies to.
-    pub upto: Epoch,
-    /// The suspects whose stop would lose acknowledged rows. If there are any, each step is given the limits of a whole
-    /// epoch on an empty worker.
-    pub irreplaceable: BTreeSet<Culprit>,
-}
-
-impl Trial {
-    /// Whether the limits apply to each small step, and not to the whole epoch.
-    pub fn limits_each_step(&self) -> bool {
-        !self.irreplaceable.is_empty()
-    }
-}
-
 /// What a worker tells the coordinator in advance, because a process that is killed has no last words.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Suspect {
@@ -95,7 +74,7 @@ pub struct Occupation {
 pub enum Evidence {
     /// It has been running for long, and the epoch has not finished.
     Running,
-    /// It has allocated much memory in an epoch that is not in a checkpoint yet.
+    /// It has allocated far more memory than it has read, in an epoch that is not in a checkpoint yet.
     Growing,
 }
 

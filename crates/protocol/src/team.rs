@@ -12,7 +12,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DEFAULT_POOL, Name};
+use crate::{DEFAULT_POOL, Generation, Name};
 
 /// The fewest workers that each of a pool's teams may have, if the pool has enough of them.
 ///
@@ -27,6 +27,7 @@ pub fn replica_workers_min(workers: usize, replicas: usize) -> usize {
 }
 
 /// A first team has its pool's name, and any other has a number after that, as in `default/3`. No number is used twice.
+/// A [fork](crate::fork) is named after its parent and the generation that the parent began for it, as in `default/3/f12`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct TeamId(Name);
@@ -37,6 +38,7 @@ pub static DEFAULT_TEAM: LazyLock<TeamId> = LazyLock::new(|| TeamId::first(DEFAU
 impl TeamId {
     /// No pool's name has it.
     const SEPARATOR: char = '/';
+    const FORK_SEPARATOR: &str = "/f";
 
     pub fn first(pool: &str) -> TeamId {
         TeamId(pool.into())
@@ -44,6 +46,30 @@ impl TeamId {
 
     pub fn numbered(pool: &str, number: u32) -> TeamId {
         TeamId(format!("{pool}{}{number}", Self::SEPARATOR).into())
+    }
+
+    pub fn fork(&self, generation: Generation) -> TeamId {
+        TeamId(format!("{self}{}{generation}", Self::FORK_SEPARATOR).into())
+    }
+
+    /// For a fork, its parent and the generation that it is named after.
+    pub fn forked_from(&self) -> Option<(TeamId, Generation)> {
+        let (parent, generation) = self.0.rsplit_once(Self::FORK_SEPARATOR)?;
+        Some((TeamId(parent.into()), Generation(generation.parse().ok()?)))
+    }
+
+    pub fn is_fork(&self) -> bool {
+        self.0.contains(Self::FORK_SEPARATOR)
+    }
+
+    /// The team that it was forked or split off. A first team is its own.
+    pub fn parent(&self) -> TeamId {
+        self.forked_from().map_or_else(|| self.first_of_pool(), |(parent, _)| parent)
+    }
+
+    /// The nearest of itself and its forebears that is no fork.
+    pub fn trunk(&self) -> TeamId {
+        self.0.split_once(Self::FORK_SEPARATOR).map_or_else(|| self.clone(), |(trunk, _)| TeamId(trunk.into()))
     }
 
     pub fn pool(&self) -> &str {
@@ -66,6 +92,11 @@ impl TeamId {
 
     pub fn is_in_default_pool(&self) -> bool {
         self.pool() == DEFAULT_POOL
+    }
+
+    /// Whether producers keep its pace whatever the settings are.
+    pub fn always_holds_back(&self) -> bool {
+        self.is_in_default_pool() && !self.is_fork()
     }
 
     pub fn as_str(&self) -> &str {

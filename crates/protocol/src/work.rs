@@ -1,6 +1,5 @@
 //! What an epoch consists of. Every view at an epoch is a pure function of this, for that epoch and all before it.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -60,43 +59,6 @@ pub struct Replayed {
     pub epoch: Epoch,
 }
 
-/// The batches that were sealed into one epoch. A view answers for what one batch costs it, and not for their number.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Batches(BTreeMap<TableId, BatchSizes>);
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BatchSizes {
-    pub count: u32,
-    /// Of all together, and of the largest.
-    pub rows: u64,
-    pub largest: u64,
-}
-
-impl BatchSizes {
-    fn plus(self, other: BatchSizes) -> BatchSizes {
-        let (count, rows) = (self.count + other.count, self.rows + other.rows);
-        BatchSizes { count, rows, largest: self.largest.max(other.largest) }
-    }
-
-    /// The rows that are not of the largest batch.
-    pub fn other_rows(self) -> u64 {
-        self.rows - self.largest
-    }
-}
-
-impl Batches {
-    pub fn add(&mut self, table: TableId, rows: u64) {
-        let sizes = self.0.entry(table).or_default();
-        *sizes = sizes.plus(BatchSizes { count: 1, rows, largest: rows });
-    }
-
-    /// Of the tables that `counts` accepts.
-    pub fn sizes(&self, counts: impl Fn(TableId) -> bool) -> BatchSizes {
-        let tables = self.0.iter().filter(|(table, _)| counts(**table));
-        tables.fold(BatchSizes::default(), |sum, (_, sizes)| sum.plus(*sizes))
-    }
-}
-
 /// One epoch's share of feeding old data to new views. Over the steps of a build, every retained input from before its
 /// catalog version, and every vnode, comes exactly once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,8 +112,8 @@ pub struct Work {
     /// Of each table that has one. They come from earlier epochs' rows, and never decrease.
     pub watermarks: Vec<(TableId, Timestamp)>,
     pub inputs: Vec<Input>,
-    /// Those that the inputs of all workers have come from.
-    pub batches: Batches,
+    /// The [forks](crate::fork) that skip it.
+    pub skipped_by: crate::fork::Skippers,
     /// If its rows are costly: how few of them are worth a reader of their own. It is only for the coordinator.
     pub reader_rows: Option<u16>,
     /// No worker has any input in this epoch.

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{Catalog, Op, Plan, Plans, Purpose, Relation, Replica, TeamPhase, TeamPlan};
-use freshet_protocol::gateway::{BuildChange, BuildChanges, Irreplaceable, TeamRules};
+use freshet_protocol::gateway::{BuildChange, BuildChanges, TeamRules};
 use freshet_protocol::kept::Forgetful;
 use freshet_protocol::{Name, TableId, TeamId, ViewId};
 
-use crate::teams::{Loans, place_views};
+use crate::teams::{Loans, may_skip, place_views};
 use crate::update::update_team;
 use crate::{Resumable, source_behind_reader};
 
@@ -48,6 +48,7 @@ pub fn update_teams(
     let (mut by_team, mut plans) = (BTreeMap::new(), Plans { next_node: old.plans.next_node, ..Plans::default() });
     // Every team gets a copy of the definitions, which is cheaper without the plans.
     new.plans = Plans::default();
+    let is_adoption = new.pools.teams.adopted != old.pools.teams.adopted;
     for team in teams {
         let (ancestor, kept) = (old.pools.teams.ancestor(&team), &loans.resumables_of(&team));
         let (mut before, mut after) = (old.clone().into_team(&ancestor), new.clone().into_team(&team));
@@ -55,7 +56,12 @@ pub fn update_teams(
             return Err(Unplannable::SourceIsBehind { view, source, pool: team.pool().into() });
         }
         before.graph.next = plans.next_node;
-        let mut change = update_team(&before, &mut after, is_building(&team), &stopped(&ancestor), kept, may_replan);
+        let mut left_out = stopped(&ancestor);
+        if is_adoption {
+            // A fork and its parent leave out each other's views as if they were stopped, which narrows their joins.
+            left_out.extend(before.views.keys().filter(|view| !after.views.contains_key(view)));
+        }
+        let mut change = update_team(&before, &mut after, is_building(&ancestor), &left_out, kept, may_replan);
         (plans.next_node, new.replan) = (after.graph.next, after.definitions.replan);
         if after.graph.nodes.is_empty() && !team.is_default() {
             // It has nothing left to build.
@@ -80,23 +86,6 @@ pub(crate) fn forgetful_table(catalog: &Catalog, plan: &Plan) -> Option<TableId>
         Op::Table(table) | Op::Late(table) => catalog.tables[&table].retention.map(|_| table),
         _ => plan.inputs.iter().find_map(|input| forgetful_table(catalog, input)),
     }
-}
-
-/// These views, and all that they read, directly or not.
-fn irreplaceable(catalog: &Catalog, views: impl Iterator<Item = ViewId>) -> Irreplaceable {
-    let (mut views, mut tables) = (views.collect::<BTreeSet<_>>(), BTreeSet::new());
-    // A view has a higher id than the views that it reads.
-    for (id, view) in catalog.views.iter().rev() {
-        if views.contains(id) {
-            for read in &view.reads {
-                match read {
-                    Relation::View(view) => views.insert(*view),
-                    Relation::Table(table) => tables.insert(*table),
-                };
-            }
-        }
-    }
-    Irreplaceable { views: views.into_iter().collect(), tables }
 }
 
 /// `None` unless the view's own plan reads a table with a retention, and the team serves it. A copy that is only read by
@@ -143,14 +132,11 @@ fn rules(catalog: &Catalog) -> Vec<TeamRules> {
             *replicates |= is_replicated && serves(&replica);
         }
     }
-    let forgets = |read: &Relation| matches!(read, Relation::Table(table) if catalog.tables.get(table).is_some_and(|table| table.retention.is_some()));
-    let readers = catalog.views.iter().filter(|(_, view)| view.reads.iter().any(forgets));
-    let forgetful = catalog.with_readers(&readers.map(|(id, _)| *id).collect::<Vec<_>>());
     let rules = |(name, (views, replicates)): (TeamId, (Vec<ViewId>, bool))| TeamRules {
         settings: catalog.pools.settings.get(name.pool()).copied().unwrap_or_default(),
-        irreplaceable: irreplaceable(catalog, views.iter().copied().filter(|view| forgetful.contains(view))),
         versions: views.iter().map(|view| catalog.covers_as_of(*view)).collect(),
         forgetful: views.iter().filter_map(|view| describe_forgetful(catalog, *view, &name)).collect(),
+        may_skip: may_skip(catalog, &name, &views),
         views: views.into_iter().collect(),
         replicates,
         ignored: catalog.ignored_by(&name),

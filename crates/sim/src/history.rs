@@ -33,6 +33,8 @@ pub struct History {
     pub failures: BTreeMap<ViewId, String>,
     /// The real engine of this team that next runs a job hangs, and blames this view.
     pub doomed: Option<(TeamId, ViewId)>,
+    /// The same engine halts in its next stage, to have this view forked off.
+    pub costly: Option<(TeamId, ViewId)>,
     /// How many backups were finished and checked.
     pub backups: usize,
     /// The fragile table's rows that were acknowledged. Its batches are not among the others: their producer judges them.

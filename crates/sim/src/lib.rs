@@ -36,7 +36,7 @@ use tokio::sync::mpsc;
 pub use crate::copy::{join_while_the_store_takes_no_writes, run_beside_a_copy};
 pub use crate::drill::{DRILLS, Drill, Stall, drill};
 use crate::scenario::Scenario;
-pub use crate::sql::{Changed, Regrouped};
+pub use crate::sql::{Changed, Forked, Regrouped};
 use crate::world::{Dice, World};
 
 /// In every kind of run, the seeds from this one on have twins even in the smallest pools.
@@ -133,13 +133,26 @@ pub fn run_with_sinks(seed: u64, workers: Option<usize>) -> Result<usize, String
 
 /// As [`run_with_stops`], but teams are split and merged all the while. Most seeds have one pool.
 pub fn run_with_teams(seed: u64, workers: Option<usize>) -> Result<Regrouped, String> {
+    simulate_teams(seed, workers, sql::split_and_merge)
+}
+
+/// As [`run_with_teams`], but views are forked off and merged back all the while, and none is stopped.
+pub fn run_with_forks(seed: u64, workers: Option<usize>) -> Result<Forked, String> {
+    simulate_teams(seed, workers, sql::fork_and_merge)
+}
+
+fn simulate_teams<T>(
+    seed: u64,
+    workers: Option<usize>,
+    client: impl AsyncFnOnce(&World, Dice) -> T,
+) -> Result<T, String> {
     let mut dice = Dice::new(seed);
     let workers = Some(workers.unwrap_or(dice.within(2..13)));
     let drawn =
         if dice.chance(0.3) { Scenario::with_pools(&mut dice, workers) } else { Scenario::draw(&mut dice, workers) };
     let scenario = Scenario { spilling: seed % 2 == 1, runaways: true, ..drawn };
     simulate_real_engine(seed, scenario, dice, async |world, mut dice| {
-        join(sql::split_and_merge(world, dice.fork()), clients::back_up(world, dice)).await.0
+        join(client(world, dice.fork()), clients::back_up(world, dice)).await.0
     })
 }
 

@@ -50,6 +50,9 @@ struct Flags {
     /// Read sinks' backlogs while their SQL views fail, and are replaced or stopped, on the real engine
     #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops", "teams"])]
     sinks: bool,
+    /// Fork views off and merge them back, among teams, on the real engine
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops", "teams", "sinks"])]
+    forks: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
     workers: Option<usize>,
@@ -81,6 +84,7 @@ fn main() -> ExitCode {
         Flags { sinks: true, .. } => storms_with_sinks(&flags),
         Flags { stops: true, .. } => storms_with_stops(&flags),
         Flags { teams: true, .. } => storms_with_teams(&flags),
+        Flags { forks: true, .. } => storms_with_forks(&flags),
         _ => storms(&flags),
     };
     println!("{failed} of {} seeds failed", flags.count);
@@ -132,6 +136,14 @@ fn storms_with_teams(flags: &Flags) -> usize {
     let sum = |count: fn(&freshet_sim::Regrouped) -> usize| passed.iter().map(|(_, done)| count(done)).sum::<usize>();
     let (splits, merges, resumed) = (sum(|it| it.splits), sum(|it| it.merges), sum(|it| it.resumed));
     println!("there were {splits} splits and {merges} merges, and {resumed} views were resumed");
+    flags.count as usize - passed.len()
+}
+
+/// Returns how many failed.
+fn storms_with_forks(flags: &Flags) -> usize {
+    let passed = flags.run(freshet_sim::run_with_forks);
+    let sum = |count: fn(&freshet_sim::Forked) -> usize| passed.iter().map(|(_, done)| count(done)).sum::<usize>();
+    println!("there were {} forks, which skipped the epochs of {} batches", sum(|it| it.forks), sum(|it| it.skipped));
     flags.count as usize - passed.len()
 }
 

@@ -218,7 +218,7 @@ mod tests {
             epoch,
             time: Timestamp(0),
             catalog: Default::default(),
-            building: Default::default(),
+            ..Sealed::default()
         }]);
         assert_eq!(cluster.sealed_epoch_at(Instant::now()), Some(epoch));
     }
@@ -230,7 +230,7 @@ mod tests {
             epoch: Epoch(epoch),
             time: Timestamp(0),
             catalog: Default::default(),
-            building: Default::default(),
+            ..Sealed::default()
         };
         for (computed, oldest) in [(7, 1), (last, last - SEALED_EPOCHS_MAX as u64)] {
             let teams = vec![TeamStatus { computed_epoch: Epoch(computed), ..TeamStatus::default() }];

@@ -99,11 +99,15 @@ impl Member {
     pub fn new(assignment: Assignment, before: Option<&Member>, budget: Budget, store: &Store) -> Member {
         let checkpoint = assignment.checkpoint.step;
         let route = Route::new(&assignment.topology);
-        let trial = assignment.trial.as_ref().map(|trial| trial.upto);
         let mut member = Member {
             phase: Phase::Starting,
             began: Instant::now(),
-            pipeline: Pipeline::new(checkpoint.whole_epoch(), assignment.catalog.version, assignment.built, trial),
+            pipeline: Pipeline::new(
+                checkpoint.whole_epoch(),
+                assignment.catalog.version,
+                assignment.built,
+                assignment.is_frugal,
+            ),
             exchange: Exchange::new(assignment.me, route, budget),
             peers: Peers::new(&assignment, before.map(|member| &member.peers)),
             io: FuturesUnordered::new(),
@@ -229,6 +233,7 @@ impl Member {
     /// The engine has given up a stage.
     pub fn halted(&mut self, halt: Halt) {
         self.fail(match halt {
+            Halt::Costly(fork) => Fault::Costly(fork),
             Halt::OutOfMemory(culprit) => Fault::OutOfMemory(culprit),
             Halt::Broken(failures) => Fault::Broken(failures),
             Halt::BrokenTable(table) => Fault::BrokenTable(table),

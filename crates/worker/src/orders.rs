@@ -71,7 +71,7 @@ impl Worker {
             stopped_since: assignment.stopped_since.clone(),
             stopped: assignment.stopped.clone(),
             stopped_tables: assignment.stopped_tables.clone(),
-            trial: assignment.trial.clone(),
+            is_frugal: assignment.is_frugal,
             built,
         };
         if members == 1 {
@@ -165,7 +165,7 @@ impl Chore {
             stopped_since: Default::default(),
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
-            trial: None,
+            is_frugal: false,
             built: CatalogVersion(0),
         };
         Chore::Restart(layout, Vec::new())

@@ -95,20 +95,20 @@ pub struct Pipeline {
     dataflow: (CatalogVersion, CatalogVersion, bool),
     /// The late rows of the generation so far, at each finished epoch that may yet be saved.
     late_rows: VecDeque<(Epoch, u64)>,
-    /// The last epoch of the generation's trial. No other epoch runs beside one that is on trial.
-    trial: Option<Epoch>,
+    /// No epoch runs beside another.
+    is_frugal: bool,
     later_barriers: LaterBarriers,
 }
 
 impl Pipeline {
-    pub fn new(checkpoint: Epoch, catalog: CatalogVersion, built: CatalogVersion, trial: Option<Epoch>) -> Pipeline {
+    pub fn new(checkpoint: Epoch, catalog: CatalogVersion, built: CatalogVersion, is_frugal: bool) -> Pipeline {
         // Whether the checkpoint's epoch ended a build is unknown, but the first epoch runs alone anyway.
         Pipeline {
             done: checkpoint,
             open: VecDeque::new(),
             dataflow: (catalog, built, false),
             late_rows: VecDeque::new(),
-            trial,
+            is_frugal,
             later_barriers: LaterBarriers::default(),
         }
     }
@@ -154,8 +154,7 @@ impl Pipeline {
         let (work, later_parts) = (&part.work, VecDeque::from_iter(parts));
         let before = std::mem::replace(&mut self.dataflow, (work.catalog.version, work.built, work.is_restoring()));
         let new_catalog = before.0 != self.dataflow.0;
-        let meets_trial = self.trial.is_some_and(|last| work.epoch <= last.next());
-        let alone = before != self.dataflow || meets_trial || work.builds_on_finished_epochs();
+        let alone = before != self.dataflow || self.is_frugal || work.builds_on_finished_epochs();
         self.open.push_back(Open {
             part,
             is_divided: !later_parts.is_empty(),

@@ -22,6 +22,8 @@ use crate::node::Worker;
 
 /// A seat with work claims this share of the budget beyond its state, so that one which is only beginning can grow.
 const HEADROOM_SHARE: f64 = 1.0 / 16.0;
+/// No input is held back for a fork, so its state must not push that of the other seats to the disk.
+const FORK_CLAIM_MAX: f64 = 0.25;
 
 /// What the seats of one process have in common. Clones are handles on the same process.
 #[derive(Clone, Debug, Default)]
@@ -116,6 +118,7 @@ impl Worker {
         let budget = self.identity.memory_budget;
         let has_work = self.member.is_some() || !self.holdings.is_empty();
         let claim = if has_work { claim_of(self.vitals.state_bytes, budget) } else { 0.0 };
+        let claim = if self.config.replica.team.is_fork() { claim.min(FORK_CLAIM_MAX) } else { claim };
         let share = self.config.process.claim(&self.config.replica, claim);
         self.config.memory_budget = (budget as f64 * share) as u64;
         share

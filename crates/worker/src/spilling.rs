@@ -221,7 +221,7 @@ mod tests {
             stopped_since: Default::default(),
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
-            trial: None,
+            is_frugal: false,
             checkpoint: Sources::default(),
             part: None,
             catalog: CatalogRef::default(),

@@ -134,7 +134,7 @@ impl Bench {
             stopped_since: Default::default(),
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
-            trial: None,
+            is_frugal: false,
             checkpoint: self.sources(&[listed, &[Vnode::SHARED]].concat()),
             part: None,
             catalog: CatalogRef::default(),

@@ -55,8 +55,22 @@ impl Staffing {
 }
 
 impl Leader {
-    /// That of the first team comes first.
+    /// Those that have workers of their own, which forks do not. That of the first team comes first.
     pub(super) fn crews_of<'a>(&'a self, pool: &'a str) -> impl Iterator<Item = &'a Crew> {
+        self.crews_with_forks(pool).filter(|crew| !crew.id.team.is_fork())
+    }
+
+    /// Whether the worker should be a member. A fork runs on the workers of the team that it comes from, once it is adopted.
+    fn deals(&self, staffing: &Staffing, worker: &Name, crew: &Crew) -> bool {
+        let (team, ledger) = (&crew.id.team, self.ledger.replica(&crew.id));
+        if !team.is_fork() {
+            return staffing.deals(worker, &crew.id);
+        }
+        let host = Some(team.trunk()).filter(|trunk| self.ledger.has_views(trunk)).unwrap_or(team.first_of_pool());
+        !ledger.is_unadopted() && !ledger.is_closing() && staffing.deals(worker, &Replica::of(&host))
+    }
+
+    pub(super) fn crews_with_forks<'a>(&'a self, pool: &'a str) -> impl Iterator<Item = &'a Crew> {
         self.crews.values().filter(move |crew| crew.id.team.pool() == pool && self.ledger.is_open(&crew.id))
     }
 
@@ -75,8 +89,9 @@ impl Leader {
         for (first, staffing) in &mut dealers {
             let hands = self.hands(now, first, staffing);
             self.review_staffing(now, first.team.pool(), staffing, &hands);
-            let deals =
-                self.crews_of(first.team.pool()).map(|crew| (crew.id.clone(), self.deal_of(crew, staffing, &hands)));
+            let deals = self
+                .crews_with_forks(first.team.pool())
+                .map(|crew| (crew.id.clone(), self.deal_of(crew, staffing, &hands)));
             let mut held = BTreeMap::<Name, u64>::new();
             for seat in self
                 .crews_of(first.team.pool())
@@ -88,7 +103,7 @@ impl Leader {
             for (replica, deal) in deals.collect::<Vec<_>>() {
                 let roster = &mut self.crews.get_mut(&replica).expect("it was just listed").steering.roster;
                 roster.set_deal(now, deal);
-                for seat in roster.iter_mut().filter(|seat| seat.peer.is_some()) {
+                for seat in roster.iter_mut().filter(|seat| seat.peer.is_some() && !replica.team.is_fork()) {
                     seat.other_seats_bytes = held[&seat.identity.name] - seat.charged_bytes();
                 }
             }
@@ -217,10 +232,11 @@ impl Leader {
         let is_lent = |worker: &Name| crew.id.team.is_first() && staffing.home(worker).is_some_and(is_starting);
         let is_ending = crew.id.twin == Twin::B && !staffing.twinning.has_twins();
         let is_elsewhere = |worker: &&Name| {
-            !(staffing.deals(worker, &crew.id) || (is_lent(worker) || is_ending) && self.is_member(worker, crew))
+            !(self.deals(staffing, worker, crew) || (is_lent(worker) || is_ending) && self.is_member(worker, crew))
         };
-        let has_other_seat =
-            |worker: &&Name| crew.id.is_first() && self.crews_of(pool).skip(1).any(|other| other.is_connected(worker));
+        let has_other_seat = |worker: &&Name| {
+            crew.id.is_first() && self.crews_with_forks(pool).skip(1).any(|other| other.is_connected(worker))
+        };
         let others = self.crews_of(pool).filter(|other| other.id != crew.id);
         Deal {
             elsewhere: names().filter(is_elsewhere).cloned().collect(),
@@ -231,8 +247,12 @@ impl Leader {
                 .cloned()
                 .collect(),
             still_serving: names().filter(has_other_seat).cloned().collect(),
-            has_stayer: hands.iter().any(|hand| hand.is_fit && staffing.deals(&hand.name, &crew.id)),
-            sharers: if dealer.is_shared { self.sharers_of(crew) } else { Sharers::default() },
+            has_stayer: hands.iter().any(|hand| hand.is_fit && self.deals(staffing, &hand.name, crew)),
+            sharers: if dealer.is_shared && !crew.id.team.is_fork() {
+                self.sharers_of(crew)
+            } else {
+                Sharers::default()
+            },
         }
     }
 
@@ -259,11 +279,11 @@ impl Leader {
             for known in self.crews.get(first).iter().flat_map(|crew| crew.steering.roster.iter()) {
                 let worker = &known.identity.name;
                 let serves = |crew: &&Crew| {
-                    staffing.deals(worker, &crew.id) && !known.progress.draining
+                    self.deals(staffing, worker, crew) && !known.progress.draining
                         || crew.steering.is_rebalancing() && crew.is_connected(worker)
                         || self.is_member(worker, crew)
                 };
-                let seats = self.crews_of(first.team.pool()).skip(1).filter(serves).map(|crew| crew.id.clone());
+                let seats = self.crews_with_forks(first.team.pool()).skip(1).filter(serves).map(|crew| crew.id.clone());
                 orders.push((first.clone(), worker.clone(), Order::Serve(seats.collect())));
             }
         }

@@ -175,7 +175,7 @@ impl Leader {
     pub(super) fn acknowledge(&mut self, now: Instant) {
         // The backlog of a team that is catching up after a failure says nothing of its pace.
         let is_recovering =
-            |crew: &Crew| crew.steering.catch_up.as_ref().is_some_and(|it| it.after_failure && !it.is_for_trial);
+            |crew: &Crew| crew.steering.catch_up.as_ref().is_some_and(|it| it.after_failure && !it.is_for_fork);
         let holds_up = |crew: &Crew, epoch| !is_recovering(crew) && crew.admission.has_flood_before(epoch);
         while let Some(Withheld { epoch, since, .. }) = self.withheld.front()
             && (now - *since >= WITHHELD_MAX || !self.pacing_crews(now).any(|crew| holds_up(crew, *epoch)))

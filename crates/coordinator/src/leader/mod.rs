@@ -272,8 +272,10 @@ impl Leader {
             let is_needed = self.ledger.has_views(&crew.id.team) || crew.id.team == Default::default();
             !is_needed || members.peek().is_some() && members.all(|it| it.is_some_and(|it| it.done >= sealed))
         };
-        self.sealer.is_all_computed =
-            self.crews.values().all(|crew| has_finished(crew) || self.twin_of(crew).is_some_and(has_finished));
+        self.sealer.is_all_computed = self
+            .crews
+            .values()
+            .all(|crew| crew.id.team.is_fork() || has_finished(crew) || self.twin_of(crew).is_some_and(has_finished));
         if self.sealer.is_all_computed {
             self.sealer.haste.finished(now);
         }
@@ -301,8 +303,10 @@ impl Leader {
         records.splice(0..0, merged.map(Record::Merged));
         let strictest = &self.crews[&self.strictest_crew(now).id].admission;
         let leap = self.timekeeper.unrecorded_leap;
-        let seal = time.and_then(|time| self.sealer.seal(now, (time, leap), &self.ledger, strictest));
-        if seal.is_some() {
+        let mut seal = time.and_then(|time| self.sealer.seal(now, (time, leap), &self.ledger, strictest));
+        if let Some(seal) = &mut seal {
+            let skipping = self.ledger.skipping_forks(seal, |fork| self.crews[fork.id].furthest);
+            std::sync::Arc::make_mut(&mut seal.work).skipped_by = skipping;
             self.timekeeper.unrecorded_leap = Duration::ZERO;
         }
         records.extend(self.steer_crews(now, seal.as_ref()));
@@ -386,9 +390,9 @@ impl Leader {
 #[cfg(test)]
 mod tests {
     use freshet_protocol::control::{Echo, Fault, Identity, Order, Progress, Report, Vitals};
+    use freshet_protocol::fork::{Fork, ForkCause};
     use freshet_protocol::gateway::{Batch, CatalogChange, Notice, Request, TableRules, TeamRules, Write};
     use freshet_protocol::status::ClusterState;
-    use freshet_protocol::stop::Culprit;
     use freshet_protocol::work::{Operation, Slice};
     use freshet_protocol::{Epoch, Kind, Name, ObjectKey, TableId, TeamId, ViewId};
 
@@ -417,7 +421,7 @@ mod tests {
             leader.receive(now, &peer, Message::Report(Report::Progress(progress)));
             if tick == 30 {
                 let (name, views) = (TeamId::default(), [view].into_iter().collect());
-                let (settings, irreplaceable) = Default::default();
+                let settings = Default::default();
                 let teams = vec![TeamRules {
                     name,
                     settings,
@@ -425,9 +429,9 @@ mod tests {
                     versions: Default::default(),
                     ignored: Default::default(),
                     starting_share: None,
+                    may_skip: false,
                     replicates: false,
                     forgetful: Vec::new(),
-                    irreplaceable,
                 }];
                 let object = ObjectKey { kind: Kind::Catalog, born: leader.ledger.sealed().epoch, nonce: 0 };
                 let (base, extent) = (leader.ledger.sealed().catalog.version, Extent { object, offset: 0, len: 0 });
@@ -446,7 +450,7 @@ mod tests {
     }
 
     #[test]
-    fn flood_is_called_recovering() {
+    fn a_costly_view_is_forked_off_and_that_is_no_recovery() {
         let (mut now, peer) = (Instant::now(), Peer::Accepted(1));
         let (name, address, replica) = ("w1".into(), "host:2".into(), Replica::default());
         let worker = Identity { name, address, replica, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
@@ -457,9 +461,9 @@ mod tests {
             versions: Default::default(),
             ignored: Default::default(),
             starting_share: None,
+            may_skip: false,
             replicates: false,
             forgetful: Vec::new(),
-            irreplaceable: Default::default(),
         };
         let ledger = Ledger { team_rules: vec![rules], ..Ledger::default() };
         let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), now, ledger, 0);
@@ -470,8 +474,8 @@ mod tests {
             let vitals = Vitals { echo: Some(Echo { stamp: 100 * (tick + 1), age_ms: 0 }), ..Vitals::default() };
             leader.receive(now, &peer, Message::Report(Report::Heartbeat(vitals.into())));
             let members = &leader.ledger.default_replica().members;
-            let fault =
-                (tick > 30 && members.trial.is_none()).then(|| Fault::OutOfMemory(Culprit::Views(vec![ViewId(1)])));
+            let fault = (tick > 30 && members.stopped.is_empty())
+                .then(|| Fault::Costly(Fork { views: vec![ViewId(1)], cause: ForkCause::Cpu }));
             let progress =
                 Progress { generation: members.generation, done: Some(Epoch(0)), fault, ..Progress::default() };
             leader.receive(now, &peer, Message::Report(Report::Progress(progress)));
@@ -480,8 +484,10 @@ mod tests {
                 leader.committed(now, &entry);
             }
         }
-        assert!(leader.ledger.default_replica().members.trial.is_some());
-        assert_eq!(leader.status(now).state, ClusterState::Overloaded);
+        let status = leader.status(now);
+        assert_eq!(status.state, ClusterState::Rebalancing);
+        assert!(status.teams[0].view_stops.is_empty() && status.teams[1].fork.is_some());
+        assert!(!leader.ledger.adopts_all_forks(&leader.ledger.team_rules), "the next catalog must know of it");
     }
 
     /// Ten producers, each with one batch of 20,000 rows in flight. After 3 s the worker suddenly gets nowhere.

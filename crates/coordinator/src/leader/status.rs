@@ -41,7 +41,7 @@ impl Leader {
             let mut describe = |crew: &Crew| {
                 let own = crew.worker_statuses(now, &self.ledger.replica(&crew.id));
                 let status = self.team_status(now, crew, &own);
-                workers.extend(own);
+                workers.extend(own.into_iter().filter(|_| !crew.id.team.is_fork()));
                 status
             };
             let team = describe(first);
@@ -124,6 +124,8 @@ impl Leader {
             && crew.admission.restraint(now) != Some(Restraint::Checkpoint)
             && self.store_refusal(crew).is_none();
         let stopped_tables = ledger.members.stopped_tables.iter().map(|stop| stop.table);
+        let (forked, view_stops): (Vec<_>, _) =
+            ledger.members.stopped.iter().cloned().partition(|it| it.is_elsewhere());
         TeamStatus {
             name: crew.id.team.clone(),
             reason: String::new(),
@@ -140,7 +142,9 @@ impl Leader {
             checkpoint_epoch: ledger.checkpoint.epoch,
             backlog_rows: crew.admission.backlog_rows(),
             backpressure: ledger.settings_of(&crew.id.team).backpressure,
-            view_stops: ledger.members.stopped.clone(),
+            view_stops,
+            forked_views: forked.iter().map(|stop| stop.view).collect(),
+            fork: ledger.state.fork.as_ref().map(|(fork, _)| fork.clone()),
             table_stops: ledger.members.stopped_tables.clone(),
             full_tables: stopped_tables.filter(|table| ledger.state.held.is_full(*table)).collect(),
             rebalances: crew.steering.rebalances(&ledger),
@@ -153,8 +157,8 @@ impl Leader {
         let ledger = self.ledger.replica(&crew.id);
         let members = ledger.members;
         let owners = || workers.iter().filter(|worker| worker.vnodes > 0);
-        let is_in_trial = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_for_trial);
-        let failed = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure) && !is_in_trial;
+        let is_for_fork = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_for_fork);
+        let failed = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure) && !is_for_fork;
         let is_first = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_first);
         let halted = crew.steering.roster.progress(members).any(|it| it.is_none_or(|it| it.fault.is_some()));
         let waited = match self.ledger.settings_of(&crew.id.team).backpressure {
@@ -164,14 +168,14 @@ impl Leader {
         let is_deserted = || self.crews_of(crew.id.team.pool()).all(|crew| crew.steering.roster.in_touch(now) == 0);
         if ledger.is_starting() || ledger.is_closing() {
             ClusterState::Rebalancing
+        } else if crew.id.team.is_fork() && !members.workers.is_empty() && waited > OVERLOADED_AFTER {
+            ClusterState::Overloaded
         } else if members.workers.is_empty() || is_first {
             ClusterState::Starting
         } else if !self.is_sure(now) || is_deserted() {
             ClusterState::Unavailable
         } else if failed || owners().any(|worker| worker.state == WorkerState::Down) {
             ClusterState::Recovering
-        } else if is_in_trial {
-            ClusterState::Overloaded
         } else if crew.steering.is_rebalancing() || crew.settling {
             ClusterState::Rebalancing
         } else if halted {

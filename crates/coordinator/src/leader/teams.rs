@@ -70,7 +70,7 @@ impl Leader {
         is_welcome
     }
 
-    /// Gives a crew to each team that a new catalog has split off.
+    /// Gives a crew to each team that a new catalog has split off, and to each new fork.
     pub(super) fn staff_new_teams(&mut self, now: Instant) {
         for ledger in self.ledger.replicas().filter(|ledger| !ledger.id.team.is_first() && ledger.id.twin == Twin::A) {
             self.crews.entry(ledger.id.clone()).or_insert_with(|| {
@@ -157,7 +157,8 @@ impl Leader {
         let is_sibling =
             |other: &Crew| other.id.team.pool() == crew.id.team.pool() && self.ledger.has_views(&other.id.team);
         let can_stand_in = |other: &Crew| replicates(crew) && replicates(other) || is_sibling(other);
-        self.crews.values().find(|other| can_stand_in(other) && !is_recovering(other) && other.admission.room(now) > 0)
+        let mut others = self.crews.values().filter(|other| !other.id.team.is_fork());
+        others.find(|other| can_stand_in(other) && !is_recovering(other) && other.admission.room(now) > 0)
     }
 
     /// The teams' records for the next entry. `seal` is the epoch that it seals, if any.
@@ -167,15 +168,7 @@ impl Leader {
         let mut records: Vec<_> = opened.map(|name| Record::Replica(name, ReplicaRecord::Opened(Vec::new()))).collect();
         let mut unused = self.ledger.generation.next();
         for name in self.crews.keys().cloned().collect::<Vec<_>>() {
-            // The team would take a view for dropped that this entry gives back to it, so it decides in the next entry.
-            if new_rules
-                .into_iter()
-                .flatten()
-                .any(|rules| rules.name == name.team && self.ledger.replica(&name).gets_back(rules))
-            {
-                continue;
-            }
-            // Nor may it stop a replan that this entry ends.
+            // It may not stop a replan that this entry ends.
             if seal
                 .and_then(|seal| seal.builds.get(&name.team))
                 .is_some_and(|(step, build)| step.last && build.ends_with_others)
@@ -196,6 +189,10 @@ impl Leader {
             // That is not worth an entry of its own, and a `DROP` comes with a seal.
             let reached = seal.and_then(|_| self.ledger.replica(&name).note_reached(crew.admission.computed()));
             records.extend(reached.map(|record| Record::Replica(name.clone(), record)));
+            // This entry may take views from the team or give some back, so it stops and forks them only in the next.
+            if new_rules.is_some() {
+                continue;
+            }
             for record in crew.steering.decide(now, &self.ledger.replica(&name), &crew.admission, unused) {
                 if matches!(record, ReplicaRecord::Members(_)) {
                     unused = unused.next();
@@ -213,7 +210,9 @@ impl Leader {
             return None;
         }
         let (crew, ledger) = (&self.crews[name], self.ledger.replica(name));
-        if let Some(since) = crew.closing_since {
+        if ledger.is_unadopted() {
+            return None;
+        } else if let Some(since) = crew.closing_since {
             return (now - since > CLOSING_TIME).then_some(ReplicaRecord::Closed);
         }
         // The checkpoint that the team would begin from must not be of a time when it had views that are now gone.
@@ -221,7 +220,7 @@ impl Leader {
         if fork < ledger.state.emptied {
             return None;
         }
-        let is_alone = self.crews_of(name.team.pool()).count() == 1;
+        let is_alone = self.crews_with_forks(name.team.pool()).count() == 1;
         if is_alone && !self.ledger.has_views(&name.team) && crew.steering.roster.is_deserted(now, CLOSE_AFTER) {
             return Some(ReplicaRecord::Closed);
         }
@@ -246,7 +245,8 @@ impl Leader {
         }
         tracing::warn!(team = %name, max_lag = ?settings.max_lag, "a pool is too far behind; stopping its views");
         let message = format!(
-            "the view was stopped, because pool {} fell further behind than its max_lag of {:?}",
+            "the view was stopped, because {}pool {} fell further behind than its max_lag of {:?}",
+            if name.team.is_fork() { "its fork in " } else { "" },
             name.team.pool(),
             settings.max_lag
         );
@@ -280,6 +280,9 @@ impl Leader {
         // Its workers are hung up on, and enroll again when they call back.
         if let Some(before) = before {
             self.hang_ups.extend(before.steering.roster.iter().filter_map(|known| known.peer.clone()));
+        }
+        if matches!(record, ReplicaRecord::Forked(..)) {
+            self.staff_new_teams(now);
         }
         if matches!(record, ReplicaRecord::Members(_)) {
             // First, so that a client who is told of a stop by the new members finds it in the status too.

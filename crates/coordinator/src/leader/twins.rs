@@ -44,7 +44,8 @@ pub struct Closure {
 
 impl Leader {
     pub(super) fn may_have_twin(&self, team: &TeamId) -> bool {
-        self.ledger.replicas_of(team).next().is_some_and(|ledger| !ledger.is_starting() && !ledger.is_closing())
+        !team.is_fork()
+            && self.ledger.replicas_of(team).next().is_some_and(|ledger| !ledger.is_starting() && !ledger.is_closing())
     }
 
     /// Whether it has had members, and has caught up with them once.

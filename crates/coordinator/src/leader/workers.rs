@@ -142,7 +142,7 @@ impl Crew {
                 self.start_generation(now, ledger);
             }
             ReplicaRecord::Rebalanced(_) => self.settling = false,
-            ReplicaRecord::Reached(_) | ReplicaRecord::Rewound | ReplicaRecord::Lent => {}
+            ReplicaRecord::Reached(_) | ReplicaRecord::Rewound | ReplicaRecord::Lent | ReplicaRecord::Forked(..) => {}
             ReplicaRecord::Opened(_) | ReplicaRecord::Twinned | ReplicaRecord::Closed => {
                 unreachable!("the leader makes and drops pools itself")
             }
@@ -162,7 +162,7 @@ impl Crew {
             let orders = RunOrders::new(ledger, self.step_fuel);
             let missed = ledger.epochs_after(done.unwrap_or_default().max(ledger.checkpoint.epoch));
             for work in missed.take_while(|work| work.epoch <= self.steering.dispatched) {
-                roster.order_member(worker, orders.of(&work).swap_remove(rank));
+                roster.order_member(worker, orders.of(&ledger.folded(&work)).swap_remove(rank));
             }
         } else {
             roster.order(&worker.name, Order::Rest);
@@ -187,12 +187,12 @@ impl Crew {
 
     /// The newest epoch that the members may be sent.
     fn dispatchable(&self, ledger: &ReplicaLedger) -> Epoch {
-        let ahead = if self.id.team.is_in_default_pool() && !ledger.is_open(&self.id.other_twin()) {
+        let ahead = if self.id.team.always_holds_back() && !ledger.is_open(&self.id.other_twin()) {
             DEFAULT_DISPATCH_AHEAD_MAX
         } else {
             DISPATCH_AHEAD_MAX
         };
-        ledger.sealed().epoch.min(Epoch(self.admission.computed().0 + ahead))
+        ledger.nearest_unskipped(ledger.sealed().epoch.min(Epoch(self.admission.computed().0 + ahead)))
     }
 
     /// Sends the members the sealed epochs that they have not had, unless those are for the next generation.
@@ -205,7 +205,7 @@ impl Crew {
         }
         let orders = RunOrders::new(ledger, self.step_fuel);
         for work in ledger.epochs_after(steering.dispatched).take_while(|work| work.epoch <= upto) {
-            for (worker, order) in ledger.members.workers.iter().zip(orders.of(&work)) {
+            for (worker, order) in ledger.members.workers.iter().zip(orders.of(&ledger.folded(&work))) {
                 steering.roster.order_member(worker, order);
             }
         }

@@ -11,7 +11,7 @@ use freshet_protocol::kept::{InputAfter, KeptId};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
 use freshet_protocol::step::Step;
-use freshet_protocol::stop::{StoppedTable, Trial};
+use freshet_protocol::stop::StoppedTable;
 use freshet_protocol::team::Replica;
 use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{
@@ -104,6 +104,8 @@ pub enum ReplicaRecord {
     Lent,
     /// A twin B begins from the checkpoint of its twin A, with the same stops and no members yet.
     Twinned,
+    /// A fork begins from its checkpoint. This generation, which is in the same entry, does without those views.
+    Forked(Generation, freshet_protocol::fork::Fork),
 }
 
 /// Greater is better.
@@ -227,7 +229,8 @@ pub struct Members {
     /// In the order of their views.
     pub stopped: Vec<Failure>,
     pub stopped_tables: Vec<StoppedTable>,
-    pub trial: Option<Trial>,
+    /// As [`freshet_protocol::engine::Layout::is_frugal`]. Only a fork ever is.
+    pub is_frugal: bool,
     /// The checkpoint that it started from, and the late rows up to it.
     pub start: Epoch,
     pub late_rows: u64,
@@ -249,8 +252,8 @@ impl Members {
 
     /// The same stops without any worker, for a replica that begins from these members' checkpoint.
     pub fn vacated(&self) -> Members {
-        let Members { stopped, stopped_since, stopped_tables, trial, .. } = self.clone();
-        Members { stopped, stopped_since, stopped_tables, trial, ..Members::default() }
+        let Members { stopped, stopped_since, stopped_tables, is_frugal, .. } = self.clone();
+        Members { stopped, stopped_since, stopped_tables, is_frugal, ..Members::default() }
     }
 
     pub fn has_stopped(&self, view: ViewId) -> bool {

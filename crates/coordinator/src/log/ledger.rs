@@ -322,7 +322,13 @@ impl Ledger {
     fn sealed_of(&self, work: &Work) -> Sealed {
         let steps = self.steps.get(&work.epoch).into_iter().flatten();
         let building = steps.filter(|(_, step)| !step.last).map(|(team, step)| (team.clone(), step.version)).collect();
-        Sealed { epoch: work.epoch, time: work.time, catalog: work.catalog, building }
+        Sealed {
+            epoch: work.epoch,
+            time: work.time,
+            catalog: work.catalog,
+            building,
+            skipped_by: work.skipped_by.clone(),
+        }
     }
 }
 

@@ -14,6 +14,7 @@
 mod backup;
 mod collect;
 mod entry;
+mod forks;
 mod held;
 mod history;
 mod kept;
@@ -22,6 +23,7 @@ mod lease;
 mod ledger;
 mod merge;
 mod replica;
+mod skipping;
 #[cfg(test)]
 mod tests;
 

@@ -11,10 +11,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Deref;
 use std::sync::Arc;
 
-use freshet_protocol::gateway::{Irreplaceable, PoolSettings, TeamRules};
+use freshet_protocol::gateway::{PoolSettings, TeamRules};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
-use freshet_protocol::stop::{Culprit, DROPPED, StoppedTable};
+use freshet_protocol::stop::{DROPPED, StoppedTable};
 use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, TableId, TeamId, ViewId};
@@ -67,6 +67,8 @@ pub struct ReplicaState {
     pub reached: CatalogVersion,
     /// [`TeamRules::ignored`] from each version on in which it changed, back to that of its checkpoint.
     pub ignored: BTreeMap<CatalogVersion, BTreeSet<TableId>>,
+    /// For a fork: what it was made for, and the newest catalog then.
+    pub fork: Option<(freshet_protocol::fork::Fork, CatalogVersion)>,
 }
 
 /// The ledger as one replica sees it: the common epochs, and its own members and checkpoint.
@@ -140,7 +142,7 @@ impl<'a> ReplicaLedger<'a> {
 
     /// Whether it was split off, and the catalog no longer has it.
     pub fn is_closing(&self) -> bool {
-        !self.id.team.is_first() && self.rules_of(&self.id.team).is_none()
+        !self.id.team.is_first() && self.rules_of(&self.id.team).is_none() && !self.is_unadopted()
     }
 
     pub fn is_building(&self) -> bool {
@@ -151,7 +153,7 @@ impl<'a> ReplicaLedger<'a> {
     /// are stopped. To wait for such a team would hold up the statement that began the build.
     pub fn paces_build(&self) -> bool {
         let is_given_up =
-            !self.id.team.is_in_default_pool() && self.members.workers.is_empty() && !self.has_running_views();
+            !self.id.team.always_holds_back() && self.members.workers.is_empty() && !self.has_running_views();
         self.is_building() && !is_given_up
     }
 
@@ -168,16 +170,6 @@ impl<'a> ReplicaLedger<'a> {
     /// Whether the newest catalog gives the team this view.
     pub fn computes(&self, view: ViewId) -> bool {
         self.rules_of(&self.id.team).is_some_and(|rules| rules.views.contains(view))
-    }
-
-    /// Whether stopping it could lose acknowledged rows.
-    pub fn is_irreplaceable(&self, culprit: &Culprit) -> bool {
-        self.rules_of(&self.id.team).is_some_and(|TeamRules { irreplaceable, .. }| match culprit {
-            Culprit::Views(views) => {
-                views.iter().any(|view| self.computes(*view) && irreplaceable.views.contains(*view))
-            }
-            Culprit::Table(table) => self.tables.contains_key(table) && irreplaceable.tables.contains(table),
-        })
     }
 
     /// Whether these members compute what this replica's do. What the team no longer has does not count, since each twin
@@ -200,11 +192,6 @@ impl<'a> ReplicaLedger<'a> {
         !self.computes(view)
             && self.team_rules.iter().any(|rules| rules.views.contains(view))
             && !self.state.dropped.iter().any(|(_, dropped)| *dropped == view)
-    }
-
-    /// Whether these rules give the team a view that has left it since its checkpoint.
-    pub fn gets_back(&self, rules: &TeamRules) -> bool {
-        self.state.dropped.iter().any(|(_, view)| rules.views.contains(*view) && !self.computes(*view))
     }
 
     /// Adds the step of the team's build, and the held input of tables that are being resumed. Leaves out the input of
@@ -290,7 +277,7 @@ impl Ledger {
 
     pub fn settings_of(&self, team: &TeamId) -> PoolSettings {
         let settings = self.rules_of(team).map(|rules| rules.settings).unwrap_or_default();
-        PoolSettings { backpressure: settings.backpressure || team.is_in_default_pool(), ..settings }
+        PoolSettings { backpressure: settings.backpressure && !team.is_fork() || team.always_holds_back(), ..settings }
     }
 
     pub fn has_views(&self, team: &TeamId) -> bool {
@@ -354,21 +341,7 @@ impl Ledger {
     /// Takes on the rules of the catalog version that begins with this epoch.
     pub(super) fn set_team_rules(&mut self, rules: &[TeamRules], work: &Work) {
         let before = std::mem::replace(&mut self.team_rules, rules.to_vec());
-        for new in &mut self.team_rules {
-            // Taking a retention away brings no row back, so a view stays irreplaceable for as long as it exists.
-            let Some(Irreplaceable { views, tables }) =
-                before.iter().find(|old| old.name == new.name).map(|old| &old.irreplaceable)
-            else {
-                continue;
-            };
-            let kept: Vec<_> =
-                views.difference(&new.irreplaceable.views).filter(|view| new.views.contains(*view)).collect();
-            if !kept.is_empty() {
-                let all: BTreeSet<_> = new.irreplaceable.views.iter().chain(kept).collect();
-                new.irreplaceable.views = all.into_iter().collect();
-                new.irreplaceable.tables.extend(tables);
-            }
-        }
+        self.adopt_forks(&before, work.catalog);
         for rules in rules {
             if !rules.name.is_first() && self.replicas_of(&rules.name).next().is_none() {
                 self.split_off(rules, work.catalog);
@@ -450,6 +423,7 @@ impl Ledger {
                 };
                 self.replicas.0.insert(name.clone(), replica);
             }
+            ReplicaRecord::Forked(generation, fork) => self.open_fork(name, *generation, fork),
             ReplicaRecord::Lent => self.lend(name),
             ReplicaRecord::Twinned => {
                 let first = self.replica(&name.other_twin()).state;
@@ -464,7 +438,8 @@ impl Ledger {
             }
             ReplicaRecord::Closed if name.twin == Twin::B => _ = self.replicas.0.remove(name),
             ReplicaRecord::Closed => {
-                let closed = self.replicas.0.remove(name).filter(|_| name.team.is_in_default_pool());
+                let closed =
+                    self.replicas.0.remove(name).filter(|_| name.team.is_in_default_pool() && !name.team.is_fork());
                 self.former_late_rows += closed.map_or(0, |replica| replica.checkpoint.late_rows);
                 self.builds.remove(&name.team);
             }
@@ -527,9 +502,9 @@ mod tests {
                 versions: Default::default(),
                 ignored: Default::default(),
                 starting_share: None,
+                may_skip: false,
                 replicates: false,
                 forgetful: Vec::new(),
-                irreplaceable: Default::default(),
             };
             ledger.set_team_rules(&[rules], &Work { epoch: Epoch(epoch), ..Work::default() });
         }
@@ -586,13 +561,13 @@ mod tests {
             it.0.tables.insert(TABLE, Table::new(rules));
             let settings = PoolSettings { backpressure, ..PoolSettings::default() };
             it.0.team_rules.push(TeamRules {
-                irreplaceable: Irreplaceable::default(),
                 name: TeamId::first("west"),
                 settings,
                 views: Default::default(),
                 versions: Default::default(),
                 ignored: Default::default(),
                 starting_share: None,
+                may_skip: false,
                 replicates: false,
                 forgetful: Vec::new(),
             });

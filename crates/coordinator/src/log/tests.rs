@@ -571,9 +571,9 @@ async fn coverage_outlives_its_views() {
         versions: [CatalogVersion(2)].into(),
         ignored: Default::default(),
         starting_share: None,
+        may_skip: false,
         replicates: false,
         forgetful: Vec::new(),
-        irreplaceable: Default::default(),
     };
     let seal = Seal { teams: Some(vec![rules]), ..writer.next_seal(writer.segment(Epoch(1)).await) };
     writer.append(vec![Record::Seal(seal)]).await.unwrap();
@@ -611,7 +611,7 @@ impl Keeping {
 
     async fn set_views(&mut self, forgetful: Vec<Forgetful>) {
         let (name, views) = (TeamId::default(), forgetful.iter().map(|view| view.view).collect());
-        let (settings, versions, irreplaceable) = Default::default();
+        let (settings, versions) = Default::default();
         let rules = TeamRules {
             name,
             settings,
@@ -619,8 +619,8 @@ impl Keeping {
             versions,
             ignored: Default::default(),
             starting_share: None,
+            may_skip: false,
             replicates: false,
-            irreplaceable,
             forgetful,
         };
         let extent = self.0.segment(self.0.ledger.sealed().epoch).await;

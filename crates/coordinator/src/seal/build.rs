@@ -71,7 +71,7 @@ impl Builders {
         catalog: CatalogRef,
         time: Timestamp,
     ) -> BTreeMap<TeamId, Build> {
-        let mut builds = ledger.builds.clone();
+        let mut builds = ledger.builds_with_forks();
         for (team, change) in &changes.by_team {
             match change {
                 BuildChange::Keep => {}
@@ -96,6 +96,8 @@ impl Builders {
     ) -> BTreeMap<TeamId, (BuildStep, Build)> {
         let mut steps = BTreeMap::new();
         for (team, mut build) in builds {
+            // A fork takes a copy of the build when it is adopted, and may need what the build keeps in the store.
+            let may_feed = may_feed && !ledger.unadopted_forks().any(|fork| fork.id.team.parent() == team);
             let step = if may_feed { self.of(&team).step(now, ledger, &mut build) } else { build.empty_step() };
             if step.restores.is_some() {
                 // This epoch's input does not reach the build live, so it is fed as old input.

@@ -20,7 +20,7 @@ use std::time::Duration;
 use freshet_protocol::gateway::{
     Batch, BuildChange, CatalogChange, Keys, LateBatch, Sequence, TableRules, Ticket, Verdict, Write, WriterId,
 };
-use freshet_protocol::work::{Batches, Input, Work};
+use freshet_protocol::work::{Input, Work};
 use freshet_protocol::{CatalogRef, Epoch, Leap, ObjectKey, Peer, TableId, Timestamp};
 use tokio::time::Instant;
 
@@ -108,7 +108,6 @@ pub struct Sealer {
 #[derive(Default)]
 struct Intake {
     inputs: Vec<Input>,
-    batches: Batches,
     rows: u64,
     bytes: u64,
     sequences: BTreeMap<Arc<str>, Sequence>,
@@ -310,7 +309,7 @@ impl Sealer {
             watermarks: ledger.tables.iter().filter_map(|(&id, table)| Some((id, table.watermark?))).collect(),
             quiet: intake.inputs.is_empty(),
             inputs: intake.inputs,
-            batches: intake.batches,
+            skipped_by: Default::default(),
             reader_rows: admission.reader_rows,
             build: None,
             built: catalog.version,
@@ -361,11 +360,12 @@ impl Sealer {
                         || !whole.iter().all(|table| ledger.is_whole_at(*table, time))
                 }
                 // It would go back to nodes that the end of the build has freed.
-                BuildChange::Cancel | BuildChange::Reduce => !ledger.builds.contains_key(team),
+                BuildChange::Cancel | BuildChange::Reduce => !ledger.builds_with_forks().contains_key(team),
             });
             let stale = change.base != ledger.sealed().catalog.version || self.is_too_old(change.extent.object, ledger);
             let lacks_team =
-                change.teams.iter().any(|team| !team.views.is_empty() && !ledger.can_take_views(&team.name));
+                change.teams.iter().any(|team| !team.views.is_empty() && !ledger.can_take_views(&team.name))
+                    || !ledger.adopts_all_forks(&change.teams);
             if let Some(refusal) = change.batch.as_ref().and_then(|batch| self.refusal_beside_change(batch, ledger)) {
                 self.verdicts.push((asker, refusal));
                 continue;
@@ -567,7 +567,6 @@ impl Intake {
     ) {
         let watermark = ledger.tables.get(&table).and_then(|table| table.watermark);
         let watermark = watermark.filter(|watermark| event_times.oldest.is_some_and(|oldest| oldest < *watermark));
-        self.batches.add(table, slices.iter().map(|slice| u64::from(slice.rows)).sum());
         for slice in slices {
             self.inputs.push(Input { table, operation, slice, position: self.rows, watermark, replayed: None });
             self.rows += u64::from(slice.rows);

@@ -43,7 +43,7 @@ pub fn assignment(members: &Members, checkpoint: &Checkpoint, me: Rank, failure_
         stopped_since: members.stopped_since.clone(),
         stopped: members.stopped.clone(),
         stopped_tables: members.stopped_tables.clone(),
-        trial: members.trial.clone(),
+        is_frugal: members.is_frugal,
         checkpoint: checkpoint.sources(owned),
         part: checkpoint.parts.iter().find(|(writer, _)| writer == name).map(|(_, part)| *part),
         catalog: checkpoint.catalog,
@@ -105,9 +105,9 @@ impl Shares {
         let old = self.deal(work.build.as_ref().map_or(&[], |step| &step.inputs), !work.epoch.0, reader_rows);
         let share = |((inputs, old), rank)| Work {
             leaps: work.leaps.clone(),
+            skipped_by: work.skipped_by.clone(),
             watermarks: work.watermarks.clone(),
             inputs,
-            batches: work.batches.clone(),
             build: work.build.as_ref().map(|step| BuildStep {
                 inputs: old,
                 vnodes: step.vnodes.clone(),

@@ -382,7 +382,11 @@ impl Doctor {
                     silent |= matches!(fault, Fault::Unreachable(_));
                     cuts.extend(peers.iter().filter(|it| it.index() < members.workers.len()).map(|it| (*rank, *it)));
                 }
-                Fault::OutOfMemory(_) | Fault::Broken(_) | Fault::BrokenTable(_) | Fault::Malformed(_) => {
+                Fault::Costly(_)
+                | Fault::OutOfMemory(_)
+                | Fault::Broken(_)
+                | Fault::BrokenTable(_)
+                | Fault::Malformed(_) => {
                     hopeless = true;
                 }
             }

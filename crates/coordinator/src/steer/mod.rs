@@ -7,11 +7,11 @@
 mod assign;
 mod dealer;
 mod failure;
+mod forking;
 mod mirrors;
 mod moving;
 mod parts;
 mod preloads;
-mod proof;
 mod replay;
 mod roster;
 mod sides;
@@ -47,6 +47,7 @@ use crate::Config;
 use crate::log::{ReplicaLedger, ReplicaRecord};
 use crate::seal::Admission;
 use failure::{Diagnosis, Doctor};
+use forking::Remedy;
 use mirrors::Mirrors;
 use moving::{Move, Preload};
 use preloads::Preloads;
@@ -96,8 +97,8 @@ pub struct OtherTwin {
 /// A generation has begun, and has not caught up with the epochs that were sealed by then.
 pub struct CatchUp {
     pub after_failure: bool,
-    /// No node has failed. An epoch has, and is being tried again in small steps.
-    pub is_for_trial: bool,
+    /// No node has failed. Views have only been forked off, or their stops have been lifted.
+    pub is_for_fork: bool,
     /// The team had no members before.
     pub is_first: bool,
     epoch: Epoch,
@@ -223,7 +224,10 @@ impl Steering {
     ) -> Vec<ReplicaRecord> {
         // A backlog that a new generation is working off says nothing about who is slow.
         let backlog_age = if self.catch_up.is_some() { Duration::ZERO } else { admission.backlog_age(now) };
-        slow::review(now, &mut self.roster, backlog_age, admission.backlog_age(now));
+        // A fork's low priority makes any worker seem slow.
+        if !ledger.id.team.is_fork() {
+            slow::review(now, &mut self.roster, backlog_age, admission.backlog_age(now));
+        }
         self.traffic.review(now, &self.roster, ledger.members);
         let mut records = Vec::new();
         let checkpoint = self
@@ -236,18 +240,16 @@ impl Steering {
         records.extend(checkpoint.clone().map(ReplicaRecord::Checkpoint));
         let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.newest_checkpoint()));
 
-        let (mut tables, mut lifted, mut trial) = (TableChanges::default(), Vec::new(), None);
+        let (mut tables, mut lifted, mut remedy) = (TableChanges::default(), Vec::new(), None);
         let stall = Stall { length: admission.standstill(now), catalog: ledger.catalog_after(admission.computed()) };
         let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger, stall) {
             Diagnosis::Unclear => return records,
-            Diagnosis::Restart { workers, stops, since } => {
+            Diagnosis::Restart { workers, mut stops, since } => {
                 for failure in &stops.views {
                     tracing::warn!(view = %failure.view, code = %failure.code, "stopping a view");
                 }
-                if let Some(trial) = &stops.trial {
-                    tracing::warn!(?trial, "an epoch has failed; trying it again in small steps");
-                }
-                (tables, lifted, trial) = (stops.tables, stops.lifted, stops.trial);
+                stops.views.extend(stops.remedy.iter().flat_map(Remedy::stops));
+                (tables, lifted, remedy) = (stops.tables, stops.lifted, stops.remedy);
                 (Target::new(ledger.members, workers, stops.views, |_| Cause::Crash, &self.roster), since, true)
             }
             Diagnosis::Sound => {
@@ -263,7 +265,8 @@ impl Steering {
                             let may_pause = self.is_store_calm(now, ledger)
                                 && self.twin.is_none_or(|twin| !twin.is_moving && !twin.needs_cover)
                                 && (self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE);
-                            let lags = !ledger.settings().backpressure && admission.backlog_age(now) > FAR_BEHIND;
+                            let far = if ledger.id.team.is_fork() { LATE } else { FAR_BEHIND };
+                            let lags = !ledger.settings().backpressure && admission.backlog_age(now) > far;
                             self.advance_move(now, ledger, may_pause, lags);
                             self.review_suspects(now, ledger);
                             self.order_save(now, ledger, admission);
@@ -274,17 +277,24 @@ impl Steering {
             }
         };
         let was_recovering =
-            self.catch_up.as_ref().is_some_and(|it| it.after_failure && !it.is_for_trial && !it.is_first);
+            self.catch_up.as_ref().is_some_and(|it| it.after_failure && !it.is_for_fork && !it.is_first);
         records.extend(self.finish_catch_up(now));
         let whole = if checkpoint.within.is_some() { ledger.checkpoint } else { &checkpoint };
         let (mut members, rebalances) =
             target.into_members(unused, ledger.members, whole, stall.catalog, &self.traffic);
         tables.apply(&mut members, ledger);
-        let is_for_trial = trial.is_some() && members.workers == ledger.members.workers && !was_recovering;
-        let needs_whole_epoch = trial.as_ref().is_some_and(|trial| trial.limits_each_step());
-        members.trial = trial.or(members.trial);
+        let is_for_fork =
+            (remedy.is_some() || !lifted.is_empty()) && members.workers == ledger.members.workers && !was_recovering;
+        match remedy {
+            Some(Remedy::Fork(fork)) => {
+                tracing::warn!(team = %ledger.id.team.fork(unused), ?fork, "forking costly views off");
+                records.push(ReplicaRecord::Forked(unused, fork));
+            }
+            Some(Remedy::Frugality) => members.is_frugal = true,
+            None => {}
+        }
         members.stopped.retain(|stop| !lifted.contains(&stop.view));
-        if !needs_whole_epoch && members.can_continue(ledger.members, whole.catalog.version) {
+        if members.can_continue(ledger.members, whole.catalog.version) {
             members.late_rows = checkpoint.late_rows;
         } else if checkpoint.within.is_some() {
             records.push(ReplicaRecord::Rewound);
@@ -302,7 +312,7 @@ impl Steering {
         records.push(ReplicaRecord::Rebalanced(rebalances.clone()));
         self.catch_up = Some(CatchUp {
             after_failure,
-            is_for_trial,
+            is_for_fork,
             is_first,
             epoch: self.catch_up_epoch(ledger, is_first),
             began,
@@ -343,7 +353,10 @@ impl Steering {
         let wanted = || self.doctor.wanted(now, &self.roster, ledger.members);
         let must_yield = |target: &Target| target.is_for_skew() && !Target::is_met(ledger.members, &wanted());
         let is_off = |moving: &mut Move| {
-            !moving.target.is_possible(now, &self.roster) || moving.last_epoch.is_none() && must_yield(&moving.target)
+            let is_stuck = lags && ledger.id.team.is_fork() && !moving.steps_back && now - moving.began > LATE;
+            is_stuck
+                || !moving.target.is_possible(now, &self.roster)
+                || moving.last_epoch.is_none() && must_yield(&moving.target)
         };
         if self.moving.take_if(is_off).is_some() {
             self.keep_preloads_of_joiners(now, ledger);
@@ -395,7 +408,9 @@ impl Steering {
         let since = *self.unbalanced.get_or_insert(now);
         let is_new =
             |worker: &Identity| !ledger.members.workers.contains(worker) && !self.hurried.contains(&worker.name);
-        let steps_back = lags && wanted.iter().any(is_new);
+        // A fork may never finish its epoch, and must not keep a worker from leaving.
+        let holds_leaver = ledger.id.team.is_fork() && ledger.members.workers.iter().any(|it| !wanted.contains(it));
+        let steps_back = lags && (wanted.iter().any(is_new) || holds_leaver);
         // A slow member draws the catching up out, so it must not be waited for.
         let is_slow = |worker: &Identity| {
             !wanted.contains(worker) && self.roster.process(worker).is_some_and(|it| it.speed.is_slow())
@@ -422,7 +437,9 @@ impl Steering {
             let groups = losses.remove(&owner.name).unwrap_or_default();
             self.roster.order_member(owner, Order::Arrange(groups.into_values().collect()));
         }
-        self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None, steps_back });
+        // A fork's engines may be too busy ever to preload.
+        let preloaded = (steps_back && ledger.id.team.is_fork()).then_some(now);
+        self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded, steps_back });
         self.choose_preloads(ledger);
     }
 
@@ -474,10 +491,12 @@ impl Steering {
         // checkpoint of a whole epoch, so they save the one that they last paused in.
         let is_free = self.saving.is_none() && !self.is_handing_over();
         let partial = Some(ledger.newest_checkpoint()).filter(|it| is_free && it.epoch > ledger.checkpoint.epoch);
-        let early = paused.or(partial.map(|partial| partial.step().epoch.into()));
+        let early = paused.or(partial.map(|partial| ledger.nearest_unskipped(partial.step().epoch).into()));
         if self.saving.map_or(due || early.is_some(), is_superseded) && self.dispatched > ledger.checkpoint.epoch {
             let save = SaveOrder {
-                step: early.unwrap_or(self.dispatched.max(ledger.newest_checkpoint().step().epoch).into()),
+                step: early.unwrap_or(
+                    ledger.nearest_unskipped(self.dispatched.max(ledger.newest_checkpoint().step().epoch)).into(),
+                ),
                 compact: self.moving.as_ref().is_none_or(|it| it.preloaded.is_none()) && self.saving.is_none(),
                 is_moving: self.moving.as_ref().is_some_and(|it| self.preloads.are_hosted(it.round, &self.roster)),
                 spread: match paused.is_some() || self.is_handing_over() || admission.needs_checkpoint() {

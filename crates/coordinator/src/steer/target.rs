@@ -225,7 +225,7 @@ impl Target {
             stopped_since,
             stopped: BTreeMap::from_iter(stopped).into_values().collect(),
             stopped_tables: before.stopped_tables.clone(),
-            trial: before.trial.clone().filter(|trial| trial.upto > start.epoch),
+            is_frugal: before.is_frugal,
             start: start.epoch,
             late_rows: start.late_rows,
         };

@@ -1,9 +1,8 @@
 //! What is done about workers whose memory or disk is full, or whose disk fails.
 
-use freshet_protocol::control::{Fault, Identity, Pace, Progress, Vitals};
-use freshet_protocol::gateway::{Irreplaceable, Sealed, TeamRules};
+use freshet_protocol::control::{Identity, Pace, Progress, Vitals};
+use freshet_protocol::gateway::TeamRules;
 use freshet_protocol::kept::{Forgetful, KeptId, Restore};
-use freshet_protocol::stop::Culprit;
 use freshet_protocol::team::Replica;
 use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{CatalogRef, Generation, Peer, Rank, TableId, TeamId, VNODES, ViewId};
@@ -148,36 +147,6 @@ fn a_team_whose_members_all_leave_waits_for_the_workers_that_it_is_dealt() {
 }
 
 #[test]
-fn takeover_stops_table_only_after_a_trial() {
-    // Five epochs are sealed for two workers. Gives the number of stopped tables, and the trial, if one of them does not fit.
-    let outcome = |change: fn(&mut Bench), failed: u64| {
-        let mut bench = Bench::new(2);
-        let seal = |bench: &mut Bench, epoch| bench.ledger.recent.push_back(Sealed { epoch, ..Sealed::default() });
-        bench.run(1);
-        seal(&mut bench, Epoch(5));
-        change(&mut bench);
-        bench.run(1);
-        seal(&mut bench, Epoch(6));
-        let progress = &mut bench.roster.get_mut(&"w0".into()).unwrap().progress;
-        progress.done = Some(Epoch(failed - 1));
-        progress.fault = Some(Fault::OutOfMemory(Culprit::Table(TableId(1))));
-        let (_, stops) = bench.first_restart(5).unwrap();
-        (stops.tables.stopped.len(), stops.trial.map(|trial| trial.upto))
-    };
-    let (tried, stopped) = ((0, Some(Epoch(6))), (1, None));
-    assert_eq!(outcome(Bench::drop_last_member, 5), tried);
-    assert_eq!(outcome(|bench| bench.doctor = Doctor::new(bench.now, &Default::default()), 5), tried, "a new leader");
-    assert_eq!(outcome(Bench::drop_last_member, 6), stopped, "it was sealed for the survivor");
-    assert_eq!(outcome(|_| (), 5), stopped, "no worker was lost");
-    let fails_again = |bench: &mut Bench| {
-        bench.drop_last_member();
-        let trial = freshet_protocol::stop::Trial { upto: Epoch(5), irreplaceable: BTreeSet::new() };
-        Arc::make_mut(&mut bench.ledger.default_mut().members).trial = Some(trial);
-    };
-    assert_eq!(outcome(fails_again, 5), stopped);
-}
-
-#[test]
 fn damaged_input_wedges_replan_no_more() {
     for is_replan in [false, true] {
         let Bench { now, mut roster, mut ledger, .. } = Bench::new(1);
@@ -266,7 +235,7 @@ fn no_view_is_stopped_while_a_merge_may_yet_free_the_disk() {
 }
 
 #[test]
-fn a_full_worker_stops_an_irreplaceable_view_only_with_its_checkpoint_and_input_kept() {
+fn a_full_worker_stops_a_view_over_a_retention_only_with_its_checkpoint_and_input_kept() {
     let (mut bench, view, table) = (Bench::new(1), ViewId(1), TableId(1));
     let views = || [view].into_iter().collect();
     bench.ledger.team_rules = vec![TeamRules {
@@ -276,9 +245,9 @@ fn a_full_worker_stops_an_irreplaceable_view_only_with_its_checkpoint_and_input_
         versions: Default::default(),
         ignored: Default::default(),
         starting_share: None,
+        may_skip: false,
         replicates: false,
         forgetful: vec![Forgetful { view, origin: view, logged: vec![table], ..Forgetful::default() }],
-        irreplaceable: Irreplaceable { views: views(), tables: [table].into() },
     }];
     bench.fill_first_disk();
     let (_, stops) = bench.first_restart(20).unwrap();

@@ -6,7 +6,7 @@
 //! 3. Something has been dropped, and an older epoch, which still has it, is stuck. A replan is stopped too if an object can't be read.
 //! 4. A view keeps a worker's memory or disk full, although its input is held back and checkpoints go on.
 //!
-//! But for the last, the stop must then get past [`super::proof`].
+//! A view that is only costly is not stopped. See [`super::forking`].
 //!
 //! A stop lasts until somebody resumes the view, so a shortage of memory just after workers were lost is first put down to
 //! that. But it is excused for long only where results stay fresh meanwhile.
@@ -14,14 +14,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_protocol::control::{Fault, Identity};
+use freshet_protocol::control::Fault;
 use freshet_protocol::results::Failure;
-use freshet_protocol::stop::{Culprit, Evidence, Occupation, StoppedTable, Suspect, Trial};
+use freshet_protocol::step::Step;
+use freshet_protocol::stop::{Culprit, Evidence, Occupation, StoppedTable, Suspect};
 use freshet_protocol::work::BuildStep;
 use freshet_protocol::{CatalogVersion, Epoch, Generation, TableId, ViewId};
 use tokio::time::Instant;
 
-use super::{Known, Roster, proof};
+use super::forking::{self, Remedy};
+use super::{Known, Roster};
 use crate::log::{Members, ReplicaLedger};
 
 /// Batches are withheld from a worker that has used this share of its memory budget.
@@ -51,9 +53,9 @@ const RESTART_WAIT_MAX: Duration = Duration::from_secs(4);
 /// A suspect is stopped once workers have died of it in this many generations, with no checkpoint past its epoch. Workers
 /// also die by chance, and more often during long work than during much allocation.
 const DEATHS_WHILE_GROWING: usize = 3;
-const DEATHS_WHILE_RUNNING: usize = 5;
-/// A view that can't be built again is stopped after this many more in its trial, all while it is growing.
-const DEATHS_AS_PROOF: usize = 5;
+const DEATHS_WHILE_RUNNING: usize = 12;
+/// A replay does without what has been dropped once workers have died in it more often than this.
+const DEATHS_IN_REPLAY: usize = 5;
 /// What has been dropped is stopped in older epochs too, once no epoch has finished for this long, and the workers have spent
 /// this much more time on it than on anything else. That costs a replay, which would only add to any other delay.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
@@ -68,7 +70,7 @@ const KILLS_WORKERS: Reason =
     ("worker_died", "workers kept dying while they computed it, most likely for lack of memory");
 const BUG: Reason = ("internal_error", "its input met a bug, which a worker has logged");
 const UNREADABLE: Reason = ("internal_error", "an object in the store could not be read");
-const DROPPED: Reason = (freshet_protocol::stop::DROPPED, "it was dropped");
+pub(super) const DROPPED: Reason = (freshet_protocol::stop::DROPPED, "it was dropped");
 
 impl Known {
     /// The memory that counts against the worker's budget when producers are admitted.
@@ -105,8 +107,7 @@ pub struct Stops {
     pub tables: TableChanges,
     /// The stops to lift, because their views have moved to other teams. Such a view is built afresh if it comes back.
     pub lifted: Vec<ViewId>,
-    /// It takes the place of the stops that have yet to be proven.
-    pub trial: Option<Trial>,
+    pub remedy: Option<Remedy>,
 }
 
 /// The tables to stop, and those that have caught up after `RESUME` and are to run again.
@@ -120,7 +121,7 @@ impl Stops {
     pub fn is_empty(&self) -> bool {
         self.views.is_empty()
             && self.lifted.is_empty()
-            && self.trial.is_none()
+            && self.remedy.is_none()
             && self.tables.stopped.is_empty()
             && self.tables.resumed.is_empty()
     }
@@ -221,16 +222,14 @@ impl Shortage {
 pub struct Warden {
     /// How many members there were before the last loss, and when that was.
     before_loss: Option<(usize, Instant)>,
-    /// The members at the last review, and the newest epoch when they were first seen. A new leader can't tell for whom the
-    /// epochs before its time were sealed, so those count as inherited too.
-    workers: Vec<Identity>,
-    inherited: Epoch,
     shortage: Option<Shortage>,
     /// How many members there were at the last review, and when that number last fell, for whatever reason.
     members: usize,
     shrunk: Option<Instant>,
-    /// The last epoch of the [`Trial`] that `deaths` have been counted in.
-    trial: Option<Epoch>,
+    /// The checkpoint within an epoch since which `deaths` have been counted.
+    progress: Option<Step>,
+    /// Since when a member of this fork has had a full disk.
+    disk_full_since: Option<Instant>,
     /// What the members that died were busy with, once for each generation and culprit.
     deaths: Vec<(Generation, Suspect)>,
     /// The generations in which a member has died, since an epoch last finished.
@@ -256,17 +255,16 @@ impl Warden {
     pub fn review(&mut self, now: Instant, roster: &Roster, ledger: &ReplicaLedger, stall: Stall) -> Stops {
         let (members, mut stops) = (ledger.members, Stops::default());
         self.note_deaths(roster, ledger, stall.length);
-        if self.workers != members.workers {
-            (self.workers, self.inherited) = (members.workers.clone(), ledger.sealed().epoch);
-        }
         // During a build the culprit is most likely a new view, with which nothing is lost.
         let is_short_handed = !ledger.is_building() && self.had(now, 2 * members.workers.len(), RESTART_WAIT_MAX);
         let reports = roster.progress(members).flatten().chain(roster.last_words(members));
+        let mut costly = Vec::new();
         for fault in reports.filter_map(|progress| progress.fault.as_ref()) {
             match fault {
                 Fault::OutOfMemory(culprit) if !is_short_handed || self.deaths_of(culprit).count() > 0 => {
                     stops.add(culprit, OUT_OF_MEMORY);
                 }
+                Fault::Costly(fork) => costly.push(fork),
                 Fault::Broken(failures) => stops.views.extend_from_slice(failures),
                 Fault::BrokenTable(table) => stops.add(&Culprit::Table(*table), BUG),
                 _ => {}
@@ -283,8 +281,8 @@ impl Warden {
         if stall.length > STUCK_AFTER && has_problem(roster, ledger.members) {
             stops.add(&Culprit::Views(reading_replan(ledger).into_iter().collect()), UNREADABLE);
         }
-        let mut stops = proof::require(stops, proof::failed_epoch(roster, members), self.inherited, ledger);
         stops.add(&Culprit::Views(self.hogs(now, roster, ledger)), OUT_OF_MEMORY);
+        forking::decide(&costly, ledger, &mut stops);
         spare_ended_replans(ledger, &mut stops);
         let caught_up = |stop: &&StoppedTable| ledger.is_resuming(stop) && ledger.state.held.is_caught_up(stop.table);
         stops.tables.resumed.extend(members.stopped_tables.iter().filter(caught_up).map(|stop| stop.table));
@@ -306,7 +304,7 @@ impl Warden {
         // once, so they are waited for unless there are signs that they never will again.
         if stall.catalog < ledger.state.reached {
             self.wasted = Duration::ZERO;
-            return self.fatal_generations.len() > DEATHS_WHILE_RUNNING || self.troubled > PROBLEM_PATIENCE;
+            return self.fatal_generations.len() > DEATHS_IN_REPLAY || self.troubled > PROBLEM_PATIENCE;
         }
         let members = ledger.members.workers.iter().filter_map(|worker| roster.process(worker));
         let occupations = members.filter_map(|known| known.vitals.occupation.as_ref());
@@ -326,10 +324,10 @@ impl Warden {
     fn note_deaths(&mut self, roster: &Roster, ledger: &ReplicaLedger, standstill: Duration) {
         let generation = ledger.members.generation;
         self.deaths.retain(|(_, suspect)| suspect.epoch > ledger.checkpoint.epoch);
-        // Workers may have died by chance during a large epoch. Only deaths within small steps are proof.
-        let trial = ledger.members.trial.as_ref().filter(|trial| trial.limits_each_step()).map(|trial| trial.upto);
-        if std::mem::replace(&mut self.trial, trial) != trial && trial.is_some() {
-            self.deaths.clear();
+        // Workers may die by chance during a large epoch, which then gets further between their deaths.
+        let progress = ledger.state.partial.as_ref().map(|checkpoint| checkpoint.step());
+        if progress > self.progress {
+            (self.progress, self.deaths) = (progress, Vec::new());
         }
         if standstill < STUCK_AFTER / 4 {
             self.fatal_generations.clear();
@@ -354,11 +352,6 @@ impl Warden {
         let suspects = self.deaths.iter().filter(|(died_in, _)| *died_in == ledger.members.generation);
         suspects.map(|(_, suspect)| &suspect.culprit).filter(|culprit| {
             let growing = self.deaths_of(culprit).filter(|(_, suspect)| suspect.evidence == Evidence::Growing);
-            // The trial of a slow view can take long enough for any number of workers to die by chance.
-            let needs_proof = self.trial.is_some() && ledger.is_irreplaceable(culprit);
-            if needs_proof {
-                return growing.count() >= DEATHS_AS_PROOF;
-            }
             growing.count() >= DEATHS_WHILE_GROWING || self.deaths_of(culprit).count() >= DEATHS_WHILE_RUNNING
         })
     }
@@ -389,8 +382,13 @@ impl Warden {
             && self.shrunk.is_none_or(|shrunk| now - shrunk > SHORT_HANDED_FOR)
             && !roster.iter().any(may_help);
         self.shortage.take_if(|shortage| !is_to_blame || shortage.generation != members.generation);
+        // No input is held back for a fork, so it would keep the disk full for the other teams too.
+        let fills_disk = is_to_blame && ledger.id.team.is_fork() && short.iter().any(|it| it.vitals.is_cache_full);
+        self.disk_full_since = fills_disk.then(|| self.disk_full_since.unwrap_or(now));
         if !is_to_blame {
             return Vec::new();
+        } else if self.disk_full_since.is_some_and(|since| now - since > REPORT_WAIT) {
+            return hogs;
         }
         let sizes = std::array::from_fn(|figure| short.iter().map(|known| known.sizes()[figure]).max().unwrap_or(0));
         let shortage = self.shortage.get_or_insert_with(|| Shortage::new(now, ledger, sizes));
@@ -464,8 +462,8 @@ fn stop_dropped(ledger: &ReplicaLedger, stops: &mut Stops) {
 mod tests {
     use std::sync::Arc;
 
-    use freshet_protocol::control::{Progress, Vitals};
-    use freshet_protocol::gateway::{Irreplaceable, Sealed, TeamRules};
+    use freshet_protocol::control::{Identity, Progress, Vitals};
+    use freshet_protocol::gateway::{Sealed, TeamRules};
     use freshet_protocol::kept::{KeptId, Restore};
     use freshet_protocol::team::Replica;
     use freshet_protocol::work::Work;
@@ -511,7 +509,7 @@ mod tests {
     /// A team of one worker that has the view 1, and has dropped the view 2. The second of its two catalogs has both.
     fn with_dropped_view() -> Ledger {
         let (name, views) = (TeamId::default(), [ViewId(1)].into_iter().collect());
-        let (settings, versions, forgetful, irreplaceable) = Default::default();
+        let (settings, versions, forgetful) = Default::default();
         let rules = TeamRules {
             name,
             settings,
@@ -519,9 +517,9 @@ mod tests {
             versions,
             ignored: Default::default(),
             starting_share: None,
+            may_skip: false,
             replicates: false,
             forgetful,
-            irreplaceable,
         };
         let mut ledger = Ledger { team_rules: vec![rules], ..Ledger::default() };
         for number in [1, 2] {
@@ -598,9 +596,9 @@ mod tests {
             versions: Default::default(),
             ignored: Default::default(),
             starting_share: None,
+            may_skip: false,
             replicates: false,
             forgetful: Vec::new(),
-            irreplaceable: Default::default(),
         };
         let ledger = Ledger { team_rules: vec![rules], ..Ledger::default() };
         let calls_for_stops = |view, evidence| {
@@ -612,32 +610,16 @@ mod tests {
     }
 
     #[test]
-    fn deaths_during_the_slow_steps_of_a_trial_stop_no_irreplaceable_view() {
-        let (name, views) = (TeamId::default(), [1, 2].map(ViewId).into_iter().collect());
-        let irreplaceable = Irreplaceable { views: [ViewId(2)].into_iter().collect(), tables: BTreeSet::new() };
-        let settings = Default::default();
-        let rules = TeamRules {
-            name,
-            settings,
-            views,
-            versions: Default::default(),
-            ignored: Default::default(),
-            starting_share: None,
-            replicates: false,
-            forgetful: Vec::new(),
-            irreplaceable,
+    fn deaths_stop_a_view_that_is_growing_far_sooner_than_one_that_is_only_slow() {
+        let ledger = Ledger::default();
+        let deaths_until_stop = |evidence| {
+            let suspect = Suspect { epoch: Epoch(1), culprit: Culprit::Views(vec![ViewId(1)]), evidence };
+            (1..100).find(|deaths| {
+                let deaths = vec![(Generation(0), suspect.clone()); *deaths];
+                Warden { deaths, ..Warden::default() }.killers(&ledger.default_replica()).count() > 0
+            })
         };
-        let ledger = Ledger { team_rules: vec![rules], ..Ledger::default() };
-        let ledger = ledger.default_replica();
-        let is_killed = |view, evidence, deaths| {
-            let suspect = Suspect { epoch: Epoch(1), culprit: Culprit::Views(vec![ViewId(view)]), evidence };
-            let deaths = vec![(ledger.members.generation, suspect); deaths];
-            Warden { deaths, trial: Some(Epoch(1)), ..Warden::default() }.killers(&ledger).count() > 0
-        };
-        let is_killer = |view, evidence| is_killed(view, evidence, DEATHS_WHILE_RUNNING);
-        assert!(is_killed(1, Evidence::Growing, 3) && !is_killed(2, Evidence::Growing, 4));
-        assert!(is_killer(1, Evidence::Running) && is_killer(2, Evidence::Growing));
-        assert!(!is_killer(2, Evidence::Running));
+        assert_eq!([Evidence::Growing, Evidence::Running].map(deaths_until_stop), [Some(3), Some(12)]);
     }
 
     #[test]

@@ -184,7 +184,7 @@ impl Bench {
                     stopped_since: Default::default(),
                     stopped,
                     stopped_tables: Vec::new(),
-                    trial: None,
+                    is_frugal: false,
                     built,
                 },
                 &[],

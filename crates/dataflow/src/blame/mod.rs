@@ -5,35 +5,32 @@
 //!   to that site. It ends the run if a site or a view is past its limit, or if the worker has asked for that.
 //! - The [`watchdog`] runs on the worker's own thread. It reads the lanes' CPU clocks, and notices a lane that comes to no
 //!   interruption point or has aborted.
-//! - [`Credit`] raises the limits for work that is in proportion to the rows that an epoch reads.
-//! - [`pace`] tells a view that is getting through costly rows from one that spins.
+//! - [`Reads`] counts what an epoch reads, since work in proportion to that is no view's doing.
 //! - [`pairs`] says which of the views that share a join have caused its cost.
 //! - The lanes take [`turns`] in a stage that does not fit in memory.
 //! - [`Wiring`] says which views or which table a site works for.
 
 mod abort;
-mod credit;
-mod pace;
 mod pairs;
+mod reads;
 mod supervisor;
 mod turns;
 mod watchdog;
 mod wiring;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use freshet_operators::ChangeId;
-use freshet_protocol::stop::{Culprit, Suspect, Trial};
-use freshet_protocol::{Epoch, ViewId};
+use freshet_protocol::Epoch;
+use freshet_protocol::stop::Suspect;
 use freshet_rows::Batch;
 
 pub use self::abort::{catch_aborts, excuse_cpu_time};
-pub use self::credit::{Credit, CreditedReader};
-pub use self::pace::STEP_ROWS;
 use self::pairs::PairSample;
+pub use self::reads::{CountingReader, Reads};
 pub use self::supervisor::{Account, supervise};
 pub use self::watchdog::{LaneWatchdog, thread_cpu_time};
 pub use self::wiring::Wiring;
@@ -42,8 +39,13 @@ pub use self::wiring::Wiring;
 const ALL_OUTPUTS: u32 = u32::MAX;
 const LISTED_OUTPUTS: u32 = u32::MAX - 1;
 
-/// No more stops than these lower the limit of one epoch. See [`Limits::cpu_limit`].
-const DELAYS_MAX: usize = 3;
+/// A view is costly once it has taken one part in so many of the limit, beyond this much for each row that the epoch has read.
+const LIMIT_PARTS: u32 = 4;
+const ORDINARY_NANOS_PER_ROW: u64 = 25_000;
+/// An epoch that is late because of a fork has one part in so many of the limit, since the other views wait for each further
+/// suspect in turn. That ends after so many forks, or all ordinary views of a large epoch might follow.
+const HURRIED_PARTS: u32 = 8;
+const HURRIED_DELAYS_MAX: u32 = 8;
 
 /// A vertex, and the outputs that some work is for. None stands for all.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,7 +67,7 @@ impl Mark {
 /// What all lanes of a worker have in common with its watchdog.
 #[derive(Default)]
 pub struct Limits {
-    /// The CPU time that a view may take on one lane in one epoch, besides the credit for the epoch's rows.
+    /// The CPU time that a view may take on one lane in one epoch, however many rows that has.
     cpu: Duration,
     /// In a test, the CPU time that each interruption point stands for. No clock is read then.
     simulated_step: Option<Duration>,
@@ -74,26 +76,20 @@ pub struct Limits {
     /// The bytes that the running stage can have in memory, and how far a stage that is merely large may pass that.
     memory_room: AtomicU64,
     overdraft: u64,
-    /// The running stage is in a [`Trial`], and that [`Trial::limits_each_step`].
-    is_on_trial: AtomicBool,
-    limits_each_step: AtomicBool,
-    /// The views of its [`Trial::irreplaceable`].
-    irreplaceable: Mutex<BTreeSet<ViewId>>,
-    /// The bytes that the lanes together have allocated in the running stage, and the part of those that has no credit.
+    /// The team is a fork, and it is [frugal](freshet_protocol::engine::Layout::is_frugal).
+    is_fork: AtomicBool,
+    is_frugal: AtomicBool,
+    /// The bytes that the lanes together have allocated in the running stage, and the part of those that is out of proportion to their reads.
     allocated: AtomicI64,
-    unearned: AtomicI64,
+    excess: AtomicI64,
     turns: turns::Turns,
     /// The generation has ended, or a lane has halted, so the running stage is of no use.
     pub interrupted: AtomicBool,
     /// Until the watchdog passes it on.
     suspect: Mutex<Option<Suspect>>,
-    /// From the last stage that took long.
-    costly: Mutex<Option<credit::CostlyViews>>,
-    /// For the latest stops, the newest epoch that was open then, and so is late already. Each is filed under the number of
-    /// views that were stopped after it, since every lane tells of it.
-    delays: Mutex<BTreeMap<usize, Epoch>>,
-    /// The views that have taken long in some stage, and have finished it.
-    slow_views: Mutex<BTreeSet<ViewId>>,
+    /// The newest epoch that was open when views were last forked off or stopped, and how often that has happened since one
+    /// of those epochs first was.
+    delays: Mutex<(Epoch, u32)>,
 }
 
 /// What one lane shows of itself. The atomics are written by one thread at a time, and cost no more than plain fields.
@@ -102,12 +98,8 @@ pub struct Probe {
     mark: AtomicU64,
     /// One more than the join that is making far more pairs than it has rows, or zero.
     exploding: AtomicUsize,
-    /// The rows of a step of a [`Trial`] that has begun, until the supervisor notices that. Otherwise zero.
-    new_step_rows: AtomicUsize,
-    /// The one [`ChangeId`] that the work is for, or zero.
-    cause: AtomicUsize,
     /// Of the running epoch.
-    pub credit: Credit,
+    pub reads: Reads,
     /// Of sorted runs, by all runs of the lane.
     blocks_read: AtomicU64,
     /// In nanoseconds: all CPU time that the watchdog has seen, or that was charged in advance.
@@ -148,35 +140,24 @@ impl Limits {
         Limits { simulated_step: Some(step), ..self }
     }
 
-    /// A view has been stopped while this epoch was open, which makes so many `stopped` views.
-    pub fn note_delayed(&self, epoch: Epoch, stopped: usize) {
-        let mut delays = lock(&self.delays);
-        delays.retain(|number, _| *number <= stopped);
-        delays.entry(stopped).and_modify(|newest| *newest = epoch.max(*newest)).or_insert(epoch);
-        if delays.len() > DELAYS_MAX {
-            delays.pop_first();
-        }
+    /// Views have been forked off or stopped while these epochs were open.
+    pub fn note_delayed(&self, open: RangeInclusive<Epoch>) {
+        let (newest, count) = &mut *lock(&self.delays);
+        *count = if *open.start() <= *newest { *count + 1 } else { 1 };
+        *newest = (*open.end()).max(*newest);
     }
 
-    /// The CPU time that a culprit may take in an epoch, besides the credit for the epoch's rows.
-    ///
-    /// The runaways of one epoch are found one after another, and the other views wait for them all. So the limit is halved
-    /// once two have been found, and again after the third. A view that is known to be slow and yet to finish keeps all of it.
-    fn cpu_limit(&self, epoch: Epoch, culprit: &Culprit) -> Duration {
-        if self.limits_each_step.load(Relaxed) {
-            return self.cpu;
-        }
-        let is_known_slow = || match culprit {
-            Culprit::Views(views) => views.iter().any(|view| lock(&self.slow_views).contains(view)),
-            Culprit::Table(_) => false,
-        };
-        let delays = lock(&self.delays).values().filter(|newest| epoch <= **newest).count();
-        if delays > 1 && !is_known_slow() { self.cpu / (1 << (delays - 1)) } else { self.cpu }
+    /// How often that has delayed an epoch.
+    fn delays_of(&self, epoch: Epoch) -> u32 {
+        let (newest, count) = *lock(&self.delays);
+        if epoch <= newest { count } else { 0 }
     }
 
-    /// How much credit the rows may have that operators have gathered and not worked on.
-    pub fn gathered_nanos_max(&self) -> u64 {
-        credit::gathered_nanos_max(self.cpu)
+    /// The CPU time beyond which a view is costly, in an epoch that has read so many rows.
+    fn cpu_allowance(&self, epoch: Epoch, rows: u64) -> Duration {
+        let is_hurried = (1..=HURRIED_DELAYS_MAX).contains(&self.delays_of(epoch));
+        let limit = if is_hurried { self.cpu / HURRIED_PARTS } else { self.cpu };
+        limit.min(limit / LIMIT_PARTS + Duration::from_nanos(rows * ORDINARY_NANOS_PER_ROW))
     }
 
     /// Lets a stage that is merely large take so many bytes more than are left.
@@ -185,17 +166,12 @@ impl Limits {
     }
 
     /// A stage begins, for which so many bytes of memory are left.
-    pub fn begin_stage(&self, memory_room: u64, trial: Option<&Trial>) {
+    pub fn begin_stage(&self, memory_room: u64, is_fork: bool, is_frugal: bool) {
         self.memory_room.store(memory_room, Relaxed);
-        self.is_on_trial.store(trial.is_some(), Relaxed);
-        self.limits_each_step.store(trial.is_some_and(Trial::limits_each_step), Relaxed);
-        let views = trial.iter().flat_map(|trial| &trial.irreplaceable).flat_map(|culprit| match culprit {
-            Culprit::Views(views) => &views[..],
-            Culprit::Table(_) => &[],
-        });
-        *lock(&self.irreplaceable) = views.copied().collect();
+        self.is_fork.store(is_fork, Relaxed);
+        self.is_frugal.store(is_frugal, Relaxed);
         self.allocated.store(0, Relaxed);
-        self.unearned.store(0, Relaxed);
+        self.excess.store(0, Relaxed);
     }
 }
 
@@ -208,9 +184,7 @@ impl Probe {
     pub fn reset(&self) {
         self.restore(Mark::default());
         self.calm();
-        self.new_step_rows.store(0, Relaxed);
-        self.cause.store(0, Relaxed);
-        self.credit.copy_from(&Credit::default());
+        self.reads.copy_from(&Reads::default());
         self.uncharged.store(0, Relaxed);
         self.is_reviewing.store(false, Relaxed);
     }
@@ -289,19 +263,6 @@ impl Probe {
         self.uncharged.fetch_add(nanos, Relaxed);
     }
 
-    /// A step begins that has the limits to itself. `cause` is the one change that all of it is for.
-    pub fn begin_step(&self, rows: usize, cause: Option<ChangeId>) {
-        freshet_limits::interruption_point();
-        self.cause.store(cause.map_or(0, |cause| cause.0), Relaxed);
-        self.new_step_rows.store(rows.max(1), Relaxed);
-    }
-
-    /// The rest of the step is not for one change.
-    pub fn end_cause(&self) {
-        freshet_limits::interruption_point();
-        self.cause.store(0, Relaxed);
-    }
-
     /// Notes that a join has made these pairs of stored rows that it had read before.
     pub fn sample_pairs(&self, join: usize, pairs: &Batch) {
         lock(&self.details).samples.entry(join).or_default().offer(pairs);
@@ -317,43 +278,23 @@ impl Probe {
     pub fn calm(&self) {
         self.exploding.store(0, Relaxed);
     }
-
-    fn allowance(&self, limits: &Limits) -> Duration {
-        self.credit.cpu_allowance(limits.cpu)
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Five runaways in one epoch once took five times the limit to find.
     #[test]
-    fn culprits_one_by_one() {
+    fn five_culprits_in_one_epoch_are_found_within_half_of_the_limit() {
         let limits = Limits::new(Duration::from_secs(2), 1);
-        let find = |view| {
-            let took = limits.cpu_limit(Epoch(7), &Culprit::Views(vec![ViewId(view)]));
-            limits.note_delayed(Epoch(7), view as usize);
+        let find = |_| {
+            let took = limits.cpu_allowance(Epoch(7), 0);
+            limits.note_delayed(Epoch(7)..=Epoch(9));
             took
         };
-        assert_eq!((1..=5).map(find).sum::<Duration>(), Duration::from_secs(6));
-    }
-
-    #[test]
-    fn runaway_stops_slow_neighbour() {
-        let limits = Limits::new(Duration::from_secs(2), 2);
-        limits.note_delayed(Epoch(3), 1);
-        (0..2).for_each(|_lane| limits.note_delayed(Epoch(7), 2));
-        assert_eq!(limits.cpu_limit(Epoch(7), &Culprit::Views(vec![ViewId(1)])), Duration::from_secs(2));
-    }
-
-    #[test]
-    fn only_an_epoch_that_two_stops_have_delayed_has_a_lower_limit_and_not_for_views_known_to_be_slow() {
-        let limits = Limits::new(Duration::from_secs(2), 1);
-        let seconds = |epoch, view| limits.cpu_limit(Epoch(epoch), &Culprit::Views(vec![ViewId(view)])).as_secs();
-        assert_eq!(seconds(7, 1), 2);
-        (1..=2).for_each(|stopped| limits.note_delayed(Epoch(7), stopped));
-        lock(&limits.slow_views).insert(ViewId(2));
-        assert_eq!([seconds(7, 1), seconds(7, 2), seconds(8, 1)], [1, 2, 2]);
+        assert_eq!((1..=5).map(find).sum::<Duration>(), Duration::from_millis(750));
+        assert_eq!(limits.delays_of(Epoch(7)), 5);
+        let millis = [0, 20_000, 1_000_000].map(|rows| limits.cpu_allowance(Epoch(10), rows).as_millis());
+        assert_eq!(millis, [500, 1000, 2000], "a later epoch has the usual limits");
     }
 }

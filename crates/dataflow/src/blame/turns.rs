@@ -1,7 +1,7 @@
 //! Lets one lane at a time go on with a stage that has outgrown its memory.
 //!
 //! What such a stage allocates goes to the swap file. Many lanes would evict each other's pages, and wait for each other in
-//! the kernel. A runaway would also fill the credit of every lane before any of them had proof against it.
+//! the kernel. A runaway would also grow on every lane before any of them had seen enough of it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -78,7 +78,7 @@ mod tests {
                 lane.join().unwrap()
             })
         };
-        limits.begin_stage(100, None);
+        limits.begin_stage(100, false, false);
         assert!(matches!(Turn::wait_if_needed(&limits, &Probe::default()), Ok(None)));
         limits.allocated.store(101, Relaxed);
         let mut first = Turn::wait_if_needed(&limits, &Probe::default()).ok();

@@ -5,10 +5,11 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
 use freshet_protocol::engine::{Halt, Inspection, Watchdog};
+use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::stop::{Culprit, Evidence, Occupation, Suspect};
 
 use super::{Limits, Probe, Site, lock};
-use crate::circuit::{TOO_SLOW, broken, bug};
+use crate::circuit::{ENDLESS, broken, bug};
 
 /// A culprit that has taken this much CPU time in one epoch is reported as a suspect.
 pub(super) const SUSPECT_AFTER: Duration = Duration::from_millis(200);
@@ -18,6 +19,18 @@ const SAMPLE_MAX: Duration = Duration::from_millis(100);
 const CHARGED_PARTS_MIN: u32 = 64;
 /// A lane that was interrupted is given up once it has computed for this long without coming to an interruption point.
 const INTERRUPTION_WAIT_MAX: Duration = Duration::from_secs(3);
+/// Between two interruption points, an operator may spend the limit, and this much on each item that the epoch has read.
+const STUCK_NANOS_PER_ITEM: u64 = 10_000;
+/// In a fork it may spend so many times that.
+const FORK_STUCK_FACTOR: u32 = 10;
+
+impl Limits {
+    /// A lane that computes for this long without an interruption point is given up, since no generation could begin meanwhile.
+    fn stuck_max(&self, probe: &Probe) -> Duration {
+        let time = self.cpu.saturating_add(Duration::from_nanos(probe.reads.items() * STUCK_NANOS_PER_ITEM));
+        time.saturating_mul(if self.is_fork.load(Relaxed) { FORK_STUCK_FACTOR } else { 1 })
+    }
+}
 
 pub struct LaneWatchdog {
     limits: Arc<Limits>,
@@ -120,8 +133,13 @@ impl Watchdog for LaneWatchdog {
                 Some(Culprit::Views(_)) if is_interrupted && stuck_for > INTERRUPTION_WAIT_MAX => {
                     inspection.lost.get_or_insert(Halt::Interrupted);
                 }
-                Some(Culprit::Views(views)) if stuck_for > probe.allowance(&self.limits) => {
-                    inspection.lost = Some(broken(views, TOO_SLOW));
+                Some(Culprit::Views(views)) if stuck_for > self.limits.stuck_max(probe) => {
+                    let is_fork = self.limits.is_fork.load(Relaxed);
+                    inspection.lost = Some(if is_fork {
+                        broken(views, ENDLESS)
+                    } else {
+                        Halt::Costly(Fork { views, cause: ForkCause::Cpu })
+                    });
                 }
                 Some(culprit) => {
                     inspection.suspect.get_or_insert(Suspect { epoch, culprit, evidence: Evidence::Running });

@@ -24,8 +24,6 @@ pub struct Wiring {
     built: CatalogVersion,
     stopped: BTreeSet<ViewId>,
     narrowings: Narrowings,
-    /// The views that cover rows which their tables may no longer retain, and their readers.
-    irreplaceable: BTreeSet<ViewId>,
     vertices: Vec<Wire>,
 }
 
@@ -99,17 +97,11 @@ impl Wiring {
             views_by_output: Vec::new(),
         });
         let catalog = &circuit.catalog;
-        let forgets = |read: &Relation| match read {
-            Relation::Table(table) => catalog.tables.get(table).is_some_and(|table| table.retention.is_some()),
-            Relation::View(_) => false,
-        };
-        let irreplaceable = catalog.views.iter().filter(|(_, view)| view.reads.iter().any(forgets));
         let mut wiring = Wiring {
             catalog: catalog.clone(),
             built: circuit.built,
             stopped: circuit.stopped.clone(),
             narrowings: circuit.narrowings.clone(),
-            irreplaceable: catalog.with_readers(&irreplaceable.map(|(id, _)| *id).collect::<Vec<_>>()),
             vertices: wires.collect(),
         };
         wiring.find_views();
@@ -167,11 +159,6 @@ impl Wiring {
         self.vertices[site.vertex].table.map_or_else(|| Culprit::Views(self.views_at(site).to_vec()), Culprit::Table)
     }
 
-    /// Whether a table follows one in PostgreSQL.
-    pub(super) fn is_followed(&self, table: TableId) -> bool {
-        self.catalog.followed(table).is_some()
-    }
-
     /// The views of [`Wiring::culprit`]. There are none if it is a table.
     pub(super) fn views_at(&self, site: &Site) -> Views {
         let wire = &self.vertices[site.vertex];
@@ -194,31 +181,11 @@ impl Wiring {
         self.vertices.iter().filter_map(|wire| wire.view)
     }
 
-    /// Whether `RESUME` would give these views and their readers back all that they cover.
-    pub(super) fn can_rebuild(&self, views: &[ViewId]) -> bool {
-        self.irreplaceable.is_empty() || self.catalog.with_readers(views).is_disjoint(&self.irreplaceable)
-    }
-
-    /// Whether the running build resumes one of these views from what was kept of it.
-    pub(super) fn is_resuming(&self, views: &[ViewId]) -> bool {
-        let is_resumed =
-            |view| self.catalog.origins.contains_key(view) && self.catalog.views[view].created > self.built;
-        views.iter().filter(|view| self.irreplaceable.contains(view)).any(is_resumed)
-    }
-
-    /// The tables that these views read, themselves or through other views.
-    pub(super) fn tables_of(&self, views: &[ViewId]) -> BTreeSet<TableId> {
-        let (mut tables, mut unvisited) = (BTreeSet::new(), BTreeSet::from_iter(views.iter().copied()));
-        // A view has a higher id than the views that it reads, so none is visited twice.
-        while let Some(view) = unvisited.pop_last() {
-            for read in self.catalog.views.get(&view).iter().flat_map(|view| &view.reads) {
-                match *read {
-                    Relation::Table(table) => tables.insert(table),
-                    Relation::View(view) => unvisited.insert(view),
-                };
-            }
-        }
-        tables
+    /// Whether the team is known to serve a view that is none of these, and reads none of them.
+    pub fn serves_others_than(&self, views: &[ViewId]) -> bool {
+        let concerned = self.catalog.with_readers(views);
+        let is_other = |view| !concerned.contains(&view) && !self.catalog.serving_replicas(view).is_empty();
+        !self.catalog.is_parents && self.views().any(is_other)
     }
 
     /// For each reader of a join, the condition under which it wants a pair. It walks the graph.

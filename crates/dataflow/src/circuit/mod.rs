@@ -43,10 +43,8 @@ type Reason = (&'static str, &'static str);
 
 const BUG: Reason = ("internal_error", "the view, or one that it reads, met a bug, which a worker has logged");
 pub const TOO_MANY_ROWS: Reason = ("numeric_value_out_of_range", "the query makes more rows than a bigint can count");
-pub const TOO_SLOW: Reason = (
-    "cpu_limit_exceeded",
-    "the view, or one that it reads, needed more CPU time in one epoch than the workers' --view-cpu-limit",
-);
+pub const ENDLESS: Reason =
+    ("cpu_limit_exceeded", "one step of the view, or of one that it reads, neither ended nor could be interrupted");
 const TOO_DEEP: Reason = ("statement_too_complex", "the view and those that it reads are nested too deeply");
 const STRANDED: Reason =
     ("object_not_in_prerequisite_state", "the view was to share the state of one that was stopped; resume it");

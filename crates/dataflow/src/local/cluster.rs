@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Next};
+use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::kept::Restore;
 use freshet_protocol::results::Failure;
 use freshet_protocol::runs::{RunChange, RunJob};
 use freshet_protocol::step::{Fuel, Part, Remaining, Step};
-use freshet_protocol::stop::{Culprit, StoppedSince, Trial};
+use freshet_protocol::stop::{Culprit, StoppedSince};
 use freshet_protocol::work::{BuildStep, Input, Work};
 use freshet_protocol::{CatalogVersion, Epoch, Extent, Owners, Rank, Stage, VNODES, Vnode};
 use freshet_state::MemoryStore;
@@ -33,8 +34,7 @@ pub struct Cluster {
     pub stopped: Vec<Failure>,
     stopped_since: StoppedSince,
     pub keep: Keep,
-    /// For the generations to come.
-    pub trial: Option<Trial>,
+    pub is_frugal: bool,
     /// Engines that were given up, and may come back with whatever they held.
     spares: Vec<Dataflow>,
     pub owners: Owners,
@@ -93,7 +93,7 @@ impl Cluster {
             stopped,
             stopped_since: StoppedSince::default(),
             keep: Keep::default(),
-            trial: None,
+            is_frugal: false,
             spares,
             owners,
             checkpoint,
@@ -150,6 +150,11 @@ impl Cluster {
             Err(Halt::Broken(failures)) if self.budget < u64::MAX => self.stop(log, failures),
             Err(Halt::OutOfMemory(Culprit::Views(views))) => {
                 self.stop(log, views.into_iter().map(Failure::out_of_memory).collect())
+            }
+            // There is only one team here, so the views that it would fork off are left out as if they were stopped.
+            Err(Halt::Costly(Fork { views, cause })) => {
+                let code = if cause == ForkCause::Cpu { "cpu_limit_exceeded" } else { "out_of_memory" };
+                self.stop(log, views.into_iter().map(|view| Failure::stopped(view, code, "it is costly")).collect())
             }
             Err(halt) => panic!("{halt:?}"),
         }
@@ -403,7 +408,7 @@ impl Cluster {
                     stopped_since: StoppedSince::default(),
                     stopped,
                     stopped_tables: Vec::new(),
-                    trial: None,
+                    is_frugal: false,
                     built,
                 },
                 &[],
@@ -438,7 +443,7 @@ impl Cluster {
                 stopped_since: self.stopped_since.clone(),
                 stopped,
                 stopped_tables: Vec::new(),
-                trial: self.trial.clone(),
+                is_frugal: self.is_frugal,
                 built: next.built,
             };
             engine.restart(layout, &keep);

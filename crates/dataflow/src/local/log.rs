@@ -122,7 +122,6 @@ impl Log {
     pub fn write(&mut self, table: TableId, operation: Operation, columns: &[ArrayRef]) {
         let watermark = self.next.watermarks.iter().find(|(id, _)| *id == table).map(|(_, watermark)| *watermark);
         let (mut start, rows) = (0, columns[0].len());
-        self.next.batches.add(table, rows as u64);
         while start < rows {
             let len = self.rng.random_range(1..=rows).min(rows - start);
             let object = ObjectKey { kind: Kind::Segment, born: self.next.epoch, nonce: 0 };

@@ -20,7 +20,6 @@ use arrow::array::ArrayRef;
 use freshet_plan::{Catalog, Op, Plan, Stops, TeamCatalog, Value};
 use freshet_protocol::engine::Engine;
 use freshet_protocol::results::{Failure, OnError, Question, Reply, Source, ViewError};
-use freshet_protocol::stop::{Culprit, Trial};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{DEFAULT_POOL, Epoch, TableId, Timestamp, ViewId, Vnode};
 use freshet_rows::{Batch, Changes, Codec, array_of};
@@ -246,10 +245,10 @@ impl Local {
         self.cluster.store.iter().for_each(MemoryStore::fill_disk);
     }
 
-    /// Runs all later epochs in a trial of this view.
-    pub fn put_on_trial(&mut self, view: ViewId) {
+    /// Runs all later epochs as a frugal fork would.
+    pub fn become_frugal(&mut self) {
         self.checkpoint();
-        self.cluster.trial = Some(Trial { upto: Epoch(u64::MAX), irreplaceable: [Culprit::Views(vec![view])].into() });
+        self.cluster.is_frugal = true;
         self.crash(self.cluster.engines.len());
     }
 

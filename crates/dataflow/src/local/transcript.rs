@@ -67,7 +67,17 @@ impl Transcript {
             let (checkpoint, stopped, stopped_tables, built) = Default::default();
             let stopped_since = Default::default();
             engine.restart(
-                Layout { me, members, owners, checkpoint, stopped_since, stopped, stopped_tables, trial: None, built },
+                Layout {
+                    me,
+                    members,
+                    owners,
+                    checkpoint,
+                    stopped_since,
+                    stopped,
+                    stopped_tables,
+                    is_frugal: false,
+                    built,
+                },
                 &[],
             );
         }

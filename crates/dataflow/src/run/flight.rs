@@ -13,7 +13,6 @@ use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 
-use super::trial::JoinSteps;
 use crate::blame::Account;
 use crate::errors::Raised;
 use crate::unfinished::queue::Queue;
@@ -46,8 +45,6 @@ pub struct Flight {
     pub queues: BTreeMap<usize, Queue>,
     /// What each join with a backlog has read in earlier steps.
     pub(super) pairings: BTreeMap<usize, Pairing>,
-    /// How far each operator that has deferred work had got. Its next call counts as the same one.
-    pub(super) interrupted: BTreeMap<usize, JoinSteps>,
     /// The vertices of the tables and views that the step may have changed.
     pub changed: Vec<usize>,
     pub have_errors_changed: bool,
@@ -67,8 +64,6 @@ pub struct Flight {
     /// As [`Neighbours::vnodes`].
     pub neighbours: Arc<[Option<Vnode>]>,
     pub late_rows: u64,
-    /// Those of its rows that are not of its largest batch.
-    pub(super) other_rows: usize,
     /// The CPU time that it has taken.
     pub account: Account,
     pub(super) raised: Raised,
@@ -105,8 +100,6 @@ impl Flight {
             time: work.time,
             leaps: work.leaps.clone(),
             watermarks: work.watermarks.clone(),
-            other_rows: work.batches.sizes(|_| true).other_rows() as usize,
-            account: Account::new(work),
             feeding: work.build.as_ref().map_or(0..0, |step| step.vnodes.clone()),
             waiting: payload_bytes
                 .iter()
@@ -123,7 +116,6 @@ impl Flight {
         assert!(step > self.step, "step {step} follows {}", self.step);
         (self.step, self.has_earlier_steps, self.fuel, self.fuel_left) = (step, true, fuel, fuel);
         (self.is_opening, self.is_behind) = (false, false);
-        self.account.settle();
     }
 
     pub fn remaining(&self) -> Remaining {

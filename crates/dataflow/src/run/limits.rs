@@ -16,8 +16,6 @@ pub struct Room {
     pub bytes: u64,
     /// Emitted by one call of an operator. It stands in for the limit on CPU time.
     pub rows: u64,
-    /// As [`crate::blame::Limits::gathered_nanos_max`]. Unlike the others, this is for a lane that has a supervisor.
-    pub gathered_nanos: u64,
 }
 
 impl Run<'_> {

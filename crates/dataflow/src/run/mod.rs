@@ -2,8 +2,8 @@
 //! stateless vertices until it reaches sending halves. Only vertices with input are touched.
 
 mod flight;
+mod frugal;
 mod limits;
-mod trial;
 mod waiting;
 
 use std::time::Instant;
@@ -11,8 +11,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use freshet_limits::interruption_point;
 use freshet_operators::{
-    ChangeId, Context, Emit, Errors, Outbox, OverBudget, Pairing, PartialRecords, Record, Records, StepSize, Wake,
-    Watermarks,
+    Context, Emit, Errors, Outbox, OverBudget, Pairing, PartialRecords, Record, Records, Wake, Watermarks,
 };
 use freshet_plan::Placement;
 use freshet_protocol::Vnode;
@@ -24,21 +23,19 @@ use freshet_state::State;
 
 pub use self::flight::Flight;
 pub use self::limits::Room;
-use self::trial::JoinSteps;
 use crate::blame::Probe;
 use crate::circuit::{Circuit, Kind, Port, Role};
 use crate::history::History;
 use crate::lane::Stop;
 use crate::ledger::{self, Ledger};
 use crate::unfinished;
-use crate::unfinished::queue::Queue;
 
 /// A join is exploding once it has read stored rows again for this many pairs, and for so many times as many as it has
 /// read for the first time.
 const EXPLOSION_PAIRS: u64 = 256 * 1024;
 const EXPLOSION_FACTOR: u64 = 8;
 /// About what it costs to store a row and each of its bytes. The receiver can't tell which of its records come from a
-/// runaway, so it has credit for all. The sender is charged instead, and so is stopped before any state has changed.
+/// runaway, so the sender is charged instead, and is forked off before any state has changed.
 const STORING_NANOS_PER_ROW: u64 = 500;
 const STORING_NANOS_PER_BYTE: u64 = 8;
 /// That is charged in steps of this size.
@@ -58,15 +55,8 @@ pub struct Run<'a> {
     runaway: Option<usize>,
     /// The vertex that the time since then is charged to.
     running: Option<(usize, Instant)>,
-    /// The [`Probe::cpu_nanos`] up to which the time has been set against the credit of rows.
-    settled_nanos: u64,
-    /// The operator that is receiving works for a table. No view is charged for its time, so none gets credit for it.
-    is_table_receiving: bool,
     /// What storing the records that were sent will cost, as far as that has not been charged.
     storing_nanos: u64,
-    /// What the epoch's rows had earned when the operators last worked on all that they had gathered.
-    flushed_nanos: Option<u64>,
-    join_steps: JoinSteps,
 }
 
 impl<'a> Run<'a> {
@@ -78,21 +68,7 @@ impl<'a> Run<'a> {
         room: Room,
         probe: &'a Probe,
     ) -> Self {
-        Self {
-            circuit,
-            flight,
-            layout,
-            owned,
-            room,
-            probe,
-            runaway: None,
-            running: None,
-            settled_nanos: probe.cpu_nanos(),
-            is_table_receiving: false,
-            storing_nanos: 0,
-            flushed_nanos: None,
-            join_steps: JoinSteps::new(0),
-        }
+        Self { circuit, flight, layout, owned, room, probe, runaway: None, running: None, storing_nanos: 0 }
     }
 
     pub fn stage(
@@ -137,7 +113,6 @@ impl<'a> Run<'a> {
             let this = &circuit.vertices[vertex];
             let node = this.node;
             let followed_table = this.history.filter(|_| this.owner.is_some() && self.flight.is_undivided());
-            self.is_table_receiving = this.owner.is_some();
             self.flight.changed.extend((this.owner.is_some() || this.view.is_some()).then_some(vertex));
             self.timed(vertex, |this| {
                 records.clear();
@@ -170,7 +145,7 @@ impl<'a> Run<'a> {
         }
         for purge in circuit.purges.iter().filter(|purge| is_opening && circuit.vertices[purge.vertex].stage == stage) {
             self.timed(purge.vertex, |run| {
-                let reading = |bytes| run.probe.credit.read(0, bytes as usize);
+                let reading = |bytes| run.probe.reads.add_rows(0, bytes as usize);
                 purge.advance(&circuit.vertices[purge.vertex], state, epoch, run.owned, reading);
             });
         }
@@ -212,7 +187,6 @@ impl<'a> Run<'a> {
         })
     }
 
-    /// Has a vertex work on records, with the credit that they earn.
     fn receive(
         &mut self,
         vertex: usize,
@@ -222,19 +196,9 @@ impl<'a> Run<'a> {
     ) -> Result<(), OverBudget> {
         let bytes = records.iter().map(|record| record.bytes.len()).sum();
         self.circuit.frontiers.note_received((self.circuit.vertices[vertex].stage, vertex), bytes);
-        self.begin_receiving(records.len(), bytes);
-        if let Some(join_steps) = self.flight.interrupted.remove(&vertex) {
-            self.join_steps = join_steps;
-        } else {
-            self.join_steps = JoinSteps::new(records.len());
-            self.begin_step(1);
-        }
+        self.probe.reads.add_items(records.len(), bytes);
         let began = Instant::now();
         self.apply(vertex, records, state, history)?;
-        if self.flight.queues.get(&vertex).is_some_and(Queue::has_unstored) {
-            self.flight.interrupted.insert(vertex, self.join_steps);
-        }
-        self.end_receiving();
         self.circuit.costs.attribution.charge_records(records, self.flight.local_vnode, began.elapsed());
         Ok(())
     }
@@ -368,39 +332,6 @@ impl<'a> Run<'a> {
         if self.flight.bytes() > self.room.bytes && !self.culprits().is_empty() { Err(OverBudget) } else { Ok(()) }
     }
 
-    /// Works on rows that were read from the input or from state, and lets their credit cover the time since the last ones.
-    pub fn earning<T>(&mut self, rows: usize, stored_bytes: usize, task: impl FnOnce(&mut Self) -> T) -> T {
-        let credit = &self.probe.credit;
-        let uncovered = self.settle_receiver();
-        let advance = credit.replace_advance(0);
-        credit.read(rows, stored_bytes);
-        let result = task(self);
-        credit.spend(uncovered + self.take_unsettled_nanos());
-        credit.replace_advance(advance);
-        result
-    }
-
-    fn take_unsettled_nanos(&mut self) -> u64 {
-        let now = self.probe.cpu_nanos();
-        now - std::mem::replace(&mut self.settled_nanos, now)
-    }
-
-    /// Sets the receiving operator's own time against the credit of its records, and returns what is left of that time.
-    fn settle_receiver(&mut self) -> u64 {
-        let nanos = self.take_unsettled_nanos();
-        if self.is_table_receiving { 0 } else { self.probe.credit.spend_advance(nanos) }
-    }
-
-    fn begin_receiving(&mut self, records: usize, bytes: usize) {
-        self.probe.credit.begin_receiving(records, bytes);
-        self.take_unsettled_nanos();
-    }
-
-    fn end_receiving(&mut self) {
-        self.settle_receiver();
-        self.probe.credit.replace_advance(0);
-    }
-
     /// Charges a task's time and memory to a vertex, but for what it spends in others.
     pub fn timed<T>(&mut self, vertex: usize, task: impl FnOnce(&mut Self) -> T) -> T {
         // The supervisor charges the site that the probe shows, so it is consulted before each change of that.
@@ -429,10 +360,6 @@ struct Emitter<'r, 'a> {
     is_receiving: bool,
     /// The sums of what a join has told [`Emit::paired`].
     pairing: Pairing,
-    /// So many rows of its next batch have earned their credit already, as pairs.
-    credited_rows: usize,
-    /// What is left of the rows that a star join has told [`Emit::replaying`].
-    replayed_rows: usize,
     /// What a receiving half may still read and emit in this call, even if its readers send next to nothing of it.
     fuel: Fuel,
     /// Its next batch is made of pairs that it has told [`Emit::paired`].
@@ -451,8 +378,6 @@ impl<'r, 'a> Emitter<'r, 'a> {
             rows: 0,
             is_receiving: false,
             pairing: Pairing::default(),
-            credited_rows: 0,
-            replayed_rows: 0,
             has_paired: false,
         }
     }
@@ -504,18 +429,8 @@ impl Emit for Emitter<'_, '_> {
         // The rows of any other operator may be far wider than what it has stored.
         let emits_stored_rows = this.kind == Kind::FactIndex || this.owner.is_some();
         let stored_bytes = if emits_stored_rows { batch.bytes() } else { 0 };
-        let rows = batch.len().saturating_sub(std::mem::take(&mut self.credited_rows));
-        let (credit, unsettled_since) = (&self.run.probe.credit, self.run.settled_nanos);
-        if self.replayed_rows > 0 {
-            let replayed = self.replayed_rows.min(rows);
-            self.replayed_rows -= replayed;
-            credit.replay_joined_facts(replayed, batch.bytes());
-        }
-        self.run.earning(rows, stored_bytes, |run| run.in_steps(&batch, |run, rows| run.emit(port, rows)))?;
-        if this.kind == Kind::FactIndex {
-            credit.sent_facts(rows, stored_bytes, self.run.settled_nanos - unsettled_since);
-        }
-        Ok(())
+        self.run.probe.reads.add_rows(0, stored_bytes);
+        self.run.take_rows(&batch, |run, rows| run.emit(port, rows))
     }
 
     fn emit_records(&mut self, output: u32, records: PartialRecords) -> Result<(), OverBudget> {
@@ -554,38 +469,20 @@ impl Emit for Emitter<'_, '_> {
         }
         self.pairing.first_rows += pairing.first_rows;
         self.pairing.repeated_rows += pairing.repeated_rows;
-        self.run.begin_pairs(pairing);
         if self.is_exploding() {
             self.run.probe.explode(self.vertex);
-            self.run.end_receiving();
         } else {
-            if pairing.first_bytes > 0 {
-                self.run.probe.credit.replay(pairing.first_rows as usize, pairing.first_bytes as usize);
-            }
-            // The join's condition may reject them all, and then no emitted row earns for them.
-            self.run.earning(pairing.first_rows as usize, pairing.first_bytes as usize, |_| {});
-            self.credited_rows = pairing.first_rows as usize;
+            self.run.probe.reads.add_items(0, pairing.first_bytes as usize);
         }
     }
 
-    fn step(&self) -> Option<StepSize> {
-        self.run.step_size(self.vertex)
-    }
-
-    fn caused_by(&mut self, change: Option<ChangeId>) {
-        if std::mem::replace(&mut self.run.join_steps.cause, change).is_some() && change.is_none() {
-            self.run.probe.end_cause();
-        }
-    }
-
-    fn replaying(&mut self, rows: usize) {
-        self.replayed_rows += rows;
+    fn batch_rows_max(&self) -> usize {
+        self.run.batch_rows_max()
     }
 
     fn has_read(&mut self, rows: usize, bytes: usize) {
         self.fuel.burn(rows as u64, bytes as u64);
-        self.run.probe.credit.replay(rows, bytes);
-        self.run.earning(rows, bytes, |_| {});
+        self.run.probe.reads.add_rows(rows, bytes);
     }
 
     fn work(&mut self, outputs: &[u32]) -> Result<(), OverBudget> {

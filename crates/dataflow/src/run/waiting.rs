@@ -55,7 +55,7 @@ impl Run<'_> {
         if fits && !self.flight.fuel_left.is_empty() && !self.has_backlog(vertex) {
             return;
         }
-        self.begin_receiving(records.len(), bytes);
+        self.probe.reads.add_items(records.len(), bytes);
         let Role::Stateful(operator) = &*self.circuit.vertices[vertex].role.borrow() else {
             unreachable!("only operators wait")
         };
@@ -66,7 +66,6 @@ impl Run<'_> {
             }
         });
         self.store_queue(vertex, state);
-        self.end_receiving();
     }
 
     fn store_queue(&mut self, vertex: usize, state: &mut State) {
@@ -148,7 +147,7 @@ impl Run<'_> {
             unreachable!("only a transform defers rows")
         };
         let (codec, least) = (self.input_codec(vertex), Fuel { rows: 1, bytes: 1 });
-        // These defer the same rows over and over, which must not earn credit each time.
+        // These defer the same rows over and over, which must not count as read each time.
         let defers_again = matches!(self.task_of(vertex), Some(Task::Op(Op::Series { .. } | Op::Unnest(_))));
         while !self.flight.fuel_left.is_empty() {
             let (page, mut records) = (self.take(vertex, state, &mut { least }, |_| least), Vec::new());
@@ -165,7 +164,7 @@ impl Run<'_> {
                 let rows = Changes::from_iter(Changes::read(bytes)).to_batch(&codec);
                 let mut resume =
                     |run: &mut Self, rows: &Batch| transform.resume(rows, done, &mut Emitter::new(run, vertex));
-                if defers_again { resume(self, &rows) } else { self.take_input(&rows, resume) }?;
+                if defers_again { resume(self, &rows) } else { self.take_rows(&rows, resume) }?;
             }
         }
         Ok(())

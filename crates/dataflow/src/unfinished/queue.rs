@@ -54,10 +54,6 @@ impl Queue {
         self.pages.is_empty() && self.unstored.is_empty()
     }
 
-    pub fn has_unstored(&self) -> bool {
-        !self.unstored.is_empty()
-    }
-
     pub fn push(&mut self, record: Record, turn: Option<u8>, fuel: Fuel) {
         let pages = self.unstored.entry((record.vnode, turn)).or_default();
         let is_full = |page: &Vec<u8>| page.len() as u64 >= PAGE_BYTES.min(fuel.bytes) && record.vnode != Vnode::SHARED;

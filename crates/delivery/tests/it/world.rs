@@ -192,7 +192,7 @@ impl World {
         }
         self.history.push(views);
         self.done = if self.stalled { self.done } else { epoch };
-        let sealed = Sealed { epoch, time: self.clock.now(), catalog: self.catalog, building: Default::default() };
+        let sealed = Sealed { epoch, time: self.clock.now(), catalog: self.catalog, ..Sealed::default() };
         self.notify(Notice::Sealed(vec![sealed]));
         let teams = vec![status::TeamStatus { computed_epoch: self.done, ..Default::default() }];
         self.notify(Notice::Status(

@@ -253,7 +253,7 @@ async fn what_would_lose_rows_or_names_no_pool_is_refused() {
         ("CREATE MATERIALIZED VIEW v WITH (pool = 'nowhere') AS SELECT 1", "no worker"),
         ("ALTER MATERIALIZED VIEW plain SET (pool = 'adhoc,nowhere')", "no worker"),
         ("ALTER POOL nowhere SET (backpressure = true)", "no worker"),
-        ("ALTER POOL default SET (backpressure = false)", "no settings"),
+        ("ALTER POOL default SET (backpressure = false)", "always holds producers back"),
         ("ALTER POOL adhoc SET (lag = '1 hour')", "unrecognized"),
         ("CREATE MATERIALIZED VIEW v WITH (pools = 'adhoc') AS SELECT 1", "unrecognized"),
         ("CREATE MATERIALIZED VIEW v WITH (pool = '') AS SELECT 1", "name of a pool"),

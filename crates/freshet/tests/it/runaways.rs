@@ -1,13 +1,14 @@
-//! No row, view or table can keep the cluster from getting past an epoch, and only the culprit is stopped.
+//! No row, view or table can keep the cluster from getting past an epoch, and only the culprit falls behind or is stopped.
 
+mod costly;
+mod forks;
 mod kept;
-mod proofs;
 mod steps;
 
 use std::fmt::Write;
 use std::time::Duration;
 
-use freshet_client::{Batch, Client, Error, Format};
+use freshet_client::{Batch, Client, Error, Format, Status};
 use freshet_launch::{Cluster, Layout, Role};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
@@ -60,6 +61,10 @@ fn many_writes_of_few_keys() -> String {
         writeln!(csv, "{},{},1,1", row % 5000, row / 5000).unwrap();
     }
     csv
+}
+
+fn forks(status: &Status) -> impl Iterator<Item = &Value> {
+    status.others["forks"].as_array().unwrap().iter()
 }
 
 /// A cluster with a table and a view that have nothing to do with what the test does.
@@ -131,12 +136,53 @@ impl Scene {
         Ok(())
     }
 
-    /// Shows that the unrelated view is still kept up, and gives what is stopped, each as its name and code.
-    async fn stops(&mut self) -> Vec<String> {
+    /// Shows that the unrelated view is still kept up.
+    async fn beat(&mut self) {
         self.run("INSERT INTO beat VALUES (1)").await;
         self.beats += 1;
         assert_eq!(self.run("SELECT * FROM beats").await, json!([[self.beats]]));
+    }
+
+    async fn until(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+        let wait = async {
+            loop {
+                match self.client.status().await.unwrap() {
+                    status if holds(&status) => return status,
+                    _ => sleep(Duration::from_millis(50)).await,
+                }
+            }
+        };
+        timeout(WAIT_MAX, wait).await.unwrap_or_else(|_| panic!("it never happens that {what}"))
+    }
+
+    /// Shows that the unrelated view is still kept up and that nothing is stopped, and gives the views that are in forks.
+    async fn forked(&mut self) -> Vec<String> {
+        self.beat().await;
         let status = self.client.status().await.unwrap();
+        assert_eq!(status.others["stopped_views"], json!([]));
+        let views = forks(&status).flat_map(|fork| fork["views"].as_array().unwrap());
+        let mut names = Vec::from_iter(views.map(|name| name.as_str().unwrap().to_owned()));
+        assert!(names.iter().all(|name| status.problems.concat().contains(name)), "{:?}", status.problems);
+        names.sort();
+        names
+    }
+
+    /// Has the forks that get nowhere pass their `max_lag`, and gives what is stopped.
+    async fn stops_at_max_lag(&mut self) -> Vec<String> {
+        self.run("ALTER POOL default SET (max_lag = '3 seconds')").await;
+        let stops = self.stops().await;
+        self.run("ALTER POOL default SET (max_lag = '1 hour')").await;
+        stops
+    }
+
+    /// Waits until every view has caught up or is stopped, and gives what is stopped, each as its name and code.
+    async fn stops(&mut self) -> Vec<String> {
+        self.beat().await;
+        let have_settled = |status: &Status| {
+            let behind = || status.teams.iter().filter(|team| team.visible_epoch < self.epoch);
+            forks(status).all(|fork| behind().all(|team| fork["team"] != team.name))
+        };
+        let status = self.until("the forks catch up", have_settled).await;
         let names: Vec<&str> = status.stops.iter().map(|stop| &*stop.name).collect();
         assert_eq!(status.others["stopped_views"], json!(names));
         status.stops.iter().map(|stop| format!("{} {}", stop.name, stop.code)).collect()
@@ -200,7 +246,7 @@ impl Scene {
 }
 
 #[tokio::test]
-async fn a_slow_expression_stops_only_its_own_view_until_that_is_resumed() {
+async fn a_slow_expression_holds_up_only_its_own_view_which_is_stopped_at_max_lag() {
     let mut scene = Scene::new(2, "1GiB", "500ms").await;
     // Each of the slow views is fused into one operator with a harmless one.
     scene
@@ -214,8 +260,9 @@ async fn a_slow_expression_stops_only_its_own_view_until_that_is_resumed() {
         ))
         .await;
     scene.run("INSERT INTO t VALUES (1, 5), (2, 900000)").await;
-    let stopped = ["slow_list", "reader", "slow_filter"].map(|name| format!("{name} cpu_limit_exceeded"));
-    assert_eq!(scene.stops().await, stopped);
+    assert_eq!(scene.forked().await, ["reader", "slow_filter", "slow_list"]);
+    let stopped = ["slow_list", "reader", "slow_filter"].map(|name| format!("{name} pool_too_far_behind"));
+    assert_eq!(scene.stops_at_max_lag().await, stopped);
     assert_eq!(scene.run("SELECT * FROM listed ORDER BY id").await, json!([[1, 6], [2, 900_001]]));
     assert_eq!(scene.run("SELECT * FROM summed").await, json!([[900_005]]));
     assert_eq!(scene.ask("SELECT * FROM slow_list").await.unwrap_err(), "view_failed");
@@ -225,7 +272,7 @@ async fn a_slow_expression_stops_only_its_own_view_until_that_is_resumed() {
     assert_eq!(too_early.unwrap_err(), "object_not_in_prerequisite_state");
     scene.run("ALTER MATERIALIZED VIEW slow_list RESUME; ALTER MATERIALIZED VIEW listed RESUME").await;
     assert_eq!(scene.run("SELECT * FROM reader").await, json!([[12]]));
-    assert_eq!(scene.stops().await, ["slow_filter cpu_limit_exceeded"]);
+    assert_eq!(scene.stops().await, ["slow_filter pool_too_far_behind"]);
 }
 
 #[tokio::test]
@@ -398,14 +445,14 @@ async fn a_worker_stays_within_its_budget_while_a_runaway_is_found_although_it_h
 }
 
 #[tokio::test]
-async fn a_slow_filter_in_a_family_of_views_stops_no_other_member() {
+async fn a_slow_filter_in_a_family_of_views_takes_no_other_member() {
     let mut scene = Scene::new(1, "1GiB", "500ms").await;
     let view =
         |name: &str, filter: &str| format!("CREATE MATERIALIZED VIEW {name} AS SELECT count(*) FROM t WHERE {filter};");
     let family: String = (0..40).map(|n| view(&format!("v{n}"), &format!("n > {n}"))).collect();
     scene.run(&format!("CREATE TABLE t (n INT); {family} {}", view("slow", &format!("{SLOW} > 1")))).await;
     scene.run("INSERT INTO t VALUES (5), (900000)").await;
-    assert_eq!(scene.stops().await, ["slow cpu_limit_exceeded"]);
+    assert_eq!(scene.forked().await, ["slow"]);
     assert_eq!(scene.run("SELECT * FROM v4").await, json!([[2]]));
 }
 
@@ -439,7 +486,7 @@ async fn a_view_that_only_shares_an_exploding_join_goes_on_and_keeps_what_it_cov
     scene.run("INSERT INTO f SELECT n, 1, n FROM generate_series(0, 4) n").await;
     sleep(Duration::from_millis(1500)).await;
     scene.run("INSERT INTO f SELECT n, 1, n FROM generate_series(5, 100000) n").await;
-    assert_eq!(scene.stops().await, ["near cpu_limit_exceeded", "hog cpu_limit_exceeded"]);
+    assert_eq!(scene.forked().await, ["hog", "near"]);
     assert_eq!(scene.run("SELECT * FROM small").await, json!([[100, 81.0]]));
 
     // Resuming a view that is running must not build it again from what is retained.

@@ -95,7 +95,7 @@ function teams({ teams }) {
     ["name", "has", "state"].map((text) => h("th", text)),
     ["views", "workers", "busy workers", "behind"].map((text) => h("th.number", text)),
   );
-  return card("Teams", h("span.faint", "made by table, and given workers by load"), h("table", headings, teams.map(row)));
+  return card("Teams", h("span.faint", "made by table or for a costly view, and given workers by load"), h("table", headings, teams.map(row)));
 }
 
 function twins({ pools, teams }) {

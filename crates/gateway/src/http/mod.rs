@@ -75,7 +75,8 @@ async fn placement(State(gateway): State<Gateway>, parameters: parameters::Param
     }
     let (mut newest, mut all_owners, mut teams) = (None, Vec::new(), Vec::new());
     for (replica, placement) in &cluster.placements {
-        if replica.team.pool() == pool && cluster.computed_by(replica).is_some() && !placement.names.is_empty() {
+        let is_listed = replica.team.pool() == pool && !replica.team.is_fork();
+        if is_listed && cluster.computed_by(replica).is_some() && !placement.names.is_empty() {
             let owners: Vec<&str> = placement.owners.iter().map(|rank| &*placement.names[rank.index()]).collect();
             let epoch = cluster.numbering.public(placement.epoch);
             teams.push(json!({"name": replica.to_string(), "epoch": epoch, "owners": owners}));

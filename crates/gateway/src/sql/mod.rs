@@ -8,6 +8,7 @@ mod define;
 mod explain;
 mod failure;
 mod fair;
+pub(crate) mod forks;
 mod history;
 mod locks;
 pub(crate) mod members;

@@ -188,7 +188,8 @@ impl Gateway {
             let is_blocked = |team: &&TeamStatus| {
                 let gets = |view| teams.iter().any(|rules| rules.name == team.name && rules.views.contains(view));
                 let has = |view| old.replicas(view).iter().any(|replica| replica.team == team.name);
-                team.view_stops.iter().any(|stop| gets(stop.view) && !has(stop.view))
+                let mut left_out = team.view_stops.iter().map(|stop| &stop.view).chain(&team.forked_views);
+                left_out.any(|view| gets(*view) && !has(*view))
             };
             cluster.status()?.teams.iter().find(is_blocked).map(|team| team.name.clone())
         };

@@ -69,14 +69,15 @@ impl Gateway {
 
 /// Why a team exists, for an operator.
 pub(crate) fn reason_for(team: &TeamId, catalog: &Catalog) -> String {
-    let Some(split_off) = catalog.pools.teams.by_id.get(team) else {
-        return match (team.is_first(), catalog.pools.teams.of_pool(team.pool()).next()) {
+    let Some(split_off) = catalog.pools.teams.by_id.get(team).filter(|_| !team.is_fork()) else {
+        return match (team.is_first(), catalog.pools.teams.of_pool(team.pool()).find(|(id, _)| !id.is_fork())) {
             (true, None) => "all views of its pool".into(),
             (true, Some(_)) => "the views that have no other team".into(),
             (false, _) => "it has no views any more, and is being closed".into(),
         };
     };
-    let table = catalog.tables.get(&split_off.facts).map_or("a dropped table".into(), |it| format!("\"{}\"", it.name));
+    let table = split_off.facts.and_then(|table| catalog.tables.get(&table));
+    let table = table.map_or("a dropped table".into(), |it| format!("\"{}\"", it.name));
     match split_off.phase {
         TeamPhase::Starting { .. } => format!("the views over {table}, which it is taking over"),
         TeamPhase::Running => format!("the views over {table}"),

@@ -57,7 +57,7 @@ impl<'a> Bags<'a> {
         }
         self.note.clear();
         let changes = parts.iter().flat_map(|part| Changes::read(take_bytes(&mut &**part)));
-        // One record may bring thousands of values, and its own credit does not cover that many.
+        // One record may bring thousands of values, and counts as only one item.
         let changes = changes.inspect(|_| note_stored_rows(1));
         let result = match call.function {
             // What is not first now never will be.

@@ -3,7 +3,7 @@
 use arrow::array::{ArrayRef, new_null_array};
 use foldhash::fast::FixedState;
 use freshet_protocol::Vnode;
-use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, data_type, key_hash};
+use freshet_rows::{BATCH_BYTES_MAX, Batch, data_type, key_hash};
 use freshet_state::{Index, Key, Rows};
 use hashbrown::HashMap;
 
@@ -11,18 +11,10 @@ use super::LEFT;
 use super::shape::Shape;
 use super::side::Span;
 use crate::change::{Change, Pending};
-use crate::{ChangeId, Emit, OverBudget, Pairing, StepSize, counts};
+use crate::{Emit, OverBudget, Pairing, counts};
 
 /// A change that finds no more stored rows than this is ordinary work, however many other changes find the same.
 const FEW_ROWS: usize = 32;
-/// Up to this many rows for each change, a join's work is in proportion to its changes, however many of those have one key.
-const FAN_OUT_MAX: usize = 4096;
-/// A join explodes if one batch's changes make this many pairs with each other, or the second number with all stored rows.
-/// Those include the batch's own rows on the other side.
-const SQUARE_PAIRS_MIN: usize = 1 << 30;
-const STORED_PAIRS_MIN: usize = 2 * SQUARE_PAIRS_MIN;
-/// Pairs with stored rows are counted only for keys that have so many of the changes.
-const FREQUENT_CHANGES_MIN: usize = 64;
 /// An edit is two changes, and each reads all rows of its key.
 const VISITS_PER_EDIT: u32 = 2;
 
@@ -31,56 +23,6 @@ const VISITS_PER_EDIT: u32 = 2;
 pub struct Visits {
     /// How many have found more than [`FEW_ROWS`] under each key, by the key's hash and vnode.
     by_key: HashMap<(u64, Vnode), u32, FixedState>,
-    /// How many changes the frequent keys have, by their hashes, and how many pairs those that were visited will make.
-    frequent: HashMap<u64, usize, FixedState>,
-    expected_pairs: usize,
-    /// As [`is_square`], or [`STORED_PAIRS_MIN`] pairs are expected.
-    pub is_square: bool,
-}
-
-impl Visits {
-    /// These changes are to come. As in [`is_square`], `other_rows` of each key do not count.
-    pub fn expect(&mut self, changes: &[Change], other_rows: usize) {
-        if changes.len() >= other_rows + FREQUENT_CHANGES_MIN {
-            let hashes = sorted_hashes(changes);
-            let counts = hashes.chunk_by(|a, b| a == b).map(|run| (run[0], run.len().saturating_sub(other_rows)));
-            self.frequent.extend(counts.filter(|(_, count)| *count >= FREQUENT_CHANGES_MIN));
-        }
-    }
-
-    /// The first change with this key has found so many rows, and the others will find as many.
-    #[cold]
-    fn note_fan_out(&mut self, key: Key, rows: usize) {
-        self.expected_pairs += self.frequent.get(&key_hash(key.bytes())).map_or(0, |changes| changes * rows);
-        self.is_square |= self.expected_pairs >= STORED_PAIRS_MIN;
-    }
-}
-
-/// Whether the changes to the two sides have [`SQUARE_PAIRS_MIN`] pairs with equal keys among themselves, even without the
-/// [`StepSize::other_rows`], which could have come in another epoch.
-pub fn is_square(left: &[Change], right: &[Change], other_rows: usize) -> bool {
-    let pairs = |counts: [usize; 2]| counts.iter().map(|count| count.saturating_sub(other_rows)).product::<usize>();
-    left.len() * right.len() >= SQUARE_PAIRS_MIN
-        && count_by_key(left, right).map(pairs).sum::<usize>() >= SQUARE_PAIRS_MIN
-}
-
-fn sorted_hashes(changes: &[Change]) -> Vec<u64> {
-    let mut hashes: Vec<u64> = changes.iter().map(|change| key_hash(change.key.bytes())).collect();
-    hashes.sort_unstable();
-    hashes
-}
-
-/// For each key that both sides have, how many changes each has.
-fn count_by_key(left: &[Change], right: &[Change]) -> impl Iterator<Item = [usize; 2]> {
-    let mut sides = [left, right].map(|changes| sorted_hashes(changes).into_iter().peekable());
-    let next_key = move || {
-        let hash = *sides[0].peek()?;
-        Some(sides.each_mut().map(|hashes| {
-            while hashes.next_if(|other| *other < hash).is_some() {}
-            std::iter::from_fn(|| hashes.next_if_eq(&hash)).count()
-        }))
-    };
-    std::iter::from_fn(next_key).filter(|[_, right]| *right > 0)
 }
 
 /// A change, and a row that the other side has under its key.
@@ -131,10 +73,8 @@ pub struct Matcher<'a, 'b> {
     visits: &'a mut Visits,
     /// How many of the `pairs` have a stored row that earlier changes have found too.
     repeated: usize,
-    /// How many of those are beyond [`FAN_OUT_MAX`].
-    excess: usize,
-    /// As [`Emit::step`], or else a whole batch.
-    step: StepSize,
+    /// As [`Emit::batch_rows_max`].
+    pairs_max: usize,
     /// The size of the other pairs' stored rows, but for the first [`FEW_ROWS`] of each change.
     replayed_bytes: usize,
     /// How many more pairs there is fuel for, as of the last flush.
@@ -164,13 +104,7 @@ impl<'a, 'b> Matcher<'a, 'b> {
             flipped: Pending::default(),
             visits,
             repeated: 0,
-            excess: 0,
-            step: out.step().unwrap_or(StepSize {
-                rows: usize::MAX,
-                pairs: BATCH_ROWS_MAX,
-                other_rows: 0,
-                is_last_chance: false,
-            }),
+            pairs_max: out.batch_rows_max(),
             replayed_bytes: 0,
             fuel_rows: fuel_rows(out),
             unmet: Vec::new(),
@@ -234,31 +168,23 @@ impl<'a, 'b> Matcher<'a, 'b> {
             }
             if visit > VISITS_PER_EDIT {
                 self.repeated += 1;
-                self.excess += usize::from(found >= FAN_OUT_MAX);
             } else if found >= FEW_ROWS {
                 self.replayed_bytes += row.len();
             }
             self.pairs.push(Pair { change, key, row, count });
             self.pair_bytes += change_bytes + row.len();
-            let is_full = self.pairs.len() == self.step.pairs || self.pair_bytes >= BATCH_BYTES_MAX;
-            if is_full
-                || self.pairs.len() as u64 == self.fuel_rows
-                || self.pairs.len() - self.repeated == self.step.rows
-            {
+            let is_full = self.pairs.len() == self.pairs_max || self.pair_bytes >= BATCH_BYTES_MAX;
+            if is_full || self.pairs.len() as u64 == self.fuel_rows {
                 self.flush()?;
                 self.fuel_rows = fuel_rows(self.out);
             }
             found += 1;
-        }
-        if visit == 1 && found > FAN_OUT_MAX {
-            self.visits.note_fan_out(key, found);
         }
         Ok(())
     }
 
     pub fn finish(mut self) -> Result<Probed, OverBudget> {
         self.flush()?;
-        self.out.caused_by(None);
         Ok(Probed { matched: self.matched, unmet: self.unmet })
     }
 
@@ -269,22 +195,14 @@ impl<'a, 'b> Matcher<'a, 'b> {
         // A condition may reject every pair, and then nothing is emitted that could end the loop.
         self.out.work(&[])?;
         let repeated = std::mem::take(&mut self.repeated);
-        let excess = std::mem::take(&mut self.excess);
         let pairing = Pairing {
             first_rows: (self.pairs.len() - repeated) as u64,
             first_bytes: std::mem::take(&mut self.replayed_bytes) as u64,
             repeated_rows: repeated as u64,
-            excess_rows: if self.visits.is_square { excess as u64 } else { 0 },
         };
         self.pair_bytes = 0;
         let (shape, other) = (self.shape, 1 - self.side);
         let mut batch = self.decode();
-        if let Some(step) = self.out.step() {
-            let first = self.pairs[0].change;
-            let is_of_one = self.pairs.iter().all(|pair| pair.change == first);
-            self.out.caused_by(is_of_one.then(|| ChangeId::of(self.changes[first].row)));
-            self.step = step;
-        }
         self.out.paired(pairing, &batch);
         if let Some(condition) = &shape.condition {
             let truth = condition.test(&batch, None, self.out);
@@ -348,28 +266,5 @@ impl Shape {
             batch.columns = in_order(side, batch.columns, nulls);
         }
         out.emit(0, batch)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Two batches make the same pairs whether or not they are sealed into one epoch.
-    #[test]
-    fn meeting_batches_stop_view() {
-        let changes = vec![Change { key: Key::new(Vnode::SHARED, b"key"), row: &[], count: 1 }; 34_000];
-        assert!(is_square(&changes, &changes, 0) && is_square(&changes, &changes, 100));
-        assert!(!is_square(&changes, &changes, 3000));
-    }
-
-    #[test]
-    fn joined_batch_passes_memory() {
-        let keys: Vec<_> = (0..1000u32).map(u32::to_le_bytes).collect();
-        let many: Vec<_> =
-            keys.iter().map(|key| Change { key: Key::new(Vnode::SHARED, key), row: &[], count: 1 }).collect();
-        for counts in [count_by_key(&many, &many[..1]), count_by_key(&many[..1], &many)] {
-            assert_eq!(counts.collect::<Vec<_>>(), [[1, 1]]);
-        }
     }
 }

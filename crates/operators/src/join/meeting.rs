@@ -16,7 +16,7 @@ use freshet_state::{Index, Key, Rows};
 use super::crossing::Move;
 use super::cursor::{Broadcast, Cursor, Leftovers};
 use super::kept::{FEW_ROWS, Kept, add_to_bag, append_to_index};
-use super::matcher::{Matcher, Probed, Unmet, Visits, is_square};
+use super::matcher::{Matcher, Probed, Unmet, Visits};
 use super::place::Place;
 use super::shape::Shape;
 use super::side::Span;
@@ -60,8 +60,6 @@ impl<'a> Meeting<'a> {
     /// Works on this place's records, as far as the fuel goes.
     pub fn receive(&mut self, inbox: &mut Inbox, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let place = self.leftovers.place;
-        let [left, right] = [LEFT, RIGHT].map(|side| inbox.get(Tag::Change(place), side));
-        self.visits[LEFT].is_square |= out.step().is_some_and(|step| is_square(left, right, step.other_rows));
         for side in place.sides() {
             let (mut changes, busy) =
                 (inbox.take(Tag::Change(place), side), std::mem::take(&mut self.leftovers.vnodes));
@@ -103,9 +101,6 @@ impl<'a> Meeting<'a> {
         if retracts && shape.sides[1 - side].alone.is_some() {
             // So that a key whose row is replaced is never without one.
             changes.sort_by_key(|change| change.count < 0);
-        }
-        if let Some(step) = out.step().filter(|step| !step.is_last_chance) {
-            self.visits[side].expect(&changes, step.other_rows);
         }
         if let Some(all_lanes) = &all_lanes {
             if changes.len() > FEW_CHANGES {

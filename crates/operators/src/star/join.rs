@@ -19,7 +19,7 @@ use super::Header;
 use super::dimension::{Response, Versions, addressed};
 use super::joiners::Joiners;
 use super::keys::DistinctKeys;
-use crate::{ChangeId, Context, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
+use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
 
 /// Facts are joined and emitted together up to about this many. Each reader pays a fixed cost for each batch.
 const JOINED_FACTS_MAX: usize = 32 * 1024;
@@ -141,35 +141,15 @@ impl StarJoin {
         let matches: Vec<_> =
             lookups.map(|(number, (lookup, responses))| lookup.find(number, &facts, responses)).collect();
         let ends = cuts(&matches, joined.len());
-        let steps = out.step().map(|step| (step.rows, edits(&facts, &matches)));
         for (lookup, matches) in self.lookups.iter().zip(matches) {
             lookup.add_columns(matches, facts.readers, &mut joined.columns);
         }
-        out.replaying(2 * replayed);
-        if ends.len() == 1 && steps.is_none() {
+        if ends.len() == 1 {
             return out.emit(0, joined);
         }
         let starts = std::iter::once(0).chain(ends.iter().copied());
-        starts.zip(&ends).try_for_each(|(start, end)| {
-            let Some((step_rows, edits)) = &steps else { return out.emit(0, joined.slice(start..*end)) };
-            for (edits, start) in edits[start..*end].chunks(*step_rows).zip((start..).step_by(*step_rows)) {
-                out.caused_by(edits[0].filter(|_| edits.iter().all(|edit| *edit == edits[0])));
-                out.emit(0, joined.slice(start..start + edits.len()))?;
-            }
-            out.caused_by(None);
-            Ok(())
-        })
+        starts.zip(&ends).try_for_each(|(start, end)| out.emit(0, joined.slice(start..*end)))
     }
-}
-
-/// For each output row that is a replayed fact, the version of the edited dimension row that it is joined to.
-fn edits(facts: &Facts, matches: &[Matches]) -> Vec<Option<ChangeId>> {
-    let causes = facts.causes.iter().flat_map(|(cause, run)| std::iter::repeat_n(*cause, *run));
-    let edit = |(row, cause): (usize, usize)| {
-        let Matches { positions, rows } = matches.get(cause)?;
-        (positions[row] != NO_MATCH).then(|| ChangeId::of(rows[positions[row] as usize]))
-    };
-    causes.clone().chain(causes.take(facts.replayed)).enumerate().map(edit).collect()
 }
 
 /// Where the batches end that `len` rows with these matches are cut into.

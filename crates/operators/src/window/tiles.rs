@@ -89,7 +89,7 @@ impl Tiles {
                 }
                 None => starts.last().cloned().unwrap_or_default(),
             };
-            // Many bookmarks may each pass the same rows, so those earn no credit here.
+            // Many bookmarks may each pass the same rows, so those do not count as read.
             interruption_point();
             starts.push(near.seek(rows, self.start(tile, len)));
         }

@@ -5,9 +5,12 @@
 //! over copies it from a [loan](freshet_protocol::kept::Kept::lent_until) of the other's checkpoint.
 
 mod facts;
+mod forks;
 mod organizer;
 mod placing;
 
+pub(crate) use forks::may_skip;
+pub use forks::{adopt_forks, unadopted_forks, views_served_by};
 pub use organizer::{Organizer, Regrouping, TEAMS_FROM_WORKERS};
 pub use placing::move_views;
 pub(crate) use placing::{Loans, place_views};

@@ -14,6 +14,7 @@ use freshet_protocol::team::team_workers_min;
 use freshet_protocol::{CatalogVersion, Name, TableId, TeamId, Timestamp, ViewId};
 
 use super::facts::Facts;
+use super::forks::ForkWatch;
 use super::placing::has_sink;
 
 /// A pool with fewer workers is one team.
@@ -54,7 +55,7 @@ enum Step {
     Split(Vec<(Team, Vec<ViewId>)>),
     /// The views that the teams have `stopped` stay stopped.
     Merge { teams: Vec<TeamId>, stopped: Vec<Failure> },
-    /// The first team could not take the views of these teams, so they keep them.
+    /// Their successors could not take the views of these teams, so they keep them.
     CancelMerge(Vec<TeamId>),
 }
 
@@ -97,7 +98,8 @@ impl Regrouping {
                     let is_leaving = |it: &&mut Replica| it.purpose == Purpose::Leaving && teams.contains(&it.team);
                     if let Some(old) = replicas.iter_mut().find(is_leaving) {
                         old.purpose = Purpose::Serving;
-                        replicas.retain(|replica| replica.team != first);
+                        let successor = catalog.pools.teams.successor(&old.team);
+                        replicas.retain(|replica| replica.team != successor);
                     }
                 }
             }
@@ -126,11 +128,12 @@ pub struct Organizer {
     due: BTreeMap<Name, (Duration, Timestamp)>,
     /// The catalog of the last review.
     version: CatalogVersion,
+    forks: ForkWatch,
 }
 
 impl Organizer {
     pub fn new(from_workers: usize) -> Organizer {
-        Organizer { from_workers, due: BTreeMap::new(), version: CatalogVersion(0) }
+        Organizer { from_workers, due: BTreeMap::new(), version: CatalogVersion(0), forks: ForkWatch::default() }
     }
 
     /// A quick test that spares small clusters the [review](Self::review).
@@ -157,6 +160,7 @@ impl Organizer {
         let (before, resting_until) = (std::mem::take(&mut self.due), catalog.pools.teams.resting_until);
         let (mut chosen, is_new_catalog) =
             (None, std::mem::replace(&mut self.version, catalog.version) != catalog.version);
+        let cheap_forks = self.forks.review(now, catalog, status);
         for first in status.teams.iter().filter(|team| team.name.is_first()) {
             let pool = Pool::new(catalog, status, first, self.from_workers);
             let name = Name::from(pool.name);
@@ -164,6 +168,9 @@ impl Organizer {
                 |step, resting_until| Regrouping { base: catalog.version, pool: name.clone(), step, resting_until };
             if let Some(step) = pool.take_back() {
                 return Some(regrouping(step, now + REST));
+            }
+            if let Some(step) = pool.merge_forks(&cheap_forks).filter(|_| now >= resting_until) {
+                return Some(regrouping(step, resting_until));
             }
             let Some((step, patience)) = pool.due_step() else { continue };
             let starts_anew = is_new_catalog && matches!(step, Step::Split(_));
@@ -209,12 +216,13 @@ impl<'a> Pool<'a> {
         Pool { name, catalog, status, first, workers: status.workers.iter().filter(stays).collect(), from_workers }
     }
 
+    /// Those that were split off. Forks have no workers of their own, so they count neither here nor in the statuses.
     fn teams(&self) -> impl Iterator<Item = (&TeamId, &Team)> {
-        self.catalog.pools.teams.of_pool(self.name)
+        self.catalog.pools.teams.of_pool(self.name).filter(|(id, _)| !id.is_fork())
     }
 
     fn statuses(&self) -> impl Iterator<Item = &TeamStatus> {
-        self.status.teams.iter().filter(|team| team.name.pool() == self.name)
+        self.status.teams.iter().filter(|team| team.name.pool() == self.name && !team.name.is_fork())
     }
 
     fn stopped_in(&self, team: &TeamId) -> BTreeMap<ViewId, Failure> {
@@ -234,13 +242,25 @@ impl<'a> Pool<'a> {
                 |view| self.catalog.replicas(view).iter().any(|it| it.team == *from && it.purpose == Purpose::Leaving);
             stopped.into_keys().any(|view| leaves(view) && !stopped_before.contains_key(&view))
         };
-        self.teams().find_map(|(id, team)| match team.phase {
+        self.catalog.pools.teams.of_pool(self.name).find_map(|(id, team)| match team.phase {
             TeamPhase::Starting { .. } if has_failed(&self.first.name, id) => {
                 Some(Step::Merge { teams: vec![id.clone()], stopped: Vec::new() })
             }
-            TeamPhase::Merging if has_failed(id, &self.first.name) => Some(Step::CancelMerge(vec![id.clone()])),
+            TeamPhase::Merging if has_failed(id, &self.catalog.pools.teams.successor(id)) => {
+                Some(Step::CancelMerge(vec![id.clone()]))
+            }
             _ => None,
         })
+    }
+
+    /// Merges those of these forks that are this pool's, and whose successors can take their views at once.
+    fn merge_forks(&self, forks: &[TeamId]) -> Option<Step> {
+        let can_be_taken = |fork: &&TeamId| {
+            let is_its_view = |view: &ViewId| self.catalog.replicas(*view).iter().any(|it| it.team == **fork);
+            let successor = self.statuses().find(|team| team.name == self.catalog.pools.teams.successor(fork));
+            successor.is_some_and(|team| !team.is_building && !team.forked_views.iter().any(is_its_view))
+        };
+        self.merge(forks.iter().filter(can_be_taken).cloned().collect()).filter(|step| self.is_ready_for(step))
     }
 
     /// With how long it must have been due.
@@ -307,7 +327,7 @@ impl<'a> Pool<'a> {
     /// Gives teams to as many of the first team's heaviest tables as deserve one, and leaves that team enough to do.
     fn split(&self, groups: &[Group]) -> Option<Step> {
         let of_first = || groups.iter().filter(|group| group.team.is_first());
-        let has_team = |table| self.teams().any(|(_, team)| team.facts == table);
+        let has_team = |table| self.teams().any(|(_, team)| team.facts == Some(table));
         let candidates: Vec<_> =
             of_first().filter_map(|group| Some((group.facts.filter(|table| !has_team(*table))?, group))).collect();
         let (present, first_share) = (self.teams().count() + 1, of_first().map(|group| group.share).sum::<f64>());
@@ -326,7 +346,7 @@ impl<'a> Pool<'a> {
             let used = self.catalog.relations_behind(group.views.iter().copied().map(Relation::View));
             let lacks = busy.iter().copied().filter(|table| !used.contains(&Relation::Table(*table))).collect();
             let phase = TeamPhase::Starting { share: (group.share / first_share) as f32 };
-            (Team { facts, lacks, phase }, group.views.clone())
+            (Team { facts: Some(facts), lacks, phase }, group.views.clone())
         };
         Some(Step::Split(candidates[..count].iter().map(team).collect()))
     }
@@ -343,7 +363,7 @@ impl<'a> Pool<'a> {
         let is_needless = |&(rank, (id, team, own)): &(usize, (&TeamId, &Team, f64))| {
             let is_idle =
                 self.statuses().any(|it| it.name == *id && f64::from(it.load) <= 2.0 * light * f64::from(load));
-            let strays = share(&|group| group.team.is_first() && group.facts == Some(team.facts));
+            let strays = share(&|group| group.team.is_first() && group.facts == team.facts);
             // One team more than a split would make is let be, so that a single worker's leaving merges nothing.
             own < light && is_idle || rank >= self.teams_max() || strays > own
         };

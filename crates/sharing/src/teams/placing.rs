@@ -146,12 +146,13 @@ fn homes(catalog: &Catalog, drafted: impl Fn(ViewId) -> Vec<Replica>) -> Homes {
     let (facts, teams, mut homes) = (LazyCell::new(|| Facts::of(catalog)), &catalog.pools.teams, Homes::new());
     for (&id, view) in catalog.views.iter().filter(|(_, view)| view.materialized.is_some()) {
         let home = |pool: &Name| {
-            if teams.of_pool(pool).next().is_none() || has_sink(catalog, id, pool) {
-                return None;
-            }
+            teams.of_pool(pool).next()?;
             let present = drafted(id).into_iter().filter(|replica| *replica.team.pool() == **pool);
             let present = present.max_by_key(|replica| replica.purpose == Purpose::Serving).map(|replica| replica.team);
-            present.or_else(|| first_home(catalog, &facts, &homes, id, pool)).filter(|team| !teams.is_merging(team))
+            let home = present.or_else(|| fork_of_source(catalog, &homes, id, pool));
+            let home = home.or_else(|| first_home(catalog, &facts, &homes, id, pool))?;
+            let home = if teams.is_merging(&home) { teams.successor(&home) } else { home };
+            (home.is_fork() || !has_sink(catalog, id, pool)).then_some(home)
         };
         let pools = assigned_pools(named_pools(catalog, view));
         homes.insert(id, pools.iter().map(|pool| home(pool).unwrap_or_else(|| TeamId::first(pool))).collect());
@@ -159,10 +160,19 @@ fn homes(catalog: &Catalog, drafted: impl Fn(ViewId) -> Vec<Replica>) -> Homes {
     homes
 }
 
+/// A new view goes to the fork of a view that it reads, since a copy of that one would hold up any other team.
+fn fork_of_source(catalog: &Catalog, homes: &Homes, view: ViewId, pool: &str) -> Option<TeamId> {
+    let sources = catalog.sources_of(view);
+    let mut teams = views_among(sources.iter().copied()).filter_map(|source| homes.get(&source)).flatten();
+    let fork = teams.find(|team| team.is_fork() && team.pool() == pool)?;
+    let lacks = &catalog.pools.teams.by_id.get(fork)?.lacks;
+    lacks.iter().all(|table| !sources.contains(&Relation::Table(*table))).then(|| fork.clone())
+}
+
 /// For a view that is new to the pool: the team that serves a view through which it reads its facts, or else their team.
 fn first_home(catalog: &Catalog, facts: &Facts, homes: &Homes, view: ViewId, pool: &str) -> Option<TeamId> {
     let teams = &catalog.pools.teams;
-    let team_of = |table| teams.of_pool(pool).find(|(_, team)| team.facts == table).map(|(id, _)| id);
+    let team_of = |table| teams.of_pool(pool).find(|(_, team)| team.facts == Some(table)).map(|(id, _)| id);
     let main_facts = |view| facts.main(view, |table| team_of(table).is_some());
     let (table, sources) = (main_facts(view)?, catalog.sources_of(view));
     let through = views_among(sources.iter().copied()).filter(|source| main_facts(*source) == Some(table));

@@ -109,13 +109,9 @@ pub(super) async fn alter(world: &World, uplink: &Uplink, change: impl FnOnce(&m
             versions: views().map(|view| view.created).collect(),
             ignored: Default::default(),
             starting_share: None,
+            may_skip: false,
             replicates: views().any(|view| view.pools.count_ones() > 1),
             forgetful: Vec::new(),
-            irreplaceable: freshet_protocol::gateway::Irreplaceable {
-                // A greedy view would then hold its producers back for good.
-                views: views().filter(|view| view.id.0 % 2 == 0 && !view.greedy).map(|view| view.id).collect(),
-                tables: Default::default(),
-            },
         }
     };
     let pools = world.scenario.pools.iter().enumerate().map(rules).collect();

@@ -65,8 +65,8 @@ pub async fn change_views(world: &World, mut dice: Dice) -> Changed {
     Changed { swaps: swaps.len(), messages: showings.len(), ..changed }
 }
 
-/// Every message must leave the subscriber with the right rows, and only a swap may cost it a second snapshot.
-pub(super) fn judge(followed: &[&View], showings: &[Showing], timeline: &[(Epoch, Tables)], swaps: &[Epoch]) {
+/// Every message must leave the subscriber with the right rows.
+pub(super) fn judge_rows(followed: &[&View], showings: &[Showing], timeline: &[(Epoch, Tables)]) {
     let empty = Tables::default();
     for Showing { epoch, views, .. } in showings {
         let tables = timeline.iter().rfind(|(since, _)| since <= epoch).map_or(&empty, |(_, tables)| tables);
@@ -76,6 +76,11 @@ pub(super) fn judge(followed: &[&View], showings: &[Showing], timeline: &[(Epoch
             assert!(views[view.name] == expected, "a subscriber holds wrong rows of {} at epoch {epoch}", view.name);
         }
     }
+}
+
+/// As [`judge_rows`], and only a swap may cost the subscriber a second snapshot.
+pub(super) fn judge(followed: &[&View], showings: &[Showing], timeline: &[(Epoch, Tables)], swaps: &[Epoch]) {
+    judge_rows(followed, showings, timeline);
     for (before, Showing { epoch, is_snapshot, .. }) in showings.iter().zip(&showings[1..]) {
         let has_swap = swaps.iter().any(|swap| before.epoch < *swap && swap <= epoch);
         assert!(!is_snapshot || has_swap, "a subscriber at epoch {} got a needless snapshot of {epoch}", before.epoch);

@@ -4,6 +4,7 @@
 //! hold, and computes each answer from that.
 
 mod changes;
+mod forks;
 mod sinks;
 mod stops;
 mod subscriber;
@@ -13,7 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_plan::{Catalog, Relation, Stops, Type, Value};
-use freshet_protocol::gateway::{Sequence, TableRules, Verdict, Write};
+use freshet_protocol::gateway::{Sealed, Sequence, TableRules, Verdict, Write};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 use freshet_protocol::{CatalogRef, Epoch, TableId, TeamId, ViewId};
@@ -24,6 +25,7 @@ use freshet_uplink::{Unread, Upload};
 use tokio::time::{sleep, timeout};
 
 pub use self::changes::{Changed, change_views};
+pub use self::forks::{Forked, fork_and_merge};
 pub use self::sinks::send_views;
 pub use self::stops::stop_and_resume;
 pub use self::teams::{Regrouped, split_and_merge};
@@ -135,6 +137,19 @@ pub async fn use_cluster(world: &World, dice: Dice) -> usize {
     checked + VIEWS.len()
 }
 
+fn table_rules(catalog: &Catalog) -> Vec<TableRules> {
+    let rules = |(id, table): (&TableId, &freshet_plan::Table)| TableRules {
+        holds_errors: false,
+        id: *id,
+        retention: table.key.as_ref().map(|_| Duration::ZERO).or(table.retention),
+        altered: table.alterations.version,
+        resumed: Default::default(),
+        watermark_delay: None,
+        watermark_idle: None,
+    };
+    catalog.tables.iter().map(rules).collect()
+}
+
 impl Client<'_> {
     fn new(world: &World, dice: Dice) -> Client<'_> {
         let (catalog, catalog_since, tables, timeline, acknowledged) = Default::default();
@@ -174,15 +189,6 @@ impl Client<'_> {
             let is_here = |view: &ViewId| old.replicas(*view).iter().any(|replica| replica.team == *team);
             stops.views.keys().copied().filter(is_here).collect()
         };
-        let rules = |(id, table): (&TableId, &freshet_plan::Table)| TableRules {
-            holds_errors: false,
-            id: *id,
-            retention: table.key.as_ref().map(|_| Duration::ZERO).or(table.retention),
-            altered: table.alterations.version,
-            resumed: Default::default(),
-            watermark_delay: None,
-            watermark_idle: None,
-        };
         // It is planned afresh for each attempt, since a loan may have ended. Any one of the attempts may succeed.
         let new = loop {
             let (uplink, status) = (self.world.uplink(&mut self.dice), self.world.status().unwrap_or_default());
@@ -198,10 +204,8 @@ impl Client<'_> {
             let (mut new, kept) = (new.clone(), [kept, &loans.unwrap_or_default()].concat());
             match freshet_sharing::update_teams(&old, &mut new, |_| false, stopped, &kept) {
                 _ if newest.catalog.version == new.version => {}
-                Ok((build, mut teams)) => {
-                    // One halt is to stop a view, without a trial.
-                    teams.iter_mut().for_each(|team| team.irreplaceable = Default::default());
-                    let (block, tables) = (Block::pack(&new.encode()), new.tables.iter().map(rules).collect());
+                Ok((build, teams)) => {
+                    let (block, tables) = (Block::pack(&new.encode()), table_rules(&new));
                     timeout(PATIENCE, uplink.alter(old.version, block, tables, build, teams, None)).await.ok();
                 }
                 Err(Unplannable::LacksLoans(lenders)) => lenders.into_iter().for_each(|team| uplink.ask_for_loan(team)),
@@ -285,7 +289,9 @@ impl Client<'_> {
         let uplink = self.world.uplink(&mut self.dice).among(pools);
         let codec = Codec::rows(&vec![Type::Int8; self.catalog.views[&id].columns.len()]);
         let read = async {
-            let newest = uplink.until(|cluster| cluster.newest().filter(|it| it.epoch >= self.acknowledged)).await;
+            let is_skipped = |at: &Sealed| self.catalog.replicas(id).iter().any(|it| at.skipped_by.contains(&it.team));
+            let will_do = |it: &Sealed| it.epoch >= self.acknowledged && !is_skipped(it);
+            let newest = uplink.until(|cluster| cluster.newest().filter(will_do)).await;
             let (mut contents, mut all) = (uplink.contents(Source::View(id), newest.epoch), Changes::default());
             while let Some(pages) = contents.next().await? {
                 all.extend(pages.iter().flat_map(|page| Changes::read(page)));

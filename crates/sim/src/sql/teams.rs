@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::{Client, PATIENCE, Rows, TABLES, Tables, VIEWS, View, changes, subscriber};
 use crate::world::{Dice, World};
 
-const RETENTION: &str = "WITH (retention = '2 seconds')";
+pub(super) const RETENTION: &str = "WITH (retention = '2 seconds')";
 
 pub(super) const CALL_VIEWS: [View; 2] = [
     View {
@@ -31,7 +31,7 @@ pub(super) const CALL_VIEWS: [View; 2] = [
 ];
 
 /// It is made and dropped now and then. Its team must copy a view over a retention from another.
-const ACROSS_TEAMS: View = View {
+pub(super) const ACROSS_TEAMS: View = View {
     name: "across",
     query: "SELECT zone, count, min FROM by_zone JOIN fees USING (zone)",
     answer: Tables::across_teams,

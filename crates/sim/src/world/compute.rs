@@ -30,9 +30,17 @@ pub trait Simulated: Engine {
     fn as_model(&mut self) -> Option<&mut Model> {
         None
     }
+
+    fn as_dataflow(&mut self) -> Option<&mut Dataflow> {
+        None
+    }
 }
 
-impl Simulated for Dataflow {}
+impl Simulated for Dataflow {
+    fn as_dataflow(&mut self) -> Option<&mut Dataflow> {
+        Some(self)
+    }
+}
 
 impl Simulated for Model {
     fn as_model(&mut self) -> Option<&mut Model> {
@@ -134,6 +142,10 @@ impl Core {
                 let doomed = recorder.history().doomed.take_if(|(doomed, _)| *doomed == team);
                 if let Some((_, view)) = doomed {
                     watch.run_away((Epoch(0), view, Runaway::Hangs), &mut dice).await;
+                }
+                let costly = recorder.history().costly.take_if(|(costly, _)| *costly == team);
+                if let Some(((_, view), dataflow)) = costly.zip(engine.as_dataflow()) {
+                    dataflow.find_costly(view);
                 }
                 job(&mut *engine);
                 watch.signals().interrupted &= engine.as_model().is_some_and(|model| model.runaway.is_some());

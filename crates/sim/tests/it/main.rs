@@ -6,8 +6,8 @@ use std::thread::available_parallelism;
 
 use freshet_sim::{
     DRILLS, Drill, for_each_seed, join_while_the_store_takes_no_writes, run, run_beside_a_copy, run_mixed,
-    run_with_changes, run_with_pools, run_with_runaways, run_with_skew, run_with_spilling, run_with_sql,
-    run_with_stops, run_with_teams,
+    run_with_changes, run_with_forks, run_with_pools, run_with_runaways, run_with_skew, run_with_spilling,
+    run_with_sql, run_with_stops, run_with_teams,
 };
 
 fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
@@ -70,6 +70,11 @@ fn views_over_a_retention_lose_nothing_by_a_stop() {
 #[test]
 fn views_and_subscribers_are_right_while_teams_split_and_merge() {
     assert_all_pass(0..12, |seed| run_with_teams(seed, None));
+}
+
+#[test]
+fn views_and_subscribers_are_right_while_views_are_forked_off_and_merged_back() {
+    assert_all_pass(0..12, |seed| run_with_forks(seed, None));
 }
 
 #[test]

@@ -86,17 +86,13 @@ impl Definer<'_> {
 
     pub(super) fn alter_pool(&mut self, SetOptions { name, options }: &SetOptions) -> Result<bool> {
         INVALID.unless(is_pool_name(name), format_args!("\"{name}\" can't be the name of a pool"))?;
-        if name == DEFAULT_POOL {
-            return Err(INVALID
-                .error("the default pool has no settings")
-                .hint("It always holds producers back, and so it never falls far behind."));
-        }
         let all = &mut self.catalog.pools.settings;
         let before = all.remove(&**name).unwrap_or_default();
         let mut settings = before;
         for option in options {
             match option {
                 SqlOption::KeyValue { key, value } if identifier(key) == "backpressure" => {
+                    INVALID.unless(name != DEFAULT_POOL, "the default pool always holds producers back")?;
                     let Value::Bool(backpressure) = constant(value, Type::Bool)? else {
                         return Err(INVALID.error("backpressure must be true or false"));
                     };

@@ -36,6 +36,7 @@ impl Definer<'_> {
                 self.check_readers(view)?;
                 self.renew(view);
             }
+            Relation::View(view) if self.is_stuck(view) => return self.stop_everywhere(view),
             Relation::View(view) => {
                 return match self.pools_of(view).into_iter().find(|pool| self.is_stopped_in(view, pool)) {
                     Some(pool) => Err(would_interrupt(
@@ -60,6 +61,8 @@ impl Definer<'_> {
         let readers = catalog.with_readers(&[view]);
         self.to_resume = readers.iter().filter(|id| must_be_named(id)).map(|id| catalog.origin(*id)).collect();
         let failure = self.stops.views.get(&view).and_then(|pools| pools.values().next());
+        let stuck = Failure::stopped(view, "cpu_limit_exceeded", "it was behind in its fork, and is being resumed");
+        let failure = failure.or(self.stops.stuck.contains(&view).then_some(&stuck));
         Ok(failure.is_some_and(|failure| self.catalog.left_stopped.insert(view, failure.clone()).is_none()))
     }
 
@@ -69,6 +72,11 @@ impl Definer<'_> {
         let stopped: Vec<ViewId> = indexes.filter(|index| self.is_stopped(*index)).collect();
         stopped.iter().for_each(|index| self.renew(*index));
         !stopped.is_empty()
+    }
+
+    /// Whether the only team that serves the view is a fork that it keeps behind.
+    fn is_stuck(&self, view: ViewId) -> bool {
+        self.stops.stuck.contains(&view) && self.catalog.serving_replicas(view).iter().all(|it| it.team.is_fork())
     }
 
     fn is_stopped_in(&self, view: ViewId, pool: &str) -> bool {

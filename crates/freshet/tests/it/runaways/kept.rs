@@ -43,7 +43,7 @@ impl Scene {
 
     async fn stop_total(&mut self) {
         self.run("INSERT INTO ports VALUES (2, 900000)").await;
-        assert_eq!(self.stops().await, ["total cpu_limit_exceeded", "doubled cpu_limit_exceeded"]);
+        assert_eq!(self.stops_at_max_lag().await, ["total pool_too_far_behind", "doubled pool_too_far_behind"]);
     }
 }
 
@@ -56,8 +56,9 @@ async fn resumed_view_loses_expired_rows_neither_of_before_its_stop_nor_of_durin
     scene.add_expired_moves(10).await;
 
     // The cause is still there, so it is stopped again.
+    scene.run("ALTER POOL default SET (max_lag = '3 seconds')").await;
     scene.run("ALTER MATERIALIZED VIEW total RESUME").await;
-    assert_eq!(scene.stops().await.len(), 2);
+    assert_eq!(scene.stops_at_max_lag().await.len(), 2);
     scene.run("UPDATE ports SET n = 3 WHERE id = 2").await;
     scene.cluster.kill("w1").unwrap();
     scene.run("ALTER MATERIALIZED VIEW total RESUME").await;

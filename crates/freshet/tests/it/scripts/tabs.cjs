@@ -63,6 +63,7 @@ launch().then(async (browser) => {
 
     await sql("CREATE TABLE u (n INT); CREATE MATERIALIZED VIEW v0 AS SELECT count(*) FROM u a JOIN u b ON sin(a.n::float8 * b.n) > 2");
     await says(tab, "live");
+    await sql("ALTER POOL default SET (max_lag = '1 second')");
     await sql("INSERT INTO u SELECT generate_series(1, 200000)");
     await says(tab, "stopped");
     await tab.getByText('ALTER MATERIALIZED VIEW "v0" RESUME').waitFor();

@@ -1,25 +1,10 @@
-//! A failure that comes from the size of an epoch is no proof against a view, and costs no acknowledged row.
+//! An epoch that is only large or costly gets no view stopped, and costs no acknowledged row.
 
 use super::*;
 
 const BRIEF: &str = "CREATE TABLE t (id INT, n INT) WITH (retention = '1 second')";
 
-/// The proof takes about 12 s of CPU time, and any time on the clock of a busy machine.
-async fn until_spinner_is_stopped(scene: &mut Scene) {
-    let stat = format!("/proc/{}/stat", scene.cluster.process_id("w1").unwrap());
-    let stopped = async {
-        while scene.client.status().await.unwrap().stops.is_empty() {
-            let stat = std::fs::read_to_string(&stat).unwrap();
-            let times = stat.rsplit(')').next().unwrap().split_whitespace().skip(11).take(2);
-            let seconds = times.map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>() / 100;
-            assert!(seconds < 40, "it has spun for {seconds} s");
-            sleep(Duration::from_millis(100)).await;
-        }
-    };
-    timeout(5 * WAIT_MAX, stopped).await.expect("the view is stopped");
-}
-
-/// Each row takes many times the CPU time that it earns, and the batch many times the limit.
+/// The batch takes many times the limit.
 #[tokio::test]
 async fn a_batch_of_costly_rows_stops_no_view_over_a_retention() {
     let mut scene = Scene::new(1, "1GiB", "1s").await;
@@ -30,7 +15,6 @@ async fn a_batch_of_costly_rows_stops_no_view_over_a_retention() {
     assert_eq!(scene.run("SELECT * FROM v").await, json!([[32 * 8000]]));
 }
 
-/// Each row makes forty times the bytes that it earns.
 #[tokio::test]
 async fn a_batch_of_rows_that_grow_wide_stops_no_view_over_a_retention() {
     let mut scene = Scene::with_disk(1, "32MiB", "4GiB", "1h").await;
@@ -72,17 +56,17 @@ async fn a_batch_whose_rows_each_join_thousands_stops_no_view_over_a_retention()
 }
 
 #[tokio::test]
-async fn the_trial_of_an_exploding_join_ends_although_its_condition_rejects_every_pair() {
+async fn an_exploding_join_is_forked_off_although_its_condition_rejects_every_pair() {
     let mut scene = Scene::new(1, "1GiB", "500ms").await;
     let view =
         "CREATE MATERIALIZED VIEW v AS SELECT count(b.id) FROM t a LEFT JOIN t b ON a.n = b.n AND a.id + b.id < 0";
     scene.run(&format!("{BRIEF}; {view}")).await;
     scene.run("INSERT INTO t SELECT generate_series(1, 50000), 1").await;
-    assert_eq!(scene.stops().await, ["v cpu_limit_exceeded"]);
+    assert_eq!(scene.forked().await, ["v"]);
 }
 
 #[tokio::test]
-async fn a_view_over_a_retention_is_stopped_if_one_row_is_too_much_for_it() {
+async fn a_view_over_a_retention_is_forked_off_if_one_row_is_too_much_for_it() {
     let mut scene = Scene::with_disk(2, "64MiB", "4GiB", "500ms").await;
     scene
         .run(&format!(
@@ -91,19 +75,18 @@ async fn a_view_over_a_retention_is_stopped_if_one_row_is_too_much_for_it() {
         ))
         .await;
     scene.run("INSERT INTO t SELECT 1, CASE n WHEN 5000 THEN 900000 ELSE 1 END FROM generate_series(1, 9999) n").await;
-    assert_eq!(scene.stops().await, ["slow cpu_limit_exceeded"]);
+    assert_eq!(scene.forked().await, ["slow"]);
     assert_eq!(scene.run("SELECT * FROM counted").await, json!([[9999]]));
 }
 
-/// Each step of the trial is within the limit, and all of them would take many minutes.
+/// Each row is within the limit, and all of them would take many minutes.
 #[tokio::test]
-async fn spinner_over_retention_holds_up_all_only_until_its_steps_add_up() {
+async fn so_it_is_if_it_spins_on_every_row() {
     let mut scene = Scene::new(1, "1GiB", "2s").await;
     let hashes = ["a", "b", "c", "d"].map(|salt| format!("md5(repeat(md5('{salt}' || id), n))")).join(" || ");
     scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT max({hashes}) FROM t")).await;
     scene.run("INSERT INTO t SELECT generate_series(1, 100000), 20000").await;
-    until_spinner_is_stopped(&mut scene).await;
-    assert_eq!(scene.stops().await, ["v cpu_limit_exceeded"]);
+    assert_eq!(scene.forked().await, ["v"]);
 }
 
 #[tokio::test]
@@ -118,12 +101,11 @@ async fn so_it_is_if_one_edit_makes_it_spin_on_each_stored_row() {
         .await;
     scene.run("INSERT INTO t SELECT generate_series(1, 100000), 1").await;
     scene.run("INSERT INTO sizes VALUES (1, 20000)").await;
-    until_spinner_is_stopped(&mut scene).await;
-    assert_eq!(scene.stops().await, ["v cpu_limit_exceeded"]);
+    assert_eq!(scene.forked().await, ["v"]);
 }
 
 #[tokio::test]
-async fn so_it_is_if_one_row_takes_too_much_memory() {
+async fn a_view_over_a_retention_is_stopped_if_one_row_takes_too_much_memory() {
     let mut scene = Scene::with_disk(1, "64MiB", "4GiB", "1h").await;
     let view = "CREATE MATERIALIZED VIEW v AS SELECT copy, repeat('x', n) FROM t, generate_series(1, id) copy";
     scene.run(&format!("{BRIEF}; {view}")).await;
@@ -131,20 +113,9 @@ async fn so_it_is_if_one_row_takes_too_much_memory() {
     assert_eq!(scene.stops().await, ["v out_of_memory"]);
 }
 
-/// Each step of the trial is small, and only all of them together are too much for the machine, where the worker can't swap.
-#[tokio::test]
-async fn so_it_is_if_its_trial_keeps_killing_the_workers() {
-    let settings = [("MEMORY", "32MiB"), ("CACHE_SIZE", "8GiB"), ("VIEW_CPU_LIMIT", "1h"), ("NO_SWAP", "1")];
-    let mut scene = Scene::with_settings(1, 1, &settings).await;
-    scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', n) FROM t")).await;
-    scene.run("INSERT INTO t SELECT generate_series(1, 20000), 100000").await;
-    scene.kill_large_workers_until_a_stop().await;
-    assert_eq!(scene.stops().await, ["v worker_died"]);
-}
-
 /// The kernel kills the workers long before they have used their budget.
 #[tokio::test]
-async fn trial_keeps_killing_workers_only_until_their_deaths_are_proof() {
+async fn so_it_is_if_they_die_within_their_budget() {
     let mut scene = Scene::new(1, "64GiB", "1h").await;
     scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', n) FROM t")).await;
     scene.run("INSERT INTO t SELECT generate_series(1, 20000), 100000").await;

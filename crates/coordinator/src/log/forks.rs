@@ -1,0 +1,92 @@
+//! What the log says of forks: how one is opened, and how a catalog adopts it. See [`freshet_protocol::fork`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshet_protocol::fork::{Fork, ForkCause};
+use freshet_protocol::gateway::TeamRules;
+use freshet_protocol::results::Failure;
+use freshet_protocol::team::Replica;
+use freshet_protocol::{CatalogRef, Generation, TeamId};
+
+use super::replica::ReplicaState;
+use super::{Build, Checkpoint, Ledger, Members, ReplicaLedger};
+
+impl ReplicaLedger<'_> {
+    /// Whether it is a fork that no catalog has had yet.
+    pub fn is_unadopted(&self) -> bool {
+        self.state.fork.as_ref().is_some_and(|(_, version)| *version == self.sealed().catalog.version)
+    }
+}
+
+impl Ledger {
+    pub fn unadopted_forks(&self) -> impl Iterator<Item = ReplicaLedger<'_>> {
+        self.replicas().filter(ReplicaLedger::is_unadopted)
+    }
+
+    /// Whether a catalog with these teams may be the next. One that was planned without a fork would count on state that
+    /// the parent no longer keeps up.
+    pub fn adopts_all_forks(&self, teams: &[TeamRules]) -> bool {
+        self.unadopted_forks().all(|fork| teams.iter().any(|rules| rules.name == fork.id.team))
+    }
+
+    /// The running builds, and for each unadopted fork a copy of its parent's.
+    pub fn builds_with_forks(&self) -> BTreeMap<TeamId, Build> {
+        let copy = |fork: ReplicaLedger| Some((fork.id.team.clone(), self.builds.get(&fork.id.team.parent())?.clone()));
+        self.builds.clone().into_iter().chain(self.unadopted_forks().filter_map(copy)).collect()
+    }
+
+    /// Opens a fork as a copy of its parent at that one's checkpoint, without members.
+    pub(super) fn open_fork(&mut self, parent: &Replica, generation: Generation, fork: &Fork) {
+        let of_parent = self.replica(parent).state;
+        let members = Members {
+            is_frugal: fork.cause == ForkCause::Memory || of_parent.members.is_frugal,
+            ..of_parent.members.vacated()
+        };
+        let state = ReplicaState {
+            opened: self.next_entry,
+            forked: of_parent.checkpoint.epoch,
+            checkpoint: Checkpoint { late_rows: 0, essential_bytes: 0, ..Checkpoint::clone(&of_parent.checkpoint) }
+                .into(),
+            members: members.into(),
+            held: of_parent.held.fork(),
+            dropped: of_parent.dropped.clone(),
+            reached: of_parent.reached,
+            ignored: of_parent.ignored.clone(),
+            fork: Some((fork.clone(), self.sealed().catalog.version)),
+            ..ReplicaState::default()
+        };
+        self.replicas.0.insert(Replica::of(&parent.team.fork(generation)), state);
+    }
+
+    /// Readies the forks that a new catalog adopts. `before` has the rules of the last catalog.
+    pub(super) fn adopt_forks(&mut self, before: &[TeamRules], catalog: CatalogRef) {
+        let last = self.sealed().catalog.version;
+        for id in Vec::from_iter(self.unadopted_forks().map(|fork| fork.id.clone())) {
+            let parent = id.team.parent();
+            for steps in self.steps.values_mut() {
+                steps.extend(steps.get(&parent).map(|step| (id.team.clone(), step.clone())));
+            }
+            let views_of = |rules: &[TeamRules], team: &TeamId| {
+                rules.iter().find(|rules| rules.name == *team).map(|rules| rules.views.clone()).unwrap_or_default()
+            };
+            let (of_parent, own) = (views_of(before, &parent), views_of(&self.team_rules, &id.team));
+            let fork = self.replicas.0.get_mut(&id).expect("it was just listed");
+            let members = Arc::make_mut(&mut fork.members);
+            fork.emptied = catalog.since;
+            if (fork.checkpoint.catalog.version, fork.checkpoint.built) == (last, last) {
+                // As in a split, it runs all its epochs under the new catalog, and so never loads the other views' state.
+                let checkpoint = Arc::make_mut(&mut fork.checkpoint);
+                (checkpoint.catalog, checkpoint.built) = (catalog, catalog.version);
+                members.stopped.retain(|stop| own.iter().any(|view| [view, view.narrowing()].contains(&stop.view)));
+            } else {
+                let others = of_parent.difference(&own).filter(|view| !members.has_stopped(*view));
+                let others = Vec::from_iter(others.map(Failure::elsewhere));
+                fork.dropped.extend(of_parent.difference(&own).map(|view| (catalog.since, view)));
+                members.stopped_since.add(&others, &[], last);
+                members.stopped.extend(others);
+                members.stopped.sort_by_key(|stop| stop.view);
+            }
+        }
+    }
+}

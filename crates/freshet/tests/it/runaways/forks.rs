@@ -1,0 +1,131 @@
+//! A costly view falls behind alone, and comes back with all its rows.
+
+use super::*;
+
+/// Takes about a millisecond if `n` is 12,000.
+const HASH: &str = "length(md5(repeat(md5(id::text), n)))";
+
+impl Scene {
+    async fn until_merged(&mut self) {
+        self.until("the forks are merged", |status| forks(status).next().is_none()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_view_over_a_retention_loses_nothing_in_a_fork_a_crash_and_a_merge() {
+    let mut scene = Scene::new(2, "1GiB", "400ms").await;
+    scene
+        .run(&format!(
+            "CREATE TABLE t (id INT, n INT) WITH (retention = '1 second'); CREATE TABLE names (id INT PRIMARY KEY);
+             CREATE MATERIALIZED VIEW hashed AS SELECT count(*), count(names.id) AS named, sum({HASH}) FROM t LEFT JOIN names USING (id);
+             CREATE MATERIALIZED VIEW counted AS SELECT count(*) AS all_rows FROM t"
+        ))
+        .await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 100), 1").await;
+    sleep(Duration::from_millis(1500)).await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 2000), 12000").await;
+    assert_eq!(scene.forked().await, ["hashed"]);
+    scene.cluster.kill("w2").unwrap();
+    scene.run("CREATE MATERIALIZED VIEW reader AS SELECT 2 * count AS twice FROM hashed").await;
+    assert_eq!(scene.forked().await, ["hashed", "reader"]);
+
+    let (mut rows, mut named) = (2100, 0);
+    while !scene.forked().await.is_empty() {
+        (rows, named) = (rows + 1, named + 1);
+        scene.run(&format!("INSERT INTO t VALUES ({rows}, 1); INSERT INTO names VALUES ({rows})")).await;
+        let expected = json!([[rows, named, 32 * rows, rows, 2 * rows]]);
+        assert_eq!(scene.run("SELECT * FROM hashed, counted, reader").await, expected);
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(scene.run("SELECT count, twice FROM hashed, reader").await, json!([[rows, 2 * rows]]));
+}
+
+#[tokio::test]
+async fn five_runaways_at_once_take_no_other_view_with_them_and_end_with_their_drop() {
+    let mut scene = Scene::new(2, "1GiB", "2s").await;
+    let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS SELECT max({SLOW}) FROM (SELECT n + {n} AS n FROM t) t;");
+    let views: String = (0..5).map(view).collect();
+    scene.run(&format!("CREATE TABLE t (n INT); {views} CREATE MATERIALIZED VIEW most AS SELECT max(n) FROM t")).await;
+    scene.run("INSERT INTO t VALUES (900000)").await;
+    assert_eq!(scene.forked().await, ["v0", "v1", "v2", "v3", "v4"]);
+    assert_eq!(scene.run("TABLE most").await, json!([[900_000]]));
+
+    // They keep no worker from leaving.
+    scene.client.drain("w2").await.unwrap();
+    scene
+        .until("w2 leaves", |status| status.workers.iter().all(|worker| worker.name != "w2" || worker.state == "down"))
+        .await;
+    scene.run("DROP MATERIALIZED VIEW v0, v1, v2, v3, v4").await;
+    scene.until("the forks are closed", |status| status.teams.len() == 1).await;
+}
+
+#[tokio::test]
+async fn a_backfill_that_never_ends_holds_up_no_other_view_and_no_other_backfill() {
+    let mut scene = Scene::new(2, "1GiB", "1s").await;
+    scene.run("CREATE TABLE t (id INT, n INT); INSERT INTO t SELECT generate_series(1, 2000), 12000").await;
+    let client = scene.cluster.client();
+    let endless = format!("CREATE MATERIALIZED VIEW endless AS SELECT max({SLOW}) FROM (SELECT 75 * n AS n FROM t) t");
+    let _creating = tokio::spawn(async move { client.sql(&endless).await });
+    scene.until("it is forked off", |status| forks(status).next().is_some()).await;
+    scene.run(&format!("CREATE MATERIALIZED VIEW costly AS SELECT sum({HASH}) FROM t")).await;
+    assert_eq!(scene.run("TABLE costly").await, json!([[64_000]]));
+    assert_eq!(scene.forked().await, ["costly", "endless"]);
+    scene.run("DROP MATERIALIZED VIEW endless").await;
+    scene.until_merged().await;
+    assert_eq!(scene.run("INSERT INTO t VALUES (0, 1); TABLE beats").await, json!([[1]]));
+    assert_eq!(scene.run("TABLE costly").await, json!([[64_032]]));
+}
+
+#[tokio::test]
+async fn resume_takes_a_view_past_the_epoch_that_its_fork_is_stuck_in() {
+    let mut scene = Scene::new(2, "1GiB", "400ms").await;
+    scene
+        .run(&format!(
+            "CREATE TABLE sizes (id INT PRIMARY KEY, n INT); CREATE TABLE t (id INT) WITH (retention = '1 second');
+             CREATE MATERIALIZED VIEW v AS SELECT count(*), sum({SLOW}) FROM t JOIN sizes USING (id)"
+        ))
+        .await;
+    scene.run("INSERT INTO t VALUES (1), (1); INSERT INTO sizes VALUES (1, 900000)").await;
+    assert_eq!(scene.forked().await, ["v"]);
+    scene.run("INSERT INTO t VALUES (1); UPDATE sizes SET n = 5").await;
+    sleep(Duration::from_millis(1500)).await;
+    scene.run("ALTER MATERIALIZED VIEW v RESUME").await;
+    assert_eq!(scene.run("TABLE v").await, json!([[3, 15]]));
+    assert_eq!(scene.forked().await, [""; 0]);
+}
+
+/// Each epoch costs the view far more than the time between two batches.
+#[tokio::test]
+async fn a_view_that_is_costly_in_every_epoch_keeps_up_and_is_never_seen_between_its_epochs() {
+    let mut scene = Scene::new(1, "1GiB", "200ms").await;
+    scene
+        .run(&format!(
+            "CREATE TABLE t (k INT); CREATE MATERIALIZED VIEW counted AS SELECT count(*) AS all_rows FROM t;
+             CREATE MATERIALIZED VIEW v AS SELECT max(count), max({HASH}) AS hashed
+             FROM (SELECT count, count + copy AS id, 12000 * sign(count)::int AS n
+                   FROM (SELECT count(*) FROM t) t, generate_series(1, 300 + 0 * count) copy) copies"
+        ))
+        .await;
+    let (producer, reader) = (scene.cluster.client(), scene.cluster.client());
+    let produce = async {
+        for _ in 0..200 {
+            producer.sql("INSERT INTO t VALUES (1)").await.unwrap();
+        }
+    };
+    let read = async {
+        loop {
+            if let Ok(answer) = reader.select("SELECT max - all_rows FROM v, counted", 0).await {
+                assert_eq!(json!(answer.rows), json!([[0]]));
+            }
+        }
+    };
+    tokio::select! {
+        () = produce => {}
+        () = read => {}
+    }
+    assert_eq!(scene.forked().await, ["v"]);
+    // One at a time, the epochs would take it a minute.
+    scene.run("ALTER POOL default SET (max_lag = '30 seconds')").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+    assert_eq!(scene.run("TABLE v").await, json!([[200, 32]]));
+}

@@ -1,0 +1,84 @@
+//! Has the catalog adopt the forks that the leader opens, and describes them to operators. See [`freshet_protocol::fork`].
+
+use std::time::Duration;
+
+use freshet_plan::Catalog;
+use freshet_protocol::TeamId;
+use freshet_protocol::fork::{Fork, ForkCause};
+use freshet_protocol::status::TeamStatus;
+use freshet_sharing::{adopt_forks, unadopted_forks, views_served_by};
+use freshet_uplink::Cluster;
+
+use super::Planner;
+use crate::Gateway;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A sentence names no more views than this.
+const NAMES_MAX: usize = 8;
+
+/// A fork, as the status shows it.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct ForkStatus {
+    pub team: TeamId,
+    /// Those that run in it, and so share its lag.
+    pub views: Vec<String>,
+    pub cause: ForkCause,
+    pub lag_ms: u64,
+}
+
+impl ForkStatus {
+    /// `None` unless the team is a fork in which some view runs.
+    pub fn of(team: &TeamStatus, catalog: &Catalog) -> Option<ForkStatus> {
+        let (Fork { views, cause }, stopped) = (team.fork.clone()?, catalog.stopped_in(team));
+        let served = if catalog.pools.teams.planned_as(&team.name) == team.name {
+            views_served_by(catalog, &team.name)
+        } else {
+            catalog.with_readers(&views).into_iter().filter(|view| !catalog.replicas(*view).is_empty()).collect()
+        };
+        let running = served.into_iter().filter(|view| !stopped.contains_key(view));
+        let views = Vec::from_iter(running.map(|view| catalog.views[&view].name.clone()));
+        (!views.is_empty()).then(|| ForkStatus { team: team.name.clone(), views, cause, lag_ms: team.lag_ms })
+    }
+
+    /// Why the team exists.
+    pub fn reason(&self) -> String {
+        let mut names = Vec::from_iter(self.views.iter().take(NAMES_MAX).map(|name| format!("\"{name}\"")));
+        names.extend((self.views.len() > NAMES_MAX).then(|| format!("{} more", self.views.len() - NAMES_MAX)));
+        let resource = match self.cause {
+            ForkCause::Cpu => "CPU time",
+            ForkCause::Memory => "memory",
+        };
+        format!("{}, forked off for taking too much {resource} in an epoch", names.join(", "))
+    }
+
+    pub fn problem(&self) -> String {
+        format!("the fork {} is {:.1} s behind with {}", self.team, self.lag_ms as f64 / 1000.0, self.reason())
+    }
+}
+
+impl Gateway {
+    /// No other change of the catalog is accepted while a fork waits for this. It never returns.
+    pub(crate) async fn adopt_forks(self) {
+        let gateway = self.clone();
+        let adopt = move |catalog: &mut Catalog| {
+            let (status, newest) = {
+                let cluster = gateway.uplink.cluster();
+                (cluster.status().cloned().unwrap_or_default(), cluster.newest().unwrap_or_default())
+            };
+            let has_forks = adopt_forks(catalog, &status);
+            // A replan ends in all teams at once, so it would wait for the fork.
+            newest.building.values().for_each(|build| _ = catalog.cancel_replan(*build));
+            Ok(has_forks)
+        };
+        loop {
+            let is_due = |cluster: &Cluster| {
+                unadopted_forks(&self.delivery.catalogs().held().catalog, cluster.status()?).first().map(drop)
+            };
+            self.uplink.until(is_due).await;
+            if let Err(error) = self.change_catalog(Planner::Own, adopt.clone()).await {
+                tracing::warn!(?error, "a fork could not be adopted");
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+}

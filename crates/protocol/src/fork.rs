@@ -1,0 +1,56 @@
+//! How a costly view comes to fall behind alone.
+//!
+//! A *fork* is a [team](crate::team) that the leader opens at once, for the views that hold up an epoch of their *parent*.
+//! It begins from the parent's checkpoint, and the parent goes back to that checkpoint and does without them.
+//!
+//! - The next catalog must *adopt* the fork, which gives it a plan of its own and routes its views to it. Only then does it
+//!   get workers. Under older catalogs it runs its parent's plan.
+//! - It runs on its parent's workers at a low priority, and never holds producers back.
+//! - It *skips* the epochs that are sealed while it is busy, and computes them as one with the next. Its views have no
+//!   meaning at a skipped epoch, and must never be shown at one.
+//! - It is merged like any other team, once it is cheap or all its views are stopped.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Generation, TeamId, ViewId};
+
+/// What a fork is made for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fork {
+    /// In ascending order. The views that read them go with them.
+    pub views: Vec<ViewId>,
+    pub cause: ForkCause,
+}
+
+/// What the views took too much of, in one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ForkCause {
+    Cpu,
+    Memory,
+}
+
+impl ForkCause {
+    /// As the status has it.
+    pub fn name(self) -> &'static str {
+        match self {
+            ForkCause::Cpu => "cpu",
+            ForkCause::Memory => "memory",
+        }
+    }
+}
+
+/// The forks that skip one epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Skippers {
+    pub forks: Vec<TeamId>,
+    /// A fork that is named after a later generation does as its parent did, since gateways go on from that one's changes.
+    pub adopted: Generation,
+}
+
+impl Skippers {
+    pub fn contains(&self, team: &TeamId) -> bool {
+        let follows_parent = |(parent, generation)| generation > self.adopted && self.contains(&parent);
+        !self.forks.is_empty() && (self.forks.contains(team) || team.forked_from().is_some_and(follows_parent))
+    }
+}

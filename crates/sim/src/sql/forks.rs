@@ -1,0 +1,162 @@
+//! Forks views off at any moment, also in backfills, splits and merges, and merges them back, while batches come to tables
+//! with a short retention and a subscriber follows all views.
+//!
+//! The client never waits for a change of the catalog to take effect. Like a gateway, it only does what is due just now.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use freshet_plan::{Catalog, Purpose, Relation, Replica};
+use freshet_protocol::status::Status;
+use freshet_protocol::{TeamId, Timestamp};
+use freshet_sharing::{Organizer, Unplannable, adopt_forks, unadopted_forks};
+use freshet_store::Block;
+use futures::future::join;
+use tokio::time::timeout;
+
+use super::teams::{ACROSS_TEAMS, CALL_VIEWS, RETENTION};
+use super::{Client, PATIENCE, TABLES, VIEWS, View, changes, subscriber, table_rules};
+use crate::world::{Dice, World};
+
+/// The organizer's clock advances by this much with each batch, so that its patience soon ends.
+const ORGANIZER_STEP: Duration = Duration::from_secs(2);
+
+/// What a run with forks has done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Forked {
+    pub forks: usize,
+    /// The batches whose epochs a fork has skipped.
+    pub skipped: usize,
+}
+
+/// Returns once the storm is over, all forks are merged, and every view is right.
+pub async fn fork_and_merge(world: &World, mut dice: Dice) -> Forked {
+    let (mut client, views) = (Client::new(world, dice.fork()), Vec::from_iter(VIEWS.iter().chain(&CALL_VIEWS)));
+    client.define(&format!("{TABLES} {RETENTION}; CREATE TABLE calls (port BIGINT, fee BIGINT) {RETENTION}")).await;
+    let pools = client.draw_pools();
+    let create =
+        |view: &View| format!("CREATE MATERIALIZED VIEW {} WITH (pool = '{pools}') AS {};", view.name, view.query);
+    client.define(&views.iter().map(|view| create(view)).collect::<String>()).await;
+    let (mut organizer, mut clock) = (Organizer::new(client.dice.pick(&[1, 1000])), Timestamp(0));
+    let (mut forks, mut skipped, last) = (BTreeSet::new(), 0, Cell::new(None));
+    let fork = async {
+        while world.is_stormy() || forks.is_empty() || client.has_forks() {
+            client.write().await;
+            client.pause().await;
+            let (status, is_eager) = (world.status().unwrap_or_default(), world.is_stormy() || forks.is_empty());
+            let progress = || status.teams.iter().map(|it| (&it.name, it.state, it.lag_ms, it.load, it.is_building));
+            tracing::info!(teams = ?Vec::from_iter(progress()), "STATUS");
+            forks.extend(status.teams.iter().map(|team| team.name.clone()).filter(TeamId::is_fork));
+            let sealed = world.uplink(&mut client.dice).cluster().at_or_after(client.acknowledged);
+            skipped += usize::from(sealed.is_some_and(|sealed| !sealed.skipped_by.forks.is_empty()));
+            clock = clock + if is_eager { ORGANIZER_STEP } else { 100 * ORGANIZER_STEP };
+            world.recorder.history().costly.take_if(|_| !is_eager);
+            client.follow_catalog().await;
+            let (view, has_across) = (client.dice.pick(&views), client.catalog.find(ACROSS_TEAMS.name).is_some());
+            match client.dice.within(0..20) {
+                0..10 if !unadopted_forks(&client.catalog, &status).is_empty() => {
+                    client.try_change(&status, |catalog| adopt_forks(catalog, &status)).await;
+                }
+                0..2 if is_eager => client.find_costly(view),
+                2 if is_eager && has_across => client.find_costly(&ACROSS_TEAMS),
+                3 | 10 if is_eager => {
+                    let sql = if has_across { "DROP MATERIALIZED VIEW across".into() } else { create(&ACROSS_TEAMS) };
+                    let statements = freshet_sql::parse(&sql).expect("it parses");
+                    client.try_change(&status, |catalog| freshet_sql::define(catalog, &statements).is_ok()).await;
+                }
+                4 if client.is_built(view) => _ = client.check(view).await,
+                5 if has_across && client.is_built(&ACROSS_TEAMS) => _ = client.check(&ACROSS_TEAMS).await,
+                11..15 => client.try_change(&status, |catalog| end_due_moves(catalog, &status)).await,
+                _ => {
+                    if let Some(regrouping) = organizer.review(clock, &client.catalog, &status) {
+                        tracing::info!("REGROUP: {regrouping}");
+                        client.try_change(&status, |catalog| regrouping.apply(catalog)).await;
+                    }
+                }
+            }
+            assert_eq!(client.stops().views, [].into(), "no view may be stopped");
+        }
+        for view in &views {
+            while !client.check(view).await {
+                client.follow_catalog().await;
+                client.pause().await;
+            }
+        }
+        last.set(Some(client.acknowledged));
+    };
+    let ((), showings) = join(fork, subscriber::follow(world, dice, &views, &last)).await;
+    changes::judge_rows(&views, &showings, &client.timeline);
+    Forked { forks: forks.len(), skipped }
+}
+
+fn end_due_moves(catalog: &mut Catalog, status: &Status) -> bool {
+    let epochs = catalog.epochs.clone();
+    let has_built = |replica: &Replica| {
+        let mut teams = status.teams.iter().filter(|team| team.name == replica.team && !team.is_building);
+        let newest = epochs.values().next_back();
+        teams.any(|team| Some(&team.computed_epoch) >= newest && team.computed_epoch.0 + 2 >= status.sealed_epoch.0)
+    };
+    let mut has_changed = false;
+    for replicas in catalog.pools.replicas.values_mut() {
+        if replicas.iter().filter(|replica| replica.purpose == Purpose::Serving).all(has_built) {
+            has_changed |= replicas.extract_if(.., |replica| replica.purpose == Purpose::Leaving).count() > 0;
+        }
+    }
+    has_changed
+}
+
+impl Client<'_> {
+    fn has_forks(&self) -> bool {
+        self.world.status().is_none_or(|status| status.teams.iter().any(|team| team.name.is_fork()))
+    }
+
+    fn replicas_of(&self, view: &View) -> (freshet_protocol::ViewId, Vec<Replica>) {
+        let Some(Relation::View(id)) = self.catalog.find(view.name) else { panic!("there is no view {}", view.name) };
+        (id, self.catalog.replicas(id).into_owned())
+    }
+
+    fn is_built(&mut self, view: &View) -> bool {
+        let sealed = self.world.uplink(&mut self.dice).cluster().at_or_before(self.acknowledged).unwrap_or_default();
+        self.replicas_of(view).1.iter().all(|replica| replica.since <= sealed.ready_in(&replica.team))
+    }
+
+    /// Has one of the teams that compute the view halt for it.
+    fn find_costly(&mut self, view: &View) {
+        let (id, replicas) = self.replicas_of(view);
+        self.world.recorder.history().costly = Some((replicas[self.dice.within(0..replicas.len())].team.clone(), id));
+    }
+
+    async fn follow_catalog(&mut self) {
+        let newest = self.world.uplink(&mut self.dice).cluster().newest().unwrap_or_default().catalog;
+        if newest.version > self.catalog.version
+            && let Some(catalog) = self.read_catalog(newest).await
+        {
+            tracing::info!(version = %newest.version, since = %newest.since, replicas = ?catalog.pools.replicas, "CATALOG");
+            (self.catalog, self.catalog_since) = (catalog, newest.since);
+        }
+    }
+
+    /// Offers a change of the catalog once, if it changes anything and can be planned.
+    async fn try_change(&mut self, status: &Status, change: impl FnOnce(&mut Catalog) -> bool) {
+        let (uplink, old) = (self.world.uplink(&mut self.dice), self.catalog.clone());
+        let mut new = Catalog { version: old.version.next(), ..old.clone() };
+        new.epochs.insert(old.version, self.catalog_since);
+        let newest = uplink.cluster().newest().unwrap_or_default();
+        if newest.catalog.version != old.version || !change(&mut new) {
+            return;
+        }
+        new.note_redefinitions(&old);
+        let loans = self.read_kept(status.kept.iter().filter(|kept| kept.lent_until.is_some())).await;
+        let is_building = |team: &TeamId| newest.building.contains_key(team);
+        match freshet_sharing::update_teams(&old, &mut new, is_building, |_| Vec::new(), &loans.unwrap_or_default()) {
+            Ok((builds, teams)) => {
+                let change =
+                    uplink.alter(old.version, Block::pack(&new.encode()), table_rules(&new), builds, teams, None);
+                timeout(PATIENCE, change).await.ok();
+            }
+            Err(Unplannable::LacksLoans(lenders)) => lenders.into_iter().for_each(|team| uplink.ask_for_loan(team)),
+            Err(reason) => panic!("it can't be planned: {reason:?}"),
+        }
+    }
+}
