@@ -99,7 +99,7 @@ impl Slots {
             closed.iter().for_each(|(key, row, count)| bag.discard(Key::new(vnode, key), row, *count));
             if !closed.is_empty() {
                 // Until then, each row and its removal would both be kept.
-                bag.prepare_all(&[(vnode, usize::MAX)]);
+                bag.settle(vnode);
             }
         }
     }

@@ -5,12 +5,21 @@ use freshet_protocol::Vnode;
 use crate::backlog::Backlog;
 use crate::index::{Index, Rows};
 use crate::key::{Key, PREFETCH_KEYS};
+use crate::order::rank;
 
 /// Key bytes to rows with signed counts, open for one step. Adding a row is one sequential write, and no probe.
 ///
 /// It is an [`Index`] whose shards keep their rows in a [log](crate::backlog), but for the keys that have been
 /// [filed](Bag::file).
 pub struct Bag<'a>(pub(crate) Index<'a>);
+
+/// Announced reads of one vnode.
+#[derive(Clone, Copy)]
+struct Reads {
+    vnode: Vnode,
+    count: usize,
+    least_rank: u64,
+}
 
 impl<'a> From<Index<'a>> for Bag<'a> {
     /// For a table that older checkpoints hold as an index. It must never be used as an index again.
@@ -74,32 +83,50 @@ impl Bag<'_> {
     /// Announces a read of [`Bag::rows`], so that a vnode that is read often becomes quick to read.
     #[inline]
     pub fn prepare(&mut self, vnode: Vnode) {
-        self.prepare_reads(vnode, 1);
+        self.prepare_reads(Reads { vnode, count: 1, least_rank: 0 });
+    }
+
+    /// Indexes all of a vnode's rows, so that retractions cancel what they retract.
+    pub fn settle(&mut self, vnode: Vnode) {
+        self.prepare_reads(Reads { vnode, count: usize::MAX, least_rank: 0 });
     }
 
     #[inline]
-    fn prepare_reads(&mut self, vnode: Vnode, reads: usize) {
-        if self.backlog(vnode).is_some_and(Backlog::is_behind) {
-            self.0.table.change(self.0.vnodes, vnode, |shard, _, scratch| shard.prepare(vnode, reads, scratch));
+    fn prepare_reads(&mut self, Reads { vnode, count, least_rank }: Reads) {
+        if self.backlog(vnode).is_some_and(|backlog| backlog.is_behind(least_rank)) {
+            self.0.table.change(self.0.vnodes, vnode, |shard, _, scratch| shard.prepare(vnode, count, scratch));
         }
     }
 
-    /// As [`Bag::prepare`], for so many reads of each of these vnodes.
-    pub fn prepare_all(&mut self, reads: &[(Vnode, usize)]) {
+    /// As [`Bag::prepare`], for a read of each of these keys. It is quickest if those of one vnode are together.
+    pub fn prepare_all<'k>(&mut self, keys: impl Iterator<Item = Key<'k>>) {
+        let mut reads: Vec<Reads> = Vec::new();
+        for key in keys {
+            match reads.last_mut() {
+                Some(last) if last.vnode == key.vnode => {
+                    last.count += 1;
+                    last.least_rank = last.least_rank.min(rank(key.bytes));
+                }
+                _ => reads.push(Reads { vnode: key.vnode, count: 1, least_rank: rank(key.bytes) }),
+            }
+        }
         for reads in reads.chunks(PREFETCH_KEYS / 4) {
-            let backlogs = reads.iter().filter_map(|(vnode, _)| self.backlog(*vnode));
-            backlogs.clone().for_each(Backlog::prefetch_head);
-            let behind = backlogs.filter(|backlog| backlog.is_behind());
-            if behind.clone().map(Backlog::prefetch_unindexed).count() > 0 {
+            reads.iter().filter_map(|reads| self.backlog(reads.vnode)).for_each(Backlog::prefetch_head);
+            let behind =
+                reads.iter().filter_map(|it| self.backlog(it.vnode).filter(|log| log.is_behind(it.least_rank)));
+            if behind.clone().inspect(|backlog| backlog.prefetch_unindexed()).count() > 0 {
                 behind.for_each(Backlog::prefetch_new_slots);
-                reads.iter().for_each(|(vnode, reads)| self.prepare_reads(*vnode, *reads));
+                reads.iter().for_each(|reads| self.prepare_reads(*reads));
             }
         }
     }
 
     /// Puts a key's rows in order, so that it has [`Bag::filed_rows`] until more are added.
     pub fn file(&mut self, key: Key) {
-        if self.backlog(key.vnode).is_some_and(|backlog| backlog.is_behind() || !backlog.find(key, |_, _| false)) {
+        if self
+            .backlog(key.vnode)
+            .is_some_and(|backlog| backlog.is_behind(rank(key.bytes)) || !backlog.find(key, |_, _| false))
+        {
             self.0.table.change(self.0.vnodes, key.vnode, |shard, _, scratch| shard.file(key, scratch));
         }
     }

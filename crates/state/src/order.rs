@@ -25,6 +25,13 @@ pub(crate) fn equal(a: &[u8], b: &[u8]) -> bool {
     a.len() == b.len() && if a.len() <= size_of::<u64>() { word(a) == word(b) } else { compare(a, b).is_eq() }
 }
 
+/// A number that equal bytes have in common. Of two encoded integers of up to 7 bytes, the greater has the greater number.
+#[inline(always)]
+pub(crate) fn rank(bytes: &[u8]) -> u64 {
+    let front = &bytes[..bytes.len().min(size_of::<u64>())];
+    if front.len() < size_of::<u32>() { word(front) << 40 } else { word(front) }
+}
+
 /// Of up to 8 bytes: a number that sorts as they do among others of their length. Some count twice.
 #[inline(always)]
 fn word(bytes: &[u8]) -> u64 {

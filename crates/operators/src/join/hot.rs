@@ -133,6 +133,10 @@ impl HotKeys {
         })
     }
 
+    pub fn has_any(&self) -> bool {
+        !self.keys.is_empty()
+    }
+
     pub fn has_notices(&self) -> bool {
         !self.notices.is_empty()
     }

@@ -52,13 +52,9 @@ impl Kept<'_> {
 
     /// Announces that these keys will be read. It is quickest if those of one vnode are together.
     pub fn prepare<'k>(&mut self, keys: impl Iterator<Item = Key<'k>>) {
-        let Kept::Unordered(bag) = self else { return };
-        let mut reads: Vec<(Vnode, usize)> = Vec::new();
-        keys.for_each(|key| match reads.last_mut() {
-            Some((vnode, count)) if *vnode == key.vnode() => *count += 1,
-            _ => reads.push((key.vnode(), 1)),
-        });
-        bag.prepare_all(&reads);
+        if let Kept::Unordered(bag) = self {
+            bag.prepare_all(keys);
+        }
     }
 
     /// How many keys to give [`Kept::prefetch`] at a time.

@@ -98,9 +98,14 @@ impl<'a> Meeting<'a> {
             // Each lane has one large tree, whose end stays in cache while its changes are stored together.
             changes.sort_by_key(|change| change.key.vnode());
         }
-        if retracts && shape.sides[1 - side].alone.is_some() {
-            // So that a key whose row is replaced is never without one.
-            changes.sort_by_key(|change| change.count < 0);
+        if !shape.sides[side].append_only && shape.sides[1 - side].alone.is_some() {
+            // Each key's changes come together, insertions first, so that a key whose row is replaced is never without one.
+            if !changes.is_sorted_by_key(|change| change.key.vnode()) {
+                changes.sort_unstable_by_key(|change| change.key.vnode());
+            }
+            for changes in changes.chunk_by_mut(|a, b| a.key.vnode() == b.key.vnode()) {
+                changes.sort_unstable_by_key(|change| (change.key, change.count < 0));
+            }
         }
         if let Some(all_lanes) = &all_lanes {
             if changes.len() > FEW_CHANGES {
@@ -406,19 +411,38 @@ impl<'a> Meeting<'a> {
 
     /// As [`Meeting::store`], for a bag. It looks at each touched key before and after.
     fn store_watched<'k>(&mut self, side: usize, changes: &[Change<'k>]) -> Vec<(Key<'k>, bool)> {
-        let (kept, append_only) = (&mut self.rows[side], self.shape.sides[side].append_only);
-        let mut keys: Vec<_> = changes.iter().map(|change| change.key).collect();
-        if !append_only {
-            keys.sort_unstable();
+        if self.shape.sides[side].append_only {
+            return self.append_watched(side, changes);
         }
-        keys.dedup();
-        let before = kept.has_rows(&keys);
+        // A key that both gains and loses a row has some throughout.
+        let of_keys = changes.chunk_by(|a, b| a.key == b.key).map(|changes| (changes[0], changes[changes.len() - 1]));
+        let (mut gaining, mut losing) = (Vec::new(), Vec::new());
+        for (first, last) in of_keys {
+            match (first.count > 0, last.count > 0) {
+                (true, true) => gaining.push(first.key),
+                (false, false) => losing.push(first.key),
+                _ => {}
+            }
+        }
+        let kept = &mut self.rows[side];
+        let had_rows = kept.has_rows(&gaining);
         let Kept::Unordered(bag) = kept else { unreachable!("it is a bag") };
-        if !append_only {
-            add_to_bag(bag, changes);
-            let after = kept.has_rows(&keys);
-            return (0..keys.len()).filter(|at| before[*at] != after[*at]).map(|at| (keys[at], after[at])).collect();
-        }
+        add_to_bag(bag, changes);
+        let have_rows = kept.has_rows(&losing);
+        let touched = gaining.into_iter().map(|key| (key, true)).chain(losing.into_iter().map(|key| (key, false)));
+        touched
+            .zip(had_rows.into_iter().chain(have_rows))
+            .filter(|(_, has_rows)| !has_rows)
+            .map(|(flip, _)| flip)
+            .collect()
+    }
+
+    /// The same for an append-only side, whose changes are in no order.
+    fn append_watched<'k>(&mut self, side: usize, changes: &[Change<'k>]) -> Vec<(Key<'k>, bool)> {
+        let mut keys: Vec<_> = changes.iter().map(|change| change.key).collect();
+        keys.dedup();
+        let before = self.rows[side].has_rows(&keys);
+        let Kept::Unordered(bag) = &mut self.rows[side] else { unreachable!("it is a bag") };
         let mut before = before.into_iter();
         keys.retain(|_| before.next() == Some(false));
         let mut firsts: Vec<_> = keys.into_iter().map(|key| Change { key, row: &[], count: 1 }).collect();

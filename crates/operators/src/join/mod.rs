@@ -127,6 +127,9 @@ impl Operator for Join {
         let nulls = nulls.fold(None, |all, nulls| NullBuffer::union(all.as_ref(), nulls));
         let mut bare_keys = Vec::new();
         for (at, (key, row, count)) in encoded.iter().enumerate() {
+            if count == 0 {
+                continue;
+            }
             if nulls.as_ref().is_some_and(|nulls| nulls.is_null(at)) {
                 if shows_unmatched {
                     Tag::NullKey.send(outbox, dealer.lane(key, row), side, key, row, count);
@@ -161,6 +164,11 @@ impl Operator for Join {
         self.hot.take_notices(context, &mut inbox);
         self.hot.sample(&self.shape, context, &inbox);
         for (place, visits) in Place::ALL.into_iter().zip(&mut self.visits) {
+            // Most joins never spread any rows, and each table that is opened adds to every survey of the memory.
+            let is_used = place == Place::Home || self.routes[LEFT] == Route::Spread || self.hot.has_any();
+            if !is_used && !inbox.has_any_for(place) {
+                continue;
+            }
             if place != Place::Home {
                 Broadcast::forget_before(place, context.epoch, context.tables);
             }

@@ -4,6 +4,7 @@ use freshet_protocol::{VNODES, Vnode};
 use freshet_state::prefetch;
 
 use super::place::Place;
+use super::{LEFT, RIGHT};
 use crate::change::{self, Change};
 use crate::{Outbox, Record};
 
@@ -80,6 +81,11 @@ impl<'a> Inbox<'a> {
 
     pub fn get(&self, tag: Tag, side: usize) -> &[Change<'a>] {
         &self.0[tag.number(side)]
+    }
+
+    pub fn has_any_for(&self, place: Place) -> bool {
+        let tags = [Tag::Change, Tag::Cursor, Tag::Flip, Tag::Broadcast].map(|tag| tag(place));
+        tags.into_iter().any(|tag| !self.get(tag, LEFT).is_empty() || !self.get(tag, RIGHT).is_empty())
     }
 
     pub fn take(&mut self, tag: Tag, side: usize) -> Vec<Change<'a>> {

@@ -4,6 +4,7 @@
 //! - The log's end is also its journal. A checkpoint copies those bytes as they are, and a rollback cuts them off. The table's
 //!   [`Marks`] say where each step's records begin.
 //! - The first few reads scan the log. After those, each read brings a hash index up to date: the [`Slots`].
+//!   A read of a key above all that have been added needs neither. That is the usual read, since new ids are the greatest.
 //! - A key with many rows is *filed* when it is read: its records are struck out, and its rows go to the shard's ordered
 //!   entries. There equal rows are added up, and a cursor can point among them.
 
@@ -23,7 +24,7 @@ pub(crate) use self::marks::Marks;
 use self::slots::Slots;
 use crate::key::{self, Key, PREFETCH_KEYS};
 use crate::memory::{CACHE_LINE_BYTES, prefetch};
-use crate::order::{compare, equal};
+use crate::order::{compare, equal, rank};
 use crate::record::Record;
 use crate::shard::Weight;
 
@@ -44,6 +45,8 @@ pub(crate) struct Backlog {
     slots: Slots,
     /// So many bytes at the log's end are not in the index.
     unindexed: usize,
+    /// No key in the log has a greater [`rank`].
+    greatest: u64,
     /// So many bytes at its end may yet be saved or undone, and must stay as they are.
     journaled: usize,
     /// The size of the records that are struck out.
@@ -88,6 +91,7 @@ impl Backlog {
         let before = self.log.size();
         for change @ (key, row, count) in changes {
             self.log.append(change);
+            self.greatest = self.greatest.max(rank(key));
             if count < 0 {
                 self.retracts = true;
                 self.net_at = self.net_at.saturating_sub(RETRACTION_WEIGHT * (key.len() + row.len() + 2));
@@ -121,10 +125,10 @@ impl Backlog {
         struck.map(|record| record.change).map(|(key, row, count)| (key, row, count.wrapping_neg()))
     }
 
-    /// Whether a read would have to scan or to index any records.
-    #[inline]
-    pub fn is_behind(&self) -> bool {
-        self.unindexed > 0
+    /// Whether a read of a key with this [`rank`] would have to scan or to index any records.
+    #[inline(always)]
+    pub fn is_behind(&self, rank: u64) -> bool {
+        self.unindexed > 0 && rank <= self.greatest
     }
 
     /// Counts so many reads, and says whether the index should be brought up to date for them.
@@ -142,7 +146,7 @@ impl Backlog {
     /// Asks for the slots of the next records to be indexed.
     pub fn prefetch_new_slots(&self) {
         if let Some((_, bytes)) = self.log.tail(0..self.unindexed).next().filter(|_| !self.slots.is_empty()) {
-            live(bytes).take(PREFETCH_KEYS).for_each(|(key, ..)| self.slots.prefetch(key::hash(key)));
+            live(bytes).take(slots::PREFETCH_DISTANCE).for_each(|(key, ..)| self.slots.prefetch(key::hash(key)));
         }
     }
 
@@ -182,7 +186,7 @@ impl Backlog {
 
     /// Gives all of a key's records to `file`, and strikes them out.
     pub fn take_key(&mut self, key: Key, mut file: impl FnMut(Change)) {
-        if self.is_behind() {
+        if self.is_behind(rank(key.bytes)) {
             self.index(&mut file);
         }
         let addresses = self.slots.remove_key(key.bytes, &self.log);
@@ -205,7 +209,7 @@ impl Backlog {
     /// Visits a key's rows and counts for as long as `visit` returns true, and returns whether it always did.
     #[inline]
     pub fn find<'a>(&'a self, key: Key, mut visit: impl FnMut(&'a [u8], i64) -> bool) -> bool {
-        self.slots.find(key, &self.log, &mut visit) && (!self.is_behind() || self.scan(key, &mut visit))
+        self.slots.find(key, &self.log, &mut visit) && (!self.is_behind(rank(key.bytes)) || self.scan(key, &mut visit))
     }
 
     fn scan<'a>(&'a self, key: Key, visit: &mut dyn FnMut(&'a [u8], i64) -> bool) -> bool {

@@ -14,7 +14,7 @@ const BLOCK_SLOTS: usize = 8;
 const BUCKET_SLOTS: usize = 16;
 const ADDRESS_BITS: u32 = 23;
 /// So many insertions ahead, a slot is asked for.
-const PREFETCH_DISTANCE: usize = 16;
+pub(super) const PREFETCH_DISTANCE: usize = 16;
 
 /// From the highest bit down: 8 bits of a key's hash, which are at least 2; whether it points to a block; and the address of a
 /// record or the position of that block.
