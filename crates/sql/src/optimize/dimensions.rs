@@ -10,7 +10,7 @@ use freshet_plan::{Expr, JoinKind, Op};
 use super::push_down::push_down;
 use super::reducers::{chain, has_time};
 use super::snowflakes::{equates, is_filtered};
-use crate::rel::{Context, Ids, Rel};
+use crate::rel::{Context, Ids, Rel, rejects_nulls};
 
 /// What the names of identifiers end in.
 const SUFFIXES: [&str; 5] = ["uuid", "id", "key", "sk", "code"];
@@ -19,10 +19,10 @@ const ABBREVIATION_LEN_MIN: usize = 4;
 
 pub fn join_dimensions_first(context: &Context, mut rel: Rel) -> Rel {
     if rel.join_kind() != Some(JoinKind::Inner) {
-        return rel.map_inputs(|input| join_dimensions_first(context, input));
+        let rel = rel.map_inputs(|input| join_dimensions_first(context, input));
+        return if rel.join_kind() == Some(JoinKind::Left) { sink_left_join(context, rel) } else { rel };
     }
-    // In another order, other rows would reach an expression that can fail, or be forgotten by a join.
-    let may_move = !rel.can_fail() && !rel.has_watermark(context) && !rel.reads_now();
+    let may_move = may_reorder(context, &rel);
     let mut conjuncts = Vec::new();
     let mut written = chain(&mut rel, &mut conjuncts, &|_| false);
     written.iter_mut().for_each(|input| input.update(|input| join_dimensions_first(context, input)));
@@ -38,6 +38,42 @@ pub fn join_dimensions_first(context: &Context, mut rel: Rel) -> Rel {
     let inputs = branches.into_iter().map(|branch| branch.rel);
     let joined = inputs.reduce(|left, right| left.join(JoinKind::Inner, right, Vec::new()));
     push_down(joined.expect("there are inputs").filter(conjuncts))
+}
+
+/// In another order, other rows would reach an expression that can fail, or be forgotten by a join.
+fn may_reorder(context: &Context, rel: &Rel) -> bool {
+    !rel.can_fail() && !rel.has_watermark(context) && !rel.reads_now()
+}
+
+/// Moves a left join with a dimension down to the dimension that refers to it.
+fn sink_left_join(context: &Context, rel: Rel) -> Rel {
+    let is_found = |id| equates(&rel.conjuncts(), &rel.inputs[0].ids(), id);
+    if !identifier(context, &rel.inputs[1]).is_some_and(is_found) || !may_reorder(context, &rel) {
+        return rel;
+    }
+    let (mut left, right, on) = rel.into_sides();
+    let read = &Ids::from_iter(on.iter().flat_map(Expr::columns)) - &right.ids();
+    // A row that an earlier join has padded with NULLs must find nothing.
+    let is_strict = on.iter().any(|conjunct| rejects_nulls(conjunct, &read));
+    match dimension_with(context, &mut left, &read).filter(|_| is_strict) {
+        Some(parent) => parent.update(|parent| parent.join(JoinKind::Left, right, on)),
+        None => return left.join(JoinKind::Left, right, on),
+    }
+    left
+}
+
+/// The input of the inner and left joins at the top of `rel` that has these columns, if it is joined on its identifier.
+fn dimension_with<'a>(context: &Context, rel: &'a mut Rel, columns: &Ids) -> Option<&'a mut Rel> {
+    rel.join_kind().filter(|kind| matches!(kind, JoinKind::Inner | JoinKind::Left))?;
+    let side = rel.inputs.iter().position(|input| columns.is_subset(&input.ids()))?;
+    let (input, others) = (&rel.inputs[side], &rel.inputs[1 - side]);
+    let first = std::iter::successors(Some(input), |rel| rel.join_kind().map(|_| &rel.inputs[0])).last()?;
+    let is_dimension = identifier(context, first).is_some_and(|id| equates(&rel.conjuncts(), &others.ids(), id));
+    if is_dimension && !(has_time(first) && is_filtered(others)) {
+        Some(&mut rel.inputs[side])
+    } else {
+        dimension_with(context, &mut rel.inputs[side], columns)
+    }
 }
 
 /// An input of the joins, with the dimensions that have been attached to it.

@@ -233,8 +233,15 @@ fn dimensions_are_joined_to_each_other_on_their_identifiers() {
     check(
         "SELECT level, name FROM readings r JOIN sites s ON s.id = r.sensor JOIN regions g ON g.id = s.region",
         |plan| joins_above_readings(plan) == 1,
-        &[("s.region", "s.region AND name = 'north'"), ("s.region", "s.region AND g.id < level")],
         &[
+            ("s.region", "s.region AND name = 'north'"),
+            ("s.region", "s.region AND g.id < level"),
+            ("JOIN", "LEFT JOIN"),
+            ("JOIN regions", "LEFT JOIN regions"),
+        ],
+        &[
+            ("JOIN regions g ON g.id = s.region", "LEFT JOIN regions g ON g.id = coalesce(s.region, 0)"),
+            ("JOIN regions g ON", "LEFT JOIN regions g ON level > 1 AND"),
             ("regions", "areas"),
             ("readings", "recent"),
             ("s.id =", "s.region ="),
