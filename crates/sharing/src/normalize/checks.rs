@@ -63,6 +63,8 @@ impl Normalizer<'_> {
         }
 
         let (mut on, mut gates) = (Vec::from_iter(join.condition.iter().flat_map(conjuncts)), [Vec::new(), Vec::new()]);
+        let has_moving_bound = matches!(join.kind, JoinKind::Semi | JoinKind::Anti)
+            && !self.sources.is_append_only(&sides[1].rows, &sides[1].columns);
         for conjunct in &mut on {
             let (is_across, side) = (compares_sides(conjunct, width), side_of(conjunct));
             if conjunct.columns().iter().all(|at| usize::from(*at >= width) == side) {
@@ -70,9 +72,15 @@ impl Normalizer<'_> {
             } else if let ExprKind::Call(Function::Compare(comparison), operands) = &mut conjunct.kind
                 && is_across
                 && *comparison != Comparison::NotEq
-                && operands.iter().all(|operand| is_tame(&inline(operand)))
             {
-                operands.iter_mut().for_each(|operand| soften(operand, side_of(operand), inline(operand)));
+                if operands.iter().all(|operand| is_tame(&inline(operand))) {
+                    operands.iter_mut().for_each(|operand| soften(operand, side_of(operand), inline(operand)));
+                } else if has_moving_bound {
+                    let left = usize::from(side_of(&operands[0]) == 1);
+                    let value = operands[left].clone();
+                    operands[left] = or_null(value.clone());
+                    *conjunct = failing_for(conjunct.clone(), value);
+                }
             }
         }
         for ((side, exprs), gates) in sides.into_iter().zip(checked).zip(gates) {
@@ -97,6 +105,14 @@ impl Normalizer<'_> {
         let union = Source::Step { task: Task::Op(Op::Union), inputs, types: types.clone(), since: None };
         Query::of(self.sources.add(union, false), &types, 0..types.len())
     }
+}
+
+/// A comparison that takes NULL where its left `value` fails, and then fails for it after all.
+///
+/// Such a value must fail only for a row with a partner, so it can't be checked apart. In this form the join can still order
+/// its rows by it, and a bound that moves visits only the rows that it passes.
+fn failing_for(comparison: Expr, value: Expr) -> Expr {
+    Expr::call(Function::Coalesce, vec![comparison, never(value)], Type::Bool)
 }
 
 /// False, unless the expression fails.
