@@ -37,6 +37,7 @@ nav:
       - docs/how-to/ingest.md
       - docs/how-to/kafka.md
       - docs/how-to/postgres-source.md
+      - docs/how-to/sources.md
       - docs/how-to/subscribe.md
       - docs/how-to/live-queries.md
       - docs/how-to/sinks.md

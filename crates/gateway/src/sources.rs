@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Relation};
+use freshet_plan::{Catalog, KafkaSource, KafkaStart, Relation, TableSource};
 use freshet_protocol::gateway::{Batch, Sequence, Verdict};
 use freshet_protocol::{Epoch, TableId};
-use freshet_sql::Statement;
+use freshet_sql::{ForeignTable, Question, Statement};
 use freshet_uplink::Upload;
 use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
@@ -69,14 +69,21 @@ impl CaughtUp {
 /// Notices for the statement's sender, or why the statement is refused.
 pub type Admitted = Result<Vec<String>>;
 
-/// Asks PostgreSQL whether these tables of a proposed catalog can follow it.
-pub type Admit = dyn Fn(Catalog, Vec<TableId>) -> BoxFuture<'static, Admitted> + Send + Sync;
+/// Asks the sources themselves what DDL needs to know. The crate `sources` implements it.
+pub trait Probe: Send + Sync {
+    /// Whether the tables of a proposed catalog can be fed: those that are `new` or have gained columns, and those whose
+    /// source has another address than `before`.
+    fn admit<'a>(&'a self, before: &'a Catalog, after: &'a Catalog, new: &'a [TableId]) -> BoxFuture<'a, Admitted>;
+
+    /// The tables that answer the question, and notices of what was left out.
+    fn describe(&self, question: Question) -> BoxFuture<'_, Result<(Vec<ForeignTable>, Vec<String>)>>;
+}
 
 /// What statements need to know of the tables that follow PostgreSQL.
 #[derive(Default)]
 pub(crate) struct Followers {
     /// It holds the gateway, so the crate `sources` owns it.
-    admit: OnceLock<Weak<Admit>>,
+    probe: OnceLock<Weak<dyn Probe>>,
     /// An epoch that has the first copy, for each table of which only the coordinator could tell that.
     copied_by: Mutex<BTreeMap<TableId, Epoch>>,
     pub columns: crate::added_columns::CopiedColumns,
@@ -87,6 +94,14 @@ fn new_followers(before: &Catalog, after: &Catalog) -> Vec<TableId> {
     let width = |catalog: &Catalog, id: TableId| catalog.tables.get(&id).map(|table| table.columns.len());
     let is_new = |id: &&TableId| after.followed(**id).is_some() && width(before, **id) != width(after, **id);
     after.sources.keys().filter(is_new).copied().collect()
+}
+
+/// The new tables that are fed from Kafka. One that has only been truncated keeps its dead-letter table.
+fn new_topics<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = (TableId, &'a KafkaSource)> {
+    after.sources.iter().filter_map(|(id, source)| match source {
+        TableSource::Kafka(source) if !before.tables.contains_key(&source.errors) => Some((*id, source)),
+        _ => None,
+    })
 }
 
 /// How far one table is behind its source, as the status shows it.
@@ -164,22 +179,52 @@ impl Gateway {
         Ok(self.uplink.ingest(upload, room).await?)
     }
 
-    pub fn admit_tables_with(&self, admit: &Arc<Admit>) {
-        self.followers.admit.get_or_init(|| Arc::downgrade(admit));
+    pub fn probe_sources_with(&self, probe: &Arc<dyn Probe>) {
+        self.followers.probe.get_or_init(|| Arc::downgrade(probe));
     }
 
-    /// Refuses DDL that makes a table follow what PostgreSQL lacks or denies. Nothing has been applied by then.
+    /// Refuses DDL that makes a table follow what its source lacks or denies. Nothing has been applied by then.
     pub(crate) async fn admit_tables(&self, running: &Running, statements: &Arc<[Statement]>) -> Admitted {
+        const SIGNS: [&str; 4] = ["postgres_url", "from", "kafka_start", "protobuf_schema"];
         let catalogs = self.delivery.catalogs();
         let may_follow = |statement: &Statement| match statement.tag() {
-            "CREATE TABLE" => statement.words().iter().any(|word| word == "postgres_url"),
-            tag => tag == "ALTER TABLE" && !catalogs.held().catalog.sources.is_empty(),
+            "CREATE TABLE" => statement.words().iter().any(|word| SIGNS.contains(&word.as_str())),
+            "ALTER TABLE" => !catalogs.held().catalog.sources.is_empty(),
+            tag => tag == "ALTER SOURCE",
         };
-        let admit = self.followers.admit.get().and_then(Weak::upgrade);
-        let Some(admit) = admit.filter(|_| statements.iter().any(may_follow)) else { return Ok(Vec::new()) };
+        let probe = self.followers.probe.get().and_then(Weak::upgrade);
+        let Some(probe) = probe.filter(|_| statements.iter().any(may_follow)) else { return Ok(Vec::new()) };
         let Some((before, after)) = self.propose(running, statements).await? else { return Ok(Vec::new()) };
-        let tables = new_followers(&before.catalog, &after);
-        admit(after, tables).await
+        let new =
+            [new_followers(&before.catalog, &after), new_topics(&before.catalog, &after).map(|it| it.0).collect()];
+        probe.admit(&before.catalog, &after, &new.concat()).await
+    }
+
+    /// The same DDL, with the columns and tables that it leaves to their sources spelled out. Adds to the `notices`.
+    pub(crate) async fn infer_columns(
+        &self,
+        running: &Running,
+        catalog: &Catalog,
+        statements: Arc<[Statement]>,
+        notices: &mut Vec<String>,
+    ) -> Result<Arc<[Statement]>> {
+        let sources = Arc::new(Catalog { named_sources: catalog.named_sources.clone(), ..Catalog::default() });
+        let mut spelled = Vec::new();
+        for (position, statement) in statements.iter().cloned().enumerate() {
+            let (all, sources) = (statements.clone(), sources.clone());
+            let question = move || Ok(all[position].question(&sources, &all[..position])?);
+            let question = if statement.may_ask() { running.compute(question).await? } else { None };
+            let Some(question) = question else {
+                spelled.push(statement);
+                continue;
+            };
+            let probe = self.followers.probe.get().and_then(Weak::upgrade);
+            let probe = probe.ok_or_else(|| Error::unavailable("this gateway reads no sources yet"))?;
+            let (tables, left_out) = probe.describe(question).await?;
+            notices.extend(left_out);
+            spelled.extend(running.compute(move || Ok(statement.answered(&tables)?)).await?);
+        }
+        Ok(spelled.into())
     }
 
     /// The newest catalog, and what DDL would make of it. `None` if the statements will fail when they are run.
@@ -226,7 +271,16 @@ impl Gateway {
     pub(crate) async fn wait_for_copies(&self, before: &Catalog) -> Option<Epoch> {
         let version = self.delivery.catalogs().newest().await.ok()?;
         let copies = new_followers(before, &version.catalog);
+        let from_now = new_topics(before, &version.catalog).filter(|(_, source)| source.start == KafkaStart::Latest);
+        let from_now = Vec::from_iter(from_now.map(|(id, _)| id));
+        let is_lagging = |id: &TableId| {
+            self.uplink.cluster().first_caught_up(*id).is_none() && !self.has_problem(&version.catalog.tables[id].name)
+        };
         let wait = async {
+            // A record that is sent after the reply must not come before the table's start.
+            while from_now.iter().any(is_lagging) {
+                sleep(POLL_INTERVAL).await;
+            }
             for &id in &copies {
                 while !self.is_copy_settled(id).await.unwrap_or(false) {
                     sleep(POLL_INTERVAL).await;
@@ -235,9 +289,6 @@ impl Gateway {
         };
         _ = timeout(COPY_WAIT_MAX, wait).await;
         // A subscriber who comes next is not to be told that the tables have never been read.
-        let is_lagging = |id: &TableId| {
-            self.uplink.cluster().first_caught_up(*id).is_none() && !self.has_problem(&version.catalog.tables[id].name)
-        };
         let deadline = Instant::now() + CATCH_UP_WAIT_MAX;
         while copies.iter().any(is_lagging) && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;

@@ -61,8 +61,12 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     tree.edit("KafkaSource", |source| {
         let is_debezium: bool = source.take("debezium")?.into_type()?;
         source.add("envelope", if is_debezium { Envelope::Debezium } else { Envelope::None })?;
-        source.add("binary", NONE)
+        source.add("start", freshet_plan::KafkaStart::Earliest)?;
+        source.add("included", EMPTY_MAP)?;
+        ["binary", "protobuf", "from"].into_iter().try_for_each(|field| source.add(field, NONE))
     })?;
+    tree.edit("PostgresSource", |it| it.add("publication", NONE).and_then(|()| it.add("from", NONE)))?;
+    tree.edit("Catalog", |catalog| catalog.add("named_sources", EMPTY_MAP))?;
 
     // Every relation was spread over all vnodes.
     tree.edit("Materialized", |view| view.add("placement", freshet_plan::Placement::BY_HASH))?;

@@ -38,11 +38,20 @@ pub struct Record {
     pub key: Option<Vec<u8>>,
     /// A record without a value is a tombstone, which deletes the row of its key.
     pub value: Option<Vec<u8>>,
+    /// As they are on the wire, without their number. [`Record::headers`] reads them.
+    pub headers: Box<[u8]>,
 }
 
 impl Record {
     fn new(offset: u64, timestamp: i64, key: Option<&[u8]>, value: Option<&[u8]>) -> Record {
-        Record { offset, timestamp, key: key.map(<[u8]>::to_vec), value: value.map(<[u8]>::to_vec) }
+        Record { offset, timestamp, key: key.map(<[u8]>::to_vec), value: value.map(<[u8]>::to_vec), headers: [].into() }
+    }
+
+    /// The name and the value of each header. A name may come several times.
+    pub fn headers(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        let mut rest = &self.headers[..];
+        let mut field = move || zigzag(&mut rest).and_then(|length| nullable(&mut rest, length)).ok();
+        std::iter::from_fn(move || Some((field()?.unwrap_or_default(), field()?)))
     }
 
     /// The value, or else the key.
@@ -52,7 +61,7 @@ impl Record {
 
     /// The memory that it takes.
     pub fn size(&self) -> usize {
-        size_of::<Record>() + self.key.iter().chain(&self.value).map(Vec::len).sum::<usize>()
+        size_of::<Record>() + self.headers.len() + self.key.iter().chain(&self.value).map(Vec::len).sum::<usize>()
     }
 }
 
@@ -219,21 +228,22 @@ fn batch(entry: &Entry, bytes_max: usize) -> Result<(i16, i64, Records)> {
             nullable(&mut fields, length)
         };
         let (key, value) = (field()?, field()?.filter(|_| attributes & IS_MARKER == 0));
-        skip_headers(fields)?;
+        let headers = headers(fields)?.into();
         let time = if attributes & HAS_APPEND_TIME == 0 { time } else { last_time };
-        Ok(Some((Record::new(offset, time, key, value), length)))
+        Ok(Some((Record { headers, ..Record::new(offset, time, key, value) }, length)))
     };
     let named = move |error| Error::Other(format!("the batch at offset {first} can't be read: {error}"));
     Ok((attributes, producer, Box::new(std::iter::from_fn(move || read().map_err(named).transpose()))))
 }
 
 /// The headers must fill the rest of a record, or its length would hide the records that follow.
-fn skip_headers(mut fields: &[u8]) -> Result<()> {
-    for _name_or_value in 0..zigzag(&mut fields)?.saturating_mul(2) {
+fn headers(mut fields: &[u8]) -> Result<&[u8]> {
+    let (count, headers) = (zigzag(&mut fields)?, fields);
+    for _name_or_value in 0..count.saturating_mul(2) {
         let length = zigzag(&mut fields)?;
         nullable(&mut fields, length)?;
     }
-    if fields.is_empty() { Ok(()) } else { Err(Error::Damaged) }
+    if fields.is_empty() { Ok(headers) } else { Err(Error::Damaged) }
 }
 
 /// Takes so many bytes, or none if the length is negative.

@@ -140,7 +140,7 @@ impl Client {
             let ask = async |connection: &mut Connection| {
                 let request = |body: &mut _| bound.request(body, &self.topic, &partitions);
                 let (version, bytes_max) = (connection.version(&LIST_OFFSETS)?, answer_bytes_max(partitions.len()));
-                Bound::parse(connection.call(&LIST_OFFSETS, version, request, bytes_max).await?, &partitions)
+                bound.parse(connection.call(&LIST_OFFSETS, version, request, bytes_max).await?, &partitions)
             };
             let (address, mut connection) = self.connect(broker).await?;
             let offsets =

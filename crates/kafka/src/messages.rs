@@ -167,28 +167,38 @@ impl Cleanup {
     }
 }
 
-/// One of the two offsets between which a partition has committed records.
+/// One of the two offsets between which a partition has committed records, or one between them.
 #[derive(Clone, Copy)]
 pub enum Bound {
-    Start = -2,
-    End = -1,
+    Start,
+    End,
+    /// That of the first record whose timestamp is at least this. It is `u64::MAX` if there is none.
+    Time(i64),
 }
 
 impl Bound {
     pub(crate) fn request(self, body: &mut Writer, topic: &str, partitions: &[i32]) {
         body.int(NONE).put([READ_COMMITTED]).count(1).string(topic).count(partitions.len());
+        let time = match self {
+            Bound::Start => -2,
+            Bound::End => -1,
+            Bound::Time(time) => time,
+        };
         for partition in partitions {
-            body.int(*partition).long(self as i64);
+            body.int(*partition).long(time);
         }
     }
 
     /// Fails unless each of the partitions has an offset.
-    pub(crate) fn parse(mut answer: Parser, partitions: &[i32]) -> Result<Vec<(i32, u64)>> {
+    pub(crate) fn parse(self, mut answer: Parser, partitions: &[i32]) -> Result<Vec<(i32, u64)>> {
         let _throttle = answer.int()?;
         let offsets = of_partitions(&mut answer, partitions.len(), |answer| {
             answer.success()?;
             let _timestamp = answer.long()?;
-            offset(answer.long()?)
+            match (self, answer.long()?) {
+                (Bound::Time(_), -1) => Ok(u64::MAX),
+                (_, number) => offset(number),
+            }
         })?;
         partitions.iter().map(|partition| Ok((*partition, *offsets.get(partition).ok_or(Error::Damaged)?))).collect()
     }

@@ -29,6 +29,8 @@ pub struct Catalog {
     pub sources: BTreeMap<TableId, TableSource>,
     /// Databases that no table follows any more. Each stays here until a gateway has dropped its replication slot.
     pub unused_slots: Vec<PostgresDatabase>,
+    /// The options that `CREATE SOURCE` has given a name to. Each table in `sources` has its own copy of them.
+    pub named_sources: BTreeMap<String, BTreeMap<String, String>>,
     pub views: BTreeMap<ViewId, View>,
     /// Materialized views that were dropped, so that a returning subscriber can be told. Only the latest are kept.
     pub dropped: Vec<Dropped>,

@@ -14,12 +14,25 @@ pub enum TableSource {
     Postgres(PostgresSource),
 }
 
+impl TableSource {
+    /// The entry of [`Catalog::named_sources`] that it has its address from.
+    pub fn named(&self) -> Option<&str> {
+        match self {
+            Self::Kafka(KafkaSource { from, .. }) | Self::Postgres(PostgresSource { from, .. }) => from.as_deref(),
+        }
+    }
+}
+
 /// A PostgreSQL table that is followed by logical replication.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PostgresSource {
     pub database: PostgresDatabase,
     pub schema: String,
     pub table: String,
+    /// A publication that somebody else maintains. Without one, Freshet makes its own.
+    pub publication: Option<String>,
+    /// See [`TableSource::named`].
+    pub from: Option<String>,
 }
 
 /// How to connect to a PostgreSQL database.
@@ -65,6 +78,50 @@ pub enum BinaryHandling {
     Hex,
 }
 
+/// Where a table begins in the partitions that its topic has when it is first seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KafkaStart {
+    Earliest,
+    Latest,
+    /// At the first record whose timestamp is at least this many milliseconds after 1970.
+    At(i64),
+}
+
+/// A part of a Kafka record, other than its value, that a column holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Included {
+    Timestamp,
+    Key,
+    Partition,
+    Offset,
+    Headers,
+}
+
+impl Included {
+    pub const ALL: [Self; 5] = [Self::Timestamp, Self::Key, Self::Partition, Self::Offset, Self::Headers];
+
+    /// Its keyword after `INCLUDE`.
+    pub fn name(self) -> &'static str {
+        ["TIMESTAMP", "KEY", "PARTITION", "OFFSET", "HEADERS"][self as usize]
+    }
+
+    /// The type of its column, unless the table declares another.
+    pub fn type_name(self) -> &'static str {
+        ["timestamptz", "bytea", "integer", "bigint", "jsonb"][self as usize]
+    }
+}
+
+/// Where the schemas of a topic's Protobuf values come from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Protobuf {
+    Registry,
+    /// The text of a `.proto` file, and the full name of the message unless that is the file's first.
+    Given {
+        schema: String,
+        message: Option<String>,
+    },
+}
+
 /// A Kafka topic that feeds a table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KafkaSource {
@@ -74,8 +131,14 @@ pub struct KafkaSource {
     /// The settings whose values are secret, each with the name of the gateways' secret that holds it. Secrets are
     /// files, so a name is never a path that could lead out of their folder.
     pub secrets: BTreeMap<String, String>,
-    /// If there is a registry, keys and values are Avro in Confluent's framing. Otherwise they are JSON.
+    /// If there is a registry, keys and values are Avro in Confluent's framing, and otherwise JSON, unless they are `protobuf`.
     pub registry: Option<SchemaRegistry>,
+    pub protobuf: Option<Protobuf>,
+    pub start: KafkaStart,
+    /// The columns that take nothing from a record's value, by their positions.
+    pub included: BTreeMap<usize, Included>,
+    /// See [`TableSource::named`].
+    pub from: Option<String>,
     pub envelope: Envelope,
     /// How Debezium writes bytes, if the table says so.
     pub binary: Option<BinaryHandling>,
@@ -87,6 +150,10 @@ pub struct KafkaSource {
 }
 
 impl KafkaSource {
+    pub fn includes(&self, part: Included) -> bool {
+        self.included.values().any(|included| *included == part)
+    }
+
     /// The definition of the dead-letter table for the table named `of`. It is keyed by partition and offset, so
     /// writing a record's error twice is harmless.
     pub fn errors_table(of: &str) -> Table {

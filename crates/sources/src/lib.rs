@@ -14,17 +14,19 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use arrow::array::ArrayRef;
-use freshet_gateway::sources::Admit;
-use freshet_gateway::{Error, FUTURE_MAX, Gateway, Result, pack};
+use freshet_gateway::sources::{Admitted, Probe};
+use freshet_gateway::{Error, FUTURE_MAX, Gateway, Kind, Result, pack};
 use freshet_plan::{Catalog, Table};
 use freshet_protocol::gateway::Verdict;
 use freshet_protocol::work::Operation;
 use freshet_protocol::{TableId, Timestamp};
+use freshet_sql::{ForeignTable, Question};
 use freshet_uplink::{UnstoredWrite, Upload};
+use futures::future::BoxFuture;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::kafka::avro_to_json;
+pub use self::kafka::{avro_to_json, protobuf_to_json};
 pub use self::postgres::connect as connect_to_postgres;
 
 /// How often the catalog is checked for sources to start or stop.
@@ -44,18 +46,43 @@ trait Source: Clone + PartialEq + Send + 'static {
 
 /// Runs the sources that the catalog names, for as long as it is polled. `secrets` is the folder of `--secrets`.
 pub async fn run(gateway: Gateway, secrets: Option<PathBuf>) {
-    let context = Context { gateway: gateway.clone(), secrets: secrets.clone(), problems: Arc::default() };
-    let admit: Arc<Admit> = Arc::new(move |catalog, tables| {
-        let context = context.clone();
-        Box::pin(async move { postgres::admit(&context, &catalog, &tables).await })
-    });
-    gateway.admit_tables_with(&admit);
+    let probe: Arc<dyn Probe> =
+        Arc::new(Context { gateway: gateway.clone(), secrets: secrets.clone(), problems: Arc::default() });
+    gateway.probe_sources_with(&probe);
     tokio::join!(
         supervise::<kafka::Topic>(&gateway, &secrets),
         supervise::<postgres::Database>(&gateway, &secrets),
         supervise::<postgres::Guard>(&gateway, &secrets),
         supervise::<postgres::UnusedSlot>(&gateway, &secrets),
     );
+}
+
+impl Probe for Context {
+    fn admit<'a>(&'a self, before: &'a Catalog, after: &'a Catalog, new: &'a [TableId]) -> BoxFuture<'a, Admitted> {
+        Box::pin(async move {
+            kafka::admit(self, before, after, new).await?;
+            postgres::admit(self, before, after, new).await
+        })
+    }
+
+    fn describe(&self, question: Question) -> BoxFuture<'_, Result<(Vec<ForeignTable>, Vec<String>)>> {
+        Box::pin(async move {
+            match question {
+                Question::Postgres { source, only, except } => postgres::describe(self, &source, only, &except).await,
+                Question::Kafka(source) => Ok((vec![kafka::describe(self, &source).await?], Vec::new())),
+            }
+        })
+    }
+}
+
+/// A statement fails with this SQLSTATE if it depends on a source's answer, and gets none.
+const UNREACHABLE: &str = "08001";
+
+/// The error of a statement that its source does not allow.
+fn refusal(sqlstate: &'static str, message: String) -> Error {
+    let error = Error::new(Kind::Invalid, "source_refused", shortened(&message));
+    Error { sqlstate, ..error }
+        .hint("Nothing was applied. Correct the statement, or what it names in PostgreSQL or Kafka.")
 }
 
 async fn supervise<S: Source>(gateway: &Gateway, secrets: &Option<PathBuf>) {

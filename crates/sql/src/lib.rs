@@ -24,6 +24,7 @@ use freshet_plan::{Catalog, Expr, PendingSwap, Reader, Relation, SearchPath, Typ
 
 pub use command::*;
 use define::Definer;
+pub use define::infer::{ForeignTable, Question};
 pub use define::policy_indexes::PolicyIndexes;
 pub use define::swap::{Defined, abandon_swap, define_or_stage, define_request, swap};
 pub use environment::{Environment, Evaluate};
@@ -95,7 +96,7 @@ impl Statement {
 
     /// Whether the statement changes the catalog.
     pub fn is_ddl(&self) -> bool {
-        ["CREATE", "ALTER", "DROP", "TRUNCATE", "COMMENT", "GRANT", "REVOKE"]
+        ["CREATE", "ALTER", "DROP", "TRUNCATE", "COMMENT", "GRANT", "REVOKE", "IMPORT"]
             .iter()
             .any(|verb| self.tag.starts_with(verb))
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Declared, Relation, Table, Type, View, Watermark, ZoneName};
+use freshet_plan::{Catalog, Declared, Relation, Table, TableSource, Type, View, Watermark, ZoneName};
 use freshet_scalar::text::quote_literal;
 use freshet_scalar::type_name;
 
@@ -20,8 +20,20 @@ pub fn create_statement(catalog: &Catalog, relation: Relation, shows_source: boo
             options.extend(table.expiry.as_ref().and_then(|it| Some(("ttl_expiration_expression", it.sql.clone()?))));
             options.extend(table.timestamp_unit.map(|unit| ("timestamp_unit", unit.name().to_owned())));
             options.extend(source.into_iter().flat_map(crate::define::options_of_source));
+            let from = source.and_then(TableSource::named);
+            options.retain(|(name, _)| from.is_none() || !crate::define::is_shared(name));
+            let mut clauses = from.map(|name| format!(" FROM {}", quoted(name))).unwrap_or_default();
+            if let Some(TableSource::Kafka(kafka)) = source {
+                for (column, part) in table.live_columns().filter_map(|(at, it)| Some((it, kafka.included.get(&at)?))) {
+                    clauses += &format!(" INCLUDE {} AS {}", part.name(), quoted(&column.name));
+                }
+            }
             let elements = table_elements(table).join(",\n    ");
-            format!("CREATE TABLE {} (\n    {elements}\n){}", name_as_sql(catalog, &table.name), with(&options))
+            format!(
+                "CREATE TABLE {} (\n    {elements}\n){clauses}{}",
+                name_as_sql(catalog, &table.name),
+                with(&options)
+            )
         }
         Relation::View(id) => view(catalog, &catalog.views[&id]),
     }

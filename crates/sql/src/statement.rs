@@ -67,9 +67,13 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         }
         Syntax::SetViewOptions(_) | Syntax::AlterPool(_) | Syntax::Resume(..) => Ok(Command::Define),
         Syntax::Alter(_) | Syntax::Truncate(_) => Ok(Command::Define),
-        Syntax::Policy(_) | Syntax::Sink(_) | Syntax::Schema(_) | Syntax::Comment(..) | Syntax::Grant(_) => {
-            Ok(Command::Define)
-        }
+        Syntax::Policy(_)
+        | Syntax::Sink(_)
+        | Syntax::Source(_)
+        | Syntax::Import(_)
+        | Syntax::Schema(_)
+        | Syntax::Comment(..)
+        | Syntax::Grant(_) => Ok(Command::Define),
         Syntax::Query(query) => {
             let query = binder.query(query)?;
             select(context, binder.in_listed_order(query)).map(Command::Select)
@@ -126,6 +130,18 @@ fn show(context: &Context, name: &str) -> Result<String> {
         "all" => "SELECT name, setting, short_desc AS description FROM pg_catalog.pg_settings ORDER BY lower(name)"
             .to_owned(),
         "tables" => relations("'r', 'v', 'm'"),
+        // Their options name hosts and users, so only administrators see them.
+        "sources" => {
+            let is_hidden = context.environment.expect("a statement has a session").reader.obeys_policies();
+            let sources = context.catalog.named_sources.iter().filter(|_| !is_hidden);
+            let options =
+                sources.flat_map(|(name, options)| options.iter().map(move |(option, value)| [name, option, value]));
+            let rows = options.map(|row| format!(", ({})", row.map(|text| quote_literal(text)).join(", ")));
+            format!(
+                "SELECT * FROM (VALUES ('', '', ''){}) s (name, option, value) WHERE option <> '' ORDER BY 1, 2",
+                Vec::from_iter(rows).concat()
+            )
+        }
         "views" => relations("'v', 'm'"),
         _ => {
             let settings = context.environment.expect("a statement has a session").settings.borrow();

@@ -1,30 +1,46 @@
-//! Deploys with the real dbt and `pg_dump`. The checks are in Python.
+//! Deploys with the real dbt and `pg_dump`, and named sources. The checks are in Python.
 
 use std::process::Command;
 
 use crate::support::{BINARY, in_repository, succeeds};
 
-fn check(name: &str) {
-    let script = in_repository("crates/freshet/tests/it/scripts/deploys.py");
+fn check(script: &str, name: &str) {
+    let script = in_repository("crates/freshet/tests/it/scripts").join(script);
     succeeds(Command::new("python3").arg(script).args([BINARY, name]));
 }
 
 #[test]
 fn a_thousand_screens_outlast_the_guide_to_dbt_under_faults_and_after_a_restore() {
-    check("screens");
+    check("deploys.py", "screens");
 }
 
 #[test]
 fn the_adapter_passes_dbts_own_tests() {
-    check("suite");
+    check("deploys.py", "suite");
 }
 
 #[test]
 fn plain_dbt_postgres_shows_no_hidden_row() {
-    check("plain_dbt");
+    check("deploys.py", "plain_dbt");
 }
 
 #[test]
 fn a_dump_of_postgresql_loads() {
-    check("dump");
+    check("deploys.py", "dump");
+}
+
+#[test]
+fn a_role_that_owns_nothing_imports_a_schema_which_outlasts_faults_a_move_and_a_restore() {
+    check("named_sources.py", "import_and_move");
+}
+
+#[test]
+fn a_given_publication_loses_no_change() {
+    check("named_sources.py", "publications");
+    check("named_sources.py", "publications_18");
+}
+
+#[test]
+fn a_topic_of_protobuf_keeps_its_start_through_faults_a_move_and_a_restore() {
+    check("named_sources.py", "kafka");
 }

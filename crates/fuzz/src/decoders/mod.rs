@@ -6,6 +6,7 @@ mod damage;
 mod ingest;
 mod memory;
 mod peers;
+mod protobuf;
 mod sql;
 mod stored;
 
@@ -25,6 +26,7 @@ const DECODERS: &[(&str, Attempt)] = &[
     ("arrow", ingest::arrow),
     ("parquet", ingest::parquet),
     ("avro", avro::datum),
+    ("protobuf", protobuf::message),
     ("sql", sql::statement),
     ("message", peers::message),
     ("frame", peers::frame),

@@ -26,6 +26,10 @@ const STATEMENTS: &[&str] = &[
     "COMMENT ON COLUMN public.t0.c0 IS 'c'; GRANT SELECT ON ALL TABLES IN SCHEMA public TO r; REVOKE ALL ON t0 FROM r",
     "CREATE TABLE u (a INT DEFAULT 1 + 1 CHECK (a > 0), b INT GENERATED ALWAYS AS (a * 2) STORED, UNIQUE (a) NOT ENFORCED)",
     "CREATE TABLE m (k INT PRIMARY KEY, u TEXT); CREATE POLICY p ON t0 USING (1 IN (SELECT k FROM m WHERE u = user))",
+    "CREATE SOURCE s WITH (postgres_url = 'postgresql://u@h/d'); CREATE TABLE u (a INT PRIMARY KEY) FROM s TABLE 'a.b'",
+    "CREATE SOURCE s WITH (kafka_brokers = 'h'); CREATE TABLE u (a INT) FROM s TOPIC 't' INCLUDE KEY AS k, OFFSET AS o \
+     WITH (kafka_start = '2030-01-01'); ALTER SOURCE s SET (kafka_brokers = 'i', schema_registry = NULL); DROP SOURCE s CASCADE",
+    "IMPORT FOREIGN SCHEMA a LIMIT TO (b) FROM SERVER s INTO public; CREATE TABLE u (*, a INT) FROM s TABLE 'b'",
     "SET search_path = public; BEGIN; SHOW timezone",
 ];
 

@@ -187,10 +187,20 @@ impl Session {
         self.settings.check_writable(statements[0].tag())?;
         self.grant.may_administer()?;
         let (running, zone, path) = (self.start()?, self.settings.zone_name(), self.settings.search_path());
-        let statements: Arc<[_]> = statements
+        let mut statements: Arc<[_]> = statements
             .iter()
             .map(|statement| statement.clone().in_time_zone(zone.clone()).with_search_path(path.clone()))
             .collect();
+        if statements.iter().any(Statement::may_ask) {
+            let infer = async |session: &mut Session| {
+                let schema = session.schema(&running, true).await?;
+                session.gateway.infer_columns(&running, schema.catalog(), statements, &mut session.notices).await
+            };
+            statements = Box::pin(self.within_timeout(infer)).await?;
+        }
+        if statements.is_empty() {
+            return Ok(self.done(0));
+        }
         if statements.iter().any(Statement::adds_key) {
             return Box::pin(self.define_with_keys(&running, statements)).await.map(|()| self.done(0));
         }

@@ -41,6 +41,8 @@ pub(super) struct SchemaId {
 pub(super) struct WriterSchema {
     /// The schemas that this one refers to, in dependency order, and last this schema itself.
     parts: Vec<Schema>,
+    /// What it is instead, if it has no parts.
+    pub protobuf: Option<super::protobuf::Schema>,
     pub hints: Arc<Hints>,
     /// More than it takes of the memory.
     pub bytes: usize,
@@ -53,7 +55,60 @@ pub(super) struct TooLarge;
 /// The schemas by their ids. An error says why the records with that id can't be read.
 pub(super) type Schemas = BTreeMap<SchemaId, Result<WriterSchema, String>>;
 
+/// The type of a column that is inferred from a field, as SQL.
+fn column_type(schema: &Schema, names: &NamesRef) -> String {
+    let name = match schema {
+        Schema::Ref { name } if let Some(named) = names.get(name) => return column_type(named, names),
+        Schema::Union(union) if let [only] | [Schema::Null, only] | [only, Schema::Null] = union.variants() => {
+            return column_type(only, names);
+        }
+        Schema::Array(array) => return list_of(column_type(&array.items, names)),
+        Schema::Decimal(DecimalSchema { precision, scale, .. }) if precision.get() <= 38 => {
+            return format!("numeric({precision}, {scale})");
+        }
+        Schema::Decimal(_) | Schema::BigDecimal => "numeric",
+        Schema::Boolean => "boolean",
+        Schema::Int => "integer",
+        Schema::Long => "bigint",
+        Schema::Float => "real",
+        Schema::Double => "float8",
+        Schema::Bytes | Schema::Fixed(_) => "bytea",
+        Schema::String | Schema::Enum(_) => "text",
+        Schema::Uuid(_) => "uuid",
+        Schema::Date => "date",
+        Schema::TimeMillis | Schema::TimeMicros => "time",
+        Schema::TimestampMillis | Schema::TimestampMicros | Schema::TimestampNanos => "timestamptz",
+        Schema::LocalTimestampMillis | Schema::LocalTimestampMicros | Schema::LocalTimestampNanos => "timestamp",
+        Schema::Duration(_) => "interval",
+        _ => "jsonb",
+    };
+    name.to_owned()
+}
+
+/// The type of a column for a list of such items.
+pub(super) fn list_of(item: String) -> String {
+    if item == "jsonb" || item.ends_with(']') { "jsonb".to_owned() } else { item + "[]" }
+}
+
 impl WriterSchema {
+    pub fn of_protobuf(schema: super::protobuf::Schema, bytes: usize) -> Self {
+        WriterSchema { parts: Vec::new(), protobuf: Some(schema), hints: Arc::default(), bytes }
+    }
+
+    /// The name of each field, with the type of a column for it. `None` unless the schema is a record's.
+    pub fn columns(&self) -> Option<Vec<(String, String)>> {
+        if let Some(schema) = &self.protobuf {
+            return Some(schema.columns());
+        }
+        let Schema::Record(record) = self.parts.last()? else { return None };
+        let resolved = ResolvedSchema::new_with_schemata(self.parts.iter().collect()).ok()?;
+        Some(record.fields.iter().map(|it| (it.name.clone(), column_type(&it.schema, resolved.get_names()))).collect())
+    }
+
+    pub fn field_names(&self) -> impl Iterator<Item = &str> {
+        self.hints.field_names().chain(self.protobuf.iter().flat_map(super::protobuf::Schema::field_names))
+    }
+
     /// The inner error says why the schema is not valid.
     pub fn parse(text: &str, references: &[String], room_bytes: usize) -> Result<Result<Self, String>, TooLarge> {
         if references.iter().map(String::as_str).chain([text]).any(|text| json_bytes(text) > room_bytes) {
@@ -68,7 +123,12 @@ impl WriterSchema {
         let parse = || Schema::parse_str_with_list(&root, &pruned).map_err(|error| error.to_string());
         Ok(stacker::grow(stack_bytes, parse).map(|(root, mut parts)| {
             parts.push(root);
-            WriterSchema { parts, hints: Hints::of_avro(text, references).into(), bytes: heap_bytes + text.len() }
+            WriterSchema {
+                parts,
+                protobuf: None,
+                hints: Hints::of_avro(text, references).into(),
+                bytes: heap_bytes + text.len(),
+            }
         }))
     }
 }

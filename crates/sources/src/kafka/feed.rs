@@ -10,17 +10,19 @@ use std::time::Duration;
 use freshet_gateway::Result;
 use freshet_gateway::sources::PRODUCER_PREFIX;
 use freshet_kafka::{Bound, Client, Metadata, Reach};
+use freshet_plan::KafkaStart;
 use freshet_protocol::gateway::Sequence;
 use freshet_uplink::Upload;
 use futures::future::{join_all, try_join, try_join_all};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, RwLock};
 use tokio::time::sleep;
 
-use super::Topic;
+use super::avro::Schemas;
 use super::compaction::Absence;
 use super::position::{Position, Progress};
 use super::reader::Reader;
 use super::registry::Registry;
+use super::{Topic, protobuf};
 use crate::Context;
 
 /// How often a gateway checks that the one which reads the topic makes progress, and how often that one *surveys* the
@@ -56,13 +58,13 @@ pub(super) fn truncation(offset: u64) -> String {
     format!("it has been truncated: what is left of the records that were read ends before offset {offset}")
 }
 
-/// Compares a partition's progress with the first offset that its broker has. If it `was_added` after the topic was first
-/// seen, all of its records were written while the table existed, so none may be missing.
-fn judge(progress: Progress, start: u64, was_added: bool) -> Finding {
+/// Compares a partition's progress with the first offset that its broker has. If no gateway has seen it, it is to be read
+/// from the offset `first`.
+fn judge(progress: Progress, start: u64, first: u64) -> Finding {
     let Position { offset, last } = match progress {
         Progress::Truncated(offset) => return Finding::Broken(truncation(offset)),
         Progress::At(position) => position,
-        Progress::Unseen => Position { offset: if was_added { 0 } else { start }, last: None },
+        Progress::Unseen => Position { offset: first, last: None },
     };
     if offset < start {
         Finding::Broken(format!("the broker has dropped its records from offset {offset}, which were never read"))
@@ -72,11 +74,18 @@ fn judge(progress: Progress, start: u64, was_added: bool) -> Finding {
     }
 }
 
+/// The topic's id, folded to fit a sequence number. It is 0 if the brokers give topics no ids.
+fn folded_id(metadata: &Metadata) -> u64 {
+    ((metadata.topic_id >> 64) ^ metadata.topic_id) as u64 >> 2
+}
+
 pub(super) struct Feed {
     pub context: Context,
     pub topic: Topic,
     pub client: Arc<Client>,
     pub registry: Option<Registry>,
+    /// Those that the registry has given, or the one that the table has itself.
+    pub schemas: Arc<RwLock<Schemas>>,
     /// What Freshet's log has recorded under [`TOPIC_ID`] and [`FIRST_PARTITIONS`].
     topic_id: OnceCell<u64>,
     first_partitions: OnceCell<u64>,
@@ -89,12 +98,23 @@ impl Feed {
             settings.insert(setting.clone(), context.secret(name).await?);
         }
         let registry = match &topic.source.registry {
-            Some(registry) => Some(Registry::new(&context, registry, &topic.source.topic).await?),
+            Some(registry) => Some(Registry::new(&context, registry, &topic.source).await?),
             None => None,
         };
+        let given = protobuf::given(&topic.source, context.gateway.memory.source_message_bytes).transpose()?;
+        let given = Arc::new(RwLock::new(Schemas::from_iter(given.map(|schema| (protobuf::GIVEN, Ok(schema))))));
+        let schemas = registry.as_ref().map_or(given, |registry| registry.schemas.clone());
         let client =
             Arc::new(Client::new(&topic.source.topic, &settings, context.gateway.memory.source_message_bytes)?);
-        Ok(Feed { context, topic, client, registry, topic_id: OnceCell::new(), first_partitions: OnceCell::new() })
+        Ok(Feed {
+            context,
+            topic,
+            client,
+            registry,
+            schemas,
+            topic_id: OnceCell::new(),
+            first_partitions: OnceCell::new(),
+        })
     }
 
     /// Reads the topic whenever no other gateway seems to. It returns only after an error for which the Kafka client
@@ -162,18 +182,27 @@ impl Feed {
         let (first_count, progress) = try_join(first_count, progress).await.map_err(|error| error.to_string())?;
         let starts = self.client.offsets(partitions, Bound::Start).await?;
         let ends = self.client.offsets(partitions, Bound::End).await?;
+        let firsts = match self.topic.source.start {
+            KafkaStart::At(time) if progress.contains(&Progress::Unseen) => {
+                &self.client.offsets(partitions, Bound::Time(time)).await?
+            }
+            KafkaStart::Latest => &ends,
+            _ => &starts,
+        };
         let mut findings = Vec::new();
         for (id, progress) in partitions.iter().zip(progress) {
             findings.push(match progress {
                 // A truncation is final, and a broker may name too low an end. So only a fetch can prove one.
                 Progress::At(Position { offset, .. }) if offset > ends[id] => {
                     match self.client.reach(*id, offset).await? {
-                        Reach::Reached => judge(progress, starts[id], false),
+                        Reach::Reached => judge(progress, starts[id], offset),
                         Reach::Behind => Finding::Unreachable(truncation(offset)),
                         Reach::OutOfRange => Finding::Truncated(offset),
                     }
                 }
-                _ => judge(progress, starts[id], *id as u64 >= *first_count),
+                // All records of a partition that was added were written while the table existed, so none may be missing.
+                _ if *id as u64 >= *first_count => judge(progress, starts[id], 0),
+                _ => judge(progress, starts[id], Some(firsts[id]).filter(|it| *it < u64::MAX).unwrap_or(ends[id])),
             });
         }
         Ok(findings)
@@ -187,14 +216,23 @@ impl Feed {
     /// Asks about the topic, and fails unless it is the one that the table was first fed from.
     pub async fn check_topic(&self) -> Result<Arc<Metadata>, String> {
         let metadata = self.client.metadata().await?;
-        // The id is folded to fit a sequence number.
-        let id = ((metadata.topic_id >> 64) ^ metadata.topic_id) as u64 >> 2;
+        let id = folded_id(&metadata);
         if id == 0 {
             return Ok(metadata);
         }
         let first = self.topic_id.get_or_try_init(|| self.pin(TOPIC_ID, id)).await;
         let first = first.map_err(|error| error.to_string())?;
         if *first == id { Ok(metadata) } else { Err("it has been deleted and made anew".to_owned()) }
+    }
+
+    /// Whether the sealed offsets mean something in the topic that these brokers have. It records nothing.
+    ///
+    /// Brokers without topic ids can't prove that, and are taken at their word only if they are `at_same_address`.
+    pub async fn is_same_topic(&self, at_same_address: bool) -> Result<bool, String> {
+        let id = folded_id(&*self.client.metadata().await?);
+        let marks = try_join(self.mark(FIRST_PARTITIONS), self.mark(TOPIC_ID)).await;
+        let (partitions, first_id) = marks.map_err(|error| error.to_string())?;
+        Ok((partitions, first_id) == (0, 0) || first_id == id && (id != 0 || at_same_address))
     }
 
     /// Records a number in the log, unless one is recorded under that name already. Returns the recorded number.

@@ -10,13 +10,16 @@
 //! That makes it safe for every gateway to read the topic. To save the effort, a gateway that loses a race for a batch
 //! only watches the batches' number from then on, and takes over if that stops growing.
 
+mod admit;
 mod avro;
 mod buffer;
 mod compaction;
 mod debezium;
 mod feed;
 mod fields;
+mod included;
 mod position;
+mod protobuf;
 mod reader;
 mod records;
 mod registry;
@@ -34,8 +37,10 @@ use std::sync::Arc;
 use freshet_plan::{Catalog, KafkaSource, Table, TableSource};
 use freshet_protocol::TableId;
 
+pub(super) use self::admit::{admit, describe};
 pub use self::avro::avro_to_json;
 use self::feed::{Feed, SURVEY_INTERVAL};
+pub use self::protobuf::protobuf_to_json;
 use super::{Context, Source};
 
 /// The range of sizes of a topic's buffer. Within it, the topics share as much memory as one ingest buffer has.

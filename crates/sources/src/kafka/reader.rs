@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use freshet_kafka::{Bound, Cleanup, Fetcher, Item};
-use freshet_plan::Value;
+use freshet_plan::{Included, Value};
 use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
 use freshet_uplink::{UnstoredWrite, Upload};
@@ -263,8 +263,14 @@ impl Reader {
             let Some((partition, item)) = next else { break };
             let outcome = match item {
                 Item::Record(mut record) => {
-                    // Only a tombstone and a table with a key have a use for it.
-                    record.key.take_if(|_| record.value.is_some() && self.feed.topic.table.key.is_none());
+                    let Topic { table, source, .. } = &self.feed.topic;
+                    // What the table has no use for would only take room in the buffer.
+                    record
+                        .key
+                        .take_if(|_| record.value.is_some() && table.key.is_none() && !source.includes(Included::Key));
+                    if !source.includes(Included::Headers) {
+                        record.headers = [].into();
+                    }
                     self.buffer.push(partition, record)
                 }
                 Item::Hidden(offsets) => self.buffer.pass(partition, offsets).map(|()| false),
@@ -409,17 +415,18 @@ impl Reader {
         work: impl Fn(&Feed, &Schemas, Stretch) -> T + Clone + Send + 'static,
     ) -> Result<Vec<(i32, T)>, String> {
         let (feed, queues) = (&self.feed, &mut self.buffer.queues);
-        // Each thread holds one chunk of records as text, and for Avro one record as the library represents it.
+        // Each thread holds one chunk of records as text, and for Avro or Protobuf one record as the library represents it.
         let mut threads = feed.context.gateway.memory.ingest_buffer_bytes / (4 << 20);
         if let Some(registry) = &feed.registry {
             let records = ranges.iter().flat_map(|(partition, range)| {
                 queues[partition].last_row.iter().chain(&queues[partition].records[range.clone()])
             });
             registry.load_for(&feed.topic, &Vec::from_iter(records)).await?;
+        }
+        if feed.registry.is_some() || feed.topic.source.protobuf.is_some() {
             threads = 4 * feed.context.gateway.memory.ingest_buffer_bytes / ALLOCATION_BYTES_MAX;
         }
-        let schemas = feed.registry.as_ref().map(|registry| registry.schemas.clone()).unwrap_or_default();
-        let schemas = Arc::new(schemas.read_owned().await);
+        let schemas = Arc::new(feed.schemas.clone().read_owned().await);
         let mut jobs = Vec::new();
         for (partition, range) in ranges {
             let queue = queues.get_mut(&partition).expect("it has a queue");

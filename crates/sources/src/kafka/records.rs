@@ -117,6 +117,7 @@ fn first_chunk<'a>(
     while let Some(record) = records.get(count).filter(|_| bytes < CHUNK_BYTES) {
         let is_conflict = conflicts.binary_search(&(partition, record.offset)).is_ok();
         let line = if is_conflict { Err(CONFLICT.to_owned()) } else { translator.line(record, last_row) };
+        let line = line.and_then(|(operation, line)| Ok((operation, translator.include(line, partition)?)));
         last_row = if record.value.is_some() { Some(record) } else { last_row };
         count += 1;
         bytes += match &line {
@@ -294,6 +295,7 @@ mod tests {
             Record {
                 offset,
                 timestamp: 0,
+                headers: [].into(),
                 key: is_tombstone.then(|| id.to_string().into()),
                 value: (!is_tombstone).then(|| value.into()),
             }
@@ -327,6 +329,7 @@ mod tests {
             let record = |&(offset, value): &(u64, Option<&str>)| Record {
                 offset,
                 timestamp: 0,
+                headers: [].into(),
                 key: Some("Struct{id=1}".into()),
                 value: value.map(|value| value.to_owned().into()),
             };
@@ -347,7 +350,13 @@ mod tests {
         let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
         let record = |(offset, (key, id)): (u64, &(&str, String))| {
             let value = format!(r#"{{"op": "c", "after": {{"id": {id}}}}}"#);
-            Record { offset, timestamp: 0, key: Some(key.as_bytes().into()), value: Some(value.into()) }
+            Record {
+                offset,
+                timestamp: 0,
+                headers: [].into(),
+                key: Some(key.as_bytes().into()),
+                value: Some(value.into()),
+            }
         };
         let (records, schemas): (Vec<_>, _) = ((0..).zip(events).map(record).collect(), Schemas::new());
         let decode =
@@ -427,8 +436,13 @@ mod tests {
     #[test]
     fn a_read_for_a_wide_table_may_take_several_pieces() {
         let columns: Vec<_> = (0..200).map(|number| format!("c{number} BIGINT")).collect();
-        let record =
-            |offset| Record { offset, timestamp: 0, key: None, value: Some(format!(r#"{{"c0": {offset}}}"#).into()) };
+        let record = |offset| Record {
+            offset,
+            timestamp: 0,
+            headers: [].into(),
+            key: None,
+            value: Some(format!(r#"{{"c0": {offset}}}"#).into()),
+        };
         let records: Vec<_> = (0..16_000).map(record).collect();
 
         let expected: Vec<_> = (0..16_000).map(|offset| (Operation::Insert, Value::Int(offset), Value::Null)).collect();

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use freshet_formats::FieldNames;
 use freshet_kafka::Record;
-use freshet_plan::SchemaRegistry;
+use freshet_plan::{KafkaSource, SchemaRegistry};
 use reqwest::StatusCode;
 use serde::Deserialize;
 use tokio::sync::RwLock;
 
-use super::Topic;
 use super::avro::{SchemaId, Schemas, TooLarge, WriterSchema, unframe};
 use super::translate::unframe_key;
+use super::{Topic, protobuf};
 use crate::{Context, shortened};
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -28,6 +28,7 @@ const SCHEMA_BYTES_MAX: usize = 8 << 20;
 pub(super) struct Registry {
     url: String,
     topic: String,
+    is_of_protobuf: bool,
     login: Option<(String, String)>,
     client: reqwest::Client,
     /// The most memory that `schemas` may take, and that reading one more may take.
@@ -46,14 +47,17 @@ struct Answer {
     error_code: u32,
 }
 
-#[derive(Clone, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Deserialize)]
 struct Reference {
+    /// For Protobuf, the path by which it is imported.
+    #[serde(default)]
+    name: String,
     subject: String,
     version: i64,
 }
 
 impl Registry {
-    pub async fn new(context: &Context, registry: &SchemaRegistry, topic: &str) -> Result<Registry, String> {
+    pub async fn new(context: &Context, registry: &SchemaRegistry, source: &KafkaSource) -> Result<Registry, String> {
         let login = match &registry.login {
             Some((user, secret)) => Some((user.clone(), context.secret(secret).await?)),
             None => None,
@@ -62,7 +66,8 @@ impl Registry {
         let room_bytes = context.gateway.memory.source_message_bytes;
         Ok(Registry {
             url: registry.url.clone(),
-            topic: topic.to_owned(),
+            topic: source.topic.clone(),
+            is_of_protobuf: source.protobuf.is_some(),
             login,
             client,
             room_bytes,
@@ -83,7 +88,7 @@ impl Registry {
 
         let names = FieldNames::of_key(table);
         let lacks_key = |(_, schema): &(&SchemaId, &Result<WriterSchema, String>)| {
-            let columns = schema.as_ref().ok().and_then(|schema| names.columns(schema.hints.field_names()).ok());
+            let columns = schema.as_ref().ok().and_then(|schema| names.columns(schema.field_names()).ok());
             columns.is_some_and(|columns| table.key.iter().flatten().any(|at| !columns.contains(&Some(*at))))
         };
         let keyless = BTreeSet::from_iter(self.schemas.read().await.iter().filter(lacks_key).map(|(id, _)| *id));
@@ -137,29 +142,55 @@ impl Registry {
             }
             (status, _) => return Err(format!("it answers {status}, without schema {id}")),
         };
-        if let Some(other) = answer.schema_type.filter(|kind| kind != "AVRO") {
-            return Ok(Err(format!("schema {id} is {other}, not Avro")));
-        }
-        let mut texts = Vec::new();
-        self.gather(answer.references.unwrap_or_default(), &mut BTreeSet::new(), &mut texts, &mut room).await?;
-        let too_large = |TooLarge| format!("schema {id} is so large that this gateway needs more --memory");
-        let schema = WriterSchema::parse(&answer.schema, &texts, self.room_bytes).map_err(too_large)?;
-        Ok(schema.map_err(|why| format!("schema {id} is not valid: {why}")))
+        self.parse(answer, &format!("schema {id}"), room).await
     }
 
-    /// Appends the texts of the referenced schemas, in dependency order.
+    /// The newest schema of the topic's values. The errors are as for [`Registry::schema`].
+    pub async fn newest(&self) -> Result<Result<WriterSchema, String>, String> {
+        let (subject, mut room) = (format!("{}-value", self.topic), SCHEMA_BYTES_MAX);
+        match self.get(&["subjects", &subject, "versions", "latest"], ("deleted", "false"), &mut room).await? {
+            (StatusCode::OK, answer) => self.parse(answer, &format!("the schema of {subject}"), room).await,
+            (StatusCode::NOT_FOUND, _) => Ok(Err(format!("the registry has no subject {subject}"))),
+            (status, _) => Err(format!("it answers {status}")),
+        }
+    }
+
+    /// `what` names the schema in errors, which are as for [`Registry::schema`].
+    async fn parse(&self, answer: Answer, what: &str, mut room: usize) -> Result<Result<WriterSchema, String>, String> {
+        let is_protobuf = match answer.schema_type.as_deref() {
+            None | Some("AVRO") => false,
+            Some("PROTOBUF") if self.is_of_protobuf => true,
+            Some(other) => {
+                return Ok(Err(format!(
+                    "{what} is {other}, not {}",
+                    if self.is_of_protobuf { "Protobuf" } else { "Avro" }
+                )));
+            }
+        };
+        let mut referenced = Default::default();
+        self.gather(answer.references.unwrap_or_default(), &mut BTreeSet::new(), &mut referenced, &mut room).await?;
+        let (names, texts) = referenced;
+        let schema = match is_protobuf {
+            true => protobuf::parse(&answer.schema, names.into_iter().zip(texts).collect(), self.room_bytes),
+            false => WriterSchema::parse(&answer.schema, &texts, self.room_bytes),
+        };
+        let schema = schema.map_err(|TooLarge| format!("{what} is so large that this gateway needs more --memory"))?;
+        Ok(schema.map_err(|why| format!("{what} is not valid: {why}")))
+    }
+
+    /// Appends the names and the texts of the referenced schemas, in dependency order.
     async fn gather(
         &self,
         references: Vec<Reference>,
-        seen: &mut BTreeSet<Reference>,
-        texts: &mut Vec<String>,
+        seen: &mut BTreeSet<(String, i64)>,
+        texts: &mut (Vec<String>, Vec<String>),
         room: &mut usize,
     ) -> Result<(), String> {
         for reference in references {
-            if seen.len() >= REFERENCES_MAX || !seen.insert(reference.clone()) {
+            if seen.len() >= REFERENCES_MAX || !seen.insert((reference.subject.clone(), reference.version)) {
                 continue;
             }
-            let Reference { subject, version } = reference;
+            let Reference { name, subject, version } = reference;
             // A subject that is deleted softly still serves the schemas that refer to it.
             let path = ["subjects", &subject, "versions", &version.to_string()];
             let (status, answer) = self.get(&path, ("deleted", "true"), room).await?;
@@ -167,7 +198,7 @@ impl Registry {
                 return Err(format!("it answers {status} for version {version} of {subject}"));
             }
             Box::pin(self.gather(answer.references.unwrap_or_default(), seen, texts, room)).await?;
-            texts.push(answer.schema);
+            texts.extend([(name, answer.schema)]);
         }
         Ok(())
     }
@@ -226,7 +257,15 @@ mod tests {
         });
 
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
-        Registry { url, topic: "t".to_owned(), login: None, client, room_bytes: 64 << 20, schemas: Arc::default() }
+        Registry {
+            is_of_protobuf: false,
+            url,
+            topic: "t".to_owned(),
+            login: None,
+            client,
+            room_bytes: 64 << 20,
+            schemas: Arc::default(),
+        }
     }
 
     #[tokio::test]

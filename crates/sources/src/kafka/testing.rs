@@ -15,7 +15,15 @@ pub(super) struct Fed {
 
 impl Fed {
     pub fn new(columns: &str, options: &str) -> Fed {
-        let sql = format!("CREATE TABLE t ({columns}) WITH (kafka_brokers = 'nowhere', kafka_topic = 't'{options})");
+        Fed::of(&format!("({columns})"), options)
+    }
+
+    pub fn including(columns: &str, included: &str, options: &str) -> Fed {
+        Fed::of(&format!("({columns}) INCLUDE {included}"), options)
+    }
+
+    fn of(definition: &str, options: &str) -> Fed {
+        let sql = format!("CREATE TABLE t {definition} WITH (kafka_brokers = 'nowhere', kafka_topic = 't'{options})");
         let mut catalog = Catalog::default();
         freshet_sql::define(&mut catalog, &freshet_sql::parse(&sql).unwrap()).unwrap();
         Fed { catalog, schemas: Schemas::new() }
@@ -40,6 +48,7 @@ impl Fed {
         let record = |(offset, (key, value)): (u64, &(&B, Option<&B>))| Record {
             offset,
             timestamp: 0,
+            headers: [].into(),
             key: Some(key.as_ref().to_vec()).filter(|key| !key.is_empty()),
             value: value.map(|value| value.as_ref().to_vec()),
         };

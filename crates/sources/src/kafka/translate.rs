@@ -11,10 +11,11 @@ use freshet_protocol::work::Operation;
 use serde::de::IgnoredAny;
 use serde_json::Value as Json;
 
-use super::avro::{self, SchemaId, Schemas, Use, unframe};
+use super::avro::{self, SchemaId, Schemas, Use, WriterSchema, unframe};
 use super::debezium::{self, Change, Hints};
 use super::fields::{Matcher, object};
 use super::spelling::Spelling;
+use super::{included, protobuf};
 
 pub(super) struct Line<'a> {
     pub record: &'a Record,
@@ -26,13 +27,18 @@ pub(super) struct Line<'a> {
 /// A record's key or value as JSON, with the hints of its Avro schema.
 type Part<'a> = (Cow<'a, [u8]>, Option<&'a Arc<Hints>>);
 
+enum Reader<'a> {
+    Avro(Box<avro::Reader<'a>>),
+    Protobuf(&'a protobuf::Schema),
+}
+
 pub(super) struct Translator<'a> {
     pub table: &'a Table,
     pub source: &'a KafkaSource,
     /// What the table's defaults read as `now()`.
     pub now: freshet_protocol::Timestamp,
-    /// If the format is Avro, a reader for each schema.
-    avro: Option<BTreeMap<SchemaId, Result<avro::Reader<'a>, String>>>,
+    /// A reader for each schema. There are none for JSON.
+    readers: BTreeMap<SchemaId, Result<Reader<'a>, String>>,
     debezium: debezium::Reader<'a>,
     rows: Matcher<'a>,
     keys: Matcher<'a>,
@@ -43,8 +49,10 @@ pub(super) struct Translator<'a> {
 impl<'a> Translator<'a> {
     pub fn new(table: &'a Table, source: &'a KafkaSource, schemas: &'a Schemas) -> Self {
         let readers = schemas.iter().map(|(id, schema)| {
-            let reader = || {
-                avro::Reader::new(schema.as_ref()?, Some(Use { table, envelope: source.envelope, is_key: id.is_key }))
+            let purpose = Some(Use { table, envelope: source.envelope, is_key: id.is_key });
+            let reader = || match schema.as_ref()? {
+                WriterSchema { protobuf: Some(schema), .. } => Ok(Reader::Protobuf(schema)),
+                schema => Ok(Reader::Avro(avro::Reader::new(schema, purpose)?.into())),
             };
             (*id, reader())
         });
@@ -52,7 +60,7 @@ impl<'a> Translator<'a> {
             table,
             source,
             now: Default::default(),
-            avro: source.registry.as_ref().map(|_| readers.collect()),
+            readers: readers.collect(),
             debezium: debezium::Reader::new(table, source),
             rows: Matcher::new(FieldNames::new(table)),
             keys: Matcher::new(FieldNames::of_key(table)),
@@ -92,6 +100,24 @@ impl<'a> Translator<'a> {
             spelling = self.debezium.spelling(&change, &key.map(|(key, _)| key).unwrap_or_default())?;
         }
         Ok((change.operation, Line { record, json: one_line(&change.row)?, spelling }))
+    }
+
+    /// Gives a row the columns that the table includes, in place of any fields that it has for them.
+    pub fn include<'r>(&mut self, line: Line<'r>, partition: i32) -> Result<Line<'r>, String> {
+        if self.source.included.is_empty() {
+            return Ok(line);
+        }
+        let mut values = Vec::new();
+        for (column, part) in self.source.included.iter().map(|(at, part)| (&self.table.columns[*at], part)) {
+            if !column.name.is_empty() {
+                values.push((&column.name, included::json(*part, column.ty, partition, line.record)?));
+            }
+        }
+        let Some(mut fields) = object(&line.json) else { return Ok(line) };
+        let mut columns = self.rows.columns(&fields)?.iter();
+        fields.retain(|_, _| columns.next().and_then(|at| self.source.included.get(at.as_ref()?)).is_none());
+        fields.extend(values.iter().map(|(name, json)| ((*name).clone(), &**json)));
+        Ok(Line { json: one_line(&serde_json::to_vec(&fields).map_err(|why| why.to_string())?)?, ..line })
     }
 
     /// A key that is only a value does not say which column it is. So it may delete a row only if the topic's rows have the
@@ -146,21 +172,24 @@ impl<'a> Translator<'a> {
     where
         'a: 'r,
     {
-        match (&self.avro, unframe(bytes)) {
-            (Some(_), Some((number, datum))) => self.read_avro(SchemaId { number, is_key: false }, datum),
+        match (&self.source.registry, unframe(bytes)) {
+            (None, _) if self.source.protobuf.is_some() => self.read_datum(protobuf::GIVEN, bytes),
+            (Some(_), Some((number, datum))) => self.read_datum(SchemaId { number, is_key: false }, datum),
             (Some(_), None) => Err("it does not start with a schema's id".to_owned()),
             // Confluent's serializer for JSON Schema has the same framing.
             (None, Some((_, json))) if json.trim_ascii_start().starts_with(b"{") => Ok((json.into(), None)),
             (None, Some(_)) => {
-                Err("it starts with a schema's id, but is not JSON; Avro needs format = 'avro'".to_owned())
+                Err("it starts with a schema's id, but is not JSON; Avro needs format = 'avro', and Protobuf format = 'protobuf'".to_owned())
             }
             (None, None) => Ok((bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).into(), None)),
         }
     }
 
-    fn read_avro(&self, id: SchemaId, datum: &[u8]) -> Result<Part<'a>, String> {
-        let reader = self.avro.as_ref().and_then(|readers| readers.get(&id)).ok_or("its key is not read")?.as_ref()?;
-        Ok((reader.to_json(datum)?.into(), Some(reader.hints)))
+    fn read_datum(&self, id: SchemaId, datum: &[u8]) -> Result<Part<'a>, String> {
+        Ok(match self.readers.get(&id).ok_or("its key is not read")?.as_ref()? {
+            Reader::Avro(reader) => (reader.to_json(datum)?.into(), Some(reader.hints)),
+            Reader::Protobuf(schema) => (schema.to_json(datum)?.into(), None),
+        })
     }
 
     /// A record's key as JSON, and as a change unless that JSON is already an object that Freshet reads.
@@ -189,8 +218,8 @@ impl<'a> Translator<'a> {
         };
         let json = |json: Json| Ok((json.to_string().into_bytes().into(), None));
         match (unframe_key(bytes), integer) {
-            (Some((number, datum)), _) if self.avro.is_some() => {
-                self.read_avro(SchemaId { number, is_key: true }, datum)
+            (Some((number, datum)), _) if self.source.registry.is_some() => {
+                self.read_datum(SchemaId { number, is_key: true }, datum)
             }
             (Some((_, rest)), None) if is_json(rest) => Ok((rest.into(), None)),
             (Some((_, rest)), Some(_)) if is_json(rest) => {
@@ -375,7 +404,7 @@ mod tests {
     }
 
     #[test]
-    fn unread_avro_field_rejects_record() {
+    fn unread_datum_field_rejects_record() {
         let row = record("Plan", &[("id", INT), ("Expires", MILLIS)]);
         let (key, never) = (Vec::new(), avro(&[1, i64::MAX]));
         check(Fed::avro("id INT", "", [&row, INT]).records(&[(&key, Some(&never))]), &["+ 1"]);

@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use freshet_gateway::sources::Admitted;
-use freshet_gateway::{Error, Kind};
-use freshet_plan::Catalog;
+use freshet_plan::{Catalog, PostgresDatabase};
 use freshet_protocol::TableId;
 use tokio::time::timeout;
 
-use super::Database;
 use super::connection::{Connection, sqlstate};
 use super::inspect::{Refusal, inspect};
+use super::sealed::{SERVER, server_mark};
 use super::slot::Slot;
-use crate::{Context, Source};
+use super::{Database, given};
+use crate::{Context, Source, UNREACHABLE, refusal};
 
 /// A server that takes longer counts as unreachable. The statement then succeeds, and the table waits for it.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -20,20 +20,30 @@ const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
 /// The errors by which a server refuses the user or lacks the database. Any other error may pass.
 const REFUSALS: [&str; 4] = ["28000", "28P01", "3D000", "42501"];
 
+/// How many timelines a server may be ahead of the one that was last read.
+const PROMOTIONS_MAX: usize = 1000;
+
 const ANY_STANDBY: &str = "PostgreSQL's synchronous_standby_names has a *, so it may take Freshet for its synchronous standby. \
     Its commits would then wait for Freshet, and not for a standby. List the standbys by their names";
 
-/// Fails if one of these tables of a proposed catalog could not be followed.
-pub(crate) async fn admit(context: &Context, catalog: &Catalog, tables: &[TableId]) -> Admitted {
+/// The SQLSTATE of a connection's error, if the server has refused the user or lacks the database.
+pub(super) fn refused_by(why: &str) -> Option<&'static str> {
+    REFUSALS.into_iter().find(|code| sqlstate(why) == Some(code))
+}
+
+/// Fails if one of the `new` tables of a proposed catalog could not be followed, or one whose address it changes.
+pub(crate) async fn admit(context: &Context, before: &Catalog, after: &Catalog, new: &[TableId]) -> Admitted {
     let mut notices = Vec::new();
-    for mut database in Database::in_catalog(catalog).into_values() {
-        database.tables.retain(|id, _| tables.contains(id));
+    for mut database in Database::in_catalog(after).into_values() {
+        let earlier = |id: &TableId| before.followed(*id).filter(|it| Some(*it) != after.followed(*id));
+        let moved_from = database.tables.keys().find_map(earlier).map(|source| &source.database);
+        database.tables.retain(|id, _| new.contains(id) || moved_from.is_some());
         let Some(first) = database.tables.values().next() else { continue };
-        let answer = timeout(ANSWER_WAIT_MAX, ask(context, &database)).await;
+        let answer = timeout(ANSWER_WAIT_MAX, ask(context, &database, moved_from)).await;
         match answer.unwrap_or_else(|_| Err("it does not answer".to_owned())) {
             Ok(admitted) => notices.extend(admitted?),
-            Err(why) => match REFUSALS.into_iter().find(|code| sqlstate(&why) == Some(code)) {
-                Some(sqlstate) => return Err(error(sqlstate, first.problem(&why))),
+            Err(why) => match refused_by(&why).or(moved_from.map(|_| UNREACHABLE)) {
+                Some(sqlstate) => return Err(refusal(sqlstate, first.problem(&why))),
                 None => notices.push(first.problem(&format!("{why}. Freshet keeps trying"))),
             },
         }
@@ -41,8 +51,30 @@ pub(crate) async fn admit(context: &Context, catalog: &Catalog, tables: &[TableI
     Ok(notices)
 }
 
+/// Whether the tables' sealed position means something in this database: it is the one that they have followed, or a
+/// standby of that which has been promoted. Tables without a position are copied anyway, so any database will do.
+async fn is_same_database(
+    context: &Context,
+    connection: &mut Connection,
+    slot: &Slot,
+    [old_name, new_name]: [&str; 2],
+) -> Result<bool, String> {
+    let sealed = context.gateway.position(&slot.mark(SERVER)).await.map_err(|error| error.to_string())?;
+    let [system, timeline] = connection.rows("IDENTIFY_SYSTEM").await?.pop().ok_or("it has no identity")?;
+    let timelines = (1..=timeline.parse::<u32>().unwrap_or_default()).rev().take(PROMOTIONS_MAX);
+    let is_same_server = timelines.map(|timeline| server_mark(&system, timeline)).any(|mark| mark == sealed);
+    // A slot stays with its database when that is renamed.
+    let query = format!("SELECT database FROM pg_replication_slots WHERE slot_name = '{}'", slot.name);
+    let of_slot = connection.rows::<1>(&query).await?.into_flattened().pop();
+    Ok(sealed == 0 || is_same_server && of_slot.as_deref().unwrap_or(old_name) == new_name)
+}
+
 /// The outer error is the connection's.
-async fn ask(context: &Context, database: &Database) -> Result<Admitted, String> {
+async fn ask(
+    context: &Context,
+    database: &Database,
+    moved_from: Option<&PostgresDatabase>,
+) -> Result<Admitted, String> {
     let (mut connection, slot) =
         (Connection::open(context, &database.address).await?, Slot::of(context, &database.address));
     let query = format!(
@@ -51,18 +83,32 @@ async fn ask(context: &Context, database: &Database) -> Result<Admitted, String>
         slot.name
     );
     let [wal_level, may_publish, standbys] = connection.rows(&query).await?.pop().ok_or("it has no settings")?;
-    let of_database = if wal_level != "logical" {
+    let of_database = if let Some(old) = moved_from
+        && !is_same_database(context, &mut connection, &slot, [&old.name, &database.address.name]).await?
+    {
+        Some(Refusal::new("55000", "the new address leads to another database than the one that it has followed"))
+    } else if wal_level != "logical" {
         Some(Refusal::new("55000", format!("its wal_level is {wal_level}, and must be logical")))
+    } else if let Some(name) = &database.publication {
+        (!given::exists(&mut connection, name).await?).then(|| given::missing(name))
     } else {
-        (may_publish != "t")
-            .then(|| Refusal::new("42501", "the user needs CREATE on the database, to make a publication"))
+        (may_publish != "t").then(|| {
+            Refusal::new(
+                "42501",
+                "the user needs CREATE on the database, to make a publication; or else name a postgres_publication",
+            )
+        })
     };
     let mut notices = Vec::from_iter(standbys.contains('*').then(|| ANY_STANDBY.to_owned()));
+    if moved_from.is_some() && slot.state(&mut connection).await.is_ok_and(|state| state.is_none()) {
+        let has_read = context.gateway.position(&slot.producer).await.is_ok_and(|batches| batches > 0);
+        notices.extend(has_read.then(|| slot.lost("this server does not have it")));
+    }
     for (id, upstream) in inspect(&mut connection, database, &slot).await? {
         let followed = &database.tables[&id];
         let upstream = of_database.clone().map_or(upstream, Err);
         match upstream.and_then(|it| it.misfit.clone().map_or(Ok(it), |why| Err(Refusal::new("42804", why)))) {
-            Err(Refusal { sqlstate, why }) => return Ok(Err(error(sqlstate, followed.problem(&why)))),
+            Err(Refusal { sqlstate, why }) => return Ok(Err(refusal(sqlstate, followed.problem(&why)))),
             Ok(upstream) => notices.extend(followed.table.live_columns().filter_map(|(index, column)| {
                 let (table, name) = (&followed.table.name, &column.name);
                 Some(format!("column \"{name}\" of table \"{table}\" {}", upstream.types[&index].notice(column.ty)?))
@@ -70,10 +116,4 @@ async fn ask(context: &Context, database: &Database) -> Result<Admitted, String>
         }
     }
     Ok(Ok(notices))
-}
-
-fn error(sqlstate: &'static str, message: String) -> Error {
-    let error = Error::new(Kind::Invalid, "source_refused", crate::shortened(&message));
-    Error { sqlstate, ..error }
-        .hint("Nothing was applied. Correct the statement, or the table or the user in PostgreSQL.")
 }

@@ -56,7 +56,7 @@ pub(super) struct Connection {
     /// The most that one message, or all rows of [`Connection::rows`], may take of the gateway's memory.
     room_bytes: usize,
     /// The server's major version.
-    version: u32,
+    pub version: u32,
 }
 
 /// One row of a result, as the server sent it.

@@ -24,6 +24,24 @@ pub(super) struct SourceType {
 }
 
 impl SourceType {
+    /// The type of a column that is inferred from this one, as SQL. It has no length or precision that it can do without,
+    /// so that the column there may grow.
+    pub fn inferred(&self) -> String {
+        const SHARED: &str = "bool int2 int4 int8 float4 float8 numeric varchar bytea uuid json jsonb date time timestamp timestamptz interval";
+        let size = u32::try_from(self.modifier - 4).ok();
+        let item = match (self.base.as_str(), size.map(|size| (size >> 16, size & 0xffff))) {
+            ("box", _) => return "text".to_owned(),
+            ("numeric", Some((precision @ 1..=38, scale))) if scale <= precision => {
+                format!("numeric({precision}, {scale})")
+            }
+            ("bpchar", _) if let Some(length) = size => format!("char({length})"),
+            ("oid", _) => "int8".to_owned(),
+            (base, _) if SHARED.split(' ').any(|name| name == base) => base.to_owned(),
+            _ => "text".to_owned(),
+        };
+        if self.is_array { item + "[]" } else { item }
+    }
+
     /// Whether PostgreSQL pads the values with spaces, where a column of this type here would see them.
     pub fn is_padded(&self, here: Type) -> bool {
         self.base == "bpchar" && self.is_array == matches!(here, Type::Array(_))

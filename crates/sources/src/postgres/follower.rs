@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::TableId;
-use sha2::{Digest, Sha256};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -16,7 +15,7 @@ use super::connection::{Connection, lsn, sqlstate};
 use super::copy::Snapshot;
 use super::inspect::{Inspection, OUTDATED, Upstream, can_see, inspect};
 use super::publication::publish;
-use super::sealed::Sealed;
+use super::sealed::{Sealed, server_mark};
 use super::session::{Copying, Session};
 use super::slot::Slot;
 use super::stream::Stream;
@@ -151,7 +150,7 @@ impl Follower {
     }
 
     fn report(&self, inspection: &Inspection, of_database: Option<&str>) {
-        let Database { address, tables } = &self.database;
+        let Database { address, tables, .. } = &self.database;
         let refusals = inspection.iter().filter_map(|(id, upstream)| match upstream {
             Ok(upstream) => Some((id, upstream.misfit.as_deref()?)),
             Err(refusal) => Some((id, refusal.why.as_str())),
@@ -235,6 +234,7 @@ impl Follower {
     async fn acquire(&mut self, control: &mut Connection) -> Result<Stream, Stop> {
         let (Self { context, slot, .. }, address) = (&*self, &self.database.address);
         let (context, slot, address) = (context.clone(), slot.clone(), address.clone());
+        let given = self.database.publication.clone();
         loop {
             let inspection = inspect(control, &self.database, &slot).await?;
             match slot.state(control).await? {
@@ -242,7 +242,8 @@ impl Follower {
                 Some(state) => {
                     self.report(&inspection, None);
                     if !state.is_active
-                        && let Some(stream) = Stream::start(Connection::open(&context, &address).await?, &slot).await?
+                        && let Some(stream) =
+                            Stream::start(Connection::open(&context, &address).await?, &slot, given.as_deref()).await?
                     {
                         return Ok(stream);
                     }
@@ -273,7 +274,7 @@ impl Follower {
             sealed.forget(context, slot, "the slot is gone").await?;
         }
         let outcome = match sealed.sequence {
-            0 => slot.create(control).await,
+            0 => slot.create(control, self.database.publication.as_deref()).await,
             _ => Err(slot.lost("it does not exist any more")),
         };
         // The last table may have been dropped meanwhile, and then nobody else would drop the slot.
@@ -322,7 +323,9 @@ impl Follower {
         let inspection = inspect(control, &self.database, &slot).await?;
         self.hold(&inspection, &mut sealed).await?;
         self.refuse_to_leave_behind(&inspection, &sealed)?;
-        publish(control, &slot.name, &inspection.values().flatten().map(|upstream| upstream.oid).collect()).await?;
+        if self.database.publication.is_none() {
+            publish(control, &slot.name, &inspection.values().flatten().map(|upstream| upstream.oid).collect()).await?;
+        }
         let mut inspection = inspect(control, &self.database, &slot).await?;
         self.failures.retain(|id, _| inspection[id].is_ok());
         self.stale.retain(|id| sealed.copies[id] != 0 || !self.failures.contains_key(id));
@@ -441,8 +444,7 @@ impl Follower {
 async fn identify(control: &mut Connection) -> Result<(u64, u64), Stop> {
     let [system, timeline] = control.rows("IDENTIFY_SYSTEM").await?.pop().ok_or(Stop::Restart)?;
     let [end] = control.rows("SELECT pg_current_wal_insert_lsn()").await?.pop().ok_or(Stop::Restart)?;
-    let digest = Sha256::digest(format!("{system} {timeline}"));
-    Ok((u64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes")) >> 1 | 1, lsn(&end)?))
+    Ok((server_mark(&system, timeline), lsn(&end)?))
 }
 
 /// Why the stream can't go on from what is sealed, if it can't. `available` is the part of the log that the slot has.

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use freshet_gateway::sources::COLUMNS_MASK;
 use freshet_plan::Column;
@@ -11,6 +12,7 @@ use sha2::{Digest, Sha256};
 
 use super::connection::{Connection, literal};
 use super::fit::SourceType;
+use super::given::Sight;
 use super::publication::{HAS_VIRTUAL_IDENTITY, IDENTITY_INDEX, SENDS_ALL_CHANGES};
 use super::slot::Slot;
 use super::values::without_padding;
@@ -76,7 +78,7 @@ impl Upstream {
 
 /// A followed table or one of its partitions, as the query describes it.
 #[derive(Deserialize)]
-struct Relation {
+pub(super) struct Relation {
     /// Which of the followed tables it belongs to, counted from 1.
     number: usize,
     oid: u32,
@@ -89,20 +91,22 @@ struct Relation {
     has_full_identity: bool,
     has_virtual_identity: bool,
     /// The columns of the primary key, or of the replica identity index if there is one.
-    key: BTreeSet<String>,
+    pub key: BTreeSet<String>,
     is_published: bool,
     /// Its part of the fingerprint, apart from its columns.
     history: String,
     /// Empty for a partition.
-    columns: Vec<Attribute>,
+    pub columns: Vec<Attribute>,
+    /// `None` under Freshet's own publication.
+    sight: Option<Sight>,
 }
 
 #[derive(Deserialize)]
-struct Attribute {
-    name: String,
+pub(super) struct Attribute {
+    pub name: String,
     /// `s` if it is a stored generated column, `v` if it is a virtual one, and otherwise empty.
     generated: String,
-    source_type: SourceType,
+    pub source_type: SourceType,
     history: String,
 }
 
@@ -162,14 +166,32 @@ pub(super) async fn inspect(
     database: &Database,
     slot: &Slot,
 ) -> Result<Inspection, String> {
-    let names: Vec<_> = database.tables.values().map(|followed| literal(&followed.name_there)).collect();
-    let (names, publication) = (names.join(", "), &slot.name);
+    let names = Vec::from_iter(database.tables.values().map(|followed| followed.name_there.clone()));
+    let trees = trees(connection, &names, database.publication.as_deref(), slot).await?;
+    let judged = |((id, followed), tree): ((&TableId, &Arc<Followed>), Vec<Relation>)| {
+        (*id, judge(followed, &tree, connection.sends_generated_columns()))
+    };
+    Ok(database.tables.iter().zip(trees).map(judged).collect())
+}
+
+/// For each quoted name, the table and then all of its partitions, or nothing if there is no such table. The publication is
+/// the slot's own, unless one is `given`.
+pub(super) async fn trees(
+    connection: &mut Connection,
+    names: &[String],
+    given: Option<&str>,
+    slot: &Slot,
+) -> Result<Vec<Vec<Relation>>, String> {
+    let mut trees = Vec::from_iter(names.iter().map(|_| Vec::new()));
+    let names = Vec::from_iter(names.iter().map(|name| literal(name))).join(", ");
+    let publication = literal(given.unwrap_or(&slot.name));
+    let sight = given.map_or_else(|| "NULL".to_owned(), |_| Sight::sql(connection.version));
     // Some changes leave no trace but a new `xmin` in a row of the catalog: `ALTER COLUMN .. TYPE .. USING` may rewrite
     // every value and keep the type, and a partition may be detached and attached again.
     let query = format!(
         "WITH RECURSIVE tree (number, oid, attachment) AS (
              SELECT number, to_regclass(name)::oid, NULL::text
-             FROM unnest(ARRAY[{names}]) WITH ORDINALITY AS names (name, number)
+             FROM unnest(ARRAY[{names}]::text[]) WITH ORDINALITY AS names (name, number)
              UNION ALL
              SELECT number, i.inhrelid, i.xmin::text FROM tree JOIN pg_inherits i ON i.inhparent = tree.oid
              WHERE (SELECT relkind FROM pg_class WHERE oid = tree.oid) = 'p')
@@ -179,7 +201,7 @@ pub(super) async fn inspect(
              'child', (SELECT min(child.relname) FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid
                       WHERE c.relkind = 'r' AND inhparent = c.oid AND child.relpersistence <> 't'),
              'is_owned', pg_has_role(c.relowner, 'USAGE'), 'has_full_identity', c.relreplident = 'f',
-             'has_virtual_identity', {HAS_VIRTUAL_IDENTITY},
+             'has_virtual_identity', {HAS_VIRTUAL_IDENTITY}, 'sight', {sight},
              'key', ARRAY(SELECT attname FROM pg_attribute
                           WHERE attrelid = c.oid AND attnum = ANY ((i.indkey::int2[])[0:i.indnkeyatts - 1])),
              'is_published', r.oid IS NOT NULL AND {SENDS_ALL_CHANGES},
@@ -194,29 +216,26 @@ pub(super) async fn inspect(
                          CASE WHEN 'money'::regtype IN (t.oid, t.typbasetype, t.typelem) THEN current_setting('lc_monetary') END,
                          CASE WHEN t.typnamespace <> 'pg_catalog'::regnamespace THEN ({TYPE_DEFINITION}) END))
                  FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
-                 WHERE attachment IS NULL AND a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped))
+                 WHERE attachment IS NULL AND a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+                 ORDER BY a.attnum))
          FROM tree, LATERAL (SELECT * FROM pg_class WHERE oid = tree.oid OFFSET 0) c
          LEFT JOIN LATERAL (SELECT * FROM {IDENTITY_INDEX} LIMIT 1) i ON true
-         LEFT JOIN pg_publication p ON p.pubname = '{publication}'
+         LEFT JOIN pg_publication p ON p.pubname = {publication}
          LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = c.oid
          ORDER BY number, attachment IS NOT NULL, c.oid"
     );
     let rows = connection.rows::<1>(&query).await?;
     let relations: Result<Vec<Relation>, _> = rows.iter().map(|[json]| serde_json::from_str(json)).collect();
     let relations = relations.map_err(|error| format!("its catalog can't be read: {error}"))?;
-    let trees = relations.chunk_by(|a, b| a.number == b.number).map(|tree| (tree[0].number, tree));
-    let trees: BTreeMap<_, _> = trees.collect();
-    let mut inspection = Inspection::new();
-    for ((id, followed), number) in database.tables.iter().zip(1..) {
-        let tree = trees.get(&number).copied().unwrap_or_default();
-        inspection.insert(*id, judge(followed, tree, connection.sends_generated_columns()));
+    for relation in relations {
+        trees.get_mut(relation.number.wrapping_sub(1)).ok_or("it lists a table that was not asked for")?.push(relation);
     }
-    Ok(inspection)
+    Ok(trees)
 }
 
-/// Decides whether a table can be followed. `tree` has the table in PostgreSQL, and then all of its partitions.
-fn judge(followed: &Followed, tree: &[Relation], sends_generated_columns: bool) -> Result<Upstream, Refusal> {
-    let (root, partitions) = tree.split_first().ok_or(Refusal::new("42P01", "there is no such table"))?;
+/// Fails if the table can't be followed, whatever its columns are here. Returns its root.
+pub(super) fn check_table(tree: &[Relation]) -> Result<&Relation, Refusal> {
+    let root = tree.first().ok_or(Refusal::new("42P01", "there is no such table"))?;
     if !root.is_logged {
         return Err(Refusal::new("42809", "only tables that are logged can be replicated, and no views"));
     }
@@ -227,18 +246,49 @@ fn judge(followed: &Followed, tree: &[Relation], sends_generated_columns: bool) 
         )
         .into());
     }
-    if !root.is_owned {
-        return Err(Refusal::new("42501", "the user must be its owner or a member of that role, to publish it"));
+    if !root.is_owned && root.sight.is_none() {
+        let why =
+            "the user must be its owner or a member of that role, to publish it; or else name a postgres_publication";
+        return Err(Refusal::new("42501", why));
     }
+    sights(tree).try_for_each(|(sight, is_root)| sight.check_rows(is_root))?;
+    Ok(root)
+}
+
+/// Each with whether it is the root's.
+fn sights(tree: &[Relation]) -> impl Iterator<Item = (&Sight, bool)> {
+    tree.iter().enumerate().filter_map(|(index, relation)| Some((relation.sight.as_ref()?, index == 0)))
+}
+
+/// Fails if the stream or a copy would lack the column.
+pub(super) fn check_column(
+    tree: &[Relation],
+    column: &Attribute,
+    sends_generated_columns: bool,
+) -> Result<(), Refusal> {
+    let Attribute { name, generated, .. } = column;
+    if !(generated.is_empty() || generated == "s" && sends_generated_columns) {
+        let why = "only stored ones are replicated, and only from version 18 on";
+        return Err(format!("its column \"{name}\" is generated, and {why}").into());
+    }
+    if !generated.is_empty() && sights(tree).any(|(sight, _)| !sight.sends_generated_columns) {
+        return Err(
+            format!("its column \"{name}\" is generated, and the publication lacks publish_generated_columns").into()
+        );
+    }
+    sights(tree).try_for_each(|(sight, is_root)| sight.check_column(name, is_root))
+}
+
+/// Decides whether a table can be followed. `tree` has the table in PostgreSQL, and then all of its partitions.
+fn judge(followed: &Followed, tree: &[Relation], sends_generated_columns: bool) -> Result<Upstream, Refusal> {
+    let (root, partitions) = (check_table(tree)?, &tree[1..]);
     let (mut digest, mut types, mut misfit) = (Sha256::new(), BTreeMap::new(), None);
     tree.iter().for_each(|relation| digest.update(format!("{} ", relation.history)));
+    sights(tree).for_each(|(sight, _)| digest.update(format!("{} ", sight.history)));
     for (index, Column { name, ty }) in followed.table.live_columns() {
         let there = root.columns.iter().find(|there| there.name == *name);
         let there = there.ok_or_else(|| Refusal::new("42703", format!("it has no column \"{name}\"")))?;
-        if !(there.generated.is_empty() || there.generated == "s" && sends_generated_columns) {
-            let why = "only stored ones are replicated, and only from version 18 on";
-            return Err(format!("its column \"{name}\" is generated, and {why}").into());
-        }
+        check_column(tree, there, sends_generated_columns)?;
         digest.update(format!(" {name} {}", there.history));
         misfit = misfit.or_else(|| Some(format!("column \"{name}\" {}", there.source_type.misfit(*ty)?)));
         types.insert(index, there.source_type.clone());
@@ -271,7 +321,7 @@ fn judge(followed: &Followed, tree: &[Relation], sends_generated_columns: bool) 
     Ok(Upstream {
         oid: root.oid,
         is_partitioned: root.is_partitioned,
-        is_published: root.is_published,
+        is_published: root.is_published || root.sight.is_some(),
         leaves: tree.iter().filter(|relation| !relation.is_partitioned).map(|leaf| leaf.oid).collect(),
         types,
         misfit,

@@ -16,8 +16,10 @@ mod admit;
 mod changes;
 mod connection;
 mod copy;
+mod describe;
 mod fit;
 mod follower;
+mod given;
 mod guard;
 mod inspect;
 mod publication;
@@ -41,6 +43,7 @@ use tokio::time::{Instant, sleep};
 pub(super) use self::admit::admit;
 use self::connection::Connection;
 pub use self::connection::connect;
+pub(super) use self::describe::describe;
 pub(super) use self::guard::Guard;
 use self::slot::Slot;
 use super::{Context, Source};
@@ -55,6 +58,8 @@ const UNREAD_SLOT_PATIENCE: Duration = Duration::from_secs(60);
 pub(super) struct Database {
     /// How to connect, as the oldest of the tables specifies it.
     address: PostgresDatabase,
+    /// As in [`freshet_plan::PostgresSource`].
+    publication: Option<String>,
     tables: BTreeMap<TableId, Arc<Followed>>,
 }
 
@@ -120,9 +125,11 @@ impl Source for Database {
         for &id in catalog.sources.keys() {
             let Some(source) = catalog.followed(id) else { continue };
             let name_there = format!("{}.{}", connection::name(&source.schema), connection::name(&source.table));
-            let database = databases
-                .entry(source.database.slot)
-                .or_insert_with(|| Database { address: source.database.clone(), tables: BTreeMap::new() });
+            let database = databases.entry(source.database.slot).or_insert_with(|| Database {
+                address: source.database.clone(),
+                publication: source.publication.clone(),
+                tables: BTreeMap::new(),
+            });
             database.tables.insert(id, Followed { id, table: catalog.tables[&id].clone(), name_there }.into());
         }
         databases

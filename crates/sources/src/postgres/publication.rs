@@ -37,7 +37,11 @@ pub(super) async fn publish(connection: &mut Connection, name: &str, tables: &BT
     let members = connection.rows::<2>(&query).await?;
     if members.is_empty() {
         let create = format!("CREATE PUBLICATION {name} WITH ({})", options(connection));
-        connection.run(&create).await?;
+        match connection.run(&create).await {
+            // Another gateway has been quicker.
+            Err(why) if matches!(sqlstate(&why), Some("23505" | "42710")) => {}
+            outcome => outcome?,
+        }
     }
     if tables.is_empty() {
         return Ok(());

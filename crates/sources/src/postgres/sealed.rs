@@ -10,14 +10,24 @@ use freshet_protocol::TableId;
 use freshet_protocol::gateway::{Batch, Sequence};
 use freshet_uplink::Upload;
 use futures::future::{try_join, try_join_all};
+use sha2::{Digest, Sha256};
 
 use super::inspect::{OUTDATED, Upstream};
 use super::slot::Slot;
 use super::{Database, Stop};
 use crate::Context;
 
+/// The name of the mark that holds [`Sealed::server`].
+pub(super) const SERVER: &str = "server";
+
+/// The value of that mark, which is never 0.
+pub(super) fn server_mark(system: &str, timeline: impl std::fmt::Display) -> u64 {
+    let digest = Sha256::digest(format!("{system} {timeline}"));
+    u64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes")) >> 1 | 1
+}
+
 /// The names of the marks that every batch sets.
-const MARKS: [&str; 4] = ["server", "position", "commit", "commit_time"];
+const MARKS: [&str; 4] = [SERVER, "position", "commit", "commit_time"];
 
 /// This bit of a table's mark says that the table is *held*: it stays as it is while the others go on, until it has been
 /// copied again. The other bits are still its fingerprint.

@@ -132,10 +132,14 @@ impl Slot {
         self.lost(&format!("{why}. Run SELECT pg_drop_replication_slot('{}')", self.name))
     }
 
-    /// Creates the publication and the slot. The publication comes first, since the stream fails at any change that was
+    /// Creates the slot, and its publication unless one is `given`. The publication comes first, since the stream fails at any change that was
     /// made while it did not exist.
-    pub async fn create(&self, connection: &mut Connection) -> Result<(), String> {
-        publish(connection, &self.name, &BTreeSet::new()).await?;
+    pub async fn create(&self, connection: &mut Connection, given: Option<&str>) -> Result<(), String> {
+        match given {
+            Some(name) if !super::given::exists(connection, name).await? => return Err(super::given::missing(name).why),
+            Some(_) => {}
+            None => publish(connection, &self.name, &BTreeSet::new()).await?,
+        }
         let create = format!("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput NOEXPORT_SNAPSHOT", self.name);
         connection.run(&create).await
     }

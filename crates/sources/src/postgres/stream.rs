@@ -45,12 +45,14 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    /// Starts where the slot was last confirmed. `None` if another connection has the slot.
-    pub async fn start(mut connection: Connection, slot: &Slot) -> Result<Option<Stream>, String> {
+    /// Starts where the slot was last confirmed, with its own publication unless one is `given`.
+    /// `None` if another connection has the slot.
+    pub async fn start(mut connection: Connection, slot: &Slot, given: Option<&str>) -> Result<Option<Stream>, String> {
         const OBJECT_IN_USE: &str = "[55006]";
         let name = &slot.name;
+        let publication = super::connection::name(given.unwrap_or(name)).replace('\'', "''");
         let start =
-            format!("START_REPLICATION SLOT {name} LOGICAL 0/0 (proto_version '1', publication_names '{name}')");
+            format!("START_REPLICATION SLOT {name} LOGICAL 0/0 (proto_version '1', publication_names '{publication}')");
         match connection.run(&start).await {
             Err(error) if error.contains(OBJECT_IN_USE) => return Ok(None),
             started => started?,

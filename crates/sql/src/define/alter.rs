@@ -63,7 +63,9 @@ impl Definer<'_> {
                 (Action::DropConstraint { name, if_exists }, Relation::Table(id)) => {
                     self.drop_constraint(id, name, *if_exists)?
                 }
-                (Action::Set(options), Relation::Table(id)) => self.set_options(id, options)?,
+                (Action::Set(options), Relation::Table(id)) => {
+                    self.move_source_of(id, options)? | self.set_options(id, options)?
+                }
             };
         }
         Ok(has_changed)
@@ -196,7 +198,8 @@ impl Definer<'_> {
     fn set_options(&mut self, id: TableId, options: &[SqlOption]) -> Result<bool> {
         let mut table = self.catalog.tables[&id].clone();
         let unit = table.timestamp_unit;
-        options.iter().try_for_each(|option| set_option(self.catalog, &mut table, option))?;
+        let mut own = options.iter().filter(|option| !super::source::is_source_option(option));
+        own.try_for_each(|option| set_option(self.catalog, &mut table, option))?;
         Condition::INVALID_TABLE_DEFINITION.unless(
             table.key.is_none() || table.retention.is_none(),
             "a table with a primary key can't have a retention",

@@ -7,7 +7,9 @@ mod copies;
 mod grant;
 mod history;
 mod index;
+pub mod infer;
 mod lifetimes;
+mod named_source;
 mod placement;
 mod policy;
 pub mod policy_indexes;
@@ -34,7 +36,7 @@ use freshet_protocol::{CatalogVersion, Name, TableId, ViewId};
 use freshet_scalar::{Zone, in_time_zone};
 use sqlparser::ast;
 
-pub use self::source::options_of_source;
+pub use self::source::{is_shared, options_of_source};
 use crate::bind::{Binder, Mention, Parameters};
 use crate::limits::on_large_stack;
 use crate::optimize::{Optimized, optimize};
@@ -172,6 +174,8 @@ impl<'a> Definer<'a> {
             Syntax::CreateIndex(create) => self.create_index(&create),
             Syntax::Policy(policy) => self.policy(&policy, statement),
             Syntax::Sink(sink) => self.sink(&sink),
+            Syntax::Source(source) => self.named_source(&source),
+            Syntax::Import(_) => Err(infer::not_inferred()),
             Syntax::Drop(drop) => self.drop(&drop),
             Syntax::SetViewOptions(set) => self.set_view_options(&set),
             Syntax::AlterPool(set) => self.alter_pool(&set),
@@ -212,13 +216,16 @@ impl<'a> Definer<'a> {
         if create.if_not_exists && self.is_taken(&create.name) {
             return Ok(false);
         }
+        if create.star.is_some() {
+            return Err(infer::not_inferred());
+        }
         let mut table = table::table(self.catalog, create)?;
         self.claim(&table.name)?;
         if table.watermark.is_some() {
             self.claim(&format!("{}{LATE_SUFFIX}", table.name))?;
         }
         let id = TableId(self.next_id());
-        if let Some(source) = source::source(&create.options, &mut table, self.catalog, self.catalog.next_id)? {
+        if let Some(source) = source::source(create, &mut table, self.catalog, self.catalog.next_id)? {
             self.next_id();
             if let TableSource::Kafka(kafka) = &source {
                 let errors = KafkaSource::errors_table(&table.name);

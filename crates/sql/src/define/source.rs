@@ -1,10 +1,10 @@
 //! The options of a table that is fed from Kafka or PostgreSQL. No message here repeats a value, which might be a password.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{
-    BinaryHandling, Catalog, Column, Envelope, KafkaSource, PostgresDatabase, PostgresSource, SchemaRegistry, Table,
-    TableSource, Type, Value,
+    BinaryHandling, Catalog, Column, Envelope, Included, KafkaSource, KafkaStart, PostgresDatabase, PostgresSource,
+    Protobuf, SchemaRegistry, Table, TableSource, Type, Value,
 };
 use freshet_protocol::TableId;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
@@ -16,7 +16,7 @@ use url::Url;
 
 use crate::bind::literal;
 use crate::rel::exprs::as_literal;
-use crate::syntax::{identifier, quoted};
+use crate::syntax::{CreateTable, identifier, quoted};
 use crate::{Condition, Result};
 
 const INVALID: Condition = Condition::INVALID_PARAMETER;
@@ -46,8 +46,16 @@ pub(super) const CONNECTION_OPTIONS: &[Known] = &[
 /// In the order of the variants of [`Envelope`], and of [`BinaryHandling`].
 const ENVELOPES: &[&str] = &["none", "debezium", "debezium_flattened"];
 const BINARY_MODES: &[&str] = &["bytes", "base64", "base64-url-safe", "hex"];
-const SOURCE_OPTIONS: &[Known] =
-    &[("envelope", "", ENVELOPES), ("binary_handling_mode", "", BINARY_MODES), ("postgres_table", "", &[])];
+const SOURCE_OPTIONS: &[Known] = &[
+    ("format", "", &["json", "avro", "protobuf"]),
+    ("protobuf_schema", "", &[]),
+    ("protobuf_message", "", &[]),
+    ("kafka_start", "", &[]),
+    ("envelope", "", ENVELOPES),
+    ("binary_handling_mode", "", BINARY_MODES),
+    ("postgres_table", "", &[]),
+    ("postgres_publication", "", &[]),
+];
 /// The settings whose values must not be stored in the catalog. Their options name a secret that the gateways hold.
 const SECRETS: &[&str] = &["sasl.password", "ssl.key.pem"];
 /// The parameters that the query string of a `postgres_url` may set.
@@ -58,33 +66,131 @@ pub type Options = BTreeMap<&'static str, String>;
 
 /// Whether the option belongs to a source, so that [`source`] has to check it.
 pub fn is_source_option(option: &SqlOption) -> bool {
-    let prefixes = ["kafka_", "postgres_", "schema_registry", "format", "envelope", "binary_"];
+    let prefixes = ["kafka_", "postgres_", "schema_registry", "format", "envelope", "binary_", "protobuf_"];
     let SqlOption::KeyValue { key, .. } = option else { return false };
     prefixes.iter().any(|prefix| identifier(key).starts_with(prefix))
 }
 
-/// The source that a table's options describe, if any. `number` is an unused id, which a Kafka source takes for its
+/// Whether the option says where a source is, or how to log in there. Only those can be changed.
+pub fn is_address(option: &str) -> bool {
+    CONNECTION_OPTIONS.iter().any(|(name, ..)| *name == option) && !matches!(option, "kafka_topic" | "format")
+}
+
+/// Whether the option is one that a named source has for all of its tables.
+pub fn is_shared(option: &str) -> bool {
+    is_address(option) || option == "postgres_publication"
+}
+
+pub(super) fn known_options() -> Vec<Known> {
+    [SOURCE_OPTIONS, CONNECTION_OPTIONS].concat()
+}
+
+pub(super) fn is_of_postgres(options: &Options) -> bool {
+    options.keys().any(|name| name.starts_with("postgres_"))
+}
+
+/// The source that a statement describes, as far as that does not depend on the table. `number` is as for [`source`].
+pub fn described(create: &CreateTable, catalog: &Catalog, number: u32) -> Result<Option<TableSource>> {
+    let options = Vec::from_iter(create.options.iter().filter(|option| is_source_option(option)).cloned());
+    let mut options = read_options(&options, &known_options())?;
+    if let Some(name) = &create.from {
+        if let Some(option) = options.keys().find(|option| is_shared(option)) {
+            return Err(INVALID.error(format!("{option} is an option of the source \"{name}\", and not of its tables")));
+        }
+        let needs_registry =
+            options.get("format").is_some_and(|format| format != "json") && !options.contains_key("protobuf_schema");
+        options.extend(super::named_source::options_of(catalog, name)?);
+        options.retain(|option, _| needs_registry || !option.starts_with("schema_registry"));
+    }
+    Ok(if options.is_empty() {
+        None
+    } else if is_of_postgres(&options) {
+        Some(TableSource::Postgres(postgres(options, create.from.clone(), catalog, number)?))
+    } else {
+        Some(TableSource::Kafka(kafka(options, create.from.clone(), TableId(number))?))
+    })
+}
+
+/// The source of a new table, if it has one. `number` is an unused id, which a Kafka source takes for its
 /// dead-letter table, and a PostgreSQL source for its replication slot. The source may add a column of its own to the
 /// table.
-pub fn source(options: &[SqlOption], table: &mut Table, catalog: &Catalog, number: u32) -> Result<Option<TableSource>> {
-    let options = Vec::from_iter(options.iter().filter(|option| is_source_option(option)).cloned());
-    let options = read_options(&options, &[CONNECTION_OPTIONS, SOURCE_OPTIONS].concat())?;
-    if options.is_empty() {
-        Ok(None)
-    } else if options.keys().any(|name| name.starts_with("postgres_")) {
-        Ok(Some(TableSource::Postgres(postgres(options, table, catalog, number)?)))
-    } else {
-        Ok(Some(TableSource::Kafka(kafka(options, table, TableId(number))?)))
+pub fn source(create: &CreateTable, table: &mut Table, catalog: &Catalog, number: u32) -> Result<Option<TableSource>> {
+    let mut source = described(create, catalog, number)?;
+    let Some(TableSource::Kafka(kafka)) = &mut source else {
+        INVALID.unless(create.included.is_empty(), "only a table that is fed from Kafka can have INCLUDE")?;
+        if source.is_some() && table.key.is_none() {
+            return Err(INVALID
+                .error("a table that follows PostgreSQL needs a PRIMARY KEY")
+                .hint("Give it the primary key that it has there."));
+        }
+        return Ok(source);
+    };
+    let debezium = kafka.envelope != Envelope::None;
+    INVALID.unless(!debezium || table.key.is_some(), "a table of Debezium's changes needs a PRIMARY KEY")?;
+    for (name, part) in &create.included {
+        let at = super::table::position(&table.columns, name)?;
+        INVALID.unless(kafka.included.insert(at, *part).is_none(), format_args!("INCLUDE names \"{name}\" twice"))?;
+        let fits = matches!(
+            (part, table.columns[at].ty),
+            (Included::Timestamp, Type::TimestampTz | Type::Timestamp)
+                | (Included::Key, Type::Bytea | Type::Text)
+                | (Included::Partition, Type::Int4 | Type::Int8)
+                | (Included::Offset, Type::Int8)
+                | (Included::Headers, Type::Jsonb | Type::Json)
+        );
+        INVALID.unless(fits, format_args!("the included column \"{name}\" must be of type {}", part.type_name()))?;
+        let is_key = table.key.iter().flatten().any(|key| *key == at);
+        INVALID
+            .unless(!(debezium && is_key), "the key of a table of Debezium's changes can't have an included column")?;
     }
+    kafka.spelling = debezium.then_some(table.columns.len());
+    table.columns.extend(kafka.spelling.map(|_| Column { name: String::new(), ty: Type::Int8 }));
+    Ok(source)
+}
+
+/// Replaces a source's whole address with the one that these options have.
+pub(super) fn set_address(source: &mut TableSource, mut options: Options) -> Result<()> {
+    match source {
+        TableSource::Postgres(source) => source.database = database_of(&mut options, source.database.slot)?,
+        TableSource::Kafka(source) => {
+            [source.settings, source.secrets] = client(&mut options)?;
+            INVALID.unless(source.settings.contains_key("bootstrap.servers"), "a source needs its kafka_brokers")?;
+            let registry = registry(&mut options)?.filter(|_| source.registry.is_some() || source.from.is_none());
+            INVALID.unless(
+                registry.is_some() == source.registry.is_some(),
+                "a table can't gain or lose a schema_registry",
+            )?;
+            source.registry = registry;
+        }
+    }
+    let other = options.keys().find(|option| is_address(option));
+    other.map_or(Ok(()), |other| Err(INVALID.error(format!("{other} is an option of another kind of source"))))
+}
+
+/// Fails unless these are the options of a named source.
+pub(super) fn check_shared(mut options: Options) -> Result<()> {
+    if is_of_postgres(&options) {
+        database_of(&mut options, 0)?;
+        options.remove("postgres_publication");
+    } else {
+        INVALID.unless(options.contains_key("kafka_brokers"), "a source needs a postgres_url or kafka_brokers")?;
+        client(&mut options)?;
+        registry(&mut options)?;
+    }
+    let Some(other) = options.keys().next() else { return Ok(()) };
+    Err(INVALID
+        .error(format!("{other} is not an option of this source"))
+        .hint("A source says where PostgreSQL or Kafka is, and how to log in. Its tables have the other options."))
 }
 
 /// The options that [`source`] would make this source from.
 pub fn options_of_source(source: &TableSource) -> Options {
     let kafka = match source {
         TableSource::Kafka(kafka) => kafka,
-        TableSource::Postgres(PostgresSource { database, schema, table }) => {
+        TableSource::Postgres(PostgresSource { database, schema, table, publication, .. }) => {
             let mut options = options_of_database(database);
             options.insert("postgres_table", format!("{}.{}", quoted(schema), quoted(table)));
+            options.extend(publication.clone().map(|name| ("postgres_publication", name)));
             return options;
         }
     };
@@ -102,6 +208,16 @@ pub fn options_of_source(source: &TableSource) -> Options {
     options.extend(
         (kafka.envelope != Envelope::None).then(|| ("envelope", ENVELOPES[kafka.envelope as usize].to_owned())),
     );
+    options.extend(kafka.protobuf.as_ref().map(|_| ("format", "protobuf".to_owned())));
+    if let Some(Protobuf::Given { schema, message }) = kafka.protobuf.clone() {
+        options.extend(message.map(|name| ("protobuf_message", name)).into_iter().chain([("protobuf_schema", schema)]));
+    }
+    let start = match kafka.start {
+        KafkaStart::Earliest => None,
+        KafkaStart::Latest => Some("latest".to_owned()),
+        KafkaStart::At(ms) => Some(freshet_scalar::print(&Value::Int(ms * 1000), Type::Timestamp) + "+00"),
+    };
+    options.extend(start.map(|start| ("kafka_start", start)));
     options.extend(kafka.binary.map(|mode| ("binary_handling_mode", BINARY_MODES[mode as usize].to_owned())));
     options
 }
@@ -130,7 +246,7 @@ pub(super) fn read_options(options: &[SqlOption], known: &[Known]) -> Result<Opt
         let SqlOption::KeyValue { key, value } = option else { continue };
         let name = identifier(key);
         let Some(&(name, _, choices)) = known.iter().find(|(known, ..)| *known == name) else {
-            let known: Vec<_> = known.iter().map(|(known, ..)| *known).collect();
+            let known = Vec::from_iter(known.iter().map(|(known, ..)| *known).collect::<BTreeSet<_>>());
             return Err(INVALID
                 .error(format!("unrecognized option {name}"))
                 .hint(format!("There are {}.", known.join(", "))));
@@ -161,8 +277,8 @@ pub(super) struct Topic {
     pub registry: Option<SchemaRegistry>,
 }
 
-/// Takes the options that it uses. `user` is what the topic is for, as an error names it.
-pub(super) fn topic(options: &mut Options, user: &str) -> Result<Topic> {
+/// Takes the options of a Kafka client. Returns its settings, and the names of its secrets.
+fn client(options: &mut Options) -> Result<[BTreeMap<String, String>; 2]> {
     let of_client = CONNECTION_OPTIONS.iter().filter(|(_, setting, _)| !setting.is_empty());
     let mut settings: BTreeMap<_, _> =
         of_client.filter_map(|(name, setting, _)| Some(((*setting).to_owned(), options.remove(name)?))).collect();
@@ -173,17 +289,25 @@ pub(super) fn topic(options: &mut Options, user: &str) -> Result<Topic> {
     INVALID.unless(count("sasl.") == if uses_sasl { 3 } else { 0 }, sasl)?;
     INVALID.unless(uses_tls || count("ssl.") == 0, "the kafka_ssl options need a kafka_security_protocol with SSL")?;
     let secrets = SECRETS.iter().filter_map(|setting| settings.remove_entry(*setting)).collect();
+    Ok([settings, secrets])
+}
+
+/// Takes the options that it uses. `user` is what the topic is for, as an error names it.
+pub(super) fn topic(options: &mut Options, user: &str) -> Result<Topic> {
+    let [settings, secrets] = client(options)?;
     let Some(topic) = options.remove("kafka_topic").filter(|_| settings.contains_key("bootstrap.servers")) else {
         return Err(INVALID.error(format!("{user} needs both kafka_brokers and kafka_topic")));
     };
 
     let registry = registry(options)?;
-    let is_avro = options.remove("format").is_some_and(|format| format == "avro");
-    INVALID.unless(is_avro == registry.is_some(), "format = 'avro' and schema_registry go together")?;
+    let format = options.remove("format").unwrap_or_default();
+    let agree = format == "protobuf" || (format == "avro") == registry.is_some();
+    INVALID.unless(agree, "format = 'avro' and schema_registry go together")?;
     Ok(Topic { topic, settings, secrets, registry })
 }
 
-fn kafka(mut options: Options, table: &mut Table, errors: TableId) -> Result<KafkaSource> {
+fn kafka(mut options: Options, from: Option<String>, errors: TableId) -> Result<KafkaSource> {
+    let is_protobuf = options.get("format").is_some_and(|format| format == "protobuf");
     let Topic { topic, settings, secrets, registry } = topic(&mut options, "a table that is fed from Kafka")?;
     let envelope = match options.get("envelope").map(String::as_str) {
         Some("debezium") => Envelope::Debezium,
@@ -196,11 +320,48 @@ fn kafka(mut options: Options, table: &mut Table, errors: TableId) -> Result<Kaf
         "hex" => BinaryHandling::Hex,
         _ => BinaryHandling::Bytes,
     });
-    let debezium = envelope != Envelope::None;
-    INVALID.unless(!debezium || table.key.is_some(), "a table of Debezium's changes needs a PRIMARY KEY")?;
-    let spelling = debezium.then_some(table.columns.len());
-    table.columns.extend(spelling.map(|_| Column { name: String::new(), ty: Type::Int8 }));
-    Ok(KafkaSource { topic, settings, secrets, registry, envelope, binary, spelling, errors })
+    let protobuf = match (options.remove("protobuf_schema"), options.remove("protobuf_message"), &registry) {
+        (None, None, _) if !is_protobuf => None,
+        (None, None, Some(_)) => Some(Protobuf::Registry),
+        (Some(schema), message, None) if is_protobuf => Some(Protobuf::Given { schema, message }),
+        _ => return Err(INVALID.error("format = 'protobuf' goes with either a schema_registry or a protobuf_schema")),
+    };
+    crate::error::refuse(is_protobuf && envelope != Envelope::None, "Debezium's events in Protobuf")?;
+    let start = options.get("kafka_start").map_or(Ok(KafkaStart::Earliest), |text| start(text))?;
+    let (included, spelling) = Default::default();
+    Ok(KafkaSource {
+        topic,
+        settings,
+        secrets,
+        registry,
+        protobuf,
+        start,
+        included,
+        from,
+        envelope,
+        binary,
+        spelling,
+        errors,
+    })
+}
+
+fn start(text: &str) -> Result<KafkaStart> {
+    let time = || {
+        freshet_scalar::constant(&freshet_scalar::coerce(crate::rel::exprs::text(text), Type::TimestampTz).ok()?).ok()
+    };
+    match text.to_ascii_lowercase().as_str() {
+        "earliest" => Ok(KafkaStart::Earliest),
+        "latest" => Ok(KafkaStart::Latest),
+        _ if let Some(Value::Int(micros @ 0..)) = time()
+            && !freshet_scalar::calendar::is_infinite(micros) =>
+        {
+            Ok(KafkaStart::At(micros / 1000))
+        }
+        _ => {
+            Err(INVALID
+                .error("kafka_start must be 'earliest', 'latest' or a time since 1970, as in '2030-01-31 08:00Z'"))
+        }
+    }
 }
 
 fn registry(options: &mut Options) -> Result<Option<SchemaRegistry>> {
@@ -227,31 +388,30 @@ pub(super) fn parse_url(option: &str, text: &str, schemes: [&str; 2], secret_opt
     Ok(url)
 }
 
-fn postgres(mut options: Options, table: &Table, catalog: &Catalog, number: u32) -> Result<PostgresSource> {
-    let (Some(url), Some(name)) = (options.remove("postgres_url"), options.remove("postgres_table")) else {
+fn database_of(options: &mut Options, slot: u32) -> Result<PostgresDatabase> {
+    let url = options.remove("postgres_url").ok_or_else(|| INVALID.error("a source needs its postgres_url"))?;
+    database(&url, options.remove("postgres_password_secret"), slot)
+}
+
+pub fn postgres(mut options: Options, from: Option<String>, catalog: &Catalog, number: u32) -> Result<PostgresSource> {
+    let Some(name) = options.remove("postgres_table").filter(|_| options.contains_key("postgres_url")) else {
         return Err(INVALID.error("a table that follows PostgreSQL needs both postgres_url and postgres_table"));
     };
-    let password_secret = options.remove("postgres_password_secret");
+    let (mut database, publication) = (database_of(&mut options, number)?, options.remove("postgres_publication"));
     if let Some(other) = options.keys().next() {
         return Err(INVALID.error(format!("{other} is not an option of a table that follows PostgreSQL")));
     }
-    if table.key.is_none() {
-        return Err(INVALID
-            .error("a table that follows PostgreSQL needs a PRIMARY KEY")
-            .hint("Give it the primary key that it has there."));
-    }
-
-    let mut database = database(&url, password_secret, number)?;
-    let mut others = catalog.sources.keys().filter_map(|id| Some(&catalog.followed(*id)?.database));
-    let is_same = |other: &&PostgresDatabase| {
-        other.host == database.host && other.port == database.port && other.name == database.name
+    // A slot has one publication, and one address that moves as a whole.
+    let shares_slot = |it: &&PostgresSource| {
+        (&it.database.host, it.database.port, &it.database.name) == (&database.host, database.port, &database.name)
+            && (&it.publication, &it.from) == (&publication, &from)
     };
-    if let Some(other) = others.find(is_same) {
-        database.slot = other.slot;
+    if let Some(other) = catalog.sources.keys().filter_map(|id| catalog.followed(*id)).find(shares_slot) {
+        database.slot = other.database.slot;
     }
     let (schema, table) = qualified_name(&name)
         .ok_or_else(|| INVALID.error("postgres_table must be a table's name, as in 'public.ports'"))?;
-    Ok(PostgresSource { database, schema, table })
+    Ok(PostgresSource { database, schema, table, publication, from })
 }
 
 pub(super) fn database(url: &str, password_secret: Option<String>, slot: u32) -> Result<PostgresDatabase> {

@@ -9,6 +9,7 @@ use super::tokens::Offsets;
 use super::{Syntax, expected, identifier, relation_name};
 use crate::{Error, Result};
 
+#[derive(Default)]
 pub struct CreateTable {
     pub name: String,
     pub if_not_exists: bool,
@@ -17,6 +18,12 @@ pub struct CreateTable {
     /// `WATERMARK FOR column AS expression`
     pub watermarks: Vec<(String, ast::Expr)>,
     pub options: Vec<ast::SqlOption>,
+    /// Where its list begins with `*`, which stands for the source's other columns. It includes the comma after that.
+    pub star: Option<Span>,
+    /// The name of its source.
+    pub from: Option<String>,
+    /// The columns that `INCLUDE` names. They are among `columns` too.
+    pub included: Vec<(String, freshet_plan::Included)>,
 }
 
 pub struct CreateView {
@@ -97,7 +104,7 @@ pub fn relation_kind(parser: &mut Parser) -> Result<RelationKind> {
 pub fn refuse_other_object(parser: &Parser) -> Result<()> {
     const FIRST_WORDS: &str = "access aggregate cast collation constraint conversion database default domain event \
         extension foreign function global group language large local operator owned policy procedural procedure \
-        publication recursive role routine rule sequence server source statistics subscription system tablespace \
+        publication recursive role routine rule sequence server statistics subscription system tablespace \
         temp temporary text transform trigger trusted type unlogged user";
     let word = parser.peek_token_ref().to_string();
     let is_other = FIRST_WORDS.split(' ').any(|known| known.eq_ignore_ascii_case(&word));
@@ -185,8 +192,12 @@ fn create_table(parser: &mut Parser, name: String, if_not_exists: bool) -> Resul
     }
     let (mut columns, mut constraints, mut watermarks) = (Vec::new(), Vec::new(), Vec::new());
     parser.expect_token(&Token::LParen)?;
+    let (start, mut star) = (parser.peek_token_ref().span.start, None);
     loop {
-        if let [Token::Word(first), Token::Word(second)] = parser.peek_tokens()
+        if parser.peek_token_ref().span.start == start && parser.consume_token(&Token::Mul) {
+            let next = Some(parser.peek_token_ref()).filter(|next| next.token == Token::Comma);
+            star = Some(Span::new(start, next.unwrap_or(parser.get_current_token()).span.end));
+        } else if let [Token::Word(first), Token::Word(second)] = parser.peek_tokens()
             && first.value.eq_ignore_ascii_case("watermark")
             && second.keyword == Keyword::FOR
         {
@@ -205,8 +216,10 @@ fn create_table(parser: &mut Parser, name: String, if_not_exists: bool) -> Resul
         }
     }
     parser.expect_token(&Token::RParen)?;
-    let options = parser.parse_options(Keyword::WITH)?;
-    Ok(CreateTable { name, if_not_exists, columns, constraints, watermarks, options })
+    let mut create = CreateTable { name, if_not_exists, columns, constraints, watermarks, star, ..Default::default() };
+    super::source::clauses(parser, &mut create)?;
+    create.options.extend(parser.parse_options(Keyword::WITH)?);
+    Ok(create)
 }
 
 pub fn drop(parser: &mut Parser) -> Result<Syntax> {

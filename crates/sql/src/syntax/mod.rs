@@ -15,6 +15,7 @@ mod pools;
 mod resume;
 mod schema;
 mod sink;
+mod source;
 mod tokens;
 
 use freshet_plan::cut_name;
@@ -35,6 +36,7 @@ pub use policy::{PolicyAction, PolicyStatement};
 pub use pools::SetOptions;
 pub use schema::{CommentTarget, SchemaStatement};
 pub use sink::{SinkAction, SinkStatement};
+pub use source::{Import, SourceAction, SourceStatement};
 pub use tokens::words;
 pub use tokens::{Offsets, tokenize};
 
@@ -54,6 +56,8 @@ pub enum Syntax {
     Resume(RelationKind, String, bool),
     Policy(PolicyStatement),
     Sink(SinkStatement),
+    Source(SourceStatement),
+    Import(Import),
     Schema(SchemaStatement),
     /// An empty text removes the comment.
     Comment(CommentTarget, String),
@@ -100,6 +104,8 @@ impl Syntax {
             Self::Resume(..) => "ALTER MATERIALIZED VIEW",
             Self::Policy(statement) => statement.tag(),
             Self::Sink(statement) => statement.tag(),
+            Self::Source(statement) => statement.tag(),
+            Self::Import(_) => "IMPORT FOREIGN SCHEMA",
             Self::Schema(statement) => statement.tag(),
             Self::Comment(..) => "COMMENT",
             Self::Grant(statement) if statement.grants => "GRANT",
@@ -197,6 +203,9 @@ fn statement(parser: &mut Parser) -> Result<Syntax> {
     }
     if let Some(statement) = sink::statement(parser)? {
         return Ok(Syntax::Sink(statement));
+    }
+    if let Some(statement) = source::statement(parser)? {
+        return Ok(statement);
     }
     if let Some(statement) = schema::statement(parser)? {
         return Ok(statement);

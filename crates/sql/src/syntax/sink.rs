@@ -4,7 +4,7 @@ use sqlparser::ast::SqlOption;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 
-use super::tokens::is_word;
+use super::source::{head, take_word};
 use super::{expected, relation_name, whole_identifier};
 use crate::Result;
 
@@ -35,17 +35,7 @@ impl SinkStatement {
 
 /// For any other statement, returns `None` and consumes nothing.
 pub fn statement(parser: &mut Parser) -> Result<Option<SinkStatement>> {
-    if !is_word(Some(parser.peek_nth_token_ref(1)), &["sink"]) {
-        return Ok(None);
-    }
-    let Some(verb) = parser.parse_one_of_keywords(&[Keyword::CREATE, Keyword::ALTER, Keyword::DROP]) else {
-        return Ok(None);
-    };
-    parser.advance_token();
-    let is_conditional = match verb {
-        Keyword::CREATE => parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]),
-        _ => parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]),
-    };
+    let Some((verb, is_conditional)) = head(parser, "sink") else { return Ok(None) };
     let name = whole_identifier(&parser.parse_identifier()?);
     let action = match verb {
         Keyword::CREATE => {
@@ -71,12 +61,4 @@ pub fn statement(parser: &mut Parser) -> Result<Option<SinkStatement>> {
         _ => return expected(parser, "PAUSE, RESUME or SET"),
     };
     Ok(Some(SinkStatement { name, is_conditional, action }))
-}
-
-fn take_word(parser: &mut Parser, word: &str) -> bool {
-    let is_next = is_word(Some(parser.peek_token_ref()), &[word]);
-    if is_next {
-        parser.advance_token();
-    }
-    is_next
 }

@@ -1,0 +1,265 @@
+"""Checks of named sources, with the statements of their guide. Usage: named_sources.py BINARY CHECK"""
+
+import contextlib
+import json
+import os
+import re
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+ROOT = Path(__file__).resolve().parents[5]
+sys.path += [str(ROOT / "audit" / folder) for folder in ("cases", "promises")]
+
+import psycopg  # noqa: E402
+import rig  # noqa: E402
+from confluent_kafka import Producer, admin, schema_registry, serialization  # noqa: E402
+from confluent_kafka.schema_registry import avro, protobuf  # noqa: E402
+from destinations import Broker, Server  # noqa: E402
+from google.protobuf import descriptor_pb2, descriptor_pool, message_factory, text_format  # noqa: E402
+from rig import spawn, until  # noqa: E402
+from sources import Postgres  # noqa: E402
+
+GUIDE = dict(re.findall(r'```sql title="(.*?)"\n(.*?)```', (ROOT / "docs/how-to/sources.md").read_text(), re.DOTALL))
+
+OPS = """
+    CREATE SCHEMA ops; CREATE TYPE ops.state AS ENUM ('new', 'loaded', 'delivered'); CREATE DOMAIN ops.weight AS NUMERIC(9, 2);
+    CREATE TABLE ops.ports (id INT PRIMARY KEY, "Name" VARCHAR(9), code CHAR(5), host INET, tags TEXT[], "order" JSONB);
+    CREATE TABLE ops.loads (id INT, leg INT2, state ops.state, kg ops.weight, due TIMESTAMPTZ, PRIMARY KEY (id, leg)) PARTITION BY HASH (id);
+    CREATE TABLE ops.even PARTITION OF ops.loads FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+    CREATE TABLE ops.odd PARTITION OF ops.loads FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+    CREATE TABLE ops.audit_log (id INT PRIMARY KEY); CREATE TABLE ops.keyless (n INT);
+    INSERT INTO ops.ports VALUES (1, 'Oslo', 'NOOSL', NULL, '{a,NULL}', '{"a": 1}');
+    INSERT INTO ops.loads SELECT n, 1, (enum_range(NULL::ops.state))[1 + n % 3], n, 'infinity' FROM generate_series(1, 999) n;"""
+
+
+def refusal(cluster, statement):
+    """The SQLSTATE with which it fails."""
+    try:
+        with psycopg.connect(cluster.dsn(), autocommit=True) as connection:
+            connection.execute(statement)
+    except psycopg.Error as error:
+        return error.sqlstate
+    return None
+
+
+def comes_to(cluster, query, expected):
+    assert until(lambda: cluster.sql(query)[1].get("rows") == expected, 90), (query, cluster.sql(query), problems(cluster))
+
+
+def problems(cluster):
+    return str(cluster.ask("GET", "/v1/status")[1].get("problems"))
+
+
+def agrees(cluster, server):
+    queries = ["TABLE ops.ports ORDER BY 1", "TABLE ops.loads ORDER BY 1", "SELECT sum(kg) FROM ops.loads WHERE state = 'new' AND due > now()"]
+    psql = ["psql", "-qAtX", "-c", "SET timezone = 'UTC'", *(f"--command={query}" for query in queries)]
+    expected = server.program(*psql, *server.client)
+
+    def here():
+        return subprocess.run([server.programs / psql[0], *psql[1:], cluster.dsn()], capture_output=True, text=True).stdout.strip()
+
+    assert until(lambda: here() == expected, 90), (here()[:300], expected[:300], problems(cluster))
+
+
+@contextlib.contextmanager
+def restored(cluster, **layout):
+    with tempfile.TemporaryDirectory() as folder:
+        subprocess.run([rig.options.bin, "backup", "--store", cluster.store, "--to", f"{folder}/backup"], check=True)
+        subprocess.run([rig.options.bin, "restore", "--from", f"{folder}/backup", "--store", f"{folder}/store"], check=True)
+        yield lambda: rig.Cluster(store=f"{folder}/store", **layout)
+
+
+def import_and_move():
+    with Postgres() as server, Postgres() as other, tempfile.TemporaryDirectory() as secrets:
+        for name in ("erp", "erp-new"):
+            Path(secrets, name).write_text("choose-one")
+        for each in (server, other):
+            each.sql(OPS + GUIDE["in PostgreSQL"])
+
+        def guide(title, port):
+            return re.sub(r"db-\d.example.com/logistics", f"127.0.0.1:{port}/postgres", GUIDE[title])
+
+        layout = {"gateways": 2, "flags": {"gateway": ["--secrets", secrets]}}
+        with rig.Cluster(**layout) as cluster:
+            status, reply = cluster.sql(guide("import", server.port))
+            assert status == 200 and all(word in str(reply["notices"]) for word in ("keyless", "inet")), reply
+            assert cluster.run("SELECT count(*) FROM ops.loads") == [[999]]
+            cluster.run(f"BEGIN; {GUIDE['one table']} COMMIT")
+            assert [name for name, _ in cluster.run("SHOW TABLES")] == ["ops.loads", "ops.ports", "ports"]
+            cluster.run("DROP TABLE ports;" + cluster.run("SHOW CREATE TABLE ports")[0][1])
+            done = threading.Event()
+
+            def write():
+                while not done.wait(0.02):
+                    server.sql("UPDATE ops.loads SET kg = kg + 1 WHERE random() < 0.1")
+
+            writer = spawn(write)
+            for nodes in (["w1", "g2"], ["c1"], ["g1"]):
+                time.sleep(1)
+                cluster.restart(*nodes)
+            done.set()
+            writer.join()
+            agrees(cluster, server)
+
+            assert refusal(cluster, guide("move PostgreSQL", other.port)) == "55000"
+            server.sql("CREATE DATABASE twin")
+            assert refusal(cluster, guide("move PostgreSQL", server.port).replace("/postgres'", "/twin'")) == "55000"
+            assert refusal(cluster, "ALTER SOURCE erp SET (postgres_publication = 'other')") == "0A000"
+            assert refusal(cluster, "DROP SOURCE erp") == "2BP01"
+            server.stop()
+            with socket.create_server(("127.0.0.1", 0)) as free:
+                server.port = free.getsockname()[1]
+            server.client[3] = str(server.port)
+            assert refusal(cluster, guide("move PostgreSQL", server.port)) == "08001"
+            server.start("data")
+            server.sql("INSERT INTO ops.loads VALUES (0, 1, 'new', 1, '-infinity')")
+            cluster.run(guide("move PostgreSQL", server.port))
+            comes_to(cluster, "SELECT count(*) FROM ops.loads", [[1000]])
+            # The crash has reset this count, and a copy would raise it.
+            assert server.sql("SELECT sum(seq_scan) FROM pg_stat_user_tables") == "0"
+            agrees(cluster, server)
+            assert ["erp", "postgres_password_secret", "erp-new"] in cluster.run("SHOW SOURCES")
+
+            with restored(cluster, **layout) as start:
+                cluster.run("DROP SOURCE erp CASCADE")
+                assert until(lambda: not server.sql("TABLE pg_replication_slots"), 60) and server.sql("TABLE pg_publication")
+                server.sql("DELETE FROM ops.loads WHERE id < 9")
+                with start() as second:
+                    agrees(second, server)
+
+
+def publications():
+    """Whatever keeps a publication from sending a change refuses the table, or has it copied again."""
+    with Postgres() as server, rig.Cluster() as cluster:
+        server.sql(OPS + GUIDE["in PostgreSQL"] + "CREATE TABLE ops.secret (id INT PRIMARY KEY)")
+        url = f"postgresql://freshet@127.0.0.1:{server.port}/postgres"
+
+        def follow(table, publication, columns="*"):
+            options = f"postgres_url = '{url}', postgres_table = 'ops.{table}', postgres_publication = '{publication}'"
+            return f'CREATE TABLE "{publication}" ({columns}) WITH ({options})'
+
+        assert refusal(cluster, follow("ports", "p")) == "42704"
+        for table, columns, members, sqlstate in [
+            ("none", "*", "TABLE ops.ports", "42P01"),
+            ("ports", "*", "TABLE ops.loads", "55000"),
+            ("ports", "id INT PRIMARY KEY", "TABLE ops.ports WHERE (id > 1)", "55000"),
+            ("ports", "*, code TEXT", "TABLE ops.ports (id)", "55000"),
+            ("ports", "*", "TABLE ops.ports WITH (publish = 'insert')", "55000"),
+            ("loads", "*", "TABLE ops.loads WITH (publish_via_partition_root)", "55000"),
+            ("loads", "*", "TABLE ops.loads, ops.odd WHERE (id > 1)", "55000"),
+            ("secret", "*", "ALL TABLES", "42501"),
+        ]:
+            server.sql(f"DROP PUBLICATION IF EXISTS p; CREATE PUBLICATION p FOR {members}")
+            assert refusal(cluster, follow(table, "p", columns)) == sqlstate, members
+        server.sql("ALTER TABLE ops.audit_log ENABLE ROW LEVEL SECURITY")
+        assert refusal(cluster, follow("audit_log", "p")) == "42501"
+
+        server.sql('CREATE PUBLICATION "A, b" FOR TABLE ops.ports (id, code)')
+        gaps = {
+            "A, b": ('ALTER PUBLICATION "A, b" DROP TABLE ops.ports', 'ALTER PUBLICATION "A, b" ADD TABLE ops.ports (id, code)'),
+            "p": ("ALTER TABLE ops.ports SET UNLOGGED", "ALTER TABLE ops.ports SET LOGGED"),
+            "for_freshet": ("ALTER TABLE ops.ports SET SCHEMA public", "ALTER TABLE ports SET SCHEMA ops"),
+        }
+        for number, (publication, (leave, enter)) in enumerate(gaps.items(), 1):
+            cluster.run(follow("ports", publication))
+            server.sql(f"INSERT INTO ops.ports VALUES ({2 * number})")
+            comes_to(cluster, f'SELECT count(*) FROM "{publication}"', [[2 * number]])
+            server.sql(f"SET search_path = ops, public; {leave}; INSERT INTO ports VALUES ({2 * number + 1}); {enter}")
+            comes_to(cluster, f'SELECT count(*) FROM "{publication}"', [[2 * number + 1]])
+            cluster.run(f"ALTER TABLE \"{publication}\" SET (postgres_url = '{url}?sslmode=disable')")
+            cluster.run(f'DROP TABLE "{publication}"')
+            server.sql(f'DROP PUBLICATION "{publication}"')
+
+
+def publications_18():
+    os.environ["PATH"] = f"{os.environ['POSTGRES_18_BIN']}:{os.environ['PATH']}"
+    publications()
+
+
+PROTO = """syntax = "proto3"; import "google/protobuf/timestamp.proto";
+    message Ping {
+        int64 truckId = 1; optional double speed = 2; repeated string tags = 3; State state = 4; google.protobuf.Timestamp at = 5; Place place = 6;
+        enum State { IDLE = 0; MOVING = 1; } message Place { sint32 truckId = 1; }
+    }"""
+# The same, as protoc would compile it.
+DESCRIPTOR = """name: "ping.proto" syntax: "proto3" dependency: "google/protobuf/timestamp.proto"
+    message_type { name: "Ping" oneof_decl { name: "_speed" }
+        field { name: "truckId" number: 1 type: TYPE_INT64 }
+        field { name: "speed" number: 2 type: TYPE_DOUBLE proto3_optional: true oneof_index: 0 }
+        field { name: "tags" number: 3 type: TYPE_STRING label: LABEL_REPEATED }
+        field { name: "state" number: 4 type: TYPE_ENUM type_name: ".Ping.State" }
+        field { name: "at" number: 5 type: TYPE_MESSAGE type_name: ".google.protobuf.Timestamp" }
+        field { name: "place" number: 6 type: TYPE_MESSAGE type_name: ".Ping.Place" }
+        enum_type { name: "State" value { name: "IDLE" number: 0 } value { name: "MOVING" number: 1 } }
+        nested_type { name: "Place" field { name: "truckId" number: 1 type: TYPE_SINT32 } } }"""
+FARE_FIELDS = {"id": "long", "stops": ["null", {"type": "array", "items": "int"}], "day": {"type": "int", "logicalType": "date"}}
+FARE = json.dumps({"type": "record", "name": "Fare", "fields": [{"name": name, "type": ty} for name, ty in FARE_FIELDS.items()]})
+
+
+class Registry(Server):
+    """A stand-in, which knows beforehand the texts that a real one would make of what is registered."""
+
+    def answer(self, request, _):
+        if "associations" in request.path:
+            return 200, []
+        if "fares" in request.path or "/ids/2" in request.path:
+            return 200, {"id": 2, "version": 1, "schema": FARE}
+        if "extra" in request.path:
+            return 200, {"schemaType": "PROTOBUF", "schema": 'syntax = "proto3"; message Extra {}'}
+        references = [{"name": "a/extra.proto", "subject": "extra", "version": 1}]
+        return 200, {"id": 1, "version": 1, "schemaType": "PROTOBUF", "schema": PROTO + 'import "a/extra.proto";', "references": references}
+
+
+def kafka():
+    file = descriptor_pool.Default().AddSerializedFile(text_format.Parse(DESCRIPTOR, descriptor_pb2.FileDescriptorProto()).SerializeToString())
+    ping = message_factory.GetMessageClass(file.message_types_by_name["Ping"])
+    with Broker() as broker, Broker() as other, Registry() as registry, rig.Cluster(gateways=2) as cluster:
+        client, producer = schema_registry.SchemaRegistryClient({"url": registry.url}), Producer({"bootstrap.servers": broker.address})
+
+        def send(message, topic="pings", **record):
+            serializer = protobuf.ProtobufSerializer(type(message), client) if topic == "pings" else avro.AvroSerializer(client, FARE)
+            producer.produce(topic, serializer(message, serialization.SerializationContext(topic, "value")), **{"partition": 0} | record)
+            assert producer.flush(30) == 0
+
+        create = GUIDE["topic"].replace("kafka-1:9092", broker.address).replace("http://registry:8081", registry.url)
+        assert refusal(cluster, create) == "42P01"
+        for each in (broker, other):
+            manager = admin.AdminClient({"bootstrap.servers": each.address})
+            for made in manager.create_topics([admin.NewTopic(name, 2, 1) for name in ("pings", "fares")]).values():
+                made.result()
+        send(ping(truckId=1), timestamp=1_700_000_000_000)
+        send(ping(truckId=2), timestamp=1_750_000_000_000, key="k", headers={"a": "b", "c": b"\xff", "d": None})
+        cluster.run(create)
+        send(ping(truckId=3, tags=["x"], state=1, at={"seconds": 60}, place={"truckId": -1}), timestamp=1_760_000_000_000)
+        row = [3, None, ["x"], "MOVING", "1970-01-01T00:01:00Z", {"truckId": -1}, "2025-10-09T08:53:20Z"]
+        comes_to(cluster, "TABLE pings", [row])
+
+        cluster.run("""CREATE TABLE since (truckid INT, k TEXT) FROM bus TOPIC 'pings' INCLUDE KEY AS k, PARTITION AS p, OFFSET AS o, HEADERS AS h
+                       WITH (format = 'protobuf', kafka_start = '2025-01-01')""")
+        cluster.run("DROP TABLE since;" + cluster.run("SHOW CREATE TABLE since")[0][1])
+        comes_to(cluster, "TABLE since ORDER BY 1", [[2, "k", 0, 1, {"a": "b", "c": "\\xff", "d": None}], [3, None, 0, 2, {}]])
+        send({"id": 1, "stops": [2], "day": 1}, "fares")
+        cluster.run("CREATE TABLE fares (*, PRIMARY KEY (id)) FROM bus TOPIC 'fares' WITH (format = 'avro')")
+        comes_to(cluster, "SELECT id, stops[1], day + 1 FROM fares", [[1, 2, "1970-01-03"]])
+        assert refusal(cluster, "CREATE TABLE plain (*) FROM bus TOPIC 'fares'") == "0A000"
+
+        assert refusal(cluster, GUIDE["move Kafka"].replace("kafka-2:9092", other.address)) == "55000"
+        cluster.run(GUIDE["move Kafka"].replace("kafka-2:9092", broker.address.replace("127.0.0.1", "localhost")))
+        for truck, nodes in enumerate((["w1", "g2"], ["c1"], ["g1"]), 4):
+            send(ping.Place(truckId=truck), partition=truck % 2)
+            cluster.restart(*nodes)
+        comes_to(cluster, "SELECT truckid FROM pings ORDER BY 1", [[3], [4], [5], [6]])
+        with restored(cluster) as start:
+            send(ping(truckId=7))
+            with start() as second:
+                comes_to(second, "SELECT truckid FROM pings ORDER BY 1", [[3], [4], [5], [6], [7]])
+
+
+rig.options.bin = sys.argv[1]
+globals()[sys.argv[2]]()
