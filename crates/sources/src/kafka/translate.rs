@@ -81,7 +81,8 @@ impl<'a> Translator<'a> {
             }
             (None, Some(key)) if self.table.key.is_some() => {
                 let (json, change) = self.key(key)?;
-                if change.as_ref().is_some_and(|change| change.is_bare_key) {
+                let is_included = self.table.key.iter().flatten().all(|at| self.source.included.contains_key(at));
+                if change.as_ref().is_some_and(|change| change.is_bare_key) && !is_included {
                     last_row.map_or(Ok(()), |row| self.check_keyed_alike(row))?;
                 }
                 (Operation::Delete, (json, change))

@@ -233,15 +233,18 @@ def kafka():
             manager = admin.AdminClient({"bootstrap.servers": each.address})
             for made in manager.create_topics([admin.NewTopic(name, 2, 1) for name in ("pings", "fares")]).values():
                 made.result()
-        send(ping(truckId=1), timestamp=1_700_000_000_000)
-        send(ping(truckId=2), timestamp=1_750_000_000_000, key="k", headers={"a": "b", "c": b"\xff", "d": None})
+        # Tansu looks a time up by when the records arrived, so these two have no timestamps of their own.
+        send(ping(truckId=1))
+        between = time.strftime("%F %TZ", time.gmtime(time.time() + 1))
+        time.sleep(1.1)
+        send(ping(truckId=2), key="k", headers={"a": "b", "c": b"\xff", "d": None})
         cluster.run(create)
         send(ping(truckId=3, tags=["x"], state=1, at={"seconds": 60}, place={"truckId": -1}), timestamp=1_760_000_000_000)
         row = [3, None, ["x"], "MOVING", "1970-01-01T00:01:00Z", {"truckId": -1}, "2025-10-09T08:53:20Z"]
         comes_to(cluster, "TABLE pings", [row])
 
-        cluster.run("""CREATE TABLE since (truckid INT, k TEXT) FROM bus TOPIC 'pings' INCLUDE KEY AS k, PARTITION AS p, OFFSET AS o, HEADERS AS h
-                       WITH (format = 'protobuf', kafka_start = '2025-01-01')""")
+        cluster.run(f"""CREATE TABLE since (truckid INT, k TEXT) FROM bus TOPIC 'pings' INCLUDE KEY AS k, PARTITION AS p, OFFSET AS o, HEADERS AS h
+                       WITH (format = 'protobuf', kafka_start = '{between}')""")
         cluster.run("DROP TABLE since;" + cluster.run("SHOW CREATE TABLE since")[0][1])
         comes_to(cluster, "TABLE since ORDER BY 1", [[2, "k", 0, 1, {"a": "b", "c": "\\xff", "d": None}], [3, None, 0, 2, {}]])
         send({"id": 1, "stops": [2], "day": 1}, "fares")
