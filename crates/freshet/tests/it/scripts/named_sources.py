@@ -21,7 +21,12 @@ import rig  # noqa: E402
 from confluent_kafka import Producer, admin, schema_registry, serialization  # noqa: E402
 from confluent_kafka.schema_registry import avro, protobuf  # noqa: E402
 from destinations import Broker, Server  # noqa: E402
-from google.protobuf import descriptor_pb2, descriptor_pool, message_factory, text_format  # noqa: E402
+from google.protobuf import (  # noqa: E402
+    descriptor_pb2,
+    descriptor_pool,
+    message_factory,
+    text_format,
+)
 from rig import spawn, until  # noqa: E402
 from sources import Postgres  # noqa: E402
 
