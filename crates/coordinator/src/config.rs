@@ -26,6 +26,8 @@ pub struct Config {
     pub skew_window: Duration,
     /// A pool with so many workers runs each team twice while it has the room. `None` turns twins off.
     pub twins_from_workers: Option<usize>,
+    /// For tests and measurements: twins are made without a wait, and kept whatever the load.
+    pub forces_twins: bool,
     /// By default it follows the size of the cluster and its traffic.
     pub routing: Option<Routing>,
     /// For each thread of a worker, by which large inputs are divided. By default it follows from the workers' memory. It must
@@ -55,6 +57,7 @@ impl Config {
             failure_timeout: Duration::from_secs(1),
             skew_window: Duration::from_secs(6),
             twins_from_workers: Some(20),
+            forces_twins: false,
             routing: None,
             step_fuel: None,
             hub_bytes_per_second_max: 200_000_000,

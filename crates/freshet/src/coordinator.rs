@@ -42,6 +42,9 @@ pub struct Flags {
     /// For tests and measurements: run each team twice from this many workers on
     #[arg(long, hide = true, conflicts_with = "no_twins")]
     twins_from: Option<usize>,
+    /// For measurements: keep the twins whatever the load
+    #[arg(long, hide = true, conflicts_with = "no_twins")]
+    force_twins: bool,
     /// For tests of stopped tables: read each epoch's input in one step, however large it is
     #[arg(long, hide = true)]
     undivided: bool,
@@ -81,6 +84,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         checkpoint_interval: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval),
         failure_timeout: flags.failure_timeout.unwrap_or(usual.failure_timeout),
         twins_from_workers: flags.twins_from.or(usual.twins_from_workers).filter(|_| !flags.no_twins),
+        forces_twins: flags.force_twins,
         routing: flags.route,
         step_fuel: flags.undivided.then_some(Fuel::UNLIMITED),
         ..usual

@@ -37,6 +37,8 @@ pub struct Status {
     pub workers: Vec<WorkerStatus>,
     /// Every open team. The other fields describe the default pool, as far as they differ between pools.
     pub teams: Vec<TeamStatus>,
+    /// The teams that were merged within the last minute. They compute nothing, but keep their views' earlier changes.
+    pub former_teams: Vec<TeamId>,
     /// The latest, oldest first.
     pub rebalances: Vec<Rebalance>,
     pub build: Option<BuildStatus>,

@@ -19,7 +19,8 @@ pub struct Scenario {
     pub gateways: usize,
     /// Each pool's first team. The default pool comes first. Workers join them in turn.
     pub pools: Vec<(TeamId, PoolSettings)>,
-    /// Whether a pool has twins from two workers on, and not only from twenty.
+    /// Whether a pool has twins from two workers on, and not only from twenty. With several gateways, it then has them
+    /// from the start and whatever its load.
     pub early_twins: bool,
     pub threads_max: u16,
     /// Each worker's machine has one of these memory budgets.
@@ -208,6 +209,7 @@ impl Scenario {
         let skew_window = if self.uneven { Duration::from_millis(400) } else { usual.skew_window };
         let config = freshet_coordinator::Config {
             skew_window,
+            forces_twins: self.early_twins && self.gateways > 1,
             twins_from_workers: if self.early_twins { Some(2) } else { usual.twins_from_workers },
             step_fuel: Some(self.step_fuel),
             routing,

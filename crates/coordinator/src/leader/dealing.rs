@@ -34,6 +34,8 @@ struct Staffing {
     sides: Sides,
     /// By side. Without twins, all workers are on side A.
     dealers: [Dealer; 2],
+    /// A fit worker. It takes over a closing team that has lost all its members.
+    caretaker: Option<Name>,
 }
 
 impl Staffing {
@@ -64,7 +66,9 @@ impl Leader {
     fn deals(&self, staffing: &Staffing, worker: &Name, crew: &Crew) -> bool {
         let (team, ledger) = (&crew.id.team, self.ledger.replica(&crew.id));
         if !team.is_fork() {
-            return staffing.deals(worker, &crew.id);
+            let is_deserted = || !self.members_of(crew).any(|known| crew.steering.roster.is_alive(self.ticked, known));
+            return staffing.deals(worker, &crew.id)
+                || crew.closing_since.is_some() && staffing.caretaker.as_ref() == Some(worker) && is_deserted();
         }
         let host = Some(team.trunk()).filter(|trunk| self.ledger.has_views(trunk)).unwrap_or(team.first_of_pool());
         !ledger.is_unadopted() && !ledger.is_closing() && staffing.deals(worker, &Replica::of(&host))
@@ -84,7 +88,7 @@ impl Leader {
         for first in self.crews.keys().filter(|replica| replica.is_first()) {
             let twinning = Twinning::new(self.config.twins_from_workers, now, self.has_twins(first.team.pool()));
             let (sides, by_side) = Default::default();
-            dealers.entry(first.clone()).or_insert(Staffing { twinning, sides, dealers: by_side });
+            dealers.entry(first.clone()).or_insert(Staffing { twinning, sides, dealers: by_side, caretaker: None });
         }
         for (first, staffing) in &mut dealers {
             let hands = self.hands(now, first, staffing);
@@ -127,7 +131,10 @@ impl Leader {
     pub(super) fn has_free_workers(&self, replica: &Replica) -> bool {
         let first = Replica::first(replica.team.pool());
         let is_meant = |worker| self.dealers.by_pool.get(&first).is_some_and(|it| it.deals(worker, replica));
-        let mut members = self.crews_of(first.team.pool()).flat_map(|it| &self.ledger.replica(&it.id).members.workers);
+        let mut members = self
+            .crews_of(first.team.pool())
+            .filter(|crew| crew.closing_since.is_none())
+            .flat_map(|it| &self.ledger.replica(&it.id).members.workers);
         self.crews[&first].steering.roster.iter().any(|known| is_meant(&known.identity.name))
             && !members.any(|member| is_meant(&member.name))
     }
@@ -140,6 +147,7 @@ impl Leader {
     fn review_staffing(&self, now: Instant, pool: &str, staffing: &mut Staffing, hands: &[Hand]) {
         let has_heard_all = now - self.leading_since > RECONNECT_GRACE;
         let outlook = self.outlook(now, pool);
+        staffing.caretaker = hands.iter().find(|hand| hand.is_fit).map(|hand| hand.name.clone());
         if staffing.twinning.has_twins() {
             let has = |worker: &Name| Some(self.crews_of(pool).find(|crew| self.is_member(worker, crew))?.id.twin);
             staffing.sides.review(hands, has, has_heard_all && outlook.is_settled);
@@ -167,12 +175,15 @@ impl Leader {
             Twin::BOTH.map(|side| hands.iter().filter(|it| it.is_fit && staffing.sides.of(&it.name) == side).count());
         let smaller_side = if staffing.twinning.has_twins() { a.min(b) } else { a / 2 };
         let best_case = || staffing.dealer(Twin::A).best_case(smaller_side, &Vec::from_iter(loads.values().copied()));
-        let outlook = Outlook {
+        let mut outlook = Outlook {
             workers: a + b,
             has_two_sides: smaller_side >= loads.len() && 4 * smaller_side >= a + b,
             is_misdealt: outlook.is_strained && best_case() < REDEALT_BUSY_MAX,
             ..outlook
         };
+        if self.config.forces_twins {
+            outlook = Outlook { is_unused: true, busy: 0.0, is_strained: false, ..outlook };
+        }
         let Some(change) = staffing.twinning.review(now, outlook) else { return };
         tracing::info!(pool, ?change, reason = staffing.twinning.reason(), "changing a pool's twins");
         match change {

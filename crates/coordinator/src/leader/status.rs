@@ -37,7 +37,9 @@ impl Leader {
     pub(super) fn status(&self, now: Instant) -> Status {
         let (ledger, default) = (&self.ledger, || self.crews_of(DEFAULT_POOL));
         let (mut workers, mut teams) = (Vec::new(), Vec::new());
-        for first in self.open_crews().filter(|crew| crew.id.twin == Twin::A) {
+        let firsts = self.open_crews().filter(|crew| crew.id.twin == Twin::A);
+        let (retired, firsts): (Vec<_>, Vec<_>) = firsts.partition(|crew| crew.is_retired(now));
+        for first in firsts {
             let mut describe = |crew: &Crew| {
                 let own = crew.worker_statuses(now, &self.ledger.replica(&crew.id));
                 let status = self.team_status(now, crew, &own);
@@ -96,6 +98,7 @@ impl Leader {
             kept: ledger.keep.iter().cloned().collect(),
             problems: problems.into_iter().take(PROBLEMS_MAX).collect(),
             teams,
+            former_teams: retired.iter().map(|crew| crew.id.team.clone()).collect(),
             failing_views: self.failing_views(),
             view_costs: self.costliest(|known| &known.vitals.view_costs),
             view_misses: self.costliest(|known| &known.vitals.view_misses),

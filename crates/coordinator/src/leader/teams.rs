@@ -21,8 +21,9 @@ use crate::log::{Ledger, Record, ReplicaRecord, Seal};
 
 /// A team without views is closed after its last worker has been away for this long.
 const CLOSE_AFTER: Duration = Duration::from_secs(10);
-/// A team that the catalog no longer has goes on answering for this long, for the reads that were under way.
-const CLOSING_TIME: Duration = Duration::from_secs(5);
+/// A team that the catalog no longer has goes on answering for this long. It alone has the changes from before its views
+/// left, and a subscriber may resume from a minute ago.
+const CLOSING_TIME: Duration = Duration::from_secs(65);
 /// A team that is being split off has this long to catch up by itself. Then producers are held back until it has.
 const STARTING_PATIENCE: Duration = Duration::from_secs(10);
 /// An epoch adds at most this much to a team's lag. Sealed time jumps after an outage or a restore, and when a leader takes
@@ -213,7 +214,9 @@ impl Leader {
         if ledger.is_unadopted() {
             return None;
         } else if let Some(since) = crew.closing_since {
-            return (now - since > CLOSING_TIME).then_some(ReplicaRecord::Closed);
+            // A fork that has not come to the end of its views may never do so, and would only waste its workers' time.
+            let is_stuck = name.team.is_fork() && crew.is_retired(now) && crew.furthest < ledger.state.emptied;
+            return (now - since > CLOSING_TIME || is_stuck).then_some(ReplicaRecord::Closed);
         }
         // The checkpoint that the team would begin from must not be of a time when it had views that are now gone.
         let fork = self.ledger.default_replica().checkpoint.epoch;

@@ -148,10 +148,11 @@ impl Leader {
     fn needs_twin(&self, now: Instant, first: &Crew, second: &Crew) -> bool {
         let lacks_memory = |crew: &Crew| crew.admission.short_of_memory.is_some() || crew.steering.shortage().is_some();
         let pool = first.id.team.pool();
-        self.has_twins(pool) || self.is_behind(now, first, second) && !self.crews_of(pool).any(lacks_memory)
+        self.has_twins(pool) && !first.is_retired(now)
+            || self.is_behind(now, first, second) && !self.crews_of(pool).any(lacks_memory)
     }
 
-    fn members_of<'a>(&'a self, crew: &'a Crew) -> impl Iterator<Item = &'a Known> {
+    pub(super) fn members_of<'a>(&'a self, crew: &'a Crew) -> impl Iterator<Item = &'a Known> {
         self.ledger.replica(&crew.id).members.workers.iter().filter_map(|worker| crew.steering.roster.process(worker))
     }
 
@@ -178,7 +179,7 @@ impl Leader {
     pub(super) fn outlook(&self, now: Instant, pool: &str) -> Outlook {
         let mut outlook = Outlook { is_unused: true, is_settled: true, ..Outlook::default() };
         let mut members = 0;
-        for crew in self.crews_of(pool) {
+        for crew in self.crews_of(pool).filter(|crew| crew.closing_since.is_none()) {
             let ledger = self.ledger.replica(&crew.id);
             outlook.is_unused &= !ledger.has_views(&crew.id.team);
             outlook.is_settled &= !crew.steering.is_rebalancing() && !ledger.is_building() && !ledger.is_starting();

@@ -1,5 +1,7 @@
 //! The leader's side of its conversation with the workers of one team.
 
+use std::time::Duration;
+
 use freshet_protocol::control::{Identity, Order, Report};
 use freshet_protocol::status::Cause;
 use freshet_protocol::step::Fuel;
@@ -21,6 +23,9 @@ pub const DISPATCH_AHEAD_MAX: u64 = 64;
 /// The same for a team of the default pool, which holds producers back, and so is this far behind only after an outage. It is well
 /// below the number of messages that a connection queues before it is closed.
 const DEFAULT_DISPATCH_AHEAD_MAX: u64 = 1024;
+
+/// A team that the catalog no longer has stays in the status for this long, for the reads that were under way.
+const RETIRE_AFTER: Duration = Duration::from_secs(5);
 
 /// The workers of one replica, and what else the leader knows of it beyond what is in the log.
 pub struct Crew {
@@ -81,6 +86,11 @@ impl Crew {
         };
         crew.steering.dispatched = crew.dispatchable(ledger);
         crew
+    }
+
+    /// Whether it is open only as one of the [former teams](freshet_protocol::status::Status::former_teams).
+    pub fn is_retired(&self, now: Instant) -> bool {
+        self.closing_since.is_some_and(|since| now - since > RETIRE_AFTER)
     }
 
     /// Whether the sender is welcome.

@@ -158,7 +158,7 @@ fn any_team(shared: &Shared) -> (Uplink, u64) {
     // A gateway that has just started knows from the status of teams that have shown it no epoch yet.
     let status = shared.uplink.cluster().status().cloned().unwrap_or_default();
     let others = status.teams.iter().map(|team| team.name.clone()).filter(|name| !name.is_default());
-    let teams: Vec<_> = others.chain([TeamId::default()]).collect();
+    let teams: Vec<_> = others.chain(status.former_teams.iter().cloned()).chain([TeamId::default()]).collect();
     let bytes_max = shared.answer_bytes_max(&teams, ANSWERS_SHARE);
     (shared.uplink.among(teams), bytes_max)
 }

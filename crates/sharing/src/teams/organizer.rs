@@ -36,6 +36,8 @@ const SPLIT_PATIENCE: Duration = Duration::from_secs(1);
 const MERGE_PATIENCE: Duration = Duration::from_secs(60);
 /// Or for this long, if the pool has under half of the workers that teams need.
 const SHRUNK_PATIENCE: Duration = Duration::from_secs(10);
+/// A team keeps a busy keyed table that it does not use for this long, since views are often made just after a bulk load.
+const UNBURDEN_PATIENCE: Duration = Duration::from_secs(30);
 /// After a split or a merge has been taken back.
 const REST: Duration = Duration::from_secs(600);
 
@@ -57,6 +59,8 @@ enum Step {
     Merge { teams: Vec<TeamId>, stopped: Vec<Failure> },
     /// Their successors could not take the views of these teams, so they keep them.
     CancelMerge(Vec<TeamId>),
+    /// Each of these teams lets go of these keyed tables, which have become busy and which it does not use.
+    Unburden(Vec<(TeamId, BTreeSet<TableId>)>),
 }
 
 impl Regrouping {
@@ -92,6 +96,11 @@ impl Regrouping {
                 set_phase(catalog, teams, TeamPhase::Merging);
                 catalog.left_stopped.extend(stopped.iter().map(|failure| (failure.view, failure.clone())));
             }
+            Step::Unburden(teams) => {
+                for (team, tables) in teams {
+                    catalog.pools.teams.by_id.get_mut(team).expect("it is of this catalog").lacks.extend(tables);
+                }
+            }
             Step::CancelMerge(teams) => {
                 set_phase(catalog, teams, TeamPhase::Running);
                 for replicas in catalog.pools.replicas.values_mut() {
@@ -113,6 +122,7 @@ impl std::fmt::Display for Regrouping {
         let (verb, count) = match &self.step {
             Step::Split(teams) => ("splitting off", teams.len()),
             Step::Merge { teams, .. } => ("merging", teams.len()),
+            Step::Unburden(teams) => ("dropping unused keyed tables from", teams.len()),
             Step::CancelMerge(teams) => ("giving up the merge of", teams.len()),
         };
         write!(f, "{verb} {count} of the teams of the pool {}", self.pool)
@@ -277,6 +287,7 @@ impl<'a> Pool<'a> {
         self.split(&groups)
             .zip(Some(SPLIT_PATIENCE))
             .or_else(|| self.merge(self.needless_teams(&groups)).zip(Some(MERGE_PATIENCE)))
+            .or_else(|| self.unburden().zip(Some(UNBURDEN_PATIENCE)))
     }
 
     fn is_ready_for(&self, step: &Step) -> bool {
@@ -286,7 +297,11 @@ impl<'a> Pool<'a> {
                 && !stopped_tables.any(|stop| self.catalog.tables.contains_key(&stop.table))
         };
         let has_room = !matches!(step, Step::Split(_)) || self.workers.iter().all(|worker| worker.has_spare_room);
-        has_room && !self.first.is_building && self.catalog.pending.is_none() && self.statuses().all(is_well)
+        let is_building = match step {
+            Step::Unburden(_) => self.statuses().any(|team| team.is_building),
+            _ => self.first.is_building,
+        };
+        has_room && !is_building && self.catalog.pending.is_none() && self.statuses().all(is_well)
     }
 
     /// The heaviest comes first.
@@ -368,6 +383,25 @@ impl<'a> Pool<'a> {
             own < light && is_idle || rank >= self.teams_max() || strays > own
         };
         teams.into_iter().enumerate().filter(is_needless).map(|(_, (id, ..))| id.clone()).collect()
+    }
+
+    fn unburden(&self) -> Option<Step> {
+        let is_busy = |table: &TableId| self.catalog.tables[table].key.is_some() && self.rows(*table) > SPARE_ROWS_MAX;
+        let busy: BTreeSet<TableId> = self.catalog.tables.keys().copied().filter(is_busy).collect();
+        let burden = |(id, team): (&TeamId, &Team)| {
+            let mut unused = &(&busy - &team.lacks) - &self.catalog.plans.by_team.get(id)?.tables();
+            if !unused.is_empty() {
+                // A stopped view has no operators, and needs its tables when it is resumed.
+                let is_here = |view: &ViewId| self.catalog.replicas(*view).iter().any(|replica| replica.team == *id);
+                let used = self
+                    .catalog
+                    .relations_behind(self.catalog.views.keys().copied().filter(is_here).map(Relation::View));
+                unused.retain(|table| !used.contains(&Relation::Table(*table)));
+            }
+            (!unused.is_empty()).then(|| (id.clone(), unused))
+        };
+        let teams: Vec<_> = self.teams().filter_map(burden).collect();
+        (!teams.is_empty()).then_some(Step::Unburden(teams))
     }
 
     fn merge(&self, teams: Vec<TeamId>) -> Option<Step> {

@@ -97,7 +97,13 @@ impl Pool {
         Status {
             teams: self.catalog.plans.by_team.keys().map(team).collect(),
             workers: vec![worker; workers],
-            table_rows: self.catalog.tables.keys().copied().zip([3, 8, 12, 1].map(|millions| millions << 20)).collect(),
+            table_rows: self
+                .catalog
+                .tables
+                .keys()
+                .copied()
+                .zip([3, 8, 12, 1, 2].map(|millions| millions << 20))
+                .collect(),
             ..Status::default()
         }
     }
@@ -137,6 +143,20 @@ fn heavy_tables_get_teams_from_twenty_workers_on_and_nothing_is_backfilled() {
     assert!(!replays(&pool.run(19, 20).unwrap()));
     pool.end_moves();
     assert_eq!((&*pool.teams_of("of_pings"), pool.catalog.pools.teams.by_id.len()), ("default Serving", 0));
+}
+
+#[test]
+fn a_keyed_table_that_becomes_busy_after_a_split_stays_only_in_the_teams_that_use_it() {
+    let mut pool = Pool::divided();
+    pool.define(
+        "CREATE TABLE users (id INT PRIMARY KEY, age INT);
+         CREATE MATERIALIZED VIEW ages AS SELECT max(age) FROM pings JOIN users ON shop = id",
+    );
+    assert_eq!(pool.run(20, 20), None);
+    assert_eq!(pool.run(20, 20).unwrap().starting().count(), 0);
+    let teams = [TeamId::default(), TeamId::numbered(DEFAULT_POOL, 1), TeamId::numbered(DEFAULT_POOL, 2)];
+    assert_eq!(teams.map(|team| pool.ignored_by(team).contains(&"users")), [false, false, true]);
+    assert_eq!(pool.run(20, 200), None);
 }
 
 #[test]

@@ -32,6 +32,7 @@ pub use self::teams::{Regrouped, split_and_merge};
 use crate::world::{Dice, World};
 
 const PATIENCE: Duration = Duration::from_secs(5);
+const LAG_MS_MAX: u64 = 10_000;
 const PORTS: i64 = 12;
 
 const TABLES: &str =
@@ -229,6 +230,10 @@ impl Client<'_> {
     }
 
     async fn write(&mut self) {
+        // A pool without backpressure takes any number of batches, and would never catch up with a client that outruns it.
+        if self.world.status().is_some_and(|status| status.teams.iter().any(|team| team.lag_ms > LAG_MS_MAX)) {
+            sleep(Duration::from_secs(2)).await;
+        }
         let (name, operation) = self.dice.pick(&[
             (if self.catalog.find("calls").is_some() { "calls" } else { "moves" }, Operation::Insert),
             ("moves", Operation::Insert),

@@ -78,6 +78,16 @@ fn views_and_subscribers_are_right_while_views_are_forked_off_and_merged_back() 
 }
 
 #[test]
+fn every_promise_holds_with_twins() {
+    let seeds = |count| freshet_sim::TWIN_SEEDS..freshet_sim::TWIN_SEEDS + count;
+    assert_all_pass(seeds(60), |seed| run_with_runaways(seed, None));
+    assert_all_pass(seeds(40), |seed| run_with_spilling(seed, None));
+    assert_all_pass(seeds(4), |seed| freshet_sim::run_with_sinks(seed, Some(4)));
+    assert_all_pass(seeds(8), |seed| run_with_teams(seed, None));
+    assert_all_pass(seeds(8), |seed| run_with_forks(seed, None));
+}
+
+#[test]
 fn every_promise_holds_while_state_is_flushed_merged_and_collected() {
     assert_all_pass(0..150, |seed| run_with_spilling(seed, None));
 }
