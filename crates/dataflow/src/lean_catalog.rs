@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_plan::Catalog;
-use freshet_plan::{Graph, Op, Plan, TeamCatalog};
+use freshet_plan::{Graph, TeamCatalog};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::{CatalogVersion, TeamId};
 
@@ -43,15 +43,8 @@ impl LeanCatalog {
 }
 
 fn decode(encoded: &[u8], team: &TeamId, built: CatalogVersion) -> Result<Arc<TeamCatalog>, Halt> {
-    let catalog = Catalog::decode(encoded).map_err(|error| Halt::Malformed(format!("the catalog: {error}")))?;
-    let mut catalog = catalog.into_team(team);
-    let no_plan = Arc::new(Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: Vec::new() });
-    for view in catalog.views.values_mut() {
-        view.sql = String::new();
-        if let Some(materialized) = &mut view.materialized {
-            materialized.plan = Arc::clone(&no_plan);
-        }
-    }
+    let mut catalog =
+        Catalog::decode_for(encoded, team).map_err(|error| Halt::Malformed(format!("the catalog: {error}")))?;
     if let Some(build) = catalog.build.as_mut().filter(|build| build.version <= built) {
         build.graph = Graph::default();
     }

@@ -64,7 +64,7 @@ pub async fn rewrite(store: &Store, old: Ledger) -> Result<Imported, ImportError
 
 fn convert_block(store: &Store, extent: Extent, block: &[u8]) -> Result<Block, ImportError> {
     Ok(match extent.object.kind {
-        Kind::Catalog => Block::of(&convert::catalog(&read::decode(store, extent, block)?)?),
+        Kind::Catalog => Block::pack(&convert::catalog(&read::decode(store, extent, block)?)?.encode()),
         Kind::History => Block::of(&convert::page(&read::decode(store, extent, block)?)?),
         // A ledger refers to state only through indexes.
         Kind::State => Block::of(&convert::index(&read::decode(store, extent, block)?)?),

@@ -7,7 +7,6 @@ use std::time::Duration;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::status::TeamStatus;
 use freshet_protocol::stop::{DROPPED, StoppedTable};
-use freshet_protocol::version::{self, Unreadable};
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -595,26 +594,5 @@ impl Catalog {
         }
         stopped.retain(|view, _| computed_since(*view).is_some());
         stopped
-    }
-
-    /// The catalog in its stored form, which begins with the version of the format.
-    pub fn encode(&self) -> Vec<u8> {
-        version::encode(self)
-    }
-
-    /// Reads a stored catalog. An empty slice stands for the empty catalog.
-    pub fn decode(bytes: &[u8]) -> Result<Catalog, Unreadable> {
-        if bytes.is_empty() { Ok(Catalog::default()) } else { version::decode(bytes) }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_catalog_of_another_version_is_refused_although_it_would_decode() {
-        let bytes = postcard::to_stdvec(&(version::FORMAT + 1, Catalog::default())).unwrap();
-        assert_eq!(Catalog::decode(&bytes), Err(Unreadable::OtherFormat(version::FORMAT + 1)));
     }
 }

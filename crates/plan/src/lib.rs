@@ -8,6 +8,7 @@ mod catalog;
 mod constraints;
 mod coverage;
 mod depth;
+mod encoding;
 mod event_time;
 mod expr;
 mod frontier;

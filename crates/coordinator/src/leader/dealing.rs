@@ -171,9 +171,10 @@ impl Leader {
 
     fn review_twinning(&self, now: Instant, pool: &str, staffing: &mut Staffing, hands: &[Hand], outlook: Outlook) {
         let loads = BTreeMap::from_iter(self.staffed_teams(pool).map(|it| (it.id.team.clone(), self.present_load(it))));
-        let [a, b] =
-            Twin::BOTH.map(|side| hands.iter().filter(|it| it.is_fit && staffing.sides.of(&it.name) == side).count());
-        let smaller_side = if staffing.twinning.has_twins() { a.min(b) } else { a / 2 };
+        let halves = (!staffing.twinning.has_twins()).then(|| Sides::halve(hands, |worker| staffing.home(worker)));
+        let sides = halves.as_ref().unwrap_or(&staffing.sides);
+        let [a, b] = Twin::BOTH.map(|side| hands.iter().filter(|it| it.is_fit && sides.of(&it.name) == side).count());
+        let smaller_side = a.min(b);
         let best_case = || staffing.dealer(Twin::A).best_case(smaller_side, &Vec::from_iter(loads.values().copied()));
         let mut outlook = Outlook {
             workers: a + b,
@@ -188,7 +189,7 @@ impl Leader {
         tracing::info!(pool, ?change, reason = staffing.twinning.reason(), "changing a pool's twins");
         match change {
             Change::MakeTwins => {
-                staffing.sides = Sides::halve(hands, |worker| staffing.home(worker));
+                staffing.sides = halves.expect("it had no twins");
                 staffing.redeal(&staffing.dealer(Twin::A).weights());
             }
             Change::Redeal => staffing.redeal(&loads),

@@ -109,14 +109,14 @@ impl Twinning {
         let obstacle = self.find_obstacle(now, pool);
         if let Some(made) = self.made {
             self.obstacle = Some(obstacle?);
-            self.short_lives = if now - made < SHORT_LIFE { self.short_lives + 1 } else { 0 };
+            self.short_lives = if now - made < SHORT_LIFE && !pool.is_unused { self.short_lives + 1 } else { 0 };
             (self.made, self.roomy_since, self.strain) = (None, None, Duration::ZERO);
             return Some(Change::EndTwins);
         }
         self.roomy_since = obstacle.is_none().then(|| self.roomy_since.unwrap_or(now));
         self.obstacle = obstacle.or(Some("the pool has not been calm for long enough"));
         let has_waited = now - self.roomy_since? >= PATIENCE * (1 << self.short_lives.min(DOUBLINGS_MAX));
-        (has_waited && pool.is_settled || pool.is_unused && self.short_lives == 0).then(|| {
+        (has_waited && pool.is_settled || pool.is_unused).then(|| {
             (self.made, self.obstacle) = (Some(now), None);
             Change::MakeTwins
         })
