@@ -11,6 +11,7 @@ mod haste;
 mod names;
 mod pacing;
 mod refusals;
+mod rounds;
 mod row_cost;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -90,6 +91,7 @@ pub struct Sealer {
     orphan_epochs: u64,
     seals_early: bool,
     pub haste: Haste,
+    rounds: rounds::Rounds,
     /// Every worker has finished the newest epoch.
     pub is_all_computed: bool,
     pub builders: Builders,
@@ -166,6 +168,7 @@ impl Sealer {
             orphan_epochs: config.orphan_epochs,
             seals_early: config.seals_early,
             haste: Haste::new(config.epoch_interval, now),
+            rounds: Default::default(),
             is_all_computed: false,
             builders: Builders::default(),
             replica_computed: Epoch(0),
@@ -180,6 +183,7 @@ impl Sealer {
         let place = self.offers.iter().rposition(|offer| offer.turn <= turn).map_or(0, |before| before + 1);
         self.offers.insert(place, Offer { asker, batch, since: now, turn });
         self.oldest.get_or_insert(now);
+        self.rounds.last_offer = Some(now);
     }
 
     pub fn alter(&mut self, asker: Asker, change: CatalogChange) {
@@ -273,9 +277,12 @@ impl Sealer {
             _ => GATHER_MAX.max(self.epoch_interval),
         };
         let is_early = wanted && self.early_seal_at(now).is_some_and(|at| at <= now);
-        if change.is_none() && !is_early && now - self.last < interval {
+        let may_end_round = self.seals_early && wanted && !is_full && open < OPEN_EPOCHS_BUSY;
+        let ends_round = may_end_round && self.rounds.is_complete(self.last, interval, self.offered_rows());
+        if change.is_none() && !is_early && !ends_round && now - self.last < interval {
             return None;
         }
+        self.rounds.sealed(self.offered_rows(), now - self.last < interval);
         self.last = now;
 
         let (mut catalog, mut builds) = (before.catalog, ledger.builds.clone());
