@@ -6,7 +6,7 @@ use tokio::time::Instant;
 
 /// Twins are made while the workers are less busy than this. Each then has under twice as much to do, since part of an
 /// epoch's cost does not depend on its rows. Journal 3040 has the measurements.
-const BUSY_FOR_TWINS: f64 = 0.45;
+const BUSY_FOR_TWINS: f64 = 0.5;
 /// Twins are made while the state takes less than the first share of any worker's memory, and end above the second.
 const MEMORY_FOR_TWINS: f64 = 0.3;
 const MEMORY_MAX: f64 = 0.7;

@@ -81,7 +81,18 @@ async fn teams_split_and_merge_under_a_screen_and_lose_no_expired_row() {
     // One worker serves all three teams, until they have merged.
     (2..8).for_each(|number| it.cluster.kill(&format!("w{number}")).unwrap());
     it.keeps_up(&screen).await;
+    let mut before_merge = screen.epoch();
+    until("the merge", async || {
+        let status = it.client.status().await.unwrap();
+        before_merge = if status.teams[0].views == 1 { status.visible_epoch } else { before_merge };
+        status.teams[0].views > 1
+    })
+    .await;
     it.has_teams(&[("all views of its pool", 5)]).await;
+    // The first gateway has watched nothing, so the changes must come from the former teams.
+    let url = it.cluster.client_of("g1").gateways()[0].join(&format!("/v1/fetch?views=plain&after={before_merge}"));
+    let resumed = reqwest::get(url.unwrap()).await.unwrap().text().await.unwrap();
+    assert!(resumed.contains(r#""type":"delta""#) && !resumed.contains("snapshot"), "{resumed}");
     let placement = it.placement().await;
     assert_eq!((placement["owners"].as_array().unwrap().len(), placement.get("teams")), (4096, None));
     it.sql(late_row).await;

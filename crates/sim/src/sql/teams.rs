@@ -64,6 +64,7 @@ pub struct Regrouped {
 pub async fn split_and_merge(world: &World, mut dice: Dice) -> Regrouped {
     let (mut client, views) = (Client::new(world, dice.fork()), Vec::from_iter(VIEWS.iter().chain(&CALL_VIEWS)));
     client.define(&format!("{TABLES} {RETENTION}; CREATE TABLE calls (port BIGINT, fee BIGINT) {RETENTION}")).await;
+    client.define("CREATE TABLE unused (id BIGINT PRIMARY KEY)").await;
     let pools = client.draw_pools();
     let create =
         |view: &View| format!("CREATE MATERIALIZED VIEW {} WITH (pool = '{pools}') AS {};", view.name, view.query);
@@ -113,6 +114,11 @@ impl Client<'_> {
     /// Does what a gateway would do after a long wait, if teams began at so many workers. Says whether that was anything.
     pub(super) async fn regroup(&mut self, from_workers: usize) -> bool {
         let (Some(status), mut organizer) = (self.world.status(), Organizer::new(from_workers)) else { return false };
+        let mut status = std::sync::Arc::unwrap_or_clone(status);
+        if !self.catalog.pools.teams.by_id.is_empty() {
+            // The teams then let go of the keyed tables that they do not use.
+            status.table_rows.iter_mut().for_each(|(_, rows)| *rows += 1 << 20);
+        }
         let mut times = [0, 3600].map(|seconds| Timestamp(0) + Duration::from_secs(seconds)).into_iter();
         let Some(regrouping) = times.find_map(|now| organizer.review(now, &self.catalog, &status)) else {
             return false;
