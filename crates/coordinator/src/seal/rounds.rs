@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 /// A round is complete with this share of the rows of a whole interval, if they came within this share of the interval.
 const ROWS_SHARE: f64 = 0.9;
-const TIME_SHARE: f64 = 0.6;
+const TIME_SHARE: f64 = 0.75;
 /// Smaller rounds are left to [`super::haste`].
 const ROWS_MIN: u64 = 2000;
 /// After so many early epochs, one takes its whole interval, which shows whether that would bring more rows by now.

@@ -87,6 +87,17 @@ fn every_promise_holds_with_twins() {
     assert_all_pass(seeds(8), |seed| run_with_forks(seed, None));
 }
 
+/// The time is simulated. Without twins, a silent worker alone costs the failure timeout of a second.
+#[test]
+fn twins_hide_every_fault_of_a_worker() {
+    let seeds = freshet_sim::TWIN_SEEDS..freshet_sim::TWIN_SEEDS + DRILLS.len() as u64;
+    let drill_at = |seed| Drill::of(seed).to_string().starts_with("Worker").then(|| Drill::of(seed).run(seed, None));
+    assert_all_pass(seeds, |seed| match drill_at(seed).transpose()? {
+        Some(stall) if stall.worst.as_millis() > 500 => Err(format!("{} costs {stall:?}", Drill::of(seed))),
+        _ => Ok(()),
+    });
+}
+
 #[test]
 fn every_promise_holds_while_state_is_flushed_merged_and_collected() {
     assert_all_pass(0..150, |seed| run_with_spilling(seed, None));
