@@ -400,7 +400,9 @@ impl<'a> Pool<'a> {
             }
             (!unused.is_empty()).then(|| (id.clone(), unused))
         };
-        let teams: Vec<_> = self.teams().filter_map(burden).collect();
+        // A fork's views will come back, and need their tables then.
+        let has_fork = |id: &TeamId| self.catalog.pools.teams.by_id.keys().any(|it| it.is_fork() && it.trunk() == *id);
+        let teams: Vec<_> = self.teams().filter(|(id, _)| !has_fork(id)).filter_map(burden).collect();
         (!teams.is_empty()).then_some(Step::Unburden(teams))
     }
 
