@@ -27,8 +27,10 @@ pub use swap::{Swap, SwapLimits, SwapLost, SwappingAllocator};
 const CACHED_BYTES_MAX: usize = 16 * 1024;
 /// Every cached block is aligned to this, and its size is a multiple of it.
 const ALIGNMENT: usize = 16;
-/// A thread keeps at most this many blocks of each class, which is 1.7 MB over all classes.
-const CACHED_BLOCKS_MAX: usize = 16;
+/// A thread keeps this much of each class, within these numbers of blocks. That is at most 3.2 MB over all classes.
+const CACHED_CLASS_BYTES: usize = 64 * 1024;
+const CACHED_BLOCKS_MIN: usize = 16;
+const CACHED_BLOCKS_MAX: usize = 256;
 const CLASSES: usize = Class::of_size(CACHED_BYTES_MAX).index + 1;
 /// From this size on, the C library always maps a block by itself.
 const HUGE_BYTES_MIN: usize = 32 << 20;
@@ -87,8 +89,9 @@ impl Stack {
     /// Takes over a free block of this stack's class.
     #[inline]
     fn push(&self, block: *mut u8, class: Class) {
-        if self.len.get() == CACHED_BLOCKS_MAX {
-            self.release_oldest(CACHED_BLOCKS_MAX / 2, class);
+        let len = self.len.get();
+        if len >= CACHED_BLOCKS_MIN && (len == CACHED_BLOCKS_MAX || len * class.bytes >= CACHED_CLASS_BYTES) {
+            self.release_oldest(len / 2, class);
         }
         self.blocks[self.len.get()].set(block);
         self.len.update(|len| len + 1);
