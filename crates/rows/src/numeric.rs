@@ -35,22 +35,53 @@ pub fn put(out: &mut Vec<u8>, is_negative: bool, digits: &[u8], scale: u16) {
     let digits = &digits[digits.iter().take_while(|digit| **digit == b'0').count()..];
     let exponent = digits.len() as i32 - i32::from(scale);
     let digits = &digits[..digits.iter().rposition(|digit| *digit != b'0').map_or(0, |last| last + 1)];
+    let pair = |pair: &[u8]| (pair[0] - b'0') * 10 + pair.get(1).map_or(0, |digit| digit - b'0');
+    let put_pairs = |out: &mut Vec<u8>, mask: u8| out.extend(digits.chunks(2).map(|it| (pair(it) + PAIR_BIAS) ^ mask));
+    put_parts(out, (is_negative, exponent, digits.len(), scale), put_pairs);
+}
+
+/// As [`put`], for digits that fit an integer.
+#[inline]
+pub fn put_small(out: &mut Vec<u8>, units: i64, scale: u16) {
+    let mut digits = units.unsigned_abs();
+    let mut len = digits.checked_ilog10().map_or(0, |log| log as usize + 1);
+    let exponent = len as i32 - i32::from(scale);
+    while len > 0 && digits.is_multiple_of(10) {
+        (digits, len) = (digits / 10, len - 1);
+    }
+    put_parts(out, (units < 0, exponent, len, scale), |out, mask| {
+        let byte = |pair: u64| u128::from((pair as u8 + PAIR_BIAS) ^ mask);
+        let (mut pairs, mut rest) = if len % 2 == 1 { (byte(digits % 10 * 10), digits / 10) } else { (0, digits) };
+        while rest > 0 {
+            (pairs, rest) = (pairs << 8 | byte(rest % 100), rest / 100);
+        }
+        crate::varint::put_prefix(out, pairs.to_le_bytes(), len.div_ceil(2));
+    });
+}
+
+/// The four numbers are as in [`Parts`]. `put_pairs` gets the mask for their bytes.
+#[inline(always)]
+fn put_parts(
+    out: &mut Vec<u8>,
+    (is_negative, exponent, len, scale): (bool, i32, usize, u16),
+    put_pairs: impl FnOnce(&mut Vec<u8>, u8),
+) {
+    let pad = |out: &mut Vec<u8>, zeros| (0..padding_len(zeros)).for_each(|_| out.push(PADDING));
     let mut zeros = scale;
-    if digits.is_empty() {
+    if len == 0 {
         out.push(ZERO);
     } else {
         let (sign, mask) = if is_negative { (NEGATIVE, 0xff) } else { (POSITIVE, 0) };
         let [high, low] = ((exponent + EXPONENT_BIAS) as u16).to_be_bytes();
-        out.extend_from_slice(&[sign, high ^ mask, low ^ mask]);
-        let pair = |pair: &[u8]| (pair[0] - b'0') * 10 + pair.get(1).map_or(0, |digit| digit - b'0');
-        out.extend(digits.chunks(2).map(|digits| (pair(digits) + PAIR_BIAS) ^ mask));
+        out.extend([sign, high ^ mask, low ^ mask]);
+        put_pairs(out, mask);
         out.push(END ^ mask);
-        out.resize(out.len() + padding_len(exponent.unsigned_abs() as usize), PADDING);
-        zeros -= (digits.len() as i32 - exponent).max(0) as u16;
+        pad(out, exponent.unsigned_abs() as usize);
+        zeros -= (len as i32 - exponent).max(0) as u16;
     }
     if zeros > 0 {
-        out.extend_from_slice(&(zeros + ZEROS_BIAS).to_be_bytes());
-        out.resize(out.len() + padding_len(zeros.into()), PADDING);
+        out.extend((zeros + ZEROS_BIAS).to_be_bytes());
+        pad(out, zeros.into());
     }
 }
 
@@ -133,6 +164,20 @@ pub fn rank(bytes: &[u8]) -> i64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn small_numbers_get_the_bytes_of_their_digits() {
+        let shifted =
+            (0..19).flat_map(|zeros| [1, 7, 12, 305, 9999].map(|it: i64| it.saturating_mul(10i64.pow(zeros))));
+        for units in shifted.chain(0..1100).flat_map(|units| [units, -units, !units]) {
+            for scale in [0, 1, 2, 5, 20, 100] {
+                let (mut quick, mut expected) = (Vec::new(), Vec::new());
+                put_small(&mut quick, units, scale);
+                put(&mut expected, units < 0, units.unsigned_abs().to_string().as_bytes(), scale);
+                assert_eq!(quick, expected, "{units} at scale {scale}");
+            }
+        }
+    }
 
     fn encoded(text: &str) -> Vec<u8> {
         let (mut bytes, places) = (Vec::new(), text.split_once('.').map_or(0, |(_, fraction)| fraction.len()));

@@ -220,6 +220,9 @@ impl BigDecimal {
     /// Appends it as a [`Type::VarNumeric`].
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
+        if let Some(units) = self.small_units().and_then(|units| i64::try_from(units).ok()) {
+            return numeric::put_small(out, units, self.scale);
+        }
         self.units.with_digits(|digits| numeric::put(out, self.signum() < 0, digits, self.scale));
     }
 

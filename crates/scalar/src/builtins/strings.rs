@@ -145,7 +145,12 @@ fn split_part<'a>(s: &'a str, separator: &str, position: i32) -> Result<&'a str>
         1.. => Some(position as usize - 1),
         _ => s.split(separator).count().checked_sub(position.unsigned_abs() as usize),
     };
-    Ok(index.and_then(|index| s.split(separator).nth(index)).unwrap_or(""))
+    // A search for a text takes longer to set up than one for a character takes in all.
+    let part = |index| match separator.as_bytes() {
+        [only] => s.split(char::from(*only)).nth(index),
+        _ => s.split(separator).nth(index),
+    };
+    Ok(index.and_then(part).unwrap_or(""))
 }
 
 fn chr(code: i32) -> Result<String> {

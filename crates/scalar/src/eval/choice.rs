@@ -1,9 +1,12 @@
 //! `AND`, `OR`, `CASE`, `COALESCE` and similar forms. Where one argument decides a row's result, the errors of the
 //! arguments that the row did not need are discarded.
 
-use arrow::array::{Array, AsArray, BooleanArray, UInt32Array, new_null_array};
-use arrow::buffer::BooleanBuffer;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, UInt32Array, new_null_array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::{and_kleene, concat, interleave, nullif, or_kleene, take};
+use arrow::datatypes::*;
 use freshet_plan::Comparison;
 
 use super::compare::compare;
@@ -113,6 +116,36 @@ fn first_true(conditions: impl DoubleEndedIterator<Item = BooleanBuffer> + Exact
 }
 
 fn choose(options: &[&Operand], taken: &[u32]) -> Operand {
+    let numbers = match options[0].array.data_type() {
+        DataType::Int32 => choose_numbers::<Int32Type>,
+        DataType::Int64 => choose_numbers::<Int64Type>,
+        DataType::Float64 => choose_numbers::<Float64Type>,
+        DataType::Decimal128(..) => choose_numbers::<Decimal128Type>,
+        DataType::Timestamp(..) => choose_numbers::<TimestampMicrosecondType>,
+        _ => return choose_any(options, taken),
+    };
+    Operand::new(numbers(options, taken), options[0].ty)
+}
+
+/// It spares the lists of positions that Arrow's kernels want.
+fn choose_numbers<T: ArrowPrimitiveType>(options: &[&Operand], taken: &[u32]) -> ArrayRef {
+    let numbers = Vec::from_iter(options.iter().map(|it| (&it.array.as_primitive::<T>().values()[..], it.mask())));
+    let number = |(row, option): (usize, &u32)| {
+        let (numbers, mask) = numbers[*option as usize];
+        numbers[row & mask]
+    };
+    let nulls = options.iter().any(|option| option.array.null_count() > 0).then(|| {
+        let nulls = Vec::from_iter(options.iter().map(|option| (option.array.nulls(), option.mask())));
+        NullBuffer::new(BooleanBuffer::collect_bool(taken.len(), |row| {
+            let (nulls, mask) = nulls[taken[row] as usize];
+            nulls.is_none_or(|nulls| nulls.is_valid(row & mask))
+        }))
+    });
+    let chosen = PrimitiveArray::<T>::new(Vec::from_iter(taken.iter().enumerate().map(number)).into(), nulls);
+    Arc::new(chosen.with_data_type(options[0].array.data_type().clone()))
+}
+
+fn choose_any(options: &[&Operand], taken: &[u32]) -> Operand {
     let arrays: Vec<_> = options.iter().map(|option| option.array.as_ref()).collect();
     let masks: Vec<_> = options.iter().map(|option| option.mask()).collect();
     let chosen = if options.iter().all(|option| option.is_constant) {
