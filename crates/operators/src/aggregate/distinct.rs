@@ -90,6 +90,9 @@ impl Operator for Distinct {
                         block.set(offset, if self.append_only { 1 } else { counts::add(block.get(offset), count) });
                     });
                     after = block.present();
+                    if self.append_only && after == before {
+                        return Update::Keep;
+                    }
                     block.write(new);
                     if after == 0 { Update::Remove } else { Update::Put }
                 });

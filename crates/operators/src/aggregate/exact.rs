@@ -5,6 +5,8 @@ use freshet_rows::varint;
 use freshet_scalar::BigDecimal;
 use num_bigint::{BigInt, Sign};
 
+use crate::select::short_word;
+
 /// A smaller integer is written *plain*: as one even varint.
 const PLAIN_END: u128 = 1 << 61;
 
@@ -16,6 +18,8 @@ pub enum Exact {
     /// For plain `numeric`s, one sum for each scale, in the order of the scales. None is zero, and not all have the scale
     /// 0, for which the other variants stand. It can be multiplied only by one of those.
     ByScale(Vec<(u16, Exact)>),
+    /// The same for just one scale, as is usual. It is written in the same way, and needs no allocation.
+    AtScale(i128, u16),
 }
 
 impl Exact {
@@ -62,19 +66,39 @@ impl Exact {
     }
 
     /// Each scale whose sum is not zero, with that sum. The greatest scale is the last.
-    pub fn by_scale(&self) -> impl DoubleEndedIterator<Item = (u16, &Self)> {
-        let (sums, only) = if let Self::ByScale(sums) = self { (&sums[..], None) } else { (&[][..], Some((0, self))) };
-        sums.iter().map(|(scale, sum)| (*scale, sum)).chain(only.filter(|(_, sum)| !sum.is_zero()))
+    pub fn by_scale(&self) -> impl DoubleEndedIterator<Item = (u16, Self)> {
+        let (sums, only) = match self {
+            Self::ByScale(sums) => (&sums[..], None),
+            Self::AtScale(units, scale) => (&[][..], Some((*scale, Self::integer(*units)))),
+            _ => (&[][..], (!self.is_zero()).then(|| (0, self.clone()))),
+        };
+        sums.iter().cloned().chain(only)
+    }
+
+    /// So many units in the sum of one scale.
+    #[inline]
+    pub fn at_scale(units: i128, scale: u16) -> Self {
+        if units == 0 || scale == 0 { Self::integer(units) } else { Self::AtScale(units, scale) }
     }
 
     /// Adds to the sum of one scale.
     pub fn add_at(&mut self, scale: u16, addend: &Self) {
         let Self::ByScale(sums) = self else {
-            if scale == 0 || addend.is_zero() {
-                return self.add(addend);
-            }
-            let sums = [(0, std::mem::replace(self, Self::ZERO)), (scale, addend.clone())];
-            return *self = Self::ByScale(sums.into_iter().filter(|(_, sum)| !sum.is_zero()).collect());
+            return match (&*self, addend) {
+                (_, Self::Small(0, _)) => {}
+                (Self::Small(0, _), &Self::Small(units, 0)) => *self = Self::at_scale(units, scale),
+                (&Self::AtScale(a, own), &Self::Small(b, 0))
+                    if own == scale
+                        && let Some(sum) = a.checked_add(b) =>
+                {
+                    *self = Self::at_scale(sum, scale);
+                }
+                (Self::Small(..) | Self::Big(..), _) if scale == 0 => self.add(addend),
+                _ => {
+                    *self = Self::ByScale(self.by_scale().collect());
+                    self.add_at(scale, addend);
+                }
+            };
         };
         let at = sums.binary_search_by_key(&scale, |(scale, _)| *scale).unwrap_or_else(|at| {
             sums.insert(at, (scale, Self::ZERO));
@@ -93,15 +117,16 @@ impl Exact {
         match self {
             Self::Small(mantissa, exponent) => (BigInt::from(*mantissa), *exponent),
             Self::Big(mantissa, exponent) => ((**mantissa).clone(), *exponent),
-            Self::ByScale(_) => unreachable!("it is several numbers"),
+            Self::ByScale(_) | Self::AtScale(..) => unreachable!("it is several numbers"),
         }
     }
 
     /// Whether it is so small and so short that no sum or average that is made of it can be out of any type's range.
+    #[inline]
     pub fn is_modest(&self) -> bool {
         let bits = |mantissa: i128| 128 - mantissa.unsigned_abs().leading_zeros() as i32;
         let is_small = |sum: &Self| matches!(*sum, Self::Small(mantissa, exponent) if bits(mantissa) + exponent <= 61);
-        is_small(self) || self.by_scale().all(|(scale, sum)| scale <= 100 && is_small(sum))
+        is_small(self) || self.by_scale().all(|(scale, sum)| scale <= 100 && is_small(&sum))
     }
 
     #[inline]
@@ -125,13 +150,16 @@ impl Exact {
                 return;
             }
         }
-        self.add_big(other);
+        match *other {
+            Self::AtScale(units, scale) => self.add_at(scale, &Self::integer(units)),
+            _ => self.add_big(other),
+        }
     }
 
     #[cold]
     fn add_big(&mut self, other: &Self) {
-        if matches!(self, Self::ByScale(_)) || matches!(other, Self::ByScale(_)) {
-            return other.by_scale().for_each(|(scale, sum)| self.add_at(scale, sum));
+        if matches!(self, Self::ByScale(_) | Self::AtScale(..)) || matches!(other, Self::ByScale(_)) {
+            return other.by_scale().for_each(|(scale, sum)| self.add_at(scale, &sum));
         }
         let ((a, a_exponent), (b, b_exponent)) = (self.parts(), other.parts());
         let exponent = a_exponent.min(b_exponent);
@@ -145,8 +173,8 @@ impl Exact {
         {
             return Self::Small(product, a_exponent + b_exponent);
         }
-        if let Self::ByScale(sums) = self {
-            let products = sums.iter().map(|(scale, sum)| (*scale, sum.times(other)));
+        if let Self::ByScale(_) | Self::AtScale(..) = self {
+            let products = self.by_scale().map(|(scale, sum)| (scale, sum.times(other)));
             return if other.is_zero() { Self::ZERO } else { Self::ByScale(products.collect()) };
         }
         let ((a, a_exponent), (b, b_exponent)) = (self.parts(), other.parts());
@@ -169,7 +197,7 @@ impl Exact {
     pub fn over(&self, divisor: f64) -> f64 {
         let (mantissa, exponent) = match self {
             Self::Small(mantissa, exponent) => (*mantissa, *exponent),
-            Self::ByScale(_) => unreachable!("it is no sum of floats"),
+            Self::ByScale(_) | Self::AtScale(..) => unreachable!("it is no sum of floats"),
             Self::Big(mantissa, exponent) => {
                 // The bits that are cut off are not all zero, and the last one that is kept stands for them.
                 let excess = mantissa.bits() - 120;
@@ -185,10 +213,9 @@ impl Exact {
     /// An odd varint gives the length of a mantissa after an exponent. Without a length, it begins a list of sums by scale.
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
-        let mut write_long = |mantissa: &[u8], exponent: i32| {
-            varint::put_signed(out, (mantissa.len() as i64) << 1 | 1);
+        let mut write_head = |len: usize, exponent: i32| {
+            varint::put_signed(out, (len as i64) << 1 | 1);
             varint::put_signed(out, exponent.into());
-            out.extend_from_slice(mantissa);
         };
         match *self {
             Self::Small(0, _) => out.push(0),
@@ -197,13 +224,18 @@ impl Exact {
             }
             Self::Small(mantissa, exponent) => {
                 let len = (128 - (mantissa ^ (mantissa >> 127)).leading_zeros()) as usize / 8 + 1;
-                write_long(&mantissa.to_le_bytes()[..len], exponent);
+                write_head(len, exponent);
+                varint::put_prefix(out, mantissa.to_le_bytes(), len);
             }
-            Self::Big(ref mantissa, exponent) => write_long(&mantissa.to_signed_bytes_le(), exponent),
-            Self::ByScale(ref sums) => {
-                write_long(&[], sums.len() as i32);
-                for (scale, sum) in sums {
-                    varint::put(out, (*scale).into());
+            Self::Big(ref mantissa, exponent) => {
+                let mantissa = mantissa.to_signed_bytes_le();
+                write_head(mantissa.len(), exponent);
+                out.extend_from_slice(&mantissa);
+            }
+            Self::ByScale(_) | Self::AtScale(..) => {
+                write_head(0, if let Self::ByScale(sums) = self { sums.len() as i32 } else { 1 });
+                for (scale, sum) in self.by_scale() {
+                    varint::put(out, scale.into());
                     sum.write(out);
                 }
             }
@@ -238,17 +270,19 @@ impl Exact {
         if head == 1 {
             return Self::read_by_scale(bytes, exponent);
         }
-        let mantissa = bytes.split_off(..(head >> 1) as usize).expect("a mantissa");
+        let len = (head >> 1) as usize;
+        let mantissa = bytes.split_off(..len).expect("a mantissa");
         if mantissa.len() > size_of::<i128>() {
             return Self::Big(Box::new(BigInt::from_signed_bytes_le(mantissa)), exponent);
         }
-        let mut small = [(mantissa[mantissa.len() - 1] as i8 >> 7) as u8; size_of::<i128>()];
-        small[..mantissa.len()].copy_from_slice(mantissa);
-        Self::Small(i128::from_le_bytes(small), exponent)
+        let excess = 128 - 8 * len;
+        Self::Small((short_word(mantissa) as i128) << excess >> excess, exponent)
     }
 
     fn read_by_scale(bytes: &mut &[u8], len: i32) -> Self {
-        Self::ByScale((0..len).map(|_| (varint::take(bytes).expect("a scale") as u16, Self::read(bytes))).collect())
+        let mut sums = Self::ZERO;
+        (0..len).for_each(|_| sums.add_at(varint::take(bytes).expect("a scale") as u16, &Self::read(bytes)));
+        sums
     }
 }
 

@@ -53,15 +53,35 @@ pub fn column(call: &TotalsCall, mut tallies: Vec<Tallied>, mut failed: impl FnM
         };
     }
     let mut sums = Vec::with_capacity(tallies.len());
-    let results = (0..len).map(|row| {
+    let mut take_sums = |row, sums: &mut Vec<Exact>| {
         sums.clear();
-        sums.extend(tallies.iter_mut().map(|tally| tally.take(row)));
+        tallies.iter_mut().for_each(|tally| sums.push(tally.take(row)));
+    };
+    // An average of integers is a plain `numeric`, and as a `Value` each would need an allocation.
+    if call.ty == Type::VarNumeric && !matches!(call.function, AggregateFunction::OrNull(_)) {
+        let (mut column, mut bytes) = (BinaryBuilder::with_capacity(len, 16 * len), Vec::new());
+        for row in 0..len {
+            take_sums(row, &mut sums);
+            let number = values(&sums).and_then(|len| of_decimals(call, len, &sums[1..]));
+            bytes.clear();
+            let number = number.map_err(|error| failed(row, error)).unwrap_or_default();
+            column.append_option(number.map(|number| number.write(&mut bytes)).map(|()| &bytes));
+        }
+        return Arc::new(column.finish());
+    }
+    let results = (0..len).map(|row| {
+        take_sums(row, &mut sums);
         result(call, &sums).unwrap_or_else(|error| {
             failed(row, error);
             Value::Null
         })
     });
     array_of(call.ty, &results.collect::<Vec<_>>())
+}
+
+/// How many values a call has had.
+fn values(sums: &[Exact]) -> Result<i128> {
+    sums[0].to_i128().ok_or_else(|| out_of_range(Type::Int8))
 }
 
 /// Whether its result is its last tally as it is: a count or an exact sum, the commonest calls by far.
@@ -94,7 +114,7 @@ pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
     if let OrNull(function) = &call.function {
         return Ok(result(&TotalsCall { function: (**function).clone(), ..*call }, sums).unwrap_or(Value::Null));
     }
-    let len = sums[0].to_i128().ok_or_else(|| out_of_range(Type::Int8))?;
+    let len = values(sums)?;
     let divisor = if call.function == Avg { len } else { 1 };
     match (&call.function, call.ty, &sums[1..]) {
         (Count, ..) => bigint(&sums[0]).map(Value::Int),
@@ -102,7 +122,9 @@ pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
         (BoolAnd, _, [trues]) => Ok(Value::Bool(trues.to_i128() == Some(len))),
         (BoolOr, _, [trues]) => Ok(Value::Bool(!trues.is_zero())),
         (Sum, Type::Int8, [total]) => bigint(total).map(Value::Int),
-        (_, Type::Numeric { .. } | Type::VarNumeric, sums) => of_decimals(call, len, sums),
+        (_, Type::Numeric { .. } | Type::VarNumeric, sums) => {
+            of_decimals(call, len, sums)?.map_or(Ok(Value::Null), |number| number.to_value(call.ty))
+        }
         (Sum | Avg, Type::Interval, [months, days, micros]) => {
             let total = Interval::new(bigint(months)?, bigint(days)?, bigint(micros)?)?;
             let Interval { months, days, micros } = if divisor == 1 { total } else { total.divide(len as f64)? };
@@ -129,7 +151,7 @@ pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
 }
 
 /// A sum, an average, a variance or a standard deviation of integers or `numeric`s.
-fn of_decimals(call: &TotalsCall, len: i128, sums: &[Exact]) -> Result<Value> {
+fn of_decimals(call: &TotalsCall, len: i128, sums: &[Exact]) -> Result<Option<BigDecimal>> {
     use AggregateFunction::*;
     // The sum of the values to the first or second power.
     let total = |sum: &Exact, power: u16| match sums {
@@ -141,9 +163,10 @@ fn of_decimals(call: &TotalsCall, len: i128, sums: &[Exact]) -> Result<Value> {
     };
     let (sum, count) = (total(&sums[0], 1), BigDecimal::integer(len));
     let result = match call.function {
+        _ if len <= 0 => return Ok(None),
         Sum => sum.checked()?,
         Avg => sum.divide(&count)?,
-        VarSamp | StddevSamp if len == 1 => return Ok(Value::Null),
+        VarSamp | StddevSamp if len == 1 => return Ok(None),
         _ => match total(&sums[1], 2).times(&count).minus(&sum.times(&sum)) {
             dividend if dividend.signum() <= 0 => BigDecimal::integer(0),
             dividend => {
@@ -153,7 +176,7 @@ fn of_decimals(call: &TotalsCall, len: i128, sums: &[Exact]) -> Result<Value> {
             }
         },
     };
-    result.to_value(call.ty)
+    Ok(Some(result))
 }
 
 /// A variance or a standard deviation of floats.

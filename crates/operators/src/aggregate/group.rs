@@ -57,10 +57,9 @@ impl Schema {
         for bytes in &mut *parts {
             new.sums.add(&self.slots, bytes);
         }
-        if let Some(old) = &mut old {
-            new.sums.add(&self.slots, &mut old.shown);
-        }
+        let was_modest = old.as_mut().is_none_or(|old| new.sums.add(&self.slots, &mut old.shown));
         new.sums.write(&self.slots, &mut new.shown);
+        new.stays_modest = was_modest && new.sums.is_modest();
         let take = |part: &mut &'r [u8]| -> &'a [u8] { take_bytes(part) };
         for &index in &self.unsummed {
             if let (call, Accumulation::Bag(fields)) = &self.calls[index] {
@@ -143,5 +142,7 @@ impl<'a> Stored<'a> {
 pub struct Written {
     pub hidden: Vec<u8>,
     pub shown: Vec<u8>,
+    /// All of its sums are [modest](Exact::is_modest), and were so before.
+    pub stays_modest: bool,
     sums: Vector,
 }

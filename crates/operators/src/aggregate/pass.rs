@@ -280,7 +280,7 @@ impl<'a> Columns<'a> {
         for (slot, sums) in &self.large {
             let sum: Exact = sums.get(group);
             if !sum.is_zero() {
-                self.vector.add_exact(*slot, &sum);
+                self.vector.add_exact(*slot, sum);
             }
         }
         self.vector.write(self.slots, out);

@@ -163,6 +163,8 @@ impl<'a> Pruning<'a> {
 
     /// Stores the bounds in those of these vnodes that lack them. It must be called before a vnode gets its first group.
     pub fn enter(&mut self, vnodes: impl Iterator<Item = Vnode>) {
+        let mut last = None;
+        let vnodes = vnodes.filter(|vnode| last.replace(*vnode) != last);
         let fresh: Vec<Vnode> = vnodes.filter(|vnode| self.cache.vnodes.insert(*vnode)).collect();
         if !fresh.is_empty() {
             self.store_bounds(fresh);

@@ -1,5 +1,6 @@
 //! Groups as columns. A column is finished only when it is asked for, and only for the rows that are selected.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use arrow::array::ArrayRef;
@@ -24,6 +25,8 @@ const PADDING: [u8; 8] = [0; 8];
 pub struct Unfinished {
     bytes: Vec<u8>,
     rows: Vec<Row>,
+    /// Whoever pushes a row with a sum that is not [modest](Exact::is_modest), and then wants its errors, must set this.
+    pub may_have_large_sums: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -50,13 +53,14 @@ impl Unfinished {
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.rows.clear();
+        self.may_have_large_sums = false;
     }
 }
 
 pub struct Results<'a> {
     schema: &'a Schema,
     bytes: &'a [u8],
-    rows: Vec<Row>,
+    rows: Cow<'a, [Row]>,
     keys: OnceCell<Vec<ArrayRef>>,
     calls: Vec<OnceCell<ArrayRef>>,
     /// For each slot, the rows in which it is an exception. It is empty if no row has any.
@@ -66,10 +70,10 @@ pub struct Results<'a> {
 impl<'a> Results<'a> {
     pub fn new(schema: &'a Schema, unfinished: &'a mut Unfinished) -> Self {
         unfinished.bytes.extend_from_slice(&PADDING);
-        Self::of_rows(schema, &unfinished.bytes, unfinished.rows.clone())
+        Self::of_rows(schema, &unfinished.bytes, Cow::Borrowed(&unfinished.rows))
     }
 
-    fn of_rows(schema: &'a Schema, bytes: &'a [u8], rows: Vec<Row>) -> Self {
+    fn of_rows(schema: &'a Schema, bytes: &'a [u8], rows: Cow<'a, [Row]>) -> Self {
         let calls = vec![OnceCell::new(); schema.calls.len()];
         Self { schema, bytes, rows, keys: OnceCell::new(), calls, exceptions: OnceCell::new() }
     }
@@ -93,10 +97,10 @@ impl<'a> Results<'a> {
     }
 
     /// Finishes every call that might fail in some row. For each failure, `failed` gets the call, the error and a count.
-    pub fn check(&self, mut failed: impl FnMut(usize, &Error, i64)) {
+    pub fn check(&self, may_have_large_sums: bool, mut failed: impl FnMut(usize, &Error, i64)) {
         for (index, (call, _)) in self.schema.calls.iter().enumerate() {
             let mut exceptions = self.schema.slots.of_call[index].iter().flat_map(|slot| self.exceptions(*slot));
-            if finish::can_fail(call, exceptions.any(|(_, sum)| !sum.is_modest())) {
+            if finish::can_fail(call, may_have_large_sums && exceptions.any(|(_, sum)| !sum.is_modest())) {
                 self.calls[index]
                     .get_or_init(|| self.finish(index, |row, error| failed(index, &error, self.count(row))));
             }

@@ -111,6 +111,7 @@ impl Operator for Totals {
 
                     let (before, after) = (old.map(|old| old.shown), has_rows.then_some(&new.shown[..]));
                     if before.zip(after).is_none_or(|(before, after)| compare(before, after).is_ne()) {
+                        changed.may_have_large_sums |= !new.stays_modest;
                         before.inspect(|shown| changed.push(key.vnode(), key.bytes(), shown, -1));
                         after.inspect(|shown| changed.push(key.vnode(), key.bytes(), shown, 1));
                     }
@@ -145,15 +146,15 @@ fn emit(
     if changed.len() == 0 {
         return Ok(());
     }
-    let results = Results::new(schema, changed);
+    let (may_have_large_sums, results) = (changed.may_have_large_sums, Results::new(schema, changed));
     if let Some(pruning) = pruning {
-        results.check(|call, error, count| {
+        results.check(may_have_large_sums, |call, error, count| {
             let readers = rankings.iter().zip(0..).filter(|(ranking, _)| ranking.calls.contains(&call));
             readers.for_each(|(_, output)| out.error(Some(output), error, count));
         });
         pruning.admit(&results, groups, out)?;
     } else {
-        results.check(|_, error, count| out.error(None, error, count));
+        results.check(may_have_large_sums, |_, error, count| out.error(None, error, count));
         let counts = (0..results.len()).map(|row| results.count(row)).collect();
         out.emit(0, results.batch(&Vec::from_iter(0..schema.calls.len()), counts))?;
     }

@@ -112,21 +112,22 @@ pub struct Vector {
     pub integers: Vec<i64>,
     /// What some slots hold in addition to their integers. Each slot is listed once at most.
     exceptions: Vec<(usize, Exact)>,
-    written_exceptions: Vec<u8>,
 }
 
 impl Vector {
     /// Makes all sums zero.
     #[inline]
     pub fn reset(&mut self, slots: &Slots) {
-        self.integers.clear();
-        self.integers.resize(slots.len, 0);
+        if self.integers.len() != slots.len {
+            self.integers.resize(slots.len, 0);
+        }
+        self.integers.fill(0);
         self.exceptions.clear();
     }
 
-    /// Takes a vector off the front of these bytes, and adds it.
-    #[inline]
-    pub fn add(&mut self, slots: &Slots, bytes: &mut &[u8]) {
+    /// Takes a vector off the front of these bytes, and adds it. Returns whether all its sums are [modest](Exact::is_modest).
+    #[inline(always)]
+    pub fn add(&mut self, slots: &Slots, bytes: &mut &[u8]) -> bool {
         let (vector, (count_width, total_width)) = (&bytes[1..], widths(bytes[0]));
         let (counts, totals) = self.integers.split_at_mut(slots.counts);
         add_packed(counts, vector, count_width);
@@ -135,17 +136,31 @@ impl Vector {
         if count_width == 8 || total_width == 8 {
             self.set_aside_large_integers();
         }
-        for (slot, value) in slots.pass(bytes) {
-            self.add_exact(slot, &value);
+        let exceptions = slots.pass(bytes);
+        exceptions.0.is_empty() || self.add_exceptions(exceptions)
+    }
+
+    fn add_exceptions(&mut self, exceptions: Exceptions) -> bool {
+        let mut are_modest = true;
+        for (slot, value) in exceptions {
+            are_modest &= value.is_modest();
+            self.add_exact(slot, value);
         }
+        are_modest
     }
 
     #[inline]
-    pub fn add_exact(&mut self, slot: usize, value: &Exact) {
+    pub fn add_exact(&mut self, slot: usize, value: Exact) {
         match self.exceptions.iter_mut().find(|(known, _)| *known == slot) {
-            Some((_, sum)) => sum.add(value),
-            None => self.exceptions.push((slot, value.clone())),
+            Some((_, sum)) => sum.add(&value),
+            None => self.exceptions.push((slot, value)),
         }
+    }
+
+    /// Whether all its sums are [modest](Exact::is_modest). It may be asked only after [`Vector::write`].
+    #[inline]
+    pub fn is_modest(&self) -> bool {
+        self.exceptions.iter().all(|(_, sum)| sum.is_modest())
     }
 
     fn set_aside_large_integers(&mut self) {
@@ -155,7 +170,7 @@ impl Vector {
         for slot in 0..self.integers.len() {
             if magnitude(&self.integers[slot..=slot]) >> PACKED_BITS_MAX != 0 {
                 let large = std::mem::take(&mut self.integers[slot]);
-                self.add_exact(slot, &Exact::integer(large));
+                self.add_exact(slot, Exact::integer(large));
             }
         }
     }
@@ -191,12 +206,12 @@ impl Vector {
         write_packed(&self.integers[..slots.counts], count_width, out);
         write_packed(&self.integers[slots.counts..], total_width, out);
         if !self.exceptions.is_empty() {
-            self.written_exceptions.clear();
-            for (slot, sum) in &self.exceptions {
-                varint::put(&mut self.written_exceptions, *slot as u64);
-                sum.write(&mut self.written_exceptions);
-            }
-            varint::put_bytes(out, &self.written_exceptions);
+            varint::put_written(out, |out| {
+                for (slot, sum) in &self.exceptions {
+                    varint::put(out, *slot as u64);
+                    sum.write(out);
+                }
+            });
         }
     }
 
@@ -223,14 +238,19 @@ fn width_logarithm(magnitude: u64) -> u8 {
 }
 
 #[inline(always)]
-fn add_packed(sums: &mut [i64], mut packed: &[u8], width: usize) {
-    for sum in sums {
-        *sum += match *packed.split_off(..width).expect("a whole vector") {
-            [a] => i64::from(a as i8),
-            [a, b] => i16::from_le_bytes([a, b]).into(),
-            [a, b, c, d] => i32::from_le_bytes([a, b, c, d]).into(),
-            ref number => i64::from_le_bytes(number.try_into().expect("the widest has 8 bytes")),
-        };
+fn add_packed(sums: &mut [i64], packed: &[u8], width: usize) {
+    #[inline(always)]
+    fn add<const WIDTH: usize>(sums: &mut [i64], packed: &[u8], widen: impl Fn([u8; WIDTH]) -> i64) {
+        let numbers = &packed.as_chunks().0[..sums.len()];
+        for at in 0..sums.len() {
+            sums[at] += widen(numbers[at]);
+        }
+    }
+    match width {
+        1 => add(sums, packed, |number| i8::from_le_bytes(number).into()),
+        2 => add(sums, packed, |number| i16::from_le_bytes(number).into()),
+        4 => add(sums, packed, |number| i32::from_le_bytes(number).into()),
+        _ => add(sums, packed, i64::from_le_bytes),
     }
 }
 

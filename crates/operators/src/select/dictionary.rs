@@ -233,9 +233,9 @@ fn home(known: u128, slots: usize) -> usize {
     FixedState::default().hash_one(known) as usize & (slots - 1)
 }
 
-/// From 1 to 15 bytes as a little-endian number. The loads overlap, so that there is no loop.
+/// From 1 to 16 bytes as a little-endian number. The loads overlap, so that there is no loop.
 #[inline(always)]
-fn short_word(value: &[u8]) -> u128 {
+pub fn short_word(value: &[u8]) -> u128 {
     let len = value.len();
     if let Some((low, high)) = value.first_chunk().zip(value.last_chunk()) {
         u128::from(u64::from_le_bytes(*low)) | u128::from(u64::from_le_bytes(*high)) << (8 * (len - 8))

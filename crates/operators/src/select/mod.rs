@@ -18,7 +18,7 @@ use arrow::array::{AsArray, UInt32Array};
 pub(crate) use chunk::Chunk;
 pub(crate) use classes::sort_by_bucket;
 pub(crate) use column::{Column, Evaluated, Memo, ordinals};
-pub(crate) use dictionary::{Coding, Dictionary, OFFSET_BITS};
+pub(crate) use dictionary::{Coding, Dictionary, OFFSET_BITS, short_word};
 use freshet_plan::{Expr, Selection};
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
 pub(crate) use gather::{bounds, gather};
