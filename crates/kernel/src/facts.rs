@@ -27,6 +27,12 @@ const HASHED_SHARDS: u64 = 256;
 /// Appended facts that no key places are dealt to the workers in runs of so many.
 const DEALT_ROWS: usize = 1024;
 
+/// A worker that gets any facts in an epoch runs all readers of the kernel, which costs as much as this many facts do. So a
+/// short epoch's appended facts go to only so many workers that each gets about this many.
+const POOLED_ROWS: u64 = 1024;
+/// After so many epochs other workers take their turn, so that all end up with a share of the facts.
+const POOLED_EPOCHS: u64 = 256;
+
 pub struct Facts {
     shape: Shape,
     keys: Vec<KeyProgram>,
@@ -148,12 +154,15 @@ impl Facts {
             self.dealt_runs += 1;
             run.fill(outbox.distant_vnode(self.dealt_runs));
         }
+        let few = outbox.few_workers(POOLED_ROWS, POOLED_EPOCHS);
+        vnodes.iter_mut().zip(few.iter().flatten().cycle()).for_each(|(vnode, one)| *vnode = *one);
+        let among_few = |vnode: Vnode| few.as_ref().map_or(vnode, |few| few[vnode.index() % few.len()]);
         if let Some(distinct) = distinct {
             let (mut sizes, mut targets) = (vec![0; distinct.shards.len()], vec![None; distinct.shards.len()]);
             distinct.of_row.iter().for_each(|key| sizes[*key as usize] += 1);
-            let size_max = 3 + batch.len() / (8 * outbox.workers());
+            let size_max = 3 + batch.len() / (8 * few.as_ref().map_or(outbox.workers(), Vec::len));
             let cold = distinct.valid().filter(|(at, ..)| sizes[*at] <= size_max);
-            cold.for_each(|(at, _, key)| targets[at] = Some(vnode_of(key)));
+            cold.for_each(|(at, _, key)| targets[at] = Some(among_few(vnode_of(key))));
             for (vnode, key) in vnodes.iter_mut().zip(distinct.of_row) {
                 *vnode = targets[key as usize].unwrap_or(*vnode);
             }

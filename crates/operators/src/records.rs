@@ -99,6 +99,8 @@ pub struct Neighbours<'a> {
     pub vnodes: &'a [Option<Vnode>],
     /// The epoch that is running. Neighbours take turns by it.
     pub epoch: Epoch,
+    /// How many rows all of them together send to the node in this epoch, if that is known even roughly.
+    pub rows: Option<u64>,
 }
 
 impl<'a> Outbox<'a> {
@@ -131,10 +133,21 @@ impl<'a> Outbox<'a> {
     /// Workers with adjacent ranks form a group, and `task` and the epoch choose one of them. Whoever is chosen in a group
     /// is also chosen in the half of it that it belongs to, so workers that differ in `workers` still choose few threads.
     pub fn pooling_vnode(&self, workers: usize, task: u64) -> Vnode {
-        let Neighbours { me, vnodes, epoch } = self.neighbours;
+        let Neighbours { me, vnodes, epoch, .. } = self.neighbours;
         let turn = key_hash(&(task << 32 ^ epoch.0).to_le_bytes()) as usize;
         let chosen = me.index() & !(workers - 1) | turn & (workers - 1);
         vnodes.get(chosen).copied().flatten().unwrap_or(self.local_vnode())
+    }
+
+    /// If the epoch has too few rows to give each worker `rows_each`, a vnode of each of the workers that are to get them all.
+    ///
+    /// All senders find the same workers. Those differ from node to node, and hand over to others every `epochs` epochs.
+    pub fn few_workers(&self, rows_each: u64, epochs: u64) -> Option<Vec<Vnode>> {
+        let Neighbours { vnodes, epoch, rows, .. } = self.neighbours;
+        let wanted = Some(rows?.div_ceil(rows_each).next_power_of_two()).filter(|it| 2 * it <= vnodes.len() as u64)?;
+        let own = key_hash(&self.placed_as.seed.to_le_bytes()) >> 1;
+        let first = own + (epoch.0 + own % epochs) / epochs;
+        (first..first + wanted).map(|rank| vnodes[rank as usize % vnodes.len()]).collect()
     }
 
     /// Where to send records that should stay on this thread. It is the same throughout a generation, and is some other
@@ -288,7 +301,7 @@ mod tests {
         let choose = |rank: u16| {
             let (mut payloads, mut errors) = (Payloads::new(64, 0), NoErrors);
             let outbox = Outbox::new(NodeId(1), &[], Some(Vnode(rank)), &mut payloads, &mut errors);
-            let neighbours = Neighbours { me: Rank(rank), vnodes: &vnodes, epoch: Epoch(epoch) };
+            let neighbours = Neighbours { me: Rank(rank), vnodes: &vnodes, epoch: Epoch(epoch), rows: None };
             outbox.among(neighbours).pooling_vnode(workers_of(rank), 7)
         };
         (0..64).map(choose).collect()

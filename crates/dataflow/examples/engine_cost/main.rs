@@ -257,6 +257,7 @@ impl Bench {
                     position: start as u64,
                     watermark,
                 });
+                work.batches.add(table, rows as u64);
                 slices.push(encode_slice(&columns).into());
             }
         }

@@ -10,7 +10,7 @@ use freshet_operators::{Neighbours, Outbox, Pairing, Payloads};
 use freshet_plan::{NodeId, Placement};
 use freshet_protocol::engine::Layout;
 use freshet_protocol::step::{Fuel, Remaining, Step};
-use freshet_protocol::work::Work;
+use freshet_protocol::work::{Batches, Work};
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 
 use crate::blame::Account;
@@ -63,6 +63,10 @@ pub struct Flight {
     pub local_vnode: Option<Vnode>,
     /// As [`Neighbours::vnodes`].
     pub neighbours: Arc<[Option<Vnode>]>,
+    /// Those of all members, unless the epoch also has old rows for a backfill.
+    pub(super) batches: Option<Batches>,
+    /// As [`Neighbours::rows`], for the vertex that is being pushed to.
+    pub(super) expected_rows: Option<u64>,
     pub late_rows: u64,
     /// The CPU time that it has taken.
     pub account: Account,
@@ -98,6 +102,7 @@ impl Flight {
             fuel,
             fuel_left: fuel,
             time: work.time,
+            batches: work.build.is_none().then(|| work.batches.clone()),
             leaps: work.leaps.clone(),
             watermarks: work.watermarks.clone(),
             feeding: work.build.as_ref().map_or(0..0, |step| step.vnodes.clone()),
@@ -151,7 +156,8 @@ impl Flight {
         let held_before = held_bytes();
         let payloads = payloads.get_or_insert_with(|| Payloads::new(layout.members, *expected_bytes));
         let mut errors = self.raised.by(node, input);
-        let neighbours = Neighbours { me: layout.me, vnodes: &self.neighbours, epoch: self.epoch };
+        let neighbours =
+            Neighbours { me: layout.me, vnodes: &self.neighbours, epoch: self.epoch, rows: self.expected_rows.take() };
         let mut outbox = Outbox::new(node, &layout.owners, self.local_vnode, payloads, &mut errors)
             .among(neighbours)
             .placed_as(placed_as);

@@ -291,6 +291,7 @@ impl<'a> Run<'a> {
             }
             Role::Stateless(transform) => transform.push(index, batch, &mut Emitter::new(run, vertex)),
             Role::Stateful(operator) => {
+                run.flight.expected_rows = run.table_rows(vertex).filter(|rows| *rows >= batch.len() as u64);
                 run.send(vertex, Some(index), batch.len(), |outbox| operator.push(index, batch, outbox))
             }
             Role::Bag(bag) => run.send(vertex, None, batch.len(), |outbox| bag.push(batch, outbox)),
@@ -298,6 +299,16 @@ impl<'a> Run<'a> {
             Role::Stamp => run.emit(Port { vertex, index: 0 }, &crate::source::stamped(batch, run.flight.arrival)),
             Role::Source => unreachable!("a source has no input"),
         })
+    }
+
+    /// If a vertex reads a table through stateless ones alone, how many rows that table gains in this epoch on all members.
+    fn table_rows(&self, vertex: usize) -> Option<u64> {
+        let vertices = &self.circuit.vertices;
+        let batches = self.flight.batches.as_ref().filter(|_| vertices[vertex].stage == 1)?;
+        let mut inputs =
+            std::iter::successors(Some(&vertices[vertex]), |it| Some(&vertices[it.inputs.first()?.vertex]));
+        let table = inputs.find_map(|input| input.table)?;
+        Some(batches.sizes(|other| other == table).rows)
     }
 
     fn flush(&mut self, vertex: usize) -> Result<(), OverBudget> {
