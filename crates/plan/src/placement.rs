@@ -15,6 +15,8 @@ const SHARED_VNODES: usize = 512;
 /// The same for the joins of a plan, and the least that any of them uses. One join can be much of the work.
 const SHARED_JOIN_VNODES: usize = 2 * VNODES;
 const JOIN_VNODES_MIN: usize = 256;
+/// An aggregate with countless keys uses this many times as many vnodes as one with few.
+const AGGREGATE_SPREAD_MAX: u16 = 16;
 
 /// It is chosen when the state is first built, and can never change after that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +48,13 @@ impl Placement {
         let vnodes_min =
             if relations <= 2 { VNODES } else { (SHARED_VNODES / relations).next_power_of_two().min(VNODES) };
         Self { vnodes_min: vnodes_min as u16, ..Self::on_all_vnodes(seed) }
+    }
+
+    /// As [`Placement::one_of`], for an aggregate. Each of its vnodes costs memory, cache misses and a part of every checkpoint,
+    /// and each worker that has some of a ranking passes on its own first rows.
+    pub fn of_aggregate(aggregates: usize, seed: u32) -> Self {
+        let this = Self::one_of(aggregates, seed);
+        Self { vnodes_max: this.vnodes_min.saturating_mul(AGGREGATE_SPREAD_MAX).min(this.vnodes_max), ..this }
     }
 
     /// For one of so many joins in a plan. On fewer vnodes, more of a step's rows are stored with one write.

@@ -19,7 +19,7 @@ pub fn place_aggregates(circuit: &Circuit, first: NodeId, placements: &mut BTree
     }
     for aggregates in by_table.values() {
         for id in aggregates.iter().filter(|id| **id >= first) {
-            placements.entry(*id).or_insert(Placement::one_of(aggregates.len(), id.0));
+            placements.entry(*id).or_insert(Placement::of_aggregate(aggregates.len(), id.0));
         }
     }
 }

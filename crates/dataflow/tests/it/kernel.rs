@@ -6,7 +6,7 @@ use freshet_dataflow::local::Local;
 use freshet_plan::kernel::Strategy;
 use freshet_plan::{Task, Value};
 use freshet_protocol::engine::Engine;
-use freshet_protocol::results::Source;
+use freshet_protocol::results::{Question, Reply, Source};
 use freshet_protocol::work::Operation::{Delete, Insert};
 use rand::prelude::*;
 
@@ -120,4 +120,20 @@ fn a_kernel_keeps_nothing_of_facts_that_have_expired_or_were_deleted() {
         sizes.push(local.engines().map(|engine| engine.meter().bytes).sum::<u64>());
     }
     assert!(sizes[20..].iter().min().unwrap() * 4 < sizes[6..10].iter().max().unwrap() * 5, "{sizes:?}");
+}
+
+#[test]
+fn only_a_long_epoch_has_all_members_run_the_readers() {
+    let mut local = with_strategy(Local::new(8, 0), Strategy::AlwaysKernel);
+    local.define(&format!("{TABLES}; CREATE MATERIALIZED VIEW v AS {}", QUERIES[0]));
+    local.settle();
+    let mut nodes = local.catalog().graph.nodes.iter();
+    let reader = *nodes.find(|(_, node)| matches!(node.task, Task::Partials(_))).unwrap().0;
+    for (rows, expected) in [(900, 1), (4000, 4), (9000, 8)] {
+        local.send("pings", Insert, &Vec::from_iter((0..rows).map(|row| [row, 0, 0, 1])));
+        let epoch = local.settle();
+        let replies = local.engines().map(|engine| engine.answer(&Question::Profile { epoch }));
+        let has_read = |reply: &Reply| matches!(reply, Reply::Profile(nodes) if nodes.iter().any(|it| it.node == reader.0 && it.rows_in > 0));
+        assert_eq!(replies.filter(has_read).count(), expected);
+    }
 }
