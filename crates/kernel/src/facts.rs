@@ -29,7 +29,7 @@ const DEALT_ROWS: usize = 1024;
 
 /// A worker that gets any facts in an epoch runs all readers of the kernel, which costs as much as this many facts do. So a
 /// short epoch's appended facts go to only so many workers that each gets about this many.
-const POOLED_ROWS: u64 = 1024;
+const POOLED_ROWS: u64 = 512;
 /// After so many epochs other workers take their turn, so that all end up with a share of the facts.
 const POOLED_EPOCHS: u64 = 256;
 

@@ -129,7 +129,7 @@ fn only_a_long_epoch_has_all_members_run_the_readers() {
     local.settle();
     let mut nodes = local.catalog().graph.nodes.iter();
     let reader = *nodes.find(|(_, node)| matches!(node.task, Task::Partials(_))).unwrap().0;
-    for (rows, expected) in [(900, 1), (4000, 4), (9000, 8)] {
+    for (rows, expected) in [(500, 1), (2000, 4), (9000, 8)] {
         local.send("pings", Insert, &Vec::from_iter((0..rows).map(|row| [row, 0, 0, 1])));
         let epoch = local.settle();
         let replies = local.engines().map(|engine| engine.answer(&Question::Profile { epoch }));

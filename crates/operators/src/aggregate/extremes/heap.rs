@@ -267,7 +267,7 @@ impl<'a> RankHeaps<'a> {
         // A sample misses everything only if the ranks are few.
         let is_wasteful = sample.len() * COMPACTION_GAIN_MIN <= sampled;
         // Heaps grow at one pace. A varying margin keeps them from all being netted in the same epoch.
-        let left = if is_wasteful { size * sample.len() / sampled.max(1) } else { 2 * size };
+        let left = if is_wasteful { size * sample.len() / sampled.max(1) } else { size };
         let margin = left * (16 + key_hash(key.bytes()).wrapping_add(size as u64) as usize % 16) / 16;
         self.unchecked_bytes_left = Some(CHECKED_BYTES_MIN + margin as i64);
         is_wasteful
