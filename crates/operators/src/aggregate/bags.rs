@@ -10,7 +10,7 @@ use freshet_state::{Key, Rows, Tables, compare};
 use super::group::{Stored, Written, take_bytes};
 use super::minimums::Minimums;
 use super::quantile::{Bookmark, nth, percentile};
-use crate::heap::Entry;
+use crate::heap::{Entry, NETTED_VALUES_MIN, net_unordered};
 use crate::sorting::{DIRECT_BYTES_MAX, Item, sort_in_runs};
 
 pub const VALUES: u8 = 0;
@@ -90,7 +90,8 @@ impl<'a> Bags<'a> {
     }
 }
 
-/// Very many values are filed in their order, since they would otherwise jump about in a tree that may not fit in memory.
+/// Every worker may have sent the same values, so many are netted first. They are then filed in their order, since they would
+/// otherwise jump about in a tree that may not fit in memory.
 fn in_filing_order<'a, 'b: 'a>(
     changes: impl Iterator<Item = Entry<'b>>,
     copies: &'a mut Vec<u8>,
@@ -98,6 +99,9 @@ fn in_filing_order<'a, 'b: 'a>(
     let mut changes: Vec<Entry<'a>> = changes.collect::<Vec<Entry<'b>>>();
     if changes.iter().map(Entry::size).sum::<usize>() > DIRECT_BYTES_MAX {
         sort_in_runs(&mut changes, copies, |a, b| compare(a.0, b.0));
+    } else if changes.len() >= NETTED_VALUES_MIN {
+        changes = net_unordered(changes.iter().copied(), changes.len() / 2);
+        changes.sort_unstable_by(|a, b| compare(a.0, b.0));
     }
     changes.into_iter().inspect(|_| interruption_point())
 }

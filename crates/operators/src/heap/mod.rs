@@ -26,8 +26,8 @@ const CHECKED_BYTES_MIN: usize = 4096;
 /// Netting the pages writes them to the journal twice more, so it has to make them this many times smaller.
 const COMPACTION_GAIN_MIN: usize = 3;
 
-/// So many changes of one epoch are netted before they are paged, since each worker may have sent the same few values.
-const NETTED_SPILL_MIN: usize = 64;
+/// So many changes of one epoch are netted before they are stored, since each worker may have sent the same few values.
+pub const NETTED_VALUES_MIN: usize = 64;
 
 /// A check looks at about so many bytes' worth of the values.
 const SAMPLE_BYTES: usize = 2048;
@@ -115,7 +115,7 @@ impl<'b> Update<'_, '_, 'b> {
             write_head(&heaps.page, pages, out);
         } else {
             let mut head = heaps.page.clone();
-            if spilled.len() >= NETTED_SPILL_MIN {
+            if spilled.len() >= NETTED_VALUES_MIN {
                 spilled = net_unordered(spilled.iter().copied(), spilled.len());
             }
             heaps.spill(key, &spilled);
@@ -210,7 +210,7 @@ fn write_head(values: &[u8], pages: Option<(&[u8], usize)>, out: &mut Vec<u8>) {
 }
 
 /// `distinct` is about how many values there are.
-fn net_unordered<'a>(entries: impl Iterator<Item = Entry<'a>>, distinct: usize) -> Vec<Entry<'a>> {
+pub fn net_unordered<'a>(entries: impl Iterator<Item = Entry<'a>>, distinct: usize) -> Vec<Entry<'a>> {
     let mut counts = HashMap::with_capacity_and_hasher(distinct, FixedState::default());
     entries.for_each(|(value, count)| *counts.entry(value).or_insert(0) += count);
     counts.into_iter().filter(|entry| entry.1 != 0).collect()
