@@ -17,7 +17,7 @@ use super::partials::{Call, Member};
 use super::tallies::Tally;
 use super::values::Values;
 use super::vector::{Slots, Vector};
-use crate::select::{Column, Memo, OFFSET_BITS, Part, Term, gather};
+use crate::select::{Column, Memo, OFFSET_BITS, Part, Term, gather, keep_marked};
 use crate::{Emit, Errors, OverBudget};
 
 /// One of a record's fields that is not a sum, for each group.
@@ -144,11 +144,8 @@ impl<'a> Pass<'a> {
                 column.report_failures(rows, chunk.counts(), self.output, errors);
                 column.rows_with(true).into()
             });
-            let words = &passing[..];
-            for (weight, row) in rest.split_off_mut(..rows.len()).expect("a weight for each row").iter_mut().zip(*rows)
-            {
-                *weight &= -((words[*row as usize / 64] >> (row % 64) & 1) as i64);
-            }
+            let own = rest.split_off_mut(..rows.len()).expect("a weight for each row");
+            keep_marked(own, (rows.len() < chunk.len()).then_some(rows), &passing);
         }
         weights
     }

@@ -16,7 +16,7 @@ pub const OFFSET_BITS: u32 = 6;
 
 const FREE: u32 = u32::MAX;
 /// A table starts with room for at most so many values, since most columns have few.
-const FIRST_VALUES_MAX: usize = 512;
+const FIRST_VALUES_MAX: usize = 85;
 
 /// How values become codes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,29 +80,44 @@ impl Dictionary {
         if is_plain && field.ty == Type::Text {
             let (texts, mut encoded) = (array.as_string::<i32>(), Vec::new());
             let (offsets, bytes) = (texts.value_offsets(), texts.value_data());
-            self.encode_each(values, &mut codes, |this, row| {
-                let (text, len) = (&bytes[offsets[row] as usize..], (offsets[row + 1] - offsets[row]) as usize);
-                if len < SHORT_BYTES_MAX {
-                    return this.short_code(text_word(text, len));
-                }
-                freshet_rows::encode_text(&text[..len], &mut encoded);
-                this.long_code(&mut encoded)
-            });
+            self.encode_each(
+                values,
+                &mut codes,
+                #[inline(always)]
+                |this, row| {
+                    let (text, len) = (&bytes[offsets[row] as usize..], (offsets[row + 1] - offsets[row]) as usize);
+                    if len < SHORT_BYTES_MAX {
+                        return this.short_code(text_word(text, len));
+                    }
+                    freshet_rows::encode_text(&text[..len], &mut encoded);
+                    this.long_code(&mut encoded)
+                },
+            );
         } else if is_plain && let Some(integers) = values.ordinals() {
             let (least, greatest) = bounds(integers);
             if greatest.abs_diff(least) >= integers.len() as u64 {
-                self.encode_each(values, &mut codes, |this, row| this.short_code(integer_word(integers[row])));
+                self.encode_each(
+                    values,
+                    &mut codes,
+                    #[inline(always)]
+                    |this, row| this.short_code(integer_word(integers[row])),
+                );
                 return codes;
             }
             // Numbers that lie close together are hashed only once.
             let mut known = vec![FREE; greatest.abs_diff(least) as usize + 1];
-            self.encode_each(values, &mut codes, |this, row| {
-                let code = &mut known[(integers[row] - least) as usize];
-                if *code == FREE {
-                    *code = this.short_code(integer_word(integers[row]));
-                }
-                *code
-            });
+            self.encode_each(
+                values,
+                &mut codes,
+                #[inline(always)]
+                |this, row| {
+                    let code = &mut known[(integers[row] - least) as usize];
+                    if *code == FREE {
+                        *code = this.short_code(integer_word(integers[row]));
+                    }
+                    *code
+                },
+            );
         } else {
             let (encoded, mut copy) = (Codec::new([field]).encode(std::slice::from_ref(array), values.len), Vec::new());
             for (code, value) in codes.iter_mut().zip(encoded.iter()) {

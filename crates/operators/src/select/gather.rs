@@ -21,6 +21,22 @@ pub fn bounds(integers: &[i64]) -> (i64, i64) {
     (least, greatest)
 }
 
+/// Makes the weights zero of the rows whose bits are not set. Without `rows`, a weight's row is its position.
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2+bmi1+bmi2"))]
+pub fn keep_marked(weights: &mut [i64], rows: Option<&[u32]>, bitmap: &[u64]) {
+    if let Some(rows) = rows {
+        for (weight, row) in weights.iter_mut().zip(rows) {
+            *weight &= -((bitmap[*row as usize / 64] >> (row % 64) & 1) as i64);
+        }
+        return;
+    }
+    for (weights, word) in weights.chunks_mut(64).zip(bitmap) {
+        for (bit, weight) in weights.iter_mut().enumerate() {
+            *weight &= -((word >> bit & 1) as i64);
+        }
+    }
+}
+
 /// Packs 64 bytes, each of which is 0 or 1, into bits.
 #[inline(always)]
 fn packed(flags: [u8; 64]) -> u64 {

@@ -21,7 +21,7 @@ pub(crate) use column::{Column, Evaluated, Memo, ordinals};
 pub(crate) use dictionary::{Coding, Dictionary, OFFSET_BITS, short_word};
 use freshet_plan::{Expr, Selection};
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
-pub(crate) use gather::{bounds, gather};
+pub(crate) use gather::{bounds, gather, keep_marked};
 pub(crate) use selector::{Part, Selector, Wants};
 pub(crate) use terms::{Term, Terms};
 

@@ -45,6 +45,7 @@ pub struct Part<'a> {
     pub chunk: &'a Chunk<'a>,
     /// The index of the chunk's filters. A chunk that was narrowed to one filter's rows has none.
     pub matcher: Option<&'a Matcher<'a>>,
+    /// If they are all of the chunk's rows, they are in order.
     pub rows: &'a [u32],
 }
 
