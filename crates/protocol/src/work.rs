@@ -112,6 +112,8 @@ pub struct Work {
     /// Of each table that has one. They come from earlier epochs' rows, and never decrease.
     pub watermarks: Vec<(TableId, Timestamp)>,
     pub inputs: Vec<Input>,
+    /// In one worker's share: the [`Work::rows_by_table`] of all shares together. The log has none.
+    pub table_rows: Vec<(TableId, u64)>,
     /// The [forks](crate::fork) that skip it.
     pub skipped_by: crate::fork::Skippers,
     /// If its rows are costly: how few of them are worth a reader of their own. It is only for the coordinator.
@@ -150,6 +152,13 @@ impl Work {
 
     pub fn restores(&self) -> &[Restore] {
         self.build.as_ref().and_then(|step| step.restores.as_deref()).unwrap_or_default()
+    }
+
+    /// How many rows [all inputs](Work::all_inputs) have for each table.
+    pub fn rows_by_table(&self) -> Vec<(TableId, u64)> {
+        let mut rows = std::collections::BTreeMap::new();
+        self.all_inputs().for_each(|input| *rows.entry(input.table).or_default() += u64::from(input.slice.rows));
+        rows.into_iter().collect()
     }
 
     /// The live inputs, then the build's.

@@ -86,7 +86,7 @@ impl History {
         let build = work.build.clone().map(|step| BuildStep { inputs: Vec::new(), ..step });
         // A stop takes a table's input out of the epochs that are replayed, and a resume puts it into later ones.
         let quiet = work.quiet && catalog.fragile.is_none();
-        let bare = Work { inputs: Vec::new(), build, quiet, ..work.clone() };
+        let bare = Work { inputs: Vec::new(), table_rows: Vec::new(), build, quiet, ..work.clone() };
         let common = Work { build: None, built: work.catalog.version, quiet: false, ..bare.clone() };
         let fresh = || Seen {
             work: common.clone(),

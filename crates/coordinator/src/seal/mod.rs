@@ -316,6 +316,7 @@ impl Sealer {
             watermarks: ledger.tables.iter().filter_map(|(&id, table)| Some((id, table.watermark?))).collect(),
             quiet: intake.inputs.is_empty(),
             inputs: intake.inputs,
+            table_rows: Vec::new(),
             skipped_by: Default::default(),
             reader_rows: admission.reader_rows,
             build: None,

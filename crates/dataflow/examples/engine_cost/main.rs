@@ -257,7 +257,6 @@ impl Bench {
                     position: start as u64,
                     watermark,
                 });
-                work.batches.add(table, rows as u64);
                 slices.push(encode_slice(&columns).into());
             }
         }
@@ -286,7 +285,7 @@ impl Bench {
                 let step = if stage == 0 {
                     let mine = work.inputs.iter().copied().zip(slices.iter().cloned());
                     let (inputs, slices) = mine.skip((me + work.epoch.0 as usize) % members).step_by(members).unzip();
-                    let work = Work { inputs, ..work.clone() };
+                    let work = Work { inputs, table_rows: work.rows_by_table(), ..work.clone() };
                     cost.time(me, || engine.begin(&work, Step::first_of(work.epoch), slices))
                 } else {
                     cost.time(me, || engine.resume(work.epoch, Stage(stage as u16), payloads))

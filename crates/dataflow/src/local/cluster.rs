@@ -213,7 +213,7 @@ impl Cluster {
         let members = self.engines.iter_mut().zip((0..).map(Rank));
         let steps = members.zip(live.into_iter().zip(old)).map(|((engine, rank), (inputs, old))| {
             let build = work.build.clone().map(|step| BuildStep { inputs: old, ..step });
-            let mut work = Work { inputs, build, ..work.clone() };
+            let mut work = Work { inputs, table_rows: work.rows_by_table(), build, ..work.clone() };
             // A worker does so only if it meets damage. Here some always do, which must change no result.
             if rank.index() % 2 == 0 && work.build.as_ref().is_some_and(BuildStep::reads_store) {
                 engine.trim(&mut work, catalog);

@@ -10,7 +10,7 @@ use freshet_operators::{Neighbours, Outbox, Pairing, Payloads};
 use freshet_plan::{NodeId, Placement};
 use freshet_protocol::engine::Layout;
 use freshet_protocol::step::{Fuel, Remaining, Step};
-use freshet_protocol::work::{Batches, Work};
+use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 
 use crate::blame::Account;
@@ -63,8 +63,8 @@ pub struct Flight {
     pub local_vnode: Option<Vnode>,
     /// As [`Neighbours::vnodes`].
     pub neighbours: Arc<[Option<Vnode>]>,
-    /// Those of all members, unless the epoch also has old rows for a backfill.
-    pub(super) batches: Option<Batches>,
+    /// As [`Work::table_rows`].
+    pub(super) table_rows: Vec<(TableId, u64)>,
     /// As [`Neighbours::rows`], for the vertex that is being pushed to.
     pub(super) expected_rows: Option<u64>,
     pub late_rows: u64,
@@ -102,7 +102,7 @@ impl Flight {
             fuel,
             fuel_left: fuel,
             time: work.time,
-            batches: work.build.is_none().then(|| work.batches.clone()),
+            table_rows: work.table_rows.clone(),
             leaps: work.leaps.clone(),
             watermarks: work.watermarks.clone(),
             feeding: work.build.as_ref().map_or(0..0, |step| step.vnodes.clone()),

@@ -304,11 +304,10 @@ impl<'a> Run<'a> {
     /// If a vertex reads a table through stateless ones alone, how many rows that table gains in this epoch on all members.
     fn table_rows(&self, vertex: usize) -> Option<u64> {
         let vertices = &self.circuit.vertices;
-        let batches = self.flight.batches.as_ref().filter(|_| vertices[vertex].stage == 1)?;
-        let mut inputs =
-            std::iter::successors(Some(&vertices[vertex]), |it| Some(&vertices[it.inputs.first()?.vertex]));
-        let table = inputs.find_map(|input| input.table)?;
-        Some(batches.sizes(|other| other == table).rows)
+        let first = Some(&vertices[vertex]).filter(|it| it.stage == 1);
+        let table =
+            std::iter::successors(first, |it| Some(&vertices[it.inputs.first()?.vertex])).find_map(|it| it.table)?;
+        self.flight.table_rows.iter().find(|(other, _)| *other == table).map(|(_, rows)| *rows)
     }
 
     fn flush(&mut self, vertex: usize) -> Result<(), OverBudget> {
