@@ -180,6 +180,7 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
     tree.edit("Members", |members| members.take("trial").and_then(|_| members.add("is_frugal", false)))?;
     tree.edit("PoolRules", |rules| rules.take("irreplaceable").and_then(|_| rules.add("may_skip", false)))?;
     tree.edit("Work", |work| work.take("batches").and_then(|_| work.add("skipped_by", Skippers::default())))?;
+    tree.edit("Work", |work| work.add("table_rows", Vec::<()>::new()))?;
     tree.edit("Sealed", |sealed| sealed.add("skipped_by", Skippers::default()))?;
     tree.edit("PoolState", |pool| pool.add("fork", NONE))?;
     pools_to_teams(&mut tree)?;
