@@ -42,6 +42,8 @@ pub struct Config {
     pub orphan_epochs: u64,
     /// Garbage is found at this interval, and deleted one interval later, when its last readers have finished.
     pub collect_interval: Duration,
+    /// A cluster in which nothing has happened for this long stops sealing empty epochs.
+    pub rest_after: Duration,
 }
 
 impl Config {
@@ -64,6 +66,7 @@ impl Config {
             log_block_entries: 256,
             orphan_epochs: 300,
             collect_interval: Duration::from_secs(10),
+            rest_after: Duration::from_secs(60),
         }
     }
 }

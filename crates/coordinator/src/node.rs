@@ -121,6 +121,7 @@ impl Node {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (inherited, mut has_spoken, mut memory) = (leader.ledger().sealed().epoch, false, Memory::default());
         let mut confirming: Fuse<BoxFuture<Option<Instant>>> = Fuse::terminated();
+        let mut watching: Fuse<BoxFuture<Option<Instant>>> = Fuse::terminated();
         let mut early = pin!(Fuse::terminated());
         let error = loop {
             let (mut has_ticked, mut is_asked) = (false, false);
@@ -141,11 +142,11 @@ impl Node {
                     let now = Instant::now();
                     has_ticked = true;
                     self.tick(&mut leader, now);
-                    if let Some(collector) = collector.take_if(|_| now >= collect_at) {
+                    if let Some(collector) = collector.take_if(|_| now >= collect_at && !leader.is_resting()) {
                         collect_began = now;
                         collecting.set(collect(collector, leader.ledger().clone()).fuse());
                     }
-                    if now >= compact_at {
+                    if now >= compact_at && !leader.is_resting() {
                         compact_at = now + collect_interval;
                         let ledger = Arc::new(leader.ledger().clone());
                         if compacting.is_terminated() {
@@ -163,6 +164,7 @@ impl Node {
                 }
                 () = &mut early => {}
                 as_of = &mut confirming => as_of.into_iter().for_each(|it| leader.confirm_lease(Instant::now(), it)),
+                as_of = &mut watching => as_of.into_iter().for_each(|it| leader.watched(Instant::now(), it)),
                 _ = &mut advertising => {}
                 () = &mut compacting => {}
                 page = &mut paging => page.into_iter().for_each(|page| leader.page_written(page)),
@@ -235,6 +237,10 @@ impl Node {
             if (has_ticked || is_asked) && confirming.is_terminated() && leader.wants_log_read(now) {
                 let (log, position) = (self.log.clone(), leader.ledger().position());
                 confirming = async move { log.ends_at(position).await.then_some(now) }.boxed().fuse();
+            }
+            if has_ticked && watching.is_terminated() && leader.wants_watch(now) {
+                let (log, position) = (self.log.clone(), leader.ledger().position());
+                watching = async move { log.is_vacant(position).await.then_some(now) }.boxed().fuse();
             }
             for peer in leader.hang_ups.drain(..) {
                 leader.door.forget(&peer);

@@ -22,6 +22,8 @@ use crate::node::DAMAGE_RETRY;
 /// first, and wins.
 const TAKEOVER_AFTER: Duration = Duration::from_millis(1100);
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(150);
+/// It leaves the store alone for this long after the leader has said that the cluster rests.
+const REST_TRUSTED_FOR: Duration = Duration::from_millis(400);
 /// How often it looks up whom to watch.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -67,10 +69,11 @@ pub async fn stand_by(
     memory: &mut Memory,
 ) -> (Ledger, u64) {
     let (obituary, mut dead) = watch::channel(None);
-    let mut vigil = Vigil { watched: None, obituary };
+    let (word_of_rest, rest) = watch::channel(None);
+    let mut vigil = Vigil { watched: None, obituary, word_of_rest };
     let elected = async {
         loop {
-            match follow(config, log, clock, memory, &mut dead).await {
+            match follow(config, log, clock, memory, &mut dead, &rest).await {
                 Ok(elected) => return elected,
                 Err(error) => {
                     memory.note(&error);
@@ -100,6 +103,7 @@ async fn follow(
     clock: &Clock,
     memory: &mut Memory,
     dead: &mut watch::Receiver<Option<Term>>,
+    rest: &watch::Receiver<Option<Resting>>,
 ) -> Result<(Ledger, u64), StoreError> {
     let (ledger, mut is_vacant) = match &mut memory.ledger {
         Some(ledger) => (ledger, false),
@@ -121,7 +125,10 @@ async fn follow(
     let mut grown = Instant::now();
     loop {
         let (asked, sealed) = (Instant::now(), ledger.sealed().epoch);
-        if log.follow(ledger).await? {
+        let resting = rest.borrow().filter(|rest| rest.is_recent() && rest.next_entry == ledger.next_entry);
+        if let Some(Resting { heard, .. }) = resting {
+            grown = grown.max(heard);
+        } else if log.follow(ledger).await? {
             (grown, is_vacant, memory.has_seen_growth) = (Instant::now(), false, true);
         }
         if ledger.sealed().epoch > sealed {
@@ -152,6 +159,20 @@ async fn follow(
 struct Vigil {
     watched: Option<Watched>,
     obituary: watch::Sender<Option<Term>>,
+    word_of_rest: watch::Sender<Option<Resting>>,
+}
+
+/// The leader's last [`Message::Resting`].
+#[derive(Clone, Copy)]
+struct Resting {
+    next_entry: u64,
+    heard: Instant,
+}
+
+impl Resting {
+    fn is_recent(&self) -> bool {
+        self.heard.elapsed() < REST_TRUSTED_FOR
+    }
 }
 
 struct Watched {
@@ -168,8 +189,13 @@ enum Call {
 
 impl Vigil {
     async fn keep(&mut self, config: &Config, store: &Store, network: &mut Network) -> Infallible {
-        let look_up = || sleep(LOOKUP_INTERVAL).then(|()| store.leader()).boxed();
-        let mut lookup = look_up();
+        let rest = self.word_of_rest.subscribe();
+        let look_up = async || {
+            sleep(LOOKUP_INTERVAL).await;
+            let is_resting = rest.borrow().is_some_and(|rest| rest.is_recent());
+            if is_resting { None } else { store.leader().await }
+        };
+        let mut lookup = store.leader().boxed();
         loop {
             tokio::select! {
                 biased;
@@ -180,7 +206,7 @@ impl Vigil {
                     {
                         network.send(&watched.peer, Message::StandbyProblem(problem));
                     }
-                    lookup = look_up();
+                    lookup = look_up().boxed();
                 }
                 event = network.recv() => self.hear(event, network),
             }
@@ -205,6 +231,9 @@ impl Vigil {
             return network.close(peer);
         };
         match (&event, &watched.call) {
+            (&Event::Message(_, Message::Resting(next_entry)), _) => {
+                self.word_of_rest.send_replace(Some(Resting { next_entry, heard: Instant::now() }));
+            }
             (Event::Message(..), _) => watched.call = Call::Answered,
             (Event::Closed(_), Call::First) => self.watched = None,
             (Event::Closed(_), Call::Answered) => {
@@ -233,7 +262,9 @@ mod tests {
             assert_eq!(log.append(Ledger::default().position(), &entry).await, Ok(true));
             let (config, (_obituary, mut dead)) = (Config::new("c2".into(), "".into()), watch::channel(None));
             let began = Instant::now();
-            follow(&config, &log, &Clock::System, &mut Memory::default(), &mut dead).await.unwrap();
+            follow(&config, &log, &Clock::System, &mut Memory::default(), &mut dead, &watch::channel(None).1)
+                .await
+                .unwrap();
             assert_eq!(began.elapsed() < FOLLOW_INTERVAL, yields);
         }
     }

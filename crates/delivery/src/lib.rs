@@ -47,7 +47,7 @@ use std::time::Duration;
 
 use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::{DEFAULT_TEAM, Epoch, TeamId, Timestamp};
+use freshet_protocol::{DEFAULT_TEAM, Epoch, TeamId};
 use freshet_uplink::Uplink;
 use tokio::sync::watch;
 
@@ -143,6 +143,11 @@ impl Delivery {
         self.0.subscribers.load(Relaxed)
     }
 
+    /// Whether any live query reads `now()`.
+    pub fn has_live_query_over_time(&self) -> bool {
+        self.0.live.follow_time()
+    }
+
     /// How many different live queries it keeps up to date.
     pub fn live_queries(&self) -> usize {
         self.0.live.len()
@@ -187,11 +192,7 @@ impl Shared {
     fn age(&self, epoch: Epoch) -> Duration {
         let cluster = self.uplink.cluster();
         let sealed = cluster.at_or_before(epoch).or_else(|| cluster.at_or_after(epoch));
-        sealed.map_or(Duration::ZERO, |sealed| self.since(sealed.time))
-    }
-
-    fn since(&self, time: Timestamp) -> Duration {
-        self.uplink.now().since(time)
+        sealed.map_or(Duration::ZERO, |sealed| self.uplink.now().since(cluster.current_until(&sealed)))
     }
 }
 

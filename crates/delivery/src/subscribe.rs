@@ -204,6 +204,9 @@ impl Shared {
                 (None, _) => BTreeMap::new(),
             };
             let live = plan.map(|plan| LiveQuery::find_or_create(self, version, plan, &channel, &reader));
+            if let Some(live) = &live {
+                live.wake_cluster().await;
+            }
             let one = Followed { name: name.as_str().into(), channel, live, filter: Filter::default() };
             unused.retain(|name| one.output().shape.columns.iter().all(|column| column.name != cut_name(name)));
             match filter(&one.output().shape, &interest, &declared) {

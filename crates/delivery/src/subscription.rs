@@ -405,7 +405,7 @@ impl Subscription {
             Body::Delta { .. } | Body::Progress if !is_up_to_date => Some(self.spoke),
             _ => Some(self.spoke + self.every),
         };
-        let lag = if epoch == shown.epoch { self.shared.since(shown.time) } else { self.shared.age(epoch) };
+        let lag = if epoch == shown.epoch { self.shared.uplink.lag(shown) } else { self.shared.age(epoch) };
         self.lost.take_if(|_| matches!(body, Body::Snapshot { .. }));
         Message { epoch: self.public(epoch), lag, source_lag: self.source_lag(), body }
     }

@@ -13,6 +13,7 @@ mod limits;
 mod listener;
 mod live;
 mod metrics;
+mod rest;
 pub mod sinks;
 pub mod sources;
 mod sql;
@@ -181,6 +182,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().watch_policies());
             tasks.spawn(gateway.clone().watch_complaints());
             tasks.spawn(gateway.clone().watch_store());
+            tasks.spawn(gateway.clone().consent_to_rest());
             tasks.spawn(gateway.clone().share_caught_up());
             tasks.spawn(gateway.share_problems());
             tasks.join_all().await;

@@ -30,7 +30,7 @@ impl Gateway {
     pub(crate) async fn sample_lag(self) {
         loop {
             tokio::time::sleep(SAMPLE_INTERVAL).await;
-            self.lags.0.observe(self.uplink.now().since(self.delivery.visible().time).as_secs_f64());
+            self.lags.0.observe(self.uplink.lag(&self.delivery.visible()).as_secs_f64());
         }
     }
 

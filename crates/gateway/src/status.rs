@@ -149,7 +149,7 @@ impl Gateway {
             team.reason = crate::sql::teams::reason_for(&team.name, &version.catalog);
             if let Some(visible) = self.delivery.visible_in(&team.name) {
                 team.visible_epoch = visible.epoch;
-                team.lag_ms = self.uplink.now().since(visible.time).as_millis() as u64;
+                team.lag_ms = self.uplink.lag(&visible).as_millis() as u64;
             }
             if let Some(fork) = ForkStatus::of(team, &version.catalog) {
                 team.reason = fork.reason();
@@ -186,7 +186,7 @@ impl Gateway {
             sinks: self.sink_statuses(&version.catalog),
             is_behind_cluster,
             visible_epoch: self.uplink.public(visible.epoch),
-            lag_ms: self.uplink.now().since(visible.time).as_millis() as u64,
+            lag_ms: self.uplink.lag(&visible).as_millis() as u64,
             catalog_version: visible.catalog.version,
             gateway: self.name.clone(),
             gateway_process_id: std::process::id(),

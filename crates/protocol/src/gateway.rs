@@ -32,6 +32,8 @@ pub enum Request {
     Sync(Ticket),
     /// The gateway has stored a part of a large batch, which it will offer later.
     Staging,
+    /// Whether, for all that this gateway knows, no result changes with the time alone.
+    ConsentToRest(bool),
     /// Asks what an append-only table retains. The answer is a [`Notice::Retained`], and not a verdict.
     Retained(Ticket, TableId),
     /// The verdict is `Applied` with the newest sealed epoch once the lock is held, or `Conflict` after too long a wait.
@@ -367,6 +369,8 @@ pub enum Verdict {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Notice {
+    /// The cluster rests, and this epoch was still current at that time.
+    Resting(Epoch, Timestamp),
     Verdicts(Vec<(Ticket, Verdict)>),
     /// `None` if there is no such table.
     Retained(Ticket, Option<Arc<Retained>>),

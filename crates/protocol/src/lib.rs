@@ -66,6 +66,8 @@ pub enum Message {
     /// Between two coordinators. A standby's connection to the leader is there for its end to be noticed, and to tell
     /// the leader when it has been replaced. The leader sends this back.
     Vigil,
+    /// Leader to standby, while the cluster rests: the log ends before the entry with this number.
+    Resting(u64),
     /// Standby to leader, after a [`Message::Vigil`]: a problem of its own for the status, which lasts as the connection does.
     StandbyProblem(String),
     /// Coordinator to the leader that it has replaced: its term, and the number of that term's first log entry.

@@ -222,6 +222,12 @@ impl Scenario {
             return config;
         }
         let collect_interval = Duration::from_millis(200);
-        freshet_coordinator::Config { log_block_entries: 4, orphan_epochs: 8, collect_interval, ..config }
+        freshet_coordinator::Config {
+            log_block_entries: 4,
+            orphan_epochs: 8,
+            collect_interval,
+            rest_after: collect_interval,
+            ..config
+        }
     }
 }

@@ -25,6 +25,8 @@ const PROBLEMS_AGE_MAX: Duration = Duration::from_secs(4);
 pub struct Cluster {
     /// There is a gap wherever this gateway was away for longer than a coordinator remembers.
     sealed: BTreeMap<Epoch, Sealed>,
+    /// The last epoch after which the cluster has rested, and until when.
+    rest: Option<(Epoch, Timestamp)>,
     pub numbering: Numbering,
     /// Each recent [`Notice::Late`](freshet_protocol::gateway::Notice::Late).
     late: BTreeMap<Epoch, Vec<(TableId, Timestamp)>>,
@@ -53,6 +55,20 @@ pub struct Placement {
 impl Cluster {
     pub fn newest(&self) -> Option<Sealed> {
         self.sealed.values().next_back().cloned()
+    }
+
+    /// The last time at which an epoch is known to have been current. That is its own, unless the cluster has rested since.
+    pub fn current_until(&self, sealed: &Sealed) -> Timestamp {
+        self.rest.filter(|(epoch, _)| *epoch == sealed.epoch).map_or(sealed.time, |(_, until)| until.max(sealed.time))
+    }
+
+    /// The newest epoch, if the cluster has rested since.
+    pub(crate) fn resting_at(&self) -> Option<Epoch> {
+        self.rest.map(|(epoch, _)| epoch).filter(|epoch| Some(*epoch) == self.sealed_epoch())
+    }
+
+    pub(crate) fn add_rest(&mut self, epoch: Epoch, until: Timestamp) {
+        self.rest = self.rest.max(Some((epoch, until)));
     }
 
     /// `None` until a coordinator has been heard, and 0 if it has sealed nothing yet.

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{
-    Batch, BuildChanges, CatalogChange, CaughtUp, Keys, Lock, LockId, Problems, Request, Retained, RunnerId,
+    Batch, BuildChanges, CatalogChange, CaughtUp, Keys, Lock, LockId, Problems, Request, Retained, RunnerId, Sealed,
     TableRules, TeamRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
@@ -292,6 +292,22 @@ impl Uplink {
             self.last_statement.fetch_max(epoch.0, SeqCst);
         }
         Ok(())
+    }
+
+    /// How far the results of an epoch are behind.
+    pub fn lag(&self, sealed: &Sealed) -> Duration {
+        self.now().since(self.cluster().current_until(sealed))
+    }
+
+    /// As [`Request::ConsentToRest`]. It holds only until the connection ends, and so must be repeated.
+    pub fn consent_to_rest(&self, consents: bool) {
+        self.command(Command::Tell(Request::ConsentToRest(consents)));
+    }
+
+    /// Ends the cluster's rest. Returns the first epoch that comes after it, if there was any.
+    pub fn wake(&self) -> Option<Epoch> {
+        self.consent_to_rest(false);
+        self.cluster().resting_at().map(Epoch::next)
     }
 
     /// An epoch with all statements' writes up to the last [`Uplink::sync`], and how long ago it was sealed.

@@ -160,6 +160,7 @@ impl Node {
             }
             Notice::Retained(ticket, retained) => self.requests.settle_retained(ticket, retained),
             Notice::Numbering(numbering) => self.cluster.send_modify(|cluster| cluster.numbering = numbering),
+            Notice::Resting(epoch, time) => self.cluster.send_modify(|cluster| cluster.add_rest(epoch, time)),
             Notice::Time(time) => self.clock.heard(time),
             Notice::Late(epoch, tables) => self.cluster.send_modify(|cluster| cluster.add_late(epoch, tables)),
             Notice::LateBatches(batches) => self.cluster.send_modify(|cluster| {

@@ -55,6 +55,11 @@ impl Leader {
                 self.answer_from_lease(now);
             }
             Request::Staging => self.sealer.haste.suspend(now + STAGING_PAUSE),
+            Request::ConsentToRest(true) => _ = self.rest.consenting.insert(peer.clone()),
+            Request::ConsentToRest(false) => {
+                self.rest.consenting.remove(peer);
+                self.rest.disturb(now);
+            }
             Request::Lock(ticket, lock) => self.sealer.locks.ask(now, (peer.clone(), ticket), lock),
             Request::Unlock(id) => self.sealer.locks.release(id),
             Request::LastWrite(ticket, tables, writer) => {

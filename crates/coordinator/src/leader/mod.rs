@@ -8,6 +8,7 @@ mod dealing;
 mod door;
 mod gateways;
 mod lease;
+mod rest;
 mod runners;
 mod sizing;
 mod status;
@@ -67,6 +68,7 @@ pub struct Leader {
     promised: Vec<(Asker, Verdict)>,
     withheld: VecDeque<gateways::Withheld>,
     pub lease: lease::Lease,
+    rest: rest::Rest,
     /// The verdicts that wait for the end of a predecessor's lease.
     unspoken: Vec<(Asker, Verdict)>,
     /// Whether the entry in flight changes the catalog.
@@ -79,6 +81,7 @@ pub struct Leader {
     leading_since: Instant,
     ticked: Instant,
     proposed: Instant,
+    /// When the last entry became durable, or was last seen to be the last.
     committed: Instant,
     bulletin: Instant,
     cut_off: CutOff,
@@ -124,6 +127,7 @@ impl Leader {
             promised: Vec::new(),
             withheld: VecDeque::new(),
             lease: lease::Lease::new(now),
+            rest: rest::Rest::new(now),
             unspoken: Vec::new(),
             is_altering: false,
             page: None,
@@ -164,6 +168,7 @@ impl Leader {
             }
             Message::Vigil => {
                 self.outbox.push((peer.clone(), Message::Vigil));
+                self.rest.standbys.insert(peer.clone());
                 true
             }
             Message::StandbyProblem(problem) => {
@@ -184,6 +189,8 @@ impl Leader {
             crew.steering.roster.closed(peer);
         }
         self.gateways.remove(peer);
+        self.rest.consenting.remove(peer);
+        self.rest.standbys.remove(peer);
         self.door.forget(peer);
         self.standby_problems.remove(peer);
     }
@@ -246,6 +253,7 @@ impl Leader {
                 }
             }
             self.order_seats();
+            self.review_rest(now);
             self.send_status(now);
             self.ask_to_wait();
             self.timings = Timings::default();
@@ -303,7 +311,9 @@ impl Leader {
         records.splice(0..0, merged.map(Record::Merged));
         let strictest = &self.crews[&self.strictest_crew(now).id].admission;
         let leap = self.timekeeper.unrecorded_leap;
-        let mut seal = time.and_then(|time| self.sealer.seal(now, (time, leap), &self.ledger, strictest));
+        let mut seal = time
+            .filter(|_| !self.is_resting())
+            .and_then(|time| self.sealer.seal(now, (time, leap), &self.ledger, strictest));
         if let Some(seal) = &mut seal {
             let skipping = self.ledger.skipping_forks(seal, |fork| self.crews[fork.id].furthest);
             std::sync::Arc::make_mut(&mut seal.work).skipped_by = skipping;
@@ -313,7 +323,7 @@ impl Leader {
         // First, so that a team that this entry opens finds the epoch in the ledger, and is not told of it twice.
         records.splice(0..0, seal.map(Record::Seal));
         let is_awaited = !self.sealer.verdicts.is_empty() || self.door.wants_entry();
-        if records.is_empty() && !is_awaited && now - self.proposed < ENTRY_INTERVAL_MAX {
+        if records.is_empty() && !is_awaited && (self.is_resting() || now - self.proposed < ENTRY_INTERVAL_MAX) {
             return None;
         }
         Some(self.entry(now, records))
@@ -341,6 +351,7 @@ impl Leader {
         note(&mut self.timings.log_ms, now - self.proposed);
         self.ledger.apply(entry);
         self.challenge(entry);
+        self.rest.note_entry(now, entry);
         for record in &entry.records {
             match record {
                 Record::Seal(seal) => {

@@ -81,6 +81,20 @@ impl Ledger {
         staying.filter(|(table, _)| *table == id).map(|(_, rows)| rows).sum::<u64>() >= table.rows
     }
 
+    /// Whether an epoch at this time might end the retention of a row that the newest epoch still has.
+    pub fn has_expiry_by(&self, time: Timestamp) -> bool {
+        let sealed = self.sealed().time;
+        let expires = |table: &TableId, oldest, newest| {
+            let table = self.tables.get(table);
+            table.is_some_and(|it| it.retains(newest, sealed, &self.leaps) && !it.retains(oldest, time, &self.leaps))
+        };
+        self.pages.iter().any(|page| page.rows.iter().any(|(table, _)| expires(table, page.first_time, page.time)))
+            || self
+                .epochs
+                .iter()
+                .any(|work| work.inputs.iter().any(|input| expires(&input.table, work.time, work.time)))
+    }
+
     /// Where the inputs are that a table retains now. `None` if there is no such table.
     pub fn retained(&self, id: TableId) -> Option<Retained> {
         let (table, sealed) = (self.tables.get(&id)?, self.sealed());

@@ -167,9 +167,14 @@ impl Log {
         Ok(is_appended)
     }
 
+    /// Whether the store has no entry at `position`. One may have been there, and been retired.
+    pub async fn is_vacant(&self, position: Position) -> bool {
+        self.read_latency.time(self.store.get::<Entry>(&path(ENTRIES, position.next_entry))).await == Ok(None)
+    }
+
     /// Whether the log ended at `position` when this was called. It only reads.
     pub async fn ends_at(&self, position: Position) -> bool {
-        if self.read_latency.time(self.store.get::<Entry>(&path(ENTRIES, position.next_entry))).await != Ok(None) {
+        if !self.is_vacant(position).await {
             return false;
         }
         let (is_retired, checked) = join!(self.is_retired(position.next_entry), self.check(position));

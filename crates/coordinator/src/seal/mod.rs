@@ -207,6 +207,11 @@ impl Sealer {
         self.writes.last_statement.min(ledger.sealed().epoch)
     }
 
+    /// Whether nothing waits for an epoch.
+    pub fn is_idle(&self) -> bool {
+        self.offers.is_empty() && self.early.is_empty() && self.changes.is_empty()
+    }
+
     pub fn has_changes(&self) -> bool {
         !self.changes.is_empty()
     }

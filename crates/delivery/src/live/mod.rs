@@ -53,6 +53,7 @@ const LEAD_SHARE: usize = 16;
 const BASE_AGE_MAX: Duration = Duration::from_secs(1);
 /// A poller's queries are kept this long for its next call.
 const LINGER: Duration = Duration::from_secs(10);
+const WAKING_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// A live query claims the memory of its plan with that of its rows, up to this size.
 pub const PLAN_BYTES_FREE: usize = 16 * 1024;
@@ -137,6 +138,8 @@ pub(crate) struct LiveQueries {
     parts_memory: Budget,
     large_steps: parts::LargeSteps,
     shortage: Mutex<Option<memory::Shortage>>,
+    /// Each query that reads `now()` holds a reference.
+    over_time: Arc<()>,
 }
 
 /// A query that is kept for a poller's next call.
@@ -149,15 +152,29 @@ struct Lingering {
 
 impl Default for LiveQueries {
     fn default() -> LiveQueries {
-        let (by_identity, lingering, lookups, threads, large_steps, shortage) = Default::default();
+        let (by_identity, lingering, lookups, threads, large_steps, shortage, over_time) = Default::default();
         let [wanted_memory, parts_memory] = [usize::MAX; 2].map(Budget::new);
-        LiveQueries { by_identity, lingering, lookups, threads, wanted_memory, parts_memory, large_steps, shortage }
+        LiveQueries {
+            by_identity,
+            lingering,
+            lookups,
+            threads,
+            wanted_memory,
+            parts_memory,
+            large_steps,
+            shortage,
+            over_time,
+        }
     }
 }
 
 impl LiveQueries {
     pub fn len(&self) -> usize {
         lock(&self.by_identity).len()
+    }
+
+    pub fn follow_time(&self) -> bool {
+        Arc::strong_count(&self.over_time) > 1
     }
 
     /// `is_owed` says that the poller has not got all that there is for her.
@@ -206,6 +223,7 @@ pub(crate) struct LiveQuery {
     identity: Identity,
     query: Arc<Query>,
     _plan_memory: Option<Claim>,
+    _over_time: Option<Arc<()>>,
     source: Arc<Channel>,
     /// Its ring has the result's changes up to the instance's epoch. It is empty at epoch 0 until the query has started.
     pub output: Arc<Channel>,
@@ -314,12 +332,14 @@ impl LiveQuery {
         let (shape, route) = (Shape::new(name, columns, key.clone()), source.state().route.clone());
         let output =
             Channel::new(source.id, source.created, shape, route, shared.nothing.clone(), &shared.memory).into();
+        let over_time = plan.query.follows_time.then(|| shared.live.over_time.clone());
         let (query, source, slot) = (plan.query.into(), source.clone(), Slot::Unstarted.into());
         let created = Arc::new(LiveQuery {
             shared: shared.clone(),
             identity: identity.clone(),
             query,
             _plan_memory: plan.memory,
+            _over_time: over_time,
             source,
             output,
             slot,
@@ -329,6 +349,16 @@ impl LiveQuery {
         });
         lock(&shared.live.by_identity).insert(identity, Arc::downgrade(&created));
         Following::new(created)
+    }
+
+    /// If it reads `now()` and the cluster rests, waits a moment for an epoch with the present time.
+    pub async fn wake_cluster(&self) {
+        if self.query.follows_time
+            && let Some(first) = self.shared.uplink.wake()
+        {
+            let route = self.source.state().route.clone();
+            tokio::time::timeout(WAKING_WAIT_MAX, self.shared.until_readable(&[route], first)).await.ok();
+        }
     }
 
     pub fn definition(&self) -> &Definition {

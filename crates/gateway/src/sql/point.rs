@@ -331,8 +331,9 @@ impl Session {
         let (is_small, template) =
             (query.is_light && found.rows.as_bytes().len() <= INLINE_BYTES_MAX, template.clone());
         let codec = Codec::rows(&select.plan.types);
+        let now = self.gateway.uplink.cluster().current_until(&at);
         let finish = move || {
-            let rows = Evaluator::new(query, found, at.time).ok().map(|mut evaluator| evaluator.result());
+            let rows = Evaluator::new(query, found, now).ok().map(|mut evaluator| evaluator.result());
             Ok(rows.map(|rows| sorted_rows(&template.select, rows.batches(&codec).collect(), at.epoch)))
         };
         let rows = if is_small { finish() } else { running.compute(finish).await };

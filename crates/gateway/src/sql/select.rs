@@ -197,7 +197,8 @@ impl Running {
                 let (newest, pinned) = (gateway.until_readable(&routes, least), pinned.clone());
                 patiently(format!("epoch {}", gateway.uplink.public(least)), async move {
                     let at = pinned.unwrap_or(newest.await);
-                    Sealed { time: moment.map_or(at.time, |moment| moment.now(at.time)), ..at }
+                    let time = gateway.uplink.cluster().current_until(&at);
+                    Sealed { time: moment.map_or(time, |moment| moment.now(time)), ..at }
                 })
             };
             let mut at = readable().await?;

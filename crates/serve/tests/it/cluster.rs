@@ -24,6 +24,7 @@ pub struct Cluster {
     backend: Arc<InMemory>,
     pub gateways: Vec<SocketAddr>,
     pub http: reqwest::Client,
+    pub coordinator: tokio::task::AbortHandle,
     /// Those of the default pool.
     pub workers: Vec<tokio::task::AbortHandle>,
 }
@@ -44,18 +45,22 @@ impl Cluster {
         clock: Clock,
         adjust: impl FnOnce(&mut freshet_coordinator::Config),
     ) -> Cluster {
-        let mut cluster = Cluster {
-            backend: Arc::default(),
-            gateways: Vec::new(),
-            workers: Vec::new(),
-            http: reqwest::Client::new(),
-        };
         let (network, address) = listen().await;
         let mut config = freshet_coordinator::Config::new("c".into(), address);
         // Tests share the machine, and none of these is about failure detection.
         (config.epoch_interval, config.failure_timeout) = (Duration::from_millis(20), Duration::from_secs(10));
         adjust(&mut config);
-        tokio::spawn(freshet_coordinator::run(config, cluster.store(), network, clock, Store::usage, pending()));
+        let backend = Arc::new(InMemory::new());
+        let store = Store::over(backend.clone(), rand::random());
+        let coordinator =
+            tokio::spawn(freshet_coordinator::run(config, store, network, clock, Store::usage, pending()));
+        let mut cluster = Cluster {
+            backend,
+            coordinator: coordinator.abort_handle(),
+            gateways: Vec::new(),
+            workers: Vec::new(),
+            http: reqwest::Client::new(),
+        };
         for name in ["w1", "w2"] {
             let (network, address) = listen().await;
             let config = freshet_worker::Config::new(name.into(), address, 1, MEMORY);
@@ -76,6 +81,13 @@ impl Cluster {
             }
         }
         cluster
+    }
+
+    pub async fn add_standby(&self) {
+        let (network, address) = listen().await;
+        let mut config = freshet_coordinator::Config::new("standby".into(), address);
+        config.failure_timeout = Duration::from_secs(10);
+        tokio::spawn(freshet_coordinator::run(config, self.store(), network, Clock::System, Store::usage, pending()));
     }
 
     /// Adds a worker that the other nodes dial through a relay. Aborting the returned task cuts them off from it.

@@ -203,6 +203,7 @@ impl World {
                     if self.scenario.real_engine {
                         return node.map(drop).boxed().instrument(span);
                     }
+                    let node = join(node, consent_to_rest(uplink.clone()));
                     join(node, clients::read(host, uplink, pools, self.recorder.clone(), dice)).map(drop).boxed()
                 }
             };
@@ -230,5 +231,13 @@ impl World {
 
     pub fn slow_down(&self, host: Host, factor: u32) {
         self.machines.borrow()[host.0].slowdown.store(factor, Relaxed);
+    }
+}
+
+/// No view of the model reads the time.
+async fn consent_to_rest(uplink: Uplink) {
+    loop {
+        uplink.consent_to_rest(true);
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }
 }

@@ -1,0 +1,99 @@
+//! Lets a quiet cluster *rest*: it seals no empty epochs, and writes nothing to show that it is alive.
+//!
+//! The newest epoch then stays current, which the leader tells the gateways. It may say so only of a moment at which it has seen
+//! that no successor had written to the log. If those reads fail, the rest ends, so every fault is met by a cluster that is awake.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use freshet_protocol::gateway::Notice;
+use freshet_protocol::status::{ClusterState, WorkerState};
+use freshet_protocol::{Message, Peer};
+use tokio::time::Instant;
+
+use super::Leader;
+use crate::log::{Entry, Record, ReplicaRecord};
+
+/// How often a resting leader looks for a successor's entry.
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// One epoch is sealed in so many times [`Config::rest_after`](crate::Config::rest_after), for the upkeep that goes by epochs.
+const UPKEEP_FACTOR: u32 = 10;
+
+pub struct Rest {
+    /// When there was last a reason to be awake.
+    disturbed: Instant,
+    pub is_resting: bool,
+    /// The gateways that know of nothing that changes with the time.
+    pub consenting: BTreeSet<Peer>,
+    pub standbys: BTreeSet<Peer>,
+}
+
+impl Rest {
+    pub fn new(now: Instant) -> Rest {
+        Rest { disturbed: now, is_resting: false, consenting: BTreeSet::new(), standbys: BTreeSet::new() }
+    }
+
+    pub fn disturb(&mut self, now: Instant) {
+        (self.disturbed, self.is_resting) = (now, false);
+    }
+
+    pub fn note_entry(&mut self, now: Instant, entry: &Entry) {
+        let is_upkeep = |record: &Record| match record {
+            Record::Seal(seal) => {
+                seal.work.quiet && seal.tables.is_none() && seal.builds.is_empty() && seal.resuming.is_empty()
+            }
+            Record::Replica(_, record) => matches!(record, ReplicaRecord::Checkpoint(_)),
+            record => matches!(record, Record::Paged(_) | Record::Merged(_)),
+        };
+        if !entry.records.iter().all(is_upkeep) {
+            self.disturb(now);
+        }
+    }
+}
+
+impl Leader {
+    /// Whether it may leave out empty epochs, empty entries and its rounds of the store.
+    pub fn is_resting(&self) -> bool {
+        self.rest.is_resting && self.sealer.is_idle()
+    }
+
+    /// Decides whether to rest until the next bulletin, and tells the other nodes if so.
+    pub(super) fn review_rest(&mut self, now: Instant) {
+        if now < self.rest.disturbed + self.config.rest_after {
+            return;
+        }
+        let sealed = self.ledger.sealed();
+        let time = self.timekeeper.times(now).map(|times| times.cluster);
+        let Some(time) = time.filter(|time| self.is_at_ease(now) && !self.ledger.has_expiry_by(*time)) else {
+            return self.rest.disturb(now);
+        };
+        self.rest.is_resting = time.since(sealed.time) < self.config.rest_after * UPKEEP_FACTOR;
+        if self.is_resting() {
+            self.notify_all(&Notice::Resting(sealed.epoch, time - (now - self.committed)));
+            let pulse = |peer: &Peer| (peer.clone(), Message::Resting(self.ledger.next_entry));
+            self.outbox.extend(self.rest.standbys.iter().map(pulse));
+        }
+    }
+
+    fn is_at_ease(&self, now: Instant) -> bool {
+        let status = self.status(now);
+        !self.gateways.is_empty()
+            && self.gateways.is_subset(&self.rest.consenting)
+            && status.state == ClusterState::Healthy
+            && status.teams.iter().all(|team| team.state == ClusterState::Healthy && !team.name.is_fork())
+            && status.workers.iter().all(|worker| matches!(worker.state, WorkerState::Active | WorkerState::Down))
+    }
+
+    pub fn wants_watch(&self, now: Instant) -> bool {
+        self.is_resting() && self.proposed <= self.committed && now >= self.committed + WATCH_INTERVAL
+    }
+
+    /// The store had no entry after this leader's at `as_of`.
+    ///
+    /// An entry is deleted long after it was written. So that proves something only if the last look was a moment ago.
+    pub fn watched(&mut self, now: Instant, as_of: Instant) {
+        if self.proposed <= self.committed && self.is_sure(now) {
+            self.committed = self.committed.max(as_of);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! A quiet cluster stops writing to its store, and nobody sees anything stale for that.
+
+use std::time::Duration;
+
+use freshet_net::Clock;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+
+async fn start(ddl: &str) -> Cluster {
+    Cluster::start_adjusted(ddl, Clock::System, |config| config.rest_after = Duration::from_secs(1)).await
+}
+
+/// Returns once the log has stood still for longer than a standby would otherwise wait. Gives the status at that time.
+async fn until_resting(cluster: &Cluster) -> Value {
+    loop {
+        let entries = cluster.store().list("log").await;
+        sleep(Duration::from_millis(2500)).await;
+        let (_, status) = cluster.get(0, "/v1/status").await;
+        if cluster.store().list("log").await == entries {
+            return status;
+        }
+    }
+}
+
+async fn until_two_more_epochs(cluster: &Cluster) {
+    let visible = async || cluster.client(0).status().await.unwrap().visible_epoch;
+    for _ in 0..2 {
+        let before = visible().await;
+        while visible().await == before {
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resting_cluster_is_current_and_outlives_its_leader() {
+    let cluster = start("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t").await;
+    cluster.add_standby().await;
+    let began = cluster.select("SELECT now()", 0).await[0][0].as_str().unwrap().to_owned();
+    let status = until_resting(&cluster).await;
+    assert_eq!(status["state"], "healthy");
+    assert!(status["lag_ms"].as_u64().unwrap() < 2500, "the lag is that of the last epoch: {status}");
+    let has_moved = format!("SELECT now() > timestamptz '{began}' + interval '1 second'");
+    assert_eq!(cluster.select(&has_moved, 0).await, json!([[true]]));
+
+    cluster.coordinator.abort();
+    while cluster.get(0, "/v1/status").await.1["coordinator"] != "standby" {
+        sleep(Duration::from_millis(20)).await;
+    }
+    let epoch = cluster.sql("INSERT INTO t VALUES (1)").await;
+    assert_eq!(cluster.select("TABLE v", epoch).await, json!([[1]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_expire_on_time_in_a_resting_cluster() {
+    let cluster =
+        start("CREATE TABLE t (at TIMESTAMPTZ) WITH (retention = '3 seconds'); INSERT INTO t VALUES (now())").await;
+    let began = cluster.select("SELECT now()", 0).await[0][0].as_str().unwrap().to_owned();
+    let query = format!("SELECT count(*), now() > timestamptz '{began}' + interval '3 seconds' FROM t");
+    while let rows = cluster.select(&query, 0).await
+        && rows[0][0] == 1
+    {
+        assert_eq!(rows[0][1], false, "the row has outlasted its retention");
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_live_query_over_the_time_wakes_the_cluster() {
+    let cluster = start("CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ); INSERT INTO t VALUES (1, now())").await;
+    let status = until_resting(&cluster).await;
+    let (_, first) = cluster.get(0, "/v1/fetch?query.q=SELECT+id+FROM+t+WHERE+at+%3C+now()").await;
+    assert!(first["epoch"].as_u64().unwrap() > status["sealed_epoch"].as_u64().unwrap(), "{first}");
+    until_two_more_epochs(&cluster).await;
+}
