@@ -28,7 +28,7 @@ use crate::lane::{Lane, room_beside};
 use crate::lean_catalog::LeanCatalog;
 use crate::shared_sources::SharedSources;
 use crate::source::Reading;
-use crate::{answer, lookup, meter};
+use crate::{answer, loading, lookup, meter};
 
 /// Expressions and chains of stateless nodes are evaluated by recursion.
 const STACK_BYTES: usize = 64 << 20;
@@ -361,10 +361,9 @@ impl Engine for Dataflow {
 
     fn load(&mut self, loads: &[Load]) -> Result<(), Halt> {
         let lanes = self.lanes.len();
+        let threads = loading::threads_for_each(lanes);
         let outcomes = self.each(|index, lane| {
-            let mut own = loads.iter().filter(|load| is_for_lane(load, index, lanes));
-            lane.state.clear(&Vec::from_iter(own.clone().filter(|load| load.fresh).map(|load| load.vnode)));
-            own.try_for_each(|load| lane.load(load.vnode, load.fresh, &load.sections))
+            lane.load(&Vec::from_iter(loads.iter().filter(|load| is_for_lane(load, index, lanes))), threads)
         });
         outcomes.into_iter().collect()
     }

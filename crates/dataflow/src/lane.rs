@@ -68,13 +68,15 @@ pub struct Lane {
     /// For each vnode, [`Vnode::SHARED`] too.
     pub owned: Vec<bool>,
     /// What to load of those. Preloaded vnodes are loaded whole, since they may be of another catalog.
-    needed: NeededState,
+    pub needed: NeededState,
     /// For each rank, the first of its vnodes that would be this lane's.
     first_vnodes: Arc<[Option<Vnode>]>,
     flights: BTreeMap<Epoch, Flight>,
     /// For each stage, the mean size of the last payloads.
     payload_bytes: Vec<usize>,
     previous: Option<Previous>,
+    /// A stage was cut short, and may have left its rows in the operators.
+    is_torn: bool,
     /// The [`Work::built`] and [`Work::is_restoring`] that the circuit was made for. `None` if the catalog or the layout has
     /// changed since.
     compiled: Option<(CatalogVersion, bool)>,
@@ -156,8 +158,8 @@ impl Lane {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
             let narrowed = narrowed::read(&mut self.state, work.epoch);
             let stopped = self.left_out(&self.catalog);
-            // A new generation may have cut an epoch short, and left its rows in the operators.
-            let spares = if self.previous.is_some() { Spares::of(&mut self.circuit) } else { Spares::default() };
+            let is_torn = std::mem::take(&mut self.is_torn);
+            let spares = if is_torn { Spares::default() } else { Spares::of(&mut self.circuit) };
             self.circuit =
                 Circuit::compile(&self.catalog, work.built, &stopped, &narrowed, work.is_restoring(), spares)?;
             if self.circuit.narrowings != narrowed {
@@ -243,6 +245,7 @@ impl Lane {
         task: impl FnOnce(&mut Run, &mut State, &mut History) -> Result<(), Stop>,
     ) -> Result<(), Halt> {
         self.stirred = true;
+        let was_torn = std::mem::replace(&mut self.is_torn, true);
         let room = match &self.limits {
             Some(_) => Room { bytes: u64::MAX, rows: u64::MAX },
             None => Room { bytes: room_beside(self.held, self.budget), rows: self.budget / ROW_BYTES_MIN },
@@ -264,7 +267,10 @@ impl Lane {
             None => work(),
         };
         match outcome {
-            Ok(Ok(())) => Ok(()),
+            Ok(Ok(())) => {
+                self.is_torn = was_torn;
+                Ok(())
+            }
             Ok(Err(Stop::OverBudget)) => Err(Halt::OutOfMemory(Culprit::Views(run.culprits()))),
             Ok(Err(Stop::Broken(failures)))
                 if self.limits.is_some() && !self.is_frugal() && failures.iter().all(is_of_batch) =>
@@ -387,19 +393,6 @@ impl Lane {
             section.into()
         };
         parts.into_iter().map(|(vnode, parts)| (vnode, section(parts))).collect()
-    }
-
-    pub fn load(&mut self, vnode: Vnode, fresh: bool, sections: &[Bytes]) -> Result<(), Halt> {
-        let malformed = |reason: &dyn std::fmt::Display| Halt::Malformed(format!("vnode {vnode}: {reason}"));
-        let (state, history) = split_sections(vnode, sections)?;
-        self.stirred = true;
-        let is_owned = self.owned.get(vnode.index()) == Some(&true);
-        if is_owned {
-            self.copy_sizes = CopySizes::default();
-        }
-        let is_wanted = |node| !is_owned || self.needed.includes(node);
-        self.state.load_only(vnode, fresh, &state, is_wanted).map_err(|error| malformed(&error))?;
-        self.history.load(vnode, fresh, &history).map_err(|error| malformed(&error))
     }
 
     pub fn forget(&mut self, before: Step) {

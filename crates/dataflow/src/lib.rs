@@ -25,6 +25,7 @@ mod lane;
 mod late;
 mod lean_catalog;
 mod ledger;
+mod loading;
 pub mod local;
 mod lookup;
 mod meter;

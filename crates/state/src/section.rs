@@ -1,4 +1,4 @@
-//! Saving and loading. A section describes one vnode, as records to be applied in order.
+//! Saving. A section describes one vnode, as records to be applied in order.
 //!
 //! It consists of [`Record`]s, and of markers, `TABLE node kind slot`, that say which table the next records are for.
 //! A whole vnode is its present contents followed by the inverses of whatever happened after the epoch wanted, so
@@ -14,13 +14,12 @@ use freshet_plan::NodeId;
 use freshet_protocol::step::Step;
 use freshet_protocol::{VNODES, Vnode};
 
-use crate::disk::Disk;
 use crate::netting::Netting;
 use crate::record::{Malformed, Reader, Record, tag, write_unsigned};
 use crate::shard::Shard;
 use crate::sorted::RunEdit;
 use crate::state::{Node, SLOTS, State, flags};
-use crate::table::{Kind, TableName, VnodeSet};
+use crate::table::{Kind, TableName};
 
 #[derive(Clone, Default)]
 struct Section {
@@ -117,90 +116,13 @@ impl State {
             parts.filter(|(_, bytes)| !bytes.is_empty()).collect()
         })
     }
-
-    /// Applies a vnode's sections, oldest first, on top of its state or, if `fresh`, of nothing. Loading is not
-    /// journaled, and reads no sorted run.
-    pub fn load(&mut self, vnode: Vnode, fresh: bool, sections: &[Bytes]) -> Result<(), Malformed> {
-        self.load_only(vnode, fresh, sections, |_| true)
-    }
-
-    /// As [`State::load`], but skips the records of the nodes that are not wanted. Those must never be read.
-    pub fn load_only(
-        &mut self,
-        vnode: Vnode,
-        fresh: bool,
-        sections: &[Bytes],
-        is_wanted: impl Fn(freshet_plan::NodeId) -> bool,
-    ) -> Result<(), Malformed> {
-        if fresh {
-            self.clear(&[vnode]);
-        }
-        let mut stretches: Vec<Stretch> = Vec::new();
-        for section in sections {
-            let mut input = Reader(section);
-            while let Some(&tag) = input.0.first() {
-                if tag == tag::RUN {
-                    let flushed = self.load_run(vnode, &mut input)?;
-                    stretches.retain(|stretch| flushed.binary_search(&stretch.table).is_err());
-                    if !fresh {
-                        self.drop_shards(vnode, &flushed);
-                    }
-                } else {
-                    stretches.push(Stretch::read(&mut input)?);
-                }
-            }
-        }
-        stretches.retain(|stretch| is_wanted(stretch.table.node()));
-        // A table at a time, so that its shard is allocated once and stays in the cache.
-        stretches.sort_by_key(|stretch| stretch.table);
-        for stretches in stretches.chunk_by(|a, b| a.table == b.table) {
-            let name = stretches[0].table;
-            let mut table = self.nodes.entry(name.node()).or_default().table(name);
-            let disk = table.is_stored(vnode).then_some(&self.vnodes.disk);
-            table.change(&self.vnodes, vnode, |shard, _, scratch| apply(stretches, vnode, shard, disk, scratch));
-        }
-        Ok(())
-    }
-
-    /// Empties these vnodes. That visits every table, so it is much quicker for many at once than for each.
-    pub fn clear(&mut self, vnodes: &[Vnode]) {
-        if vnodes.iter().any(|vnode| self.size(*vnode) > 0) {
-            let gone = VnodeSet::of(vnodes.iter().copied());
-            for mut table in self.nodes.values().flat_map(|node| node.tables()) {
-                table.clear(&self.vnodes, &gone);
-            }
-        }
-        for &vnode in vnodes {
-            self.forget_runs(vnode);
-        }
-    }
-
-    /// What these tables hold of a vnode in memory is now in its newest run.
-    fn drop_shards(&mut self, vnode: Vnode, tables: &[TableName]) {
-        for &name in tables {
-            self.nodes[&name.node()].table(name).take_shard(&self.vnodes, vnode);
-        }
-        self.vnodes.disk.invalidate_vnode(vnode);
-    }
-
-    /// Returns the tables that were flushed, in order. A merge has none, since it changes no contents.
-    fn load_run(&mut self, vnode: Vnode, input: &mut Reader) -> Result<Vec<TableName>, Malformed> {
-        let edit = RunEdit::read(input).ok_or(Malformed("a sorted run's description makes no sense"))?;
-        let replaced = self.vnodes.disk.apply(vnode, &edit)?;
-        for summary in edit.run.iter().flat_map(|run| run.tables()) {
-            self.nodes.entry(summary.table.node()).or_default();
-        }
-        self.account(vnode, edit.run.as_deref(), &replaced);
-        let flushed = edit.run.iter().filter(|_| edit.replaces.is_empty());
-        Ok(flushed.flat_map(|run| run.tables()).map(|summary| summary.table).collect())
-    }
 }
 
 /// Records of one table that follow each other in a section.
 pub(crate) struct Stretch<'a> {
     pub table: TableName,
-    records: &'a [u8],
-    len: usize,
+    pub records: &'a [u8],
+    pub len: usize,
 }
 
 impl<'a> Stretch<'a> {
@@ -220,22 +142,6 @@ impl<'a> Stretch<'a> {
     pub fn records(&self) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let mut input = Reader(self.records);
         std::iter::from_fn(move || Record::read(&mut input))
-    }
-}
-
-fn apply(stretches: &[Stretch], vnode: Vnode, shard: &mut Shard, disk: Option<&Disk>, scratch: &mut Vec<u8>) {
-    let table = stretches[0].table;
-    let is_new = shard.is_empty() && table.kind() != Kind::Bag;
-    if is_new {
-        // Enough if every record has a key of its own.
-        let len = stretches.iter().map(|stretch| stretch.len).sum();
-        shard.entries.reserve(len, stretches.iter().map(|stretch| stretch.records.len()).sum::<usize>() + 2 * len);
-    }
-    for record in stretches.iter().flat_map(Stretch::records) {
-        shard.apply(table, vnode, record, disk, scratch);
-    }
-    if is_new {
-        shard.entries.trim();
     }
 }
 

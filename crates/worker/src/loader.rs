@@ -14,10 +14,10 @@ use freshet_protocol::step::Step;
 use freshet_protocol::{Extent, Vnode};
 use freshet_store::{Store, StoreError};
 use futures::future::{BoxFuture, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::stream::{self, BoxStream, SelectAll};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 
-use crate::checkpoint::link;
+use crate::checkpoint::link::{Found, Unpacker};
 use crate::holdings::{Holdings, Lack};
 
 /// Neighbouring vnodes are read together, so that their sections in each object take one request. Each group
@@ -29,10 +29,9 @@ const GROUP_SHARE: u64 = 16;
 /// unless it is this small. Each one costs the store's latency.
 const GROUP_BYTES_MIN: u64 = 16 * 1024 * 1024;
 /// Groups being read or waiting for the engine. It bounds the memory that loading takes.
-const GROUPS_MAX: usize = 2;
+const GROUPS_MAX: u64 = 2;
 
 type Chains = Vec<(Vnode, Chain)>;
-type Group = VecDeque<Read>;
 
 /// The sections that make up for a lack.
 pub struct Read {
@@ -56,8 +55,10 @@ pub struct Loader {
     answered: Arc<AtomicBool>,
     chains: Option<BoxFuture<'static, Result<Chains, StoreError>>>,
     unread: VecDeque<Lack>,
-    reading: FuturesUnordered<BoxFuture<'static, Result<Group, StoreError>>>,
-    read: VecDeque<Group>,
+    reading: SelectAll<BoxStream<'static, Result<Read, StoreError>>>,
+    read: VecDeque<Read>,
+    /// About the size of the sections that are being read, or wait for the engine.
+    pending_bytes: u64,
     /// The preloaded vnodes that are to stay, until the others have been dismissed.
     staying: Option<BTreeSet<Vnode>>,
 }
@@ -68,16 +69,21 @@ pub async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Res
     vnodes.into_iter().map(chain).collect()
 }
 
-pub async fn read_group(store: Store, lacks: Vec<Lack>, answered: Arc<AtomicBool>) -> Result<Group, StoreError> {
-    let wanted = Vec::from_iter(lacks.iter().map(|lack| (lack.vnode, lack.missing())));
-    let found = link::read(&store, &wanted, || answered.store(true, Relaxed)).await?;
-    let read = |(lack, found): (Lack, link::Found)| {
-        let sections = found.sections.into_iter().filter(|section| Some(section.epoch) > lack.have);
-        let sections = sections.map(|section| section.bytes).collect();
-        let load = Load { vnode: lack.vnode, fresh: lack.have.is_none(), sections };
-        Read { lack, load, stored_bytes: found.stored_bytes }
+/// Reads what these vnodes lack together, and yields each as soon as its sections are unpacked.
+pub fn read_group(
+    store: Store,
+    lacks: Vec<Lack>,
+    answered: Arc<AtomicBool>,
+) -> BoxStream<'static, Result<Read, StoreError>> {
+    let read = async move {
+        let wanted = lacks.iter().map(|lack| (lack.vnode, lack.missing().to_vec())).collect();
+        let unpacker = Unpacker::read(&store, wanted, || answered.store(true, Relaxed)).await?;
+        Ok(stream::try_unfold((unpacker, lacks.into_iter()), async |(mut unpacker, mut lacks)| {
+            let Some(lack) = lacks.next() else { return Ok(None) };
+            Ok(Some((lack.met_by(unpacker.next().await?), (unpacker, lacks))))
+        }))
     };
-    Ok(lacks.into_iter().zip(found).map(read).collect())
+    read.try_flatten_stream().boxed()
 }
 
 impl Loader {
@@ -89,7 +95,18 @@ impl Loader {
         let chains = Some(try_join_all(reads).map(|parts| Ok(parts?.concat())).boxed());
         let (answered, unread, reading, read) = Default::default();
         let group_bytes = (memory_budget / GROUP_SHARE).clamp(GROUP_BYTES_MIN, GROUP_BYTES_MAX);
-        Loader { checkpoint: sources.step, store, group_bytes, answered, chains, unread, reading, read, staying: None }
+        Loader {
+            checkpoint: sources.step,
+            store,
+            group_bytes,
+            answered,
+            chains,
+            unread,
+            reading,
+            read,
+            pending_bytes: 0,
+            staying: None,
+        }
     }
 
     /// Makes these the only preloaded vnodes. Owned vnodes are left alone, since they have run on from their chains.
@@ -109,18 +126,21 @@ impl Loader {
             self.chains = None;
             return Poll::Ready(Ok(()));
         }
-        while !self.unread.is_empty() && self.reading.len() + self.read.len() < GROUPS_MAX {
+        // A group is a little larger than `group_bytes`.
+        while !self.unread.is_empty() && self.pending_bytes + self.group_bytes / 2 < GROUPS_MAX * self.group_bytes {
             let (mut group, mut bytes) = (Vec::new(), 0);
             while let Some(lack) = self.unread.pop_front_if(|_| bytes < self.group_bytes) {
                 bytes += lack.missing_bytes();
                 group.push(lack);
             }
-            self.reading.push(read_group(self.store.clone(), group, Arc::clone(&self.answered)).boxed());
+            self.pending_bytes += bytes;
+            self.reading.push(read_group(self.store.clone(), group, Arc::clone(&self.answered)));
         }
-        match ready!(self.reading.poll_next_unpin(cx)) {
-            Some(group) => Poll::Ready(group.map(|group| self.read.push_back(group))),
-            None => Poll::Pending,
+        let before = (self.read.len(), self.reading.len());
+        while let Poll::Ready(Some(read)) = self.reading.poll_next_unpin(cx) {
+            self.read.push_back(read?);
         }
+        if (self.read.len(), self.reading.len()) == before { Poll::Pending } else { Poll::Ready(Ok(())) }
     }
 
     /// Vnodes for one job, of about so many bytes. From now on they count as loaded, or as dismissed, so the job must be
@@ -131,14 +151,14 @@ impl Loader {
             let loads = holdings.dismiss_preloads(&staying).into_iter().map(empty).collect();
             return Some(Parcel { loads, bytes: 0 });
         }
-        let (group, mut parcel) = (self.read.front_mut()?, Parcel::default());
-        while let Some(Read { lack, load, stored_bytes }) = group.pop_front_if(|_| parcel.bytes < bytes_max) {
+        let mut parcel = Parcel::default();
+        while let Some(Read { lack, load, stored_bytes }) = self.read.pop_front_if(|_| parcel.bytes < bytes_max) {
+            self.pending_bytes -= lack.missing_bytes();
             parcel.bytes += stored_bytes;
             parcel.loads.push(load);
             holdings.loaded(lack, self.checkpoint);
         }
-        self.read.pop_front_if(|group| group.is_empty());
-        Some(parcel)
+        Some(parcel).filter(|parcel| !parcel.loads.is_empty())
     }
 
     /// Whether the store has answered since the last call. A whole group may take long on one that is well.
@@ -165,8 +185,8 @@ impl Parcel {
         let parts = restore.sources.indexes.iter();
         let chains = try_join_all(parts.map(|(index, vnodes)| read_chains(store.clone(), *index, vnodes.clone())));
         let lacks = chains.await?.into_iter().flatten().map(|(vnode, chain)| Lack { vnode, chain, have: None });
-        let group = read_group(store.clone(), lacks.collect(), Arc::default()).await?;
-        Ok((restore.kept, Parcel { loads: group.into_iter().map(|read| read.load).collect(), bytes: 0 }))
+        let loads = read_group(store.clone(), lacks.collect(), Arc::default()).map_ok(|read| read.load);
+        Ok((restore.kept, Parcel { loads: loads.try_collect().await?, bytes: 0 }))
     }
 
     pub fn deliver(self, engine: &mut dyn Engine) -> Result<(), Halt> {
@@ -175,6 +195,13 @@ impl Parcel {
 }
 
 impl Lack {
+    fn met_by(self, found: Found) -> Read {
+        let sections = found.sections.into_iter().filter(|section| Some(section.epoch) > self.have);
+        let sections = sections.map(|section| section.bytes).collect();
+        let load = Load { vnode: self.vnode, fresh: self.have.is_none(), sections };
+        Read { lack: self, load, stored_bytes: found.stored_bytes }
+    }
+
     fn missing(&self) -> &[Extent] {
         &self.chain.links[self.chain.links.partition_point(|link| Some(link.object.born) <= self.have)..]
     }

@@ -20,6 +20,7 @@ use freshet_protocol::{Epoch, Timestamp, ViewId, ViewSet, Vnode, results};
 use freshet_rows::varint;
 
 use self::archive::{Archive, Piece};
+pub use self::sections::CheckedSections;
 use crate::bag::Change;
 
 /// The interface promises 60 s. The rest is for a subscriber who reconnects just in time.
@@ -50,7 +51,10 @@ pub struct History {
     /// The size of those sections when they were last trimmed, and the bytes that have been loaded since.
     trimmed_bytes: usize,
     untrimmed_bytes: usize,
-    unmerged: bool,
+    /// The newest epoch that those sections mention, if any may be of an owned vnode.
+    unmerged_upto: Option<Epoch>,
+    /// The same for all that were ever loaded.
+    loaded_upto: Epoch,
     owned: Vec<bool>,
     /// How many bytes of the logs are of each vnode.
     sizes: Vec<usize>,
@@ -172,7 +176,6 @@ impl Log {
 
 impl History {
     pub fn note_time(&mut self, epoch: Epoch, time: Timestamp) {
-        self.merge();
         let previous = self.newest.replace((epoch, time));
         let aging =
             previous.map_or(Duration::ZERO, |(last, then)| time.aging_since(then, epoch.0.saturating_sub(last.0)));
@@ -213,7 +216,7 @@ impl History {
     /// The views' changes in `after + 1 ..= upto`, or `None` if some may be missing. Within a generation, the same
     /// finished epochs always give the same bytes in the same order.
     pub fn changes(&mut self, views: &ViewSet, after: Epoch, upto: Epoch) -> Option<Vec<Logged<'_>>> {
-        self.merge();
+        self.merge_after(after);
         let is_asked =
             |&&(view, epoch): &&(ViewId, Epoch)| (after.next(), upto) == (epoch, epoch) && views.iter().eq([view]);
         if let Some((&(view, epoch), Reservation { pieces, runs, .. })) =
@@ -332,7 +335,8 @@ impl History {
     }
 
     pub fn size(&self, vnode: Vnode) -> u64 {
-        self.sizes.get(vnode.index()).map_or(0, |size| *size as u64)
+        let loaded: usize = self.loaded.get(&vnode).into_iter().flatten().map(Vec::len).sum();
+        (self.sizes.get(vnode.index()).unwrap_or(&0) + loaded) as u64
     }
 
     /// The bytes of each view's recent changes.
@@ -488,7 +492,7 @@ mod tests {
         successor.restart(Epoch(40), &[], &[true; freshet_protocol::VNODES + 1]);
         for vnode in (1..=4).map(Vnode) {
             let (_, section) = owner_of(vnode, 40).save(Epoch(40), Epoch(40), &[vnode]).next().unwrap();
-            successor.load(vnode, true, &[Bytes::from(section)]).unwrap();
+            successor.load(vnode, true, CheckedSections::new(&[section.into()]).unwrap());
             assert!(successor.footprint() <= 65 << 20);
         }
         let kept = successor.changes(&views, Epoch(24), Epoch(40)).unwrap();
@@ -505,7 +509,7 @@ mod tests {
         first.record(view, Epoch(1), &[(vnode, &row[..], 1)]);
         let (_, section) = first.save_without(Epoch(0), Epoch(2), &[], &|_| true).find(|it| it.0 == vnode).unwrap();
         assert!(section.len() < 100);
-        next.load(vnode, true, &[Bytes::from(section)]).unwrap();
+        next.load(vnode, true, CheckedSections::new(&[section.into()]).unwrap());
         assert!(next.changes(&ViewSet::from_iter([view]), Epoch(0), Epoch(2)).is_none());
     }
 
@@ -519,7 +523,7 @@ mod tests {
         first.record_unless_too_large(table, Epoch(2), &[(vnode, &row[..], 1)]);
         assert!(first.footprint() < 2 << 20);
         let (_, section) = first.save(Epoch(0), Epoch(2), &[]).find(|(saved, _)| *saved == vnode).unwrap();
-        next.load(vnode, true, &[Bytes::from(section)]).unwrap();
+        next.load(vnode, true, CheckedSections::new(&[section.into()]).unwrap());
         let tables = ViewSet::from_iter([table]);
         for mut history in [first, next] {
             assert!(history.changes(&tables, Epoch(0), Epoch(2)).is_none());

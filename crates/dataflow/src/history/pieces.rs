@@ -32,6 +32,7 @@ impl History {
 
     /// Later epochs may have recorded changes already.
     pub fn record_in_pieces(&mut self, epoch: Epoch) -> Recorder<'_> {
+        self.merge();
         Recorder { history: self, epoch, bytes: BTreeMap::new(), held_bytes: 0 }
     }
 }

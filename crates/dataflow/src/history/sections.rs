@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use freshet_protocol::{Epoch, VNODES, ViewId, Vnode};
 use freshet_rows::{Changes, Malformed, varint};
 
-use super::{History, VIEW_BYTES_MAX, entries, put_entry};
+use super::{History, Log, VIEW_BYTES_MAX, entries, put_entry};
 
 /// Loaded sections are trimmed whenever they have grown by a quarter, and by at least this much.
 const UNTRIMMED_BYTES_MAX: usize = 8 << 20;
@@ -45,6 +46,31 @@ impl<'a> Item<'a> {
     }
 }
 
+/// A vnode's sections, which are known to be well formed. They are copies, so as not to hold on to the state's sections.
+pub struct CheckedSections {
+    sections: Vec<Vec<u8>>,
+    newest: Epoch,
+}
+
+impl CheckedSections {
+    pub fn new(sections: &[Bytes]) -> Result<Self, Malformed> {
+        let mut newest = Epoch(0);
+        for section in sections {
+            let mut rest = &section[..];
+            while !rest.is_empty() {
+                let item = Item::take(&mut rest).ok_or_else(|| Malformed("recent changes are cut short".into()))?;
+                if let Item::Change(_, _, change) = item {
+                    Changes::check(change)?;
+                }
+                let (Item::Floor(_, epoch) | Item::Change(_, epoch, _)) = item;
+                newest = newest.max(epoch);
+            }
+        }
+        let sections = sections.iter().filter(|section| !section.is_empty()).map(|section| section.to_vec());
+        Ok(Self { sections: sections.collect(), newest })
+    }
+}
+
 impl History {
     pub fn restart(&mut self, checkpoint: Epoch, keep: &[Vnode], owned: &[bool]) {
         let kept = flags(keep);
@@ -55,7 +81,7 @@ impl History {
         }
         self.loaded.retain(|vnode, _| kept[vnode.index()]);
         self.times.retain(|(epoch, _)| *epoch <= checkpoint);
-        self.merge();
+        self.merge_after(checkpoint);
         let leaving = |vnode: &Vnode| self.owned.get(vnode.index()) == Some(&true) && !owned[vnode.index()];
         let preloads: Vec<_> = keep.iter().copied().filter(leaving).collect();
         for (vnode, section) in self.save(checkpoint, checkpoint, &preloads) {
@@ -63,7 +89,7 @@ impl History {
         }
         self.sizes.resize(VNODES + 1, 0);
         self.retain(checkpoint, |vnode| kept[vnode.index()] && owned[vnode.index()]);
-        (self.owned, self.unmerged) = (owned.to_vec(), true);
+        (self.owned, self.unmerged_upto) = (owned.to_vec(), Some(self.loaded_upto));
     }
 
     fn retain(&mut self, upto: Epoch, keep: impl Fn(Vnode) -> bool) {
@@ -102,7 +128,7 @@ impl History {
         whole: &[Vnode],
         is_dropped: &dyn Fn(ViewId) -> bool,
     ) -> impl Iterator<Item = (Vnode, Vec<u8>)> + use<> {
-        self.merge();
+        self.merge_after(if whole.is_empty() { after } else { Epoch(0) });
         let is_here = |vnode: &Vnode| *vnode != Vnode::SHARED && self.owned[vnode.index()];
         let whole: Vec<_> = whole.iter().copied().filter(is_here).collect();
         let (is_whole, mut sections) = (flags(&whole), vec![Vec::new(); VNODES + 1]);
@@ -129,7 +155,7 @@ impl History {
         (0..).map(Vnode).zip(sections).filter(|(_, section)| !section.is_empty())
     }
 
-    pub fn load(&mut self, vnode: Vnode, fresh: bool, sections: &[Bytes]) -> Result<(), Malformed> {
+    pub fn load(&mut self, vnode: Vnode, fresh: bool, checked: CheckedSections) {
         if self.owned.get(vnode.index()) == Some(&true) {
             self.forget_archives();
         }
@@ -139,28 +165,39 @@ impl History {
                 self.retain(Epoch(u64::MAX), |other| other != vnode);
             }
         }
-        for section in sections.iter().filter(|section| !section.is_empty()) {
-            let mut rest = &section[..];
-            while !rest.is_empty() {
-                let item = Item::take(&mut rest).ok_or_else(|| Malformed("recent changes are cut short".into()))?;
-                if let Item::Change(_, _, change) = item {
-                    Changes::check(change)?;
-                }
-            }
-            // A copy, so as not to hold on to the state's part of the section.
-            self.loaded.entry(vnode).or_default().push(section.to_vec());
-            self.untrimmed_bytes += section.len();
-            if self.untrimmed_bytes > UNTRIMMED_BYTES_MAX.max(self.trimmed_bytes / 4) {
-                self.trim_loaded();
+        self.untrimmed_bytes += checked.sections.iter().map(Vec::len).sum::<usize>();
+        if !checked.sections.is_empty() {
+            self.loaded.entry(vnode).or_default().extend(checked.sections);
+        }
+        if self.untrimmed_bytes > UNTRIMMED_BYTES_MAX.max(self.trimmed_bytes / 4) {
+            self.trim_loaded();
+            (self.trimmed_bytes, self.untrimmed_bytes) = (self.loaded.values().flatten().map(Vec::len).sum(), 0);
+        }
+        self.loaded_upto = self.loaded_upto.max(checked.newest);
+        self.unmerged_upto = Some(self.loaded_upto);
+    }
+
+    /// Whether some view's loaded sections and its log together are over its budget.
+    fn has_loaded_too_much(&self) -> bool {
+        let largest_log = self.views.values().map(|log| log.bytes).max().unwrap_or(0);
+        if largest_log + self.loaded.values().flatten().map(Vec::len).sum::<usize>() <= VIEW_BYTES_MAX {
+            return false;
+        }
+        let mut sizes: HashMap<ViewId, usize> = self.views.iter().map(|(view, log)| (*view, log.bytes)).collect();
+        for item in self.loaded.values().flatten().flat_map(|section| Item::all(section)) {
+            if let Item::Change(view, _, change) = item {
+                *sizes.entry(view).or_default() += size_of::<Vnode>() + change.len();
             }
         }
-        self.unmerged = true;
-        Ok(())
+        sizes.values().any(|size| *size > VIEW_BYTES_MAX)
     }
 
     /// Each former owner may have kept a view's whole budget. This raises the view's floor until all that is here of it
     /// fits, and takes what is below that out of the loaded sections.
     fn trim_loaded(&mut self) {
+        if !self.has_loaded_too_much() {
+            return;
+        }
         let mut sizes = BTreeMap::<ViewId, BTreeMap<Epoch, usize>>::new();
         for item in self.loaded.values().flatten().flat_map(|section| Item::all(section)) {
             if let Item::Change(view, epoch, change) = item {
@@ -190,15 +227,23 @@ impl History {
             rest.shrink_to_fit();
             *section = rest;
         }
-        (self.trimmed_bytes, self.untrimmed_bytes) = (self.loaded.values().flatten().map(Vec::len).sum(), 0);
     }
 
-    /// Merges what was loaded of owned vnodes into the logs. It waits until they are used, to do so once for all.
+    /// Makes the logs complete from after this epoch. Gateways that are up to date ask for nothing that was loaded, so a
+    /// recovery need not wait for the merge.
+    pub(super) fn merge_after(&mut self, after: Epoch) {
+        if self.unmerged_upto > Some(after) {
+            self.merge();
+        }
+    }
+
+    /// Merges what was loaded of owned vnodes into the logs.
     pub(super) fn merge(&mut self) {
-        if !std::mem::take(&mut self.unmerged) {
+        if self.unmerged_upto.take().is_none() {
             return;
         }
-        let mut runs = BTreeMap::<ViewId, BTreeMap<Epoch, Vec<u8>>>::new();
+        // First by view alone, and then each view's by epoch, so that both passes stay within the processor's cache.
+        let mut by_view = HashMap::<ViewId, (Vec<Epoch>, Vec<u8>)>::default();
         self.trimmed_bytes = 0;
         for (vnode, sections) in self.loaded.extract_if(.., |vnode, _| self.owned.get(vnode.index()) == Some(&true)) {
             for section in &sections {
@@ -211,19 +256,39 @@ impl History {
                         }
                         Item::Change(view, epoch, change) => {
                             self.sizes[vnode.index()] += size_of::<Vnode>() + change.len();
-                            put_entry(runs.entry(view).or_default().entry(epoch).or_default(), vnode, change);
+                            let (epochs, run) = by_view.entry(view).or_default();
+                            epochs.push(epoch);
+                            put_entry(run, vnode, change);
                         }
                     }
                 }
             }
         }
-        for (view, mut runs) in runs {
-            let log = self.views.entry(view).or_default();
-            log.bytes += runs.values().map(Vec::len).sum::<usize>();
-            log.epochs.drain(..).for_each(|(epoch, run)| runs.entry(epoch).or_default().extend_from_slice(&run));
-            log.epochs.extend(runs.into_iter().map(|(epoch, run)| (epoch, run.into_boxed_slice().into())));
-            log.newest = log.epochs.back().map_or(Epoch(0), |(epoch, _)| *epoch);
+        for (view, (epochs, run)) in by_view {
+            self.views.entry(view).or_default().absorb(epochs, &run);
         }
+    }
+}
+
+impl Log {
+    /// Adds a run's changes, each to its own one of these epochs.
+    fn absorb(&mut self, epochs: Vec<Epoch>, run: &[u8]) {
+        let mut changes = Vec::from_iter(epochs.into_iter().zip(entries(run)));
+        changes.sort_by_key(|(epoch, _)| *epoch);
+        let (mut own, mut joined) = (std::mem::take(&mut self.epochs), Vec::new());
+        for changes in changes.chunk_by(|a, b| a.0 == b.0) {
+            let epoch = changes[0].0;
+            self.epochs.extend(own.drain(..own.partition_point(|(of, _)| *of < epoch)));
+            joined.clear();
+            changes.iter().for_each(|(_, (vnode, change))| put_entry(&mut joined, *vnode, change));
+            while let Some((_, run)) = own.pop_front_if(|(of, _)| *of == epoch) {
+                joined.extend_from_slice(&run);
+            }
+            self.epochs.push_back((epoch, Bytes::copy_from_slice(&joined)));
+        }
+        self.epochs.append(&mut own);
+        self.bytes += run.len();
+        self.newest = self.epochs.back().map_or(Epoch(0), |(epoch, _)| *epoch);
     }
 }
 

@@ -6,13 +6,15 @@
 //! A link is [`MARK`] and then frames, each as `length u32, zstd`. Unpacked and joined, those are sections, each as
 //! `vnode u16, epoch u64, length u32, bytes`. All numbers are little-endian.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, Bytes};
+use foldhash::HashMap;
 use freshet_protocol::{Epoch, Extent, Vnode};
 use freshet_store::{Block, Store, StoreError, lz4};
 use zstd::bulk::{Compressor, Decompressor};
 
+use super::distinct;
 use crate::node::breathe;
 
 pub const HEAD_BYTES: usize = 14;
@@ -131,51 +133,76 @@ pub struct Found {
     pub stored_bytes: usize,
 }
 
-/// Reads each vnode's sections out of these of its links, and gives them in the order of `wanted`. A link is read once,
-/// however many want it. `note_progress` is called whenever that has got further.
-pub async fn read(
-    store: &Store,
-    wanted: &[(Vnode, &[Extent])],
-    note_progress: impl Fn(),
-) -> Result<Vec<Found>, StoreError> {
-    // Each reader is a vnode, its position in `wanted`, and the link's position among its links.
-    let mut readers: BTreeMap<Extent, Vec<(Vnode, usize, usize)>> = BTreeMap::new();
-    for (position, &(vnode, links)) in wanted.iter().enumerate() {
-        for (number, link) in links.iter().enumerate() {
-            readers.entry(*link).or_default().push((vnode, position, number));
-        }
+/// Gives the sections of one vnode after another. A link is read and unpacked once, however many want it, and unpacked
+/// only when the first of them is due. So the engine can begin long before the last link has been unpacked.
+pub struct Unpacker {
+    /// The vnodes that are still to come, each with its links.
+    wanted: VecDeque<(Vnode, Vec<Extent>)>,
+    packed: HashMap<Extent, Bytes>,
+    /// What the links that have been unpacked hold of those vnodes.
+    unpacked: HashMap<Vnode, HashMap<Extent, Found>>,
+    decompressor: Decompressor<'static>,
+}
+
+impl Unpacker {
+    /// Reads these links of these vnodes. `note_reply` is called whenever the store has answered.
+    pub async fn read(
+        store: &Store,
+        wanted: VecDeque<(Vnode, Vec<Extent>)>,
+        note_reply: impl Fn(),
+    ) -> Result<Unpacker, StoreError> {
+        let extents = Vec::from_iter(distinct(wanted.iter().flat_map(|(_, links)| links)));
+        let links = store.read_noting(&extents, note_reply).await?;
+        Ok(Unpacker {
+            packed: extents.into_iter().zip(links).collect(),
+            unpacked: wanted.iter().map(|(vnode, _)| (*vnode, HashMap::default())).collect(),
+            wanted,
+            decompressor: Decompressor::new().expect("it needs no dictionary"),
+        })
     }
-    let links = store.read_noting(&Vec::from_iter(readers.keys().copied()), &note_progress).await?;
-    let mut decompressor = Decompressor::new().expect("it needs no dictionary");
-    let mut found = Vec::from_iter(wanted.iter().map(|(_, links)| (Vec::with_capacity(links.len()), 0)));
-    for ((extent, mut readers), link) in readers.into_iter().zip(links) {
-        let senseless = || StoreError::senseless(extent.object);
-        readers.sort_unstable();
-        let sections = unpack(&link, readers[0].0, &mut decompressor).await.ok_or_else(senseless)?;
+
+    /// What its links hold of the next vnode.
+    pub async fn next(&mut self) -> Result<Found, StoreError> {
+        let (vnode, links) = self.wanted.pop_front().expect("a vnode is still to come");
+        for &extent in &links {
+            if let Some(link) = self.packed.remove(&extent) {
+                self.unpack(extent, &link, vnode).await.ok_or_else(|| StoreError::senseless(extent.object))?;
+            }
+        }
+        let (mut by_link, mut all) = (self.unpacked.remove(&vnode).unwrap_or_default(), Found::default());
+        for extent in links {
+            let found = by_link.remove(&extent).ok_or_else(|| StoreError::senseless(extent.object))?;
+            all.sections.extend(found.sections);
+            all.stored_bytes += found.stored_bytes;
+        }
+        Ok(all)
+    }
+
+    async fn unpack(&mut self, extent: Extent, link: &[u8], holder: Vnode) -> Option<()> {
+        let sections = unpack(link, holder, &mut self.decompressor).await?;
         let unpacked_bytes: usize = sections.iter().map(|(_, section)| HEAD_BYTES + section.bytes.len()).sum();
-        let mut is_served = vec![false; readers.len()];
         for (vnode, mut section) in sections {
-            let Ok(reader) = readers.binary_search_by_key(&vnode, |(vnode, ..)| *vnode) else { continue };
-            is_served[reader] = true;
+            let Some(by_link) = self.unpacked.get_mut(&vnode) else { continue };
             // A small section must not keep those of others in memory.
             if section.bytes.len() < LINK_BYTES.max(unpacked_bytes / 2) {
                 section.bytes = Bytes::copy_from_slice(&section.bytes);
             }
-            let (_, position, number) = readers[reader];
-            let (sections, stored_bytes) = &mut found[position];
-            *stored_bytes += (link.len() * (HEAD_BYTES + section.bytes.len())).div_ceil(unpacked_bytes);
-            sections.push((number, section));
+            let found = by_link.entry(extent).or_default();
+            found.stored_bytes += (link.len() * (HEAD_BYTES + section.bytes.len())).div_ceil(unpacked_bytes);
+            found.sections.push(section);
         }
-        if is_served.contains(&false) {
-            return Err(senseless());
-        }
-        note_progress();
+        Some(())
     }
-    let in_order = |(mut sections, stored_bytes): (Vec<(usize, Section)>, usize)| {
-        sections.sort_by_key(|(number, _)| *number);
-        Found { sections: sections.into_iter().map(|(_, section)| section).collect(), stored_bytes }
-    };
-    Ok(found.into_iter().map(in_order).collect())
+}
+
+/// Reads each vnode's sections out of these of its links, and gives them in the order of `wanted`.
+pub async fn read(store: &Store, wanted: &[(Vnode, &[Extent])]) -> Result<Vec<Found>, StoreError> {
+    let links = wanted.iter().map(|(vnode, links)| (*vnode, links.to_vec())).collect();
+    let (mut unpacker, mut found) = (Unpacker::read(store, links, || ()).await?, Vec::new());
+    for _ in wanted {
+        found.push(unpacker.next().await?);
+    }
+    Ok(found)
 }
 
 #[cfg(test)]
@@ -202,9 +229,9 @@ mod tests {
         let mut object = store.object(Kind::State, Epoch(5));
         let link = &[object.push(packer.take().await.0)][..];
         store.put(object).await;
-        let found = read(&store, &[(Vnode::SHARED, link), (Vnode(9), link)], || ()).await.unwrap();
+        let found = read(&store, &[(Vnode::SHARED, link), (Vnode(9), link)]).await.unwrap();
         assert!(found[0].sections == last && found[1].sections == first);
-        assert!(read(&store, &[(Vnode(9), link), (Vnode(1), link)], || ()).await.is_err());
+        assert!(read(&store, &[(Vnode(9), link), (Vnode(1), link)]).await.is_err());
     }
 
     #[tokio::test]

@@ -56,7 +56,7 @@ pub async fn take_newest(store: &Store, chains: &mut Chains, room: u64) -> Vec<(
     let kept = |links: &[Extent]| links.partition_point(|link| link.object.born < oldest);
     let mut due = Vec::from_iter(chains.iter_mut().filter(|(_, chain)| kept(&chain.links) < chain.links.len()));
     let wanted = Vec::from_iter(due.iter().map(|(vnode, chain)| (**vnode, &chain.links[kept(&chain.links)..])));
-    match link::read(store, &wanted, || ()).await {
+    match link::read(store, &wanted).await {
         Ok(found) => {
             due.iter_mut().for_each(|(_, chain)| chain.links.truncate(kept(&chain.links)));
             due.into_iter().map(|(vnode, _)| *vnode).zip(found).collect()

@@ -52,9 +52,13 @@ const _: () = assert!(BUCKET_OBJECT_BYTES + (u32::MAX as u64) < 5_000_000_000, "
 
 /// The links of these chains, each once.
 pub fn distinct_links(chains: &Chains) -> BTreeSet<Extent> {
+    distinct(chains.values().flat_map(|chain| &chain.links))
+}
+
+fn distinct<'a>(links: impl Iterator<Item = &'a Extent>) -> BTreeSet<Extent> {
     // Each link comes dozens of times, and a hash table finds that out sooner than a tree.
     let mut seen = HashSet::with_hasher(FixedState::default());
-    chains.values().flat_map(|chain| &chain.links).copied().filter(|link| seen.insert(*link)).collect()
+    links.copied().filter(|link| seen.insert(*link)).collect()
 }
 
 #[derive(Default)]
@@ -341,8 +345,9 @@ mod tests {
         assert!(links.len() < 16, "{} links", links.len());
         for have in 0..=100 {
             let lack = Lack { vnode: VNODE, chain: chains[&VNODE].clone(), have: Some(Epoch(have.into())) };
-            let read = crate::loader::read_group(store.clone(), vec![lack], Arc::default()).await.unwrap();
-            assert_eq!(read[0].load.sections.concat(), Vec::from_iter(have + 1..=100u8));
+            let mut reads = crate::loader::read_group(store.clone(), vec![lack], Arc::default());
+            let read = futures::StreamExt::next(&mut reads).await.unwrap().unwrap();
+            assert_eq!(read.load.sections.concat(), Vec::from_iter(have + 1..=100u8));
         }
     }
 
