@@ -38,6 +38,8 @@ pub struct Drill {
 enum Complication {
     /// A worker has just joined, and then lost its way to the store.
     StuckJoiner,
+    /// Another member has lost its way to the store.
+    StorelessMember,
     Explosion,
 }
 
@@ -103,6 +105,8 @@ impl Drill {
         Drill { fault: Fault::Slow, victim: Victim::Worker, complication: Some(Complication::StuckJoiner) };
     pub const STUTTERING_WORKER_BESIDE_A_STUCK_JOINER: Drill =
         Drill { fault: Fault::Stutter, ..Drill::SLOW_WORKER_BESIDE_A_STUCK_JOINER };
+    pub const SLOW_WORKER_BESIDE_A_STORELESS_MEMBER: Drill =
+        Drill { complication: Some(Complication::StorelessMember), ..Drill::SLOW_WORKER_BESIDE_A_STUCK_JOINER };
     pub const SLOW_LINK: Drill = Drill { fault: Fault::SlowLink, victim: Victim::Worker, complication: None };
     pub const CRASH_BESIDE_AN_EXPLOSION: Drill =
         Drill { fault: Fault::Kill, victim: Victim::Worker, complication: Some(Complication::Explosion) };
@@ -142,6 +146,10 @@ impl Drill {
         match self.complication {
             None => strike.inflict(world, dice).await,
             Some(Complication::Explosion) => _ = join(explode(world, dice.fork()), strike.inflict(world, dice)).await,
+            Some(Complication::StorelessMember) => {
+                let ailment = Ailment { symptom: Symptom::Hanging, hosts: [across].into(), share: 1.0 };
+                join(ail(world, ailment, FAULT_LASTS), strike.inflict(world, dice)).await;
+            }
             Some(Complication::StuckJoiner) => {
                 world.add(Role::Worker);
                 sleep(JOINER_SAYS_HELLO).await;

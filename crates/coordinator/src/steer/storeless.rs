@@ -85,7 +85,9 @@ impl StoreWaits {
             self.arrears.insert(wait.incarnation, Arrears { total, last: now });
         }
         self.note_late_service(now, waits);
-        let many_wait = 3 * overdue.len() > waits.len();
+        // One of two members is not many, if the store has served the leader all the while.
+        let is_alone = matches!(overdue[..], [(_, wait)] if waits.len() > 1 && self.prompt_for >= wait.waited);
+        let many_wait = 3 * overdue.len() > waits.len() && !is_alone;
         let is_any_served = waits.iter().any(|wait| !self.arrears.contains_key(&wait.incarnation));
         self.divided = (many_wait && is_any_served).then(|| self.divided.unwrap_or(now));
         if overdue.is_empty() {

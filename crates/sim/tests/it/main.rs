@@ -148,6 +148,11 @@ fn a_joiner_that_can_not_load_does_not_keep_a_slow_worker_in() {
 }
 
 #[test]
+fn a_member_without_the_store_is_put_out_in_time_beside_a_slow_one() {
+    assert_all_pass(0..12, |seed| is_timely(Drill::SLOW_WORKER_BESIDE_A_STORELESS_MEMBER, seed));
+}
+
+#[test]
 fn a_view_that_explodes_after_a_crash_is_stopped_at_once() {
     assert_all_pass(0..12, |seed| is_timely(Drill::CRASH_BESIDE_AN_EXPLOSION, seed));
 }
