@@ -190,6 +190,7 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
 /// Each pool of a ledger becomes the one replica of that pool's first team.
 fn pools_to_teams(tree: &mut Tree) -> Result<()> {
     let replica = |pool: Name| Replica::first(&pool);
+    tree.edit("Members", |members| members.add("places", EMPTY))?;
     tree.edit("KeptState", |kept| kept.rename("pool", "team"))?;
     tree.edit("Kept", |kept| kept.add("lent_until", NONE))?;
     tree.edit("PoolState", |pool| pool.add("ignored", BTreeMap::<(), ()>::new()))?;

@@ -11,6 +11,7 @@
 //! workers are then given weights in proportion to their numbers of vnodes, [`place`] leaves that assignment as it is.
 
 mod deal;
+mod places;
 mod quota;
 mod skew;
 mod straw;
@@ -19,6 +20,7 @@ use std::collections::BTreeMap;
 
 use freshet_protocol::{Name, Rank, VNODES, Vnode};
 
+pub use crate::places::take_places;
 use crate::quota::Quotas;
 pub use crate::skew::{Cost, EXTRA_VNODES_MAX, Relief, relieve};
 use crate::straw::Drawer;

@@ -51,10 +51,19 @@ pub enum Phase {
     Running,
 }
 
+/// The catalog that was asked for last. The engine holds its bytes anyway, and the next generation is likely to begin with it.
+#[derive(Clone)]
+struct LastCatalog {
+    name: CatalogRef,
+    fetched_for: Epoch,
+    bytes: Option<Bytes>,
+}
+
 pub struct Member {
     pub assignment: Assignment,
     pub phase: Phase,
     pub began: Instant,
+    catalog: Option<LastCatalog>,
     pub pipeline: Pipeline,
     pub exchange: Exchange,
     pub peers: Peers,
@@ -108,6 +117,8 @@ impl Member {
                 assignment.built,
                 assignment.is_frugal,
             ),
+            catalog: before.and_then(|before| before.catalog.clone()).filter(|last| last.name == assignment.catalog),
+
             exchange: Exchange::new(assignment.me, route, budget),
             peers: Peers::new(&assignment, before.map(|member| &member.peers)),
             io: FuturesUnordered::new(),
@@ -128,6 +139,10 @@ impl Member {
             suspect: None,
             assignment,
         };
+        if let Some(LastCatalog { bytes: Some(catalog), .. }) = &member.catalog {
+            member.phase = Phase::Catalog(catalog.clone());
+            return member;
+        }
         let catalog = Fetch {
             epoch: checkpoint.whole_epoch(),
             slices: Vec::new(),
@@ -157,6 +172,9 @@ impl Member {
 
     pub fn fetch(&mut self, store: &Store, fetch: Fetch, delay: Duration) {
         self.reading.insert(fetch.epoch, Instant::now() + delay);
+        if let Some(name) = fetch.catalog {
+            self.catalog = Some(LastCatalog { name, fetched_for: fetch.epoch, bytes: None });
+        }
         let (store, span) = (store.clone(), tracing::info_span!("read", epoch = %fetch.epoch));
         let read = async move {
             if !delay.is_zero() {
@@ -196,6 +214,9 @@ impl Member {
     /// Returns when the read began.
     pub fn fetched(&mut self, epoch: Epoch, fetched: Fetched) -> Instant {
         let began = self.reading.remove(&epoch).expect("every read is listed");
+        if let Some(last) = self.catalog.as_mut().filter(|last| last.fetched_for == epoch && last.bytes.is_none()) {
+            last.bytes.clone_from(&fetched.catalog);
+        }
         if epoch == self.assignment.checkpoint.step.whole_epoch() {
             self.phase = Phase::Catalog(fetched.catalog.expect("it was asked for"));
         } else {

@@ -222,6 +222,8 @@ pub struct Members {
     pub workers: Vec<Identity>,
     /// By rank. A worker holds vnodes and reads input in proportion to its weight.
     pub weights: Vec<u32>,
+    /// As [`freshet_placement::take_places`] gives them. With none, each worker has the place of its own name.
+    pub places: Vec<(Name, Name)>,
     pub owners: Owners,
     pub routing: Routing,
     pub topology: Topology,

@@ -33,12 +33,20 @@ pub struct Mirrors {
 }
 
 impl Mirrors {
-    /// A checkpoint is in the log. A team whose state fits in memory has nothing to mirror. During a move, the owners
-    /// keep the arrangement that was made for it.
-    pub fn follow(&mut self, now: Instant, roster: &mut Roster, ledger: &ReplicaLedger, is_moving: bool) {
+    /// A small team's first checkpoint is arranged already. A large one's placements would delay the generation's start.
+    pub fn start(roster: &mut Roster, ledger: &ReplicaLedger) -> Mirrors {
+        let mut mirrors = Mirrors::default();
+        if ledger.members.workers.len() <= OWNERS_A_CHECKPOINT {
+            mirrors.arrange(roster, ledger, false);
+        }
+        mirrors
+    }
+
+    /// Finds the successors of the next few owners, and tells those owners. During a move, they keep the arrangement that
+    /// was made for it.
+    fn arrange(&mut self, roster: &mut Roster, ledger: &ReplicaLedger, is_moving: bool) {
         let workers = &ledger.members.workers;
-        let has_runs = roster.any_has_runs(workers);
-        if workers.len() < 2 || !has_runs && workers.len() > ARRANGED_MEMBERS_MAX {
+        if workers.len() < 2 || !roster.any_has_runs(workers) && workers.len() > ARRANGED_MEMBERS_MAX {
             return;
         }
         for owner in workers.iter().skip(self.known_ranks).take(OWNERS_A_CHECKPOINT) {
@@ -53,8 +61,14 @@ impl Mirrors {
             }
             self.known_ranks += 1;
         }
+    }
+
+    /// A checkpoint is in the log. A team whose state fits in memory has nothing to mirror.
+    pub fn follow(&mut self, now: Instant, roster: &mut Roster, ledger: &ReplicaLedger, is_moving: bool) {
+        self.arrange(roster, ledger, is_moving);
+        let workers = &ledger.members.workers;
         let is_early = self.followed.is_some_and(|last| now - last < FOLLOW_INTERVAL);
-        if !has_runs || self.known_ranks < workers.len() || is_early {
+        if !roster.any_has_runs(workers) || self.known_ranks < workers.len() || is_early {
             return;
         }
         self.followed = Some(now);

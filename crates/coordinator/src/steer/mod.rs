@@ -244,7 +244,10 @@ impl Steering {
         let stall = Stall { length: admission.standstill(now), catalog: ledger.catalog_after(admission.computed()) };
         let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger, stall) {
             Diagnosis::Unclear => return records,
-            Diagnosis::Restart { workers, mut stops, since } => {
+            Diagnosis::Restart { mut workers, mut stops, since } => {
+                if let Some(moving) = &self.moving {
+                    moving.complete_with(now, &self.roster, ledger.members, &mut workers);
+                }
                 for failure in &stops.views {
                     tracing::warn!(view = %failure.view, code = %failure.code, "stopping a view");
                 }
@@ -357,12 +360,15 @@ impl Steering {
             is_stuck
                 || !moving.target.is_possible(now, &self.roster)
                 || moving.last_epoch.is_none() && must_yield(&moving.target)
+                || moving.lacks_replacement(ledger.members, wanted)
         };
         if self.moving.take_if(is_off).is_some() {
             self.keep_preloads_of_joiners(now, ledger);
         }
         let is_save_refused = self.is_save_refused(ledger);
         match &mut self.moving {
+            // Its pause would come on top of the failure's.
+            Some(Move { steps_back: false, .. }) if self.catch_up.as_ref().is_some_and(|it| it.after_failure) => {}
             Some(moving @ Move { last_epoch: None, .. }) => {
                 match moving.preload(now, &self.roster, &self.preloads, ledger.members) {
                     Preload::Underway => {}
@@ -415,8 +421,18 @@ impl Steering {
         let is_slow = |worker: &Identity| {
             !wanted.contains(worker) && self.roster.process(worker).is_some_and(|it| it.speed.is_slow())
         };
-        let may_begin =
-            self.catch_up.as_ref().is_none_or(|it| !it.after_failure && ledger.members.workers.iter().any(is_slow));
+        // Once the survivors of a failure have loaded, joiners may, as long as the survivors get nothing more to load.
+        let only_joiners_load = || {
+            ledger.settings().backpressure
+                && !Target::is_met(ledger.members, &wanted)
+                && wanted.len() >= ledger.members.workers.len()
+                && self.roster.progress(ledger.members).all(|progress| progress.is_some_and(|it| it.done.is_some()))
+        };
+        let may_begin = match &self.catch_up {
+            None => true,
+            Some(CatchUp { after_failure: true, .. }) => only_joiners_load(),
+            Some(_) => ledger.members.workers.iter().any(is_slow),
+        };
         if (may_begin || steps_back) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| match known {
                 _ if known.progress.draining => Cause::Leave,
@@ -530,7 +546,7 @@ impl Steering {
     pub fn started(&mut self, now: Instant, ledger: &ReplicaLedger) {
         (self.moving, self.unbalanced, self.saving) = (None, None, None);
         self.last_save = now;
-        self.mirrors = Mirrors::default();
+        self.mirrors = Mirrors::start(&mut self.roster, ledger);
         self.suspects.clear();
         self.skew.note_placement(now);
         self.keep_preloads_of_joiners(now, ledger);

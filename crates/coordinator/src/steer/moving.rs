@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use freshet_protocol::control::Round;
+use freshet_protocol::control::{Identity, Round};
 use freshet_protocol::{Epoch, Name};
 use tokio::time::Instant;
 
@@ -65,6 +65,36 @@ impl Move {
             true if stuck.is_empty() => Preload::Done,
             false if !holds_up => Preload::Underway,
             _ => Preload::Stuck(stuck),
+        }
+    }
+
+    /// Whether it would spread leavers' vnodes over the others, although a joiner has come meanwhile that could take them.
+    pub fn lacks_replacement(&self, members: &Members, wanted: impl FnOnce() -> Vec<Identity>) -> bool {
+        let workers = self.target.workers();
+        self.preloaded.is_none()
+            && workers.len() < members.workers.len()
+            && !self.target.sheds_slow_worker()
+            && workers.iter().all(|worker| members.workers.contains(worker))
+            && wanted().len() > workers.len()
+    }
+
+    /// A failure has ended the generation, and left these `survivors`. All step back anyway, so joiners that have loaded their
+    /// vnodes come in at once, and as many leavers go. Otherwise crashes in quick succession would keep them all waiting.
+    pub fn complete_with(&self, now: Instant, roster: &Roster, members: &Members, survivors: &mut Vec<Identity>) {
+        let is_ready = |known: &Known| {
+            roster.is_eligible(now, known) && !known.progress.draining && known.progress.hosted >= Some(self.round)
+        };
+        for joiner in self.target.workers().iter().filter(|worker| !members.workers.contains(worker)) {
+            if !survivors.contains(joiner) && roster.process(joiner).is_some_and(is_ready) {
+                let is_replaced = |worker: &Identity| {
+                    worker.memory_budget <= joiner.memory_budget
+                        && roster.process(worker).is_some_and(|known| known.progress.draining)
+                };
+                match survivors.iter().position(is_replaced) {
+                    Some(leaver) => survivors[leaver] = joiner.clone(),
+                    None => survivors.push(joiner.clone()),
+                }
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_placement::{Candidate, EXTRA_VNODES_MAX, Relief, place};
+use freshet_placement::{Candidate, EXTRA_VNODES_MAX, Relief, place, take_places};
 use freshet_protocol::control::Identity;
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::{Cause, Rebalance};
@@ -19,6 +19,7 @@ const ROUNDING_VNODES: f64 = 3.0;
 pub struct Target {
     workers: Vec<Identity>,
     weights: Vec<u32>,
+    places: Vec<(Name, Name)>,
     owners: Owners,
     newly_stopped: Vec<Failure>,
     changes: Vec<(Cause, Name)>,
@@ -111,8 +112,14 @@ impl Target {
     ) -> Target {
         let workers = seat(&before.workers, wanted);
         let names: Vec<Name> = before.workers.iter().map(|worker| worker.name.clone()).collect();
-        let candidates = candidates(before, &workers);
-        let owners = place(&names, &before.owners, &candidates).into();
+        let old_places = take_places(&before.places, &names);
+        let places = take_places(&old_places, &Vec::from_iter(workers.iter().map(|worker| worker.name.clone())));
+        let mut candidates = candidates(before, &workers);
+        for (candidate, (_, place)) in candidates.iter_mut().zip(&places) {
+            candidate.name = place.clone();
+        }
+        let old_places = Vec::from_iter(old_places.into_iter().map(|(_, place)| place));
+        let owners = place(&old_places, &before.owners, &candidates).into();
         let weights = candidates.iter().map(|candidate| candidate.weight).collect();
         let staying: BTreeSet<u64> = workers.iter().map(|worker| worker.incarnation).collect();
         let gone = before.workers.iter().filter(|worker| !staying.contains(&worker.incarnation));
@@ -124,7 +131,7 @@ impl Target {
             (if recovered { Cause::Recovered } else { cause }, worker.name.clone())
         });
         let changes = gone.chain(new).collect();
-        Target { workers, weights, owners, newly_stopped, changes }
+        Target { workers, weights, places, owners, newly_stopped, changes }
     }
 
     /// The same members, with their load evened out. Their weights follow their numbers of vnodes.
@@ -136,12 +143,17 @@ impl Target {
         // Among more workers than vnodes, some have none.
         weights.iter_mut().for_each(|weight| *weight = (*weight).max(1));
         let changes = vec![(Cause::Skew, before.workers[helped[0].index()].name.clone())];
-        Target { workers: before.workers.clone(), weights, owners: owners.into(), newly_stopped: Vec::new(), changes }
+        let (workers, places) = (before.workers.clone(), before.places.clone());
+        Target { workers, weights, places, owners: owners.into(), newly_stopped: Vec::new(), changes }
     }
 
     /// Whether it only evens out the load, which can wait for any change of members.
     pub fn is_for_skew(&self) -> bool {
         self.changes.iter().any(|(cause, _)| *cause == Cause::Skew)
+    }
+
+    pub fn workers(&self) -> &[Identity] {
+        &self.workers
     }
 
     pub fn is_met(members: &Members, wanted: &[Identity]) -> bool {
@@ -221,6 +233,7 @@ impl Target {
             topology: routing.topology(&machines(&self.workers)),
             workers: self.workers,
             weights: self.weights,
+            places: self.places,
             owners: self.owners,
             stopped_since,
             stopped: BTreeMap::from_iter(stopped).into_values().collect(),
@@ -247,8 +260,8 @@ mod tests {
         Identity { name, address, replica: Replica::default(), incarnation, threads: 1, memory_budget: 0 }
     }
 
-    fn members(Target { workers, weights, owners, .. }: Target) -> Members {
-        Members { workers, weights, owners, ..Members::default() }
+    fn members(Target { workers, weights, places, owners, .. }: Target) -> Members {
+        Members { workers, weights, places, owners, ..Members::default() }
     }
 
     fn target(before: &Members, wanted: Vec<Identity>) -> Target {
@@ -280,6 +293,13 @@ mod tests {
         let after = members(next);
         assert_eq!(target(&after, after.workers.clone()).moves(&after).count(), 0, "a restart moves vnodes");
         after
+    }
+
+    #[test]
+    fn a_replacement_gets_the_vnodes_of_the_worker_that_it_replaces() {
+        let before = members(target(&Members::default(), (0..6).map(worker).collect()));
+        let next = target(&before, (1..7).map(worker).collect());
+        assert!(next.moves(&before).all(|(_, from, to)| from == Some(&worker(0)) && *to == worker(6)));
     }
 
     #[test]

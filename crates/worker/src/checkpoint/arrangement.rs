@@ -12,6 +12,8 @@ use freshet_protocol::Vnode;
 pub struct Arrangement {
     /// By vnode. Those that were never listed are in group zero.
     groups: Arc<Vec<u32>>,
+    /// The groups that they were in before. A move regroups the vnodes that leave, which still have their successors.
+    older_groups: Arc<Vec<u32>>,
     last_group: u32,
     /// The last group before the latest lists.
     last_older_group: u32,
@@ -20,24 +22,26 @@ pub struct Arrangement {
 impl Arrangement {
     /// Makes a new group of each list of vnodes. The vnodes that are not listed stay in theirs.
     pub fn regroup(&mut self, lists: &[Vec<Vnode>]) {
-        let groups = Arc::make_mut(&mut self.groups);
+        let (groups, older_groups) = (Arc::make_mut(&mut self.groups), Arc::make_mut(&mut self.older_groups));
         self.last_older_group = self.last_group;
         for list in lists {
             self.last_group = self.last_group.wrapping_add(1);
             for vnode in list {
                 groups.resize(groups.len().max(vnode.index() + 1), 0);
-                groups[vnode.index()] = self.last_group;
+                older_groups.resize(groups.len(), 0);
+                older_groups[vnode.index()] = std::mem::replace(&mut groups[vnode.index()], self.last_group);
             }
         }
     }
 
     /// Whether the vnode was in one of the latest lists.
     pub fn is_newly_grouped(&self, vnode: Vnode) -> bool {
-        self.group_of(vnode) > self.last_older_group
+        self.groups.get(vnode.index()) > Some(&self.last_older_group)
     }
 
-    /// Vnodes with equal numbers belong side by side.
+    /// Vnodes belong in the order of these numbers. Those with equal ones are read together.
     pub fn group_of(&self, vnode: Vnode) -> u32 {
-        self.groups.get(vnode.index()).copied().unwrap_or(0)
+        let [group, older] = [&self.groups, &self.older_groups].map(|it| it.get(vnode.index()).copied().unwrap_or(0));
+        group << 8 | older & 0xff
     }
 }

@@ -23,6 +23,8 @@ const MARK: [u8; 8] = [0; 8];
 /// A link ends with the vnode that takes it past this size, unpacked. Ten times as much would save 5% of the stored
 /// bytes, and whoever wants one vnode would have to unpack it all.
 const LINK_BYTES: usize = 128 << 10;
+/// From this size on it ends with the last vnode of a successor, which would otherwise unpack those of the next.
+const GROUP_LINK_BYTES: usize = 24 << 10;
 /// A frame holds at most this much, so that packing it keeps heartbeats waiting for only about a millisecond.
 const FRAME_BYTES_MAX: usize = 256 << 10;
 const ZSTD_LEVEL: i32 = 3;
@@ -78,8 +80,8 @@ impl Packer {
         self.unpacked.clear();
     }
 
-    pub fn is_full(&self) -> bool {
-        self.bytes >= LINK_BYTES
+    pub fn is_full(&self, ends_group: bool) -> bool {
+        self.bytes >= if ends_group { GROUP_LINK_BYTES } else { LINK_BYTES }
     }
 
     /// Ends the link, and gives it with the vnodes that it has sections of.

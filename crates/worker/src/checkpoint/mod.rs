@@ -245,7 +245,7 @@ impl Captured {
         }
         let mut pieces = Vec::from_iter(pieces);
         pieces.sort_by_key(|(vnode, _)| destination.arrangement.group_of(*vnode));
-        let links = pack(pieces).await;
+        let links = pack(pieces, &destination.arrangement).await;
         let link_bytes: u64 = links.iter().map(|(link, _)| link.size() as u64).sum();
         let object_bytes = match store.is_directory() {
             true => (link_bytes / OBJECTS).clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX),
@@ -284,11 +284,12 @@ impl Captured {
 }
 
 /// Packs the vnodes' sections into links, in this order, and gives each link with its vnodes.
-async fn pack(pieces: Vec<(Vnode, Vec<Section>)>) -> Vec<(Block, Vec<Vnode>)> {
-    let (mut packer, mut links, mut pieces) = (Packer::new(), Vec::new(), pieces.into_iter());
+async fn pack(pieces: Vec<(Vnode, Vec<Section>)>, arrangement: &Arrangement) -> Vec<(Block, Vec<Vnode>)> {
+    let (mut packer, mut links, mut pieces) = (Packer::new(), Vec::new(), pieces.into_iter().peekable());
     while let Some((vnode, sections)) = pieces.next() {
         packer.add(vnode, &sections).await;
-        if packer.is_full() || pieces.len() == 0 {
+        let ends_group = |next: Vnode| arrangement.group_of(next) != arrangement.group_of(vnode);
+        if pieces.peek().is_none_or(|(next, _)| packer.is_full(ends_group(*next))) {
             links.push(packer.take().await);
         }
     }
