@@ -17,6 +17,7 @@ mod copy;
 mod disk;
 mod entries;
 mod entry;
+mod gauge;
 mod index;
 mod journal;
 mod key;

@@ -138,12 +138,12 @@ impl State {
         let descriptions: usize = self.vnodes.disk.stacks.iter().map(|stack| stack.footprint).sum();
         let mut pinned_bytes = other_bytes + descriptions as u64;
         let (mut journal_bytes, mut logged_bytes, mut stored_bytes, mut tables) = (0, 0, 0, Vec::new());
-        for table in self.nodes.values().flat_map(Node::tables) {
-            pinned_bytes += table.footprint() as u64;
-            journal_bytes += (table.journal.footprint() + table.marks.footprint()) as u64;
-            logged_bytes += table.marks.bytes() as u64;
-            stored_bytes += table.stored_bytes();
-            tables.push((table.stored_bytes(), table.flushable_bytes() as u64, table.name));
+        for table in self.nodes.values().flat_map(Node::gauges) {
+            pinned_bytes += table.footprint;
+            journal_bytes += table.journal_bytes;
+            logged_bytes += table.logged_bytes;
+            stored_bytes += table.stored_bytes;
+            tables.push((table.stored_bytes, table.flushable_bytes, table.name));
         }
         let flushable_bytes: u64 = tables.iter().map(|(_, resident, _)| resident).sum();
         let fixed_bytes = pinned_bytes - other_bytes - journal_bytes - flushable_bytes;
@@ -208,11 +208,11 @@ impl State {
             return Vec::new();
         }
         let mut sizes = vec![0; VNODES + 1];
-        for table in self.nodes.values().flat_map(Node::tables) {
-            if survey.large_tables.contains(&table.name) {
-                for (vnode, shard) in table.shards.iter().filter(|(_, shard)| !shard.is_empty()) {
-                    sizes[vnode.index()] += (size_of_val(shard) + shard.weight().footprint) as u64;
-                }
+        for &name in &survey.large_tables {
+            for (vnode, shard) in
+                self.nodes[&name.node()].table(name).shards.iter().filter(|(_, shard)| !shard.is_empty())
+            {
+                sizes[vnode.index()] += (size_of_val(shard) + shard.weight().footprint) as u64;
             }
         }
         let is_candidate = |vnode: &Vnode| self.vnodes.owned[vnode.index()] && sizes[vnode.index()] > 0;
@@ -299,8 +299,14 @@ impl State {
     }
 
     pub(crate) fn live_tables(&self) -> LiveTables {
-        let tables = self.nodes.values().flat_map(Node::tables);
-        LiveTables(tables.map(|table| (table.name, table.expired_below().map(Box::from))).collect())
+        let bound = |name: TableName| self.nodes[&name.node()].table(name).expired_below().map(Box::from);
+        let tables = Vec::from_iter(self.nodes.values().flat_map(Node::gauges));
+        LiveTables(
+            tables
+                .iter()
+                .map(|table| (table.name, table.has_expired_rows.then(|| bound(table.name)).flatten()))
+                .collect(),
+        )
     }
 
     /// Takes over the runs of a checkpoint that no restart can undo. Each is given as the section of its

@@ -1,13 +1,15 @@
 //! Every table of one worker thread.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use freshet_plan::NodeId;
 use freshet_protocol::step::Step;
 use freshet_protocol::{VNODES, Vnode};
+use smallvec::SmallVec;
 
+use crate::gauge::Gauge;
 use crate::shared::{OpenTable, OwnedTable, SharedTable};
 use crate::table::{Kind, Table, TableName, VnodeSet, Vnodes};
 use crate::{Bag, Index, Map};
@@ -39,6 +41,8 @@ pub(crate) struct Node {
     tables: [[OnceCell<OwnedTable>; SLOTS as usize]; Kind::ALL.len()],
     /// A bit for each of those that was ever opened. Every survey of the memory visits all nodes, and most have one table.
     opened: Cell<u64>,
+    /// One for each of those, or else none if any may have changed since they were measured.
+    gauges: RefCell<SmallVec<[Gauge; 1]>>,
     /// The first step without it. Its tables stay for as long as an earlier one can be returned to.
     pub dropped: Option<Step>,
 }
@@ -49,6 +53,7 @@ impl Node {
     }
 
     fn owned_table(&self, name: TableName) -> &OwnedTable {
+        self.gauges.borrow_mut().clear();
         let cell = &self.tables[name.kind() as usize][usize::from(name.slot())];
         cell.get_or_init(|| {
             self.opened.update(|bits| bits | 1 << (name.kind() as u8 * SLOTS + name.slot()));
@@ -67,7 +72,17 @@ impl Node {
 
     /// Those that were ever opened, in the order of their names.
     pub fn tables(&self) -> impl Iterator<Item = OpenTable<'_>> {
+        self.gauges.borrow_mut().clear();
         self.opened_tables().map(OwnedTable::open)
+    }
+
+    /// The sizes of its tables, in the order of their names. None may be open.
+    pub fn gauges(&self) -> impl Iterator<Item = Gauge> {
+        if self.gauges.borrow().is_empty() {
+            self.gauges.borrow_mut().extend(self.tables_to_read().map(|table| Gauge::of(&table)));
+        }
+        let gauges = self.gauges.borrow();
+        (0..gauges.len()).map(move |position| gauges[position])
     }
 
     /// As [`Node::tables`], but other threads can read a shared table meanwhile.
@@ -228,8 +243,8 @@ impl State {
 
     /// The memory of the nodes that have been dropped, and not yet forgotten.
     pub fn dropped_bytes(&self) -> u64 {
-        let tables = self.nodes.values().filter(|node| node.dropped.is_some()).flat_map(Node::tables);
-        tables.map(|table| table.footprint() as u64).sum()
+        let tables = self.nodes.values().filter(|node| node.dropped.is_some()).flat_map(Node::gauges);
+        tables.map(|table| table.footprint).sum()
     }
 
     /// The size of a vnode's sorted runs, before compression.
@@ -239,16 +254,14 @@ impl State {
 
     /// The bytes that each node holds, in memory and in sorted runs, journals included.
     pub fn footprints(&self) -> impl Iterator<Item = (NodeId, u64)> {
-        let bytes = |node: &Node| node.tables().map(|table| table.footprint() as u64 + table.stored_bytes()).sum();
+        let bytes = |node: &Node| node.gauges().map(|table| table.footprint + table.stored_bytes).sum();
         self.nodes.iter().map(move |(id, node)| (*id, bytes(node)))
     }
 
     /// How many blocks of sorted runs were read for each node since the last call. Those with none are left out.
     pub fn take_misses(&mut self) -> impl Iterator<Item = (NodeId, u64)> {
-        let nodes = self.nodes.iter().filter(|_| !self.vnodes.disk.stacks.is_empty());
-        let misses =
-            nodes.map(|(id, node)| (*id, node.tables().map(|mut table| std::mem::take(table.misses.get_mut())).sum()));
-        misses.filter(|(_, misses)| *misses > 0)
+        let nodes = self.nodes.iter().filter(|(_, node)| node.gauges().any(|table| table.has_misses));
+        nodes.map(|(id, node)| (*id, node.tables().map(|mut table| std::mem::take(table.misses.get_mut())).sum()))
     }
 
     /// How often, in all, a key that no prefetch had announced had to wait for a read.
