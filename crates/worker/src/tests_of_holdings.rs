@@ -104,7 +104,7 @@ impl Bench {
     async fn new() -> Bench {
         let store = Store::over(Arc::new(InMemory::new()), 0);
         let mut object = store.object(Kind::State, CHECKPOINT);
-        let mut packer = Packer::new();
+        let mut packer = Packer::new(0);
         for vnode in SAVED {
             packer.add(vnode, &[Section { epoch: CHECKPOINT, bytes: Bytes::from_static(b"rows") }]).await;
         }

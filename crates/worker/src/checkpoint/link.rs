@@ -28,6 +28,10 @@ const GROUP_LINK_BYTES: usize = 24 << 10;
 /// A frame holds at most this much, so that packing it keeps heartbeats waiting for only about a millisecond.
 const FRAME_BYTES_MAX: usize = 256 << 10;
 const ZSTD_LEVEL: i32 = 3;
+/// A checkpoint with more bytes of changes than this takes the quick level, which writes 6% more. Compressing is
+/// then a tenth of a worker's CPU time.
+const QUICK_BYTES_MIN: u64 = 8 << 20;
+const QUICK_ZSTD_LEVEL: i32 = 1;
 
 /// What the checkpoint at `epoch` says of one vnode.
 #[derive(Clone, Debug, PartialEq)]
@@ -46,8 +50,10 @@ pub struct Packer {
 }
 
 impl Packer {
-    pub fn new() -> Packer {
-        let compressor = Compressor::new(ZSTD_LEVEL).expect("the level exists");
+    /// For a checkpoint whose changes take so many bytes.
+    pub fn new(changed_bytes: u64) -> Packer {
+        let level = if changed_bytes > QUICK_BYTES_MIN { QUICK_ZSTD_LEVEL } else { ZSTD_LEVEL };
+        let compressor = Compressor::new(level).expect("the level exists");
         Packer { compressor, frames: vec![MARK.into()], unpacked: Vec::new(), vnodes: Vec::new(), bytes: 0 }
     }
 
@@ -222,7 +228,7 @@ mod tests {
 
     #[tokio::test]
     async fn each_vnode_gets_only_its_own_sections_and_one_that_has_none_is_an_error() {
-        let (store, mut packer) = (Store::over(Arc::new(InMemory::new()), 0), Packer::new());
+        let (store, mut packer) = (Store::over(Arc::new(InMemory::new()), 0), Packer::new(0));
         let large = Vec::from_iter((0..3 * FRAME_BYTES_MAX).map(|at| (at * at % 251) as u8));
         let (first, last) = ([section(3, b"old"), section(5, b"")], [section(5, &large)]);
         packer.add(Vnode(9), &first).await;
@@ -238,7 +244,7 @@ mod tests {
 
     #[tokio::test]
     async fn no_flipped_bit_or_cut_makes_it_panic() {
-        let (mut packer, mut decompressor) = (Packer::new(), Decompressor::new().unwrap());
+        let (mut packer, mut decompressor) = (Packer::new(0), Decompressor::new().unwrap());
         packer.add(Vnode(1), &[section(3, &[7; 500]), section(5, b"freight freight freight")]).await;
         packer.end_frame().await;
         let mut of_format_2 = lz4::compress(16, &[7; 500]);

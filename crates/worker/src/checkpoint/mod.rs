@@ -245,7 +245,7 @@ impl Captured {
         }
         let mut pieces = Vec::from_iter(pieces);
         pieces.sort_by_key(|(vnode, _)| destination.arrangement.group_of(*vnode));
-        let links = pack(pieces, &destination.arrangement).await;
+        let links = pack(Packer::new(changed_bytes), pieces, &destination.arrangement).await;
         let link_bytes: u64 = links.iter().map(|(link, _)| link.size() as u64).sum();
         let object_bytes = match store.is_directory() {
             true => (link_bytes / OBJECTS).clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX),
@@ -284,8 +284,12 @@ impl Captured {
 }
 
 /// Packs the vnodes' sections into links, in this order, and gives each link with its vnodes.
-async fn pack(pieces: Vec<(Vnode, Vec<Section>)>, arrangement: &Arrangement) -> Vec<(Block, Vec<Vnode>)> {
-    let (mut packer, mut links, mut pieces) = (Packer::new(), Vec::new(), pieces.into_iter().peekable());
+async fn pack(
+    mut packer: Packer,
+    pieces: Vec<(Vnode, Vec<Section>)>,
+    arrangement: &Arrangement,
+) -> Vec<(Block, Vec<Vnode>)> {
+    let (mut links, mut pieces) = (Vec::new(), pieces.into_iter().peekable());
     while let Some((vnode, sections)) = pieces.next() {
         packer.add(vnode, &sections).await;
         let ends_group = |next: Vnode| arrangement.group_of(next) != arrangement.group_of(vnode);

@@ -65,8 +65,13 @@ pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vn
         }
     }
     let mut room = (save.changed_bytes * BYTES_PER_CHANGED_BYTE).max(BYTES_MIN);
-    // To save any vnode whole, the engine reads through the recent changes of all. So a few wait for company.
-    if overdue_bytes < room && !is_urgent {
+    // To save any vnode whole, the engine reads through the recent changes of all. So a few wait for company, until they
+    // would fill the room, or their chains would slow a successor down.
+    let company_bytes = room.max(
+        (save.changed_bytes as f64 * BYTES_PER_CHANGED_BYTE as f64 * (1.0 + waste_max)).min(SUCCESSOR_BYTES / 2.0)
+            as u64,
+    );
+    if overdue_bytes < company_bytes && !is_urgent {
         return Vec::new();
     }
     overdue.sort_by(|a, b| b.0.total_cmp(&a.0));
