@@ -19,6 +19,8 @@ const WELL: f32 = 1.6;
 /// It must be slow in every report for this long. Once an epoch has waited for [`HELD_UP`], it is enough that it has been
 /// slow for most of this time, since reports scatter widely on a machine that has other work.
 const SLOW_FOR: Duration = Duration::from_secs(3);
+/// While no epoch waits that long, it must have been slow for most of this time.
+const HARMLESSLY_SLOW_FOR: Duration = Duration::from_secs(7);
 /// Against that, time in which it is well counts this many times as much as time in which it is neither slow nor well.
 const WELL_WEIGHT: u32 = 3;
 /// By that rule, one that is stopped for half of the time is slow already. No difference of processors explains that.
@@ -123,16 +125,16 @@ impl Speed {
         self.distant.insert((total.min(SLOW_FOR), now)).0
     }
 
-    /// Whether it is slow now, and has mostly been for [`SLOW_FOR`].
-    fn judge_reports(&mut self, now: Instant, is_slow: bool, is_well: bool) -> bool {
+    /// For how long it has mostly been slow, if it is slow now.
+    fn judge_reports(&mut self, now: Instant, is_slow: bool, is_well: bool) -> Duration {
         if let Some(doubt) = &mut self.doubt {
             let elapsed = now - std::mem::replace(&mut doubt.noted, now);
             let lapse = if is_slow { elapsed.saturating_sub(REVIEW_GAP_MAX) } else { elapsed };
             doubt.lapses += lapse * if is_well { WELL_WEIGHT } else { 1 };
         }
-        self.doubt.take_if(|doubt| doubt.lapses > SLOW_FOR / 2);
+        self.doubt.take_if(|doubt| doubt.lapses > (now - doubt.began).clamp(SLOW_FOR, HARMLESSLY_SLOW_FOR) / 2);
         let fresh = Doubt { began: now, noted: now, lapses: Duration::ZERO };
-        is_slow && now - self.doubt.get_or_insert(fresh).began >= SLOW_FOR
+        if is_slow { now - self.doubt.get_or_insert(fresh).began } else { Duration::ZERO }
     }
 
     pub fn was_ever_slow(&self) -> bool {
@@ -277,10 +279,11 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
         let is_distant = remoteness > SLOW && distant_for >= if is_stalled { DISTANT_FOR } else { SLOW_FOR };
         let seems_slow = effort.max(stutter).max(disk) > SLOW || is_outrun;
         let seems_well = slowness < WELL && !is_outrun;
-        let is_mostly_slow = speed.judge_reports(now, seems_slow || stutter > STUTTERING, seems_well);
+        let is_mostly_slow = speed.judge_reports(now, seems_slow || stutter > STUTTERING, seems_well)
+            >= if any_backlog_age > HELD_UP { SLOW_FOR } else { HARMLESSLY_SLOW_FOR };
         let (contradicts, patience) = match speed.slow {
             true => (seems_well && !is_unfit, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
-            false if is_distant || is_unfit || is_mostly_slow && any_backlog_age > HELD_UP => (true, Duration::ZERO),
+            false if is_distant || is_unfit || is_mostly_slow => (true, Duration::ZERO),
             false if any_backlog_age > HELD_UP && stutter > CRAWLING || backlog_age > HELD_UP && effort > STUCK => {
                 (true, CRAWLING_FOR)
             }
