@@ -253,7 +253,10 @@ impl Steering {
                 }
                 stops.views.extend(stops.remedy.iter().flat_map(Remedy::stops));
                 (tables, lifted, remedy) = (stops.tables, stops.lifted, stops.remedy);
-                (Target::new(ledger.members, workers, stops.views, |_| Cause::Crash, &self.roster), since, true)
+
+                let has_left = |known: &Known| known.progress.draining && self.roster.is_alive(now, known);
+                let cause = |known: &Known| if has_left(known) { Cause::Leave } else { Cause::Crash };
+                (Target::new(ledger.members, workers, stops.views, cause, &self.roster), since, true)
             }
             Diagnosis::Sound => {
                 match self.moving.take_if(|moving| moving.is_due(now, &checkpoint, !records.is_empty(), backlog_age)) {
@@ -368,7 +371,8 @@ impl Steering {
         let is_save_refused = self.is_save_refused(ledger);
         match &mut self.moving {
             // Its pause would come on top of the failure's.
-            Some(Move { steps_back: false, .. }) if self.catch_up.as_ref().is_some_and(|it| it.after_failure) => {}
+            Some(Move { steps_back: false, target, .. })
+                if !target.sheds_slow_worker() && self.catch_up.as_ref().is_some_and(|it| it.after_failure) => {}
             Some(moving @ Move { last_epoch: None, .. }) => {
                 match moving.preload(now, &self.roster, &self.preloads, ledger.members) {
                     Preload::Underway => {}
@@ -422,16 +426,15 @@ impl Steering {
             !wanted.contains(worker) && self.roster.process(worker).is_some_and(|it| it.speed.is_slow())
         };
         // Once the survivors of a failure have loaded, joiners may, as long as the survivors get nothing more to load.
-        let only_joiners_load = || {
-            ledger.settings().backpressure
-                && !Target::is_met(ledger.members, &wanted)
-                && wanted.len() >= ledger.members.workers.len()
-                && self.roster.progress(ledger.members).all(|progress| progress.is_some_and(|it| it.done.is_some()))
-        };
+        let only_joiners_load = ledger.settings().backpressure
+            && !Target::is_met(ledger.members, &wanted)
+            && wanted.len() >= ledger.members.workers.len();
+        let has_slow_member = || ledger.members.workers.iter().any(is_slow);
+        let have_loaded = || self.roster.progress(ledger.members).all(|it| it.is_some_and(|it| it.done.is_some()));
         let may_begin = match &self.catch_up {
             None => true,
-            Some(CatchUp { after_failure: true, .. }) => only_joiners_load(),
-            Some(_) => ledger.members.workers.iter().any(is_slow),
+            Some(CatchUp { after_failure: true, .. }) => have_loaded() && (only_joiners_load || has_slow_member()),
+            Some(_) => has_slow_member(),
         };
         if (may_begin || steps_back) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| match known {

@@ -79,7 +79,7 @@ impl Move {
     }
 
     /// A failure has ended the generation, and left these `survivors`. All step back anyway, so joiners that have loaded their
-    /// vnodes come in at once, and as many leavers go. Otherwise crashes in quick succession would keep them all waiting.
+    /// vnodes come in at once, and leavers go if they are then spare. Otherwise crashes in quick succession would keep them all waiting.
     pub fn complete_with(&self, now: Instant, roster: &Roster, members: &Members, survivors: &mut Vec<Identity>) {
         let is_ready = |known: &Known| {
             roster.is_eligible(now, known) && !known.progress.draining && known.progress.hosted >= Some(self.round)
@@ -90,7 +90,7 @@ impl Move {
                     worker.memory_budget <= joiner.memory_budget
                         && roster.process(worker).is_some_and(|known| known.progress.draining)
                 };
-                match survivors.iter().position(is_replaced) {
+                match survivors.iter().position(is_replaced).filter(|_| survivors.len() >= members.workers.len()) {
                     Some(leaver) => survivors[leaver] = joiner.clone(),
                     None => survivors.push(joiner.clone()),
                 }

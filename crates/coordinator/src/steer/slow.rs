@@ -279,8 +279,9 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
         let is_distant = remoteness > SLOW && distant_for >= if is_stalled { DISTANT_FOR } else { SLOW_FOR };
         let seems_slow = effort.max(stutter).max(disk) > SLOW || is_outrun;
         let seems_well = slowness < WELL && !is_outrun;
-        let is_mostly_slow = speed.judge_reports(now, seems_slow || stutter > STUTTERING, seems_well)
-            >= if any_backlog_age > HELD_UP { SLOW_FOR } else { HARMLESSLY_SLOW_FOR };
+        let slow_for = speed.judge_reports(now, seems_slow || stutter > STUTTERING, seems_well);
+        let is_mostly_slow =
+            slow_for >= SLOW_FOR && any_backlog_age > HELD_UP || slow_for >= HARMLESSLY_SLOW_FOR && seems_slow;
         let (contradicts, patience) = match speed.slow {
             true => (seems_well && !is_unfit, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
             false if is_distant || is_unfit || is_mostly_slow => (true, Duration::ZERO),
@@ -460,6 +461,12 @@ mod tests {
         assert_eq!(found_after(&[1.0], &[0.9, 0.7, 0.1], STALLED), None);
         assert_eq!(found_after(&[2.9, 2.0, 1.8, 2.2], &[0.0, 0.2], STALLED), None);
         assert_eq!(found_after(&[2.2], &[0.58], Duration::ZERO), None);
+    }
+
+    #[test]
+    fn slow_worker_stays_while_results_are_fresh() {
+        let found = found_after(&[1.0], &[0.8, 0.75, 0.5, 0.8, 0.7, 0.8, 0.8, 0.8, 0.3], Duration::ZERO);
+        assert!(found.is_some_and(|it| it < Duration::from_secs(8)), "{found:?}");
     }
 
     #[test]
