@@ -149,7 +149,11 @@ fn a_joiner_that_can_not_load_does_not_keep_a_slow_worker_in() {
 
 #[test]
 fn a_member_without_the_store_is_put_out_in_time_beside_a_slow_one() {
-    assert_all_pass(0..12, |seed| is_timely(Drill::SLOW_WORKER_BESIDE_A_STORELESS_MEMBER, seed));
+    // Each of the two faults may take 3 s to be sure of.
+    assert_all_pass(0..12, |seed| match Drill::SLOW_WORKER_BESIDE_A_STORELESS_MEMBER.run(seed, None)? {
+        stall if stall.worst.as_secs() < 6 => Ok(()),
+        stall => Err(format!("it costs {stall:?}")),
+    });
 }
 
 #[test]
