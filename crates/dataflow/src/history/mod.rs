@@ -335,7 +335,8 @@ impl History {
     }
 
     pub fn size(&self, vnode: Vnode) -> u64 {
-        let loaded: usize = self.loaded.get(&vnode).into_iter().flatten().map(Vec::len).sum();
+        let unmerged = self.loaded.get(&vnode).filter(|_| self.owned.get(vnode.index()) == Some(&true));
+        let loaded: usize = unmerged.into_iter().flatten().map(Vec::len).sum();
         (self.sizes.get(vnode.index()).unwrap_or(&0) + loaded) as u64
     }
 
