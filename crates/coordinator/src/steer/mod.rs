@@ -449,6 +449,7 @@ impl Steering {
 
     fn begin_move(&mut self, now: Instant, ledger: &ReplicaLedger, target: Target, steps_back: bool) {
         let round = self.preloads.next_round();
+        target.announce_places(&mut self.roster);
         self.roster.take_loaded_bytes();
         // The move pauses while the new owners read the last checkpoints, so those should be quick to read.
         let mut losses = target.losses(ledger.members);

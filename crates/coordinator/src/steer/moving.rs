@@ -79,18 +79,19 @@ impl Move {
     }
 
     /// A failure has ended the generation, and left these `survivors`. All step back anyway, so joiners that have loaded their
-    /// vnodes come in at once, and leavers go if they are then spare. Otherwise crashes in quick succession would keep them all waiting.
+    /// vnodes come in at once, and the leavers that they replace go. Otherwise crashes in quick succession would keep them all waiting.
     pub fn complete_with(&self, now: Instant, roster: &Roster, members: &Members, survivors: &mut Vec<Identity>) {
         let is_ready = |known: &Known| {
             roster.is_eligible(now, known) && !known.progress.draining && known.progress.hosted >= Some(self.round)
         };
         for joiner in self.target.workers().iter().filter(|worker| !members.workers.contains(worker)) {
-            if !survivors.contains(joiner) && roster.process(joiner).is_some_and(is_ready) {
+            if let Some(known) = roster.process(joiner).filter(|known| is_ready(known) && !survivors.contains(joiner)) {
                 let is_replaced = |worker: &Identity| {
-                    worker.memory_budget <= joiner.memory_budget
-                        && roster.process(worker).is_some_and(|known| known.progress.draining)
+                    let place = members.places.iter().find(|(holder, _)| *holder == worker.name);
+                    known.place.as_ref() == Some(place.map_or(&worker.name, |(_, place)| place))
+                        && worker.memory_budget <= joiner.memory_budget
                 };
-                match survivors.iter().position(is_replaced).filter(|_| survivors.len() >= members.workers.len()) {
+                match survivors.iter().position(is_replaced) {
                     Some(leaver) => survivors[leaver] = joiner.clone(),
                     None => survivors.push(joiner.clone()),
                 }

@@ -47,6 +47,8 @@ pub struct Known {
     predecessor: Option<(u64, Progress)>,
     pub vitals: Vitals,
     pub speed: Speed,
+    /// The [place](freshet_placement::take_places) that the last move meant for it, and whose vnodes it may have loaded.
+    pub place: Option<Name>,
     /// The share of the last second or two that it spent computing.
     pub busy: f32,
     /// The memory that its process holds for other teams.
@@ -244,6 +246,7 @@ impl Roster {
             heard: now,
             unanswered: None,
             busy: 0.0,
+            place: None,
             other_seats_bytes: 0,
             predecessor: before.as_ref().filter(|_| !same).map(|it| (it.identity.incarnation, it.progress.clone())),
             vitals: Vitals::default(),

@@ -101,6 +101,20 @@ fn seat(before: &[Identity], wanted: Vec<Identity>) -> Vec<Identity> {
     seats.into_iter().filter_map(|seat| seat.or_else(|| unseated.next())).collect()
 }
 
+/// A joiner whose move was called off keeps the place whose vnodes it has loaded, if that is still free.
+fn reserve_places(places: &mut [(Name, Name)], members: &[Name], workers: &[Name], roster: &Roster) {
+    let (members, workers) = (BTreeSet::from_iter(members), BTreeSet::from_iter(workers));
+    for &joiner in workers.difference(&members) {
+        let meant = roster.get(joiner).and_then(|known| known.place.as_ref());
+        if places.iter().all(|(holder, _)| holder != joiner)
+            && let Some((holder, _)) =
+                places.iter_mut().find(|(holder, place)| Some(place) == meant && !workers.contains(holder))
+        {
+            *holder = joiner.clone();
+        }
+    }
+}
+
 impl Target {
     /// `departure` says why a worker that is still known is left out.
     pub fn new(
@@ -112,8 +126,10 @@ impl Target {
     ) -> Target {
         let workers = seat(&before.workers, wanted);
         let names: Vec<Name> = before.workers.iter().map(|worker| worker.name.clone()).collect();
-        let old_places = take_places(&before.places, &names);
-        let places = take_places(&old_places, &Vec::from_iter(workers.iter().map(|worker| worker.name.clone())));
+        let mut old_places = take_places(&before.places, &names);
+        let new_names = Vec::from_iter(workers.iter().map(|worker| worker.name.clone()));
+        reserve_places(&mut old_places, &names, &new_names, roster);
+        let places = take_places(&old_places, &new_names);
         let mut candidates = candidates(before, &workers);
         for (candidate, (_, place)) in candidates.iter_mut().zip(&places) {
             candidate.name = place.clone();
@@ -154,6 +170,15 @@ impl Target {
 
     pub fn workers(&self) -> &[Identity] {
         &self.workers
+    }
+
+    /// Notes each worker's place in the roster.
+    pub fn announce_places(&self, roster: &mut Roster) {
+        for (worker, place) in &self.places[..self.workers.len().min(self.places.len())] {
+            if let Some(known) = roster.get_mut(worker) {
+                known.place = Some(place.clone());
+            }
+        }
     }
 
     pub fn is_met(members: &Members, wanted: &[Identity]) -> bool {
@@ -300,6 +325,17 @@ mod tests {
         let before = members(target(&Members::default(), (0..6).map(worker).collect()));
         let next = target(&before, (1..7).map(worker).collect());
         assert!(next.moves(&before).all(|(_, from, to)| from == Some(&worker(0)) && *to == worker(6)));
+    }
+
+    #[test]
+    fn a_joiner_keeps_the_place_that_it_has_loaded_when_another_falls_vacant() {
+        let six = members(target(&Members::default(), (0..6).map(worker).collect()));
+        let five = members(target(&six, (0..5).map(worker).collect()));
+        let mut roster = Roster::new(Duration::ZERO, Instant::now());
+        roster.hello(Instant::now(), freshet_protocol::Peer::Accepted(6), worker(6), Default::default());
+        target(&five, [0, 1, 2, 3, 4, 6].map(worker).into()).announce_places(&mut roster);
+        let after_crash = Target::new(&five, [1, 2, 3, 4, 6].map(worker).into(), Vec::new(), |_| Cause::Crash, &roster);
+        assert!(after_crash.places.contains(&(worker(6).name, worker(5).name)));
     }
 
     #[test]
