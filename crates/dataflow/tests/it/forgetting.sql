@@ -3,6 +3,9 @@ window: SELECT k, sum(x), count(DISTINCT visit), percentile_disc(0.5) WITHIN GRO
 window: SELECT a, count(*) FROM e JOIN d USING (k) WHERE ts > now() - INTERVAL '5 seconds' GROUP BY a
 window: SELECT k, count(*) FROM e WHERE ts > (SELECT max(ts) FROM e) - INTERVAL '5 seconds' GROUP BY k
 window: SELECT a, sum(x) FROM e JOIN d USING (k) WHERE ts > (SELECT max(ts) - INTERVAL '3 seconds' FROM f) GROUP BY a
+-- These windows outlast the test, so they are flat only if they keep panes.
+window: SELECT k, count(*), sum(x), avg(x::float8), max(x) FROM e WHERE ts >= date_trunc('minute', now()) - INTERVAL '1 day' GROUP BY k
+window: SELECT count(*) FROM e WHERE x > 5 AND ts > date_bin('5 seconds', now(), '2000-01-01') - INTERVAL '1 hour' AND ts <= date_bin('5 seconds', now(), '2000-01-01')
 -- Fixed windows.
 result: SELECT window_start, k, count(*) FROM TUMBLE(e, ts, INTERVAL '5 seconds') GROUP BY 1, 2
 result: SELECT window_end, percentile_cont(0.5) WITHIN GROUP (ORDER BY id), mode() WITHIN GROUP (ORDER BY x) FROM TUMBLE(e, ts, INTERVAL '5 seconds') GROUP BY 1

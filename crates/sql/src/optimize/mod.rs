@@ -26,6 +26,7 @@ mod predicates;
 mod push_down;
 mod reducers;
 mod single_rows;
+mod sliding_panes;
 mod snowflakes;
 mod solving;
 mod spans;
@@ -173,6 +174,7 @@ fn run_passes(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optimiz
     for pass in PLAN_PASSES {
         plan = pass(plan);
     }
+    let plan = sliding_panes::slide_by_panes(context.catalog, plan);
     check_plan(context, &plan, 1, 0)?;
     Ok(Optimized { plan, key: optimizer.key })
 }

@@ -60,7 +60,7 @@ fn by_panes(plan: &Plan) -> Option<Plan> {
     Some(project(aggregated(filter(series, predicate), windows), groups.chain(results).collect()))
 }
 
-fn aggregated(input: Plan, aggregate: Aggregate) -> Plan {
+pub fn aggregated(input: Plan, aggregate: Aggregate) -> Plan {
     let types = aggregate.group.iter().map(|expr| expr.ty).chain(aggregate.calls.iter().map(|call| call.ty)).collect();
     Plan { op: Op::Aggregate(aggregate), inputs: vec![input], types }
 }
