@@ -18,6 +18,7 @@ use crate::answer::scan;
 use crate::bag::Placer;
 use crate::circuit::{Port, Role, node_of};
 use crate::run::Run;
+use crate::versions::Versions;
 
 pub enum Gate {
     Logged { is_open: bool },
@@ -76,11 +77,12 @@ impl Run<'_> {
                 };
                 let (mut contents, former) = (rows_of(node_of(&run.circuit.catalog, source)), rows_of(this.node));
                 if !former.is_empty() {
-                    contents = Changes::net(contents.iter().chain(former.iter().map(|(row, count)| (row, -count))));
-                    if let Source::Late(_) = source {
-                        // The versions that have left a history since then are still right for the view.
-                        contents = contents.iter().filter(|(_, count)| *count > 0).collect();
-                    }
+                    contents = match source {
+                        Source::Late(table) => Versions::of(&run.circuit.catalog.tables[&table])
+                            .expect("only a keyed table's are restored")
+                            .missed(&former, &contents, run.flight.previous_time.unwrap_or(run.flight.time)),
+                        _ => Changes::net(contents.iter().chain(former.iter().map(|(row, count)| (row, -count)))),
+                    };
                 }
                 contents
                     .batches(&Codec::rows(&this.outputs[0].types))

@@ -3,10 +3,12 @@
 //! A version leaves once it has been superseded for as long as the history is kept. As with a retention, that takes no row out
 //! of a view, so the versions that leave are not emitted.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_operators::{Context, Deadlines, Emit, Operator, Outbox, OverBudget, Record, Wake};
-use freshet_plan::{Placement, Type, Value, version};
+use freshet_plan::{Placement, Table, Value, version};
+use freshet_protocol::Timestamp;
 use freshet_rows::{Batch, Changes, Codec, varint, vnode_of};
 use freshet_state::{Index, Key};
 
@@ -43,25 +45,64 @@ impl<'a> RowChange<'a> {
 }
 
 impl Versions {
-    /// `types` are those of a version.
-    pub fn new(types: &[Type], key: &[usize], kept_for: Duration) -> Self {
+    /// `None` unless the table keeps a history.
+    pub fn of(table: &Table) -> Option<Self> {
+        let (key, kept_for) = table.key.as_deref().zip(table.history)?;
+        let types = Vec::from_iter(table.side_columns().iter().map(|column| column.ty));
         let (head, row) = types.split_at(version::WIDTH);
-        Self {
+        Some(Self {
             kept_for,
             placer: Placer::new(row, Some(key), Placement::BY_HASH),
             row_codec: Codec::rows(row),
             head_codec: Codec::rows(head),
-            codec: Codec::rows(types),
+            codec: Codec::rows(&types),
             superseded: Deadlines::new(SUPERSEDED, 0),
+        })
+    }
+
+    /// What a resumed view lacks, if it has had the `former` versions and the history has the `current` ones at this time.
+    ///
+    /// A delete that has come and gone meanwhile is dated just before the history, or the view would match its row for ever.
+    pub fn missed(&self, former: &Changes, current: &Changes, time: Timestamp) -> Changes {
+        let difference = Changes::net(current.iter().chain(former.iter().map(|(bytes, count)| (bytes, -count))));
+        let mut missed = Changes::from_iter(difference.iter().filter(|(_, count)| *count > 0));
+        let mut last_known = BTreeMap::from_iter(self.with_keys(former));
+        let oldest = (time - self.kept_for).0;
+        for (key, bytes) in self.with_keys(current) {
+            if last_known.get(&key).is_some_and(|known| bytes <= *known || self.head(bytes).0 < oldest) {
+                last_known.remove(&key);
+            }
         }
+        for known in last_known.into_values() {
+            if let (since, true) = self.head(known) {
+                let head = [Value::Int(since.max(oldest - 1)), Value::Int(i64::MAX), Value::Bool(false)];
+                missed.push(&[&self.head_codec.encode_values(&head), self.head_codec.split(known).1].concat(), 1);
+            }
+        }
+        missed
+    }
+
+    /// Each version with its key, in the order of both.
+    fn with_keys<'a>(&self, versions: &'a Changes) -> Vec<(Vec<u8>, &'a [u8])> {
+        let keys = |batch: Batch| Vec::from_iter(self.placer.keys(&batch).iter().map(<[u8]>::to_vec));
+        let rows = Changes::from_iter(versions.iter().map(|(bytes, count)| (self.head_codec.split(bytes).1, count)));
+        let keys = rows.batches(&self.row_codec).flat_map(keys);
+        let mut keyed = Vec::from_iter(keys.zip(versions.iter().map(|(bytes, _)| bytes)));
+        keyed.sort_unstable();
+        keyed
+    }
+
+    /// Since when a version is in force, and whether it has a row.
+    fn head(&self, version: &[u8]) -> (i64, bool) {
+        let head = self.head_codec.values(self.head_codec.split(version).0);
+        let Value::Int(since) = head[version::SINCE] else { unreachable!("a version has a time") };
+        (since, head[version::IS_PRESENT] == Value::Bool(true))
     }
 
     /// Removes a key's versions that were no longer in force at this time.
     fn trim(&self, versions: &mut Index, key: Key, oldest: i64) {
-        let head = |bytes| self.head_codec.values(self.head_codec.split(bytes).0);
-        let is_older = |bytes| matches!(head(bytes)[version::SINCE], Value::Int(since) if since < oldest);
-        let mut older = Vec::from_iter(versions.rows(key).iter().take_while(|(bytes, _)| is_older(bytes)));
-        older.pop_if(|(bytes, _)| head(bytes)[version::IS_PRESENT] == Value::Bool(true));
+        let mut older = Vec::from_iter(versions.rows(key).iter().take_while(|(bytes, _)| self.head(bytes).0 < oldest));
+        older.pop_if(|(bytes, _)| self.head(bytes).1);
         Changes::from_iter(older).iter().for_each(|(bytes, count)| versions.discard(key, bytes, count));
     }
 }

@@ -150,9 +150,9 @@ impl Compiler<'_> {
             // A barrier must follow its stage, by which it can say that it has work left.
             self.circuit.stages.push(Operators::default());
         }
-        if let Some((key, kept_for)) = table.key.as_ref().zip(table.history) {
+        if let Some(versions) = Versions::of(table) {
             let types = Vec::from_iter(table.side_columns().iter().map(|column| column.ty));
-            let role = Role::Stateful(Box::new(Versions::new(&types, key, kept_for)));
+            let role = Role::Stateful(Box::new(versions));
             let inputs = [0, 1].map(|index| Port { vertex, index }).into();
             self.add(node_of(self.catalog, Source::Late(id)), role, 2, inputs, &[types]);
         }

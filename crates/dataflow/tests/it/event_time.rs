@@ -9,6 +9,7 @@ use freshet_protocol::work::Operation::{Delete, Insert};
 use rand::prelude::*;
 
 use crate::Sql;
+use crate::resumption::{resume, stop};
 
 const SECOND: i64 = 1_000_000;
 
@@ -123,6 +124,36 @@ fn each_fact_keeps_the_version_of_its_own_time() {
         assert!(early != too_late && too_late.iter().any(|row| row[1] >= 0));
         assert!(early.iter().zip(&too_late).all(|(right, found)| found == right || found[1] == -1), "seed {seed}");
     }
+}
+
+#[test]
+fn a_deleted_row_stays_deleted_if_it_leaves_the_history_while_the_view_is_stopped() {
+    let mut local = Local::new(2, 0);
+    local.define(
+        "CREATE TABLE rates (currency INT PRIMARY KEY, rate INT) WITH (history = '1 hour');
+         CREATE TABLE pings (currency INT, at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 minute')
+             WITH (retention = '1 day');
+         CREATE MATERIALIZED VIEW priced AS SELECT coalesce(r.rate, -1) FROM pings p
+             LEFT JOIN rates FOR SYSTEM_TIME AS OF p.at r ON r.currency = p.currency",
+    );
+    local.insert("rates", &[[0, 100], [1, 101], [2, 102], [3, 103]]);
+    local.settle();
+    stop(&mut local, "priced");
+    local.pass_time(Duration::from_secs(1));
+    local.send("rates", Delete, &[[0, 0], [1, 0]]);
+    local.insert("rates", &[[2, 202]]);
+    for seconds in [4000, 10] {
+        local.seal();
+        local.pass_time(Duration::from_secs(seconds));
+    }
+    local.insert("rates", &[[1, 201]]);
+    local.seal();
+    resume(&mut local, "priced");
+    local.settle();
+    let now = local.time().0;
+    local.insert("pings", &[[0, now], [1, now - SECOND], [1, now], [2, now], [3, now]]);
+    local.settle();
+    assert_eq!(local.select("priced").unwrap(), [[-1], [-1], [103], [201], [202]]);
 }
 
 #[test]

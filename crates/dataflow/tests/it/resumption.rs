@@ -9,7 +9,7 @@ use crate::Sql;
 const TABLES: &str = "CREATE TABLE ports (id BIGINT PRIMARY KEY, zone BIGINT);
     CREATE TABLE moves (port BIGINT, tons BIGINT) WITH (retention = '1 hour')";
 
-fn stop(local: &mut Local, view: &str) {
+pub fn stop(local: &mut Local, view: &str) {
     local.checkpoint();
     local.stop(Failure::out_of_memory(local.view(view)));
 }
