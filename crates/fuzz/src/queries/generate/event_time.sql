@@ -17,5 +17,5 @@ SELECT a.c0, count(*) FROM t0 a {|LEFT|FULL} JOIN t1 b ON date_bin('3 minutes', 
 -- Sliding windows, and expiry.
 SELECT a.c0, count(*) FROM t0 a {|JOIN t2 b ON b.c0 = a.c1} WHERE a.c2 {>|>|<} {(SELECT max(c2) FROM t0) - interval '6 minutes'|(SELECT max(c2) - interval '3 minutes' FROM t1)} GROUP BY 1
 SELECT * FROM (SELECT date_bin('2 minutes', c2, '2027-01-01') AS w, c0, count(*) FROM t0 GROUP BY 1, 2) g WHERE w {>|<} now() - interval '7 minutes'
-SELECT {g:c0,|} count(*), {sum(c1)|avg(c1)|min(c2)|sum(c1 / 4::float8)|max(c1) FILTER (WHERE c0 > 0)} FROM t{0|1} WHERE c2 {>|>=} {b:date_trunc('minute', localtimestamp)|date_trunc('minute', now())|date_bin('3 minutes', now() - interval '1 minute', '2027-01-01 00:01')} - interval '{4 minutes|150 seconds}' {||AND c2 < date_trunc('minute', now())|AND c2 <= date_trunc('minute', now())} {g:GROUP BY 1|}
+SELECT {g:c0,|} count(*), {sum(c1)|avg(c1)|min(c2)|sum(c1 / 4::float8)|max(c1) FILTER (WHERE c0 > 0)} FROM t{0|1} WHERE c2 {>|>=} {date_trunc('minute', now())|date_bin('3 minutes', now() - interval '1 minute', '2027-01-01 00:01')} - interval '{4 minutes|150 seconds}' {||AND c2 < date_trunc('minute', now())|AND c2 <= date_trunc('minute', now())} {g:GROUP BY 1|}
 SELECT {*|count(*), min(c2)} FROM t2
