@@ -40,6 +40,8 @@ pub struct Payloads(Vec<Payload>);
 
 struct Payload {
     bytes: Vec<u8>,
+    /// Room for so many is made when the first record comes. In a large team, most payloads of most stages get none.
+    expected_bytes: usize,
     /// The node of the last run, and where its records start.
     run: Option<(NodeId, usize)>,
 }
@@ -48,6 +50,7 @@ impl Payload {
     #[cold]
     fn start_run(&mut self, node: NodeId) {
         self.end_run();
+        self.bytes.reserve_exact(std::mem::take(&mut self.expected_bytes));
         self.bytes.extend_from_slice(&node.0.to_le_bytes());
         self.bytes.extend_from_slice(&[0; 4]);
         self.run = Some((node, self.bytes.len()));
@@ -64,7 +67,7 @@ impl Payload {
 impl Payloads {
     /// `bytes` are about how many each will have.
     pub fn new(members: usize, bytes: usize) -> Self {
-        Self((0..members).map(|_| Payload { bytes: Vec::with_capacity(bytes), run: None }).collect())
+        Self((0..members).map(|_| Payload { bytes: Vec::new(), expected_bytes: bytes, run: None }).collect())
     }
 
     /// The bytes that have been allocated and not filled yet.
@@ -205,7 +208,7 @@ impl<'a> Outbox<'a> {
     pub fn send_short(&mut self, vnode: Vnode, head: [u8; 3], key: &[u8], row: &[u8]) {
         let len = head.len() + key.len() + row.len();
         if let Some(owner) = self.owners.get(vnode.index())
-            && let Payload { bytes, run: Some((node, start)) } = &mut self.payloads.0[owner.index()]
+            && let Payload { bytes, run: Some((node, start)), .. } = &mut self.payloads.0[owner.index()]
             && *node == self.node
             && bytes.len() - *start <= RUN_BYTES_MAX
             && len < 0x80

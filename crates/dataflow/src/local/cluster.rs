@@ -208,12 +208,15 @@ impl Cluster {
         let Part { step: name, ref work } = self.open[index].parts[0].clone();
         self.deal_fuel(name);
         let catalog = &log.catalogs[work.catalog.version.0 as usize];
+        // Without this, a kernel's few facts would all be on one member in every small test.
+        let mut table_rows = work.rows_by_table();
+        table_rows.retain(|(_, rows)| *rows > 100 || work.epoch.0.is_multiple_of(3));
         let live = self.deal(&work.inputs);
         let old = self.deal(work.build.as_ref().map_or(&[], |step| &step.inputs));
         let members = self.engines.iter_mut().zip((0..).map(Rank));
         let steps = members.zip(live.into_iter().zip(old)).map(|((engine, rank), (inputs, old))| {
             let build = work.build.clone().map(|step| BuildStep { inputs: old, ..step });
-            let mut work = Work { inputs, table_rows: work.rows_by_table(), build, ..work.clone() };
+            let mut work = Work { inputs, table_rows: table_rows.clone(), build, ..work.clone() };
             // A worker does so only if it meets damage. Here some always do, which must change no result.
             if rank.index() % 2 == 0 && work.build.as_ref().is_some_and(BuildStep::reads_store) {
                 engine.trim(&mut work, catalog);

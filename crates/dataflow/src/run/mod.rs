@@ -282,7 +282,9 @@ impl<'a> Run<'a> {
     }
 
     pub fn push(&mut self, Port { vertex, index }: Port, batch: &Batch) -> Result<(), OverBudget> {
-        self.flight.unflushed.insert(vertex);
+        if matches!(*self.circuit.vertices[vertex].role.borrow(), Role::Stateless(_) | Role::Stateful(_)) {
+            self.flight.unflushed.insert(vertex);
+        }
         self.circuit.costs.count_input(vertex, batch.len());
         self.timed(vertex, |run| match &mut *run.circuit.vertices[vertex].role.borrow_mut() {
             Role::Stateless(_) if run.is_too_late_for(vertex, batch) => {

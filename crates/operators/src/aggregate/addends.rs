@@ -3,6 +3,8 @@
 //! Addends are prepared once for each evaluation of a term, whatever the number of views. Floats and plain `numeric`s are nearly
 //! always scaled to integers there, so that every aggregate runs the same short loop, and no sum is ever rounded.
 
+use std::ops::AddAssign;
+
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::{DataType, Float64Type};
 use freshet_rows::value_at;
@@ -28,12 +30,15 @@ pub struct Unit {
 
 impl Unit {
     fn times(self, integer: i128) -> Exact {
-        let (mut sum, number) = (Exact::ZERO, Exact::Small(integer, self.exponent));
-        if self.scale == 0 {
-            return number;
+        match self {
+            Self { exponent, scale: 0 } => Exact::Small(integer, exponent),
+            Self { exponent: 0, scale } => Exact::at_scale(integer, scale),
+            Self { exponent, scale } => {
+                let mut sum = Exact::ZERO;
+                sum.add_at(scale, &Exact::Small(integer, exponent));
+                sum
+            }
         }
-        sum.add_at(self.scale, &number);
-        sum
     }
 }
 
@@ -286,23 +291,35 @@ impl Addends {
 
 /// Adds to each row's group what `addend` makes of its position and its weight. It has no branch that depends on the data.
 #[inline(always)]
-fn accumulate<T: Copy + Default + std::ops::AddAssign>(
+fn accumulate<T: Copy + Default + AddAssign>(
     sums: &mut [T],
     (input, weights, groups): (&Input, &[i64], &[u32]),
     addend: impl Fn(usize, i64) -> T,
 ) {
-    let (rows, weights) = (&input.rows[..groups.len()], &weights[..groups.len()]);
-    let addend =
-        |at: usize| addend(input.positions.map_or(rows[at], |all| all[rows[at] as usize]) as usize, weights[at]);
+    match input.positions {
+        Some(all) => {
+            accumulate_rows(sums, (input.rows, weights, groups), |row, weight| addend(all[row] as usize, weight))
+        }
+        None => accumulate_rows(sums, (input.rows, weights, groups), addend),
+    }
+}
+
+#[inline(always)]
+fn accumulate_rows<T: Copy + Default + AddAssign>(
+    sums: &mut [T],
+    (rows, weights, groups): (&[u32], &[i64], &[u32]),
+    addend: impl Fn(usize, i64) -> T,
+) {
+    let (rows, weights) = (&rows[..groups.len()], &weights[..groups.len()]);
     if let [only] = sums {
         let mut sum = T::default();
         for at in 0..groups.len() {
-            sum += addend(at);
+            sum += addend(rows[at] as usize, weights[at]);
         }
         return *only += sum;
     }
-    for (at, group) in groups.iter().enumerate() {
-        sums[*group as usize] += addend(at);
+    for at in 0..groups.len() {
+        sums[groups[at] as usize] += addend(rows[at] as usize, weights[at]);
     }
 }
 

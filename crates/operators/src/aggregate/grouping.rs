@@ -5,17 +5,19 @@
 
 use std::cell::{Cell, Ref};
 use std::hash::BuildHasher;
+use std::ops::{AddAssign, Mul};
 
 use foldhash::fast::FixedState;
 use freshet_rows::varint;
+use smallvec::SmallVec;
 
 use crate::select::{Coding, Dictionary, Part, Term, gather};
 
 /// The table takes four bytes a slot, and only those that are used are touched.
-const SLOTS_MAX: u64 = 1 << 18;
+const SLOTS_MAX: usize = 1 << 18;
 
 /// With so many rows for each slot, unused slots cost less than it would to leave them out.
-const ROWS_A_SLOT_MIN: u64 = 8;
+const ROWS_A_SLOT_MIN: usize = 8;
 
 const UNUSED: u32 = u32::MAX;
 
@@ -88,8 +90,33 @@ pub struct Groups {
 impl Groups {
     /// Two of so many rows are in one group just if all their digits are equal. Each digit comes with its radix.
     pub fn new<'a>(rows: usize, digits: impl Iterator<Item = (&'a [u32], usize)>) -> Self {
+        let digits: SmallVec<[_; 8]> = digits.filter(|(_, radix)| *radix > 1).collect();
+        let bound = digits.iter().fold(1usize, |bound, (_, radix)| bound.saturating_mul(*radix));
+        if bound > SLOTS_MAX {
+            return Self::wide(rows, &digits);
+        }
+        let Some((&(first, mut place), others)) = digits.split_first() else {
+            return Self { of_row: vec![0; rows], examples: vec![0] };
+        };
+        let mut slots = first.to_vec();
+        for (codes, radix) in others {
+            add_digit(&mut slots, codes, place as u32);
+            place *= radix;
+        }
+        if bound * ROWS_A_SLOT_MIN > rows {
+            return Self::used(slots, bound);
+        }
+        let mut examples = vec![0; bound];
+        for (row, slot) in slots.iter().enumerate() {
+            examples[*slot as usize] = row as u32;
+        }
+        Self { of_row: slots, examples }
+    }
+
+    /// As [`Groups::new`], for too many slots to have a table of them.
+    fn wide(rows: usize, digits: &[(&[u32], usize)]) -> Self {
         let (mut slots, mut bound) = (vec![0u64; rows], 1u64);
-        for (codes, radix) in digits.filter(|(_, radix)| *radix > 1) {
+        for &(codes, radix) in digits {
             if bound.checked_mul(radix as u64).is_none() {
                 let groups = Self::hashed(&slots);
                 (bound, slots) = (groups.len() as u64, groups.of_row.into_iter().map(u64::from).collect());
@@ -97,19 +124,7 @@ impl Groups {
             add_digit(&mut slots, codes, bound);
             bound *= radix as u64;
         }
-        if bound == 1 {
-            Self { of_row: vec![0; rows], examples: vec![0] }
-        } else if bound > SLOTS_MAX {
-            Self::hashed(&slots)
-        } else if bound * ROWS_A_SLOT_MIN > rows as u64 {
-            Self::used(&slots, bound as usize)
-        } else {
-            let (mut of_row, mut examples) = (vec![0; rows], vec![0; bound as usize]);
-            for (row, (group, slot)) in of_row.iter_mut().zip(&slots).enumerate() {
-                (*group, examples[*slot as usize]) = (*slot as u32, row as u32);
-            }
-            Self { of_row, examples }
-        }
+        Self::hashed(&slots)
     }
 
     #[inline]
@@ -122,23 +137,25 @@ impl Groups {
     }
 
     /// Numbers just the slots that are used. It has no branch, as whether a slot is new could not be predicted.
-    fn used(slots: &[u64], bound: usize) -> Self {
+    fn used(mut slots: Vec<u32>, bound: usize) -> Self {
         let mut table = TABLE.take();
         table.resize(table.len().max(bound), UNUSED);
-        let (mut of_row, mut examples, mut len) = (vec![0; slots.len()], vec![0; slots.len().min(bound) + 1], 0);
-        for (row, (own, slot)) in of_row.iter_mut().zip(slots).enumerate() {
-            let group = &mut table[*slot as usize];
-            examples[len as usize] = row as u32;
+        let (mut firsts, mut len) = (vec![[0; 2]; slots.len().min(bound) + 1], 0);
+        for (row, own) in slots.iter_mut().enumerate() {
+            let group = &mut table[*own as usize];
+            firsts[len as usize] = [row as u32, *own];
+            let is_new = *group == UNUSED;
             *group = len.min(*group);
-            len += u32::from(*group == len);
+            len += u32::from(is_new);
             *own = *group;
         }
-        examples.truncate(len as usize);
-        for row in &examples {
-            table[slots[*row as usize] as usize] = UNUSED;
-        }
+        let free = |&[row, slot]: &[u32; 2]| {
+            table[slot as usize] = UNUSED;
+            row
+        };
+        let examples = firsts[..len as usize].iter().map(free).collect();
         TABLE.set(table);
-        Self { of_row, examples }
+        Self { of_row: slots, examples }
     }
 
     /// As [`Groups::used`], with a hash table. It branches only on collisions, which are few.
@@ -169,9 +186,9 @@ pub fn home(number: u64, bits: u32) -> usize {
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2+bmi1+bmi2"))]
-fn add_digit(slots: &mut [u64], codes: &[u32], place: u64) {
+fn add_digit<T: Copy + From<u32> + AddAssign + Mul<Output = T>>(slots: &mut [T], codes: &[u32], place: T) {
     for (slot, code) in slots.iter_mut().zip(codes) {
-        *slot += u64::from(*code) * place;
+        *slot += T::from(*code) * place;
     }
 }
 

@@ -15,7 +15,8 @@ use super::gather::bounds;
 pub const OFFSET_BITS: u32 = 6;
 
 const FREE: u32 = u32::MAX;
-/// A table starts with room for at most so many values, since most columns have few.
+/// A table starts with room for at most so many values, since most columns have few. One for many rows starts larger, since a
+/// collision between frequent values is a mispredicted branch in each of them.
 const FIRST_VALUES_MAX: usize = 85;
 
 /// How values become codes.
@@ -75,7 +76,7 @@ impl Dictionary {
     /// The code of each value. Those that are new are added.
     pub(super) fn encode(&mut self, values: &Evaluated) -> Vec<u32> {
         let (field, array, mut codes) = (self.field, &values.array, vec![0; values.len]);
-        self.reserve(values.len.min(FIRST_VALUES_MAX));
+        self.reserve(values.len.min(FIRST_VALUES_MAX).max(values.len.isqrt() * 4));
         let is_plain = !field.descending && !field.nulls_first && !matches!(field.ty, Type::Float4 | Type::Float8);
         if is_plain && field.ty == Type::Text {
             let (texts, mut encoded) = (array.as_string::<i32>(), Vec::new());
@@ -195,7 +196,7 @@ impl Dictionary {
         self.slots[slot] = code;
         self.frames.push(known.to_le_bytes());
         if 3 * self.len() > self.slots.len() {
-            self.reserve(3 * self.len());
+            self.reserve(4 * self.len());
         }
         code
     }

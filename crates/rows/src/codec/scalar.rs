@@ -61,11 +61,20 @@ pub fn integer_word(value: i64) -> (u128, usize) {
 #[inline(always)]
 pub fn text_word(text: &[u8], len: usize) -> (u128, usize) {
     const SHIFTS: u128 = u128::from_le_bytes([TEXT_SHIFT; 16]);
+    // A table is quicker than a shift of 128 bits.
+    static ENDS: [u128; 16] = {
+        let (mut ends, mut len) = ([0; 16], 0);
+        while len < 16 {
+            ends[len] = (TEXT_END as u128) << (8 * len);
+            len += 1;
+        }
+        ends
+    };
     let bytes = match text.first_chunk() {
         Some(bytes) => u128::from_le_bytes(*bytes),
         None => u128::from(word(text)) | u128::from(word(text.get(8..).unwrap_or_default())) << 64,
     };
-    let end = u128::from(TEXT_END) << (8 * len);
+    let end = ENDS[len % 16];
     (bytes.wrapping_add(SHIFTS) & (end - 1) | end, len + 1)
 }
 
