@@ -12,9 +12,6 @@ use super::bags::Bags;
 use super::exact::Exact;
 use super::vector::{Slots, Vector};
 
-/// Shorter notes are not [padded](Written::write).
-const PADDED_BYTES_MIN: usize = 48;
-
 pub struct Schema {
     pub key: Codec,
     pub append_only: bool,
@@ -127,7 +124,7 @@ pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> &'a [u8] {
 /// A group's state.
 #[derive(Clone, Copy)]
 pub struct Stored<'a> {
-    /// What may change while its row does not: the number of its rows, a note for each bag, and perhaps padding.
+    /// What may change while its row does not: the number of its rows, and a note for each bag.
     pub hidden: &'a [u8],
     /// The vector of its sums, and then the result of each other call.
     pub shown: &'a [u8],
@@ -148,22 +145,4 @@ pub struct Written {
     /// All of its sums are [modest](Exact::is_modest), and were so before.
     pub stays_modest: bool,
     sums: Vector,
-}
-
-impl Written {
-    /// Writes it in place of a state that had so many bytes.
-    ///
-    /// A state that changes its size leaves a hole in its table, and long notes do so with nearly every record. So those are
-    /// padded to their former size if they can be.
-    #[inline]
-    pub fn write(&mut self, old_len: usize, out: &mut Vec<u8>) {
-        let len = self.hidden.len();
-        if len >= PADDED_BYTES_MIN {
-            let needed = varint::len(len as u64) + len + self.shown.len();
-            let padding = old_len.checked_sub(needed).filter(|spare| *spare <= len).unwrap_or(len / 4);
-            self.hidden.resize(len + padding, 0);
-        }
-        varint::put_bytes(out, &self.hidden);
-        out.extend_from_slice(&self.shown);
-    }
 }

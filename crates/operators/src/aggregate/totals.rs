@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use freshet_protocol::Vnode;
-use freshet_rows::{BATCH_ROWS_MAX, Batch};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, varint};
 use freshet_state::{Key, Map, Tables, Update, compare};
 
 use super::bags::{Bags, PAGES, RANK_PAGES, VALUES};
@@ -106,7 +106,7 @@ impl Operator for Totals {
                         parts.push(records[at as usize].bytes);
                         next = earlier[at as usize];
                     }
-                    let (old_len, old) = (old.map_or(0, <[u8]>::len), old.map(Stored::read));
+                    let old = old.map(Stored::read);
                     let has_rows = schema.merge(key, old, &mut parts, &mut bags, &mut new);
 
                     let (before, after) = (old.map(|old| old.shown), has_rows.then_some(&new.shown[..]));
@@ -115,7 +115,8 @@ impl Operator for Totals {
                         before.inspect(|shown| changed.push(key.vnode(), key.bytes(), shown, -1));
                         after.inspect(|shown| changed.push(key.vnode(), key.bytes(), shown, 1));
                     }
-                    new.write(old_len, state);
+                    varint::put_bytes(state, &new.hidden);
+                    state.extend_from_slice(&new.shown);
                     if has_rows { Update::Put } else { Update::Remove }
                 });
             }
