@@ -12,6 +12,10 @@ const SPIN: Duration = Duration::from_millis(15);
 const SPIN_INTERVAL: Duration = Duration::from_secs(2);
 /// What a spin has found holds for this long.
 const VALID_FOR: Duration = Duration::from_secs(5);
+/// Both times grow in proportion once a spin is drawn out by more than this, up to the second factor. Hundreds of workers
+/// on one machine would otherwise use up its processors by spinning.
+const STRETCH_USUAL_MAX: f32 = 8.0;
+const BACKOFF_MAX: f32 = 8.0;
 
 /// Wall time over CPU time.
 pub fn spin() -> f32 {
@@ -31,11 +35,16 @@ pub struct Crowding {
 impl Crowding {
     /// At each heartbeat. It spins only if the worker `is_waiting` at two in a row.
     pub fn note(&mut self, now: Instant, is_waiting: bool, spin: fn() -> f32) {
-        let is_due = self.began.is_none_or(|began| now - began >= SPIN_INTERVAL) && self.spinning.is_none();
+        let is_due =
+            self.began.is_none_or(|began| now - began >= self.backed_off(SPIN_INTERVAL)) && self.spinning.is_none();
         if std::mem::replace(&mut self.was_waiting, is_waiting) && is_waiting && is_due {
             self.stretch = self.stretch(now);
             (self.began, self.spinning) = (Some(now), Builder::new().name("crowding".into()).spawn(spin).ok());
         }
+    }
+
+    fn backed_off(&self, time: Duration) -> Duration {
+        time.mul_f32((self.stretch / STRETCH_USUAL_MAX).clamp(1.0, BACKOFF_MAX))
     }
 
     /// By how much a long job would lately have been drawn out.
@@ -43,7 +52,11 @@ impl Crowding {
         if let Some(ended) = self.spinning.take_if(|spinning| spinning.is_finished()) {
             self.stretch = ended.join().expect("spinning can't panic");
         }
-        if self.began.is_some_and(|began| now - began < VALID_FOR) { self.stretch.max(1.0) } else { 1.0 }
+        if self.began.is_some_and(|began| now - began < self.backed_off(VALID_FOR)) {
+            self.stretch.max(1.0)
+        } else {
+            1.0
+        }
     }
 }
 

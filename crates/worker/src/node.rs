@@ -154,6 +154,9 @@ pub async fn run(
             () = &mut next_tick => {
                 let now = Instant::now();
                 worker.tick(now, pulse.tick(now, worker.job.is_some()));
+                if worker.member.is_none() && worker.config.replica.is_first() && worker.config.process.has_other_seats() {
+                    pulse.relax(now);
+                }
                 next_tick.as_mut().reset(pulse.due());
                 if pulse.window(now) >= HEARTBEAT {
                     worker.note_traffic(pulse.window(now));

@@ -86,6 +86,10 @@ impl Process {
         self.0.wanted.send_replace(replicas);
     }
 
+    pub(crate) fn has_other_seats(&self) -> bool {
+        !self.0.wanted.borrow().is_empty()
+    }
+
     /// Has all seats begin to leave.
     pub(crate) fn drain(&self) {
         self.0.is_draining.store(true, Relaxed);

@@ -43,6 +43,11 @@ impl Pulse {
         lost
     }
 
+    /// Makes the next tick a long one. On a crowded machine, short ticks of seats without work only crowd it further.
+    pub fn relax(&mut self, now: Instant) {
+        self.due = now + IDLE_TICK;
+    }
+
     pub fn window(&self, now: Instant) -> Duration {
         now - self.since
     }
