@@ -177,7 +177,7 @@ impl Gateway {
             Some(TeamStatus { state: if team.name.is_default() { state_of_default } else { sum.state }, ..sum })
         };
         Status {
-            pools: cluster.teams.iter().filter_map(pool).collect(),
+            pools: cluster.teams.iter().filter(|team| team.name.is_first()).filter_map(pool).collect(),
             cluster,
             stopped_views: stops.iter().map(|stop| stop.name.clone()).collect(),
             stops,

@@ -107,7 +107,7 @@ impl Leader {
     }
 
     /// While an entry is being carried out, the ledger may have closed a team that is still here.
-    fn open_crews(&self) -> impl Iterator<Item = &Crew> {
+    pub(super) fn open_crews(&self) -> impl Iterator<Item = &Crew> {
         self.crews.values().filter(|crew| self.ledger.is_open(&crew.id))
     }
 

@@ -133,7 +133,7 @@ impl Leader {
                 && self.ledger.settings_of(&crew.id.team).backpressure
                 && !is_excused(crew)
         };
-        let crews = std::iter::once(self.default_crew()).chain(self.crews.values().filter(holds_back));
+        let crews = std::iter::once(self.default_crew()).chain(self.open_crews().filter(holds_back));
         crews.map(move |crew| self.foremost(now, crew)).map(move |crew| self.stand_in(now, crew).unwrap_or(crew))
     }
 
@@ -158,7 +158,7 @@ impl Leader {
         let is_sibling =
             |other: &Crew| other.id.team.pool() == crew.id.team.pool() && self.ledger.has_views(&other.id.team);
         let can_stand_in = |other: &Crew| replicates(crew) && replicates(other) || is_sibling(other);
-        let mut others = self.crews.values().filter(|other| !other.id.team.is_fork());
+        let mut others = self.open_crews().filter(|other| !other.id.team.is_fork());
         others.find(|other| can_stand_in(other) && !is_recovering(other) && other.admission.room(now) > 0)
     }
 

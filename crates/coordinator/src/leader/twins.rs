@@ -192,9 +192,10 @@ impl Leader {
             outlook.has_stopped_table |= ledger.stopped_tables(ledger.members).any(|stop| stop.is_stopped());
             let is_full = crew.admission.short_of_memory.is_some() || crew.steering.shortage().is_some();
             outlook.memory = outlook.memory.max(is_full.into());
+            let sum = |bytes: fn(&Known) -> u64| self.members_of(crew).map(|known| bytes(known) as f64).sum::<f64>();
+            let memory = sum(|known| known.vitals.state_bytes) / sum(|known| known.identity.memory_budget).max(1.0);
+            outlook.memory = outlook.memory.max(memory);
             for known in self.members_of(crew) {
-                let memory = known.vitals.state_bytes as f64 / known.identity.memory_budget as f64;
-                outlook.memory = outlook.memory.max(memory);
                 outlook.busy += f64::from(known.busy);
                 members += 1;
             }

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 /// Twins are made while the workers are less busy than this. Each then has under twice as much to do, since part of an
 /// epoch's cost does not depend on its rows. Journal 3040 has the measurements.
 const BUSY_FOR_TWINS: f64 = 0.5;
-/// Twins are made while the state takes less than the first share of any worker's memory, and end above the second.
+/// Twins are made while the state takes less than the first share of each replica's memory, and end above the second.
 const MEMORY_FOR_TWINS: f64 = 0.3;
 const MEMORY_MAX: f64 = 0.7;
 /// There must have been room for this long. The time doubles whenever twins have ended soon after they were made.
@@ -35,7 +35,7 @@ pub struct Outlook {
     pub is_settled: bool,
     /// The share of their time that the workers spend computing.
     pub busy: f64,
-    /// The highest share of a worker's memory that its state takes.
+    /// The highest share of a replica's memory that its state takes.
     pub memory: f64,
     /// Some team has no replica that easily keeps up.
     pub is_strained: bool,

@@ -58,6 +58,7 @@ async fn teams_split_and_merge_under_a_screen_and_lose_no_expired_row() {
         status.state == "healthy" && status.workers.iter().all(|worker| worker.teams.len() == 1)
     })
     .await;
+    assert_eq!(it.client.status().await.unwrap().pools.len(), 1, "a team is no pool");
     let placement = it.placement().await;
     let teams = placement["teams"].as_array().unwrap().iter();
     let crews = teams.map(|team| BTreeSet::from_iter(team["owners"].as_array().unwrap().iter().map(Value::as_str)));

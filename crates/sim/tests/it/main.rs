@@ -81,6 +81,8 @@ fn views_and_subscribers_are_right_while_views_are_forked_off_and_merged_back() 
 fn every_promise_holds_with_twins() {
     let seeds = |count| freshet_sim::TWIN_SEEDS..freshet_sim::TWIN_SEEDS + count;
     assert_all_pass(seeds(60), |seed| run_with_runaways(seed, None));
+    // One entry closes a twin and sends a status.
+    run_with_runaways(1000011020, None).unwrap();
     assert_all_pass(seeds(40), |seed| run_with_spilling(seed, None));
     assert_all_pass(seeds(4), |seed| freshet_sim::run_with_sinks(seed, Some(4)));
     assert_all_pass(seeds(8), |seed| run_with_teams(seed, None));
